@@ -1,0 +1,21 @@
+enable_testing()
+include(GoogleTest)
+
+# weir_module(NAME LIBRARY...) builds this folder's sources into the library weir_NAME, and its
+# *_test.cc files into the program NAME_test, which may also use the simulated environment.
+function(weir_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
+
+  add_library(weir_${name} STATIC ${sources})
+  target_include_directories(weir_${name} PUBLIC ${CMAKE_SOURCE_DIR}/src)
+  target_link_libraries(weir_${name} PUBLIC ${ARGN})
+
+  if(tests AND GTest_FOUND AND rapidcheck)
+    add_executable(${name}_test ${tests})
+    target_link_libraries(${name}_test weir_${name} weir_fake GTest::gmock_main ${rapidcheck})
+    gtest_discover_tests(${name}_test TEST_PREFIX ${name}. DISCOVERY_MODE PRE_TEST
+                         DISCOVERY_TIMEOUT 60 PROPERTIES ENVIRONMENT RC_PARAMS=seed=1)
+  endif()
+endfunction()

@@ -1,0 +1,40 @@
+// How a thread that may block, such as an HTTP handler, calls the logic on the loop.
+#pragma once
+
+#include <future>
+
+#include "base/runtime.h"
+
+namespace weir {
+
+// Runs `start(reply)` on the loop and waits until something calls `reply(Outcome)`, where Outcome
+// is a Status or a Result. A timeout or a dropped `reply` gives `unavailable`. `start` may still
+// run after a timeout, so it must own what it captures.
+template <class Outcome, class Start>
+Outcome await(Runtime& runtime, Duration timeout, Start start) {
+  std::promise<Outcome> promise;
+  std::future<Outcome> future = promise.get_future();
+  runtime.post([start = std::move(start), promise = std::move(promise)]() mutable {
+    start(Callback<Outcome>([promise = std::move(promise)](Outcome outcome) mutable {
+      promise.set_value(std::move(outcome));
+    }));
+  });
+  if (future.wait_for(timeout) != std::future_status::ready) {
+    return unavailable("no outcome within {}", format_duration(timeout));
+  }
+  try {
+    return future.get();
+  } catch (const std::future_error&) {
+    return unavailable("the request was abandoned");
+  }
+}
+
+// The value of `read()`, run on the loop. `read` must own what it captures.
+template <class Read>
+auto ask(Runtime& runtime, Read read) {
+  using Outcome = Result<std::invoke_result_t<Read&>>;
+  return await<Outcome>(
+      runtime, 5s, [read = std::move(read)](Callback<Outcome> reply) mutable { reply(read()); });
+}
+
+}  // namespace weir

@@ -1,0 +1,42 @@
+#include "base/hash.h"
+
+#include <openssl/sha.h>
+#include <sodium.h>
+#include <xxhash.h>
+
+namespace weir {
+
+uint64_t checksum(std::string_view bytes, uint64_t seed) {
+  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+}
+
+Digest sha256(std::string_view bytes) {
+  Digest digest;
+  SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data());
+  return digest;
+}
+
+std::string to_hex(std::string_view bytes) {
+  std::string text(bytes.size() * 2, '\0');
+  sodium_bin2hex(text.data(), text.size() + 1, reinterpret_cast<const uint8_t*>(bytes.data()),
+                 bytes.size());
+  return text;
+}
+
+Result<std::string> from_hex(std::string_view text) {
+  std::string bytes(text.size() / 2, '\0');
+  if (sodium_hex2bin(reinterpret_cast<uint8_t*>(bytes.data()), bytes.size(), text.data(),
+                     text.size(), nullptr, nullptr, nullptr) != 0) {
+    return invalid("not an even number of hexadecimal digits");
+  }
+  return bytes;
+}
+
+std::string secure_random(size_t size) {
+  WEIR_CHECK(sodium_init() >= 0);
+  std::string bytes(size, '\0');
+  randombytes_buf(bytes.data(), size);
+  return bytes;
+}
+
+}  // namespace weir

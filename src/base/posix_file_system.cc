@@ -1,0 +1,130 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/file_system.h"
+
+namespace weir {
+namespace {
+
+namespace stdfs = std::filesystem;
+
+Status failure(std::string_view action, const std::string& path, int code = errno) {
+  const std::string text =
+      fmt::format("cannot {} {}: {}", action, path, std::generic_category().message(code));
+  if (code == ENOENT) return not_found("{}", text);
+  if (code == ENOSPC || code == EDQUOT) return no_space("{}", text);
+  return io_error("{}", text);
+}
+
+class PosixFile final : public File {
+ public:
+  PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
+  PosixFile(const PosixFile&) = delete;
+  ~PosixFile() override { ::close(descriptor_); }
+
+  Status read_into(uint64_t offset, char* out, size_t size) const override {
+    for (size_t done = 0; done < size;) {
+      const ssize_t got =
+          TEMP_FAILURE_RETRY(::pread(descriptor_, out + done, size - done, offset + done));
+      if (got < 0) return failure("read", path_);
+      if (got == 0) return corrupt("{} ends before byte {}", path_, offset + size);
+      done += got;
+    }
+    return ok();
+  }
+
+  Status write(uint64_t offset, std::string_view bytes) override {
+    for (size_t done = 0; done < bytes.size();) {
+      const ssize_t put = TEMP_FAILURE_RETRY(
+          ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done));
+      if (put < 0) return failure("write", path_);
+      done += put;
+    }
+    return ok();
+  }
+
+  Status truncate(uint64_t size) override {
+    return ::ftruncate(descriptor_, size) == 0 ? ok() : failure("truncate", path_);
+  }
+
+  Status sync() override { return ::fdatasync(descriptor_) == 0 ? ok() : failure("sync", path_); }
+
+  Result<uint64_t> size() const override {
+    struct stat facts{};
+    if (::fstat(descriptor_, &facts) != 0) return failure("measure", path_);
+    return facts.st_size;
+  }
+
+ private:
+  int descriptor_;
+  std::string path_;
+};
+
+class PosixFileSystem final : public FileSystem {
+ public:
+  Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
+    // O_NONBLOCK does nothing to a regular file, but a pipe in a landing folder must not hang us.
+    int flags = O_CLOEXEC | O_NONBLOCK | (mode == OpenMode::read ? O_RDONLY : O_RDWR | O_CREAT);
+    if (mode == OpenMode::replace) flags |= O_TRUNC;
+    const int descriptor = ::open(path.c_str(), flags, 0666);
+    if (descriptor < 0) return failure("open", path);
+    return std::make_shared<PosixFile>(descriptor, path);
+  }
+
+  Result<std::vector<std::string>> list(const std::string& folder) override {
+    std::vector<std::string> names;
+    std::error_code error;
+    for (stdfs::directory_iterator entry(folder, error);
+         !error && entry != stdfs::directory_iterator(); entry.increment(error)) {
+      names.push_back(entry->path().filename());
+    }
+    if (error) return failure("list", folder, error.value());
+    std::ranges::sort(names);
+    return names;
+  }
+
+  Status rename(const std::string& from, const std::string& to) override {
+    return ::rename(from.c_str(), to.c_str()) == 0 ? ok() : failure("rename", from);
+  }
+
+  Status remove(const std::string& path) override {
+    std::error_code error;
+    stdfs::remove_all(path, error);
+    return error ? failure("remove", path, error.value()) : ok();
+  }
+
+  Status make_folder(const std::string& folder) override {
+    if (std::error_code ignored; stdfs::is_directory(folder, ignored)) return ok();
+    const std::string parent = folder_of(folder);
+    if (parent != folder) WEIR_TRY(make_folder(parent));
+    if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return failure("create", folder);
+    return sync_folder(parent);
+  }
+
+  Status sync_folder(const std::string& folder) override {
+    const int descriptor = ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+    if (descriptor < 0) return failure("open", folder);
+    const PosixFile closer(descriptor, folder);
+    return ::fsync(descriptor) == 0 ? ok() : failure("sync", folder);
+  }
+
+  Result<DiskSpace> space(const std::string& folder) override {
+    std::error_code error;
+    const stdfs::space_info space = stdfs::space(folder, error);
+    if (error) return failure("measure", folder, error.value());
+    return DiskSpace{.free_bytes = space.available, .total_bytes = space.capacity};
+  }
+};
+
+}  // namespace
+
+FileSystem& posix_file_system() {
+  static PosixFileSystem instance;
+  return instance;
+}
+
+}  // namespace weir

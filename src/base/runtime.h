@@ -1,0 +1,71 @@
+// Clocks, timers, randomness and background work, as the logic sees them.
+//
+// All of a node's logic runs on one thread, its loop, and never blocks there. Disk access and heavy
+// computation go to a lane. A node's objects outlive every task: a process or a simulated crash
+// drops the pending tasks first. An object that may die earlier guards its tasks with a Lifetime.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <type_traits>
+#include <utility>
+
+#include "base/time.h"
+
+namespace weir {
+
+using Task = absl::AnyInvocable<void()>;
+template <class... Args>
+using Callback = absl::AnyInvocable<void(Args...)>;
+
+class Runtime {
+ public:
+  virtual ~Runtime() = default;
+
+  // Every method may be called from any thread.
+  virtual Duration now() const = 0;  // monotonic; its origin changes when the node restarts
+  virtual int64_t wall_ns() const = 0;
+  virtual uint64_t random() = 0;
+
+  // Runs `task` on the loop, later. Posted tasks run in order.
+  virtual void post(Task task) = 0;
+  virtual void after(Duration delay, Task task) = 0;
+
+  // Runs `work` off the loop. Work with one lane name runs in order, one at a time. Lanes whose
+  // name starts with "bulk" yield the processor to the others.
+  virtual void on_lane(std::string_view lane, Task work) = 0;
+
+  // Runs `work` on a lane, then `done` on the loop with what `work` returned.
+  template <class Work, class Done>
+  void offload(std::string_view lane, Work work, Done done) {
+    on_lane(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
+      if constexpr (std::is_void_v<std::invoke_result_t<Work&>>) {
+        work();
+        post(std::move(done));
+      } else {
+        post([done = std::move(done), result = work()]() mutable { done(std::move(result)); });
+      }
+    });
+  }
+};
+
+// As a member, makes callbacks on the loop do nothing once their object is gone or `renew`ed.
+class Lifetime {
+ public:
+  template <class Function>
+  auto guard(Function function) const {
+    return [alive = std::weak_ptr(token_), function = std::move(function)](auto&&... args) mutable {
+      if (!alive.expired()) function(std::forward<decltype(args)>(args)...);
+    };
+  }
+  void renew() { token_ = std::make_shared<bool>(); }
+
+ private:
+  std::shared_ptr<bool> token_ = std::make_shared<bool>();
+};
+
+}  // namespace weir

@@ -1,0 +1,102 @@
+#include "base/thread_runtime.h"
+
+#include <pthread.h>
+#include <sodium.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/post.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <map>
+#include <mutex>
+#include <thread>
+
+namespace weir {
+namespace {
+
+namespace asio = boost::asio;
+
+class Worker {
+ public:
+  void start(const std::string& name) {
+    thread_ = std::thread([this, name] {
+      constexpr size_t kThreadNameMax = 15;
+      pthread_setname_np(pthread_self(), name.substr(0, kThreadNameMax).c_str());
+      // On Linux a nice value belongs to the thread.
+      if (name.starts_with("bulk")) setpriority(PRIO_PROCESS, gettid(), 5);
+      const auto keep_running = asio::make_work_guard(context);
+      context.run();
+    });
+  }
+
+  void stop() {
+    context.stop();
+    if (thread_.joinable()) thread_.join();
+  }
+
+  asio::io_context context{1};
+
+ private:
+  std::thread thread_;
+};
+
+}  // namespace
+
+struct ThreadRuntime::State {
+  Worker loop;
+  std::mutex mutex;
+  std::map<std::string, Worker, std::less<>> lanes;
+  bool stopped = false;
+};
+
+ThreadRuntime::ThreadRuntime() : state_(std::make_unique<State>()) {
+  WEIR_CHECK(sodium_init() >= 0);
+}
+
+ThreadRuntime::~ThreadRuntime() { stop(); }
+
+void ThreadRuntime::start() { state_->loop.start("loop"); }
+
+void ThreadRuntime::stop() {
+  {
+    const std::lock_guard lock(state_->mutex);
+    state_->stopped = true;
+  }
+  state_->loop.stop();
+  for (auto& [name, lane] : state_->lanes) lane.stop();
+}
+
+Duration ThreadRuntime::now() const { return std::chrono::steady_clock::now().time_since_epoch(); }
+
+int64_t ThreadRuntime::wall_ns() const {
+  return Duration(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+uint64_t ThreadRuntime::random() {
+  uint64_t value = 0;
+  randombytes_buf(&value, sizeof value);
+  return value;
+}
+
+void ThreadRuntime::post(Task task) { asio::post(state_->loop.context, std::move(task)); }
+
+void ThreadRuntime::after(Duration delay, Task task) {
+  auto timer = std::make_shared<asio::steady_timer>(state_->loop.context, delay);
+  timer->async_wait(
+      [timer, task = std::move(task)](const boost::system::error_code&) mutable { task(); });
+}
+
+void ThreadRuntime::on_lane(std::string_view lane, Task work) {
+  const std::lock_guard lock(state_->mutex);
+  if (state_->stopped) return;
+  auto found = state_->lanes.find(lane);
+  if (found == state_->lanes.end()) {
+    found = state_->lanes.try_emplace(std::string(lane)).first;
+    found->second.start(found->first);
+  }
+  asio::post(found->second.context, std::move(work));
+}
+
+}  // namespace weir

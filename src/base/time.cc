@@ -1,0 +1,40 @@
+#include "base/time.h"
+
+#include <absl/time/time.h>
+
+namespace weir {
+
+Result<Duration> parse_duration(std::string_view text) {
+  // Abseil's largest unit is the hour.
+  std::string spelled(text);
+  const bool days = spelled.ends_with('d');
+  if (days) spelled.back() = 'h';
+  absl::Duration length;
+  constexpr int64_t kHoursMax = int64_t{24} * 365 * 200;
+  if (!absl::ParseDuration(spelled, &length) || length < absl::ZeroDuration() ||
+      (length *= days ? 24 : 1) > absl::Hours(kHoursMax)) {
+    return invalid("'{}' is not a length of time such as 250ms, 10s, 5m, 8h or 30d", text);
+  }
+  return absl::ToChronoNanoseconds(length);
+}
+
+std::string format_duration(Duration length) {
+  const absl::Duration exact = absl::FromChrono(length);
+  const absl::Duration unit = length >= 1min ? absl::Seconds(1) : absl::Milliseconds(1);
+  return absl::FormatDuration(absl::Trunc(exact, unit));
+}
+
+Result<int64_t> parse_wall(std::string_view text) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
+    return invalid("'{}' is not a time such as 2027-01-05T12:00:00Z", text);
+  }
+  return absl::ToUnixNanos(time);
+}
+
+std::string format_wall(int64_t wall_ns) {
+  return absl::FormatTime("%Y-%m-%dT%H:%M:%E*SZ", absl::FromUnixNanos(wall_ns),
+                          absl::UTCTimeZone());
+}
+
+}  // namespace weir

@@ -1,0 +1,35 @@
+// Messages between the nodes of one cluster.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <string_view>
+
+namespace weir {
+
+using NodeName = std::string;
+
+// A message may be lost, delayed or reordered, and the sender is never told. In practice those on
+// one channel to one peer arrive in order, and a busy channel does not delay another.
+class Transport {
+ public:
+  static constexpr size_t kMessageBytesMax = size_t{256} << 20;
+  // Messages are dropped while this much waits for one peer on one channel.
+  static constexpr size_t kQueueBytesMax = size_t{64} << 20;
+
+  using Handler = std::function<void(const NodeName& from, std::string message)>;
+
+  virtual ~Transport() = default;
+
+  virtual const NodeName& self() const = 0;
+  // From any thread; never blocks. `to` may be this node. A channel is a short word, and each
+  // costs a connection per peer, so put a chain's name in the message instead.
+  virtual void send(const NodeName& to, std::string_view channel, std::string message) = 0;
+  // `handler` runs on the loop, and replaces the channel's earlier one.
+  virtual void listen(std::string_view channel, Handler handler) = 0;
+  // Says where a peer listens now. An empty `url` forgets it.
+  virtual void locate(const NodeName& peer, const std::string& url) = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,155 @@
+// Turns plain structs into bytes and back, field by field in declared order (docs/formats/wire.md).
+// Reordering the fields of a stored or shipped struct therefore changes its format.
+//
+// Supported: integers, enums, bool, double, Duration, std::string, SharedBytes (never null),
+// optional, variant, pair, array, vector, map, set, and structs of these with no base class.
+// An enum read from bytes may hold any value of its underlying type.
+#pragma once
+
+#include <array>
+#include <boost/pfr/core.hpp>
+#include <optional>
+#include <ranges>
+#include <utility>
+#include <variant>
+
+#include "base/bytes.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace weir::wire {
+
+template <class T, template <class...> class Template>
+inline constexpr bool kIs = false;
+template <template <class...> class Template, class... Args>
+inline constexpr bool kIs<Template<Args...>, Template> = true;
+
+template <class T>
+concept FixedArray = std::ranges::range<T> && requires { std::tuple_size<T>::value; };
+
+template <class T>
+void write(ByteWriter& out, const T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    write(out, static_cast<std::underlying_type_t<T>>(value));
+  } else if constexpr (std::is_floating_point_v<T> || (std::is_integral_v<T> && sizeof(T) == 1)) {
+    out.fixed(value);
+  } else if constexpr (std::is_unsigned_v<T>) {
+    out.varint(value);
+  } else if constexpr (std::is_integral_v<T>) {
+    out.varint(zigzag(value));
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    write(out, value.count());
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    out.sized(value);
+  } else if constexpr (std::is_same_v<T, SharedBytes>) {
+    out.sized(*value);
+  } else if constexpr (kIs<T, std::optional>) {
+    write(out, value.has_value());
+    if (value) write(out, *value);
+  } else if constexpr (kIs<T, std::variant>) {
+    out.varint(value.index());
+    std::visit([&](const auto& held) { write(out, held); }, value);
+  } else if constexpr (kIs<T, std::pair>) {
+    write(out, value.first);
+    write(out, value.second);
+  } else if constexpr (std::ranges::range<T>) {
+    if constexpr (!FixedArray<T>) out.varint(value.size());
+    for (const auto& element : value) write(out, element);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](const auto& field) { write(out, field); });
+  }
+}
+
+template <class T>
+void read(ByteReader& in, T& value);
+
+template <size_t Index = 0, class Variant>
+void read_alternative(ByteReader& in, uint64_t index, Variant& value) {
+  if constexpr (Index == std::variant_size_v<Variant>) {
+    in.fail();
+  } else if (index == Index) {
+    read(in, value.template emplace<Index>());
+  } else {
+    read_alternative<Index + 1>(in, index, value);
+  }
+}
+
+template <class T>
+void read_elements(ByteReader& in, T& container) {
+  container.clear();
+  // Elements take at least a byte each, so a forged count cannot outgrow the input.
+  uint64_t count = in.varint();
+  if (count > in.rest().size()) in.fail();
+  for (; count > 0 && in.ok(); --count) {
+    if constexpr (requires { typename T::mapped_type; }) {
+      typename T::key_type key{};
+      read(in, key);
+      read(in, container[key]);
+    } else {
+      typename T::value_type element{};
+      read(in, element);
+      container.insert(container.end(), std::move(element));
+    }
+  }
+}
+
+template <class T>
+void read(ByteReader& in, T& value) {
+  if constexpr (std::is_enum_v<T>) {
+    std::underlying_type_t<T> number{};
+    read(in, number);
+    value = static_cast<T>(number);
+  } else if constexpr (std::is_same_v<T, bool>) {
+    value = in.fixed<uint8_t>() != 0;
+  } else if constexpr (std::is_floating_point_v<T> || (std::is_integral_v<T> && sizeof(T) == 1)) {
+    value = in.fixed<T>();
+  } else if constexpr (std::is_unsigned_v<T>) {
+    const uint64_t number = in.varint();
+    if (!std::in_range<T>(number)) in.fail();
+    value = static_cast<T>(number);
+  } else if constexpr (std::is_integral_v<T>) {
+    const int64_t number = unzigzag(in.varint());
+    if (!std::in_range<T>(number)) in.fail();
+    value = static_cast<T>(number);
+  } else if constexpr (std::is_same_v<T, Duration>) {
+    value = Duration(unzigzag(in.varint()));
+  } else if constexpr (std::is_same_v<T, std::string>) {
+    value = in.sized();
+  } else if constexpr (std::is_same_v<T, SharedBytes>) {
+    value = share(std::string(in.sized()));
+  } else if constexpr (kIs<T, std::optional>) {
+    value.reset();
+    if (in.fixed<uint8_t>() != 0) read(in, value.emplace());
+  } else if constexpr (kIs<T, std::variant>) {
+    read_alternative(in, in.varint(), value);
+  } else if constexpr (kIs<T, std::pair>) {
+    read(in, value.first);
+    read(in, value.second);
+  } else if constexpr (FixedArray<T>) {
+    for (auto& element : value) read(in, element);
+  } else if constexpr (std::ranges::range<T>) {
+    read_elements(in, value);
+  } else if constexpr (!std::is_empty_v<T>) {
+    boost::pfr::for_each_field(value, [&](auto& field) { read(in, field); });
+  }
+}
+
+template <class T>
+std::string encode(const T& value) {
+  std::string bytes;
+  ByteWriter out(bytes);
+  write(out, value);
+  return bytes;
+}
+
+// `bytes` must hold exactly one T.
+template <class T>
+Result<T> decode(std::string_view bytes) {
+  ByteReader in(bytes);
+  T value{};
+  read(in, value);
+  if (!in.finished()) return corrupt("malformed record of {} bytes", bytes.size());
+  return value;
+}
+
+}  // namespace weir::wire

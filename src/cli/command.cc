@@ -1,0 +1,116 @@
+#include "cli/command.h"
+
+#include <CLI/CLI.hpp>
+#include <map>
+
+#include "base/version.h"
+
+namespace weir {
+namespace {
+
+struct Declared {
+  std::string help;
+  Command::Declare declare;
+};
+
+std::map<std::string, Declared>& commands() {
+  static std::map<std::string, Declared> declared;
+  return declared;
+}
+
+// The subcommand with this name of one or two words.
+CLI::App* add_subcommand(CLI::App& app, std::map<std::string, CLI::App*>& groups,
+                         const std::string& name, const std::string& help) {
+  const size_t space = name.find(' ');
+  if (space == std::string::npos) return app.add_subcommand(name, help);
+  CLI::App*& group = groups[name.substr(0, space)];
+  if (group == nullptr) group = app.add_subcommand(name.substr(0, space))->require_subcommand(1);
+  const std::string verb = name.substr(space + 1);
+  const std::string& verbs = group->get_description();
+  group->description(verbs.empty() ? verb : verbs + " | " + verb);
+  return group->add_subcommand(verb, help);
+}
+
+}  // namespace
+
+template <class T>
+std::shared_ptr<T> Arguments::option(const std::string& name, const std::string& help, T fallback) {
+  auto value = std::make_shared<T>(std::move(fallback));
+  CLI::Option* added = app_.add_option(name, *value, help);
+  if (*value != T{}) added->capture_default_str();
+  return value;
+}
+
+template <class T>
+std::shared_ptr<T> Arguments::required(const std::string& name, const std::string& help) {
+  auto value = std::make_shared<T>();
+  app_.add_option(name, *value, help)->required();
+  return value;
+}
+
+#define WEIR_ARGUMENT_TYPE(T)                                                               \
+  template std::shared_ptr<T> Arguments::option(const std::string&, const std::string&, T); \
+  template std::shared_ptr<T> Arguments::required(const std::string&, const std::string&)
+WEIR_ARGUMENT_TYPE(std::string);
+WEIR_ARGUMENT_TYPE(std::vector<std::string>);
+WEIR_ARGUMENT_TYPE(uint64_t);
+WEIR_ARGUMENT_TYPE(int64_t);
+WEIR_ARGUMENT_TYPE(double);
+
+std::shared_ptr<bool> Arguments::flag(const std::string& name, const std::string& help) {
+  auto value = std::make_shared<bool>();
+  app_.add_flag(name, *value, help);
+  return value;
+}
+
+std::function<Result<Settings>()> Arguments::settings() {
+  auto file = option<std::string>("--config", "The node's TOML file");
+  auto overrides = option<std::vector<std::string>>("--set", "KEY=VALUE, overriding the file");
+  app_.get_option("--set")->allow_extra_args(false);
+  return [=] { return Settings::load(*file, *overrides); };
+}
+
+std::shared_ptr<Target> Arguments::target() {
+  auto target = std::make_shared<Target>();
+  app_.add_option("--url", target->url, "A node, such as https://HOST:8086")
+      ->envname("WEIR_URL")
+      ->transform(
+          [](const std::string& url) { return url.substr(0, url.find_last_not_of('/') + 1); })
+      ->required();
+  app_.add_option("--token", target->credentials.token, "Your token")->envname("WEIR_TOKEN");
+  app_.add_option("--ca", target->credentials.tls.authority, "The site's authority, in PEM")
+      ->envname("WEIR_CA");
+  return target;
+}
+
+Command::Command(const char* name, const char* help, Declare declare) {
+  WEIR_CHECK(commands().emplace(name, Declared{help, std::move(declare)}).second);
+}
+
+int run_command(int argc, char** argv) {
+  CLI::App app("Weir carries time series from substations to an office through data diodes.",
+               "weir");
+  app.set_version_flag("--version", std::string(version()));
+  app.require_subcommand(1);
+
+  std::map<std::string, CLI::App*> groups;
+  std::vector<std::pair<CLI::App*, Action>> actions;
+  for (const auto& [name, command] : commands()) {
+    CLI::App* subcommand = add_subcommand(app, groups, name, command.help);
+    if (command.help.empty()) subcommand->group("");
+    Arguments arguments(*subcommand);
+    actions.emplace_back(subcommand, command.declare(arguments));
+  }
+  CLI11_PARSE(app, argc, argv);
+
+  for (const auto& [subcommand, action] : actions) {
+    if (!subcommand->parsed()) continue;
+    if (const Status status = action(); !status.ok()) {
+      fmt::print(stderr, "weir: {}\n", message_of(status));
+      return 1;
+    }
+  }
+  return 0;
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_module(fake weir_base)

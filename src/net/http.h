@@ -1,0 +1,60 @@
+// HTTP as handlers and clients see it.
+#pragma once
+
+#include <boost/json/value.hpp>
+#include <functional>
+#include <map>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+
+namespace weir {
+
+// What a route needs, or a token grants. `admin` may do everything.
+enum class Role : uint8_t { anyone, read, write, admin };
+
+class Socket;
+
+struct HttpRequest {
+  std::string method;
+  std::string path;                            // percent-decoded, without the query
+  std::map<std::string, std::string> query;    // decoded
+  std::map<std::string, std::string> headers;  // names in lower case
+  std::string body;                            // whole, and already gunzipped
+  std::string principal;                       // the name of the caller's token
+  // Whether the caller has hung up. Valid while the handler and its stream run.
+  std::function<bool()> abandoned;
+
+  // Empty if absent.
+  std::string parameter(const std::string& name) const;
+  std::string header(const std::string& lower_case_name) const;
+};
+
+// Takes the next piece of a body, and fails once the other side has gone.
+using BodySink = std::function<Status(std::string_view piece)>;
+
+struct HttpResponse {
+  int status = 200;
+  std::string content_type;
+  std::string body;
+  std::map<std::string, std::string> headers;
+  // If set, produces the rest of the body, after `body`. An error cuts the connection without the
+  // closing chunk, so that no client mistakes a part for the whole.
+  std::function<Status(const BodySink&)> stream;
+  // If set, the status is 101 and this takes the connection over.
+  std::function<void(Socket&)> upgrade;
+};
+
+HttpResponse json_response(const boost::json::value& body, int status = 200);
+
+// {"error": ..., "code": ..., "message": ...}, which InfluxDB's v1 and v2 clients both read.
+// invalid is 400, forbidden 403, not_found 404, refused 409, too_large 413, and the rest 503.
+HttpResponse error_response(const Status& error);
+
+// The inverse: ok for a 2xx, else the error that the response carries.
+Status status_of(const HttpResponse& response);
+
+Result<boost::json::object> parse_json_object(std::string_view text);
+
+}  // namespace weir

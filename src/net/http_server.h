@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "net/http.h"
+#include "net/listener.h"
+
+namespace weir {
+
+struct Principal {
+  std::string name;
+  Role role = Role::anyone;
+};
+
+// Who holds this secret, if anyone. Called from many threads.
+using Authenticator = std::function<std::optional<Principal>(const std::string& token)>;
+
+// Each connection has a thread, so a handler may block, and must be thread-safe. The token comes
+// from `Authorization: Token`, `Bearer` or `Basic` (the password), or from the parameter `p`.
+class HttpServer {
+ public:
+  using Handler = std::function<HttpResponse(HttpRequest&)>;
+
+  explicit HttpServer(Authenticator authenticator);
+  ~HttpServer();
+
+  // Before `serve`. A path that ends in "/*" matches all below it. GET also answers HEAD. A body
+  // past `body_bytes_max`, before or after gunzip, gets 413.
+  void route(const std::string& method, const std::string& path, Role role, Handler handler,
+             size_t body_bytes_max = size_t{1} << 20);
+
+  // Returns the port, once listening.
+  Result<uint16_t> serve(const ListenOptions& options);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

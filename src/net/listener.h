@@ -1,0 +1,36 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+
+#include "net/socket.h"
+
+namespace weir {
+
+struct ListenOptions {
+  std::string address;  // "HOST:PORT"; port 0 takes a free one
+  TlsContext tls;       // null for plain text; the protocol above starts the handshake
+  size_t connections_max = 1024;
+};
+
+// Accepts connections, and gives each a thread. Destroying it closes them and waits for those.
+class Listener {
+ public:
+  using Handler = std::function<void(Socket&)>;
+
+  // Past `connections_max`, the next few connections go to `refuse`, which should say why and
+  // return soon. Any more are closed at once.
+  static Result<std::unique_ptr<Listener>> open(const ListenOptions& options, Handler serve,
+                                                Handler refuse);
+  ~Listener();
+
+  uint16_t port() const;
+
+ private:
+  struct State;
+  explicit Listener(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <memory>
+#include <string>
+#include <string_view>
+
+#include "base/status.h"
+#include "base/time.h"
+#include "net/tls.h"
+
+struct ssl_st;
+
+namespace weir {
+
+// A blocking TCP connection, plain or TLS. One thread uses it at a time, except for `shut_down`.
+// Every failure, the peer's hanging up included, is `unavailable`.
+class Socket {
+ public:
+  explicit Socket(int descriptor);
+  Socket(const Socket&) = delete;
+  ~Socket();
+
+  static Result<std::unique_ptr<Socket>> connect(const std::string& host, uint16_t port,
+                                                 Duration timeout);
+
+  Status accept_tls(const TlsContext& tls);
+  Status connect_tls(const TlsContext& tls, const std::string& host);
+
+  // How long one read or write may make no progress. Zero waits for ever.
+  void set_timeout(Duration timeout);
+
+  // At least one byte.
+  Result<size_t> read_some(char* out, size_t size);
+  Status read(char* out, size_t size);
+  Status write(std::string_view bytes);
+
+  bool peer_hung_up() const;
+  // Wakes a thread that is blocked on this socket.
+  void shut_down();
+
+ private:
+  int descriptor_;
+  ssl_st* tls_ = nullptr;
+};
+
+}  // namespace weir

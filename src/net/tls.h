@@ -1,0 +1,24 @@
+#pragma once
+
+#include <memory>
+#include <string>
+
+#include "base/status.h"
+
+struct ssl_ctx_st;
+
+namespace weir {
+
+// Paths of PEM files. Any may be empty.
+struct TlsFiles {
+  std::string certificate;
+  std::string key;
+  std::string authority;  // whom to trust; the system's authorities if empty
+};
+
+using TlsContext = std::shared_ptr<ssl_ctx_st>;
+
+// TLS 1.2 or later. With `verify_peer`, the other side must show a certificate from the authority.
+Result<TlsContext> make_tls_context(const TlsFiles& files, bool verify_peer);
+
+}  // namespace weir

@@ -1,0 +1,67 @@
+// What every Weir process has around its logic: settings, threads, ports, tokens and metrics.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <vector>
+
+#include "base/alarm.h"
+#include "base/environment.h"
+#include "base/metrics.h"
+#include "base/settings.h"
+#include "net/http_client.h"
+#include "net/http_server.h"
+
+namespace weir {
+
+class TokenTable;
+
+// A member of this node's cluster, from the settings `peers.NAME.url` and `peers.NAME.http`.
+struct Peer {
+  NodeName name;
+  std::string url;   // its peer port
+  std::string http;  // its client port
+};
+
+// Create it, build the logic and add routes on this thread, then `run`. Nothing runs on the loop
+// before that.
+class Host {
+ public:
+  // Creates and locks `node.data`, and starts the log.
+  static Result<std::unique_ptr<Host>> create(Settings settings);
+  ~Host();
+
+  const Settings& settings() const;
+  Environment environment();
+  const NodeName& name() const;
+  const std::string& data_folder() const;
+  // Includes this node. Empty on a relay.
+  const std::vector<Peer>& peers() const;
+
+  // `node.listen`: for clients, who show a token.
+  HttpServer& http();
+  // `node.peer_listen`: for this cluster's nodes, which show the cluster secret (as an admin token)
+  // and, under TLS, a certificate.
+  HttpServer& peer_http();
+  const Credentials& peer_credentials() const;
+  TokenTable& tokens();
+  // TLS and limits for a further client port, such as PostgreSQL's.
+  ListenOptions client_listen_options(const std::string& address) const;
+
+  // These run on the loop: `collect` for each GET /metrics, `current` also once a second. Alarms
+  // are logged as they come and go, exported as weir_alarm and posted to the webhook. `current`
+  // gives each one's subject: a source, or empty for this node.
+  void add_metrics(std::function<void(Metrics&)> collect);
+  void add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current);
+
+  // Serves until SIGINT or SIGTERM, then ends the process without unwinding: a stop is a crash,
+  // so that recovery is the only way to start. Returns only if it cannot serve.
+  Status run();
+
+ private:
+  struct State;
+  explicit Host(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir
