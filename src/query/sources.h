@@ -1,0 +1,73 @@
+// What a plant or an office node offers to SQL.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/runtime.h"
+#include "base/status.h"
+#include "base/transport.h"
+#include "span/model.h"
+
+namespace weir {
+
+class Snapshot;
+
+// A node that holds a source, and where its scan service listens.
+struct ReplicaAddress {
+  NodeName node;
+  std::string url;  // its peer port
+};
+
+struct SourceLocation {
+  std::string source;
+  std::vector<ReplicaAddress> replicas;  // those believed to be up come first
+};
+
+// How a source stood when it was pinned. A plant's own source is always "live".
+struct SourceStatus {
+  std::string state = "live";  // live, repairing, halted, silent or forked
+  std::optional<double> lag_s;
+  Position newest;  // the highest position heard of
+  // A plant wall time such that the pinned history has everything saved before it. That is the
+  // time of the last boundary, or of a later heartbeat that named no newer position. Absent if
+  // nothing has been heard.
+  std::optional<int64_t> complete_through_ns;
+};
+
+// One unbroken history of a source.
+struct PinnedLineage {
+  std::shared_ptr<const Snapshot> snapshot;
+  // Of every lineage but the first: the office's wall time when it was accepted, by whom and why.
+  int64_t accepted_ns = 0;
+  std::string actor;
+  std::string reason;
+};
+
+struct PinnedSource {
+  SourceStatus status;
+  // Oldest first; the last is the current one, and wins where two hold the same series and time.
+  // Empty for a source that has never spoken.
+  std::vector<PinnedLineage> lineages;
+};
+
+// Every method runs on the loop.
+class Sources {
+ public:
+  virtual ~Sources() = default;
+
+  // Every enrolled source, sorted by name. Called for each query, so it must be cheap.
+  virtual std::vector<SourceLocation> locate() const = 0;
+
+  // Pins this node's copy of `source`, no shorter than any read that finished before this call:
+  // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
+  // `unavailable` at once if this node cannot, so that the query can try another replica.
+  virtual void pin(const std::string& source, Callback<Result<PinnedSource>> done) = 0;
+
+  // Administrative acts at the office. Those at a plant are in its snapshots.
+  virtual std::vector<AuditEvent> office_audit() const { return {}; }
+};
+
+}  // namespace weir

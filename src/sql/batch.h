@@ -1,0 +1,73 @@
+// Query results as typed columns.
+#pragma once
+
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace weir {
+
+// Each comment says what `Column::at` reads. Types without one are read with `Column::text`.
+enum class SqlType : uint8_t {
+  unknown,      // only of a parameter
+  boolean,      // uint8_t
+  int16,        // int16_t; also TINYINT and UTINYINT
+  int32,        // int32_t; also USMALLINT
+  int64,        // int64_t; also UINTEGER
+  numeric,      // __int128, in units of 10^-scale; DECIMAL, HUGEINT and UBIGINT
+  float32,      // float
+  float64,      // double
+  date,         // int32_t days since 1970; INT32_MAX and -INT32_MAX are the infinities
+  time,         // int64_t microseconds since midnight
+  timestamp,    // int64_t microseconds since 1970; INT64_MAX and -INT64_MAX are the infinities
+  timestamptz,  // the same, in UTC
+  interval,     // SqlInterval
+  text,         // UTF-8; also every type not named here, in DuckDB's spelling
+  blob,
+  json,  // lists, structs and maps, as JSON text
+};
+
+struct SqlInterval {
+  int32_t months = 0;
+  int32_t days = 0;
+  int64_t micros = 0;
+};
+
+struct ColumnInfo {
+  std::string name;
+  SqlType type = SqlType::text;
+  uint8_t scale = 0;  // of a numeric
+
+  bool operator==(const ColumnInfo&) const = default;
+};
+
+// A view of one column of a Batch.
+struct Column {
+  std::string_view nulls;   // a byte a row, or empty if no row is null
+  std::string_view values;  // fixed-width values, or for text a uint32_t a row: where it ends
+  std::string_view heap;    // the texts, back to back
+
+  bool is_null(size_t row) const { return !nulls.empty() && nulls[row] != 0; }
+
+  template <class T>
+  T at(size_t row) const {
+    T value;
+    std::memcpy(&value, values.data() + row * sizeof value, sizeof value);
+    return value;
+  }
+
+  std::string_view text(size_t row) const {
+    const uint32_t begin = row == 0 ? 0 : at<uint32_t>(row - 1);
+    return heap.substr(begin, at<uint32_t>(row) - begin);
+  }
+};
+
+// One to a few thousand rows. The bytes belong to the Cursor that gave it.
+struct Batch {
+  size_t rows = 0;
+  std::vector<Column> columns;
+};
+
+}  // namespace weir
