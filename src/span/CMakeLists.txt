@@ -1,0 +1,1 @@
+weir_module(span weir_base PkgConfig::zstd)

@@ -1,0 +1,34 @@
+// Sealing and compaction: many adjacent spans become one, with no row lost.
+#pragma once
+
+#include <atomic>
+#include <functional>
+#include <span>
+
+#include "span/span.h"
+
+namespace weir {
+
+struct MergeOptions {
+  SpanKind kind = SpanKind::sealed;
+  // Names a series that the rows use and no input names; sealing live spans needs it. Called on
+  // the merging thread, in rising order of id.
+  std::function<Result<SeriesName>(SeriesId)> name_of;
+  // Retention: the rows of a series for which this is true are left out.
+  std::function<bool(SeriesId)> expired;
+  // Once this is true, the merge soon fails with `unavailable`.
+  const std::atomic<bool>* cancelled = nullptr;
+};
+
+// `inputs` are one or more spans of one lineage, each beginning where the one before ends
+// (otherwise `invalid`). Writes the merger to the empty file `out`, without syncing it, and returns
+// its header. Fails with `corrupt` unless the rows read match the inputs' row checksums.
+//
+// Holds about a block per input, plus the names and boundaries, however many rows there are.
+Result<SpanHeader> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options,
+                               File& out);
+
+// The same, into memory.
+Result<SpanPtr> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options);
+
+}  // namespace weir

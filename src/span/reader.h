@@ -1,0 +1,53 @@
+// Finds and decodes a span's blocks.
+#pragma once
+
+#include <limits>
+#include <memory>
+#include <span>
+
+#include "span/span.h"
+
+namespace weir {
+
+// `Rows::series` is always decoded. A column that is not asked for is left empty.
+struct Columns {
+  bool times = true;
+  bool values = true;     // type, bits and texts
+  bool positions = true;  // costs the times too, and once per reader the span's boundaries
+};
+
+// Bounds are inclusive.
+struct BlockFilter {
+  std::span<const SeriesId> series;  // sorted; empty means all
+  int64_t from_ns = std::numeric_limits<int64_t>::min();
+  int64_t to_ns = std::numeric_limits<int64_t>::max();
+};
+
+// Cheap to make. For one thread at a time.
+class SpanReader {
+ public:
+  explicit SpanReader(SpanPtr span);
+  SpanReader(SpanReader&&) noexcept;
+  SpanReader& operator=(SpanReader&&) noexcept;
+  ~SpanReader();
+
+  const Span& span() const;
+
+  // Starts again at the first block. The filter's series must outlive the walk.
+  void seek(const BlockFilter& filter);
+  // The next block that may hold rows that pass the filter (at first, any), or null at the end.
+  // Reads only the index pages that can list one. Valid until the next call.
+  Result<const BlockInfo*> next_block();
+
+  // Replaces `rows` with all of the block's rows, reusing its memory.
+  Status decode(const BlockInfo& block, Columns columns, Rows& rows);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+// All rows in the span's order. For small spans, tools and tests.
+Result<Rows> read_all_rows(const SpanPtr& span);
+
+}  // namespace weir

@@ -1,0 +1,46 @@
+// Building, ordering and comparing Rows.
+#pragma once
+
+#include <bit>
+#include <string_view>
+
+#include "span/model.h"
+
+namespace weir {
+
+// For any type but string. A boolean's bits are 0 or 1.
+inline void append_row(Rows& rows, SeriesId series, int64_t time_ns, ValueType type, uint64_t bits,
+                       Position position) {
+  rows.series.push_back(series);
+  rows.time_ns.push_back(time_ns);
+  rows.type.push_back(type);
+  rows.bits.push_back(bits);
+  rows.position.push_back(position);
+}
+
+inline void append_text_row(Rows& rows, SeriesId series, int64_t time_ns, std::string_view text,
+                            Position position) {
+  append_row(rows, series, time_ns, ValueType::string, rows.texts.size(), position);
+  rows.texts.emplace_back(text);
+}
+
+// Appends rows [begin, end) of `from`, with their texts. A column that is empty there is skipped.
+void append_rows(Rows& to, const Rows& from, size_t begin, size_t end);
+
+// Keeps the memory.
+void clear_rows(Rows& rows);
+
+// By series, then time; rows that tie keep their order.
+void sort_rows(Rows& rows);
+
+// Row by row, comparing texts rather than their indexes.
+bool same_rows(const Rows& a, const Rows& b);
+
+// For any type but string.
+inline double value_as_double(ValueType type, uint64_t bits) {
+  if (type == ValueType::float64) return std::bit_cast<double>(bits);
+  if (type == ValueType::integer) return static_cast<double>(static_cast<int64_t>(bits));
+  return static_cast<double>(bits);
+}
+
+}  // namespace weir

@@ -1,0 +1,66 @@
+// The one thing that is stored and shipped (docs/formats/span.md). See encode.h and merge.h for
+// making one, and reader.h for its rows.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/file_system.h"
+#include "span/header.h"
+
+namespace weir {
+
+struct SpanLayout;
+class Span;
+using SpanPtr = std::shared_ptr<const Span>;
+
+// Immutable and thread-safe. Over a file, only the header and about 50 bytes per 128 blocks stay
+// in memory. Every read checks a checksum, and any bytes at all give a value or an error:
+// `corrupt`, or `too_new` for a later format.
+class Span {
+ public:
+  static Result<SpanPtr> open(SharedBytes bytes);
+  static Result<SpanPtr> open(std::shared_ptr<const File> file);
+  ~Span();
+
+  const SpanHeader& header() const;
+
+  // These are read and decoded on each call.
+  Result<SpanNotes> notes() const;
+  // Those strictly between `after` and `last`, in order.
+  Result<std::vector<Boundary>> inner_boundaries() const;
+  // Sorted by id. A live span names the series that it registers; a sealed span also those that
+  // its rows use.
+  Result<std::vector<NamedSeries>> names() const;
+
+  // The encoded form, for shipping.
+  uint64_t size_bytes() const { return size_bytes_; }
+  Result<std::string> read(uint64_t offset, size_t size) const;
+  // All of it; without a copy if the span was opened over bytes.
+  Result<SharedBytes> bytes() const;
+
+  // For the rest of this module.
+  const SpanLayout& layout() const { return *layout_; }
+  // Points into the span's own bytes, or else into `buffer`.
+  Result<std::string_view> view(uint64_t offset, size_t size, std::string& buffer) const;
+
+ private:
+  Span();
+  Status load_trailer();
+
+  SharedBytes bytes_;
+  std::shared_ptr<const File> file_;
+  uint64_t size_bytes_ = 0;
+  std::unique_ptr<SpanLayout> layout_;
+};
+
+// Checks every stored checksum, decoding no rows: finds damage at the speed of the disk.
+Status verify_bytes(const Span& span);
+
+// Also decodes everything, and checks the order of the rows, the index, the summaries, the names
+// and the row checksum against the header. Takes bounded memory.
+Status verify(const Span& span);
+
+}  // namespace weir
