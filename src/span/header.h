@@ -60,7 +60,7 @@ struct NamedSeries {
 
 // Of a block that holds one series. Overwritten and deleted rows are counted like any other.
 struct BlockSummary {
-  bool times_rise = false;  // strictly, so no row in the block overwrites another
+  bool times_rise = false;              // strictly, so no row in the block overwrites another
   ValueType type = ValueType::float64;  // of every row; never string
   uint64_t min_bits = 0;                // compared as `type`; no row is NaN
   uint64_t max_bits = 0;

@@ -1,0 +1,1 @@
+weir_module(store weir_span)

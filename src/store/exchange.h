@@ -1,0 +1,36 @@
+// Copies spans between the replicas of a chain: for a plant node that lags or is empty, a hole at
+// the office, and the repair of a damaged file. One for each node, on the loop.
+#pragma once
+
+#include "store/store.h"
+
+namespace weir {
+
+class SpanExchange {
+ public:
+  // Listens on the channels "spans" and "span-data".
+  explicit SpanExchange(Environment environment);
+  ~SpanExchange();
+
+  // Serves `store` to any peer, and repairs its damaged files from `peers` unasked. Call it again
+  // when the peers change. The store must stay until it is detached, or this object is gone.
+  void attach(Store& store, std::vector<NodeName> peers);
+  // A pull in progress ends with `unavailable`.
+  void detach(const std::string& source);
+
+  // Takes from `peer` what the attached store lacks, nearest first, until the peer has no more:
+  // sealed and live spans, applied and held, lineage breaks, and the catalog behind spans that the
+  // peer has expired. With `through` (a plant position that closes a seal), takes only the files
+  // up to there, and succeeds only if `sealed` has reached it. Whatever arrived stays, even after
+  // a failure: `unavailable` if the peer is silent for 3 s or another pull is running for the
+  // source.
+  void pull(const std::string& source, const NodeName& peer, std::optional<Position> through,
+            Callback<Status> done);
+  bool pulling(const std::string& source) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

@@ -1,0 +1,46 @@
+// What a store has, in terms that can be sent to a peer or shown to a person.
+//
+// A *plant position* is an index in the log of one lineage; spans and boundaries carry these. A
+// *shown position* counts on across lineage breaks, so it never goes backward. Until the first
+// break the two are equal.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "span/model.h"
+
+namespace weir {
+
+// The plant positions (after, last].
+struct Range {
+  Position after;
+  Position last;
+
+  bool covers(const Range& other) const { return after <= other.after && other.last <= last; }
+  auto operator<=>(const Range&) const = default;
+};
+
+// An operator's decision to go on with another history of the source, or past a gap for good.
+struct LineageBreak {
+  Position old_last;     // the earlier lineage is read up to this plant position
+  uint64_t lineage = 0;  // of the spans to take from now on; it may equal the earlier one
+  Position new_after;    // 0, or the plant position after which a sealed span begins
+  int64_t wall_ns = 0;
+  std::string actor;
+  std::string reason;
+
+  bool operator==(const LineageBreak&) const = default;
+};
+
+// Of the first lineage that is not complete, which is nearly always the newest.
+struct Holdings {
+  uint64_t breaks = 0;      // how many the store knows of
+  uint64_t era = 0;         // how many of them come before this lineage
+  Position applied;         // plant position; all before it is here, or has expired
+  std::vector<Range> held;  // the first few runs beyond `applied`, in order
+
+  bool operator==(const Holdings&) const = default;
+};
+
+}  // namespace weir

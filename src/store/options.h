@@ -1,0 +1,38 @@
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace weir {
+
+// Keeps series whose "key field" matches `pattern` (with * and ?) for `keep`; zero is for ever.
+struct RetentionRule {
+  std::string pattern;
+  Duration keep{};
+};
+
+struct StoreOptions {
+  std::string source;
+  std::string folder;  // the store's alone; created if missing
+
+  // The office sets both. At a plant the replicated log stands in for the journal, and sealed
+  // spans must stay as they were sent.
+  bool journal = false;
+  bool compact = false;
+
+  // Bounds on the spans that wait behind a gap. The furthest are evicted first.
+  uint64_t held_bytes_max = uint64_t{64} << 30;       // sealed, on disk
+  uint64_t held_live_bytes_max = uint64_t{64} << 20;  // in memory
+
+  // By the log time of the write; zero keeps everything. A series follows the first rule that
+  // matches it, and otherwise `retention`.
+  Duration retention{};
+  std::vector<RetentionRule> retention_rules;
+
+  // Each stored byte is read and checked this often; zero never.
+  Duration scrub_period = 168h;
+};
+
+}  // namespace weir

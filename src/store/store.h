@@ -1,0 +1,143 @@
+// One chain's history on one node, at a plant or at the office (docs/storage.md).
+//
+// The applied spans form an unbroken prefix: sealed files, then live spans in memory. Once a live
+// span closes a seal, the store merges the seal's spans into a file in the background. Spans beyond
+// a gap are held. Positions are plant positions unless they are called shown (holdings.h).
+//
+// Lives on the loop, and may be destroyed at any time; its callbacks then never run.
+#pragma once
+
+#include <functional>
+#include <span>
+
+#include "base/alarm.h"
+#include "base/environment.h"
+#include "base/metrics.h"
+#include "span/span.h"
+#include "store/options.h"
+#include "store/snapshot.h"
+
+namespace weir {
+
+enum class Verdict : uint8_t {
+  discard,  // already here or on its way to the disk, expired, or too far ahead for the space
+  apply,
+  hold,  // beyond a gap
+  fork,  // from another history
+};
+
+struct StoreStats {
+  uint64_t file_count = 0;
+  uint64_t file_bytes = 0;
+  uint64_t live_bytes = 0;
+  uint64_t held_bytes = 0;
+  uint64_t row_count = 0;  // applied and not expired, counting rewrites
+  uint64_t evicted_held_spans = 0;
+  uint64_t damaged_spans = 0;  // that wait for repair
+  DiskSpace disk;              // as of a moment ago
+};
+
+class Era;
+
+class Store {
+ public:
+  // Recovers from whatever a crash left. Blocks on the disk, so call it before the loop starts or
+  // on a lane, and then call `start` on the loop (or before it starts). A lost or unreadable file
+  // becomes a gap, so `applied` may be lower than it once was.
+  static Result<std::unique_ptr<Store>> open(Environment environment, StoreOptions options);
+  ~Store();
+  void start();
+
+  const std::string& source() const;
+
+  // `listener` runs on the loop, in a task of its own, after `applied`, `sealed` or `gaps` changed.
+  void on_change(std::function<void()> listener);
+
+  // ---- Where the chain stands ----
+
+  // With a journal, a span is applied only once it is synced, so this survives a power cut.
+  // Without one, only `sealed` does. All zero in a new store.
+  const Boundary& applied() const;
+  // `applied` as a shown position, and the position of `snapshot`: what replicas compare.
+  Position position() const;
+  Position shown(Position plant_position) const;
+  // Up to here, everything is in synced files (or has expired), and the log may be trimmed.
+  const Boundary& sealed() const;
+  // Up to here, everything has expired.
+  const Boundary& floor() const;
+  // At `applied`: what the next live span's header continues from.
+  uint64_t seal_count() const;
+  SeriesId series_count() const;
+  uint64_t lineage() const;  // 0 until the first span
+  const std::vector<Epoch>& epochs() const;
+
+  // Cheap, and shared until the store changes.
+  SnapshotPtr snapshot() const;
+
+  // The applied spans that end after `position`, oldest first. The first may begin before it.
+  // A SpanPtr stays readable (on a lane) whatever happens to the store's files.
+  std::vector<SpanPtr> spans_after(Position position, size_t count_max = SIZE_MAX) const;
+
+  // ---- At a plant ----
+
+  // The state machine adds names as it applies the log, ahead of the span that registers them.
+  // Lives as long as the store and its snapshots, and may be read from any thread.
+  Catalog& catalog();
+
+  // Applies, at once, a live span that this node made. It must begin at `applied`, unless it ends
+  // at or before it: then a peer's span came first, and this one is ignored.
+  void append(const SpanPtr& span);
+
+  // Retention leaves every span that ends after `position`. Until the first call, a store without
+  // a journal expires nothing.
+  void pin_after(Position position);
+  // The last resort on a full disk: expires the oldest file, pinned or not.
+  void evict_oldest();
+
+  // ---- At the office ----
+
+  // Whether a span of this range would add or repair anything. Lets a packet be dropped unread.
+  bool wants(Range range, SpanKind kind) const;
+
+  // Verifies untrusted `bytes` on a lane, judges them and stores them. After `apply`, `applied`
+  // has passed the span; after `hold`, a sealed span is on disk. Errors are `corrupt`, `too_new`,
+  // `invalid` (another source's), `no_space` and `io_error`. The caller bounds what is in flight.
+  void offer(SharedBytes bytes, Callback<Result<Verdict>> done);
+
+  // Whether a plant that has reached `newest` through `epochs` has a history other than the
+  // applied one. `epochs` are its last few, oldest first.
+  bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
+
+  // The ranges missing between `applied` and `newest` or the last held span, in order.
+  std::vector<Range> gaps(Position newest = {}) const;
+
+  // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
+  // none to compare (yet, or any more). A mismatch raises an alarm, and marks the file as damaged.
+  std::optional<bool> check_seal(Range range, uint64_t row_checksum);
+
+  // Durably ends the newest lineage at `facts.old_last`, which some replica must have applied, and
+  // begins the next. `breaks_before` makes the call safe to repeat: it does nothing if the store
+  // has more breaks than that. Peers learn of it through SpanExchange.
+  void start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
+  const std::vector<LineageBreak>& breaks() const;
+
+  // ---- Health ----
+
+  Holdings holdings() const;
+  // Whether a peer with these holdings has something that this store lacks.
+  bool lacks(const Holdings& peer) const;
+
+  StoreStats stats() const;
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  friend class SpanExchange;
+  struct State;
+
+  explicit Store(std::unique_ptr<State> state);
+
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir
