@@ -1,0 +1,1 @@
+weir_module(consensus weir_base)

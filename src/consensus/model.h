@@ -1,0 +1,73 @@
+// What the replicated log tells its application.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/alarm.h"
+#include "base/bytes.h"
+#include "base/ordinal.h"
+#include "base/time.h"
+#include "base/transport.h"
+
+namespace weir {
+
+// A place in one particular history. The default is the start of every history.
+struct LogMark {
+  Position position;
+  uint64_t hash = 0;  // the running hash of all entries up to and including this one
+
+  bool operator==(const LogMark&) const = default;
+};
+
+// Identical on every node.
+struct CommittedEntry {
+  Position position;
+  uint64_t hash = 0;
+  Duration log_time{};  // monotonic time, summed over all leaders; never falls
+  int64_t wall_ns = 0;  // the leader's wall clock, for people only
+  // Set on the entry that opens a leadership, as the entry at position 1 does. Random, never 0.
+  std::optional<uint64_t> epoch;
+  // What was proposed. Never null; empty on the log's own entries (openings and membership).
+  SharedBytes payload;
+};
+
+enum class LogRole : uint8_t {
+  gated,  // starting, and not yet sure that its disk holds all that it once confirmed
+  follower,
+  candidate,
+  leader,  // and has applied the opening of its epoch, and so all earlier history
+  learner,
+  stopped,  // needs a person; see the alarms
+};
+
+std::string_view name_of(LogRole role);
+
+// A voter, as the leader sees it.
+struct VoterHealth {
+  NodeName name;
+  bool reachable = false;
+  bool fit = false;        // reachable, through its gate, and with a working disk
+  bool voted_out = false;  // long dead, so that the other two can restart without it
+  Position synced;
+  Duration silent_for{};
+};
+
+struct LogStatus {
+  LogRole role = LogRole::gated;
+  NodeName leader;  // empty if none is known
+  uint64_t term = 0;
+  Position first;  // the oldest entry kept
+  Position last;
+  Position committed;
+  Position applied;
+  std::vector<NodeName> waiting_for;  // peers that the boot gate has yet to hear
+  Position floor;                     // what the gate must reach, once it has heard them
+  bool catching_up = false;           // Application::catch_up is running
+  std::vector<VoterHealth> voters;    // this node too; empty while no leader is known
+  std::vector<Alarm> alarms;
+};
+
+}  // namespace weir

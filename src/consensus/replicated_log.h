@@ -1,0 +1,85 @@
+// One node's part in a replicated log (docs/consensus.md). Everything here runs on the loop, and no
+// callback runs inside the call that caused it, so callbacks may call back in.
+#pragma once
+
+#include <memory>
+
+#include "base/environment.h"
+#include "base/metrics.h"
+#include "consensus/model.h"
+
+namespace weir {
+
+class ReplicatedLog {
+ public:
+  static constexpr size_t kPayloadBytesMax = size_t{48} << 20;
+
+  struct Options {
+    std::string folder;  // the log's own
+    // One name or three, the same on every node. A node that is not named is a learner: it gets
+    // committed entries and may propose. A dead voter is replaced by an empty node of its name.
+    std::vector<NodeName> voters;
+    std::string channel = "log";  // this, and this with "-data" added
+    // The heartbeat. An election starts after 8 to 12 silent ticks.
+    Duration tick = 50ms;
+    Duration proposal_timeout = 4s;
+    Duration vote_out_after = 60s;
+    size_t proposed_bytes_max = size_t{64} << 20;  // awaiting their outcome on this node
+    size_t cache_bytes_max = size_t{16} << 20;     // synced entries that stay in memory
+    uint64_t segment_bytes = uint64_t{16} << 20;
+  };
+
+  class Application {
+   public:
+    virtual ~Application() = default;
+
+    // Every committed entry after the snapshot, once and in order, the log's own entries included.
+    virtual void apply(const CommittedEntry& entry) = 0;
+
+    // The entries up to `target` are trimmed away. Get the state up to there or beyond from
+    // `peers` (likeliest first), durably, and report how far it reaches: entries resume after
+    // that. Nothing is applied meanwhile. After an error it is called again, perhaps with a later
+    // target, and never with entries in between, so partial progress may be kept.
+    virtual void catch_up(LogMark target, const std::vector<NodeName>& peers,
+                          Callback<Result<LogMark>> done) = 0;
+
+    virtual void role_changed(LogRole /*role*/) {}
+  };
+
+  ReplicatedLog(Environment environment, Options options, Application& application);
+  ~ReplicatedLog();
+
+  // Call once, with how far the application's durable state reaches (any committed entry).
+  void start(LogMark snapshot);
+
+  // On any node. `done` gets the position just after this node has applied the entry, which is
+  // then saved. With `unavailable` the outcome is unknown: the entry may yet be applied, whole and
+  // once. That comes at once if too much is waiting or this node is unwell. A change of leader
+  // only delays a proposal, and one node's proposals keep their order. `payload` is not empty.
+  void propose(SharedBytes payload, Callback<Result<Position>> done);
+
+  // The application's state up to `position` is durable, and peers can `catch_up` from it.
+  void trim(Position position);
+  // Back-pressure: while paused, nothing is applied. Entries wait on disk.
+  void pause_applying(bool paused);
+
+  // Starts to pass the leadership to `successor`, or if that is empty to the best fit peer.
+  // Refused if this node does not lead or there is no such fit peer.
+  Status hand_over(const NodeName& successor = {});
+  // The operator's word that a silent peer is gone: carry on with the one other. Until this node
+  // next follows or leads, one peer suffices for its gate, and a voted-out node may stand in.
+  // Writes that only the silent peer still holds are lost. Refused if nothing waits for it.
+  Status override_gate();
+
+  LogRole role() const;
+  // The newest applied entry's log time, plus the time since. Falls back when a leader changes.
+  Duration log_time() const;
+  LogStatus status() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  class Node;
+  std::unique_ptr<Node> node_;
+};
+
+}  // namespace weir
