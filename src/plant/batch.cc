@@ -1,0 +1,175 @@
+#include "plant/batch.h"
+
+#include "base/bytes.h"
+#include "plant/line_protocol.h"
+
+namespace weir {
+namespace {
+
+constexpr int kTypeBits = 3;
+constexpr size_t kRowBytesMax = 30;  // three varints
+
+char* put_varint(char* out, uint64_t value) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out++ = static_cast<char>(value);
+  return out;
+}
+
+// Each element takes at least a byte, so a forged count cannot outgrow the input.
+uint64_t read_count(ByteReader& in) {
+  const uint64_t count = in.varint();
+  if (count > in.rest().size()) in.fail();
+  return in.ok() ? count : 0;
+}
+
+std::vector<SeriesNameView> read_names(ByteReader& in) {
+  const std::string_view db = in.sized();
+  std::vector<SeriesNameView> names(read_count(in));
+  for (SeriesNameView& name : names) {
+    name = {db, in.sized(), in.sized()};
+    if (db.size() > kDatabaseBytesMax || name.key.size() + name.field.size() > kNameBytesMax) {
+      in.fail();
+    }
+  }
+  return names;
+}
+
+void read_texts(ByteReader& in, std::vector<std::string>& texts) {
+  for (uint64_t count = read_count(in); count > 0; --count) {
+    if (texts.emplace_back(in.sized()).size() > kStringBytesMax) in.fail();
+  }
+}
+
+void resize(Rows& rows, size_t size) {
+  rows.series.resize(size);
+  rows.time_ns.resize(size);
+  rows.type.resize(size);
+  rows.bits.resize(size);
+}
+
+struct Bounds {
+  uint64_t series_count;
+  uint64_t name_count;
+  uint64_t first_text;
+};
+
+// Returns the rows whose series is, for now, an index into the batch's names.
+std::vector<size_t> read_rows(ByteReader& reader, Bounds bounds, Rows& rows) {
+  ByteReader in = reader;  // a local copy stays in registers
+  const size_t first = rows.size();
+  const size_t end = first + read_count(in);
+  const uint64_t text_count = rows.texts.size() - bounds.first_text;
+  resize(rows, end);
+  std::vector<size_t> named_rows;
+  uint64_t code = 0;
+  uint64_t time_ns = 0;
+  for (size_t row = first; row < end; ++row) {
+    const uint64_t head = in.varint();
+    const auto type = static_cast<ValueType>(head & ((1 << kTypeBits) - 1));
+    code += unzigzag(head >> kTypeBits);
+    time_ns += unzigzag(in.varint());
+    uint64_t bits = type == ValueType::float64 ? in.fixed<uint64_t>() : in.varint();
+    if (type == ValueType::integer) {
+      bits = unzigzag(bits);
+    } else if (type == ValueType::string) {
+      if (bits >= text_count) in.fail();
+      bits += bounds.first_text;
+    } else if (type > ValueType::string || (type == ValueType::boolean && bits > 1)) {
+      in.fail();
+    }
+    const bool named = (code & 1) != 0;
+    if (named) named_rows.push_back(row);
+    if (code >> 1 >= (named ? bounds.name_count : bounds.series_count)) in.fail();
+    rows.series[row] = static_cast<SeriesId>(code >> 1);
+    rows.time_ns[row] = static_cast<int64_t>(time_ns);
+    rows.type[row] = type;
+    rows.bits[row] = bits;
+  }
+  reader = in;
+  return named_rows;
+}
+
+}  // namespace
+
+SeriesRef BatchWriter::name(std::string_view key, std::string_view field) {
+  const auto [entry, added] =
+      name_indexes_.try_emplace({std::string(key), std::string(field)}, name_indexes_.size());
+  if (added) {
+    ByteWriter out(names_);
+    out.sized(key);
+    out.sized(field);
+    name_bytes_ += db_.size() + key.size() + field.size();
+  }
+  return {entry->second << 1 | 1};
+}
+
+bool BatchWriter::has_name(std::string_view key, std::string_view field) const {
+  return name_indexes_.contains({std::string(key), std::string(field)});
+}
+
+void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits) {
+  if (rows_.size() - rows_size_ < kRowBytesMax) rows_.resize(rows_.size() * 2 + 16'384);
+  char* out = rows_.data() + rows_size_;
+  const uint64_t step = zigzag(static_cast<int64_t>(series.code - last_code_));
+  out = put_varint(out, step << kTypeBits | static_cast<uint64_t>(type));
+  out = put_varint(out, zigzag(static_cast<int64_t>(time_ns - last_time_ns_)));
+  if (type == ValueType::float64) {
+    std::memcpy(out, &bits, sizeof bits);
+    out += sizeof bits;
+  } else {
+    out = put_varint(out, type == ValueType::integer ? zigzag(static_cast<int64_t>(bits)) : bits);
+  }
+  rows_size_ = out - rows_.data();
+  last_code_ = series.code;
+  last_time_ns_ = time_ns;
+  ++row_count_;
+}
+
+void BatchWriter::add_text(SeriesRef series, int64_t time_ns, std::string_view text) {
+  const auto [entry, added] =
+      text_indexes_.try_emplace(absl::string_view(text.data(), text.size()), text_indexes_.size());
+  if (added) ByteWriter(texts_).sized(text);
+  add(series, time_ns, ValueType::string, entry->second);
+}
+
+void BatchWriter::append_to(std::string& out) const {
+  out.reserve(out.size() + db_.size() + names_.size() + texts_.size() + rows_size_ + 40);
+  ByteWriter writer(out);
+  writer.sized(db_);
+  writer.varint(name_indexes_.size());
+  writer.raw(names_);
+  writer.varint(text_indexes_.size());
+  writer.raw(texts_);
+  writer.varint(row_count_);
+  writer.raw({rows_.data(), rows_size_});
+}
+
+Status apply_batch(std::string_view batch, SeriesTable& series, Rows& rows,
+                   std::vector<NamedSeries>& registered) {
+  const size_t first_row = rows.size();
+  const size_t first_text = rows.texts.size();
+  SeriesId series_count = series.series_count();
+
+  ByteReader in(batch);
+  const std::vector<SeriesNameView> names = read_names(in);
+  read_texts(in, rows.texts);
+  const std::vector<size_t> named_rows =
+      read_rows(in, {series_count, names.size(), first_text}, rows);
+  if (!in.finished()) {
+    resize(rows, first_row);
+    rows.texts.resize(first_text);
+    return corrupt("malformed batch of {} bytes", batch.size());
+  }
+
+  std::vector<SeriesId> ids;
+  ids.reserve(names.size());
+  for (const SeriesNameView& name : names) {
+    if (ids.emplace_back(series.add(name)) < series_count) continue;
+    registered.push_back(
+        {series_count++, {std::string(name.db), std::string(name.key), std::string(name.field)}});
+  }
+  for (const size_t row : named_rows) rows.series[row] = ids[rows.series[row]];
+  return ok();
+}
+
+}  // namespace weir

@@ -1,0 +1,60 @@
+// The samples of one write request, as they travel in the log (docs/formats/plant-log.md).
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/status.h"
+#include "plant/series_table.h"
+#include "span/header.h"
+
+namespace weir {
+
+inline constexpr size_t kDatabaseBytesMax = 255;
+
+// A series within one batch: by its id, or by a name that the batch carries.
+struct SeriesRef {
+  static SeriesRef by_id(SeriesId id) { return {uint64_t{id} << 1}; }
+  uint64_t code = 0;
+};
+
+class BatchWriter {
+ public:
+  explicit BatchWriter(std::string_view db) : db_(db) {}
+
+  // `key` is canonical, and `field` unescaped. A repeated name is carried once.
+  SeriesRef name(std::string_view key, std::string_view field);
+  bool has_name(std::string_view key, std::string_view field) const;
+  // For any type but string.
+  void add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits);
+  void add_text(SeriesRef series, int64_t time_ns, std::string_view text);
+
+  uint64_t row_count() const { return row_count_; }
+  uint64_t name_count() const { return name_indexes_.size(); }
+  uint64_t name_bytes() const { return name_bytes_; }
+
+  void append_to(std::string& out) const;
+
+ private:
+  std::string db_;
+  absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
+  absl::flat_hash_map<std::string, uint64_t> text_indexes_;
+  std::string names_;
+  std::string texts_;
+  std::string rows_;  // grown ahead of `rows_size_`
+  size_t rows_size_ = 0;
+  uint64_t row_count_ = 0;
+  uint64_t name_bytes_ = 0;
+  uint64_t last_code_ = 0;
+  uint64_t last_time_ns_ = 0;
+};
+
+// Appends a batch's samples to `rows`, without positions. Names that `series` does not know yet are
+// added to it and to `registered`. A malformed batch is `corrupt`, and changes nothing.
+Status apply_batch(std::string_view batch, SeriesTable& series, Rows& rows,
+                   std::vector<NamedSeries>& registered);
+
+}  // namespace weir

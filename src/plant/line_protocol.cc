@@ -1,0 +1,252 @@
+#include "plant/line_protocol.h"
+
+#include <fast_float/fast_float.h>
+
+#include <algorithm>
+#include <bit>
+#include <boost/locale/utf.hpp>
+#include <charconv>
+#include <cmath>
+#include <cstring>
+
+#include "span/series_key.h"
+
+namespace weir {
+namespace {
+
+const char* find_byte(const char* from, const char* end, char wanted) {
+  const void* found = std::memchr(from, wanted, end - from);
+  return found != nullptr ? static_cast<const char*>(found) : end;
+}
+
+bool ends_value(char c) { return c == ',' || c == ' ' || c == '\n' || c == '\r'; }
+
+template <class Integer>
+const char* read_integer(std::string_view digits, uint64_t& bits) {
+  Integer value = 0;
+  const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+  if (error == std::errc::result_out_of_range) return "integer out of range";
+  if (error != std::errc() || end != digits.end()) return "invalid number";
+  bits = static_cast<uint64_t>(value);
+  return nullptr;
+}
+
+const char* read_boolean(std::string_view word, uint64_t& bits) {
+  bits = word == "t" || word == "T" || word == "true" || word == "True" || word == "TRUE";
+  const bool is_false =
+      word == "f" || word == "F" || word == "false" || word == "False" || word == "FALSE";
+  return bits != 0 || is_false ? nullptr : "invalid boolean (a string needs double quotes)";
+}
+
+// Any value but a float or a string.
+const char* read_word(std::string_view word, Line::Field& field) {
+  if (word.empty()) return "missing field value";
+  if (word.front() >= 'A') {
+    field.type = ValueType::boolean;
+    return read_boolean(word, field.bits);
+  }
+  const std::string_view digits = word.substr(0, word.size() - 1);
+  if (word.back() == 'i') {
+    field.type = ValueType::integer;
+    return read_integer<int64_t>(digits, field.bits);
+  }
+  field.type = ValueType::unsigned_integer;
+  return word.back() == 'u' ? read_integer<uint64_t>(digits, field.bits) : "invalid number";
+}
+
+}  // namespace
+
+Result<int64_t> parse_precision(std::string_view text) {
+  if (text.empty() || text == "n" || text == "ns") return 1;
+  if (text == "u" || text == "us" || text == "µ") return 1'000;
+  if (text == "ms") return 1'000'000;
+  if (text == "s") return 1'000'000'000;
+  if (text == "m") return 60'000'000'000;
+  if (text == "h") return 3'600'000'000'000;
+  return invalid("unknown precision: use ns, us, ms, s, m or h");
+}
+
+LineReader::LineReader(std::string_view body, int64_t unit_ns, int64_t now_ns)
+    : at_(body.data()),
+      end_(body.data() + body.size()),
+      unit_ns_(unit_ns),
+      default_time_ns_(now_ns - now_ns % unit_ns) {}
+
+bool LineReader::next(Line& line) {
+  if (!skip_to_content()) return false;
+  const char* start = at_;
+  line.number = number_;
+  line.fault = read_line(line);
+  if (line.fault != nullptr) skip_remaining_strings();
+  line.source = {start, line_end_};
+  if (line.source.size() > kLineBytesMax) line.fault = "line longer than 1 MiB";
+  at_ = line_end_;
+  return true;
+}
+
+bool LineReader::skip_to_content() {
+  for (; at_ != end_; ++at_) {
+    if (*at_ == '#') {
+      at_ = find_byte(at_, end_, '\n') - 1;
+    } else if (*at_ == '\n') {
+      ++number_;
+    } else if (*at_ != ' ' && *at_ != '\t' && *at_ != '\r' && *at_ != '\0') {
+      break;
+    }
+  }
+  if (at_ == end_) return false;
+  find_line_end();
+  return true;
+}
+
+void LineReader::find_line_end() { line_end_ = find_byte(at_, end_, '\n'); }
+
+void LineReader::skip_blanks() {
+  while (at_ != line_end_ && (*at_ == ' ' || *at_ == '\t' || *at_ == '\r')) ++at_;
+}
+
+bool LineReader::at_line_end() const { return at_ == line_end_; }
+
+const char* LineReader::read_line(Line& line) {
+  if (const char* fault = read_key(line)) return fault;
+  line.fields.clear();
+  const char* start = at_;
+  while (true) {
+    if (const char* fault = read_field(line.fields.emplace_back())) return fault;
+    if (static_cast<size_t>(at_ - start) > kLineBytesMax) return "line longer than 1 MiB";
+    if (at_line_end() || *at_ != ',') return read_time(line.time_ns);
+    ++at_;
+  }
+}
+
+const char* LineReader::read_key(Line& line) {
+  const char* space = find_byte(at_, line_end_, ' ');
+  while (space != line_end_ && space[-1] == '\\') space = find_byte(space + 1, line_end_, ' ');
+  line.key = {at_, space};
+  at_ = space;
+  skip_blanks();
+  return at_line_end() ? "missing fields" : nullptr;
+}
+
+const char* LineReader::read_field(Line::Field& field) {
+  const char* name = at_;
+  const char* cursor = at_;
+  for (; cursor != line_end_ && *cursor != '='; ++cursor) {
+    if (*cursor == ',' || *cursor == ' ') break;
+    if (*cursor == '\\' && cursor + 1 != line_end_) {
+      field.name_has_escapes = true;
+      ++cursor;
+    }
+  }
+  if (cursor == line_end_ || *cursor != '=') return "invalid field format: expected name=value";
+  if (cursor == name) return "missing field key";
+  field.name = {name, cursor};
+  at_ = cursor + 1;
+  if (!at_line_end() && *at_ == '"') return read_string(field);
+
+  double number = 0;
+  const auto [number_end, error] = fast_float::from_chars(at_, line_end_, number);
+  if (error == std::errc() && (number_end == line_end_ || ends_value(*number_end))) {
+    field.bits = std::bit_cast<uint64_t>(number);
+    at_ = number_end;
+    return std::isfinite(number) ? nullptr : "invalid number: not finite";
+  }
+  const char* word = at_;
+  at_ = std::find_if(number_end, line_end_, ends_value);
+  return read_word({word, at_}, field);
+}
+
+// A string may hold newlines. One that does not close properly is taken to end with its first
+// physical line, so that a stray quote costs no other line.
+const char* LineReader::read_string(Line::Field& field) {
+  const char* text = at_ + 1;
+  const char* quote = text;
+  size_t escapes = 0;
+  for (; quote != end_ && *quote != '"'; ++quote) {
+    if (*quote == '\\' && quote + 1 != end_) {
+      ++quote;
+      escapes += *quote == '"' || *quote == '\\';
+    }
+  }
+  if (quote == end_ || (quote + 1 != end_ && !ends_value(quote[1]))) {
+    at_ = line_end_;
+    return "unbalanced quotes";
+  }
+  field.type = ValueType::string;
+  field.text = {text, quote};
+  at_ = quote + 1;
+  if (at_ > line_end_) {
+    number_ += std::count(text, quote, '\n');
+    find_line_end();
+  }
+  if (field.text.size() - escapes > kStringBytesMax) return "string longer than 64 KiB";
+  return is_utf8(field.text) ? nullptr : "string is not UTF-8";
+}
+
+const char* LineReader::read_time(int64_t& time_ns) {
+  skip_blanks();
+  if (at_line_end()) {
+    time_ns = default_time_ns_;
+    return nullptr;
+  }
+  int64_t units = 0;
+  const auto [end, error] = std::from_chars(at_, line_end_, units);
+  if (error == std::errc::invalid_argument) return "bad timestamp";
+  at_ = end;
+  skip_blanks();
+  if (!at_line_end()) return "bad timestamp";
+  // As in InfluxDB, the ends of the range are kept free to mean "no limit".
+  const bool fits = error == std::errc() && !__builtin_mul_overflow(units, unit_ns_, &time_ns) &&
+                    time_ns > INT64_MIN + 1 && time_ns < INT64_MAX;
+  return fits ? nullptr : "time outside the years 1677 to 2262 (check the precision)";
+}
+
+// What a bad line's strings hold must not be read as further lines.
+void LineReader::skip_remaining_strings() {
+  while (true) {
+    const size_t opening = std::string_view(at_, line_end_).find("=\"");
+    if (opening == std::string_view::npos) return;
+    at_ += opening + 1;
+    Line::Field ignored;
+    read_string(ignored);
+  }
+}
+
+Result<std::string> canonical_key(std::string_view key) {
+  if (key.size() > kNameBytesMax) return invalid("key longer than {} bytes", kNameBytesMax);
+  if (!is_utf8(key)) return invalid("key is not UTF-8");
+  KeyParts parts = split_key(key);
+  if (parts.measurement.empty()) return invalid("missing measurement");
+  std::sort(parts.tags.begin(), parts.tags.end());
+  for (size_t i = 0; i < parts.tags.size(); ++i) {
+    const Tag& tag = parts.tags[i];
+    if (tag.name.empty()) return invalid("missing tag key");
+    if (tag.value.empty()) return invalid("missing tag value");
+    if (i > 0 && tag.name == parts.tags[i - 1].name) return invalid("duplicate tags");
+  }
+  std::string sorted = build_key(std::move(parts));
+  // Sorting changes no length, but a stray comma or an unescaped '=' in a value does.
+  if (sorted.size() != key.size()) return invalid("invalid tag format");
+  return sorted;
+}
+
+std::string unescape_string(std::string_view text) {
+  std::string plain;
+  plain.reserve(text.size());
+  for (size_t i = 0; i < text.size(); ++i) {
+    if (text[i] == '\\' && i + 1 < text.size() && (text[i + 1] == '"' || text[i + 1] == '\\')) ++i;
+    plain.push_back(text[i]);
+  }
+  return plain;
+}
+
+bool is_utf8(std::string_view text) {
+  namespace utf = boost::locale::utf;
+  for (const char* at = text.begin(); at != text.end();) {
+    const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());
+    if (point == utf::illegal || point == utf::incomplete) return false;
+  }
+  return true;
+}
+
+}  // namespace weir

@@ -1,0 +1,153 @@
+#include "plant/write_request.h"
+
+#include <boost/locale/encoding_utf.hpp>
+
+#include "plant/line_protocol.h"
+#include "span/series_key.h"
+
+namespace weir {
+namespace {
+
+constexpr int kLinesPerLock = 256;
+constexpr uint64_t kRefusalsNamedMax = 10;
+constexpr size_t kExcerptBytesMax = 120;
+
+class RequestParser {
+ public:
+  RequestParser(const WriteOptions& options, SeriesTable& series)
+      : options_(options), series_(series), parsed_{BatchWriter(options.db)} {}
+
+  Result<ParsedWrite> parse(std::string_view body) && {
+    LineReader lines(body, options_.unit_ns, options_.now_ns);
+    for (bool more = true; more;) {
+      more = parse_some(lines);
+      if (too_many_names_) {
+        return too_large("the names of one request's new series may take {} MiB",
+                         kNewNameBytesMax >> 20);
+      }
+      for (const auto& [id, name] : aliases_)
+        series_.add_alias({name.db, name.key, name.field}, id);
+      aliases_.clear();
+    }
+    return std::move(parsed_);
+  }
+
+ private:
+  bool parse_some(LineReader& lines) {
+    SeriesTable::Reader known(series_);
+    for (int count = 0; count < kLinesPerLock && !too_many_names_; ++count) {
+      if (!lines.next(line_)) return false;
+      if (line_.fault != nullptr) {
+        refuse(line_.fault);
+      } else if (find_as_spelled(known)) {
+        add_rows();
+      } else if (const Status resolved = resolve(known); resolved.ok()) {
+        add_rows();
+      } else {
+        refuse(message_of(resolved));
+      }
+    }
+    return true;
+  }
+
+  bool find_as_spelled(SeriesTable::Reader& known) {
+    refs_.clear();
+    for (const Line::Field& field : line_.fields) {
+      const std::optional<SeriesId> id = known.find({options_.db, line_.key, name_of(field)});
+      if (!id) return false;
+      refs_.push_back(SeriesRef::by_id(*id));
+    }
+    return true;
+  }
+
+  // For a line with a new series, or a new spelling of one. A refused line names nothing.
+  Status resolve(SeriesTable::Reader& known) {
+    WEIR_ASSIGN(const std::string key, canonical_key(line_.key));
+    WEIR_TRY(check_new_names(known, key));
+    refs_.clear();
+    for (const Line::Field& field : line_.fields) {
+      const std::string_view name = name_of(field);
+      const std::optional<SeriesId> id = known.find({options_.db, key, name});
+      refs_.push_back(id ? SeriesRef::by_id(*id) : parsed_.batch.name(key, name));
+      if (id && key != line_.key && aliases_.size() < kLinesPerLock) {
+        aliases_.push_back(
+            {*id, {std::string(options_.db), std::string(line_.key), std::string(name)}});
+      }
+    }
+    return ok();
+  }
+
+  Status check_new_names(SeriesTable::Reader& known, std::string_view key) {
+    uint64_t count = parsed_.batch.name_count();
+    uint64_t bytes = parsed_.batch.name_bytes();
+    for (const Line::Field& field : line_.fields) {
+      const SeriesNameView name{options_.db, key, name_of(field)};
+      if (key.size() + name.field.size() > kNameBytesMax) {
+        return invalid("key and field longer than {} bytes", kNameBytesMax);
+      }
+      if (!is_utf8(name.field)) return invalid("field key is not UTF-8");
+      if (known.find(name) || parsed_.batch.has_name(key, name.field)) continue;
+      ++count;
+      bytes += name.bytes();
+      if (known.series_count() + count > options_.series_max) {
+        return invalid("the plant has reached its limit of {} series", options_.series_max);
+      }
+      too_many_names_ = bytes > kNewNameBytesMax;
+      if (too_many_names_ || known.name_bytes() + bytes > options_.name_bytes_max) {
+        return invalid("series names have reached their limit of {} bytes",
+                       options_.name_bytes_max);
+      }
+    }
+    return ok();
+  }
+
+  // Valid until the next call.
+  std::string_view name_of(const Line::Field& field) {
+    if (!field.name_has_escapes) return field.name;
+    unescaped_name_ = unescape_name(field.name);
+    return unescaped_name_;
+  }
+
+  void add_rows() {
+    for (size_t i = 0; i < refs_.size(); ++i) {
+      const Line::Field& field = line_.fields[i];
+      if (field.type != ValueType::string) {
+        parsed_.batch.add(refs_[i], line_.time_ns, field.type, field.bits);
+      } else if (field.text.find('\\') == std::string_view::npos) {
+        parsed_.batch.add_text(refs_[i], line_.time_ns, field.text);
+      } else {
+        parsed_.batch.add_text(refs_[i], line_.time_ns, unescape_string(field.text));
+      }
+    }
+  }
+
+  void refuse(std::string_view cause) {
+    if (++parsed_.refused_lines > kRefusalsNamedMax) return;
+    const std::string_view start = line_.source.substr(0, kExcerptBytesMax);
+    fmt::format_to(std::back_inserter(parsed_.refusals), "{}unable to parse '{}{}' (line {}): {}",
+                   parsed_.refusals.empty() ? "" : "\n",
+                   boost::locale::conv::utf_to_utf<char>(start.begin(), start.end()),
+                   start.size() < line_.source.size() ? "..." : "", line_.number, cause);
+  }
+
+  const WriteOptions& options_;
+  SeriesTable& series_;
+  ParsedWrite parsed_;
+  Line line_;
+  std::vector<SeriesRef> refs_;  // of `line_`'s fields
+  std::vector<NamedSeries> aliases_;
+  std::string unescaped_name_;
+  bool too_many_names_ = false;
+};
+
+}  // namespace
+
+Result<ParsedWrite> parse_write(std::string_view body, const WriteOptions& options,
+                                SeriesTable& series) {
+  if (options.db.size() > kDatabaseBytesMax || !is_utf8(options.db)) {
+    return invalid("a database's name is UTF-8 of at most {} bytes", kDatabaseBytesMax);
+  }
+  return RequestParser(options, series).parse(body);
+}
+
+}  // namespace weir

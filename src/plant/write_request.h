@@ -1,0 +1,35 @@
+// Turns the body of a write request into a batch. Runs on the thread that received it.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "plant/batch.h"
+#include "plant/series_table.h"
+
+namespace weir {
+
+struct WriteOptions {
+  std::string_view db;
+  int64_t unit_ns = 1;
+  int64_t now_ns = 0;
+  // Lines that would take the plant past these are refused. Requests that are in flight together
+  // do not see each other's new series.
+  uint64_t series_max = 1'000'000;
+  uint64_t name_bytes_max = uint64_t{256} << 20;
+};
+
+// Of the series that one request may introduce. A short line can name many long series.
+inline constexpr uint64_t kNewNameBytesMax = uint64_t{32} << 20;
+
+struct ParsedWrite {
+  BatchWriter batch;  // the good lines
+  uint64_t refused_lines = 0;
+  std::string refusals;  // line and cause of the first few, as valid UTF-8
+};
+
+// Fails only if nothing of the request can be kept, for a reason other than its lines.
+Result<ParsedWrite> parse_write(std::string_view body, const WriteOptions& options,
+                                SeriesTable& series);
+
+}  // namespace weir
