@@ -30,27 +30,16 @@ struct SourceLocation {
 struct SourceStatus {
   std::string state = "live";  // live, repairing, halted, silent or forked
   std::optional<double> lag_s;
-  Position newest;  // the highest position heard of
+  Position newest;  // the highest shown position heard of
   // A plant wall time such that the pinned history has everything saved before it. That is the
   // time of the last boundary, or of a later heartbeat that named no newer position. Absent if
   // nothing has been heard.
   std::optional<int64_t> complete_through_ns;
 };
 
-// One unbroken history of a source.
-struct PinnedLineage {
-  std::shared_ptr<const Snapshot> snapshot;
-  // Of every lineage but the first: the office's wall time when it was accepted, by whom and why.
-  int64_t accepted_ns = 0;
-  std::string actor;
-  std::string reason;
-};
-
 struct PinnedSource {
   SourceStatus status;
-  // Oldest first; the last is the current one, and wins where two hold the same series and time.
-  // Empty for a source that has never spoken.
-  std::vector<PinnedLineage> lineages;
+  std::shared_ptr<const Snapshot> snapshot;  // never null; a new store's if nothing has arrived
 };
 
 // Every method runs on the loop.
