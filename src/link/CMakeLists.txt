@@ -1,0 +1,1 @@
+weir_module(link weir_store weir_span weir_base PkgConfig::isal PkgConfig::sodium CURL::libcurl)

@@ -1,0 +1,33 @@
+// What the operator asks of the link: the settings `budget.*` and `link.*` (docs/link.md).
+#pragma once
+
+#include "base/settings.h"
+
+namespace weir {
+
+struct Budget {
+  double loss = 0.002;  // share of files
+  double burst = 5;     // mean length of a run of lost files
+  Duration outage = 8h;
+  Duration catch_up = 10min;
+
+  double link_mbit = 1000;
+  double link_share = 0.5;
+  double files_per_hour = 50'000;
+  uint64_t file_bytes_max = 64 << 20;
+
+  // An error names the setting, and its allowed range.
+  static Result<Budget> from(const Settings& settings);
+
+  // The time between files.
+  Duration tick() const;
+  // What files of the allowed size and number can carry, at most.
+  double link_bytes_per_s() const;
+
+  // A plant closes a seal no later than this after the first boundary in it, even if it has gone
+  // idle since, and sooner if its live spans reach `seal_bytes_max`.
+  Duration seal_interval() const;
+  static constexpr uint64_t seal_bytes_max = 96 << 20;
+};
+
+}  // namespace weir
