@@ -1,0 +1,1 @@
+weir_module(demo weir_base)
