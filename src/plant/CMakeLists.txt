@@ -1,1 +1,1 @@
-weir_module(plant weir_span absl::flat_hash_map absl::flat_hash_set absl::synchronization)
+weir_module(plant weir_store weir_consensus)

@@ -22,10 +22,10 @@ uint64_t read_count(ByteReader& in) {
   return in.ok() ? count : 0;
 }
 
-std::vector<SeriesNameView> read_names(ByteReader& in) {
+std::vector<SeriesView> read_names(ByteReader& in) {
   const std::string_view db = in.sized();
-  std::vector<SeriesNameView> names(read_count(in));
-  for (SeriesNameView& name : names) {
+  std::vector<SeriesView> names(read_count(in));
+  for (SeriesView& name : names) {
     name = {db, in.sized(), in.sized()};
     if (db.size() > kDatabaseBytesMax || name.key.size() + name.field.size() > kNameBytesMax) {
       in.fail();
@@ -144,14 +144,12 @@ void BatchWriter::append_to(std::string& out) const {
   writer.raw({rows_.data(), rows_size_});
 }
 
-Status apply_batch(std::string_view batch, SeriesTable& series, Rows& rows,
-                   std::vector<NamedSeries>& registered) {
+Status apply_batch(std::string_view batch, Catalog& catalog, SeriesId& series_count, Rows& rows) {
   const size_t first_row = rows.size();
   const size_t first_text = rows.texts.size();
-  SeriesId series_count = series.series_count();
 
   ByteReader in(batch);
-  const std::vector<SeriesNameView> names = read_names(in);
+  const std::vector<SeriesView> names = read_names(in);
   read_texts(in, rows.texts);
   const std::vector<size_t> named_rows =
       read_rows(in, {series_count, names.size(), first_text}, rows);
@@ -163,10 +161,8 @@ Status apply_batch(std::string_view batch, SeriesTable& series, Rows& rows,
 
   std::vector<SeriesId> ids;
   ids.reserve(names.size());
-  for (const SeriesNameView& name : names) {
-    if (ids.emplace_back(series.add(name)) < series_count) continue;
-    registered.push_back(
-        {series_count++, {std::string(name.db), std::string(name.key), std::string(name.field)}});
+  for (const SeriesView& name : names) {
+    series_count = std::max(series_count, ids.emplace_back(catalog.add(name)) + 1);
   }
   for (const size_t row : named_rows) rows.series[row] = ids[rows.series[row]];
   return ok();

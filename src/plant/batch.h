@@ -5,11 +5,9 @@
 
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "base/status.h"
-#include "plant/series_table.h"
-#include "span/header.h"
+#include "store/catalog.h"
 
 namespace weir {
 
@@ -52,9 +50,9 @@ class BatchWriter {
   uint64_t last_time_ns_ = 0;
 };
 
-// Appends a batch's samples to `rows`, without positions. Names that `series` does not know yet are
-// added to it and to `registered`. A malformed batch is `corrupt`, and changes nothing.
-Status apply_batch(std::string_view batch, SeriesTable& series, Rows& rows,
-                   std::vector<NamedSeries>& registered);
+// Appends a batch's samples to `rows`, without positions. The log has registered `series_count`
+// series so far; further ones are counted there, and added to `catalog` unless it is ahead. A
+// malformed batch is `corrupt`, and changes nothing.
+Status apply_batch(std::string_view batch, Catalog& catalog, SeriesId& series_count, Rows& rows);
 
 }  // namespace weir

@@ -8,52 +8,47 @@
 namespace weir {
 namespace {
 
-constexpr int kLinesPerLock = 256;
 constexpr uint64_t kRefusalsNamedMax = 10;
 constexpr size_t kExcerptBytesMax = 120;
 
 class RequestParser {
  public:
-  RequestParser(const WriteOptions& options, SeriesTable& series)
-      : options_(options), series_(series), parsed_{BatchWriter(options.db)} {}
+  RequestParser(const WriteOptions& options, const Catalog& catalog, Spellings& spellings)
+      : options_(options),
+        catalog_(catalog),
+        spellings_(spellings),
+        finder_(catalog, spellings),
+        parsed_{BatchWriter(options.db)} {}
 
   Result<ParsedWrite> parse(std::string_view body) && {
-    LineReader lines(body, options_.unit_ns, options_.now_ns);
-    for (bool more = true; more;) {
-      more = parse_some(lines);
-      if (too_many_names_) {
-        return too_large("the names of one request's new series may take {} MiB",
-                         kNewNameBytesMax >> 20);
+    for (LineReader lines(body, options_.unit_ns, options_.now_ns); lines.next(line_);) {
+      if (line_.fault != nullptr) {
+        refuse(line_.fault);
+      } else if (find_as_spelled()) {
+        add_rows();
+      } else {
+        WEIR_TRY(take_unfamiliar_line());
       }
-      for (const auto& [id, name] : aliases_)
-        series_.add_alias({name.db, name.key, name.field}, id);
-      aliases_.clear();
     }
     return std::move(parsed_);
   }
 
  private:
-  bool parse_some(LineReader& lines) {
-    SeriesTable::Reader known(series_);
-    for (int count = 0; count < kLinesPerLock && !too_many_names_; ++count) {
-      if (!lines.next(line_)) return false;
-      if (line_.fault != nullptr) {
-        refuse(line_.fault);
-      } else if (find_as_spelled(known)) {
-        add_rows();
-      } else if (const Status resolved = resolve(known); resolved.ok()) {
-        add_rows();
-      } else {
-        refuse(message_of(resolved));
-      }
+  Status take_unfamiliar_line() {
+    Status resolved = resolve();
+    if (absl::IsOutOfRange(resolved)) return resolved;
+    if (resolved.ok()) {
+      add_rows();
+    } else {
+      refuse(message_of(resolved));
     }
-    return true;
+    return ok();
   }
 
-  bool find_as_spelled(SeriesTable::Reader& known) {
+  bool find_as_spelled() {
     refs_.clear();
     for (const Line::Field& field : line_.fields) {
-      const std::optional<SeriesId> id = known.find({options_.db, line_.key, name_of(field)});
+      const std::optional<SeriesId> id = finder_.find({options_.db, line_.key, name_of(field)});
       if (!id) return false;
       refs_.push_back(SeriesRef::by_id(*id));
     }
@@ -61,42 +56,39 @@ class RequestParser {
   }
 
   // For a line with a new series, or a new spelling of one. A refused line names nothing.
-  Status resolve(SeriesTable::Reader& known) {
+  Status resolve() {
     WEIR_ASSIGN(const std::string key, canonical_key(line_.key));
-    WEIR_TRY(check_new_names(known, key));
+    WEIR_TRY(check_new_names(key));
     refs_.clear();
     for (const Line::Field& field : line_.fields) {
       const std::string_view name = name_of(field);
-      const std::optional<SeriesId> id = known.find({options_.db, key, name});
+      const std::optional<SeriesId> id = catalog_.find({options_.db, key, name});
       refs_.push_back(id ? SeriesRef::by_id(*id) : parsed_.batch.name(key, name));
-      if (id && key != line_.key && aliases_.size() < kLinesPerLock) {
-        aliases_.push_back(
-            {*id, {std::string(options_.db), std::string(line_.key), std::string(name)}});
-      }
+      if (id && key != line_.key) spellings_.add({options_.db, line_.key, name}, *id);
     }
     return ok();
   }
 
-  Status check_new_names(SeriesTable::Reader& known, std::string_view key) {
+  Status check_new_names(std::string_view key) {
     uint64_t count = parsed_.batch.name_count();
     uint64_t bytes = parsed_.batch.name_bytes();
     for (const Line::Field& field : line_.fields) {
-      const SeriesNameView name{options_.db, key, name_of(field)};
+      const SeriesView name{options_.db, key, name_of(field)};
       if (key.size() + name.field.size() > kNameBytesMax) {
         return invalid("key and field longer than {} bytes", kNameBytesMax);
       }
       if (!is_utf8(name.field)) return invalid("field key is not UTF-8");
-      if (known.find(name) || parsed_.batch.has_name(key, name.field)) continue;
+      if (catalog_.find(name) || parsed_.batch.has_name(key, name.field)) continue;
       ++count;
       bytes += name.bytes();
-      if (known.series_count() + count > options_.series_max) {
+      if (catalog_.size() + count > options_.series_max) {
         return invalid("the plant has reached its limit of {} series", options_.series_max);
       }
-      too_many_names_ = bytes > kNewNameBytesMax;
-      if (too_many_names_ || known.name_bytes() + bytes > options_.name_bytes_max) {
-        return invalid("series names have reached their limit of {} bytes",
-                       options_.name_bytes_max);
+      if (bytes > kNewNameBytesMax) {
+        return too_large("one request's new series may have {} MiB of names",
+                         kNewNameBytesMax >> 20);
       }
+      if (bytes > options_.name_bytes_left) return invalid("the plant has no room for more names");
     }
     return ok();
   }
@@ -131,23 +123,23 @@ class RequestParser {
   }
 
   const WriteOptions& options_;
-  SeriesTable& series_;
+  const Catalog& catalog_;
+  Spellings& spellings_;
+  SeriesFinder finder_;
   ParsedWrite parsed_;
   Line line_;
   std::vector<SeriesRef> refs_;  // of `line_`'s fields
-  std::vector<NamedSeries> aliases_;
   std::string unescaped_name_;
-  bool too_many_names_ = false;
 };
 
 }  // namespace
 
 Result<ParsedWrite> parse_write(std::string_view body, const WriteOptions& options,
-                                SeriesTable& series) {
+                                const Catalog& catalog, Spellings& spellings) {
   if (options.db.size() > kDatabaseBytesMax || !is_utf8(options.db)) {
     return invalid("a database's name is UTF-8 of at most {} bytes", kDatabaseBytesMax);
   }
-  return RequestParser(options, series).parse(body);
+  return RequestParser(options, catalog, spellings).parse(body);
 }
 
 }  // namespace weir

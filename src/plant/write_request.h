@@ -5,7 +5,7 @@
 #include <string_view>
 
 #include "plant/batch.h"
-#include "plant/series_table.h"
+#include "plant/series_finder.h"
 
 namespace weir {
 
@@ -16,7 +16,7 @@ struct WriteOptions {
   // Lines that would take the plant past these are refused. Requests that are in flight together
   // do not see each other's new series.
   uint64_t series_max = 1'000'000;
-  uint64_t name_bytes_max = uint64_t{256} << 20;
+  uint64_t name_bytes_left = uint64_t{256} << 20;
 };
 
 // Of the series that one request may introduce. A short line can name many long series.
@@ -30,6 +30,6 @@ struct ParsedWrite {
 
 // Fails only if nothing of the request can be kept, for a reason other than its lines.
 Result<ParsedWrite> parse_write(std::string_view body, const WriteOptions& options,
-                                SeriesTable& series);
+                                const Catalog& catalog, Spellings& spellings);
 
 }  // namespace weir

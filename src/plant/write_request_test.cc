@@ -19,15 +19,15 @@ class Write : public testing::Test {
  protected:
   // The samples that `body` stores, each as "db|key|field time type value".
   std::vector<std::string> write(std::string_view body) {
-    const ParsedWrite parsed = parse_write(body, options, series).value();
+    const ParsedWrite parsed = parse_write(body, options, catalog, spellings).value();
     refusals = parsed.refusals;
     batch.clear();
     parsed.batch.append_to(batch);
     Rows rows;
-    EXPECT_EQ(apply_batch(batch, series, rows, names), ok());
+    EXPECT_EQ(apply_batch(batch, catalog, series_count, rows), ok());
     std::vector<std::string> samples;
     for (size_t row = 0; row < rows.size(); ++row) {
-      const SeriesName& name = names.at(rows.series[row]).name;
+      const SeriesView name = catalog.name(rows.series[row]);
       samples.push_back(fmt::format("{}|{}|{} {} {}", name.db, name.key, name.field,
                                     rows.time_ns[row], value_of(rows, row)));
     }
@@ -51,8 +51,9 @@ class Write : public testing::Test {
   }
 
   WriteOptions options{.now_ns = 7'654'321'000};
-  SeriesTable series;
-  std::vector<NamedSeries> names;
+  Catalog catalog;
+  Spellings spellings;
+  SeriesId series_count = 0;
   std::string batch;
   std::string refusals;
 };
@@ -77,8 +78,8 @@ TEST_F(Write, TagOrderDoesNotMatter) {
     EXPECT_THAT(write("m,b=2,a=1 v=1 1\nm,a=1,b=2 v=2 2"),
                 ElementsAre("|m,a=1,b=2|v 1 float 1", "|m,a=1,b=2|v 2 float 2"));
   }
-  EXPECT_EQ(series.series_count(), 1);
-  EXPECT_EQ(SeriesTable::Reader(series).find({"", "m,b=2,a=1", "v"}), 0);
+  EXPECT_EQ(series_count, 1);
+  EXPECT_EQ(SeriesFinder(catalog, spellings).find({"", "m,b=2,a=1", "v"}), 0);
 }
 
 TEST_F(Write, KnownSeriesTravelWithoutTheirNames) {
@@ -92,7 +93,7 @@ TEST_F(Write, DatabasesKeepSeriesApart) {
   write("m v=1 1");
   options.db = "billing";
   EXPECT_THAT(write("m v=1 1"), ElementsAre("billing|m|v 1 float 1"));
-  EXPECT_EQ(series.series_count(), 2);
+  EXPECT_EQ(series_count, 2);
 }
 
 TEST_F(Write, ScalesTimesAndRoundsTheServersDown) {
@@ -145,7 +146,7 @@ TEST_F(Write, ABadLineIsNamedAndCostsNoOther) {
     EXPECT_THAT(refusals, HasSubstr("(line 3): " + cause));
     EXPECT_TRUE(is_utf8(refusals));
   }
-  EXPECT_EQ(series.series_count(), 1);
+  EXPECT_EQ(series_count, 1);
 }
 
 TEST_F(Write, AtTheSeriesLimitKnownSeriesStillWork) {
@@ -158,7 +159,7 @@ TEST_F(Write, AtTheSeriesLimitKnownSeriesStillWork) {
 TEST_F(Write, OneLongKeyWithManyFieldsCannotExhaustMemory) {
   std::string line = std::string(60'000, 'k') + " v=1";
   for (int field = 0; field < 1000; ++field) line += fmt::format(",f{}=1", field);
-  EXPECT_TRUE(absl::IsOutOfRange(parse_write(line, options, series).status()));
+  EXPECT_TRUE(absl::IsOutOfRange(parse_write(line, options, catalog, spellings).status()));
 }
 
 TEST_F(Write, RandomDoublesRoundTrip) {
@@ -177,14 +178,14 @@ TEST_F(Write, ADamagedBatchChangesNothingOrAppliesWhole) {
   for (size_t bit = 0; bit < batch.size() * 8; ++bit) {
     std::string damaged = batch;
     damaged[bit / 8] = static_cast<char>(damaged[bit / 8] ^ 1 << bit % 8);
-    SeriesTable table;
+    Catalog table;
     Rows rows;
-    std::vector<NamedSeries> registered;
-    const bool applied = apply_batch(damaged, table, rows, registered).ok();
+    SeriesId registered = 0;
+    const bool applied = apply_batch(damaged, table, registered, rows).ok();
     EXPECT_EQ(rows.size(), applied ? 5 : 0);
-    EXPECT_EQ(registered.size(), table.series_count());
-    EXPECT_EQ(registered.empty(), !applied);
-    for (const SeriesId id : rows.series) EXPECT_LT(id, table.series_count());
+    EXPECT_EQ(registered, table.size());
+    EXPECT_EQ(registered == 0, !applied);
+    for (const SeriesId id : rows.series) EXPECT_LT(id, registered);
   }
 }
 

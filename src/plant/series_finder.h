@@ -1,0 +1,45 @@
+// From a series' name, as a client spells it, to its id. The catalog holds committed series only,
+// so an id found here is good on every node.
+#pragma once
+
+#include <memory>
+#include <mutex>
+
+#include "store/catalog.h"
+
+namespace weir {
+
+// Names with their tags in another order than the catalog's. Thread-safe; reads take no lock.
+class Spellings {
+ public:
+  Spellings();
+
+  // Does nothing once there are a million, or they fill 64 MiB: further ones are sorted each time.
+  void add(const SeriesView& spelling, SeriesId id);
+
+  const Catalog& names() const { return names_; }
+  SeriesId series_of(SeriesId spelling) const { return ids_[spelling]; }
+
+ private:
+  std::mutex adding_;
+  Catalog names_;
+  std::unique_ptr<SeriesId[]> ids_;
+  uint64_t bytes_ = 0;
+};
+
+// For one request. Collectors repeat their order, so it first tries the name after the last found.
+class SeriesFinder {
+ public:
+  SeriesFinder(const Catalog& catalog, const Spellings& spellings)
+      : catalog_(catalog), spellings_(spellings) {}
+
+  std::optional<SeriesId> find(const SeriesView& name);
+
+ private:
+  const Catalog& catalog_;
+  const Spellings& spellings_;
+  SeriesId next_series_ = 0;
+  SeriesId next_spelling_ = 0;
+};
+
+}  // namespace weir
