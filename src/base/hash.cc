@@ -1,5 +1,6 @@
 #include "base/hash.h"
 
+#include <openssl/hmac.h>
 #include <openssl/sha.h>
 #include <sodium.h>
 #include <xxhash.h>
@@ -13,6 +14,13 @@ uint64_t checksum(std::string_view bytes, uint64_t seed) {
 Digest sha256(std::string_view bytes) {
   Digest digest;
   SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data());
+  return digest;
+}
+
+Digest hmac_sha256(const Digest& key, std::string_view bytes) {
+  Digest digest;
+  HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(bytes.data()),
+       bytes.size(), digest.data(), nullptr);
   return digest;
 }
 

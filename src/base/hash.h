@@ -14,6 +14,7 @@ uint64_t checksum(std::string_view bytes, uint64_t seed = 0);
 
 using Digest = std::array<uint8_t, 32>;
 Digest sha256(std::string_view bytes);
+Digest hmac_sha256(const Digest& key, std::string_view bytes);
 
 template <size_t Size>
 std::string_view view_of(const std::array<uint8_t, Size>& bytes) {

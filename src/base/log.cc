@@ -31,6 +31,7 @@ void start(Level lowest, const std::string& node, bool json) {
 bool wanted(Level level) { return level >= lowest_level; }
 
 void write(Level level, const std::string& message) {
+  if (!wanted(level)) return;
   static constexpr std::array kLevels = {spdlog::level::debug, spdlog::level::info,
                                          spdlog::level::warn, spdlog::level::err};
   logger->log(kLevels.at(static_cast<size_t>(level)),

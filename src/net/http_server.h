@@ -22,13 +22,17 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(HttpRequest&)>;
 
-  explicit HttpServer(Authenticator authenticator);
+  // Bodies in memory are kept to about `held_bytes_max` in all; one that does not fit gets 503.
+  explicit HttpServer(Authenticator authenticator, size_t held_bytes_max = size_t{256} << 20);
   ~HttpServer();
 
   // Before `serve`. A path that ends in "/*" matches all below it. GET also answers HEAD. A body
   // past `body_bytes_max`, before or after gunzip, gets 413.
   void route(const std::string& method, const std::string& path, Role role, Handler handler,
              size_t body_bytes_max = size_t{1} << 20);
+
+  // Before `serve`. `observe` hears of each request that gets a 4xx without reaching its handler.
+  void on_refusal(std::function<void(const HttpRequest&)> observe);
 
   // Returns the port, once listening.
   Result<uint16_t> serve(const ListenOptions& options);

@@ -25,6 +25,8 @@ class Socket {
 
   Status accept_tls(const TlsContext& tls);
   Status connect_tls(const TlsContext& tls, const std::string& host);
+  // What SCRAM's tls-server-end-point binds to: a hash of this side's certificate.
+  std::string certificate_hash() const;
 
   // How long one read or write may make no progress. Zero waits for ever.
   void set_timeout(Duration timeout);
@@ -33,6 +35,10 @@ class Socket {
   Result<size_t> read_some(char* out, size_t size);
   Status read(char* out, size_t size);
   Status write(std::string_view bytes);
+
+  // Stops writing, and discards what the peer still sends for up to `patience`. Closing with
+  // unread input resets the connection, and the peer could lose our last words.
+  void linger(Duration patience);
 
   bool peer_hung_up() const;
   // Wakes a thread that is blocked on this socket.

@@ -21,4 +21,7 @@ using TlsContext = std::shared_ptr<ssl_ctx_st>;
 // TLS 1.2 or later. With `verify_peer`, the other side must show a certificate from the authority.
 Result<TlsContext> make_tls_context(const TlsFiles& files, bool verify_peer);
 
+// Why OpenSSL's last call on this thread failed.
+std::string take_tls_error();
+
 }  // namespace weir

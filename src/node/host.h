@@ -11,17 +11,11 @@
 #include "base/settings.h"
 #include "net/http_client.h"
 #include "net/http_server.h"
+#include "node/node_config.h"
 
 namespace weir {
 
 class TokenTable;
-
-// A member of this node's cluster, from the settings `peers.NAME.url` and `peers.NAME.http`.
-struct Peer {
-  NodeName name;
-  std::string url;   // its peer port
-  std::string http;  // its client port
-};
 
 // Create it, build the logic and add routes on this thread, then `run`. Nothing runs on the loop
 // before that.
@@ -32,6 +26,7 @@ class Host {
   ~Host();
 
   const Settings& settings() const;
+  const NodeConfig& config() const;
   Environment environment();
   const NodeName& name() const;
   const std::string& data_folder() const;
@@ -45,8 +40,6 @@ class Host {
   HttpServer& peer_http();
   const Credentials& peer_credentials() const;
   TokenTable& tokens();
-  // TLS and limits for a further client port, such as PostgreSQL's.
-  ListenOptions client_listen_options(const std::string& address) const;
 
   // These run on the loop: `collect` for each GET /metrics, `current` also once a second. Alarms
   // are logged as they come and go, exported as weir_alarm and posted to the webhook. `current`
@@ -54,8 +47,11 @@ class Host {
   void add_metrics(std::function<void(Metrics&)> collect);
   void add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current);
 
+  // `start` runs once the loop does, just before the client port opens. Its error ends the process.
+  void on_run(std::function<Status()> start);
+
   // Serves until SIGINT or SIGTERM, then ends the process without unwinding: a stop is a crash,
-  // so that recovery is the only way to start. Returns only if it cannot serve.
+  // so that recovery is the only way to start. If it cannot serve, it logs why and exits with 1.
   Status run();
 
  private:

@@ -1,0 +1,1 @@
+weir_module(net weir_base OpenSSL::SSL CURL::libcurl ZLIB::ZLIB)

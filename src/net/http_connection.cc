@@ -1,0 +1,174 @@
+#include "net/http_connection.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+
+#include <boost/beast/core/flat_buffer.hpp>
+#include <boost/beast/http/buffer_body.hpp>
+#include <boost/beast/http/parser.hpp>
+#include <limits>
+#include <optional>
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+namespace http = boost::beast::http;
+
+constexpr size_t kHeadBytesMax = size_t{32} << 10;
+constexpr size_t kReadBytes = size_t{16} << 10;
+constexpr size_t kChunkedStepBytes = size_t{128} << 10;
+
+std::string percent_decoded(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, decltype(&curl_free)> decoded(
+      curl_easy_unescape(nullptr, text.c_str(), static_cast<int>(text.size()), &size), curl_free);
+  return {decoded.get(), static_cast<size_t>(size)};
+}
+
+void read_target(const std::string& target, HttpRequest& request) {
+  using Halves = std::pair<std::string, std::string>;
+  auto [path, query] = Halves(absl::StrSplit(target, absl::MaxSplits('?', 1)));
+  request.path = percent_decoded(path);
+  std::ranges::replace(query, '+', ' ');
+  for (const absl::string_view pair : absl::StrSplit(query, '&', absl::SkipEmpty())) {
+    const auto [name, value] = Halves(absl::StrSplit(pair, absl::MaxSplits('=', 1)));
+    request.query[percent_decoded(name)] = percent_decoded(value);
+  }
+}
+
+std::string head_of(const HttpResponse& response, std::string_view framing, bool keep_alive) {
+  const auto reason = http::obsolete_reason(static_cast<http::status>(response.status));
+  std::string head =
+      fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, std::string(reason), framing);
+  const auto add = [&](const std::string& name, std::string value) {
+    // A value may quote a user's text, which must not start a header of its own.
+    std::ranges::replace_if(value, absl::ascii_iscntrl, ' ');
+    head += fmt::format("{}: {}\r\n", name, value);
+  };
+  if (!response.content_type.empty()) add("Content-Type", response.content_type);
+  if (!keep_alive) add("Connection", "close");
+  add("X-Content-Type-Options", "nosniff");
+  for (const auto& [name, value] : response.headers) add(name, value);
+  return head + "\r\n";
+}
+
+}  // namespace
+
+struct HttpConnection::State {
+  Socket& socket;
+  boost::beast::flat_buffer unparsed;
+  std::optional<http::request_parser<http::buffer_body>> parser;
+
+  // Gives the parser what it will take, reading first if it needs more.
+  Status advance() {
+    while (true) {
+      boost::system::error_code error = http::error::need_more;
+      if (unparsed.size() > 0) unparsed.consume(parser->put(unparsed.data(), error));
+      if (!error || error == http::error::need_buffer) return ok();
+      if (error != http::error::need_more) return invalid("bad HTTP: {}", error.message());
+      if (unparsed.size() > kHeadBytesMax) return invalid("bad HTTP: a line is too long");
+      char* space = static_cast<char*>(unparsed.prepare(kReadBytes).data());
+      WEIR_ASSIGN(const size_t got, socket.read_some(space, kReadBytes));
+      unparsed.commit(got);
+    }
+  }
+
+  // Straight from the socket into the body, since most bytes that a node receives come this way.
+  Result<std::string> read_sized_body(size_t size) {
+    std::string body(size, '\0');
+    const size_t buffered = boost::asio::buffer_copy(boost::asio::buffer(body), unparsed.data());
+    unparsed.consume(buffered);
+    WEIR_TRY(socket.read(body.data() + buffered, size - buffered));
+    return body;
+  }
+
+  Result<std::string> read_chunked_body(const std::function<Status(size_t)>& may_grow_to) {
+    std::string body;
+    http::buffer_body::value_type& window = parser->get().body();
+    while (!parser->is_done()) {
+      body.resize(body.size() + kChunkedStepBytes);
+      window.data = body.data() + body.size() - kChunkedStepBytes;
+      window.size = kChunkedStepBytes;
+      while (window.size > 0 && !parser->is_done()) WEIR_TRY(advance());
+      body.resize(body.size() - window.size);
+      WEIR_TRY(may_grow_to(body.size()));
+    }
+    return body;
+  }
+
+  Status write_stream(const HttpResponse& response) {
+    const BodySink write_chunk = [&](std::string_view piece) {
+      return piece.empty() ? ok()
+                           : socket.write(fmt::format("{:x}\r\n{}\r\n", piece.size(), piece));
+    };
+    WEIR_TRY(write_chunk(response.body));
+    WEIR_TRY(response.stream(write_chunk));
+    return socket.write("0\r\n\r\n");
+  }
+
+  bool body_consumed = false;
+};
+
+HttpConnection::HttpConnection(Socket& socket) : state_(new State{.socket = socket}) {}
+HttpConnection::~HttpConnection() = default;
+
+Result<HttpRequest> HttpConnection::read_head() {
+  state_->body_consumed = false;
+  auto& parser = state_->parser.emplace();
+  parser.header_limit(kHeadBytesMax);
+  parser.body_limit(std::numeric_limits<uint64_t>::max());
+  while (!parser.is_header_done()) WEIR_TRY(state_->advance());
+  state_->body_consumed = parser.is_done();
+
+  HttpRequest request{.method = parser.get().method_string()};
+  read_target(parser.get().target(), request);
+  for (const auto& field : parser.get()) {
+    request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
+  }
+  request.abandoned = [&socket = state_->socket] { return socket.peer_hung_up(); };
+  return request;
+}
+
+Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)>& may_grow_to) {
+  if (state_->body_consumed) return std::string();
+  const auto size = state_->parser->content_length();
+  if (size) WEIR_TRY(may_grow_to(*size));
+  if (boost::beast::iequals(state_->parser->get()[http::field::expect], "100-continue")) {
+    WEIR_TRY(state_->socket.write("HTTP/1.1 100 Continue\r\n\r\n"));
+  }
+  auto body = size ? state_->read_sized_body(*size) : state_->read_chunked_body(may_grow_to);
+  state_->body_consumed = body.ok();
+  return body;
+}
+
+bool HttpConnection::respond(HttpResponse response) {
+  Socket& socket = state_->socket;
+  if (response.upgrade) {
+    response.status = 101;
+    // The client waits for this answer, so nothing of the next protocol is in `unparsed`.
+    if (socket.write(head_of(response, "", true)).ok()) response.upgrade(socket);
+    return false;
+  }
+
+  const bool keep_alive = state_->body_consumed && state_->parser->keep_alive();
+  const bool with_body = response.status != 204 &&
+                         !(state_->parser && state_->parser->get().method() == http::verb::head);
+  std::string framing;
+  if (response.stream) {
+    framing = "Transfer-Encoding: chunked\r\n";
+  } else if (response.status != 204) {
+    framing = fmt::format("Content-Length: {}\r\n", response.body.size());
+  }
+  std::string bytes = head_of(response, framing, keep_alive);
+  if (with_body && !response.stream) bytes += response.body;
+  Status sent = socket.write(bytes);
+  if (sent.ok() && with_body && response.stream) sent = state_->write_stream(response);
+  if (!sent.ok()) log::debug("a response was cut short: {}", message_of(sent));
+  if (sent.ok() && !state_->body_consumed) socket.linger(2s);
+  return sent.ok() && keep_alive;
+}
+
+}  // namespace weir

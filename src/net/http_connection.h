@@ -1,0 +1,28 @@
+#pragma once
+
+#include <memory>
+
+#include "net/http.h"
+#include "net/socket.h"
+
+namespace weir {
+
+// The server's side of HTTP/1.1 on one socket: read a head, perhaps its body, respond, repeat.
+class HttpConnection {
+ public:
+  explicit HttpConnection(Socket& socket);
+  ~HttpConnection();
+
+  // A request without its body. `unavailable` when the connection has ended.
+  Result<HttpRequest> read_head();
+  // The body as sent. `may_grow_to(size)` is asked before it takes more memory.
+  Result<std::string> read_body(const std::function<Status(size_t)>& may_grow_to);
+  // Returns whether another request may follow.
+  bool respond(HttpResponse response);
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

@@ -1,0 +1,180 @@
+#include "net/http_server.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/escaping.h>
+#include <absl/strings/str_split.h>
+
+#include <atomic>
+
+#include "base/log.h"
+#include "net/gzip.h"
+#include "net/http_connection.h"
+
+namespace weir {
+namespace {
+
+// A stranger may hold a connection only briefly; a client with a token may idle between requests.
+constexpr Duration kStrangerTimeout = 10s;
+constexpr Duration kClientTimeout = 120s;
+
+struct Route {
+  std::string method;
+  std::string path;
+  Role role;
+  HttpServer::Handler handler;
+  size_t body_bytes_max;
+
+  bool covers(const std::string& target) const {
+    return path.ends_with("/*") ? target.starts_with(path.substr(0, path.size() - 1))
+                                : target == path;
+  }
+};
+
+std::string token_of(const HttpRequest& request) {
+  using Halves = std::pair<std::string, std::string>;
+  const auto [scheme, secret] =
+      Halves(absl::StrSplit(request.header("authorization"), absl::MaxSplits(' ', 1)));
+  std::string token = secret;
+  if (absl::AsciiStrToLower(scheme) == "basic") absl::Base64Unescape(secret, &token);
+  // InfluxDB's clients also send "Token USER:PASSWORD". No token holds a colon.
+  token.erase(0, token.rfind(':') + 1);
+  absl::StripAsciiWhitespace(&token);
+  return token.empty() ? request.parameter("p") : token;
+}
+
+// One request's part of the memory that all bodies share.
+class Holding {
+ public:
+  Holding(std::atomic<size_t>& total, size_t total_max) : total_(total), total_max_(total_max) {}
+  Holding(const Holding&) = delete;
+  ~Holding() { total_ -= bytes_; }
+
+  Status grow_to(size_t bytes) {
+    if (bytes <= bytes_) return ok();
+    const size_t total = total_ += bytes - bytes_;
+    bytes_ = bytes;
+    if (total <= total_max_ || total == bytes_) return ok();
+    return unavailable("too many large requests at once");
+  }
+
+ private:
+  std::atomic<size_t>& total_;
+  size_t total_max_;
+  size_t bytes_ = 0;
+};
+
+Status read_body(HttpConnection& connection, const Route& route, Holding& holding,
+                 HttpRequest& request) {
+  const auto may_grow_to = [&](size_t bytes) {
+    if (bytes <= route.body_bytes_max) return holding.grow_to(bytes);
+    return too_large("the body is larger than the limit of {} bytes", route.body_bytes_max);
+  };
+  WEIR_ASSIGN(request.body, connection.read_body(may_grow_to));
+  const std::string encoding = absl::AsciiStrToLower(request.header("content-encoding"));
+  if (encoding.empty() || encoding == "identity") return ok();
+  if (encoding != "gzip") return invalid("the only Content-Encoding understood is gzip");
+  WEIR_ASSIGN(request.body, gunzip(request.body, may_grow_to));
+  return ok();
+}
+
+}  // namespace
+
+struct HttpServer::State {
+  Authenticator authenticator;
+  size_t held_bytes_max;
+  std::atomic<size_t> held_bytes;
+  std::vector<Route> routes;
+  std::function<void(const HttpRequest&)> observe_refusal;
+  TlsContext tls;
+  std::unique_ptr<Listener> listener;
+
+  Result<const Route*> admit(HttpRequest& request) const {
+    const std::string method = request.method == "HEAD" ? "GET" : request.method;
+    const auto route = std::ranges::find_if(routes, [&](const Route& candidate) {
+      return candidate.method == method && candidate.covers(request.path);
+    });
+    if (route != routes.end() && route->role == Role::anyone) return &*route;
+
+    const std::optional<Principal> caller = authenticator(token_of(request));
+    if (!caller)
+      return absl::UnauthenticatedError(
+          "authorization failed: send `Authorization: Token ...` with a valid token");
+    request.principal = caller->name;
+    if (route == routes.end())
+      return not_found("there is no {} {}", request.method, absl::CHexEscape(request.path));
+    if (caller->role == Role::admin || caller->role == route->role) return &*route;
+    return forbidden("the token '{}' lacks the role for {} {}", caller->name, method, route->path);
+  }
+
+  HttpResponse refuse(const HttpRequest& request, const Status& why) const {
+    if (observe_refusal && !absl::IsUnavailable(why)) observe_refusal(request);
+    return error_response(why);
+  }
+
+  HttpResponse answer(HttpConnection& connection, HttpRequest& request) {
+    const Result<const Route*> route = admit(request);
+    if (!route.ok()) return refuse(request, route.status());
+    Holding holding(held_bytes, held_bytes_max);
+    if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
+      return refuse(request, read);
+    }
+    try {
+      return (*route)->handler(request);
+    } catch (const std::invalid_argument& error) {
+      // Boost.JSON throws these two for a value of the wrong kind and a missing key.
+      return error_response(invalid("a value has the wrong type: {}", error.what()));
+    } catch (const std::out_of_range& error) {
+      return error_response(invalid("a value is missing: {}", error.what()));
+    }
+  }
+
+  void converse(Socket& socket, bool busy) {
+    socket.set_timeout(kStrangerTimeout);
+    if (const Status secured = tls ? socket.accept_tls(tls) : ok(); !secured.ok()) {
+      return log::debug("{}", message_of(secured));
+    }
+    HttpConnection connection(socket);
+    for (bool known = false, more = true; more;) {
+      Result<HttpRequest> request = connection.read_head();
+      if (absl::IsUnavailable(request.status())) return;
+      if (!request.ok() || busy) {
+        HttpResponse refusal =
+            error_response(busy ? unavailable("too many connections") : request.status());
+        refusal.headers["Connection"] = "close";
+        connection.respond(std::move(refusal));
+        return;
+      }
+      HttpResponse response = answer(connection, *request);
+      if (!request->principal.empty() && !std::exchange(known, true))
+        socket.set_timeout(kClientTimeout);
+      more = connection.respond(std::move(response));
+    }
+  }
+};
+
+HttpServer::HttpServer(Authenticator authenticator, size_t held_bytes_max)
+    : state_(new State{std::move(authenticator), held_bytes_max}) {}
+
+HttpServer::~HttpServer() { state_->listener.reset(); }
+
+void HttpServer::route(const std::string& method, const std::string& path, Role role,
+                       Handler handler, size_t body_bytes_max) {
+  WEIR_CHECK(!state_->listener);
+  state_->routes.push_back({method, path, role, std::move(handler), body_bytes_max});
+}
+
+void HttpServer::on_refusal(std::function<void(const HttpRequest&)> observe) {
+  state_->observe_refusal = std::move(observe);
+}
+
+Result<uint16_t> HttpServer::serve(const ListenOptions& options) {
+  State* state = state_.get();
+  state->tls = options.tls;
+  WEIR_ASSIGN(state->listener,
+              Listener::open(
+                  options, [state](Socket& socket) { state->converse(socket, false); },
+                  [state](Socket& socket) { state->converse(socket, true); }));
+  return state->listener->port();
+}
+
+}  // namespace weir

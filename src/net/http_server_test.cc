@@ -1,0 +1,161 @@
+#include "net/http_server.h"
+
+#include <gmock/gmock.h>
+#include <zlib.h>
+
+#include <future>
+
+#include "net/http_client.h"
+
+namespace weir {
+namespace {
+
+using testing::HasSubstr;
+using testing::StartsWith;
+
+std::string gzipped(std::string plain) {
+  z_stream stream{};
+  deflateInit2(&stream, 1, Z_DEFLATED, MAX_WBITS + 16, 8, Z_DEFAULT_STRATEGY);
+  std::string out(deflateBound(&stream, plain.size()), '\0');
+  stream.next_in = reinterpret_cast<Bytef*>(plain.data());
+  stream.avail_in = plain.size();
+  stream.next_out = reinterpret_cast<Bytef*>(out.data());
+  stream.avail_out = out.size();
+  deflate(&stream, Z_FINISH);
+  out.resize(stream.total_out);
+  deflateEnd(&stream);
+  return out;
+}
+
+class Http : public testing::Test {
+ protected:
+  static constexpr size_t kLimit = 1'000'000;
+
+  void SetUp() override {
+    server.route(
+        "POST", "/echo", Role::write,
+        [](HttpRequest& request) {
+          return HttpResponse{.body = request.parameter("a b") + request.body,
+                              .headers = {{"Said", request.parameter("say")}}};
+        },
+        kLimit);
+    server.route("GET", "/broken", Role::anyone, [](HttpRequest&) {
+      return HttpResponse{.body = "part", .stream = [](const BodySink&) { return io_error("no"); }};
+    });
+    server.route(
+        "POST", "/wait", Role::write,
+        [this](HttpRequest&) {
+          entered.set_value();
+          release.get_future().wait();
+          return HttpResponse{.status = 204};
+        },
+        kLimit);
+    port = *server.serve({.address = "127.0.0.1:0", .connections_max = 4});
+  }
+
+  HttpResponse post(const std::string& target, std::string_view body,
+                    std::map<std::string, std::string> headers = {}, std::string token = "w") {
+    return *HttpClient({.token = std::move(token)})
+                .call({.method = "POST",
+                       .url = url(target),
+                       .body = body,
+                       .headers = std::move(headers)});
+  }
+
+  std::string url(const std::string& target) const {
+    return fmt::format("http://127.0.0.1:{}{}", port, target);
+  }
+
+  std::unique_ptr<Socket> connect() const { return *Socket::connect("127.0.0.1", port, 10s); }
+
+  std::string exchange(std::string_view request) const {
+    const auto socket = connect();
+    EXPECT_TRUE(socket->write(request).ok());
+    std::string answer;
+    for (char next = 0; socket->read(&next, 1).ok();) answer += next;
+    return answer;
+  }
+
+  std::promise<void> entered;
+  std::promise<void> release;
+  HttpServer server{[](const std::string& token) -> std::optional<Principal> {
+                      if (token == "w") return Principal{"writer", Role::write};
+                      if (token == "r") return Principal{"reader", Role::read};
+                      return {};
+                    },
+                    kLimit};
+  uint16_t port = 0;
+};
+
+TEST_F(Http, TokenIsTakenInEachWayThatInfluxClientsSendIt) {
+  for (const char* header : {"Token w", "Bearer w", "Token user:w", "Basic dXNlcjp3"}) {
+    EXPECT_EQ(post("/echo", "x", {{"Authorization", header}}, "").status, 200) << header;
+  }
+  EXPECT_EQ(post("/echo?u=user&p=w", "x", {}, "").status, 200);
+}
+
+TEST_F(Http, StrangersAndWrongRolesAreRefused) {
+  EXPECT_EQ(post("/echo", "x", {}, "").status, 401);
+  EXPECT_EQ(post("/echo", "x", {}, "guess").status, 401);
+  EXPECT_EQ(post("/nowhere", "x", {}, "").status, 401);
+  EXPECT_EQ(post("/echo", "x", {}, "r").status, 403);
+  EXPECT_EQ(post("/nowhere", "x").status, 404);
+}
+
+TEST_F(Http, BodyArrivesWholeUpToTheLimitInEveryEncoding) {
+  const std::map<std::string, std::string> chunked{{"Transfer-Encoding", "chunked"}};
+  const std::map<std::string, std::string> gzip{{"Content-Encoding", "gzip"}};
+  const std::string most(kLimit, 'x');
+  EXPECT_EQ(post("/echo", most).body, most);
+  EXPECT_EQ(post("/echo", most, chunked).body, most);
+  EXPECT_EQ(post("/echo", gzipped(most), gzip).body, most);
+  EXPECT_EQ(post("/echo", most + "x").status, 413);
+  EXPECT_EQ(post("/echo", most + "x", chunked).status, 413);
+  EXPECT_EQ(post("/echo", gzipped(most + "x"), gzip).status, 413);
+}
+
+TEST_F(Http, GzipMembersAreJoinedAndACutOneIsRefused) {
+  const std::map<std::string, std::string> gzip{{"Content-Encoding", "gzip"}};
+  const std::string two = gzipped("ab") + gzipped("cd");
+  EXPECT_EQ(post("/echo", two, gzip).body, "abcd");
+  EXPECT_EQ(post("/echo", two.substr(0, two.size() - 1), gzip).status, 400);
+}
+
+TEST_F(Http, UsersTextStaysText) {
+  const HttpResponse response = post("/echo?a+b=%26%2B+&say=x%0D%0AEvil:%201", "");
+  EXPECT_EQ(response.body, "&+ ");
+  EXPECT_EQ(response.headers.at("said"), "x  Evil: 1");
+}
+
+TEST_F(Http, FailedStreamIsNotMistakenForAWholeBody) {
+  EXPECT_FALSE(HttpClient({}).call({.url = url("/broken")}).ok());
+}
+
+TEST_F(Http, PipelinedRequestsAreAnsweredInOrder) {
+  const std::string answer = exchange(
+      "POST /echo?p=w HTTP/1.1\r\nContent-Length: 3\r\n\r\none"
+      "POST /echo?p=w HTTP/1.1\r\nContent-Length: 3\r\nConnection: close\r\n\r\ntwo");
+  EXPECT_THAT(answer, testing::MatchesRegex(".*one.*two"));
+}
+
+TEST_F(Http, NonsenseGets400) {
+  EXPECT_THAT(exchange("\x01\x02\r\n\r\n"), StartsWith("HTTP/1.1 400"));
+}
+
+TEST_F(Http, ConnectionPastTheLimitIsToldWhy) {
+  const std::array held = {connect(), connect(), connect(), connect()};
+  EXPECT_THAT(post("/echo", "x").body, HasSubstr("too many connections"));
+}
+
+TEST_F(Http, BodyThatDoesNotFitBesideOthersGets503) {
+  const std::string body(kLimit * 2 / 3, 'x');
+  auto first = std::async([&] { return post("/wait", body).status; });
+  entered.get_future().wait();
+  EXPECT_EQ(post("/echo", body).status, 503);
+  release.set_value();
+  EXPECT_EQ(first.get(), 204);
+  EXPECT_EQ(post("/echo", body).status, 200);
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <thread>
+
+#include "net/socket.h"
+
+namespace weir {
+
+// Sends one channel's messages to one peer from a thread of its own, and reconnects as needed.
+// A connection opens with an HTTP upgrade, then carries messages behind 4-byte lengths, one way.
+class PeerLink {
+ public:
+  struct Options {
+    std::string url;
+    std::string upgrade_target;  // path and query
+    std::string secret;
+    TlsContext tls;  // for an https URL
+  };
+
+  explicit PeerLink(Options options);
+  ~PeerLink();
+
+  // Never blocks; drops the message if too much is waiting.
+  void send(std::string message);
+
+ private:
+  void run();
+  Status write_all(const std::deque<std::string>& messages);
+  Result<std::unique_ptr<Socket>> connect() const;
+
+  const Options options_;
+  std::unique_ptr<Socket> socket_;
+  std::mutex mutex_;
+  std::condition_variable wake_;
+  std::deque<std::string> waiting_;
+  size_t unsent_bytes_ = 0;
+  bool stopping_ = false;
+  std::thread thread_;
+};
+
+// The receiving end of a PeerLink.
+Result<std::string> read_peer_message(Socket& socket);
+
+}  // namespace weir

@@ -1,0 +1,163 @@
+#include "net/socket.h"
+
+#include <netdb.h>
+#include <netinet/tcp.h>
+#include <openssl/ssl.h>
+#include <poll.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "net/address.h"
+
+namespace weir {
+namespace {
+
+template <class T>
+void set_option(int descriptor, int level, int name, T value) {
+  setsockopt(descriptor, level, name, &value, sizeof value);
+}
+
+Status failure(std::string_view action) {
+  const bool timed_out = errno == EAGAIN || errno == EINPROGRESS;
+  return unavailable("cannot {}: {}", action,
+                     timed_out ? "timed out" : std::generic_category().message(errno));
+}
+
+// With a timeout set, Linux interrupts a socket call when a stopped process continues.
+template <class Call>
+int call_tls(Call call) {
+  int outcome = 0;
+  do {
+    errno = 0;
+    outcome = call();
+  } while (outcome <= 0 && errno == EINTR);
+  return outcome;
+}
+
+}  // namespace
+
+Socket::Socket(int descriptor) : descriptor_(descriptor) {
+  set_option(descriptor, IPPROTO_TCP, TCP_NODELAY, 1);
+  // A peer that lost power never says goodbye; notice within half a minute.
+  set_option(descriptor, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPIDLE, 15);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPINTVL, 5);
+  set_option(descriptor, IPPROTO_TCP, TCP_KEEPCNT, 3);
+}
+
+Socket::~Socket() {
+  SSL_free(tls_);
+  ::close(descriptor_);
+}
+
+Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, uint16_t port,
+                                                Duration timeout) {
+  WEIR_ASSIGN(const auto choices, resolve(host, port));
+  Status last;
+  for (const addrinfo* choice = choices.get(); choice != nullptr; choice = choice->ai_next) {
+    const int descriptor = ::socket(choice->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
+    if (descriptor < 0) {
+      last = failure("open a socket");
+      continue;
+    }
+    auto socket = std::make_unique<Socket>(descriptor);
+    socket->set_timeout(timeout);
+    // After a partition, TCP's own retries back off for minutes. A new connection is quicker.
+    set_option(descriptor, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<unsigned>(timeout / 1ms));
+    if (::connect(descriptor, choice->ai_addr, choice->ai_addrlen) == 0) return socket;
+    last = failure(fmt::format("connect to {}:{}", host, port));
+  }
+  return last;
+}
+
+Status Socket::accept_tls(const TlsContext& tls) {
+  tls_ = SSL_new(tls.get());
+  SSL_set_fd(tls_, descriptor_);
+  if (call_tls([&] { return SSL_accept(tls_); }) == 1) return ok();
+  return unavailable("TLS handshake: {}", take_tls_error());
+}
+
+Status Socket::connect_tls(const TlsContext& tls, const std::string& host) {
+  tls_ = SSL_new(tls.get());
+  SSL_set_fd(tls_, descriptor_);
+  if (SSL_set1_host(tls_, host.c_str()) == 1 && call_tls([&] { return SSL_connect(tls_); }) == 1) {
+    return ok();
+  }
+  return unavailable("TLS handshake with {}: {}", host, take_tls_error());
+}
+
+std::string Socket::certificate_hash() const {
+  X509* certificate = tls_ != nullptr ? SSL_get_certificate(tls_) : nullptr;
+  if (certificate == nullptr) return {};
+  // RFC 5929: the hash that the certificate was signed with, but at least SHA-256.
+  int algorithm = NID_undef;
+  X509_get_signature_info(certificate, &algorithm, nullptr, nullptr, nullptr);
+  if (algorithm == NID_undef || algorithm == NID_md5 || algorithm == NID_sha1)
+    algorithm = NID_sha256;
+  std::array<uint8_t, EVP_MAX_MD_SIZE> digest{};
+  unsigned size = 0;
+  X509_digest(certificate, EVP_get_digestbynid(algorithm), digest.data(), &size);
+  return {digest.begin(), digest.begin() + size};
+}
+
+void Socket::set_timeout(Duration timeout) {
+  const timeval value{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};
+  set_option(descriptor_, SOL_SOCKET, SO_RCVTIMEO, value);
+  set_option(descriptor_, SOL_SOCKET, SO_SNDTIMEO, value);
+}
+
+Result<size_t> Socket::read_some(char* out, size_t size) {
+  if (tls_ != nullptr) {
+    size_t got = 0;
+    if (call_tls([&] { return SSL_read_ex(tls_, out, size, &got); }) == 1) return got;
+    return unavailable("cannot read: {}", take_tls_error());
+  }
+  const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, out, size, 0));
+  if (got > 0) return got;
+  return got == 0 ? unavailable("the connection ended") : failure("read");
+}
+
+Status Socket::read(char* out, size_t size) {
+  for (size_t done = 0; done < size;) {
+    WEIR_ASSIGN(const size_t got, read_some(out + done, size - done));
+    done += got;
+  }
+  return ok();
+}
+
+Status Socket::write(std::string_view bytes) {
+  if (tls_ != nullptr && !bytes.empty()) {
+    size_t put = 0;
+    if (call_tls([&] { return SSL_write_ex(tls_, bytes.data(), bytes.size(), &put); }) == 1) {
+      return ok();
+    }
+    return unavailable("cannot write: {}", take_tls_error());
+  }
+  while (!bytes.empty()) {
+    const ssize_t put =
+        TEMP_FAILURE_RETRY(::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    if (put < 0) return failure("write");
+    bytes.remove_prefix(put);
+  }
+  return ok();
+}
+
+void Socket::linger(Duration patience) {
+  ::shutdown(descriptor_, SHUT_WR);
+  set_timeout(patience);
+  const auto end = std::chrono::steady_clock::now() + patience;
+  std::string discarded(size_t{64} << 10, '\0');
+  while (std::chrono::steady_clock::now() < end &&
+         ::recv(descriptor_, discarded.data(), discarded.size(), 0) > 0) {
+  }
+}
+
+bool Socket::peer_hung_up() const {
+  pollfd watch{.fd = descriptor_, .events = POLLRDHUP};
+  return ::poll(&watch, 1, 0) > 0;
+}
+
+void Socket::shut_down() { ::shutdown(descriptor_, SHUT_RDWR); }
+
+}  // namespace weir

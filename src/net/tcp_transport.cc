@@ -1,0 +1,91 @@
+#include "net/tcp_transport.h"
+
+#include <atomic>
+
+#include "net/http_client.h"
+
+namespace weir {
+
+TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, std::string secret,
+                           TlsContext tls)
+    : self_(std::move(self)), runtime_(runtime), secret_(std::move(secret)), tls_(std::move(tls)) {
+  server.route("GET", "/messages", Role::admin, [this](const HttpRequest& request) {
+    // With a wrong address in a config, one node could otherwise count as two in a quorum.
+    if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
+    return HttpResponse{
+        .headers = {{"Connection", "Upgrade"}, {"Upgrade", "weir/1"}},
+        .upgrade = [this, from = request.parameter("from"), channel = request.parameter("channel")](
+                       Socket& socket) { receive(socket, from, channel); }};
+  });
+}
+
+void TcpTransport::send(const NodeName& to, std::string_view channel, std::string message) {
+  if (to == self_) {
+    return runtime_.post(
+        [this, channel = std::string(channel), message = std::move(message)]() mutable {
+          dispatch(self_, channel, std::move(message));
+        });
+  }
+  const std::lock_guard lock(mutex_);
+  const auto destination = destinations_.find(to);
+  if (destination == destinations_.end()) return;
+  auto& [url, links] = destination->second;
+  auto link = links.find(channel);
+  if (link == links.end()) {
+    const std::string target = fmt::format("/messages?from={}&to={}&channel={}", url_escape(self_),
+                                           url_escape(to), url_escape(channel));
+    link = links
+               .emplace(channel,
+                        std::make_unique<PeerLink>(PeerLink::Options{url, target, secret_, tls_}))
+               .first;
+  }
+  link->second->send(std::move(message));
+}
+
+void TcpTransport::listen(std::string_view channel, Handler handler) {
+  const std::lock_guard lock(mutex_);
+  handlers_[std::string(channel)] = std::make_shared<Handler>(std::move(handler));
+}
+
+void TcpTransport::locate(const NodeName& peer, const std::string& url) {
+  const std::lock_guard lock(mutex_);
+  if (const auto old = destinations_.find(peer); old != destinations_.end()) {
+    if (old->second.url == url) return;
+    // Closing a link waits for its thread, which the loop must not do.
+    runtime_.on_lane("unlink", [closing = destinations_.extract(old)] {});
+  }
+  if (!url.empty()) destinations_[peer].url = url;
+}
+
+void TcpTransport::receive(Socket& socket, const NodeName& from, const std::string& channel) {
+  // While the loop is this far behind, reading stops, and the sender's queue takes the strain.
+  constexpr size_t kUnhandledBytesMax = size_t{16} << 20;
+  constexpr size_t kTaskBytes = 256;
+  const auto unhandled_bytes = std::make_shared<std::atomic<size_t>>(0);
+  socket.set_timeout(0s);
+  while (true) {
+    Result<std::string> message = read_peer_message(socket);
+    if (!message.ok()) return;
+    const size_t bytes = message->size() + kTaskBytes;
+    *unhandled_bytes += bytes;
+    runtime_.post([=, this, message = *std::move(message)]() mutable {
+      dispatch(from, channel, std::move(message));
+      *unhandled_bytes -= bytes;
+    });
+    while (*unhandled_bytes > kUnhandledBytesMax) {
+      if (socket.peer_hung_up()) return;
+      std::this_thread::sleep_for(1ms);
+    }
+  }
+}
+
+void TcpTransport::dispatch(const NodeName& from, const std::string& channel, std::string message) {
+  std::unique_lock lock(mutex_);
+  const auto found = handlers_.find(channel);
+  if (found == handlers_.end()) return;
+  const std::shared_ptr<Handler> handler = found->second;
+  lock.unlock();
+  (*handler)(from, std::move(message));
+}
+
+}  // namespace weir

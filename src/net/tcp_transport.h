@@ -1,0 +1,44 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "base/runtime.h"
+#include "base/transport.h"
+#include "net/http_server.h"
+#include "net/peer_link.h"
+
+namespace weir {
+
+// The real Transport: a PeerLink for each peer and channel, arriving through the peer port.
+class TcpTransport final : public Transport {
+ public:
+  // Adds its route to `server`. Both `server` and `runtime` must stop before this is destroyed.
+  TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, std::string secret,
+               TlsContext tls);
+
+  const NodeName& self() const override { return self_; }
+  void send(const NodeName& to, std::string_view channel, std::string message) override;
+  void listen(std::string_view channel, Handler handler) override;
+  void locate(const NodeName& peer, const std::string& url) override;
+
+ private:
+  struct Destination {
+    std::string url;
+    std::map<std::string, std::unique_ptr<PeerLink>, std::less<>> links;
+  };
+
+  void receive(Socket& socket, const NodeName& from, const std::string& channel);
+  void dispatch(const NodeName& from, const std::string& channel, std::string message);
+
+  const NodeName self_;
+  Runtime& runtime_;
+  const std::string secret_;
+  const TlsContext tls_;
+  std::mutex mutex_;
+  std::map<NodeName, Destination> destinations_;
+  std::map<std::string, std::shared_ptr<Handler>, std::less<>> handlers_;
+};
+
+}  // namespace weir

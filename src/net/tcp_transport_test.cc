@@ -1,0 +1,75 @@
+#include "net/tcp_transport.h"
+
+#include <gtest/gtest.h>
+
+#include <future>
+
+#include "base/thread_runtime.h"
+
+namespace weir {
+namespace {
+
+// Collects what arrives on the channel "test" until the message "end".
+struct Station {
+  explicit Station(const NodeName& name, uint16_t wanted_port = 0)
+      : transport(name, runtime, *server, "secret", nullptr) {
+    transport.listen("test", [this](const NodeName& from, const std::string& message) {
+      if (message == "end") return done.set_value(heard);
+      heard.push_back(from + ":" + message);
+    });
+    port = *server->serve({.address = fmt::format("127.0.0.1:{}", wanted_port)});
+    runtime.start();
+  }
+  ~Station() {
+    server.reset();
+    runtime.stop();
+  }
+
+  std::string url() const { return fmt::format("http://127.0.0.1:{}", port); }
+
+  ThreadRuntime runtime;
+  std::optional<HttpServer> server{std::in_place, [](const std::string& token) {
+                                     return Principal{"peer",
+                                                      token == "secret" ? Role::admin : Role::read};
+                                   }};
+  TcpTransport transport;
+  uint16_t port = 0;
+  std::vector<std::string> heard;
+  std::promise<std::vector<std::string>> done;
+};
+
+TEST(TcpTransport, SmallAndLargeMessagesArriveInOrder) {
+  Station a("a");
+  Station b("b");
+  a.transport.locate("b", b.url());
+  std::vector<std::string> expected;
+  for (const size_t size : {0, 1, 20'000, 5, 20'000'000, 7}) {
+    a.transport.send("b", "test", std::string(size, 'x'));
+    expected.push_back("a:" + std::string(size, 'x'));
+  }
+  a.transport.send("b", "test", "end");
+  EXPECT_TRUE(b.done.get_future().get() == expected);
+}
+
+TEST(TcpTransport, FirstMessageAfterAPeersRestartArrives) {
+  Station a("a");
+  std::optional<Station> b("b");
+  a.transport.locate("b", b->url());
+  a.transport.send("b", "test", "end");
+  b->done.get_future().wait();
+  b.emplace("b", uint16_t{b->port});
+  a.transport.send("b", "test", "again");
+  a.transport.send("b", "test", "end");
+  EXPECT_EQ(b->done.get_future().get(), std::vector<std::string>{"a:again"});
+}
+
+TEST(TcpTransport, NodeAtAnothersAddressTakesNothing) {
+  Station a("a");
+  Station b("b");
+  a.transport.locate("c", b.url());
+  a.transport.send("c", "test", "end");
+  EXPECT_EQ(b.done.get_future().wait_for(300ms), std::future_status::timeout);
+}
+
+}  // namespace
+}  // namespace weir

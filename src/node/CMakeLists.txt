@@ -1,0 +1,1 @@
+weir_module(node weir_net)

@@ -1,0 +1,137 @@
+#include "node/host.h"
+
+#include <sodium.h>
+
+#include <thread>
+
+#include "base/await.h"
+#include "base/thread_runtime.h"
+#include "net/tcp_transport.h"
+#include "node/alarm_watch.h"
+#include "node/process.h"
+#include "node/tokens.h"
+
+namespace weir {
+namespace {
+
+Authenticator cluster_members_only(const std::string& secret) {
+  return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
+    if (sodium_memcmp(sha256(token).data(), expected.data(), expected.size()) != 0) return {};
+    return Principal{"peer", Role::admin};
+  };
+}
+
+AlarmWatch::Webhook webhook_at(const std::string& url) {
+  if (url.empty()) return {};
+  return [url](const std::string& notice) {
+    const Status posted = HttpClient({})
+                              .fetch({.method = "POST",
+                                      .url = url,
+                                      .body = notice,
+                                      .headers = {{"Content-Type", "application/json"}},
+                                      .timeout = 10s})
+                              .status();
+    // The URL is often the secret, and the error would quote it.
+    if (!posted.ok()) log::warning("the webhook did not take a notice; it will be sent again");
+    return posted;
+  };
+}
+
+}  // namespace
+
+struct Host::State {
+  const Settings settings;
+  const NodeConfig config;
+  const Credentials peer_credentials{config.cluster_secret, config.tls};
+  ThreadRuntime runtime;
+  TokenTable tokens;
+  HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); }};
+  HttpServer peer_http{cluster_members_only(config.cluster_secret)};
+  TcpTransport transport{config.name, runtime, peer_http, config.cluster_secret,
+                         config.peer_port.tls};
+  AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};
+  std::vector<std::function<void(Metrics&)>> collectors;
+  std::vector<std::function<Status()>> starters;
+
+  HttpResponse scrape() {
+    const Result<std::string> text = ask(runtime, [this] {
+      Metrics metrics;
+      collect_process_metrics(metrics);
+      alarms.collect(metrics);
+      for (const auto& collect : collectors) collect(metrics);
+      return metrics.prometheus_text();
+    });
+    if (!text.ok()) return error_response(text.status());
+    return {.content_type = "text/plain; version=0.0.4", .body = *text};
+  }
+
+  Status read_tokens() {
+    WEIR_ASSIGN(const std::string text, read_file(posix_file_system(), config.tokens_file));
+    return at(config.tokens_file, tokens.set_file(text));
+  }
+
+  Status serve() {
+    WEIR_TRY(read_tokens());
+    if (!config.peers.empty()) WEIR_TRY(peer_http.serve(config.peer_port).status());
+    runtime.start();
+    for (const auto& start : starters) WEIR_TRY(start());
+    WEIR_ASSIGN(const uint16_t port, http.serve(config.clients));
+    log::info("serving on port {}", port);
+    return ok();
+  }
+};
+
+Result<std::unique_ptr<Host>> Host::create(Settings settings) {
+  WEIR_ASSIGN(NodeConfig config, read_node_config(settings));
+  log::start(config.log_level, config.name, config.log_json);
+  prepare_process();
+  WEIR_TRY(posix_file_system().make_folder(config.data_folder));
+  WEIR_TRY(lock_folder(config.data_folder));
+
+  std::unique_ptr<State> state(new State{std::move(settings), std::move(config)});
+  for (const Peer& peer : state->config.peers) state->transport.locate(peer.name, peer.url);
+  state->http.route("GET", "/metrics", Role::read,
+                    [state = state.get()](const HttpRequest&) { return state->scrape(); });
+  return std::unique_ptr<Host>(new Host(std::move(state)));
+}
+
+Host::Host(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Host::~Host() { state_->runtime.stop(); }
+
+const Settings& Host::settings() const { return state_->settings; }
+const NodeConfig& Host::config() const { return state_->config; }
+Environment Host::environment() {
+  return {state_->runtime, posix_file_system(), state_->transport};
+}
+const NodeName& Host::name() const { return state_->config.name; }
+const std::string& Host::data_folder() const { return state_->config.data_folder; }
+const std::vector<Peer>& Host::peers() const { return state_->config.peers; }
+HttpServer& Host::http() { return state_->http; }
+HttpServer& Host::peer_http() { return state_->peer_http; }
+const Credentials& Host::peer_credentials() const { return state_->peer_credentials; }
+TokenTable& Host::tokens() { return state_->tokens; }
+
+void Host::add_metrics(std::function<void(Metrics&)> collect) {
+  state_->collectors.push_back(std::move(collect));
+}
+
+void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current) {
+  state_->alarms.add(std::move(current));
+}
+
+void Host::on_run(std::function<Status()> start) { state_->starters.push_back(std::move(start)); }
+
+Status Host::run() {
+  if (const Status serving = state_->serve(); !serving.ok()) {
+    // Other threads may be inside the logic already, so it must not be destroyed.
+    log::error("{}", message_of(serving));
+    std::_Exit(1);
+  }
+  for (Status last; true; std::this_thread::sleep_for(1s)) {
+    const Status read = state_->read_tokens();
+    if (!read.ok() && read != last) log::error("keeping the earlier tokens: {}", message_of(read));
+    last = read;
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,40 @@
+// The settings that every Weir process has, read and checked.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/log.h"
+#include "base/settings.h"
+#include "base/transport.h"
+#include "net/listener.h"
+
+namespace weir {
+
+// A member of this node's cluster, from the settings `peers.NAME.url` and `peers.NAME.http`.
+struct Peer {
+  NodeName name;
+  std::string url;   // its peer port
+  std::string http;  // its client port
+};
+
+struct NodeConfig {
+  NodeName name;
+  std::string data_folder;
+  ListenOptions clients;
+  ListenOptions peer_port;  // no address on a relay
+  std::string pg_address;   // may be empty
+  std::vector<Peer> peers;
+  std::string cluster_secret;
+  std::string tokens_file;
+  TlsFiles tls;
+  std::string webhook_url;  // may be empty
+  log::Level log_level = log::Level::info;
+  bool log_json = false;
+};
+
+// Reads the secrets and certificates that the settings name, and changes nothing. An error says
+// which key and line to look at.
+Result<NodeConfig> read_node_config(const Settings& settings);
+
+}  // namespace weir

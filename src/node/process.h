@@ -1,0 +1,19 @@
+// The operating system's view of a node.
+#pragma once
+
+#include <string>
+
+#include "base/metrics.h"
+#include "base/status.h"
+
+namespace weir {
+
+// Holds an exclusive lock on `folder` until the process ends, so that two nodes never share one.
+Status lock_folder(const std::string& folder);
+
+// Raises the limit on open files, and makes SIGINT and SIGTERM end the process at once, with 0.
+void prepare_process();
+
+void collect_process_metrics(Metrics& metrics);
+
+}  // namespace weir

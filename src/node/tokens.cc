@@ -1,0 +1,146 @@
+#include "node/tokens.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <openssl/evp.h>
+
+#include <algorithm>
+
+#include "base/file_system.h"
+#include "base/wire.h"
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kVerifierPrefix = "v1:";
+
+ScramVerifier make_verifier(const std::string& secret) {
+  ScramVerifier verifier{.salt = secure_random(16)};
+  Digest salted;
+  PKCS5_PBKDF2_HMAC(secret.data(), static_cast<int>(secret.size()),
+                    reinterpret_cast<const uint8_t*>(verifier.salt.data()),
+                    static_cast<int>(verifier.salt.size()), ScramVerifier::kIterations,
+                    EVP_sha256(), salted.size(), salted.data());
+  verifier.stored_key = sha256(view_of(hmac_sha256(salted, "Client Key")));
+  verifier.server_key = hmac_sha256(salted, "Server Key");
+  return verifier;
+}
+
+Result<TokenRecord> parse_token_line(const std::string& line) {
+  const std::vector<std::string> words =
+      absl::StrSplit(line, absl::ByAnyChar(" \t"), absl::SkipEmpty());
+  if (words.size() != 3 || !words[2].starts_with(kVerifierPrefix)) {
+    return invalid("expected NAME ROLE {}VERIFIER", kVerifierPrefix);
+  }
+  TokenRecord record{.name = words[0]};
+  WEIR_ASSIGN(record.role, parse_role(words[1]));
+  WEIR_ASSIGN(const std::string bytes, from_hex(words[2].substr(kVerifierPrefix.size())));
+  WEIR_ASSIGN(std::tie(record.secret_hash, record.scram),
+              (wire::decode<std::pair<Digest, ScramVerifier>>(bytes)));
+  return record;
+}
+
+}  // namespace
+
+Result<NewToken> make_token(const std::string& name, Role role) {
+  const auto allowed = [](char c) {
+    return absl::ascii_isalnum(c) || c == '-' || c == '_' || c == '.' || c == '@';
+  };
+  if (name.empty() || name.size() > 63 || !std::ranges::all_of(name, allowed)) {
+    return invalid("a token's name is 1 to 63 letters, digits, '-', '_', '.' or '@'");
+  }
+  const std::string secret = "weir_" + to_hex(secure_random(24));
+  return NewToken{secret, {name, role, sha256(secret), make_verifier(secret)}};
+}
+
+Result<Role> parse_role(std::string_view text) {
+  for (const Role role : {Role::read, Role::write, Role::admin}) {
+    if (text == name_of(role)) return role;
+  }
+  return invalid("'{}' is not a role: read, write or admin", text);
+}
+
+std::string_view name_of(Role role) {
+  switch (role) {
+    case Role::read:
+      return "read";
+    case Role::write:
+      return "write";
+    case Role::admin:
+      return "admin";
+    default:
+      return "none";
+  }
+}
+
+std::string token_line(const TokenRecord& record) {
+  return fmt::format("{} {} {}{}\n", record.name, name_of(record.role), kVerifierPrefix,
+                     to_hex(wire::encode(std::pair(record.secret_hash, record.scram))));
+}
+
+Status TokenTable::set_file(std::string_view text) {
+  TokenChanges records;
+  size_t number = 0;
+  for (std::string line : std::vector<std::string>(absl::StrSplit(std::string(text), '\n'))) {
+    ++number;
+    absl::StripAsciiWhitespace(&line);
+    if (line.empty() || line.starts_with('#')) continue;
+    const Result<TokenRecord> record = parse_token_line(line);
+    WEIR_TRY(at(fmt::format("line {}", number), record.status()));
+    if (!records.emplace(record->name, *record).second) {
+      return invalid("line {}: the name '{}' is used twice", number, record->name);
+    }
+  }
+  const std::lock_guard lock(mutex_);
+  from_file_ = std::move(records);
+  combine();
+  return ok();
+}
+
+void TokenTable::set_changes(TokenChanges changes) {
+  const std::lock_guard lock(mutex_);
+  changes_ = std::move(changes);
+  combine();
+}
+
+void TokenTable::combine() {
+  TokenChanges all = changes_;
+  all.insert(from_file_.begin(), from_file_.end());
+  by_name_.clear();
+  by_hash_.clear();
+  for (const auto& [name, record] : all) {
+    if (!record) continue;
+    by_name_[name] = *record;
+    by_hash_[record->secret_hash] = {name, record->role};
+  }
+}
+
+std::optional<Principal> TokenTable::authenticate(const std::string& secret) const {
+  const Digest hash = sha256(secret);
+  const std::lock_guard lock(mutex_);
+  const auto found = by_hash_.find(hash);
+  return found != by_hash_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+std::optional<TokenRecord> TokenTable::find(const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = by_name_.find(name);
+  return found != by_name_.end() ? std::optional(found->second) : std::nullopt;
+}
+
+std::vector<Principal> TokenTable::list() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Principal> principals;
+  principals.reserve(by_name_.size());
+  for (const auto& [name, record] : by_name_) principals.push_back({name, record.role});
+  return principals;
+}
+
+Result<std::string> read_secret(const std::string& path) {
+  WEIR_ASSIGN(std::string secret, read_file(posix_file_system(), path));
+  absl::StripAsciiWhitespace(&secret);
+  if (secret.empty()) return invalid("{} is empty", path);
+  return secret;
+}
+
+}  // namespace weir

@@ -1,0 +1,76 @@
+// Named tokens. A node keeps only what checks a secret, never the secret.
+#pragma once
+
+#include <map>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "base/hash.h"
+#include "net/http_server.h"
+
+namespace weir {
+
+// What checks a password under SCRAM-SHA-256 (RFC 5802).
+struct ScramVerifier {
+  static constexpr int kIterations = 4096;
+
+  std::string salt;
+  Digest stored_key{};
+  Digest server_key{};
+
+  bool operator==(const ScramVerifier&) const = default;
+};
+
+struct TokenRecord {
+  std::string name;
+  Role role = Role::anyone;
+  Digest secret_hash{};  // a secret has 192 random bits, so a slow hash would add nothing
+  ScramVerifier scram;
+
+  bool operator==(const TokenRecord&) const = default;
+};
+
+struct NewToken {
+  std::string secret;  // safe in a URL and a shell
+  TokenRecord record;
+};
+
+// A name is 1 to 63 letters, digits, '-', '_', '.' or '@'.
+Result<NewToken> make_token(const std::string& name, Role role);
+
+Result<Role> parse_role(std::string_view text);
+std::string_view name_of(Role role);
+
+// One line of the file `auth.tokens_file`, with its newline.
+std::string token_line(const TokenRecord& record);
+
+// The tokens added (a record) or revoked (none) on a running cluster, by name. Each side replicates
+// this in its own log, and it overrides the file.
+using TokenChanges = std::map<std::string, std::optional<TokenRecord>>;
+
+// Thread-safe.
+class TokenTable {
+ public:
+  // The contents of a tokens file. On an error nothing changes.
+  Status set_file(std::string_view text);
+  void set_changes(TokenChanges changes);
+
+  std::optional<Principal> authenticate(const std::string& secret) const;
+  std::optional<TokenRecord> find(const std::string& name) const;
+  std::vector<Principal> list() const;
+
+ private:
+  void combine();
+
+  mutable std::mutex mutex_;
+  TokenChanges from_file_;
+  TokenChanges changes_;
+  std::map<std::string, TokenRecord> by_name_;
+  std::map<Digest, Principal> by_hash_;
+};
+
+// The secret in a file such as `cluster.secret_file`, without white space around it.
+Result<std::string> read_secret(const std::string& path);
+
+}  // namespace weir
