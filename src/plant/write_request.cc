@@ -80,7 +80,7 @@ class RequestParser {
       if (!is_utf8(name.field)) return invalid("field key is not UTF-8");
       if (catalog_.find(name) || parsed_.batch.has_name(key, name.field)) continue;
       ++count;
-      bytes += name.bytes();
+      bytes += name.db.size() + key.size() + name.field.size();
       if (catalog_.size() + count > options_.series_max) {
         return invalid("the plant has reached its limit of {} series", options_.series_max);
       }
