@@ -1,0 +1,1 @@
+weir_module(relay weir_base)

@@ -1,0 +1,32 @@
+// The relay's far end. It reports nothing back: a file that it cannot place is lost.
+#pragma once
+
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "base/environment.h"
+#include "net/http_client.h"
+#include "relay/diode.h"
+
+namespace weir {
+
+class Courier {
+ public:
+  // Two seconds at 1 Gbit/s. A file that would take the undelivered bytes past this is lost.
+  static constexpr uint64_t kBacklogBytesMax = 256'000'000;
+
+  virtual ~Courier() = default;
+
+  // Never waits. Called from one thread.
+  virtual void deliver(DiodeFile file, const DiodeFaults& faults) = 0;
+};
+
+// Each file appears whole, unless the faults say `slow_write_ms`. Must outlive the runtime's tasks.
+std::unique_ptr<Courier> make_folder_courier(Environment environment, std::string folder);
+
+// Uploads each file to the first of `urls` that takes it promptly.
+std::unique_ptr<Courier> make_upload_courier(const std::vector<std::string>& urls,
+                                             const Credentials& credentials);
+
+}  // namespace weir

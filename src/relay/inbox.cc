@@ -1,0 +1,101 @@
+#include "relay/inbox.h"
+
+#include <poll.h>
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <filesystem>
+
+namespace weir {
+namespace {
+
+namespace stdfs = std::filesystem;
+
+// Notifications only hasten the next look: they miss remote writes, and may not be available.
+constexpr int kLookEveryMs = 20;
+
+std::vector<std::string> oldest_first(const std::vector<std::string>& folders, FileSystem& fs) {
+  std::vector<std::pair<stdfs::file_time_type, std::string>> found;
+  for (const std::string& folder : folders) {
+    for (const std::string& name : fs.list(folder).value_or(std::vector<std::string>())) {
+      const std::string path = stdfs::path(folder) / name;
+      std::error_code gone;
+      if (name.starts_with('.') || name.ends_with(kTemporarySuffix)) continue;
+      if (stdfs::is_regular_file(path, gone)) {
+        found.emplace_back(stdfs::last_write_time(path, gone), path);
+      }
+    }
+  }
+  std::ranges::sort(found);
+  std::vector<std::string> paths;
+  paths.reserve(found.size());
+  for (auto& [written, path] : found) paths.push_back(std::move(path));
+  return paths;
+}
+
+}  // namespace
+
+Inbox::Inbox(Environment environment, std::vector<std::string> folders, Relay& relay)
+    : runtime_(environment.runtime),
+      fs_(environment.fs),
+      folders_(std::move(folders)),
+      relay_(relay),
+      notifications_(::inotify_init1(IN_NONBLOCK | IN_CLOEXEC)) {
+  for (const std::string& folder : folders_) {
+    ::inotify_add_watch(notifications_, folder.c_str(), IN_MOVED_TO);
+  }
+  watcher_ = std::jthread([this](const std::stop_token& stop) { watch(stop); });
+}
+
+Inbox::~Inbox() {
+  watcher_ = {};
+  ::close(notifications_);
+}
+
+void Inbox::watch(const std::stop_token& stop) {
+  Duration last_scan = runtime_.now();
+  while (!stop.stop_requested()) {
+    wait_for_arrival();
+    if (runtime_.now() - last_scan < from_seconds(relay_.faults().scan_s)) continue;
+    last_scan = runtime_.now();
+    if (relay_.wait_for_room(1s)) scan();
+  }
+}
+
+void Inbox::wait_for_arrival() {
+  pollfd wanted = {.fd = notifications_, .events = POLLIN};
+  ::poll(&wanted, 1, kLookEveryMs);
+  std::array<char, 4096> events;
+  while (::read(notifications_, events.data(), events.size()) > 0) {
+  }
+}
+
+void Inbox::scan() {
+  const std::vector<std::string> paths = oldest_first(folders_, fs_);
+  const std::set<std::string> present(paths.begin(), paths.end());
+  std::erase_if(left_behind_, [&](const std::string& path) { return !present.contains(path); });
+  const bool deletes = !relay_.faults().never_delete;
+  for (const std::string& path : paths) {
+    if (!left_behind_.contains(path)) {
+      if (!relay_.wait_for_room(10s)) return;
+      take(path);
+    }
+    if (deletes && fs_.remove(path).ok()) {
+      left_behind_.erase(path);
+    } else {
+      left_behind_.insert(path);
+    }
+  }
+}
+
+void Inbox::take(const std::string& path) {
+  std::error_code gone;
+  if (stdfs::file_size(path, gone) > Relay::kFileBytesMax) return;
+  if (Result<std::string> contents = read_file(fs_, path); contents.ok()) {
+    relay_.take(stdfs::path(path).filename(), *std::move(contents));
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,98 @@
+#include "relay/relay.h"
+
+#include <boost/json/value.hpp>
+
+namespace weir {
+namespace {
+
+// A spool file's space is freed once none of the files in it is needed.
+constexpr uint64_t kSpoolFileBytes = 256'000'000;
+constexpr uint64_t kReplayFilesMax = 100'000;
+
+Result<uint64_t> extract_replay(boost::json::object& changes) {
+  const boost::json::value* given = changes.if_contains("replay");
+  if (given == nullptr) return 0;
+  boost::json::error_code error;
+  const auto count = given->to_number<uint64_t>(error);
+  if (error || count > kReplayFilesMax) {
+    return invalid("replay: must be a whole number from 0 to {}", kReplayFilesMax);
+  }
+  changes.erase("replay");
+  return count;
+}
+
+}  // namespace
+
+Relay::Relay(Environment environment, std::string spool_folder, std::unique_ptr<Courier> courier)
+    : runtime_(environment.runtime),
+      fs_(environment.fs),
+      spool_path_(std::move(spool_folder) + "/queue"),
+      courier_(std::move(courier)),
+      pump_([this](const std::stop_token& stop) { pump(stop); }) {}
+
+bool Relay::wait_for_room(Duration patience) {
+  std::unique_lock lock(mutex_);
+  changed_.wait_for(lock, patience,
+                    [&] { return diode_.takes() || diode_.faults().mode == DiodeMode::stall; });
+  return diode_.takes();
+}
+
+void Relay::take(std::string name, std::string contents) {
+  DiodeFile file = DiodeFile::of(std::move(name), std::move(contents));
+  const std::lock_guard lock(mutex_);
+  if (diode_.would_queue(file.size)) {
+    // With a full disk only the name gets through, which is one more way to lose a file.
+    file = spool(file).value_or(DiodeFile::of(file.name, ""));
+  }
+  diode_.take(std::move(file), runtime_.now());
+  changed_.notify_all();
+}
+
+Result<DiodeFile> Relay::spool(const DiodeFile& file) {
+  if (spool_ == nullptr || spool_bytes_ > kSpoolFileBytes) {
+    WEIR_ASSIGN(spool_, fs_.open(spool_path_, OpenMode::replace));
+    spool_bytes_ = 0;
+    WEIR_TRY(fs_.remove(spool_path_));
+  }
+  const uint64_t offset = spool_bytes_;
+  WEIR_TRY(spool_->write(offset, *file.bytes()));
+  spool_bytes_ += file.size;
+  return DiodeFile{file.name, file.size, [spool = spool_, offset, size = file.size] {
+                     return share(spool->read(offset, size).value_or(""));
+                   }};
+}
+
+Status Relay::change(boost::json::object changes) {
+  WEIR_ASSIGN(const uint64_t replay, extract_replay(changes));
+  const std::lock_guard lock(mutex_);
+  WEIR_ASSIGN(const DiodeFaults faults, change_faults(diode_.faults(), changes));
+  diode_.set_faults(faults, runtime_.now());
+  diode_.replay(replay, runtime_.now());
+  if (faults.mode != DiodeMode::queue) spool_ = nullptr;
+  changed_.notify_all();
+  return ok();
+}
+
+DiodeFaults Relay::faults() const {
+  const std::lock_guard lock(mutex_);
+  return diode_.faults();
+}
+
+DiodeStats Relay::stats() const {
+  const std::lock_guard lock(mutex_);
+  return diode_.stats();
+}
+
+void Relay::pump(const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  while (!stop.stop_requested()) {
+    for (DiodeFile& file : diode_.deliver(runtime_.now())) {
+      courier_->deliver(std::move(file), diode_.faults());
+    }
+    changed_.notify_all();
+    const Duration now = runtime_.now();
+    changed_.wait_for(lock, std::min<Duration>(diode_.next_event().value_or(now + 1s) - now, 1s));
+  }
+}
+
+}  // namespace weir
