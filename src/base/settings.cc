@@ -150,8 +150,11 @@ Status Settings::set(const std::string& key, const std::string& value) {
 }
 
 std::string Settings::path(const Setting<std::string>& setting, const std::string& name) const {
-  const std::string value = get(setting, name);
-  return value.empty() ? value : (std::filesystem::path(file_).parent_path() / value).string();
+  return resolve(get(setting, name));
+}
+
+std::string Settings::resolve(const std::string& path) const {
+  return path.empty() ? path : (std::filesystem::path(file_).parent_path() / path).string();
 }
 
 std::vector<std::string> Settings::names(const std::string& section) const {

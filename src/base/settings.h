@@ -66,6 +66,7 @@ class Settings {
 
   // A path setting, with a relative value taken from the file's folder. Empty stays empty.
   std::string path(const Setting<std::string>& setting, const std::string& name = {}) const;
+  std::string resolve(const std::string& path) const;
 
   // The names used under `section`, sorted: "a" and "b" for peers.a.url and peers.b.url.
   std::vector<std::string> names(const std::string& section) const;
