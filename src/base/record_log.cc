@@ -206,7 +206,8 @@ Result<std::string> RecordLog::read(uint64_t number) const {
   const Segment& segment = *--std::ranges::upper_bound(segments_, number, {}, &Segment::first);
   const size_t index = number - segment.first;
   const uint64_t offset = segment.offsets[index];
-  const uint64_t end = index + 1 < segment.offsets.size() ? segment.offsets[index + 1] : segment.end;
+  const uint64_t end =
+      index + 1 < segment.offsets.size() ? segment.offsets[index + 1] : segment.end;
   WEIR_ASSIGN(std::string bytes, segment.file->read(offset, end - offset));
   if (!read_record(bytes, segment.first, offset)) {
     return corrupt("{}: record {} at offset {} is damaged", path_of(segment.first), number, offset);

@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "span/model.h"
+#include "span/header.h"
 
 namespace weir {
 
@@ -18,7 +18,27 @@ struct Range {
   Position last;
 
   bool covers(const Range& other) const { return after <= other.after && other.last <= last; }
+  bool overlaps(const Range& other) const { return after < other.last && other.after < last; }
   auto operator<=>(const Range&) const = default;
+};
+
+inline Range range_of(const SpanHeader& header) {
+  return {header.after.position, header.last.position};
+}
+
+struct Gap {
+  Boundary after;
+  Boundary last;
+
+  bool operator==(const Gap&) const = default;
+};
+
+// What the receiver rule makes of a span.
+enum class Verdict : uint8_t {
+  discard,  // already here or on its way to the disk, expired, or too far ahead for the space
+  apply,
+  hold,  // beyond a gap
+  fork,  // from another history
 };
 
 // An operator's decision to go on with another history of the source, or past a gap for good.

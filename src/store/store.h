@@ -19,13 +19,6 @@
 
 namespace weir {
 
-enum class Verdict : uint8_t {
-  discard,  // already here or on its way to the disk, expired, or too far ahead for the space
-  apply,
-  hold,  // beyond a gap
-  fork,  // from another history
-};
-
 struct StoreStats {
   uint64_t file_count = 0;
   uint64_t file_bytes = 0;
@@ -37,7 +30,7 @@ struct StoreStats {
   DiskSpace disk;              // as of a moment ago
 };
 
-class Era;
+class History;
 
 class Store {
  public:
@@ -109,15 +102,18 @@ class Store {
   bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
 
   // The ranges missing between `applied` and `newest` or the last held span, in order.
-  std::vector<Range> gaps(Position newest = {}) const;
+  std::vector<Gap> gaps(const Boundary& newest = {}) const;
+  // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
+  std::optional<Position> first_held_seal() const;
 
   // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
   // none to compare (yet, or any more). A mismatch raises an alarm, and marks the file as damaged.
   std::optional<bool> check_seal(Range range, uint64_t row_checksum);
 
-  // Durably ends the newest lineage at `facts.old_last`, which some replica must have applied, and
-  // begins the next. `breaks_before` makes the call safe to repeat: it does nothing if the store
-  // has more breaks than that. Peers learn of it through SpanExchange.
+  // Durably ends the newest lineage at `facts.old_last`, the highest `applied` of any replica, and
+  // begins the next, which inherits the sealed spans held beyond a skipped gap. Does nothing if the
+  // store has more than `breaks_before` breaks, so it is safe to repeat. Peers learn of the break
+  // through SpanExchange.
   void start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
   const std::vector<LineageBreak>& breaks() const;
 
@@ -127,12 +123,17 @@ class Store {
   // Whether a peer with these holdings has something that this store lacks.
   bool lacks(const Holdings& peer) const;
 
+  // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
+  void suspect(Range range);
+
   StoreStats stats() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
+  // For the rest of this module.
+  History& history();
+
  private:
-  friend class SpanExchange;
   struct State;
 
   explicit Store(std::unique_ptr<State> state);
