@@ -86,6 +86,7 @@ struct BlockInfo {
   BlockSummary summary;
   uint64_t offset = 0;
   uint32_t size = 0;
+  uint64_t checksum = 0;
 
   bool operator==(const BlockInfo&) const = default;
 };

@@ -9,6 +9,10 @@
 
 namespace weir {
 
+namespace codec {
+class TickTable;
+}
+
 // `Rows::series` is always decoded. A column that is not asked for is left empty.
 struct Columns {
   bool times = true;
@@ -42,7 +46,13 @@ class SpanReader {
   // Replaces `rows` with all of the block's rows, reusing its memory.
   Status decode(const BlockInfo& block, Columns columns, Rows& rows);
 
+  // For the rest of this module: all columns, with tick numbers for positions (see block.h).
+  Status decode_with_ticks(const BlockInfo& block, Rows& rows);
+  Result<const codec::TickTable*> tick_table();
+
  private:
+  Status decode_columns(const BlockInfo& block, Columns columns, Rows& rows);
+
   struct State;
   std::unique_ptr<State> state_;
 };

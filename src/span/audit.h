@@ -1,0 +1,40 @@
+// The rules that every span obeys. The writer applies them to what it is given, where a breach is
+// `invalid`, and verification to what it reads.
+#pragma once
+
+#include "span/block.h"
+#include "span/layout.h"
+
+namespace weir::codec {
+
+Status as_corrupt(const Status& status);
+
+Status audit_header(const SpanHeader& header);
+
+// `used` are the series of the span's rows, sorted.
+Status audit_sections(const SpanHeader& header, const Sections& sections,
+                      std::span<const SeriesId> used);
+
+// Takes all of a span's rows in order, checks them, and sums them up.
+class RowAudit {
+ public:
+  explicit RowAudit(const TickTable& table) : table_(table) {}
+
+  Status add(Slice slice);
+
+  uint64_t row_count() const { return row_count_; }
+  uint64_t row_checksum() const { return row_checksum_; }
+  const std::vector<SeriesId>& used_series() const { return used_series_; }
+
+ private:
+  const TickTable& table_;
+  uint64_t row_count_ = 0;
+  uint64_t row_checksum_ = 0;
+  std::vector<SeriesId> used_series_;
+  // The last row.
+  int64_t time_ns_ = 0;
+  uint64_t tick_ = 0;
+  uint64_t rewrites_ = 0;  // how many rows before it share its series, time and tick
+};
+
+}  // namespace weir::codec

@@ -1,0 +1,32 @@
+// One block's rows to bytes and back. The position column holds tick numbers (ticks.h); in a span
+// of one tick it is not stored, and may be empty.
+#pragma once
+
+#include "span/columns.h"
+#include "span/reader.h"
+
+namespace weir::codec {
+
+// Rows [begin, end) of a table that outlives it.
+struct Slice {
+  const Rows& rows;
+  size_t begin = 0;
+  size_t end = 0;
+
+  template <class T>
+  std::span<const T> of(const std::vector<T>& column) const {
+    return {column.data() + begin, end - begin};
+  }
+};
+
+// Appends 1 to kBlockRowsMax sorted rows.
+void encode_block(Slice slice, const TickTable& table, std::string& out);
+
+// `table` is needed only for positions.
+Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,
+                    const TickTable* table, Rows& rows);
+
+// What the index says about these rows, except for `continues_time` and where they are stored.
+BlockInfo describe_block(Slice slice);
+
+}  // namespace weir::codec

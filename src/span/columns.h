@@ -1,0 +1,41 @@
+// The columns of a block. Each is coded run by run, a run being the neighbouring rows that share a
+// series and a type. A decoder takes any bytes, and says whether they were a whole column.
+#pragma once
+
+#include <span>
+#include <string_view>
+
+#include "base/bytes.h"
+#include "span/ticks.h"
+
+namespace weir::codec {
+
+// The distinct strings of one block hold at most this, of which the longest value is a quarter.
+inline constexpr size_t kBlockTextBytesMax = 4 << 20;
+
+struct Run {
+  uint32_t begin = 0;  // within the block
+  uint32_t size = 0;
+  ValueType type = ValueType::float64;
+
+  template <class T>
+  std::span<T> of(std::span<T> column) const {
+    return column.subspan(begin, size);
+  }
+};
+using Runs = std::span<const Run>;
+
+void encode_times(Runs runs, std::span<const int64_t> times_ns, ByteWriter& out);
+bool decode_times(Runs runs, std::string_view bytes, std::span<int64_t> times_ns);
+
+void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<std::string>& texts,
+                   ByteWriter& out);
+bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
+                   std::vector<std::string>& texts);
+
+void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const Position> ticks,
+                  const TickTable& table, ByteWriter& out);
+bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view bytes,
+                  const TickTable& table, std::span<Position> ticks);
+
+}  // namespace weir::codec

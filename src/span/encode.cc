@@ -1,0 +1,85 @@
+#include "span/encode.h"
+
+#include "span/order.h"
+#include "span/writer.h"
+
+namespace weir {
+namespace {
+
+using codec::Tick;
+
+Status check_columns(const Rows& rows) {
+  if (rows.time_ns.size() != rows.size() || rows.type.size() != rows.size() ||
+      rows.bits.size() != rows.size() ||
+      (!rows.position.empty() && rows.position.size() != rows.size())) {
+    return invalid("the columns differ in length");
+  }
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (rows.type[i] < ValueType::string) continue;
+    if (rows.type[i] != ValueType::string || rows.bits[i] >= rows.texts.size()) {
+      return invalid("row {} has no valid value", i);
+    }
+    if (rows.texts[rows.bits[i]].size() > kTextBytesMax) {
+      return invalid("row {} has a string of more than {} bytes", i, kTextBytesMax);
+    }
+  }
+  return ok();
+}
+
+Result<std::vector<Tick>> list_ticks(const SpanContents& contents) {
+  std::vector<Tick> ticks;
+  for (const Boundary& boundary : contents.inner_boundaries) ticks.push_back({boundary.position});
+  ticks.push_back({contents.header.last.position});
+  if (ticks[0].position <= contents.header.after.position ||
+      std::ranges::adjacent_find(ticks, std::greater_equal(), &Tick::position) != ticks.end()) {
+    return invalid("the boundaries of span ({}, {}] do not rise", contents.header.after.position,
+                   contents.header.last.position);
+  }
+  return ticks;
+}
+
+// The number of the tick that a boundary closes, or the count of ticks if none does.
+size_t tick_closed_by(const std::vector<Tick>& ticks, Position position) {
+  const auto tick = std::ranges::lower_bound(ticks, position, {}, &Tick::position);
+  return tick != ticks.end() && tick->position == position ? tick - ticks.begin() : ticks.size();
+}
+
+// Also checks that every row's position is a boundary.
+Status find_frontiers(const Rows& rows, std::vector<Tick>& ticks) {
+  if (rows.position.empty()) ticks.back().frontier_ns = codec::frontier_of(rows.time_ns);
+  for (size_t begin = 0, end = 1; begin < rows.position.size(); begin = end++) {
+    while (end < rows.size() && rows.position[end] == rows.position[begin]) ++end;
+    const size_t tick = tick_closed_by(ticks, rows.position[begin]);
+    if (tick == ticks.size()) {
+      return invalid("a row's position, {}, is not one of the span's boundaries",
+                     rows.position[begin]);
+    }
+    const int64_t frontier_ns = codec::frontier_of({&rows.time_ns[begin], end - begin});
+    ticks[tick].frontier_ns = std::max(ticks[tick].frontier_ns, frontier_ns);
+  }
+  return ok();
+}
+
+}  // namespace
+
+Result<SpanPtr> encode_span(const SpanContents& contents, const Rows& rows) {
+  WEIR_TRY(check_columns(rows));
+  WEIR_ASSIGN(std::vector<Tick> ticks, list_ticks(contents));
+  WEIR_TRY(find_frontiers(rows, ticks));
+
+  Rows sorted;
+  codec::RowSorter().append_sorted(rows, sorted);
+  sorted.texts = rows.texts;
+  if (ticks.size() > 1) {
+    sorted.position.resize(sorted.size(), ticks.back().position);
+    for (Position& position : sorted.position) position = {tick_closed_by(ticks, position)};
+  }
+
+  const codec::TickTable table(std::move(ticks));
+  codec::SpanWriter writer(contents.header, table, nullptr);
+  WEIR_TRY(writer.write(sorted, true).status());
+  WEIR_TRY(writer.finish({contents.inner_boundaries, contents.notes, contents.names}, 0).status());
+  return writer.take_span();
+}
+
+}  // namespace weir

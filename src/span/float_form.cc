@@ -1,0 +1,222 @@
+#include "span/float_form.h"
+
+#include <cmath>
+#include <optional>
+
+#include "span/decimal.h"
+#include "span/numbers.h"
+
+namespace weir::codec {
+namespace {
+
+constexpr auto kScales = powers_of_ten<double, FloatForm::kPlacesMax + 1>();
+
+// The decimal digits that survive a round trip through each type.
+constexpr int kDoubleDigits = 15;
+constexpr int kFloatDigits = 6;
+
+// A correction wider than this is a decimal place too few, not a rounding error.
+constexpr unsigned kRoundingBitsMax = 12;
+
+double as_double(uint64_t bits) { return std::bit_cast<double>(bits); }
+
+bool is_narrow(uint64_t bits) {
+  return std::bit_cast<uint64_t>(static_cast<double>(static_cast<float>(as_double(bits)))) == bits;
+}
+
+// Turns sign and magnitude into two's complement, and back.
+template <class Signed>
+Signed flip_negative(Signed bits) {
+  return bits ^
+         ((bits >> std::numeric_limits<Signed>::digits) & std::numeric_limits<Signed>::max());
+}
+
+// The value's place among all values of its type.
+uint64_t rank_of(double value, bool narrow) {
+  if (!narrow) return static_cast<uint64_t>(flip_negative(std::bit_cast<int64_t>(value)));
+  const int64_t rank = flip_negative(std::bit_cast<int32_t>(static_cast<float>(value)));
+  return static_cast<uint64_t>(rank);
+}
+
+uint64_t bits_at_rank(uint64_t rank, bool narrow) {
+  if (!narrow) return static_cast<uint64_t>(flip_negative(static_cast<int64_t>(rank)));
+  const double value = std::bit_cast<float>(flip_negative(static_cast<int32_t>(rank)));
+  return std::bit_cast<uint64_t>(value);
+}
+
+// Adding 1.5 * 2^52 leaves the nearest integer in the low bits. NaN and huge values give zero.
+uint64_t nearest_integer(double value) {
+  constexpr double kShifter = 0x1.8p52;
+  if (!(std::fabs(value) < 0x1p51)) return 0;
+  return std::bit_cast<uint64_t>(value + kShifter) - std::bit_cast<uint64_t>(kShifter);
+}
+
+uint64_t rank_of_decimal(uint64_t integer, FloatForm form) {
+  const auto scaled = static_cast<double>(static_cast<int64_t>(integer));
+  return rank_of(scaled / kScales[form.places], form.narrow);
+}
+
+struct Mapped {
+  uint64_t integer = 0;
+  uint64_t correction = 0;
+};
+
+Mapped map_value(uint64_t bits, FloatForm form) {
+  const uint64_t rank = rank_of(as_double(bits), form.narrow);
+  if (!form.decimal) return {rank, 0};
+  const uint64_t integer = nearest_integer(as_double(bits) * kScales[form.places]);
+  return {integer, difference(rank_of_decimal(integer, form), rank)};
+}
+
+// The decimal places left when the value is rounded to the digits that its type holds. More than
+// kPlacesMax if that tells nothing.
+unsigned places_of(uint64_t bits, bool narrow) {
+  const double value = std::fabs(as_double(bits));
+  if (value == 0) return 0;
+  const int digits = narrow ? kFloatDigits : kDoubleDigits;
+  // 1233 / 4096 is log10(2); the estimate of log10(value) is right, or one too small.
+  const int log10 = ((static_cast<int>(bits >> 52) & 0x7ff) - 1023) * 1233 >> 12;
+  int places = std::clamp<int>(digits - 1 - log10, 1, FloatForm::kPlacesMax);
+  places -= static_cast<int>(value * kScales[places] >= kScales[digits]);
+  uint64_t integer = nearest_integer(value * kScales[places]);
+  if (integer == 0) return FloatForm::kPlacesMax + 1;
+  return std::max(0, places - static_cast<int>(strip_zeros(integer)));
+}
+
+FloatForm form_of_one(uint64_t bits, Mapped& mapped) {
+  const auto fits = [&](bool narrow, unsigned integer_bits_max, FloatForm& form) {
+    form = {.narrow = narrow, .decimal = true, .places = places_of(bits, narrow)};
+    if (form.places > FloatForm::kPlacesMax) return false;
+    mapped = map_value(bits, form);
+    return mapped.correction == 0 && width_of(difference(0, mapped.integer)) <= integer_bits_max;
+  };
+  const bool narrow = is_narrow(bits);
+  FloatForm form;
+  if (fits(false, narrow ? 26 : 46, form) || (narrow && fits(true, 18, form))) return form;
+  form = {.narrow = narrow};
+  mapped = map_value(bits, form);
+  return form;
+}
+
+// Judges forms by pairs of neighbours, spread evenly over a run of at least two.
+class FormChooser {
+ public:
+  explicit FormChooser(std::span<const uint64_t> bits)
+      : bits_(bits),
+        pair_count_(std::min({bits.size() / 2, 3 + bits.size() / 64, kPairsMax})),
+        stride_(bits.size() / pair_count_) {}
+
+  FloatForm choose() {
+    const bool narrow = std::ranges::all_of(bits_, is_narrow);
+    consider({.narrow = narrow});
+    consider_decimals(false);
+    if (narrow) consider_decimals(true);
+    return best_;
+  }
+
+ private:
+  static constexpr size_t kPairsMax = 32;
+
+  // The most places that a value has, and the median in case a few stray values have many.
+  void consider_decimals(bool narrow) {
+    std::array<uint8_t, 2 * kPairsMax> places{};
+    size_t count = 0;
+    for (size_t i = 0; i < 2 * pair_count_; ++i) {
+      places[count] = places_of(bits_[i / 2 * stride_ + i % 2], narrow);
+      count += static_cast<size_t>(places[count] <= FloatForm::kPlacesMax);
+    }
+    if (count == 0) return;
+    std::sort(places.begin(), places.begin() + count);
+    const unsigned most = places[count - 1];
+    const unsigned median = places[count / 2];
+    consider({.narrow = narrow, .decimal = true, .places = most});
+    if (median != most) consider({.narrow = narrow, .decimal = true, .places = median});
+  }
+
+  void consider(FloatForm form) {
+    const auto correction_bits = [](Mapped mapped) {
+      return mapped.correction == 0 ? 0 : width_of(mapped.correction) + 3;
+    };
+    // Steps from pair to pair count too, or a value that rarely changes would look free.
+    size_t cost = 0;
+    uint64_t before = 0;
+    for (size_t pair = 0; pair < pair_count_; ++pair) {
+      const Mapped a = map_value(bits_[pair * stride_], form);
+      const Mapped b = map_value(bits_[pair * stride_ + 1], form);
+      cost += width_of(difference(before, a.integer)) + width_of(difference(a.integer, b.integer));
+      cost += correction_bits(a) + correction_bits(b);
+      before = b.integer;
+    }
+    if (cost < best_cost_) {
+      best_ = form;
+      best_cost_ = cost;
+    }
+  }
+
+  std::span<const uint64_t> bits_;
+  size_t pair_count_;
+  size_t stride_;
+  FloatForm best_;
+  size_t best_cost_ = std::numeric_limits<size_t>::max();
+};
+
+struct Misfits {
+  size_t count = 0;
+  uint64_t example_bits = 0;
+};
+
+Misfits map_run(std::span<const uint64_t> bits, FloatForm form, std::span<uint64_t> integers,
+                std::span<uint64_t> corrections) {
+  Misfits misfits;
+  if (!form.decimal) {
+    for (size_t i = 0; i < bits.size(); ++i) integers[i] = rank_of(as_double(bits[i]), form.narrow);
+    return misfits;
+  }
+  for (size_t i = 0; i < bits.size(); ++i) {
+    const Mapped mapped = map_value(bits[i], form);
+    integers[i] = mapped.integer;
+    corrections[i] = mapped.correction;
+    if (mapped.correction >> kRoundingBitsMax != 0) misfits = {misfits.count + 1, bits[i]};
+  }
+  return misfits;
+}
+
+}  // namespace
+
+FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t> integers,
+                             std::span<uint64_t> corrections) {
+  if (std::ranges::all_of(bits.subspan(1), [&](uint64_t other) { return other == bits[0]; })) {
+    Mapped mapped;
+    const FloatForm form = form_of_one(bits[0], mapped);
+    std::ranges::fill(integers, mapped.integer);
+    std::ranges::fill(corrections, 0);
+    return form;
+  }
+  FloatForm form = FormChooser(bits).choose();
+  // The sample may have met only round values. A misfit costs about 48 bits, and a further place
+  // at most 3.3 bits a value: so widen when misfits are more than one value in 16 per place.
+  while (true) {
+    const Misfits misfits = map_run(bits, form, integers, corrections);
+    if (misfits.count == 0) return form;
+    const unsigned places = places_of(misfits.example_bits, form.narrow);
+    if (places <= form.places || places > FloatForm::kPlacesMax ||
+        misfits.count * 16 < (places - form.places) * bits.size()) {
+      return form;
+    }
+    form.places = places;
+  }
+}
+
+void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
+                        std::span<const uint64_t> corrections) {
+  if (!form.decimal) {
+    for (uint64_t& integer : integers) integer = bits_at_rank(integer, form.narrow);
+    return;
+  }
+  for (size_t i = 0; i < integers.size(); ++i) {
+    const uint64_t rank = add_difference(rank_of_decimal(integers[i], form), corrections[i]);
+    integers[i] = bits_at_rank(rank, form.narrow);
+  }
+}
+
+}  // namespace weir::codec

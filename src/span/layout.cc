@@ -1,0 +1,207 @@
+#include "span/layout.h"
+
+#include "base/hash.h"
+#include "base/wire.h"
+#include "span/compress.h"
+#include "span/numbers.h"
+
+namespace weir::codec {
+namespace {
+
+// A section expands to at most this many times its size, so that a small span cannot claim much
+// memory. One that would compress better is padded.
+constexpr uint64_t kExpansionMax = 64;
+
+// The stored forms hold differences from the entry before, which compress.
+struct StoredTick {
+  uint64_t position = 0;
+  uint64_t frontier_ns = 0;
+};
+struct StoredBoundary {
+  uint64_t hash = 0;  // whole
+  uint64_t log_time_ns = 0;
+  uint64_t clock_offset_ns = 0;  // of the wall clock from log time
+};
+
+template <class T>
+std::string encode_section(const T& value) {
+  const std::string plain = wire::encode(value);
+  std::string bytes;
+  ByteWriter out(bytes);
+  out.varint(plain.size());
+  const std::string_view frame = compress_frame(plain, Content::text);
+  out.sized(frame.size() < plain.size() ? frame : plain);
+  bytes.resize(std::max(bytes.size(), plain.size() / kExpansionMax + 1));
+  return bytes;
+}
+
+template <class T>
+Result<T> read_section(const Span& span, Extent extent) {
+  if (extent.size == 0) return T{};
+  std::string buffer;
+  WEIR_ASSIGN(const std::string_view bytes, read_extent(span, extent, buffer));
+  ByteReader in(bytes);
+  const uint64_t plain_size = in.varint();
+  const std::string_view stored = in.sized();
+  if (in.ok() && plain_size == stored.size()) return wire::decode<T>(stored);
+  if (in.ok() && plain_size <= bytes.size() * kExpansionMax) {
+    std::string plain(plain_size, '\0');
+    if (expand_frame(stored, plain)) return wire::decode<T>(plain);
+  }
+  return corrupt("the section at offset {} is malformed", extent.offset);
+}
+
+uint64_t clock_offset_ns(const Boundary& boundary) {
+  return static_cast<uint64_t>(boundary.wall_ns) - boundary.log_time.count();
+}
+
+}  // namespace
+
+std::string span_prefix() {
+  std::string bytes(kSpanMagic);
+  ByteWriter(bytes).fixed(kSpanVersion);
+  return bytes;
+}
+
+uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer) {
+  return checksum(trailer, checksum(prefix));
+}
+
+std::string encode_trailer(const SpanLayout& layout) {
+  std::string bytes = wire::encode(layout);
+  const uint64_t sum = trailer_checksum(span_prefix(), bytes);
+  ByteWriter out(bytes);
+  out.fixed(static_cast<uint32_t>(bytes.size()));
+  out.fixed(sum);
+  return bytes;
+}
+
+Result<std::string_view> read_extent(const Span& span, Extent extent, std::string& buffer) {
+  WEIR_ASSIGN(const std::string_view bytes, span.view(extent.offset, extent.size, buffer));
+  if (checksum(bytes) != extent.checksum) {
+    return corrupt("the span's {} bytes at offset {} fail their checksum", extent.size,
+                   extent.offset);
+  }
+  return bytes;
+}
+
+PageInfo describe_page(std::span<const BlockInfo> blocks) {
+  PageInfo page{.first_series = blocks.front().first_series,
+                .last_series = blocks.back().last_series,
+                .min_time_ns = blocks.front().min_time_ns,
+                .max_time_ns = blocks.front().max_time_ns};
+  for (const BlockInfo& block : blocks) {
+    page.min_time_ns = std::min(page.min_time_ns, block.min_time_ns);
+    page.max_time_ns = std::max(page.max_time_ns, block.max_time_ns);
+  }
+  return page;
+}
+
+Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page) {
+  std::string buffer;
+  WEIR_ASSIGN(const std::string_view bytes, read_extent(span, page.extent, buffer));
+  WEIR_ASSIGN(auto blocks, wire::decode<std::vector<BlockInfo>>(bytes));
+  const auto is_sound = [&](const BlockInfo& block) {
+    return block.row_count > 0 && block.row_count <= kBlockRowsMax &&
+           block.first_series <= block.last_series &&
+           block.last_series < span.header().series_after && block.summary.type < ValueType::string;
+  };
+  if (blocks.empty() || !std::ranges::all_of(blocks, is_sound)) {
+    return corrupt("the index page at offset {} is malformed", page.extent.offset);
+  }
+  return blocks;
+}
+
+std::string encode_tick_section(const std::vector<Tick>& ticks) {
+  std::vector<StoredTick> stored;
+  Tick before{.frontier_ns = 0};
+  for (const Tick& tick : ticks) {
+    stored.push_back(
+        {tick.position - before.position, difference(before.frontier_ns, tick.frontier_ns)});
+    before = tick;
+  }
+  return encode_section(stored);
+}
+
+Result<std::vector<Tick>> read_tick_section(const Span& span) {
+  WEIR_ASSIGN(const auto stored, read_section<std::vector<StoredTick>>(span, span.layout().ticks));
+  std::vector<Tick> ticks;
+  ticks.reserve(stored.size());
+  Tick tick{.frontier_ns = 0};
+  Position before = span.header().after.position;
+  for (const StoredTick& step : stored) {
+    tick = {tick.position + step.position,
+            static_cast<int64_t>(add_difference(tick.frontier_ns, step.frontier_ns))};
+    if (tick.position <= before) return corrupt("the span's boundaries are out of order");
+    before = tick.position;
+    ticks.push_back(tick);
+  }
+  if (before != span.header().last.position) return corrupt("the span's last boundary is missing");
+  return ticks;
+}
+
+std::string encode_boundary_section(const std::vector<Boundary>& inner) {
+  if (inner.empty()) return {};
+  std::vector<StoredBoundary> stored;
+  Boundary before;
+  for (const Boundary& boundary : inner) {
+    stored.push_back({boundary.hash, difference(before.log_time.count(), boundary.log_time.count()),
+                      difference(clock_offset_ns(before), clock_offset_ns(boundary))});
+    before = boundary;
+  }
+  return encode_section(stored);
+}
+
+Result<std::vector<Boundary>> read_boundary_section(const Span& span) {
+  WEIR_ASSIGN(const auto ticks, read_tick_section(span));
+  WEIR_ASSIGN(const auto stored,
+              read_section<std::vector<StoredBoundary>>(span, span.layout().boundaries));
+  if (stored.size() + 1 != ticks.size()) return corrupt("the span's boundaries are incomplete");
+  std::vector<Boundary> inner;
+  inner.reserve(stored.size());
+  uint64_t log_time_ns = 0;
+  uint64_t offset_ns = 0;
+  for (size_t i = 0; i < stored.size(); ++i) {
+    log_time_ns = add_difference(log_time_ns, stored[i].log_time_ns);
+    offset_ns = add_difference(offset_ns, stored[i].clock_offset_ns);
+    inner.push_back({ticks[i].position, stored[i].hash, Duration(log_time_ns),
+                     static_cast<int64_t>(log_time_ns + offset_ns)});
+  }
+  return inner;
+}
+
+std::string encode_note_section(const SpanNotes& notes) {
+  return notes == SpanNotes{} ? std::string() : encode_section(notes);
+}
+
+Result<SpanNotes> read_note_section(const Span& span) {
+  return read_section<SpanNotes>(span, span.layout().notes);
+}
+
+std::string encode_name_section(const std::vector<NamedSeries>& names) {
+  if (names.empty()) return {};
+  // Laid out as NamedSeries is, without copying the names.
+  std::vector<std::pair<SeriesId, const SeriesName&>> stored;
+  stored.reserve(names.size());
+  SeriesId before = 0;
+  for (const NamedSeries& series : names) {
+    stored.emplace_back(series.id - before, series.name);
+    before = series.id;
+  }
+  return encode_section(stored);
+}
+
+Result<std::vector<NamedSeries>> read_name_section(const Span& span) {
+  WEIR_ASSIGN(auto names, read_section<std::vector<NamedSeries>>(span, span.layout().names));
+  uint64_t id = 0;
+  for (NamedSeries& series : names) {
+    id += series.id;
+    if ((series.id == 0 && &series != names.data()) || id >= span.header().series_after) {
+      return corrupt("the span's names are out of order");
+    }
+    series.id = static_cast<SeriesId>(id);
+  }
+  return names;
+}
+
+}  // namespace weir::codec

@@ -1,0 +1,77 @@
+// Where the parts of a span lie, and how those other than blocks are stored.
+#pragma once
+
+#include "span/span.h"
+#include "span/ticks.h"
+
+namespace weir {
+
+inline constexpr std::string_view kSpanMagic = "WSPN";
+inline constexpr uint32_t kSpanVersion = 1;
+inline constexpr size_t kSpanPrefixBytes = 8;   // magic and version
+inline constexpr size_t kSpanSuffixBytes = 12;  // the trailer's size, and a checksum
+inline constexpr size_t kPageBlocksMax = 128;
+
+struct Extent {
+  uint64_t offset = 0;
+  uint64_t size = 0;
+  uint64_t checksum = 0;
+
+  bool operator==(const Extent&) const = default;
+};
+
+// A page of the block index.
+struct PageInfo {
+  SeriesId first_series = 0;
+  SeriesId last_series = 0;
+  int64_t min_time_ns = 0;
+  int64_t max_time_ns = 0;
+  Extent extent;
+
+  bool operator==(const PageInfo&) const = default;
+};
+
+// The trailer. A section with nothing to say has an empty extent.
+struct SpanLayout {
+  SpanHeader header;
+  Extent ticks;
+  Extent boundaries;
+  Extent notes;
+  Extent names;
+  std::vector<PageInfo> pages;
+};
+
+namespace codec {
+
+// Everything in a span but its header and rows.
+struct Sections {
+  std::vector<Boundary> inner_boundaries;
+  SpanNotes notes;
+  std::vector<NamedSeries> names;
+};
+
+std::string span_prefix();
+// The trailer with its suffix.
+std::string encode_trailer(const SpanLayout& layout);
+uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer);
+
+std::string encode_tick_section(const std::vector<Tick>& ticks);
+std::string encode_boundary_section(const std::vector<Boundary>& inner);
+std::string encode_note_section(const SpanNotes& notes);
+std::string encode_name_section(const std::vector<NamedSeries>& names);
+
+// These check the checksum, and whatever else a user of the result relies on.
+Result<std::string_view> read_extent(const Span& span, Extent extent, std::string& buffer);
+Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page);
+Result<std::vector<Tick>> read_tick_section(const Span& span);
+Result<std::vector<Boundary>> read_boundary_section(const Span& span);
+Result<SpanNotes> read_note_section(const Span& span);
+Result<std::vector<NamedSeries>> read_name_section(const Span& span);
+
+inline Extent extent_of(const BlockInfo& block) {
+  return {block.offset, block.size, block.checksum};
+}
+PageInfo describe_page(std::span<const BlockInfo> blocks);
+
+}  // namespace codec
+}  // namespace weir

@@ -1,0 +1,159 @@
+#include "span/merge.h"
+
+#include <absl/container/btree_map.h>
+
+#include <optional>
+
+#include "span/interleave.h"
+#include "span/rows.h"
+#include "span/writer.h"
+
+namespace weir {
+namespace {
+
+Result<SpanHeader> merged_header(std::span<const SpanPtr> inputs, SpanKind kind) {
+  if (inputs.empty()) return invalid("there are no spans to merge");
+  SpanHeader merged = inputs[0]->header();
+  merged.kind = kind;
+  for (const SpanPtr& input : inputs.subspan(1)) {
+    const SpanHeader& next = input->header();
+    if (next.source != merged.source || next.lineage != merged.lineage ||
+        next.after.position != merged.last.position || next.after.hash != merged.last.hash ||
+        next.series_before != merged.series_after) {
+      return invalid("span ({}, {}] does not continue the one that ends at {}", next.after.position,
+                     next.last.position, merged.last.position);
+    }
+    merged.last = next.last;
+    merged.seals_after = next.seals_after;
+    merged.series_after = next.series_after;
+    merged.row_checksum += next.row_checksum;
+    merged.expired_checksum += next.expired_checksum;
+  }
+  return merged;
+}
+
+template <class T>
+void move_to_end(std::vector<T>& to, std::vector<T>& from) {
+  std::ranges::move(from, std::back_inserter(to));
+}
+
+class Merger {
+ public:
+  Merger(const MergeOptions& options, File* file) : options_(options), file_(file) {}
+
+  Result<SpanHeader> run(std::span<const SpanPtr> inputs) {
+    WEIR_ASSIGN(const SpanHeader header, merged_header(inputs, options_.kind));
+    std::vector<codec::Tick> ticks;
+    for (const SpanPtr& input : inputs) WEIR_TRY(add_input(input, ticks));
+    sections_.inner_boundaries.pop_back();
+    const codec::TickTable& table = table_.emplace(std::move(ticks));
+    codec::SpanWriter& writer = writer_.emplace(header, table, file_);
+    codec::RowAudit expired(table);
+
+    WEIR_TRY(codec::as_corrupt(copy_rows(writer, expired)));
+    const uint64_t expired_checksum = header.expired_checksum + expired.row_checksum();
+    if (writer.audit().row_checksum() + expired_checksum != header.row_checksum) {
+      return corrupt("the rows of ({}, {}] fail their checksum", header.after.position,
+                     header.last.position);
+    }
+    WEIR_TRY(collect_names(header, writer.audit().used_series()));
+    return writer.finish(sections_, expired_checksum);
+  }
+
+  Result<SpanPtr> take_span() { return writer_.value().take_span(); }
+
+ private:
+  Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
+    WEIR_TRY(check_cancelled());
+    WEIR_ASSIGN(auto boundaries, input->inner_boundaries());
+    move_to_end(sections_.inner_boundaries, boundaries);
+    sections_.inner_boundaries.push_back(input->header().last);
+    WEIR_ASSIGN(SpanNotes notes, input->notes());
+    move_to_end(sections_.notes.epochs, notes.epochs);
+    move_to_end(sections_.notes.deletions, notes.deletions);
+    move_to_end(sections_.notes.audit, notes.audit);
+    WEIR_ASSIGN(auto names, input->names());
+    for (NamedSeries& series : names) known_names_.try_emplace(series.id, std::move(series.name));
+
+    SpanReader reader(input);
+    WEIR_ASSIGN(const codec::TickTable* table, reader.tick_table());
+    const size_t first_tick = ticks.size();
+    ticks.insert(ticks.end(), table->ticks().begin(), table->ticks().end());
+    interleaver_.add_input(std::move(reader), first_tick);
+    return ok();
+  }
+
+  Status copy_rows(codec::SpanWriter& writer, codec::RowAudit& expired) {
+    Rows rows;
+    for (bool more = true; more;) {
+      WEIR_TRY(check_cancelled());
+      WEIR_ASSIGN(more, interleaver_.append_round(rows));
+      if (options_.expired) WEIR_TRY(remove_expired(rows, expired));
+      WEIR_ASSIGN(const size_t written, writer.write(rows, !more));
+      codec::drop_front(rows, written);
+    }
+    interleaver_ = {};
+    return ok();
+  }
+
+  Status remove_expired(Rows& rows, codec::RowAudit& expired) const {
+    Rows kept;
+    for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
+      while (end < rows.size() && rows.series[end] == rows.series[begin]) ++end;
+      if (options_.expired(rows.series[begin])) {
+        WEIR_TRY(expired.add({rows, begin, end}));
+      } else {
+        append_rows(kept, rows, begin, end);
+      }
+    }
+    rows = std::move(kept);
+    return ok();
+  }
+
+  Status collect_names(const SpanHeader& header, const std::vector<SeriesId>& used) {
+    for (const SeriesId id : used) {
+      if (header.kind == SpanKind::live || id >= header.series_before) break;
+      if (const auto known = known_names_.find(id); known != known_names_.end()) {
+        sections_.names.push_back({id, std::move(known->second)});
+      } else if (options_.name_of) {
+        WEIR_ASSIGN(SeriesName name, options_.name_of(id));
+        sections_.names.push_back({id, std::move(name)});
+      } else {
+        return invalid("no span to be merged names series {}", id);
+      }
+    }
+    for (auto registered = known_names_.lower_bound(header.series_before);
+         registered != known_names_.end(); ++registered) {
+      sections_.names.push_back({registered->first, std::move(registered->second)});
+    }
+    return ok();
+  }
+
+  Status check_cancelled() const {
+    if (options_.cancelled == nullptr || !*options_.cancelled) return ok();
+    return unavailable("the merge was cancelled");
+  }
+
+  const MergeOptions& options_;
+  File* file_;
+  codec::Sections sections_;
+  absl::btree_map<SeriesId, SeriesName> known_names_;
+  codec::Interleaver interleaver_;
+  std::optional<codec::TickTable> table_;
+  std::optional<codec::SpanWriter> writer_;
+};
+
+}  // namespace
+
+Result<SpanHeader> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options,
+                               File& out) {
+  return Merger(options, &out).run(inputs);
+}
+
+Result<SpanPtr> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options) {
+  Merger merger(options, nullptr);
+  WEIR_TRY(merger.run(inputs).status());
+  return merger.take_span();
+}
+
+}  // namespace weir

@@ -1,0 +1,177 @@
+// The codec's lowest layer: streams of unsigned numbers. Each number is split into a one-byte
+// token that gives its size, which zstd compresses, and its low bits, which are noise and are
+// stored as they are.
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <boost/pfr/core.hpp>
+#include <span>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/status.h"
+
+namespace weir::codec {
+
+// No stream holds more numbers than its block has rows.
+inline constexpr size_t kBlockRowsMax = 8192;
+
+// A number below this is its own token. A larger one's token gives its width and second bit.
+inline constexpr unsigned kDirectTokens = 16;
+
+inline unsigned width_of(uint64_t number) { return std::bit_width(number); }
+inline uint64_t low_bits(uint64_t number, unsigned count) {
+  return number & ((uint64_t{1} << count) - 1);
+}
+
+// The distance from one number to another modulo 2^64, small whichever is larger; and back.
+inline uint64_t difference(uint64_t from, uint64_t to) {
+  return zigzag(static_cast<int64_t>(to - from));
+}
+inline uint64_t add_difference(uint64_t from, uint64_t difference) {
+  return from + static_cast<uint64_t>(unzigzag(difference));
+}
+
+class NumberWriter {
+ public:
+  NumberWriter();
+
+  void put(uint64_t number) {
+    WEIR_CHECK(count_ < kBlockRowsMax);
+    tokens_[count_++] = split(number, 0, bits_);
+  }
+  // The token describes `number >> shift`, so that runs of different sizes can share one code.
+  void put_all(std::span<const uint64_t> numbers, unsigned shift);
+
+  bool empty() const { return count_ == 0; }
+  // Leaves the writer empty.
+  void flush(ByteWriter& out);
+
+ private:
+  struct BitSink {
+    char* next = nullptr;
+    uint64_t pending = 0;
+    unsigned pending_count = 0;  // below 8
+
+    void put_up_to_56(uint64_t bits, unsigned count) {
+      pending |= bits << pending_count;
+      pending_count += count;
+      std::memcpy(next, &pending, sizeof pending);
+      next += pending_count / 8;
+      pending >>= pending_count & ~7U;
+      pending_count %= 8;
+    }
+    void put(uint64_t bits, unsigned count) {
+      if (count > 56) [[unlikely]] {
+        put_up_to_56(low_bits(bits, 32), 32);
+        bits >>= 32;
+        count -= 32;
+      }
+      put_up_to_56(bits, count);
+    }
+  };
+
+  static char split(uint64_t number, unsigned shift, BitSink& bits) {
+    const uint64_t high = number >> shift;
+    const unsigned wide = 0U - static_cast<unsigned>(high >= kDirectTokens);
+    const unsigned extra = (width_of(high | 1) - 2) & wide;
+    bits.put(low_bits(number, extra + shift), extra + shift);
+    return static_cast<char>((high >> extra) + ((2 * extra + 8) & wide));
+  }
+
+  // Not vectors, which would touch all of their memory to zero it.
+  std::unique_ptr<char[]> tokens_;     // NOLINT(*-avoid-c-arrays)
+  std::unique_ptr<char[]> bit_bytes_;  // NOLINT(*-avoid-c-arrays)
+  size_t count_ = 0;
+  BitSink bits_;
+};
+
+// Safe on any bytes: past the end it gives zeros, and `finished()` is then false.
+class NumberReader {
+ public:
+  void load(ByteReader& in);
+  void clear();
+
+  uint64_t get() {
+    if (next_ >= count_) {
+      fail();
+      return 0;
+    }
+    return join(tokens_[next_++], 0, bit_bytes_.data(), bit_offset_);
+  }
+  void get_all(std::span<uint64_t> numbers, unsigned shift);
+
+  void fail() { next_ = count_ + 1; }
+  bool finished() const { return next_ == count_ && (bit_offset_ + 7) / 8 == bit_byte_count_; }
+
+ private:
+  static uint64_t join(char token, unsigned shift, const char* bytes, size_t& bit_offset) {
+    const unsigned code = static_cast<uint8_t>(token);
+    const unsigned wide = 0U - static_cast<unsigned>(code >= kDirectTokens);
+    const unsigned extra = (code / 2 - 5) & wide;
+    const uint64_t high = code - ((2 * extra + 8) & wide);
+    const unsigned count = (extra + shift) % 64;
+    uint64_t bits = 0;
+    std::memcpy(&bits, bytes + bit_offset / 8, sizeof bits);
+    bits >>= bit_offset % 8;
+    if (count > 56) [[unlikely]] {
+      const uint64_t ninth = static_cast<uint8_t>(bytes[bit_offset / 8 + 8]);
+      bits |= ninth << 56 << (8 - bit_offset % 8);
+    }
+    bit_offset += count;
+    return (high << count) | low_bits(bits, count);
+  }
+
+  std::vector<char> tokens_;
+  std::vector<char> bit_bytes_;  // long enough for the widest reading of every token
+  size_t count_ = 0;
+  size_t next_ = 0;
+  size_t bit_byte_count_ = 0;
+  size_t bit_offset_ = 0;
+};
+
+// A column is a group of streams: a struct of them, or of further groups, in the stored order.
+template <class Group, class Visit>
+void for_each_stream(Group& group, const Visit& visit) {
+  if constexpr (std::is_aggregate_v<Group>) {
+    boost::pfr::for_each_field(group, [&](auto& member) { for_each_stream(member, visit); });
+  } else {
+    visit(group);
+  }
+}
+
+// A bit mask of the streams that hold anything, then those streams.
+template <class Group>
+void flush_streams(Group& group, ByteWriter& out) {
+  uint64_t mask = 0;
+  unsigned index = 0;
+  for_each_stream(group, [&](NumberWriter& stream) {
+    mask |= static_cast<uint64_t>(!stream.empty()) << index++;
+  });
+  out.varint(mask);
+  for_each_stream(group, [&](NumberWriter& stream) {
+    if (!stream.empty()) stream.flush(out);
+  });
+}
+
+template <class Group>
+void load_streams(Group& group, ByteReader& in) {
+  uint64_t mask = in.varint();
+  for_each_stream(group, [&](NumberReader& stream) {
+    stream.clear();
+    if (mask % 2 == 1) stream.load(in);
+    mask /= 2;
+  });
+}
+
+// Whether every stream was read exactly to its end.
+template <class Group>
+bool streams_finished(Group& group) {
+  bool finished = true;
+  for_each_stream(group, [&](const NumberReader& stream) { finished &= stream.finished(); });
+  return finished;
+}
+
+}  // namespace weir::codec

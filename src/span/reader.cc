@@ -1,0 +1,115 @@
+#include "span/reader.h"
+
+#include <optional>
+
+#include "span/block.h"
+#include "span/layout.h"
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+// For a block or a page.
+template <class Part>
+bool may_match(const Part& part, const BlockFilter& filter) {
+  if (part.max_time_ns < filter.from_ns || part.min_time_ns > filter.to_ns) return false;
+  if (filter.series.empty()) return true;
+  const auto wanted = std::ranges::lower_bound(filter.series, part.first_series);
+  return wanted != filter.series.end() && *wanted <= part.last_series;
+}
+
+}  // namespace
+
+struct SpanReader::State {
+  SpanPtr span;
+  BlockFilter filter;
+  size_t next_page = 0;
+  std::vector<BlockInfo> blocks;  // of the page before that
+  size_t next_block = 0;
+  std::optional<codec::TickTable> table;
+  std::string buffer;
+};
+
+SpanReader::SpanReader(SpanPtr span) : state_(std::make_unique<State>()) {
+  state_->span = std::move(span);
+}
+SpanReader::SpanReader(SpanReader&&) noexcept = default;
+SpanReader& SpanReader::operator=(SpanReader&&) noexcept = default;
+SpanReader::~SpanReader() = default;
+
+const Span& SpanReader::span() const { return *state_->span; }
+
+void SpanReader::seek(const BlockFilter& filter) {
+  const auto& pages = span().layout().pages;
+  const SeriesId first = filter.series.empty() ? 0 : filter.series.front();
+  state_->filter = filter;
+  state_->next_page =
+      std::ranges::lower_bound(pages, first, {}, &PageInfo::last_series) - pages.begin();
+  state_->blocks.clear();
+}
+
+Result<const BlockInfo*> SpanReader::next_block() {
+  State& state = *state_;
+  const auto& pages = span().layout().pages;
+  while (true) {
+    while (state.next_block < state.blocks.size()) {
+      const BlockInfo& block = state.blocks[state.next_block++];
+      if (may_match(block, state.filter)) return &block;
+    }
+    if (state.next_page == pages.size()) return nullptr;
+    const PageInfo& page = pages[state.next_page];
+    if (!state.filter.series.empty() && page.first_series > state.filter.series.back()) {
+      return nullptr;
+    }
+    if (may_match(page, state.filter)) {
+      WEIR_ASSIGN(state.blocks, codec::read_page(span(), page));
+      state.next_block = 0;
+    }
+    ++state.next_page;
+  }
+}
+
+Result<const codec::TickTable*> SpanReader::tick_table() {
+  if (!state_->table) {
+    WEIR_ASSIGN(auto ticks, codec::read_tick_section(span()));
+    state_->table.emplace(std::move(ticks));
+  }
+  return &*state_->table;
+}
+
+Status SpanReader::decode_columns(const BlockInfo& block, Columns columns, Rows& rows) {
+  const codec::TickTable* table = nullptr;
+  if (columns.positions) {
+    WEIR_ASSIGN(table, tick_table());
+  }
+  WEIR_ASSIGN(const std::string_view bytes,
+              codec::read_extent(span(), codec::extent_of(block), state_->buffer));
+  return codec::decode_block(bytes, block, columns, table, rows);
+}
+
+Status SpanReader::decode_with_ticks(const BlockInfo& block, Rows& rows) {
+  return decode_columns(block, {}, rows);
+}
+
+Status SpanReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
+  WEIR_TRY(decode_columns(block, columns, rows));
+  if (!columns.positions) return ok();
+  WEIR_ASSIGN(const codec::TickTable* table, tick_table());
+  for (Position& position : rows.position) position = table->ticks()[position.value].position;
+  rows.position.resize(rows.size(), span().header().last.position);
+  return ok();
+}
+
+Result<Rows> read_all_rows(const SpanPtr& span) {
+  SpanReader reader(span);
+  Rows all;
+  Rows rows;
+  while (true) {
+    WEIR_ASSIGN(const BlockInfo* block, reader.next_block());
+    if (block == nullptr) return all;
+    WEIR_TRY(reader.decode(*block, {}, rows));
+    append_rows(all, rows, 0, rows.size());
+  }
+}
+
+}  // namespace weir

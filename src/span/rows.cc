@@ -1,0 +1,62 @@
+#include "span/rows.h"
+
+#include <optional>
+
+#include "span/order.h"
+
+namespace weir {
+namespace {
+
+template <class T>
+void append_column(std::vector<T>& to, const std::vector<T>& from, size_t begin, size_t end) {
+  if (!from.empty()) to.insert(to.end(), from.data() + begin, from.data() + end);
+}
+
+}  // namespace
+
+void append_rows(Rows& to, const Rows& from, size_t begin, size_t end) {
+  append_column(to.series, from.series, begin, end);
+  append_column(to.time_ns, from.time_ns, begin, end);
+  append_column(to.type, from.type, begin, end);
+  append_column(to.bits, from.bits, begin, end);
+  append_column(to.position, from.position, begin, end);
+  if (from.texts.empty()) return;
+  std::optional<uint64_t> last_copied;
+  for (size_t i = begin; i < end; ++i) {
+    if (from.type[i] != ValueType::string) continue;
+    if (last_copied != from.bits[i]) to.texts.push_back(from.texts[from.bits[i]]);
+    last_copied = from.bits[i];
+    to.bits[to.bits.size() - (end - i)] = to.texts.size() - 1;
+  }
+}
+
+void clear_rows(Rows& rows) {
+  rows.series.clear();
+  rows.time_ns.clear();
+  rows.type.clear();
+  rows.bits.clear();
+  rows.position.clear();
+  rows.texts.clear();
+}
+
+void sort_rows(Rows& rows) {
+  Rows sorted;
+  codec::RowSorter().append_sorted(rows, sorted);
+  sorted.texts = std::move(rows.texts);
+  rows = std::move(sorted);
+}
+
+bool same_rows(const Rows& a, const Rows& b) {
+  if (a.series != b.series || a.time_ns != b.time_ns || a.type != b.type ||
+      a.position != b.position) {
+    return false;
+  }
+  for (size_t i = 0; i < a.type.size(); ++i) {
+    const bool same = a.type[i] == ValueType::string ? a.texts[a.bits[i]] == b.texts[b.bits[i]]
+                                                     : a.bits[i] == b.bits[i];
+    if (!same) return false;
+  }
+  return true;
+}
+
+}  // namespace weir

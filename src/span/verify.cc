@@ -1,0 +1,116 @@
+#include "span/audit.h"
+
+namespace weir {
+namespace {
+
+using codec::read_extent;
+
+// Compares the index and the header with the rows themselves.
+class Verifier {
+ public:
+  Verifier(const Span& span, const codec::TickTable& table)
+      : span_(span), table_(table), audit_(table) {}
+
+  Status run() {
+    for (const PageInfo& page : span_.layout().pages) WEIR_TRY(check_page(page));
+    if (before_.continues_time) return corrupt("the span's last block claims a successor");
+    codec::Sections sections;
+    WEIR_ASSIGN(sections.inner_boundaries, span_.inner_boundaries());
+    WEIR_ASSIGN(sections.notes, span_.notes());
+    WEIR_ASSIGN(sections.names, span_.names());
+    const SpanHeader& header = span_.header();
+    WEIR_TRY(codec::audit_sections(header, sections, audit_.used_series()));
+    if (audit_.row_checksum() + header.expired_checksum != header.row_checksum) {
+      return corrupt("the span's rows fail their checksum");
+    }
+    if (audit_.row_count() != header.row_count || min_time_ns_ != header.min_time_ns ||
+        max_time_ns_ != header.max_time_ns ||
+        sections.notes.deletions.size() != header.deletion_count ||
+        sections.notes.audit.size() != header.audit_count) {
+      return corrupt("the span's header misstates its contents");
+    }
+    return ok();
+  }
+
+ private:
+  Status check_page(const PageInfo& page) {
+    WEIR_ASSIGN(const auto blocks, codec::read_page(span_, page));
+    PageInfo truth = codec::describe_page(blocks);
+    truth.extent = page.extent;
+    if (truth != page) return corrupt("the page at offset {} is misdescribed", page.extent.offset);
+    min_time_ns_ = std::min(min_time_ns_, page.min_time_ns);
+    max_time_ns_ = std::max(max_time_ns_, page.max_time_ns);
+    for (const BlockInfo& block : blocks) WEIR_TRY(check_block(block));
+    return ok();
+  }
+
+  Status check_block(const BlockInfo& block) {
+    WEIR_ASSIGN(const std::string_view bytes, read_extent(span_, codec::extent_of(block), buffer_));
+    WEIR_TRY(codec::decode_block(bytes, block, {}, &table_, rows_));
+    const codec::Slice slice{rows_, 0, rows_.size()};
+    WEIR_TRY(audit_.add(slice));
+    BlockInfo truth = codec::describe_block(slice);
+    truth.continues_time = block.continues_time;
+    truth.offset = block.offset;
+    truth.size = block.size;
+    truth.checksum = block.checksum;
+    const bool rewrites = before_.row_count > 0 && before_.last_series == block.first_series &&
+                          last_time_ns_ == rows_.time_ns.front();
+    if (truth != block || rewrites != before_.continues_time) {
+      return corrupt("the block at offset {} is misdescribed", block.offset);
+    }
+    before_ = block;
+    last_time_ns_ = rows_.time_ns.back();
+    return ok();
+  }
+
+  const Span& span_;
+  const codec::TickTable& table_;
+  codec::RowAudit audit_;
+  BlockInfo before_;
+  int64_t last_time_ns_ = 0;
+  int64_t min_time_ns_ = SpanHeader().min_time_ns;
+  int64_t max_time_ns_ = SpanHeader().max_time_ns;
+  std::string buffer_;
+  Rows rows_;
+};
+
+}  // namespace
+
+Status verify_bytes(const Span& span) {
+  // The parts must follow each other without a gap, so that no byte goes unchecked.
+  uint64_t offset = kSpanPrefixBytes;
+  std::string buffer;
+  const auto check = [&](Extent extent) {
+    if (extent.size == 0) return ok();
+    if (extent.offset != offset) return corrupt("the span has stray bytes at offset {}", offset);
+    offset += extent.size;
+    return read_extent(span, extent, buffer).status();
+  };
+  const SpanLayout& layout = span.layout();
+  for (const PageInfo& page : layout.pages) {
+    WEIR_ASSIGN(const auto blocks, codec::read_page(span, page));
+    for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block)));
+    WEIR_TRY(check(page.extent));
+  }
+  for (const Extent& extent : {layout.ticks, layout.boundaries, layout.notes, layout.names}) {
+    WEIR_TRY(check(extent));
+  }
+  // The file may have been damaged since it was opened.
+  WEIR_ASSIGN(const std::string prefix, span.read(0, kSpanPrefixBytes));
+  const std::string expected = codec::encode_trailer(layout);
+  if (prefix == codec::span_prefix() && offset + expected.size() == span.size_bytes()) {
+    WEIR_ASSIGN(const std::string_view trailer, span.view(offset, expected.size(), buffer));
+    if (trailer == expected) return ok();
+  }
+  return corrupt("the span's prefix or trailer is damaged");
+}
+
+Status verify(const Span& span) {
+  WEIR_TRY(verify_bytes(span));
+  WEIR_ASSIGN(auto ticks, codec::read_tick_section(span));
+  const codec::TickTable table(std::move(ticks));
+  return codec::as_corrupt(Verifier(span, table).run());
+}
+
+}  // namespace weir

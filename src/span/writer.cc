@@ -1,0 +1,146 @@
+#include "span/writer.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "base/hash.h"
+#include "base/wire.h"
+#include "span/numbers.h"
+
+namespace weir::codec {
+namespace {
+
+// Sealing holds a decoded block of each of about 830 live spans: 2,048 rows of 21 bytes are 36 MB.
+constexpr size_t kLiveBlockRows = 2048;
+// A series with this many rows gets blocks of its own, for about 150 bytes of overhead each.
+constexpr size_t kLongSeriesRows = 2048;
+constexpr size_t kDrainBytes = 1 << 20;
+
+// Where the rows from `begin` must end for their distinct strings to fit in a block.
+size_t end_within_text_limit(const Rows& rows, size_t begin, size_t end) {
+  if (rows.texts.empty()) return end;
+  size_t bytes = 0;
+  for (size_t i = begin; i < end; ++i) {
+    if (rows.type[i] == ValueType::string) bytes += rows.texts[rows.bits[i]].size();
+  }
+  if (bytes <= kBlockTextBytesMax) return end;
+  absl::flat_hash_set<std::string_view> seen;
+  bytes = 0;
+  for (size_t i = begin; i < end; ++i) {
+    if (rows.type[i] != ValueType::string) continue;
+    const std::string_view text = rows.texts[rows.bits[i]];
+    if (seen.insert(text).second) bytes += text.size();
+    if (bytes > kBlockTextBytesMax) return i;
+  }
+  return end;
+}
+
+}  // namespace
+
+SpanWriter::SpanWriter(const SpanHeader& header, const TickTable& table, File* file)
+    : layout_{.header = header},
+      table_(table),
+      file_(file),
+      block_rows_(header.kind == SpanKind::live ? kLiveBlockRows : kBlockRowsMax),
+      audit_(table),
+      pending_(span_prefix()) {
+  layout_.header.min_time_ns = SpanHeader().min_time_ns;
+  layout_.header.max_time_ns = SpanHeader().max_time_ns;
+}
+
+Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
+  const size_t lookahead = last ? 0 : block_rows_ + kLongSeriesRows;
+  size_t begin = 0;
+  while (begin + lookahead < rows.size()) {
+    const size_t end = end_within_text_limit(rows, begin, block_end(rows, begin));
+    WEIR_TRY(write_block({rows, begin, end}));
+    begin = end;
+  }
+  return begin;
+}
+
+// A block holds part of one long series, or else as many whole short ones as fit.
+size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
+  const SeriesId* series = rows.series.data();
+  const size_t limit = std::min(rows.size(), begin + block_rows_);
+  const auto is_long = [&](size_t first) {
+    return first + kLongSeriesRows <= rows.size() &&
+           series[first + kLongSeriesRows - 1] == series[first];
+  };
+  const auto& used = audit_.used_series();
+  if (is_long(begin) || (!used.empty() && used.back() == series[begin])) {
+    return std::upper_bound(series + begin, series + limit, series[begin]) - series;
+  }
+  size_t end = begin + 1;
+  while (end < limit && !is_long(end)) ++end;
+  if (end == rows.size()) return end;
+  return std::lower_bound(series + begin, series + end, series[end]) - series;
+}
+
+Status SpanWriter::write_block(Slice slice) {
+  WEIR_TRY(audit_.add(slice));
+  block_bytes_.clear();
+  encode_block(slice, table_, block_bytes_);
+  const Extent extent = append(block_bytes_);
+
+  const Rows& rows = slice.rows;
+  BlockInfo block = describe_block(slice);
+  block.continues_time = slice.end < rows.size() && rows.series[slice.end] == block.last_series &&
+                         rows.time_ns[slice.end] == rows.time_ns[slice.end - 1];
+  block.offset = extent.offset;
+  block.size = static_cast<uint32_t>(extent.size);
+  block.checksum = extent.checksum;
+  page_.push_back(block);
+  if (page_.size() == kPageBlocksMax) write_page();
+  return pending_.size() >= kDrainBytes ? drain() : ok();
+}
+
+void SpanWriter::write_page() {
+  PageInfo page = describe_page(page_);
+  page.extent = append(wire::encode(page_));
+  page_.clear();
+  layout_.pages.push_back(page);
+  layout_.header.min_time_ns = std::min(layout_.header.min_time_ns, page.min_time_ns);
+  layout_.header.max_time_ns = std::max(layout_.header.max_time_ns, page.max_time_ns);
+}
+
+Extent SpanWriter::append(std::string_view bytes) {
+  if (bytes.empty()) return {};
+  const Extent extent{written_bytes_ + pending_.size(), bytes.size(), checksum(bytes)};
+  pending_.append(bytes);
+  return extent;
+}
+
+Status SpanWriter::drain() {
+  if (file_ == nullptr) return ok();
+  WEIR_TRY(file_->write(written_bytes_, pending_));
+  written_bytes_ += pending_.size();
+  pending_.clear();
+  return ok();
+}
+
+Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired_checksum) {
+  SpanHeader& header = layout_.header;
+  WEIR_TRY(audit_header(header));
+  WEIR_TRY(audit_sections(header, sections, audit_.used_series()));
+  if (!page_.empty()) write_page();
+  header.row_count = audit_.row_count();
+  header.row_checksum = audit_.row_checksum() + expired_checksum;
+  header.expired_checksum = expired_checksum;
+  header.deletion_count = sections.notes.deletions.size();
+  header.audit_count = sections.notes.audit.size();
+  layout_.ticks = append(encode_tick_section(table_.ticks()));
+  layout_.boundaries = append(encode_boundary_section(sections.inner_boundaries));
+  layout_.notes = append(encode_note_section(sections.notes));
+  layout_.names = append(encode_name_section(sections.names));
+  pending_.append(encode_trailer(layout_));
+  WEIR_TRY(drain());
+  return header;
+}
+
+Result<SpanPtr> SpanWriter::take_span() {
+  // Live spans stay in memory for a minute, so their spare capacity would count.
+  pending_.shrink_to_fit();
+  return Span::open(share(std::move(pending_)));
+}
+
+}  // namespace weir::codec

@@ -1,0 +1,43 @@
+// Writes a span front to back: cuts sorted rows into blocks, and indexes them.
+#pragma once
+
+#include "span/audit.h"
+
+namespace weir::codec {
+
+class SpanWriter {
+ public:
+  // Writes to `file` if there is one, and otherwise keeps the bytes.
+  SpanWriter(const SpanHeader& header, const TickTable& table, File* file);
+
+  // `rows` are sorted, and hold tick numbers. Returns how many it has written. Unless they are the
+  // span's last, it leaves those whose block could depend on what follows, to be offered again: so
+  // the bytes do not depend on how the rows were batched.
+  Result<size_t> write(const Rows& rows, bool last);
+
+  const RowAudit& audit() const { return audit_; }
+
+  // `expired_checksum` is that of the range's rows that were left out.
+  Result<SpanHeader> finish(const Sections& sections, uint64_t expired_checksum);
+  // After `finish`, if there is no file.
+  Result<SpanPtr> take_span();
+
+ private:
+  size_t block_end(const Rows& rows, size_t begin) const;
+  Status write_block(Slice slice);
+  void write_page();
+  Extent append(std::string_view bytes);
+  Status drain();
+
+  SpanLayout layout_;
+  const TickTable& table_;
+  File* file_;
+  size_t block_rows_;
+  RowAudit audit_;
+  std::vector<BlockInfo> page_;
+  std::string block_bytes_;
+  std::string pending_;  // not yet in the file
+  uint64_t written_bytes_ = 0;
+};
+
+}  // namespace weir::codec
