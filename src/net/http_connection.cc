@@ -148,6 +148,7 @@ bool HttpConnection::respond(HttpResponse response) {
   Socket& socket = state_->socket;
   if (response.upgrade) {
     response.status = 101;
+    response.headers = {{"Connection", "Upgrade"}, {"Upgrade", "weir/1"}};
     // The client waits for this answer, so nothing of the next protocol is in `unparsed`.
     if (socket.write(head_of(response, "", true)).ok()) response.upgrade(socket);
     return false;

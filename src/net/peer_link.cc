@@ -5,7 +5,7 @@
 #include "base/bytes.h"
 #include "base/log.h"
 #include "base/transport.h"
-#include "net/address.h"
+#include "net/upgrade.h"
 
 namespace weir {
 namespace {
@@ -66,7 +66,8 @@ void PeerLink::run() {
 Status PeerLink::write_all(const std::deque<std::string>& messages) {
   // A write to a peer that has restarted would seem to succeed, and be lost.
   if (!socket_ || socket_->peer_hung_up()) {
-    WEIR_ASSIGN(socket_, connect());
+    WEIR_ASSIGN(socket_, connect_upgraded(options_.url, options_.upgrade_target,
+                                          options_.credentials, kPeerTimeout));
   }
   std::string pending;
   for (const std::string& message : messages) {
@@ -79,29 +80,6 @@ Status PeerLink::write_all(const std::deque<std::string>& messages) {
     }
   }
   return socket_->write(pending);
-}
-
-Result<std::unique_ptr<Socket>> PeerLink::connect() const {
-  WEIR_ASSIGN(const Address address, parse_address(options_.url));
-  WEIR_ASSIGN(auto socket, Socket::connect(address.host, address.port, kPeerTimeout));
-  if (address.tls != (options_.tls != nullptr)) {
-    return refused("one of the two nodes uses TLS and the other does not");
-  }
-  if (address.tls) WEIR_TRY(socket->connect_tls(options_.tls, address.host));
-  WEIR_TRY(socket->write(fmt::format(
-      "GET {} HTTP/1.1\r\nHost: {}\r\nAuthorization: Token {}\r\nConnection: Upgrade\r\n"
-      "Upgrade: weir/1\r\n\r\n",
-      options_.upgrade_target, address.host, options_.secret)));
-
-  constexpr size_t kAnswerBytesMax = 1024;
-  std::string answer;
-  for (char next = 0; !answer.ends_with("\r\n\r\n") && answer.size() < kAnswerBytesMax;) {
-    WEIR_TRY(socket->read(&next, 1));
-    answer += next;
-  }
-  if (answer.starts_with("HTTP/1.1 101")) return socket;
-  return refused("it answered '{}'; check its name and cluster secret",
-                 answer.substr(0, answer.find('\r')));
 }
 
 Result<std::string> read_peer_message(Socket& socket) {

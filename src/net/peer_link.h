@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "net/http_client.h"
 #include "net/socket.h"
 
 namespace weir {
@@ -16,8 +17,7 @@ class PeerLink {
   struct Options {
     std::string url;
     std::string upgrade_target;  // path and query
-    std::string secret;
-    TlsContext tls;  // for an https URL
+    Credentials credentials;
   };
 
   explicit PeerLink(Options options);
@@ -29,7 +29,6 @@ class PeerLink {
  private:
   void run();
   Status write_all(const std::deque<std::string>& messages);
-  Result<std::unique_ptr<Socket>> connect() const;
 
   const Options options_;
   std::unique_ptr<Socket> socket_;

@@ -6,16 +6,16 @@
 
 namespace weir {
 
-TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, std::string secret,
-                           TlsContext tls)
-    : self_(std::move(self)), runtime_(runtime), secret_(std::move(secret)), tls_(std::move(tls)) {
+TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
+                           Credentials credentials)
+    : self_(std::move(self)), runtime_(runtime), credentials_(std::move(credentials)) {
   server.route("GET", "/messages", Role::admin, [this](const HttpRequest& request) {
     // With a wrong address in a config, one node could otherwise count as two in a quorum.
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
-    return HttpResponse{
-        .headers = {{"Connection", "Upgrade"}, {"Upgrade", "weir/1"}},
-        .upgrade = [this, from = request.parameter("from"), channel = request.parameter("channel")](
-                       Socket& socket) { receive(socket, from, channel); }};
+    return HttpResponse{.upgrade = [this, from = request.parameter("from"),
+                                    channel = request.parameter("channel")](Socket& socket) {
+      receive(socket, from, channel);
+    }};
   });
 }
 
@@ -36,7 +36,7 @@ void TcpTransport::send(const NodeName& to, std::string_view channel, std::strin
                                            url_escape(to), url_escape(channel));
     link = links
                .emplace(channel,
-                        std::make_unique<PeerLink>(PeerLink::Options{url, target, secret_, tls_}))
+                        std::make_unique<PeerLink>(PeerLink::Options{url, target, credentials_}))
                .first;
   }
   link->second->send(std::move(message));

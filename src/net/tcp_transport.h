@@ -15,8 +15,7 @@ namespace weir {
 class TcpTransport final : public Transport {
  public:
   // Adds its route to `server`. Both `server` and `runtime` must stop before this is destroyed.
-  TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, std::string secret,
-               TlsContext tls);
+  TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, Credentials credentials);
 
   const NodeName& self() const override { return self_; }
   void send(const NodeName& to, std::string_view channel, std::string message) override;
@@ -34,8 +33,7 @@ class TcpTransport final : public Transport {
 
   const NodeName self_;
   Runtime& runtime_;
-  const std::string secret_;
-  const TlsContext tls_;
+  const Credentials credentials_;
   std::mutex mutex_;
   std::map<NodeName, Destination> destinations_;
   std::map<std::string, std::shared_ptr<Handler>, std::less<>> handlers_;

@@ -12,7 +12,7 @@ namespace {
 // Collects what arrives on the channel "test" until the message "end".
 struct Station {
   explicit Station(const NodeName& name, uint16_t wanted_port = 0)
-      : transport(name, runtime, *server, "secret", nullptr) {
+      : transport(name, runtime, *server, {.token = "secret"}) {
     transport.listen("test", [this](const NodeName& from, const std::string& message) {
       if (message == "end") return done.set_value(heard);
       heard.push_back(from + ":" + message);

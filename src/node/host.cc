@@ -47,8 +47,7 @@ struct Host::State {
   TokenTable tokens;
   HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); }};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
-  TcpTransport transport{config.name, runtime, peer_http, config.cluster_secret,
-                         config.peer_port.tls};
+  TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
   AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<Status()>> starters;
