@@ -1,0 +1,45 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "consensus/group.h"
+
+namespace weir::raft {
+
+// A starting voter cannot tell that its disk is old, so it asks its peers how far it must have
+// come. Until it has heard them it takes no part. Then, until its disk reaches that floor, it may
+// follow a leader and vote for one at or above the floor, but it may not stand.
+class BootGate {
+ public:
+  BootGate(const Group& group, uint64_t nonce);
+
+  bool heard() const { return floor_.has_value(); }
+  bool is_open() const { return open_; }
+  // Once heard.
+  const Point& floor() const { return *floor_; }
+  Term highest_term() const { return highest_term_; }
+
+  // Those to probe with `nonce()`.
+  std::vector<NodeName> waiting_for() const;
+  uint64_t nonce() const { return nonce_; }
+  void hear(const NodeName& peer, uint64_t nonce, Term term, const Point& last);
+  // The floor may be an entry that was never committed and is gone, so ask again now and then.
+  void ask_again(uint64_t nonce);
+
+  // Draws the conclusions from what was heard. Under an override any one peer suffices.
+  void judge(const Point& own_synced, bool overridden);
+
+ private:
+  bool enough(const Point& most_advanced, bool overridden) const;
+
+  const Group& group_;
+  uint64_t nonce_;
+  bool asking_ = true;
+  std::map<NodeName, Point> answers_;
+  Term highest_term_;
+  std::optional<Point> floor_;
+  bool open_ = false;
+};
+
+}  // namespace weir::raft

@@ -1,0 +1,183 @@
+#include "consensus/core.h"
+
+namespace weir::raft {
+namespace {
+
+constexpr int kAskAgainTicks = 10;
+constexpr int kWriteRetryTicks = 10;
+constexpr int kWriteStalledTicks = 40;
+// The silent peer may know terms that the others do not. Should it return after an override, the
+// history made without it must outrank its own.
+constexpr uint64_t kOverrideTermJump = 1000;
+
+}  // namespace
+
+Core::Core(Group group, Timing timing, const Stored& stored, uint64_t seed)
+    : group_(std::move(group)),
+      timing_(timing),
+      random_(seed),
+      log_(stored.base, stored.heads),
+      gate_(group_, random_()),
+      term_(std::max(stored.term, log_.last().term)),
+      vote_(group_.self),
+      stored_{stored.term, stored.base.position} {
+  // A first try comes early: where a leader exists, a trial disturbs nothing.
+  election_ticks_left_ = 1 + static_cast<int>(random_() % 4);
+  probe();
+  judge_gate();
+  if (group_.quorum() == 1 && may_stand()) stand(false);
+}
+
+void Core::tick() {
+  ++ticks_;
+  if (ticks_ % kAskAgainTicks == 0 && !gate_.is_open()) gate_.ask_again(random_());
+  probe();
+  if (!leads()) {
+    tick_election();
+  } else if (leadership_->hears_quorum()) {
+    leadership_->tick(disk_well());
+  } else {
+    forget_leader();
+    reset_election_timer();
+  }
+}
+
+void Core::probe() {
+  const bool lost_learner = !group_.is_voter(group_.self) && leader_.empty();
+  for (const NodeName& peer : lost_learner ? group_.voters : gate_.waiting_for()) {
+    send(peer, Probe{gate_.nonce()});
+  }
+}
+
+void Core::receive(const NodeName& from, Message message) {
+  if (std::holds_alternative<Probe>(message.body)) {
+    const uint64_t nonce = std::get<Probe>(message.body).nonce;
+    if (group_.is_voter(from)) send(from, ProbeReply{nonce, log_.last()});
+    if (!group_.is_voter(from) && leads()) leadership_->add_learner(from);
+    return;
+  }
+  if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
+    gate_.hear(from, reply->nonce, message.term, reply->last);
+    return judge_gate();
+  }
+  // Even an acknowledgement could help a deposed leader that this node has forgotten deposing.
+  if (!gate_.heard()) return;
+
+  if (message.term > term_) enter_term(message.term);
+  if (const auto* request = std::get_if<VoteRequest>(&message.body)) {
+    return on(from, message.term, *request);
+  }
+  if (message.term < term_) {
+    if (std::holds_alternative<Heartbeat>(message.body)) send(from, Ack{});  // tells it the term
+    return;
+  }
+  std::visit(
+      [&]<class Body>(Body& body) {
+        if constexpr (std::is_same_v<Body, VoteReply>) {
+          on(from, body);
+        } else if constexpr (requires { leadership_->on(from, body); }) {
+          if (leads()) leadership_->on(from, body);
+        } else if constexpr (requires { this->on(from, body); }) {
+          if (!leads() && group_.is_voter(from)) on(from, body);
+        }
+      },
+      message.body);
+}
+
+void Core::judge_gate() {
+  const bool had_heard = gate_.heard();
+  const bool base_stored = log_.synced() >= log_.base().position;
+  gate_.judge(base_stored ? log_.point(log_.synced()) : Point(), overridden_);
+  if (had_heard || !gate_.heard()) return;
+  term_ = std::max(term_, gate_.highest_term()) + (overridden_ ? kOverrideTermJump : 0);
+}
+
+void Core::enter_term(Term term) {
+  if (leads() || stands()) reset_election_timer();
+  forget_leader();
+  term_ = term;
+  vote_.clear();
+  unsynced_votes_.clear();
+}
+
+void Core::forget_leader() {
+  leadership_.reset();
+  campaign_.reset();
+  leader_.clear();
+  voters_.clear();
+  agreed_ = leader_committed_ = Position();
+  taken_ = {};
+}
+
+void Core::written(bool succeeded) {
+  const Header header = writing_.value();
+  writing_.reset();
+  write_failed_ = !succeeded;
+  if (!succeeded) return;
+  stored_ = header;
+  log_.finish_write();
+  ack_due_ = true;
+  judge_gate();
+  if (stored_.term != term_) return;
+  std::ranges::move(std::exchange(unsynced_votes_, {}), std::back_inserter(outbox_));
+  count_votes();
+}
+
+Effects Core::advance(Clocks clocks) {
+  if (leads()) leadership_->advance(clocks);
+  if (std::exchange(ack_due_, false) && !leads() && !leader_.empty()) acknowledge();
+  if (gate_.is_open() && !leader_.empty()) overridden_ = false;
+  return {std::exchange(outbox_, {}), next_write()};
+}
+
+std::optional<Write> Core::next_write() {
+  if (writing_ || (write_failed_ && ticks_ < write_tick_ + kWriteRetryTicks)) return std::nullopt;
+  if (trim_wanted_ <= std::min(log_.committed(), log_.synced())) {
+    log_.trim(leads() ? leadership_->trim_limit(trim_wanted_) : trim_wanted_);
+  }
+  const Header header{term_, log_.base().position};
+  if (header == stored_ && log_.synced() == log_.last().position && !write_failed_) {
+    return std::nullopt;
+  }
+  writing_ = header;
+  write_tick_ = ticks_;
+  return Write{term_, log_.base(), std::max(log_.synced(), header.base), log_.begin_write()};
+}
+
+bool Core::disk_well() const {
+  return !write_failed_ && (!writing_ || ticks_ < write_tick_ + kWriteStalledTicks);
+}
+
+void Core::learn_committed(LogMark mark) {
+  if (log_.holds(mark)) log_.commit(mark.position);
+}
+
+void Core::install() {
+  const Point base = wanted_base_.value();
+  wanted_base_.reset();
+  // A later leader may have filled the log meanwhile.
+  if (!leads() && base.position > log_.committed() && !log_.holds(base.mark())) {
+    log_.restart_after(base);
+    agreed_ = Position();
+  }
+}
+
+Status Core::hand_over(const NodeName& successor) {
+  return leads() ? leadership_->hand_over(successor) : refused("this node does not lead");
+}
+
+Status Core::override_gate() {
+  const bool pair_waits = leader_.empty() && log_.last().membership.stage != Stage::all;
+  if (!group_.is_voter(group_.self) || (gate_.is_open() && !pair_waits)) {
+    return refused("this node waits for no peer");
+  }
+  if (!std::exchange(overridden_, true) && gate_.heard()) enter_term(term_ + kOverrideTermJump);
+  judge_gate();
+  return ok();
+}
+
+void Core::send(const NodeName& to, decltype(Message::body) body) {
+  outbox_.push_back({to, {term_, std::move(body)}});
+}
+
+}  // namespace weir::raft

@@ -1,0 +1,146 @@
+// Raft with pre-vote, check-quorum and a boot gate, and no I/O: events go in, and `advance` says
+// what to store and send.
+#pragma once
+
+#include <optional>
+#include <random>
+#include <set>
+
+#include "consensus/boot_gate.h"
+#include "consensus/leadership.h"
+
+namespace weir::raft {
+
+// What a node's disk holds. No vote is stored: a node never votes in the term that it boots in.
+struct Stored {
+  Term term;
+  Point base;
+  std::vector<EntryHead> heads;
+};
+
+// What the disk must hold next: its entries up to `after`, then `entries`. It may be repeated.
+struct Write {
+  Term term;
+  Point base;
+  Position after;
+  std::vector<Entry> entries;
+};
+
+struct Effects {
+  // To send at once, beside the write. An Append may name payloads that are on disk only.
+  Outbox messages;
+  // Answer with `written`. There is one at a time, so entries share a sync as load rises.
+  std::optional<Write> write;
+};
+
+class Core {
+ public:
+  Core(Group group, Timing timing, const Stored& stored, uint64_t seed);
+  Core(const Core&) = delete;
+
+  void tick();
+  void receive(const NodeName& from, Message message);
+  void written(bool succeeded);
+  // Call after any run of the other events.
+  Effects advance(Clocks clocks);
+
+  // The application's state reaches `mark`. If this log holds that, it is committed.
+  void learn_committed(LogMark mark);
+  void trim(Position position) { trim_wanted_ = std::max(trim_wanted_, position); }
+  void evict(Position through, uint64_t kept_bytes) { log_.evict(through, kept_bytes); }
+  // Set when the leader has trimmed what this node lacks. Call `install` once the application's
+  // durable state reaches it.
+  const std::optional<Point>& wanted_base() const { return wanted_base_; }
+  void install();
+  Status hand_over(const NodeName& successor);
+  Status override_gate();
+
+  const Group& group() const { return group_; }
+  const EntryLog& log() const { return log_; }
+  const BootGate& gate() const { return gate_; }
+  Term term() const { return term_; }
+  const NodeName& leader() const { return leader_; }
+  bool leads() const { return leadership_.has_value(); }
+  bool stands() const { return campaign_.has_value(); }
+  bool disk_well() const;
+  // The leader's history contradicts what this node knows to be committed.
+  bool diverged() const { return diverged_; }
+  // This node's newest proposal that the leader has taken.
+  ProposalId taken() const { return leads() ? leadership_->taken_from(group_.self) : taken_; }
+  std::vector<VoterHealth> voters() const { return leads() ? leadership_->voters() : voters_; }
+
+ private:
+  struct Campaign {
+    uint64_t id = 0;
+    bool trial = false;
+    std::set<NodeName> supporters;
+  };
+
+  // core.cc
+  void probe();
+  void judge_gate();
+  void enter_term(Term term);
+  void forget_leader();
+  std::optional<Write> next_write();
+  void send(const NodeName& to, decltype(Message::body) body);
+
+  // election.cc
+  void tick_election();
+  void reset_election_timer();
+  bool may_stand() const;
+  Membership electorate() const;
+  void stand(bool trial);
+  void count_votes();
+  void on(const NodeName& from, Term term, const VoteRequest& request);
+  void on(const NodeName& from, const VoteReply& reply);
+
+  // following.cc
+  void follow(const NodeName& leader);
+  void on(const NodeName& from, Append& append);
+  void on(const NodeName& from, Heartbeat& heartbeat);
+  void on(const NodeName& from, const Commit& commit);
+  void on(const NodeName& from, const TakeOver& take_over);
+  void reject(const Append& append);
+  void acknowledge();
+
+  Group group_;
+  Timing timing_;
+  std::mt19937_64 random_;
+  EntryLog log_;
+  BootGate gate_;
+  Outbox outbox_;
+  uint64_t ticks_ = 0;
+  bool overridden_ = false;
+  bool diverged_ = false;
+
+  Term term_;
+  NodeName vote_;          // in `term_`; this node's own name also stands for "nobody"
+  Outbox unsynced_votes_;  // leave once `term_` is on disk
+  NodeName leader_;
+  std::optional<Campaign> campaign_;
+  std::optional<Leadership> leadership_;
+  int leader_silent_ticks_ = 0;
+  int election_ticks_left_ = 0;
+  int failed_elections_ = 0;
+
+  Position agreed_;  // with the leader of `term_`
+  Position leader_committed_;
+  bool ack_due_ = false;
+  std::optional<Point> wanted_base_;
+  ProposalId taken_;
+  std::vector<VoterHealth> voters_;
+
+  struct Header {
+    Term term;
+    Position base;
+
+    bool operator==(const Header&) const = default;
+  };
+  Header stored_;
+  std::optional<Header> writing_;
+  bool write_failed_ = false;
+  uint64_t write_tick_ = 0;  // when the last write began
+  Position trim_wanted_;
+};
+
+}  // namespace weir::raft

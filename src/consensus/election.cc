@@ -1,0 +1,94 @@
+// The core's part in choosing a leader. Time is counted in ticks, not read from a clock, so a node
+// that was itself starved of the processor does not blame its leader for the silence.
+#include "consensus/core.h"
+
+namespace weir::raft {
+namespace {
+
+constexpr int kElectionTicksMin = 8;
+constexpr int kElectionTicksSpread = 5;
+// Below the election timeout, since two followers' ticks are out of phase.
+constexpr int kLoyaltyTicks = 6;
+constexpr int kTrialTicksMin = 2;
+constexpr int kTrialTicksSpread = 3;
+constexpr int kBackOffMax = 8;
+
+}  // namespace
+
+void Core::tick_election() {
+  leader_silent_ticks_ = std::min(leader_silent_ticks_ + 1, kLoyaltyTicks);
+  const bool storing_term = stored_.term != term_ && disk_well();
+  if (storing_term || --election_ticks_left_ > 0) return;
+  if (campaign_ && !campaign_->trial) ++failed_elections_;
+  forget_leader();
+  election_ticks_left_ = kTrialTicksMin + static_cast<int>(random_() % kTrialTicksSpread);
+  if (may_stand()) stand(true);
+}
+
+void Core::reset_election_timer() {
+  election_ticks_left_ = kElectionTicksMin + static_cast<int>(random_() % kElectionTicksSpread);
+}
+
+bool Core::may_stand() const {
+  return gate_.is_open() && disk_well() && group_.decides(group_.self, electorate());
+}
+
+Membership Core::electorate() const { return overridden_ ? Membership() : log_.last().membership; }
+
+void Core::stand(bool trial) {
+  if (!trial) {
+    enter_term(term_ + 1);
+    vote_ = group_.self;
+    reset_election_timer();
+    // A voter's disk may be too slow for the usual timeout.
+    election_ticks_left_ *= std::min(1 + failed_elections_, kBackOffMax);
+  }
+  campaign_ = {.id = random_(), .trial = trial, .supporters = {group_.self}};
+  for (const NodeName& peer : group_.other_voters()) {
+    send(peer, VoteRequest{campaign_->id, trial, log_.last()});
+  }
+  count_votes();
+}
+
+void Core::count_votes() {
+  if (!campaign_ || campaign_->supporters.size() < group_.quorum()) return;
+  if (campaign_->trial) return stand(false);
+  if (stored_.term != term_) return;
+  campaign_.reset();
+  failed_elections_ = 0;
+  wanted_base_.reset();
+  leader_ = group_.self;
+  const uint64_t epoch = std::max<uint64_t>(random_(), 1);
+  leadership_.emplace(group_, timing_, Leadership::Opening{term_, epoch, electorate()}, log_,
+                      outbox_);
+}
+
+void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
+  if (!group_.is_voter(from) || !group_.is_voter(group_.self)) return;
+  const bool worthy = term == term_ && request.last.rank() >= log_.last().rank() &&
+                      (gate_.is_open() || request.last.rank() >= gate_.floor().rank());
+  if (request.trial) {
+    const bool loyal = leads() || (!leader_.empty() && leader_silent_ticks_ < kLoyaltyTicks);
+    const bool granted = worthy && !loyal;
+    // Of two that try at once, one gives way, or they would split the vote.
+    const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
+    if (granted && outranked && campaign_ && campaign_->trial) campaign_.reset();
+    return send(from, VoteReply{request.campaign, granted});
+  }
+  if (!worthy || (!vote_.empty() && vote_ != from)) {
+    return send(from, VoteReply{request.campaign, false});
+  }
+  vote_ = from;
+  campaign_.reset();
+  reset_election_timer();
+  Outbox& queue = stored_.term == term_ ? outbox_ : unsynced_votes_;
+  queue.push_back({from, {term_, VoteReply{request.campaign, true}}});
+}
+
+void Core::on(const NodeName& from, const VoteReply& reply) {
+  if (!campaign_ || reply.campaign != campaign_->id || !reply.granted) return;
+  if (group_.decides(from, electorate())) campaign_->supporters.insert(from);
+  count_votes();
+}
+
+}  // namespace weir::raft

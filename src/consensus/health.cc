@@ -1,0 +1,113 @@
+// What the node tells people and monitoring about itself.
+#include <fmt/ranges.h>
+
+#include "consensus/node.h"
+
+namespace weir {
+namespace {
+
+// An election or a restart is over well before this.
+constexpr Duration kAlarmAfter = 10s;
+
+Alarm waiting_alarm(const raft::Core& core) {
+  const std::vector<NodeName> silent = core.gate().waiting_for();
+  if (!silent.empty()) {
+    return {"log_gate_waiting",
+            fmt::format("{} cannot tell whether its disk is current until it hears from {}",
+                        core.group().self, fmt::join(silent, " and ")),
+            "Start that node, on an empty disk if need be. An override carries on without it, and "
+            "loses any saved writes that only it still holds."};
+  }
+  const raft::Membership membership = core.log().last().membership;
+  if (membership.stage == raft::Stage::all) {
+    return {"log_no_leader", fmt::format("{} has no leader to follow", core.group().self),
+            "Check that two of the three voters run, reach each other and have working disks."};
+  }
+  std::vector<NodeName> pair = core.group().voters;
+  std::erase_if(pair,
+                [&](const NodeName& name) { return !core.group().decides(name, membership); });
+  return {"log_no_leader",
+          fmt::format("the third node is voted out, so a leader needs both {}",
+                      fmt::join(pair, " and ")),
+          "Start the missing one, on an empty disk if need be. An override lets the voted-out "
+          "node stand in, and loses any saved writes that only the missing one still holds."};
+}
+
+}  // namespace
+
+LogRole ReplicatedLog::Node::role() const {
+  if (stopped_) return LogRole::stopped;
+  if (!group_.is_voter(group_.self)) return LogRole::learner;
+  if (!core_ || !core_->gate().is_open()) return LogRole::gated;
+  if (core_->leads() && in_leaders_epoch()) return LogRole::leader;
+  return core_->leads() || core_->stands() ? LogRole::candidate : LogRole::follower;
+}
+
+Duration ReplicatedLog::Node::log_time() const {
+  if (!applied_point_) return {};
+  return applied_point_->log_time + (environment_.runtime.now() - applied_at_);
+}
+
+LogStatus ReplicatedLog::Node::status() const {
+  LogStatus status{.role = role(),
+                   .applied = applied_.position,
+                   .catching_up = catching_up_,
+                   .alarms = alarms()};
+  if (!core_) return status;
+  status.leader = core_->leader();
+  status.term = core_->term().value;
+  status.first = core_->log().base().position + 1;
+  status.last = core_->log().last().position;
+  status.committed = core_->log().committed();
+  status.waiting_for = core_->gate().waiting_for();
+  if (core_->gate().heard()) status.floor = core_->gate().floor().position;
+  status.voters = core_->voters();
+  return status;
+}
+
+std::vector<Alarm> ReplicatedLog::Node::alarms() const {
+  if (stopped_) return {*stopped_};
+  std::vector<Alarm> alarms;
+  if (!disk_error_.ok()) {
+    alarms.push_back({"log_disk_failing", "the log's disk fails: " + message_of(disk_error_),
+                      "Free space or replace the disk. The node resumes by itself."});
+  }
+  if (!core_) return alarms;
+  if (core_->leader().empty() && environment_.runtime.now() - served_at_ >= kAlarmAfter) {
+    alarms.push_back(waiting_alarm(*core_));
+  }
+  for (const VoterHealth& voter : core_->voters()) {
+    if (voter.silent_for < kAlarmAfter) continue;
+    alarms.push_back({"log_voter_down",
+                      fmt::format("{} does not answer{}, so one more failure stops writes",
+                                  voter.name, voter.voted_out ? " and is voted out" : ""),
+                      "Start it, or start an empty node under its name. It rejoins by itself."});
+  }
+  return alarms;
+}
+
+void ReplicatedLog::Node::report(Metrics& metrics) const {
+  const LogStatus now = status();
+  const auto gauge = [&](const char* name, const char* help, auto value) {
+    metrics.gauge(name, help, static_cast<double>(value));
+  };
+  const auto counter = [&](const char* name, const char* help, uint64_t value) {
+    metrics.counter(name, help, static_cast<double>(value));
+  };
+  gauge("weir_log_leader", "1 on the node that leads", now.role == LogRole::leader);
+  gauge("weir_log_gated", "1 while the boot gate is shut", now.role == LogRole::gated);
+  gauge("weir_log_term", "Rises with each election", now.term);
+  gauge("weir_log_first_position", "The oldest entry kept", now.first.value);
+  gauge("weir_log_committed_position", "The newest entry known to be saved", now.committed.value);
+  gauge("weir_log_applied_position", "The newest entry applied here", now.applied.value);
+  gauge("weir_log_waiting_bytes", "Proposals that await their outcome", proposals_.waiting_bytes());
+  counter("weir_log_repairs_total", "Damaged logs that were cut and refetched", repairs_);
+  counter("weir_log_catch_ups_total", "Snapshots fetched from peers", catch_ups_);
+  counter("weir_log_bad_messages_total", "Unreadable messages from peers", bad_messages_);
+  for (const VoterHealth& voter : now.voters) {
+    metrics.gauge("weir_log_voter_fit", "1 if the voter answers, is current and has a working disk",
+                  voter.fit ? 1 : 0, {{"voter", voter.name}});
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,256 @@
+#include "consensus/leadership.h"
+
+#include <functional>
+
+namespace weir::raft {
+namespace {
+
+constexpr int kUnreachableTicks = 20;
+constexpr int kForgetLearnerTicks = 200;
+constexpr int kHandOverTicks = 20;
+
+constexpr size_t kAppendBytesMax = size_t{1} << 20;
+// Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
+constexpr size_t kWindowBytes = size_t{8} << 20;
+// Appended, and not yet both committed and on this disk.
+constexpr size_t kUnsettledBytesMax = 2 * kWindowBytes;
+// Taken and not yet appended. Beyond it forwards are dropped, and their proposers repeat them.
+constexpr size_t kPendingBytesMax = size_t{64} << 20;
+constexpr size_t kKeptForFollowersBytesMax = size_t{64} << 20;
+
+}  // namespace
+
+bool Leadership::Follower::reachable() const { return silent_ticks < kUnreachableTicks; }
+
+Leadership::Leadership(const Group& group, Timing timing, Opening opening, EntryLog& log,
+                       Outbox& outbox)
+    : group_(group), timing_(timing), opening_(opening), log_(log), outbox_(outbox) {
+  for (const NodeName& name : group_.other_voters()) {
+    Follower& follower = followers_[name] = {.sent = sendable_to(name)};
+    send_append(name, follower, {});
+  }
+}
+
+void Leadership::add_learner(const NodeName& name) {
+  followers_.try_emplace(name, Follower{.sent = log_.committed()});
+}
+
+void Leadership::tick(bool disk_well) {
+  disk_well_ = disk_well;
+  std::erase_if(followers_, [&](const auto& named) {
+    return !group_.is_voter(named.first) && named.second.silent_ticks > kForgetLearnerTicks;
+  });
+  const std::vector<VoterHealth> health = voters();
+  for (auto& [name, follower] : followers_) {
+    ++follower.silent_ticks;
+    follower.fit = follower.fit && follower.reachable();
+    follower.caught_up = follower.fit && follower.synced >= committed_at_tick_;
+    send(name, Heartbeat{log_.committed(), taken_from(name), health});
+    // This queues behind the entries in flight, so it is rejected only if some were lost.
+    if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
+  }
+  committed_at_tick_ = log_.committed();
+
+  if (hand_over_) hand_over_->told = false;
+  if (hand_over_ && --hand_over_->ticks_left == 0) hand_over_.reset();
+  if (!disk_well && !hand_over_) hand_over({}).IgnoreError();
+}
+
+void Leadership::on(const NodeName& from, const Ack& ack) {
+  const auto found = followers_.find(from);
+  if (found == followers_.end() || ack.agreed > log_.last().position || ack.synced > ack.agreed) {
+    return;
+  }
+  Follower& follower = found->second;
+  follower.silent_ticks = 0;
+  follower.fit = ack.fit;
+  follower.agreed = ack.agreed;
+  follower.synced = ack.synced;
+  if (ack.agreed >= follower.sent) {
+    follower.sent = ack.agreed;
+    follower.streaming = true;
+  }
+}
+
+void Leadership::on(const NodeName& from, const Reject& reject) {
+  const auto found = followers_.find(from);
+  if (found == followers_.end() || reject.round != found->second.round) return;
+  Follower& follower = found->second;
+  const Position retry = std::min(
+      log_.newest_within(reject.hint.position, reject.hint.term).position, sendable_to(from));
+  ++follower.round;
+  follower.streaming = false;
+  if (std::exchange(follower.sent, retry) != retry) send_append(from, follower, {});
+}
+
+void Leadership::on(const NodeName& from, Forward forward) {
+  uint64_t& newest = newest_serial_[forward.id.proposer];
+  const bool next_in_order =
+      forward.id.serial == newest + 1 || (forward.oldest && forward.id.serial > newest);
+  if (next_in_order && pending_bytes_ < kPendingBytesMax) {
+    newest = forward.id.serial;
+    pending_bytes_ += sizeof forward + forward.payload->size();
+    pending_.push_back(forward);
+  }
+  taken_[from] = {forward.id.proposer, newest};
+}
+
+Status Leadership::hand_over(const NodeName& successor) {
+  const NodeName* best = nullptr;
+  for (const auto& [name, follower] : followers_) {
+    if (!follower.caught_up || !group_.decides(name, membership())) continue;
+    if (!successor.empty() && name != successor) continue;
+    if (best == nullptr || follower.synced > followers_.at(*best).synced) best = &name;
+  }
+  if (best == nullptr) return refused("no fit peer to hand the leadership to");
+  hand_over_ = {.successor = *best, .ticks_left = kHandOverTicks};
+  return ok();
+}
+
+void Leadership::advance(Clocks clocks) {
+  advance_commit();
+  append_pending(clocks);
+  for (auto& [name, follower] : followers_) replicate(name, follower);
+  advance_hand_over();
+}
+
+void Leadership::append_pending(Clocks clocks) {
+  if (!log_time_offset_) {
+    log_time_offset_ = log_.last().log_time - clocks.now;
+    append(clocks, {.point = {.membership = opening_.membership}, .epoch = opening_.epoch},
+           share(""));
+  }
+  if (hand_over_) return;
+  if (const std::optional<Membership> step = wanted_step()) {
+    // New writes wait, or a busy log would never be wholly committed.
+    if (log_.committed() < log_.last().position) return;
+    append(clocks, {.point = {.membership = *step}}, share(""));
+    if (wanted_step()) return;
+  }
+  const Position settled = std::min(log_.committed(), log_.synced());
+  while (!pending_.empty() &&
+         log_.bytes_between(settled, log_.last().position) < kUnsettledBytesMax) {
+    Forward& forward = pending_.front();
+    pending_bytes_ -= sizeof forward + forward.payload->size();
+    append(clocks, {.point = {.membership = membership()}, .proposal = forward.id},
+           std::move(forward.payload));
+    pending_.pop_front();
+  }
+}
+
+std::optional<Membership> Leadership::wanted_step() const {
+  const std::vector<NodeName> peers = group_.other_voters();
+  const Stage stage = membership().stage;
+  for (size_t i = 0; i < peers.size(); ++i) {
+    const uint8_t index = group_.index_of(peers[i]);
+    if (stage != Stage::all && index != membership().out) continue;
+    const Follower& peer = followers_.at(peers[i]);
+    if (stage == Stage::sealed && peer.caught_up) return Membership{Stage::pair, index};
+    if (stage == Stage::pair && peer.caught_up) return Membership{};
+    const bool long_silent = peer.silent_ticks * timing_.tick >= timing_.vote_out_after;
+    if (stage != Stage::sealed && long_silent && followers_.at(peers[1 - i]).fit) {
+      return Membership{stage == Stage::all ? Stage::pair : Stage::sealed, index};
+    }
+  }
+  return std::nullopt;
+}
+
+void Leadership::append(Clocks clocks, EntryHead head, SharedBytes payload) {
+  head.point.position = log_.last().position + 1;
+  head.point.term = opening_.term;
+  head.point.log_time = clocks.now + *log_time_offset_;
+  head.wall_ns = clocks.wall_ns;
+  head.payload_bytes = payload->size();
+  head.point.hash = running_hash(log_.last().hash, head, *payload);
+  log_.append({head, std::move(payload)});
+}
+
+void Leadership::advance_commit() {
+  std::vector<Position> synced{log_.synced()};
+  for (const auto& [name, follower] : followers_) {
+    if (group_.decides(name, membership())) synced.push_back(follower.synced);
+  }
+  std::ranges::sort(synced, std::greater());
+  const Position held = synced.at(group_.quorum() - 1);
+  // An earlier term's entry can still be overwritten, however many nodes hold it.
+  if (held > log_.committed() && log_.point(held).term == opening_.term) log_.commit(held);
+}
+
+void Leadership::advance_hand_over() {
+  if (!hand_over_ || hand_over_->told) return;
+  if (followers_.at(hand_over_->successor).synced < log_.last().position) return;
+  send(hand_over_->successor, TakeOver{});
+  hand_over_->told = true;
+}
+
+// The gate of a pair does not ask the third node, so that one must hold nothing that could vanish.
+Position Leadership::sendable_to(const NodeName& name) const {
+  return group_.decides(name, membership()) ? log_.last().position : log_.committed();
+}
+
+void Leadership::replicate(const NodeName& name, Follower& follower) {
+  if (follower.sent < log_.base().position) follower.streaming = false;
+  const Position limit = sendable_to(name);
+  while (follower.streaming && follower.sent < limit &&
+         log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
+    send_append(name, follower, log_.slice(follower.sent, limit, kAppendBytesMax));
+  }
+  if (follower.streaming && follower.reachable() && follower.told < log_.committed()) {
+    follower.told = log_.committed();
+    send(name, Commit{log_.committed()});
+  }
+}
+
+void Leadership::send_append(const NodeName& name, Follower& follower, std::vector<Entry> entries) {
+  const Position previous = std::max(follower.sent, log_.base().position);
+  if (previous != follower.sent) follower.streaming = false;
+  follower.sent = previous + entries.size();
+  send(name, Append{.round = follower.round,
+                    .previous = log_.point(previous),
+                    .previous_is_base = previous == log_.base().position,
+                    .entries = std::move(entries),
+                    .committed = log_.committed()});
+}
+
+void Leadership::send(const NodeName& to, decltype(Message::body) body) {
+  outbox_.push_back({to, {opening_.term, std::move(body)}});
+}
+
+bool Leadership::hears_quorum() const {
+  const size_t heard = std::ranges::count_if(followers_, [&](const auto& named) {
+    return group_.decides(named.first, membership()) && named.second.reachable();
+  });
+  return 1 + heard >= group_.quorum();
+}
+
+ProposalId Leadership::taken_from(const NodeName& name) const {
+  const auto found = taken_.find(name);
+  return found == taken_.end() ? ProposalId() : found->second;
+}
+
+std::vector<VoterHealth> Leadership::voters() const {
+  const Follower own{.synced = log_.synced(), .fit = disk_well_};
+  std::vector<VoterHealth> health;
+  health.reserve(group_.voters.size());
+  for (const NodeName& name : group_.voters) {
+    const Follower& voter = name == group_.self ? own : followers_.at(name);
+    health.push_back({.name = name,
+                      .reachable = voter.reachable(),
+                      .fit = voter.fit,
+                      .voted_out = !group_.decides(name, membership()),
+                      .synced = voter.synced,
+                      .silent_for = voter.silent_ticks * timing_.tick});
+  }
+  return health;
+}
+
+Position Leadership::trim_limit(Position wanted) const {
+  if (log_.bytes_between(log_.base().position, wanted) > kKeptForFollowersBytesMax) return wanted;
+  for (const auto& [name, follower] : followers_) {
+    // All or nothing, since each move of the base costs the disk two syncs.
+    if (follower.reachable() && follower.synced < wanted) return log_.base().position;
+  }
+  return wanted;
+}
+
+}  // namespace weir::raft

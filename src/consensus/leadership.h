@@ -1,0 +1,99 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <optional>
+
+#include "base/status.h"
+#include "consensus/entry_log.h"
+#include "consensus/group.h"
+#include "consensus/messages.h"
+
+namespace weir::raft {
+
+struct Clocks {
+  Duration now{};
+  int64_t wall_ns = 0;
+};
+
+struct Timing {
+  Duration tick{};
+  Duration vote_out_after{};
+};
+
+// One term as leader: takes proposals, appends, replicates, commits and steps the membership.
+class Leadership {
+ public:
+  struct Opening {
+    Term term;
+    uint64_t epoch = 0;
+    Membership membership;
+  };
+
+  Leadership(const Group& group, Timing timing, Opening opening, EntryLog& log, Outbox& outbox);
+
+  void tick(bool disk_well);
+  void on(const NodeName& from, const Ack& ack);
+  void on(const NodeName& from, const Reject& reject);
+  void on(const NodeName& from, Forward forward);
+  void add_learner(const NodeName& name);
+  Status hand_over(const NodeName& successor);
+  // Acts on all that came in since the last call.
+  void advance(Clocks clocks);
+
+  bool hears_quorum() const;
+  ProposalId taken_from(const NodeName& name) const;
+  std::vector<VoterHealth> voters() const;
+  // How far the log can be trimmed, up to `wanted`, with no harm to a follower just behind.
+  Position trim_limit(Position wanted) const;
+
+ private:
+  struct Follower {
+    Position sent;
+    Position agreed;
+    Position synced;         // falls when the follower comes back with less
+    Position told;           // the newest commit that it was told of
+    bool streaming = false;  // it was known to hold `sent`, before what is in flight
+    uint64_t round = 0;
+    int64_t silent_ticks = 0;
+    bool fit = false;
+    bool caught_up = false;
+
+    bool reachable() const;
+  };
+
+  struct HandOver {
+    NodeName successor;
+    int ticks_left = 0;
+    bool told = false;
+  };
+
+  Membership membership() const { return log_.last().membership; }
+  std::optional<Membership> wanted_step() const;
+  void append_pending(Clocks clocks);
+  void append(Clocks clocks, EntryHead head, SharedBytes payload);
+  void advance_commit();
+  void advance_hand_over();
+  Position sendable_to(const NodeName& name) const;
+  void replicate(const NodeName& name, Follower& follower);
+  void send_append(const NodeName& name, Follower& follower, std::vector<Entry> entries);
+  void send(const NodeName& to, decltype(Message::body) body);
+
+  const Group& group_;
+  Timing timing_;
+  Opening opening_;
+  EntryLog& log_;
+  Outbox& outbox_;
+  std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
+  bool disk_well_ = true;
+  Position committed_at_tick_;
+  std::map<NodeName, Follower> followers_;
+  std::optional<HandOver> hand_over_;
+
+  std::deque<Forward> pending_;
+  size_t pending_bytes_ = 0;
+  std::map<uint64_t, uint64_t> newest_serial_;  // by proposer
+  std::map<NodeName, ProposalId> taken_;
+};
+
+}  // namespace weir::raft

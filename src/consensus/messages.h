@@ -1,0 +1,85 @@
+// What the nodes of a replicated log say to each other. Any message may be lost, repeated or late.
+#pragma once
+
+#include <variant>
+#include <vector>
+
+#include "consensus/entry.h"
+
+namespace weir::raft {
+
+// From a booting voter; or from a learner that looks for the leader.
+struct Probe {
+  uint64_t nonce = 0;
+};
+
+struct ProbeReply {
+  uint64_t nonce = 0;
+  Point last;
+};
+
+struct VoteRequest {
+  uint64_t campaign = 0;  // random, since a node with an old disk may stand twice in one term
+  bool trial = false;     // a pre-vote: would you vote for me in the next term?
+  Point last;
+};
+
+struct VoteReply {
+  uint64_t campaign = 0;
+  bool granted = false;
+};
+
+// With no entries, asks whether the follower holds `previous`.
+struct Append {
+  uint64_t round = 0;  // rises with each rejection that the leader acts on
+  Point previous;
+  bool previous_is_base = false;  // the leader has nothing earlier to offer
+  std::vector<Entry> entries;
+  Position committed;
+};
+
+struct Reject {
+  uint64_t round = 0;
+  Point hint;  // the newest of the follower's entries that the leader may also hold
+};
+
+struct Heartbeat {
+  Position committed;
+  ProposalId taken;  // the newest proposal taken from the receiver
+  std::vector<VoterHealth> voters;
+};
+
+struct Commit {
+  Position committed;
+};
+
+struct Ack {
+  Position agreed;  // the follower's log equals the leader's up to here
+  Position synced;  // and is on disk up to here
+  bool fit = false;
+};
+
+struct Forward {
+  ProposalId id;
+  bool oldest = false;  // its proposer waits for no earlier serial
+  SharedBytes payload;
+};
+
+// A leader's hand-over: stand at once.
+struct TakeOver {};
+
+struct Message {
+  Term term;  // the sender's
+  std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Append, Reject, Heartbeat, Commit, Ack,
+               Forward, TakeOver>
+      body;
+};
+
+struct Outgoing {
+  NodeName to;
+  Message message;
+};
+
+using Outbox = std::vector<Outgoing>;
+
+}  // namespace weir::raft

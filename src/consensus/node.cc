@@ -1,0 +1,262 @@
+#include "consensus/node.h"
+
+#include "base/log.h"
+#include "base/wire.h"
+
+namespace weir {
+namespace {
+
+constexpr char kMessageVersion = 1;
+constexpr int kReopenTicks = 10;
+// Lets a leader pass its intact entries on before it cuts its log.
+constexpr int kRepairDelayTicks = 40;
+
+raft::Group group_of(const NodeName& self, std::vector<NodeName> voters) {
+  WEIR_CHECK(voters.size() == 1 || voters.size() == 3);
+  std::ranges::sort(voters);
+  return {self, std::move(voters)};
+}
+
+size_t payload_bytes_of(const raft::Message& message) {
+  if (const auto* forward = std::get_if<raft::Forward>(&message.body)) {
+    return forward->payload->size();
+  }
+  size_t bytes = 0;
+  if (const auto* append = std::get_if<raft::Append>(&message.body)) {
+    for (const raft::Entry& entry : append->entries) {
+      bytes += sizeof entry + entry.head.payload_bytes;
+    }
+  }
+  return bytes;
+}
+
+}  // namespace
+
+ReplicatedLog::Node::Node(Environment environment, Options options, Application& application)
+    : environment_(environment),
+      options_(std::move(options)),
+      application_(application),
+      group_(group_of(environment.transport.self(), options_.voters)),
+      data_channel_(options_.channel + "-data"),
+      lane_("log " + options_.channel),
+      storage_(
+          std::make_shared<raft::Storage>(environment.fs, options_.folder, options_.segment_bytes)),
+      proposals_(environment.runtime.random() | 1),
+      applied_at_(environment.runtime.now()),
+      served_at_(applied_at_) {}
+
+void ReplicatedLog::Node::start(LogMark snapshot) {
+  applied_ = snapshot;
+  snapshot_ = snapshot.position;
+  for (const std::string& channel : {options_.channel, data_channel_}) {
+    environment_.transport.listen(
+        channel, lifetime_.guard([this](const NodeName& from, const std::string& bytes) {
+          receive(from, bytes);
+        }));
+  }
+  open(has_peers());
+  environment_.runtime.after(options_.tick, lifetime_.guard([this] { tick(); }));
+}
+
+void ReplicatedLog::Node::open(bool cut_at_damage) {
+  drop_core();
+  environment_.runtime.offload(
+      lane_, [storage = storage_, cut_at_damage] { return storage->open(cut_at_damage); },
+      core_lifetime_.guard([this, cut_at_damage](const Result<raft::Storage::Opened>& opened) {
+        on_opened(cut_at_damage, opened);
+      }));
+}
+
+void ReplicatedLog::Node::on_opened(bool cut_at_damage,
+                                    const Result<raft::Storage::Opened>& opened) {
+  disk_error_ = opened.status();
+  if (absl::IsDataLoss(disk_error_) && !cut_at_damage) {
+    return stop({"log_damaged", "the only copy of the log is damaged: " + message_of(disk_error_),
+                 "Restore the data folder, or override to drop the damaged entry and all later."});
+  }
+  if (!opened.ok()) {
+    return environment_.runtime.after(
+        kReopenTicks * options_.tick,
+        core_lifetime_.guard([this, cut_at_damage] { open(cut_at_damage); }));
+  }
+  if (!opened->damage.ok()) {
+    ++repairs_;
+    log::warning("dropped the log from its damage on: {}", message_of(opened->damage));
+  }
+  core_.emplace(group_, raft::Timing{options_.tick, options_.vote_out_after}, opened->stored,
+                environment_.runtime.random());
+  wake();
+}
+
+void ReplicatedLog::Node::on_storage_error(const Status& error) {
+  if (disk_error_.ok()) log::error("the log's disk failed: {}", message_of(error));
+  disk_error_ = error;
+  if (!absl::IsDataLoss(error) || repair_at_) return;
+  repair_at_ = environment_.runtime.now() + kRepairDelayTicks * options_.tick;
+}
+
+void ReplicatedLog::Node::drop_core() {
+  core_.reset();
+  core_lifetime_.renew();
+  appends_loading_.clear();
+  applied_point_.reset();
+  repair_at_.reset();
+  loading_ = false;
+  wake();
+}
+
+void ReplicatedLog::Node::stop(Alarm alarm) {
+  log::error("{}", alarm.message);
+  stopped_ = std::move(alarm);
+  drop_core();
+  proposals_.abandon_all(unavailable("{}", stopped_->message));
+}
+
+void ReplicatedLog::Node::tick() {
+  environment_.runtime.after(options_.tick, lifetime_.guard([this] { tick(); }));
+  const Duration now = environment_.runtime.now();
+  proposals_.tick(now, core_ && in_leaders_epoch() ? core_->taken() : raft::ProposalId());
+  if (!core_) return;
+  if (repair_at_) {
+    if (!core_->leads() || now >= *repair_at_) return open(has_peers());
+    core_->hand_over({}).IgnoreError();
+  }
+  core_->tick();
+  if (core_->gate().is_open() && !core_->leader().empty()) served_at_ = now;
+  advance();
+}
+
+void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) {
+  if (!core_) return;
+  Result<raft::Message> message = bytes.starts_with(kMessageVersion)
+                                      ? wire::decode<raft::Message>(bytes.substr(1))
+                                      : too_new("unknown message version");
+  if (!message.ok()) {
+    ++bad_messages_;
+    return;
+  }
+  core_->receive(from, *std::move(message));
+  if (core_->diverged()) return stop_diverged();
+  wake();
+}
+
+void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done) {
+  WEIR_CHECK(payload && !payload->empty());
+  const size_t waiting = proposals_.waiting_bytes();
+  Status refusal;
+  if (payload->size() > kPayloadBytesMax) {
+    refusal = too_large("a log entry of {} bytes is over {}", payload->size(), kPayloadBytesMax);
+  } else if (stopped_) {
+    refusal = unavailable("{}", stopped_->message);
+  } else if (!disk_error_.ok()) {
+    refusal = unavailable("this node's disk is failing: {}", message_of(disk_error_));
+  } else if (waiting > 0 && waiting + payload->size() > options_.proposed_bytes_max) {
+    refusal = unavailable("{} bytes of writes are already waiting for a quorum", waiting);
+  }
+  if (!refusal.ok()) {
+    return environment_.runtime.post(
+        lifetime_.guard([done = std::move(done), refusal]() mutable { done(refusal); }));
+  }
+  const Duration deadline = environment_.runtime.now() + options_.proposal_timeout;
+  proposals_.add(std::move(payload), deadline, std::move(done));
+  wake();
+}
+
+Status ReplicatedLog::Node::hand_over(const NodeName& successor) {
+  if (!core_) return refused("this node does not lead");
+  wake();
+  return core_->hand_over(successor);
+}
+
+Status ReplicatedLog::Node::override_gate() {
+  if (stopped_ && absl::IsDataLoss(disk_error_) && !has_peers()) {
+    stopped_.reset();
+    open(true);
+    return ok();
+  }
+  if (!core_) return refused("the log is not open");
+  wake();
+  return core_->override_gate();
+}
+
+// Events that are already queued get in first, and so share one round of messages and one sync.
+void ReplicatedLog::Node::wake() {
+  if (std::exchange(awake_, true)) return;
+  environment_.runtime.post(lifetime_.guard([this] {
+    awake_ = false;
+    advance();
+  }));
+}
+
+void ReplicatedLog::Node::advance() {
+  if (core_ && in_leaders_epoch()) {
+    for (raft::Forward& forward : proposals_.take_forwards()) {
+      raft::Message message{core_->term(), std::move(forward)};
+      if (core_->leads()) {
+        core_->receive(group_.self, std::move(message));
+      } else {
+        transmit({core_->leader(), std::move(message)});
+      }
+    }
+  }
+  if (core_) {
+    Runtime& runtime = environment_.runtime;
+    raft::Effects effects = core_->advance({runtime.now(), runtime.wall_ns()});
+    // Loads go onto the lane first, as the write may trim or replace what they read.
+    for (raft::Outgoing& outgoing : effects.messages) send(std::move(outgoing));
+    if (effects.write) write(*std::move(effects.write));
+    feed_application();
+  }
+  if (const LogRole now = role(); std::exchange(announced_role_, now) != now) {
+    log::info("{}: now {}", options_.channel, name_of(now));
+    application_.role_changed(now);
+  }
+}
+
+void ReplicatedLog::Node::write(raft::Write write) {
+  environment_.runtime.offload(
+      lane_, [storage = storage_, write = std::move(write)] { return storage->write(write); },
+      core_lifetime_.guard([this](const Status& status) {
+        if (!status.ok()) on_storage_error(status);
+        if (status.ok() && !repair_at_) disk_error_ = ok();
+        core_->written(status.ok());
+        advance();
+      }));
+}
+
+void ReplicatedLog::Node::send(raft::Outgoing outgoing) {
+  const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
+  if (append == nullptr) return transmit(outgoing);
+  // Once one append waits for the disk, the later ones queue behind it to keep their order.
+  int& loading = appends_loading_[outgoing.to];
+  if (loading == 0 && (append->entries.empty() || append->entries.front().payload)) {
+    return transmit(outgoing);
+  }
+  ++loading;
+  environment_.runtime.offload(
+      lane_,
+      [storage = storage_, outgoing = std::move(outgoing)]() mutable {
+        Status status = storage->fill(std::get<raft::Append>(outgoing.message.body).entries);
+        return std::pair(std::move(status), std::move(outgoing));
+      },
+      core_lifetime_.guard([this](const std::pair<Status, raft::Outgoing>& loaded) {
+        --appends_loading_[loaded.second.to];
+        loaded.first.ok() ? transmit(loaded.second) : on_storage_error(loaded.first);
+      }));
+}
+
+void ReplicatedLog::Node::transmit(const raft::Outgoing& outgoing) {
+  constexpr size_t kHeadBytes = 128;
+  const auto& body = outgoing.message.body;
+  const bool bulky =
+      std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Forward>(body);
+  std::string bytes;
+  bytes.reserve(kHeadBytes + payload_bytes_of(outgoing.message));
+  ByteWriter out(bytes);
+  out.fixed(kMessageVersion);
+  wire::write(out, outgoing.message);
+  environment_.transport.send(outgoing.to, bulky ? data_channel_ : options_.channel,
+                              std::move(bytes));
+}
+
+}  // namespace weir

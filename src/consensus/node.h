@@ -1,0 +1,90 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/proposals.h"
+#include "consensus/replicated_log.h"
+#include "consensus/storage.h"
+
+namespace weir {
+
+// The shell around the core: performs its effects, and feeds the application.
+class ReplicatedLog::Node {
+ public:
+  Node(Environment environment, Options options, Application& application);
+
+  void start(LogMark snapshot);
+  void propose(SharedBytes payload, Callback<Result<Position>> done);
+  void trim(Position position);
+  void pause_applying(bool paused);
+  Status hand_over(const NodeName& successor);
+  Status override_gate();
+
+  LogRole role() const;
+  Duration log_time() const;
+  LogStatus status() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  // node.cc
+  void open(bool cut_at_damage);
+  void on_opened(bool cut_at_damage, const Result<raft::Storage::Opened>& opened);
+  void on_storage_error(const Status& error);
+  void drop_core();
+  void stop(Alarm alarm);
+  void tick();
+  void receive(const NodeName& from, std::string_view bytes);
+  void wake();
+  void advance();
+  void write(raft::Write write);
+  void send(raft::Outgoing outgoing);
+  void transmit(const raft::Outgoing& outgoing);
+  bool has_peers() const { return group_.voters.size() > 1 || !group_.is_voter(group_.self); }
+
+  // applying.cc
+  void feed_application();
+  bool catch_up_if_behind();
+  void on_caught_up(LogMark target, const Result<LogMark>& reached);
+  bool find_applied_in_log();
+  void apply(const std::vector<raft::Entry>& entries);
+  void stop_diverged();
+  bool in_leaders_epoch() const;
+
+  // health.cc
+  std::vector<Alarm> alarms() const;
+
+  Environment environment_;
+  Options options_;
+  Application& application_;
+  raft::Group group_;
+  std::string data_channel_;
+  std::string lane_;
+  std::shared_ptr<raft::Storage> storage_;  // used on the lane only
+  std::optional<raft::Core> core_;          // while the log is open
+  raft::Proposals proposals_;
+  bool awake_ = false;
+  std::map<NodeName, int> appends_loading_;
+  LogRole announced_role_ = LogRole::gated;
+
+  LogMark applied_;
+  std::optional<raft::Point> applied_point_;  // once `applied_` is found to be committed here
+  Duration applied_at_{};
+  Position snapshot_;
+  bool paused_ = false;
+  bool loading_ = false;
+  bool catching_up_ = false;
+  Duration retry_at_{};  // of a failed load or catch-up
+
+  Status disk_error_;
+  std::optional<Duration> repair_at_;  // the log is damaged, and will be cut then
+  std::optional<Alarm> stopped_;
+  Duration served_at_{};  // when this node last had an open gate and a leader
+  uint64_t repairs_ = 0;
+  uint64_t catch_ups_ = 0;
+  uint64_t bad_messages_ = 0;
+
+  Lifetime core_lifetime_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,27 @@
+#include "consensus/replicated_log.h"
+
+#include "consensus/node.h"
+
+namespace weir {
+
+ReplicatedLog::ReplicatedLog(Environment environment, Options options, Application& application)
+    : node_(std::make_unique<Node>(environment, std::move(options), application)) {}
+
+ReplicatedLog::~ReplicatedLog() = default;
+
+void ReplicatedLog::start(LogMark snapshot) { node_->start(snapshot); }
+
+void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done) {
+  node_->propose(std::move(payload), std::move(done));
+}
+
+void ReplicatedLog::trim(Position position) { node_->trim(position); }
+void ReplicatedLog::pause_applying(bool paused) { node_->pause_applying(paused); }
+Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
+Status ReplicatedLog::override_gate() { return node_->override_gate(); }
+LogRole ReplicatedLog::role() const { return node_->role(); }
+Duration ReplicatedLog::log_time() const { return node_->log_time(); }
+LogStatus ReplicatedLog::status() const { return node_->status(); }
+void ReplicatedLog::report(Metrics& metrics) const { node_->report(metrics); }
+
+}  // namespace weir

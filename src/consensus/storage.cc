@@ -1,0 +1,130 @@
+#include "consensus/storage.h"
+
+#include "base/hash.h"
+#include "base/wire.h"
+
+namespace weir::raft {
+namespace {
+
+constexpr std::string_view kMagic = "WRFT";
+constexpr uint32_t kVersion = 1;
+
+// Splits a record into its head and payload.
+Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
+  ByteReader in(record);
+  EntryHead head;
+  wire::read(in, head);
+  if (!in.ok()) return corrupt("malformed log entry");
+  return std::pair(head, in.rest());
+}
+
+}  // namespace
+
+Result<Storage::Opened> Storage::open(bool cut_at_damage) {
+  failed_ = true;
+  Opened opened;
+  WEIR_TRY(fs_.make_folder(folder_));
+  // A process that was killed may have left a state that a power cut would still undo.
+  WEIR_TRY(fs_.sync_folder(folder_));
+  Result<State> state = read_state();
+  if (absl::IsDataLoss(state.status()) && cut_at_damage) {
+    opened.damage = state.status();
+    WEIR_TRY(write_state({}));
+    state = State();
+  }
+  WEIR_ASSIGN(state_, std::move(state));
+  opened.stored = {state_.term, state_.base};
+  WEIR_TRY(open_records(cut_at_damage, opened));
+  failed_ = false;
+  return opened;
+}
+
+Status Storage::open_records(bool cut_at_damage, Opened& opened) {
+  std::vector<EntryHead>& heads = opened.stored.heads;
+  const Point& base = state_.base;
+  const auto visit = [&](uint64_t number, std::string_view record) -> Status {
+    if (number != base.position.value + heads.size() + 1) return ok();
+    WEIR_ASSIGN(const auto entry, parse(record));
+    if (follows(heads.empty() ? base : heads.back().point, entry.first, entry.second)) {
+      heads.push_back(entry.first);
+    }
+    return ok();
+  };
+  const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage};
+  WEIR_ASSIGN(records_, RecordLog::open(fs_, options, visit));
+  opened.damage.Update(records_->damage());
+
+  // Records that do not continue from the base were being replaced by it at a crash.
+  const uint64_t next = base.position.value + heads.size() + 1;
+  if (records_->first() <= next && next <= records_->next()) return records_->truncate_from(next);
+  if (records_->first() > next) {
+    opened.damage.Update(corrupt("{}: entry {} is missing", folder_, next));
+    if (!cut_at_damage) return opened.damage;
+  }
+  return records_->restart_at(next);
+}
+
+Status Storage::write(const Write& write) {
+  if (failed_) WEIR_TRY(open(false).status());
+  const Status status = try_write(write);
+  failed_ = !status.ok();
+  return status;
+}
+
+Status Storage::try_write(const Write& write) {
+  const uint64_t next = write.after.value + 1;
+  const bool base_moved = write.base != state_.base;
+  if (const State state{write.term, write.base}; state != state_) WEIR_TRY(write_state(state));
+  if (base_moved && write.after == write.base.position) WEIR_TRY(records_->restart_at(next));
+  WEIR_TRY(records_->trim_before(write.base.position.value + 1));
+  if (next < records_->first() || next > records_->next()) {
+    return corrupt("{}: entries before {} have vanished", folder_, next);
+  }
+  WEIR_TRY(records_->truncate_from(next));
+  for (const Entry& entry : write.entries) {
+    WEIR_TRY(records_->append(wire::encode(entry.head), *entry.payload));
+  }
+  return records_->sync();
+}
+
+Status Storage::fill(std::vector<Entry>& entries) const {
+  for (Entry& entry : entries) {
+    if (entry.payload) continue;
+    WEIR_ASSIGN(std::string record, records_->read(entry.position().value));
+    WEIR_ASSIGN(const auto stored, parse(record));
+    if (stored.first.point != entry.head.point) {
+      return corrupt("{}: entry {} has changed on disk", folder_, entry.position());
+    }
+    record.erase(0, record.size() - stored.second.size());
+    entry.payload = share(std::move(record));
+  }
+  return ok();
+}
+
+Result<Storage::State> Storage::read_state() const {
+  const std::string path = folder_ + "/state";
+  const Result<std::string> bytes = read_file(fs_, path);
+  if (absl::IsNotFound(bytes.status())) return State();
+  WEIR_TRY(bytes.status());
+  ByteReader in(*bytes);
+  const bool has_magic = in.raw(kMagic.size()) == kMagic;
+  const auto version = in.fixed<uint32_t>();
+  const auto sum = in.fixed<uint64_t>();
+  if (!has_magic || sum != checksum(in.rest(), version)) return corrupt("{} is damaged", path);
+  if (version != kVersion) return too_new("{} has format version {}", path, version);
+  return wire::decode<State>(in.rest());
+}
+
+Status Storage::write_state(const State& state) {
+  const std::string body = wire::encode(state);
+  std::string bytes(kMagic);
+  ByteWriter out(bytes);
+  out.fixed(kVersion);
+  out.fixed(checksum(body, kVersion));
+  out.raw(body);
+  WEIR_TRY(publish_file(fs_, folder_ + "/state", bytes));
+  state_ = state;
+  return ok();
+}
+
+}  // namespace weir::raft

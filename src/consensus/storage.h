@@ -1,0 +1,47 @@
+#pragma once
+
+#include "base/record_log.h"
+#include "consensus/core.h"
+
+namespace weir::raft {
+
+// A node's term and log on disk (docs/formats/log.md). Blocks, so keep it on one lane.
+class Storage {
+ public:
+  struct Opened {
+    Stored stored;
+    Status damage;  // if there was any, `stored` is what lay before it
+  };
+
+  Storage(FileSystem& fs, std::string folder, uint64_t segment_bytes)
+      : fs_(fs), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
+
+  // Damage is `corrupt`, unless `cut_at_damage`. What is left after a cut is simply an old disk.
+  Result<Opened> open(bool cut_at_damage);
+  // Durable on return. May be tried again after an error; after `corrupt`, `open` first.
+  Status write(const Write& write);
+  // Reads the payloads that are null.
+  Status fill(std::vector<Entry>& entries) const;
+
+ private:
+  struct State {
+    Term term;
+    Point base;
+
+    bool operator==(const State&) const = default;
+  };
+
+  Result<State> read_state() const;
+  Status write_state(const State& state);
+  Status open_records(bool cut_at_damage, Opened& opened);
+  Status try_write(const Write& write);
+
+  FileSystem& fs_;
+  std::string folder_;
+  uint64_t segment_bytes_;
+  State state_;
+  std::unique_ptr<RecordLog> records_;  // numbered by position
+  bool failed_ = false;
+};
+
+}  // namespace weir::raft
