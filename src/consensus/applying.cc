@@ -16,7 +16,7 @@ constexpr int kUnappliedCacheFactor = 4;
 
 void ReplicatedLog::Node::trim(Position position) {
   snapshot_ = std::max(snapshot_, position);
-  if (core_) core_->trim(std::min(position, applied_.position));
+  trim_wanted_ = std::max(trim_wanted_, position);
   wake();
 }
 
@@ -31,22 +31,15 @@ void ReplicatedLog::Node::feed_application() {
   if (catch_up_if_behind() || !find_applied_in_log()) return;
 
   const raft::EntryLog& log = core_->log();
-  std::vector<raft::Entry> entries = log.slice(applied_.position, log.committed(), kBatchBytesMax);
+  Entries entries = log.slice(applied_.position, log.committed(), kBatchBytesMax);
   if (entries.empty()) return;
   if (entries.front().payload) return apply(entries);
   loading_ = true;
-  environment_.runtime.offload(
-      lane_,
-      [storage = storage_, entries = std::move(entries)]() mutable {
-        const Status status = storage->fill(entries);
-        return status.ok() ? Result<std::vector<raft::Entry>>(std::move(entries)) : status;
-      },
-      core_lifetime_.guard([this](const Result<std::vector<raft::Entry>>& loaded) {
-        loading_ = false;
-        if (loaded.ok()) return apply(*loaded);
-        on_storage_error(loaded.status());
-        retry_at_ = environment_.runtime.now() + kRetryTicks * options_.tick;
-      }));
+  load(std::move(entries), [this](const Entries& loaded) {
+    loading_ = false;
+    if (!loaded.empty()) return apply(loaded);
+    retry_at_ = environment_.runtime.now() + kRetryTicks * options_.tick;
+  });
 }
 
 bool ReplicatedLog::Node::catch_up_if_behind() {
@@ -94,7 +87,6 @@ bool ReplicatedLog::Node::find_applied_in_log() {
     core_->learn_committed(applied_);
     applied_point_ = log.point(applied_.position);
     applied_at_ = environment_.runtime.now();
-    core_->trim(std::min(snapshot_, applied_.position));
     wake();
     return true;
   }
@@ -104,7 +96,7 @@ bool ReplicatedLog::Node::find_applied_in_log() {
   return false;
 }
 
-void ReplicatedLog::Node::apply(const std::vector<raft::Entry>& entries) {
+void ReplicatedLog::Node::apply(const Entries& entries) {
   applied_at_ = environment_.runtime.now();
   bool opened = false;
   for (const auto& [head, payload] : entries) {

@@ -46,7 +46,7 @@ void Core::on(const NodeName& from, Append& append) {
 void Core::reject(const Append& append) {
   const Point& previous = append.previous;
   if (previous.position < log_.base().position) {
-    send(leader_, Reject{append.round, log_.point(log_.committed())});
+    send(leader_, Reject{append.round, log_.point(log_.committed()), true});
   } else if (previous.position <= log_.committed()) {
     diverged_ = true;
   } else if (append.previous_is_base) {

@@ -76,8 +76,10 @@ void Leadership::on(const NodeName& from, const Reject& reject) {
   const auto found = followers_.find(from);
   if (found == followers_.end() || reject.round != found->second.round) return;
   Follower& follower = found->second;
-  const Position retry = std::min(
-      log_.newest_within(reject.hint.position, reject.hint.term).position, sendable_to(from));
+  const Point& hint = reject.hint;
+  const Position shared =
+      reject.committed ? hint.position : log_.newest_within(hint.position, hint.term).position;
+  const Position retry = std::min(shared, sendable_to(from));
   ++follower.round;
   follower.streaming = false;
   if (std::exchange(follower.sent, retry) != retry) send_append(from, follower, {});

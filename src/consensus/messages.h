@@ -40,7 +40,8 @@ struct Append {
 
 struct Reject {
   uint64_t round = 0;
-  Point hint;  // the newest of the follower's entries that the leader may also hold
+  Point hint;              // the newest of the follower's entries that the leader may also hold
+  bool committed = false;  // so the leader must hold it, and should prove that it does
 };
 
 struct Heartbeat {

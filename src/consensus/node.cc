@@ -98,7 +98,7 @@ void ReplicatedLog::Node::on_storage_error(const Status& error) {
 void ReplicatedLog::Node::drop_core() {
   core_.reset();
   core_lifetime_.renew();
-  appends_loading_.clear();
+  queued_appends_.clear();
   applied_point_.reset();
   repair_at_.reset();
   loading_ = false;
@@ -171,6 +171,7 @@ Status ReplicatedLog::Node::hand_over(const NodeName& successor) {
 Status ReplicatedLog::Node::override_gate() {
   if (stopped_ && absl::IsDataLoss(disk_error_) && !has_peers()) {
     stopped_.reset();
+    disk_error_ = ok();
     open(true);
     return ok();
   }
@@ -200,6 +201,7 @@ void ReplicatedLog::Node::advance() {
     }
   }
   if (core_) {
+    if (applied_point_) core_->trim(trim_wanted_);
     Runtime& runtime = environment_.runtime;
     raft::Effects effects = core_->advance({runtime.now(), runtime.wall_ns()});
     // Loads go onto the lane first, as the write may trim or replace what they read.
@@ -228,20 +230,31 @@ void ReplicatedLog::Node::send(raft::Outgoing outgoing) {
   const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
   if (append == nullptr) return transmit(outgoing);
   // Once one append waits for the disk, the later ones queue behind it to keep their order.
-  int& loading = appends_loading_[outgoing.to];
-  if (loading == 0 && (append->entries.empty() || append->entries.front().payload)) {
-    return transmit(outgoing);
-  }
-  ++loading;
+  std::deque<QueuedAppend>& queue = queued_appends_[outgoing.to];
+  const bool in_memory = append->entries.empty() || append->entries.front().payload;
+  if (in_memory && queue.empty()) return transmit(outgoing);
+  QueuedAppend& queued = queue.emplace_back(QueuedAppend{std::move(outgoing), in_memory});
+  if (in_memory) return;
+  Entries& entries = std::get<raft::Append>(queued.outgoing.message.body).entries;
+  load(std::move(entries), [this, &queue, &queued, &entries](Entries loaded) {
+    entries = std::move(loaded);
+    queued.ready = true;
+    for (; !queue.empty() && queue.front().ready; queue.pop_front()) {
+      transmit(queue.front().outgoing);
+    }
+  });
+}
+
+void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
   environment_.runtime.offload(
       lane_,
-      [storage = storage_, outgoing = std::move(outgoing)]() mutable {
-        Status status = storage->fill(std::get<raft::Append>(outgoing.message.body).entries);
-        return std::pair(std::move(status), std::move(outgoing));
+      [storage = storage_, entries = std::move(entries)]() mutable {
+        const Status status = storage->fill(entries);
+        return status.ok() ? Result<Entries>(std::move(entries)) : status;
       },
-      core_lifetime_.guard([this](const std::pair<Status, raft::Outgoing>& loaded) {
-        --appends_loading_[loaded.second.to];
-        loaded.first.ok() ? transmit(loaded.second) : on_storage_error(loaded.first);
+      core_lifetime_.guard([this, done = std::move(done)](Result<Entries> loaded) mutable {
+        if (!loaded.ok()) on_storage_error(loaded.status());
+        done(std::move(loaded).value_or(Entries()));
       }));
 }
 

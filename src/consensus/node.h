@@ -26,6 +26,13 @@ class ReplicatedLog::Node {
   void report(Metrics& metrics) const;
 
  private:
+  using Entries = std::vector<raft::Entry>;
+
+  struct QueuedAppend {
+    raft::Outgoing outgoing;
+    bool ready = false;
+  };
+
   // node.cc
   void open(bool cut_at_damage);
   void on_opened(bool cut_at_damage, const Result<raft::Storage::Opened>& opened);
@@ -38,6 +45,8 @@ class ReplicatedLog::Node {
   void advance();
   void write(raft::Write write);
   void send(raft::Outgoing outgoing);
+  // Reads the payloads that are on disk only. After an error `done` gets no entries.
+  void load(Entries entries, Callback<Entries> done);
   void transmit(const raft::Outgoing& outgoing);
   bool has_peers() const { return group_.voters.size() > 1 || !group_.is_voter(group_.self); }
 
@@ -46,7 +55,7 @@ class ReplicatedLog::Node {
   bool catch_up_if_behind();
   void on_caught_up(LogMark target, const Result<LogMark>& reached);
   bool find_applied_in_log();
-  void apply(const std::vector<raft::Entry>& entries);
+  void apply(const Entries& entries);
   void stop_diverged();
   bool in_leaders_epoch() const;
 
@@ -63,13 +72,14 @@ class ReplicatedLog::Node {
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
   bool awake_ = false;
-  std::map<NodeName, int> appends_loading_;
+  std::map<NodeName, std::deque<QueuedAppend>> queued_appends_;
   LogRole announced_role_ = LogRole::gated;
 
   LogMark applied_;
   std::optional<raft::Point> applied_point_;  // once `applied_` is found to be committed here
   Duration applied_at_{};
-  Position snapshot_;
+  Position snapshot_;  // how far the application's durable state reaches
+  Position trim_wanted_;
   bool paused_ = false;
   bool loading_ = false;
   bool catching_up_ = false;

@@ -1,0 +1,202 @@
+// Whole groups under random faults, from a seed. WEIR_SEEDS=FIRST:COUNT runs other seeds.
+#include <absl/strings/str_split.h>
+
+#include "consensus/test_cluster.h"
+
+namespace weir::testing {
+namespace {
+
+struct Coverage {
+  uint64_t lost_disks = 0;
+  uint64_t boots_as_a_pair = 0;
+  uint64_t catch_ups = 0;
+  uint64_t entries = 0;
+};
+
+class Storm {
+ public:
+  Storm(uint64_t seed, Coverage& coverage)
+      : cluster_(seed, 3, static_cast<int>(seed % 4 == 0)), coverage_(coverage) {
+    cluster_.options.vote_out_after = dice_.chance(0.7) ? 1200ms : 60s;
+    cluster_.options.cache_bytes_max = dice_.chance(0.5) ? 300 : 1 << 20;
+    cluster_.network.faults = {.delay_max = dice_.chance(0.3) ? 40ms : 1ms,
+                               .loss = dice_.chance(0.3) ? 0.05 : 0,
+                               .duplication = dice_.chance(0.3) ? 0.05 : 0,
+                               .reordering = dice_.chance(0.3) ? 0.05 : 0};
+    for (Member& member : cluster_.members) {
+      member.machine.lane_delay_max = dice_.chance(0.3) ? 80ms : 1ms;
+    }
+    cluster_.start();
+  }
+
+  void rage() {
+    const uint64_t calm = 2 + dice_.below(12);
+    for (int step = 0; step < 300 && !::testing::Test::HasFailure(); ++step) {
+      Member& member = any_member();
+      if (member.log) use(member);
+      if (dice_.below(calm) == 0) strike(any_member());
+      if (!member.log && &member != long_dead_ && dice_.chance(0.4)) member.start();
+      cluster_.scheduler.run_for(dice_.between(0ms, dice_.chance(0.3) ? 400ms : 10ms));
+      observe();
+    }
+  }
+
+  void heal() {
+    cluster_.network.faults = {};
+    for (Member& member : cluster_.members) {
+      member.machine.disk.faults = {};
+      if (!member.log) continue;
+      member.log->pause_applying(false);
+    }
+    cluster_.start();
+    cluster_.scheduler.run_for(6s);
+    for (Member& member : cluster_.members) {
+      ASSERT_TRUE(cluster_.write(member)) << member.machine.self() << " cannot write" << describe();
+      coverage_.catch_ups += member.catch_ups;
+    }
+    ASSERT_TRUE(cluster_.converges());
+    for (const VoterHealth& voter : cluster_.await_leader()->log->status().voters) {
+      EXPECT_TRUE(voter.fit && !voter.voted_out) << voter.name << describe();
+    }
+    coverage_.entries += cluster_.history.last().value;
+  }
+
+ private:
+  std::string describe() const {
+    std::string text;
+    for (const Member& member : cluster_.members) {
+      const LogStatus now = member.log->status();
+      text += fmt::format("\n{}: {} under '{}' in term {}, log {}..{}, committed {}, applied {}",
+                          member.machine.self(), name_of(now.role), now.leader, now.term, now.first,
+                          now.last, now.committed, now.applied);
+      for (const Alarm& alarm : now.alarms) text += "; " + alarm.message;
+    }
+    return text;
+  }
+
+  Member& any_member() { return cluster_.members[dice_.below(cluster_.members.size())]; }
+
+  void use(Member& member) {
+    for (uint64_t n = dice_.below(4); n > 0; --n) cluster_.propose(member, dice_.below(100));
+    if (dice_.chance(0.05)) member.snapshot_and_trim();
+    if (dice_.chance(0.05)) backups_[&member] = member.machine.disk.image();
+    if (dice_.chance(0.02)) member.log->hand_over().IgnoreError();
+    member.log->pause_applying(dice_.chance(0.05));
+  }
+
+  void strike(Member& member) {
+    fake::Disk::Faults& disk = member.machine.disk.faults;
+    switch (dice_.below(16)) {
+      case 0:
+        return crash(member, false);
+      case 1:
+        return crash(member, true);
+      case 2:
+        return crash_within_a_write(member);
+      case 3:
+        return black_out();
+      case 4:
+        return member.machine.pause_for(dice_.between(0ms, 2s));
+      case 5:
+        return cluster_.network.isolate(member.machine.self());
+      case 6:
+        cluster_.network.faults.cut.emplace(member.machine.self(), any_member().machine.self());
+        return;
+      case 7:
+        disk.sync_failure = 0.3;
+        return;
+      case 8:
+        disk.capacity_bytes = member.machine.disk.used_bytes() + dice_.below(300);
+        return;
+      case 9:
+        long_dead_ = dice_.chance(0.7) && long_dead_ == nullptr ? &member : nullptr;
+        return crash(member, true);
+      case 10:
+      case 11:
+        return lose_disk(member);
+      default:
+        return mend();
+    }
+  }
+
+  void mend() {
+    cluster_.network.faults.cut.clear();
+    for (Member& member : cluster_.members) {
+      member.machine.disk.faults.sync_failure = 0;
+      member.machine.disk.faults.capacity_bytes = fake::Disk::Faults().capacity_bytes;
+    }
+  }
+
+  static void crash(Member& member, bool power) {
+    power ? member.lose_power() : member.kill();
+    member.machine.disk.thaw();
+  }
+
+  void crash_within_a_write(Member& member) {
+    member.machine.disk.faults.changes_until_frozen = dice_.below(10);
+    member.machine.disk.faults.on_frozen = [this, &member] {
+      cluster_.scheduler.at({}, [this, &member] { crash(member, dice_.chance(0.5)); });
+    };
+  }
+
+  void black_out() {
+    for (Member& member : cluster_.members) crash(member, true);
+  }
+
+  // The fault model allows one such node at a time, until it is through its gate.
+  void lose_disk(Member& member) {
+    if (amnesiac_ != nullptr && amnesiac_ != &member) return;
+    amnesiac_ = &member;
+    ++coverage_.lost_disks;
+    crash(member, true);
+    fake::Disk& disk = member.machine.disk;
+    if (dice_.chance(0.7)) return disk.restore(dice_.chance(0.7) ? backups_[&member] : Image());
+    for (const auto& [path, bytes] : disk.image()) {
+      if (path.starts_with("/data/log/") && !bytes.empty() && dice_.chance(0.4)) {
+        disk.flip_bit(path, dice_.below(bytes.size() * 8));
+      }
+    }
+  }
+
+  void observe() {
+    for (Member& member : cluster_.members) {
+      ASSERT_FALSE(member.is(LogRole::stopped)) << member.log->status().alarms.at(0).message;
+    }
+    if (amnesiac_ == nullptr || !amnesiac_->log || amnesiac_->is(LogRole::gated)) return;
+    if (long_dead_ != nullptr && !long_dead_->is(LogRole::learner)) ++coverage_.boots_as_a_pair;
+    amnesiac_ = nullptr;
+  }
+
+  using Image = fake::Disk::Image;
+  Cluster cluster_;
+  fake::Scheduler& dice_ = cluster_.scheduler;
+  Coverage& coverage_;
+  std::map<Member*, Image> backups_;
+  Member* amnesiac_ = nullptr;
+  Member* long_dead_ = nullptr;
+};
+
+TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
+  uint64_t first = 0;
+  uint64_t count = 200;
+  if (const char* seeds = std::getenv("WEIR_SEEDS")) {
+    const std::pair<std::string, std::string> range = absl::StrSplit(seeds, ':');
+    first = std::stoull(range.first);
+    count = std::stoull(range.second);
+  }
+  Coverage coverage;
+  for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
+    SCOPED_TRACE(fmt::format("seed {}", seed));
+    Storm storm(seed, coverage);
+    storm.rage();
+    if (!HasFailure()) storm.heal();
+  }
+  fmt::print("{} entries, {} lost disks, {} of them beside a dead node, {} snapshots fetched\n",
+             coverage.entries, coverage.lost_disks, coverage.boots_as_a_pair, coverage.catch_ups);
+  if (count < 200) return;
+  EXPECT_GT(coverage.boots_as_a_pair, 0);
+  EXPECT_GT(coverage.catch_ups, 0);
+}
+
+}  // namespace
+}  // namespace weir::testing
