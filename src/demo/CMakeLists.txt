@@ -1,1 +1,1 @@
-weir_module(demo weir_base)
+weir_module(demo weir_site)

@@ -1,1 +1,1 @@
-weir_module(relay weir_base)
+weir_module(relay weir_node)

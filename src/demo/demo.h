@@ -1,0 +1,23 @@
+// A whole Weir on one machine: plants, relays and an office, each node a process of its own.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace weir {
+
+struct DemoOptions {
+  std::string folder;
+  std::optional<size_t> substations;  // by default two, or as many as the folder holds
+  double rate = 0;                    // samples a second at each substation
+  double drop = 0;                    // the share of files that each relay loses
+  std::vector<std::string> overrides;
+};
+
+// Returns after SIGINT or SIGTERM, once all that it started has ended.
+Status run_demo(const DemoOptions& options);
+
+}  // namespace weir

@@ -1,0 +1,97 @@
+#include "demo/display.h"
+
+#include <boost/json/value.hpp>
+
+namespace weir {
+namespace {
+
+constexpr const char* kRow = "  {:<7}{:<11}{:>8}{:>14}{:>10}{:>8}{:>9}  {}\n";
+
+std::string text_at(boost::json::object& object, const char* key) {
+  return object[key].is_string() ? std::string(object[key].get_string()) : "?";
+}
+
+uint64_t count_at(boost::json::object& object, const char* key) {
+  boost::json::error_code absent;
+  return object[key].to_number<uint64_t>(absent);
+}
+
+std::string lag_of(boost::json::object& chain) {
+  boost::json::error_code unknown;
+  const auto lag_s = chain["lag_s"].to_number<double>(unknown);
+  return unknown ? "?" : fmt::format("{:.2f} s", lag_s);
+}
+
+std::string first_alarm(boost::json::object& chain) {
+  boost::json::array* alarms = chain["alarms"].if_array();
+  if (alarms == nullptr || alarms->empty() || !alarms->front().is_object()) return "";
+  return text_at(alarms->front().get_object(), "code");
+}
+
+}  // namespace
+
+std::string welcome_text(const DemoLayout& layout, const std::string& folder) {
+  return fmt::format(R"(Weir is running: {count} x (3 plant nodes and a relay), and 6 office nodes.
+Ports and commands are in {folder}/cluster.json. Ctrl-C stops it all.
+
+Console:  {office}/   (token: {token})
+
+Ask the office:
+  curl -H 'Authorization: Token {token}' {office}/sql \
+    -d "SELECT source, count(*), max(time) FROM samples GROUP BY source"
+  psql {pg}
+
+Break the link of {source}, then mend it, and watch the gap close:
+  curl -H 'Authorization: Token {token}' {relay}/faults -d '{{"mode": "blackhole"}}'
+  curl -H 'Authorization: Token {token}' {relay}/faults -d '{{"mode": "pass"}}'
+
+)",
+                     fmt::arg("count", layout.substations.size()), fmt::arg("folder", folder),
+                     fmt::arg("token", layout.token), fmt::arg("office", layout.office[0].http),
+                     fmt::arg("pg", layout.office[0].pg),
+                     fmt::arg("source", layout.substations[0].name),
+                     fmt::arg("relay", layout.substations[0].relay.http));
+}
+
+Result<boost::json::object> get_json(HttpClient& client, const std::string& url) {
+  WEIR_ASSIGN(const std::string body, client.fetch({.url = url, .timeout = 2s}));
+  return parse_json_object(body);
+}
+
+std::map<std::string, boost::json::object> Display::chains() {
+  std::map<std::string, boost::json::object> by_source;
+  for (const DemoNode& node : layout_.office) {
+    Result<boost::json::object> status = get_json(client_, node.http + "/status");
+    if (!status.ok() || !(*status)["chains"].is_array()) continue;
+    for (boost::json::value& chain : (*status)["chains"].get_array()) {
+      if (chain.is_object()) by_source[text_at(chain.get_object(), "source")] = chain.get_object();
+    }
+    break;
+  }
+  return by_source;
+}
+
+std::string Display::table(const std::vector<uint64_t>& samples) {
+  std::string text =
+      fmt::format(kRow, "chain", "state", "lag", "samples", "files", "lost", "rebuilt", "alarm");
+  std::map<std::string, boost::json::object> by_source = chains();
+  for (size_t i = 0; i < layout_.substations.size(); ++i) {
+    const DemoSubstation& substation = layout_.substations[i];
+    boost::json::object& chain = by_source[substation.name];
+    boost::json::object relay =
+        get_json(client_, substation.relay.http + "/stats").value_or(boost::json::object());
+    // Only the relay knows what it lost. An office that is current has made good all that had been
+    // lost by the last table, a second ago or more.
+    const uint64_t lost = count_at(relay, "files_lost");
+    const bool current = text_at(chain, "state") == "live" && chain["lag_s"].is_number() &&
+                         chain["lag_s"].to_number<double>() < 1;
+    if (current) rebuilt_[substation.name] = lost_[substation.name];
+    lost_[substation.name] = lost;
+    text += fmt::format(kRow, substation.name, text_at(chain, "state"), lag_of(chain), samples[i],
+                        count_at(relay, "files_in"), lost, rebuilt_[substation.name],
+                        first_alarm(chain));
+  }
+  return text;
+}
+
+}  // namespace weir

@@ -1,0 +1,48 @@
+// Where a demo's nodes live: their folders, ports and commands.
+//
+//     DIR/  cluster.json  ports.json  demo.token
+//     DIR/s01/plant1/  weir.toml  weir.log  data/  outbox/     (also plant2, plant3 and relay)
+//     DIR/office/office1/  weir.toml  weir.log  data/          (to office6)
+#pragma once
+
+#include <boost/json/object.hpp>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "demo/ports.h"
+
+namespace weir {
+
+struct DemoNode {
+  std::string folder;
+  std::string http;
+  std::string pg;  // office nodes only
+  std::vector<std::string> command;
+  int pid = 0;
+
+  std::string log_path() const { return folder + "/weir.log"; }
+};
+
+struct DemoSubstation {
+  std::string name;
+  std::vector<DemoNode> nodes;
+  DemoNode relay;
+};
+
+struct DemoLayout {
+  std::string token;
+  std::vector<DemoSubstation> substations;
+  std::vector<DemoNode> office;
+
+  std::vector<DemoNode*> all_nodes();
+  // What cluster.json holds.
+  boost::json::object to_json() const;
+};
+
+// Writes the sites into `folder`, an absolute path, or finds those of an earlier run there.
+// `overrides` (KEY=VALUE) go into every command, and are not stored.
+Result<DemoLayout> open_layout(const std::string& folder, std::optional<size_t> substations,
+                               const std::vector<std::string>& overrides, PortReservation& ports);
+
+}  // namespace weir

@@ -1,0 +1,113 @@
+#include "relay/service.h"
+
+#include <absl/strings/ascii.h>
+
+#include <boost/json/object.hpp>
+
+#include "node/host.h"
+#include "node/tokens.h"
+#include "relay/inbox.h"
+#include "relay/relay.h"
+
+namespace weir {
+namespace {
+
+const Setting<std::vector<std::string>> kInbox{
+    "relay.inbox", "", "Folders to take files from. Files may also be uploaded to /files/."};
+const Setting<std::vector<std::string>> kDeliver{
+    "relay.deliver", "", "One folder, or the URLs of office nodes in order of preference."};
+const Setting<std::string> kDeliverToken{"relay.deliver_token_file", "",
+                                         "A file with a write token of the office."};
+const Setting<std::string> kDeliverAuthority{
+    "relay.deliver_authority", "", "The office's certificate authority, in PEM, for https URLs."};
+
+constexpr std::string_view kFilesPath = "/files/";
+
+Result<std::unique_ptr<Courier>> make_courier(Host& host) {
+  const Settings& settings = host.settings();
+  const std::vector<std::string> targets = settings.get(kDeliver);
+  const size_t urls = std::ranges::count_if(targets, [](const std::string& target) {
+    return target.starts_with("http://") || target.starts_with("https://");
+  });
+  if (urls == 0 && targets.size() == 1) {
+    const std::string folder = settings.resolve(targets[0]);
+    WEIR_TRY(host.environment().fs.make_folder(folder));
+    return make_folder_courier(host.environment(), folder);
+  }
+  if (urls == 0 || urls < targets.size()) {
+    return invalid("{}: give one folder, or office URLs", settings.where(kDeliver.key()));
+  }
+  const Result<std::string> token = read_secret(settings.path(kDeliverToken));
+  WEIR_TRY(at(settings.where(kDeliverToken.key()), token.status()));
+  return make_upload_courier(
+      targets, {.token = *token, .tls = {.authority = settings.path(kDeliverAuthority)}});
+}
+
+boost::json::object to_json(const DiodeStats& stats) {
+  return {{"files_in", stats.files_in},          {"bytes_in", stats.bytes_in},
+          {"files_out", stats.files_out},        {"bytes_out", stats.bytes_out},
+          {"files_lost", stats.files_lost},      {"files_damaged", stats.files_damaged},
+          {"bytes_waiting", stats.bytes_waiting}};
+}
+
+HttpResponse accept_upload(Relay& relay, HttpRequest& request) {
+  std::string name = request.path.substr(std::min(kFilesPath.size(), request.path.size()));
+  const bool plain = std::ranges::all_of(name, [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '.' || letter == '-' || letter == '_';
+  });
+  if (!plain || name.empty() || name.size() > 200 || name.starts_with('.')) {
+    return error_response(
+        invalid("a file's name is 1 to 200 letters, digits, '.', '-' or '_', with no '.' first"));
+  }
+  if (!relay.wait_for_room(2s)) return error_response(unavailable("the diode takes no files now"));
+  relay.take(std::move(name), std::move(request.body));
+  return {.status = 204};
+}
+
+void add_routes(HttpServer& http, Relay& relay) {
+  http.route(
+      "PUT", "/files/*", Role::write,
+      [&](HttpRequest& request) { return accept_upload(relay, request); }, Relay::kFileBytesMax);
+  http.route("POST", "/faults", Role::admin, [&](HttpRequest& request) {
+    const Result<boost::json::object> changes = parse_json_object(request.body);
+    const Status status = changes.ok() ? relay.change(*changes) : changes.status();
+    return status.ok() ? json_response(to_json(relay.faults())) : error_response(status);
+  });
+  http.route("GET", "/faults", Role::read,
+             [&](HttpRequest&) { return json_response(to_json(relay.faults())); });
+  http.route("GET", "/stats", Role::read,
+             [&](HttpRequest&) { return json_response(to_json(relay.stats())); });
+  http.route("GET", "/status", Role::read, [&](HttpRequest&) {
+    return json_response({{"faults", to_json(relay.faults())}, {"stats", to_json(relay.stats())}});
+  });
+}
+
+void collect(const DiodeStats& stats, Metrics& metrics) {
+  const auto count = [&](const char* what, uint64_t files, uint64_t bytes) {
+    metrics.counter("weir_relay_files_total", "Files through the relay.", files, {{"end", what}});
+    metrics.counter("weir_relay_bytes_total", "Bytes through the relay.", bytes, {{"end", what}});
+  };
+  count("in", stats.files_in, stats.bytes_in);
+  count("out", stats.files_out, stats.bytes_out);
+  metrics.counter("weir_relay_lost_files_total", "Files lost on purpose.", stats.files_lost);
+  metrics.gauge("weir_relay_waiting_bytes", "Bytes queued before the cap.", stats.bytes_waiting);
+}
+
+}  // namespace
+
+Status run_relay(Settings settings) {
+  WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
+  std::vector<std::string> folders;
+  for (const std::string& folder : host->settings().get(kInbox)) {
+    folders.push_back(host->settings().resolve(folder));
+    WEIR_TRY(host->environment().fs.make_folder(folders.back()));
+  }
+  WEIR_ASSIGN(std::unique_ptr<Courier> courier, make_courier(*host));
+  Relay relay(host->environment(), host->data_folder(), std::move(courier));
+  const Inbox inbox(host->environment(), std::move(folders), relay);
+  add_routes(host->http(), relay);
+  host->add_metrics([&](Metrics& metrics) { collect(relay.stats(), metrics); });
+  return host->run();
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_module(site weir_node weir_link)

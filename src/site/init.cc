@@ -1,0 +1,155 @@
+#include "site/init.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+
+#include <filesystem>
+#include <set>
+
+#include "base/file_system.h"
+#include "base/settings.h"
+#include "net/address.h"
+#include "node/tokens.h"
+#include "site/site.h"
+
+namespace weir {
+namespace {
+
+constexpr uint16_t kClientPort = 8086;
+constexpr uint16_t kPgPort = 5432;
+
+bool only(std::string_view text, std::string_view punctuation) {
+  return !text.empty() && std::ranges::all_of(text, [&](char letter) {
+    return absl::ascii_isalnum(letter) || punctuation.find(letter) != std::string_view::npos;
+  });
+}
+
+Status check_source_name(const std::string& source) {
+  if (only(source, "-_") && source.size() <= 32) return ok();
+  return invalid("'{}': a source's name is 1 to 32 letters, digits, '-' or '_'", source);
+}
+
+Result<NodePlan> plan_node(const std::string& role, const std::string& host) {
+  const bool has_port = host.find(':') != std::string::npos && !host.ends_with(']');
+  const Result<Address> address =
+      parse_address(has_port ? host : fmt::format("{}:{}", host, kClientPort));
+  if (!address.ok() || !only(address->host, ".-:") || address->port == 0 || address->port > 65533) {
+    return invalid("--hosts: '{}' is not HOST or HOST:PORT", host);
+  }
+  NodePlan node = {.host = address->host, .port = address->port};
+  if (role != "relay") node.peer_port = node.port + 1;
+  if (role == "office") node.pg_port = has_port ? node.port + 2 : kPgPort;
+  return node;
+}
+
+Status check_ports_differ(const SitePlan& plan) {
+  std::set<std::string> taken;
+  for (const NodePlan& node : plan.nodes) {
+    for (const uint16_t port : {node.port, node.peer_port, node.pg_port}) {
+      if (port == 0 || taken.insert(node.address(port)).second) continue;
+      return invalid("--hosts: two nodes would listen on {}; keep ports three apart",
+                     node.address(port));
+    }
+  }
+  return ok();
+}
+
+Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) {
+  if (options.folder.empty()) return invalid("--dir must name a folder");
+  if (options.hosts.empty()) return invalid("--hosts names no machine");
+  const auto present = posix_file_system().list(options.folder);
+  if (present.ok() && !present->empty() && !options.update) {
+    return refused("{} is not empty. --update rewrites the site there and keeps its secrets",
+                   options.folder);
+  }
+  WEIR_TRY(Settings::load("", options.overrides).status());
+
+  SitePlan plan = {.name = role, .tls = !options.plaintext};
+  for (const std::string& host : options.hosts) {
+    WEIR_ASSIGN(NodePlan node, plan_node(role, host));
+    node.name = role + std::to_string(plan.nodes.size() + 1);
+    node.settings["node.data"] = options.data_folder + "/" + node.name;
+    for (const std::string& assignment : options.overrides) {
+      const size_t split = assignment.find('=');
+      node.settings[assignment.substr(0, split)] = assignment.substr(split + 1);
+    }
+    plan.nodes.push_back(std::move(node));
+  }
+  for (const std::string& path : options.copies) {
+    WEIR_ASSIGN(plan.files[std::filesystem::path(path).filename()],
+                read_file(posix_file_system(), path));
+  }
+  WEIR_TRY(check_ports_differ(plan));
+  return plan;
+}
+
+Result<std::string> write_site(const InitOptions& options, SitePlan plan, const std::string& role) {
+  const SiteFolder site(options.folder);
+  for (const Role granted : {Role::admin, Role::write, Role::read}) {
+    WEIR_TRY(site.add_token(std::string(name_of(granted)), granted).status());
+  }
+  WEIR_ASSIGN(plan.files["tokens"], site.tokens());
+  WEIR_TRY(site.write_nodes(plan));
+
+  std::string text = "Copy the files of each folder to /etc/weir on its machine:\n";
+  for (const NodePlan& node : plan.nodes) {
+    text += fmt::format("  {}/{}  {}\n", options.folder, node.name, plan.url(node));
+  }
+  text += fmt::format(
+      "Then, on each:  chown -R weir: /etc/weir && systemctl enable --now weir-{}\n"
+      "Tokens are in {}/{{admin,write,read}}.token.{}\n"
+      "Keep that folder safe and off the nodes: it holds every secret of this site.\n",
+      role, options.folder, plan.tls ? " Clients also need authority.crt." : "");
+  return text;
+}
+
+Result<std::pair<std::string, PublicKey>> read_source(const std::string& argument) {
+  std::string text = argument;
+  if (argument.find('=') == std::string::npos) {
+    WEIR_ASSIGN(text, read_secret(argument));
+  }
+  // The text is not quoted in an error: it may be the wrong file, and a secret.
+  const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
+  const Result<PublicKey> key = PublicKey::parse(parts.second);
+  if (!key.ok()) return invalid("--source {}: expected SOURCE=KEY, as in a .pub file", argument);
+  WEIR_TRY(check_source_name(parts.first));
+  return std::pair(parts.first, *key);
+}
+
+}  // namespace
+
+Result<std::string> init_plant(const InitOptions& options, const std::string& source,
+                               const std::string& outbox) {
+  WEIR_TRY(check_source_name(source));
+  WEIR_ASSIGN(SitePlan plan, plan_site(options, "plant"));
+  if (plan.nodes.size() != 1 && plan.nodes.size() != 3) {
+    return invalid("--hosts: a plant has three nodes, or one for a trial");
+  }
+  plan.name = source;
+  for (NodePlan& node : plan.nodes) node.settings["link.outbox"] = outbox;
+  const SiteFolder site(options.folder);
+  WEIR_ASSIGN(const PublicKey key, site.add_signing_key(source, plan));
+  WEIR_TRY(site.write(source + ".pub", fmt::format("{}={}\n", source, key.hex())));
+  WEIR_ASSIGN(const std::string text, write_site(options, std::move(plan), "plant"));
+  return text + fmt::format("Carry only {}.pub to the office. It is not secret:\n  {}={}\n", source,
+                            source, key.hex());
+}
+
+Result<std::string> init_office(const InitOptions& options,
+                                const std::vector<std::string>& sources) {
+  WEIR_ASSIGN(SitePlan plan, plan_site(options, "office"));
+  std::map<std::string, boost::json::array> keys;
+  for (const std::string& argument : sources) {
+    WEIR_ASSIGN(const auto source, read_source(argument));
+    keys["sources." + source.first + ".keys"].emplace_back(source.second.hex());
+  }
+  for (NodePlan& node : plan.nodes) node.settings.insert(keys.begin(), keys.end());
+  return write_site(options, std::move(plan), "office");
+}
+
+Result<std::string> init_relay(const InitOptions& options) {
+  WEIR_ASSIGN(SitePlan plan, plan_site(options, "relay"));
+  return write_site(options, std::move(plan), "relay");
+}
+
+}  // namespace weir

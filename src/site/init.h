@@ -1,0 +1,31 @@
+// `weir init`: a real site's folder, from the names of its machines.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+
+namespace weir {
+
+struct InitOptions {
+  std::string folder;
+  // HOST takes port 8086 for clients, 8087 for peers and, at the office, 5432 for PostgreSQL.
+  // HOST:PORT takes that port and the next two.
+  std::vector<std::string> hosts;
+  std::string data_folder;             // on each machine; a node uses a subfolder of its name
+  std::vector<std::string> overrides;  // KEY=VALUE, for every node's file
+  std::vector<std::string> copies;     // files to put in every node's folder
+  bool plaintext = false;
+  bool update = false;  // the folder may hold a site already
+};
+
+// Each returns what to tell the technician. On a mistake in the options, nothing is written.
+Result<std::string> init_plant(const InitOptions& options, const std::string& source,
+                               const std::string& outbox);
+// A source is SOURCE=KEY, or the path of the SOURCE.pub that a plant's init wrote.
+Result<std::string> init_office(const InitOptions& options,
+                                const std::vector<std::string>& sources);
+Result<std::string> init_relay(const InitOptions& options);
+
+}  // namespace weir

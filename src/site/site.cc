@@ -1,0 +1,150 @@
+#include "site/site.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <sys/stat.h>
+
+#include <boost/json/serialize.hpp>
+
+#include "base/file_system.h"
+#include "base/hash.h"
+#include "base/settings.h"
+#include "net/address.h"
+#include "node/tokens.h"
+#include "site/certificates.h"
+
+namespace weir {
+namespace {
+
+bool is_loopback(const NodePlan& node) { return Address{.host = node.host}.loopback(); }
+
+// A name may stand for a loopback address on its own machine only, so it is never bound.
+std::string listen_address(const NodePlan& node, uint16_t port) {
+  if (is_loopback(node)) return node.address(port);
+  return fmt::format("{}:{}", node.host.find(':') == std::string::npos ? "0.0.0.0" : "[::]", port);
+}
+
+SettingValues settings_of(const SitePlan& plan, const NodePlan& node) {
+  SettingValues values = node.settings;
+  const auto imply = [&](const std::string& key, const std::string& text) {
+    values.emplace(key, text);
+  };
+  imply("node.name", node.name);
+  imply("node.listen", listen_address(node, node.port));
+  imply("auth.tokens_file", "tokens");
+  if (node.pg_port != 0) imply("node.pg_listen", listen_address(node, node.pg_port));
+  if (node.peer_port != 0) {
+    imply("node.peer_listen", listen_address(node, node.peer_port));
+    imply("cluster.secret_file", "cluster.secret");
+    for (NodePlan peer : plan.nodes) {
+      imply("peers." + peer.name + ".http", plan.url(peer));
+      peer.port = peer.peer_port;
+      imply("peers." + peer.name + ".url", plan.url(peer));
+    }
+  }
+  if (plan.tls) {
+    imply("tls.certificate", "node.crt");
+    imply("tls.key", "node.key");
+    imply("tls.authority", "authority.crt");
+  } else if (!is_loopback(node)) {
+    imply("tls.plaintext", "true");
+  }
+  return values;
+}
+
+// JSON spells strings and lists of them as TOML does.
+std::string toml_of(const SettingValues& values) {
+  std::map<std::string, std::string> sections;
+  for (const auto& [key, value] : values) {
+    const size_t dot = key.rfind('.');
+    sections[key.substr(0, dot)] +=
+        fmt::format("{} = {}\n", key.substr(dot + 1), boost::json::serialize(value));
+  }
+  std::string text =
+      "# `weir settings` lists every setting, and `weir check --config FILE` finds mistakes.\n"
+      "# A relative path starts from this file's folder.\n";
+  for (const auto& [name, lines] : sections) text += fmt::format("\n[{}]\n{}", name, lines);
+  return text;
+}
+
+}  // namespace
+
+std::string NodePlan::address(uint16_t of_port) const {
+  const bool ipv6 = host.find(':') != std::string::npos;
+  return fmt::format("{}:{}", ipv6 ? "[" + host + "]" : host, of_port);
+}
+
+std::string SitePlan::url(const NodePlan& node) const {
+  return (tls ? "https://" : "http://") + node.address(node.port);
+}
+
+Result<std::string> SiteFolder::add_token(const std::string& name, Role role) const {
+  const auto make = [&]() -> Result<std::string> {
+    WEIR_ASSIGN(const NewToken token, make_token(name, role));
+    WEIR_ASSIGN(const std::string earlier, tokens());
+    WEIR_TRY(write("tokens", earlier + token_line(token.record)));
+    return token.secret + "\n";
+  };
+  WEIR_TRY(keep(name + ".token", make).status());
+  return read_secret(fmt::format("{}/{}.token", path_, name));
+}
+
+Result<std::string> SiteFolder::tokens() const {
+  return keep("tokens", [] { return std::string(); });
+}
+
+Result<PublicKey> SiteFolder::add_signing_key(const std::string& source, SitePlan& plan) const {
+  WEIR_ASSIGN(plan.files["link.key"],
+              keep("link.key", [] { return SigningKey::generate().file_text(); }));
+  WEIR_ASSIGN(const SigningKey key, SigningKey::load(posix_file_system(), path_ + "/link.key"));
+  for (NodePlan& node : plan.nodes) {
+    node.settings.emplace("plant.source", source);
+    node.settings.emplace("link.key_file", "link.key");
+  }
+  return key.public_key();
+}
+
+Status SiteFolder::write_nodes(SitePlan plan) const {
+  if (plan.nodes.at(0).peer_port != 0) {
+    WEIR_ASSIGN(plan.files["cluster.secret"],
+                keep("cluster.secret", [] { return to_hex(secure_random(24)) + "\n"; }));
+  }
+  for (const NodePlan& node : plan.nodes) {
+    if (plan.tls) WEIR_TRY(certify(plan, node));
+    for (const auto& [name, contents] : plan.files) {
+      WEIR_TRY(write(node.name + "/" + name, contents));
+    }
+    WEIR_TRY(write(node.name + "/" + kConfigFile, toml_of(settings_of(plan, node))));
+  }
+  return ok();
+}
+
+Status SiteFolder::certify(const SitePlan& plan, const NodePlan& node) const {
+  Authority authority;
+  WEIR_ASSIGN(authority.key, keep("authority.key", make_private_key));
+  WEIR_ASSIGN(authority.certificate, keep("authority.crt", [&] {
+                return make_authority_certificate(plan.name, authority.key);
+              }));
+  WEIR_ASSIGN(const std::string key, keep(node.name + "/node.key", make_private_key));
+  WEIR_ASSIGN(const std::string certificate,
+              make_node_certificate(authority, node.name, node.host, key));
+  WEIR_TRY(write(node.name + "/authority.crt", authority.certificate));
+  return write(node.name + "/node.crt", certificate);
+}
+
+Status SiteFolder::write(const std::string& name, std::string_view contents) const {
+  const absl::Cleanup restore = [earlier = ::umask(S_IRWXG | S_IRWXO)] { ::umask(earlier); };
+  const std::string path = path_ + "/" + name;
+  WEIR_TRY(posix_file_system().make_folder(folder_of(path)));
+  return publish_file(posix_file_system(), path, contents);
+}
+
+Result<std::string> SiteFolder::keep(const std::string& name,
+                                     const std::function<Result<std::string>()>& make) const {
+  Result<std::string> contents = read_file(posix_file_system(), path_ + "/" + name);
+  if (!absl::IsNotFound(contents.status())) return contents;
+  contents = make();
+  if (contents.ok()) WEIR_TRY(write(name, *contents));
+  return contents;
+}
+
+}  // namespace weir

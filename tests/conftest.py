@@ -1,0 +1,56 @@
+"""Fixtures for end-to-end tests. A node that ends by itself fails the test that it was in."""
+
+import contextlib
+import shutil
+
+import pytest
+
+from harness import Cluster, Load
+
+
+@contextlib.contextmanager
+def _clusters(folders):
+    started = []
+
+    def start(**options):
+        started.append(Cluster(folders.mktemp("demo"), **options))
+        return started[-1].start()
+
+    try:
+        yield start
+        crashed = [node for cluster in started for node in cluster.crashed()]
+        assert not crashed, "\n".join(f"{node} ended:\n{node.log_tail()}" for node in crashed)
+    finally:
+        for cluster in started:
+            cluster.stop()
+            for node in cluster.nodes():
+                # pytest shows this only for a test that failed.
+                print(f"--- {node}\n{node.log_tail(8)}")
+                shutil.rmtree(node.data, ignore_errors=True)
+
+
+@pytest.fixture
+def start_cluster(tmp_path_factory):
+    """start_cluster(substations=1, rate=0, settings={...}) gives a running Cluster."""
+    with _clusters(tmp_path_factory) as start:
+        yield start
+
+
+@pytest.fixture
+def cluster(start_cluster):
+    """One substation and the office, for this test alone."""
+    return start_cluster()
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """Two substations for a whole file of tests, which keep apart by `db` and break nothing."""
+    with _clusters(tmp_path_factory) as start:
+        yield start(substations=2)
+
+
+@pytest.fixture
+def start_load():
+    """start_load(plant, rate=2000, duration="5s") gives a running Load."""
+    with contextlib.ExitStack() as stack:
+        yield lambda plant, **options: stack.enter_context(Load(plant, **options))

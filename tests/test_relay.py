@@ -1,0 +1,163 @@
+"""The relay alone, between plain folders and mock office nodes."""
+
+import http.server
+import json
+import os
+import threading
+import time
+
+import pytest
+
+from harness import free_hosts, site_nodes, wait_until, weir
+
+
+class MockOffice(http.server.ThreadingHTTPServer):
+    """Keeps what is uploaded. With `awake` cleared it answers nothing, like a paused node."""
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_PUT(self):
+            body = self.rfile.read(int(self.headers["Content-Length"]))
+            self.server.awake.wait()
+            if self.server.status == 204 and self.headers["Authorization"] == "Token secret":
+                self.server.files.append((self.path.removeprefix("/files/"), body))
+            self.send_response(self.server.status)
+            self.send_header("Content-Length", "0")
+            self.end_headers()
+
+        def log_message(self, *_):
+            pass
+
+    def __init__(self, status=204):
+        super().__init__(("127.0.0.1", 0), self.Handler)
+        self.url = f"http://127.0.0.1:{self.server_port}"
+        self.status, self.files, self.awake = status, [], threading.Event()
+        self.awake.set()
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+
+@pytest.fixture
+def start_relay(tmp_path):
+    nodes = []
+
+    def start(deliver=tmp_path / "out"):
+        (tmp_path / "office.token").write_text("secret\n")
+        weir(
+            *("init", "relay", "--dir", tmp_path / "site", "--hosts", free_hosts(1)),
+            *("--data", tmp_path / "data", "--copy", tmp_path / "office.token"),
+            *("--set", f"relay.inbox={tmp_path}/in", "--set", f"relay.deliver={deliver}"),
+            *("--set", "relay.deliver_token_file=office.token"),
+        )
+        nodes.extend(site_nodes(tmp_path / "site", "relay"))
+        nodes[0].start()
+        return nodes[0]
+
+    yield start
+    for node in nodes:
+        node.kill()
+
+
+def faults(relay, **changes):
+    relay.post("/faults", json.dumps(changes)).ok()
+
+
+def stats(relay):
+    return relay.get("/stats").ok().json()
+
+
+def drop_in(folder, name, contents=b"contents"):
+    (folder / ".staged").write_bytes(contents)
+    (folder / ".staged").rename(folder / name)
+
+
+def contents_of(folder):
+    return {path.name: path.read_bytes() for path in folder.glob("[!.]*") if path.is_file()}
+
+
+def test_files_from_a_folder_and_an_upload_arrive_whole(start_relay, tmp_path):
+    relay = start_relay()
+    large = os.urandom(5_000_000)
+    (tmp_path / "in/half.tmp").write_bytes(b"half")
+    (tmp_path / "in/folder").mkdir()
+    drop_in(tmp_path / "in", "a", large)
+    relay.request("PUT", "/files/b", b"").ok()
+    wait_until(lambda: contents_of(tmp_path / "out") == {"a": large, "b": b""})
+    wait_until(lambda: sorted(os.listdir(tmp_path / "in")) == ["folder", "half.tmp"])
+    assert stats(relay).items() >= {"files_in": 2, "files_out": 2, "bytes_out": len(large)}.items()
+
+
+def test_bad_requests_are_refused_and_change_nothing(start_relay):
+    relay = start_relay()
+    before = relay.get("/faults").json()
+    assert relay.post("/faults", '{"drop": 1}', token="").status == 401
+    for body in ('{"drop": 1, "mode": "off"}', '{"drop": 1, "replay": -1}', "[]", "{"):
+        assert relay.post("/faults", body).status == 400, body
+    for name in ("", "..%2Fweir.toml", ".hidden", "a/b"):
+        assert relay.request("PUT", f"/files/{name}", b"x").status in (400, 404), name
+    assert relay.get("/faults").json() == before
+    assert stats(relay)["files_in"] == 0
+
+
+def test_a_stall_takes_nothing_and_a_queue_holds_what_fits(start_relay, tmp_path):
+    relay = start_relay()
+    faults(relay, mode="stall")
+    for number in range(10):
+        drop_in(tmp_path / "in", f"f{number}", bytes([number]) * 1000)
+    assert relay.request("PUT", "/files/b", b"x").status == 503
+    time.sleep(0.3)
+    assert stats(relay)["files_in"] == 0
+
+    faults(relay, mode="queue", queue_mb=0.004)
+    wait_until(lambda: not os.listdir(tmp_path / "in"))
+    assert stats(relay)["files_out"] == 0
+    faults(relay, mode="pass", mbit=0.1)
+    expected = {f"f{number}": bytes([number]) * 1000 for number in range(4)}
+    wait_until(lambda: contents_of(tmp_path / "out") == expected)
+
+
+def test_an_awkward_diode_renames_writes_in_place_and_never_deletes(start_relay, tmp_path):
+    relay = start_relay()
+    faults(relay, rename=True, slow_write_ms=3000, never_delete=True, file_mb=0.01)
+    drop_in(tmp_path / "in", "large", bytes(20_000))
+    drop_in(tmp_path / "in", "small", bytes(4000))
+    wait_until(lambda: [1 for b in contents_of(tmp_path / "out").values() if 0 < len(b) < 4000])
+    wait_until(lambda: list(contents_of(tmp_path / "out").values()) == [bytes(4000)])
+    assert "small" not in contents_of(tmp_path / "out")
+    assert sorted(os.listdir(tmp_path / "in")) == ["large", "small"]
+    assert stats(relay)["files_in"] == 2
+
+
+def test_dead_paused_and_refusing_nodes_lose_no_file(start_relay):
+    paused, refusing, healthy = MockOffice(), MockOffice(status=503), MockOffice()
+    paused.awake.clear()
+    relay = start_relay(f"http://{free_hosts(1)},{paused.url},{refusing.url},{healthy.url}")
+    sent = {(f"f{number}", os.urandom(1000)) for number in range(200)}
+    for name, body in sent:
+        relay.request("PUT", f"/files/{name}", body).ok()
+    wait_until(lambda: set(healthy.files) == sent)
+    paused.awake.set()
+
+
+def test_the_sending_side_cannot_tell_that_the_office_is_gone(start_relay):
+    office = MockOffice()
+    office.awake.clear()
+    relay = start_relay(office.url)
+    for number in range(40):
+        assert relay.request("PUT", f"/files/f{number}", bytes(8_000_000)).status == 204
+    wait_until(lambda: stats(relay)["files_out"] == 40)
+    assert stats(relay)["files_lost"] == stats(relay)["bytes_waiting"] == 0
+    office.awake.set()
+
+
+def test_a_replay_repeats_delivered_files(start_relay):
+    office = MockOffice()
+    relay = start_relay(office.url)
+    for number in range(20):
+        relay.request("PUT", f"/files/f{number}", str(number)).ok()
+    wait_until(lambda: len(office.files) == 20)
+    faults(relay, replay=20)
+    wait_until(lambda: len(office.files) == 40)
+    assert office.files[:20] == [(f"f{number}", b"%d" % number) for number in range(20)]
+    assert office.files[20:] != office.files[:20]
+    assert sorted(office.files[20:]) == sorted(office.files[:20])
