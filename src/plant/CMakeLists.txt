@@ -1,1 +1,1 @@
-weir_module(plant weir_store weir_consensus)
+weir_module(plant weir_link weir_consensus weir_store weir_node)

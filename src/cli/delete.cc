@@ -1,0 +1,43 @@
+#include "cli/command.h"
+
+namespace weir {
+namespace {
+
+Status print_outcome(const std::string& body) {
+  WEIR_ASSIGN(const boost::json::object answer, parse_json_object(body));
+  const bool deleted = answer.at("deleted").as_bool();
+  const int64_t samples = answer.at("samples").as_int64();
+  const int64_t series = answer.at("series").as_int64();
+  fmt::print("{} {} samples of {} series\n", deleted ? "Deleted" : "Would delete", samples, series);
+  const boost::json::array& examples = answer.at("examples").as_array();
+  for (const auto& name : examples) fmt::print("  {}\n", std::string_view(name.as_string()));
+  if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
+  if (!deleted && samples > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
+  return ok();
+}
+
+Action declare(Arguments& arguments) {
+  auto key = arguments.required<std::string>(
+      "key", "A measurement and any of its tags, as in line protocol: meter,bay=7");
+  auto field = arguments.option<std::string>("--field", "Only this field");
+  auto db = arguments.option<std::string>("--db", "The database, if the writer named one");
+  auto from = arguments.required<std::string>("--from", "RFC 3339 or nanoseconds, included");
+  auto until = arguments.required<std::string>("--until", "RFC 3339 or nanoseconds, not included");
+  auto confirm = arguments.flag("--confirm", "Delete; without this it is a dry run");
+  auto target = arguments.target();
+  return [=]() -> Status {
+    const std::string url = fmt::format(
+        "{}/delete?db={}&key={}&field={}&from={}&until={}&confirm={}", target->url, url_escape(*db),
+        url_escape(*key), url_escape(*field), url_escape(*from), url_escape(*until), *confirm);
+    WEIR_ASSIGN(
+        const std::string body,
+        HttpClient(target->credentials).fetch({.method = "POST", .url = url, .timeout = 1h}));
+    return print_outcome(body);
+  };
+}
+
+const Command kDelete("delete", "Delete a range of samples at a plant, and so at the office",
+                      declare);
+
+}  // namespace
+}  // namespace weir

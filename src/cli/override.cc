@@ -1,0 +1,27 @@
+#include "cli/command.h"
+
+namespace weir {
+namespace {
+
+constexpr const char* kRisk =
+    "An override lets this node go on without hearing from a silent peer. If this node's disk was\n"
+    "emptied or restored, then what only the silent peer still holds is lost at a plant, and at\n"
+    "the office a read may go backward. Bring the peer back instead if you can. If you go on,\n"
+    "empty the peer's data folder before it starts again.\n";
+
+Action declare(Arguments& arguments) {
+  auto source = arguments.option<std::string>("source", "At the office, the chain that waits");
+  auto confirm = arguments.flag("--confirm", "Accept the risk");
+  auto target = arguments.target();
+  return [=] {
+    fmt::print("{}", kRisk);
+    if (!*confirm) return refused("nothing was changed; add --confirm to accept this");
+    const std::string url = target->url + "/admin/override?source=" + url_escape(*source);
+    return HttpClient(target->credentials).fetch({.method = "POST", .url = url}).status();
+  };
+}
+
+const Command kOverride("override", "Let a node that waits at its boot gate go on", declare);
+
+}  // namespace
+}  // namespace weir

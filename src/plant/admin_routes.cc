@@ -1,0 +1,190 @@
+#include "base/await.h"
+#include "base/version.h"
+#include "link/export.h"
+#include "net/address.h"
+#include "plant/routes.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+json::array alarms_json(const std::vector<Alarm>& alarms) {
+  json::array list;
+  for (const Alarm& alarm : alarms) {
+    list.emplace_back(
+        json::object{{"code", alarm.code}, {"message", alarm.message}, {"action", alarm.action}});
+  }
+  return list;
+}
+
+json::object range_json(const Range& range) {
+  return {{"first", range.after.value + 1}, {"last", range.last.value}};
+}
+
+json::object link_json(const SenderStats& link) {
+  json::array resending;
+  for (const Range& range : link.resending) resending.emplace_back(range_json(range));
+  return {{"files", link.files},
+          {"bytes", link.bytes},
+          {"sent", link.sent.value},
+          {"sending_after", link.sending_after.value},
+          {"unsent_bytes", link.unsent_bytes},
+          {"stalled", link.stalled},
+          {"resending", resending},
+          {"outage_s", to_seconds(link.budget.outage)},
+          {"catch_up_s", to_seconds(link.budget.catch_up)}};
+}
+
+json::object status_json(const Plant& plant) {
+  const LogStatus log = plant.replica().log().status();
+  const Store& store = plant.replica().store();
+  const StoreStats stats = store.stats();
+  const PlantHealth health = plant.health();
+  return {{"node", health.node},
+          {"source", store.source()},
+          {"version", version()},
+          {"role", name_of(log.role)},
+          {"leader", log.leader},
+          {"term", log.term},
+          {"catching_up", log.catching_up},
+          {"waiting_for", json::array(log.waiting_for.begin(), log.waiting_for.end())},
+          {"nodes_down", json::array(health.nodes_down.begin(), health.nodes_down.end())},
+          {"log_first", log.first.value},
+          {"committed", log.committed.value},
+          {"applied", store.applied().position.value},
+          {"sealed", store.sealed().position.value},
+          {"kept_after", store.floor().position.value},
+          {"series", store.series_count()},
+          {"rows", stats.row_count},
+          {"stored_bytes", stats.file_bytes + stats.live_bytes},
+          {"disk_free_bytes", stats.disk.free_bytes},
+          {"refused_writes", health.refused_writes},
+          {"refused_lines", health.refused_lines},
+          {"link", link_json(plant.sender().stats())},
+          {"alarms", alarms_json(plant.alarms())}};
+}
+
+template <class T>
+HttpResponse respond(const Result<T>& body) {
+  return body.ok() ? json_response(*body) : error_response(body.status());
+}
+
+HttpResponse respond(const Status& outcome) {
+  return outcome.ok() ? json_response(json::object()) : error_response(outcome);
+}
+
+class Admin {
+ public:
+  Admin(Host& host, Plant& plant)
+      : host_(host), runtime_(host.environment().runtime), plant_(plant) {}
+
+  HttpResponse status(const HttpRequest& /*request*/) {
+    return respond(ask(runtime_, [&plant = plant_] { return status_json(plant); }));
+  }
+
+  HttpResponse resend(const HttpRequest& request) {
+    const Result<std::string> leader = leader_url();
+    if (!leader.ok()) return error_response(leader.status());
+    const Result<HttpResponse> answer =
+        HttpClient(host_.peer_credentials())
+            .call({.method = "POST",
+                   .url = fmt::format("{}/plant/resend?code={}&actor={}", *leader,
+                                      url_escape(request.parameter("code")),
+                                      url_escape(request.principal)),
+                   .timeout = 2 * kOutcomeTimeout});
+    if (!answer.ok()) return error_response(answer.status());
+    return {.status = answer->status, .content_type = "application/json", .body = answer->body};
+  }
+
+  HttpResponse resend_as_leader(const HttpRequest& request) {
+    const auto range = await<Result<Range>>(
+        runtime_, kOutcomeTimeout,
+        [&plant = plant_, actor = request.parameter("actor"), code = request.parameter("code")](
+            auto reply) { plant.resend(actor, code, std::move(reply)); });
+    if (absl::IsFailedPrecondition(range.status())) {
+      return error_response(unavailable("{}", message_of(range.status())));
+    }
+    return range.ok() ? json_response(range_json(*range)) : error_response(range.status());
+  }
+
+  HttpResponse export_range(const HttpRequest& request) {
+    const std::string code = request.parameter("code");
+    const auto prepared =
+        await<Result<Export>>(runtime_, kOutcomeTimeout, [&plant = plant_, code](auto reply) {
+          reply(Export::prepare(plant.replica().store(), plant.options().sender.keys, code));
+        });
+    if (!prepared.ok()) return error_response(prepared.status());
+    const Status audited =
+        save_act(runtime_, plant_, {request.principal, "export", "code " + code});
+    if (!audited.ok()) return error_response(audited);
+    return {.content_type = "application/octet-stream",
+            .stream = [files = *prepared](const BodySink& sink) { return files.write(sink); }};
+  }
+
+  HttpResponse override_gate(const HttpRequest& request) {
+    return respond(await<Status>(runtime_, kOutcomeTimeout,
+                                 [&plant = plant_, actor = request.principal](auto reply) {
+                                   reply(plant.override_gate(actor));
+                                 }));
+  }
+
+  HttpResponse replace(const HttpRequest& request) {
+    const std::string url = request.parameter("url");
+    const std::string scheme = host_.config().peer_port.tls ? "https://" : "http://";
+    if (!url.starts_with(scheme) || !parse_address(url).ok()) {
+      return error_response(invalid("the new node's peer URL must be {}HOST:PORT", scheme));
+    }
+    return respond(
+        await<Status>(runtime_, kOutcomeTimeout,
+                      [&plant = plant_, actor = request.principal, node = request.parameter("node"),
+                       url](auto reply) { plant.replace(actor, node, url, std::move(reply)); }));
+  }
+
+ private:
+  Result<std::string> leader_url() {
+    return await<Result<std::string>>(runtime_, kOutcomeTimeout, [this](auto reply) {
+      const NodeName leader = plant_.replica().log().status().leader;
+      if (leader.empty()) return reply(unavailable("the plant has no leader"));
+      reply(peer_url(host_, plant_, leader));
+    });
+  }
+
+  Host& host_;
+  Runtime& runtime_;
+  Plant& plant_;
+};
+
+}  // namespace
+
+Status save_act(Runtime& runtime, Plant& plant, Act act) {
+  return await<Status>(runtime, kOutcomeTimeout, [&plant, act = std::move(act)](auto reply) {
+    plant.act(act, std::move(reply));
+  });
+}
+
+std::string peer_url(const Host& host, const Plant& plant, const NodeName& node) {
+  const auto peer = std::ranges::find(host.peers(), node, &Peer::name);
+  return plant.replaced_url(node).value_or(peer != host.peers().end() ? peer->url : "");
+}
+
+void mount_admin_routes(Host& host, Plant& plant) {
+  const auto admin = std::make_shared<Admin>(host, plant);
+  HttpServer& http = host.http();
+  http.route("GET", "/status", Role::read, std::bind_front(&Admin::status, admin));
+  http.route("POST", "/resend", Role::admin, std::bind_front(&Admin::resend, admin));
+  http.route("GET", "/export", Role::admin, std::bind_front(&Admin::export_range, admin));
+  http.route("POST", "/admin/override", Role::admin, std::bind_front(&Admin::override_gate, admin));
+  http.route("POST", "/admin/replace", Role::admin, std::bind_front(&Admin::replace, admin));
+  host.peer_http().route("POST", "/plant/resend", Role::admin,
+                         std::bind_front(&Admin::resend_as_leader, admin));
+
+  host.add_metrics([&plant](Metrics& metrics) { plant.report(metrics); });
+  host.add_alarms([&plant] {
+    std::vector<std::pair<std::string, Alarm>> alarms;
+    for (Alarm& alarm : plant.alarms()) alarms.emplace_back("", std::move(alarm));
+    return alarms;
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,45 @@
+#include "plant/config.h"
+
+#include <absl/strings/ascii.h>
+
+namespace weir {
+namespace {
+
+const Setting<std::string> kSource{"plant.source", "",
+                                   "The substation's name, as the office has enrolled it."};
+const Setting<Duration> kRetention{
+    "plant.retention", "30d",
+    "How long the plant keeps a sample after it was written, disk allowing; 0 is for ever."};
+const Setting<uint64_t> kSeriesMax{"plant.series_max", "1000000",
+                                   "Lines that would add series beyond this many are refused."};
+
+constexpr uint64_t kSeriesMaxLimit = 16'000'000;
+
+bool is_source_name(const std::string& name) {
+  return !name.empty() && name.size() <= 63 && std::ranges::all_of(name, [](char letter) {
+    return absl::ascii_isalnum(letter) || letter == '-' || letter == '_';
+  });
+}
+
+}  // namespace
+
+Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
+  PlantOptions options{.replica = {.source = settings.get(kSource),
+                                   .folder = node.data_folder,
+                                   .retention = settings.get(kRetention)},
+                       .series_max = settings.get(kSeriesMax)};
+  if (!is_source_name(options.replica.source)) {
+    return invalid("{} must be 1 to 63 letters, digits, '-' or '_'", settings.where(kSource.key()));
+  }
+  if (options.series_max == 0 || options.series_max > kSeriesMaxLimit) {
+    return invalid("{} must be from 1 to {}", settings.where(kSeriesMax.key()), kSeriesMaxLimit);
+  }
+  if (node.peers.size() != 1 && node.peers.size() != 3) {
+    return invalid("a plant has three nodes (or one), but `peers` lists {}", node.peers.size());
+  }
+  for (const Peer& peer : node.peers) options.replica.log.voters.push_back(peer.name);
+  WEIR_ASSIGN(options.sender, SenderOptions::from(settings, posix_file_system(), node.name));
+  return options;
+}
+
+}  // namespace weir

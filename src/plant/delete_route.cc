@@ -1,0 +1,78 @@
+#include <charconv>
+
+#include "base/await.h"
+#include "plant/deletion.h"
+#include "plant/line_protocol.h"
+#include "plant/routes.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+constexpr size_t kExamplesMax = 10;
+
+// RFC 3339, or nanoseconds.
+Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
+  const std::string text = request.parameter(name);
+  int64_t time_ns = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), time_ns);
+  if (error == std::errc() && end == text.data() + text.size()) return time_ns;
+  const Result<int64_t> parsed = parse_wall(text);
+  if (parsed.ok()) return parsed;
+  return invalid("`{}` must be a time such as 2027-01-05T12:00:00Z, or nanoseconds", name);
+}
+
+// A misspelt parameter would widen the delete, or turn a dry run into a real one.
+Status check_parameters(const HttpRequest& request) {
+  const std::set<std::string> known = {"db", "key", "field", "from", "until", "confirm", "u", "p"};
+  for (const auto& [name, value] : request.query) {
+    if (!is_utf8(name) || !is_utf8(value)) return invalid("a parameter is not UTF-8");
+    if (!known.contains(name)) return invalid("there is no parameter `{}`", name);
+  }
+  return ok();
+}
+
+Result<DeleteRequest> read_request(const HttpRequest& request) {
+  WEIR_TRY(check_parameters(request));
+  WEIR_ASSIGN(const std::string key, canonical_key(request.parameter("key")));
+  WEIR_ASSIGN(const int64_t from_ns, time_in(request, "from"));
+  WEIR_ASSIGN(const int64_t until_ns, time_in(request, "until"));
+  return DeleteRequest{request.parameter("db"), split_key(key), request.parameter("field"), from_ns,
+                       until_ns};
+}
+
+Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequest& http) {
+  WEIR_ASSIGN(const DeleteRequest request, read_request(http));
+  WEIR_ASSIGN(const SnapshotPtr snapshot,
+              await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout,
+                                         [&plant](auto reply) { plant.read(std::move(reply)); }));
+  WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
+  const bool deletes = http.parameter("confirm") == "true" && plan.sample_count > 0;
+  if (deletes) {
+    WEIR_TRY(save_act(runtime, plant,
+                      {http.principal, "delete", describe(request, plan), plan.deletion}));
+  }
+  json::array examples;
+  for (const SeriesId id : plan.deletion.series) {
+    if (examples.size() == kExamplesMax) break;
+    const SeriesView name = snapshot->catalog().name(id);
+    examples.emplace_back(fmt::format("{} {}", name.key, name.field));
+  }
+  return json::object{{"deleted", deletes},
+                      {"samples", plan.sample_count},
+                      {"series", plan.deletion.series.size()},
+                      {"examples", examples}};
+}
+
+}  // namespace
+
+void mount_delete_route(Host& host, Plant& plant) {
+  host.http().route("POST", "/delete", Role::admin,
+                    [&runtime = host.environment().runtime, &plant](const HttpRequest& request) {
+                      const Result<json::object> answer = delete_range(runtime, plant, request);
+                      return answer.ok() ? json_response(*answer) : error_response(answer.status());
+                    });
+}
+
+}  // namespace weir

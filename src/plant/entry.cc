@@ -1,0 +1,51 @@
+#include "plant/entry.h"
+
+#include "base/wire.h"
+
+namespace weir {
+namespace {
+
+// A kind's layout and meaning never change; a new version of one is a new kind.
+enum class Kind : uint8_t { samples = 1, tick = 2, note = 3, act = 4 };
+
+template <class T>
+SharedBytes encode_as(Kind kind, const T& value) {
+  return share(wire::encode(kind) + wire::encode(value));
+}
+
+template <class T>
+Result<PlantEntry> decode_as(std::string_view bytes) {
+  WEIR_ASSIGN(T value, wire::decode<T>(bytes));
+  return PlantEntry(std::move(value));
+}
+
+}  // namespace
+
+SharedBytes encode_entry(const BatchWriter& batch) {
+  std::string payload = wire::encode(Kind::samples);
+  batch.append_to(payload);
+  return share(std::move(payload));
+}
+
+SharedBytes encode_entry(const Tick& tick) { return encode_as(Kind::tick, tick); }
+SharedBytes encode_entry(const Note& note) { return encode_as(Kind::note, note); }
+SharedBytes encode_entry(const Act& act) { return encode_as(Kind::act, act); }
+
+Result<PlantEntry> decode_entry(std::string_view payload) {
+  if (payload.empty()) return corrupt("an empty entry");
+  const auto kind = static_cast<Kind>(payload.front());
+  const std::string_view rest = payload.substr(1);
+  switch (kind) {
+    case Kind::samples:
+      return PlantEntry(Samples{rest});
+    case Kind::tick:
+      return decode_as<Tick>(rest);
+    case Kind::note:
+      return decode_as<Note>(rest);
+    case Kind::act:
+      return decode_as<Act>(rest);
+  }
+  return too_new("an entry of kind {}, which this release does not know", static_cast<int>(kind));
+}
+
+}  // namespace weir

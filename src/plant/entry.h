@@ -1,0 +1,48 @@
+// What a plant puts in its replicated log (docs/formats/plant-log.md).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <variant>
+
+#include "base/bytes.h"
+#include "plant/batch.h"
+
+namespace weir {
+
+// Closes the open tick, unless it is empty and no seal closes.
+struct Tick {
+  uint64_t seal = 0;  // closes the seal too, if this is its number
+};
+
+// Sets one of the Registers. It closes no tick.
+struct Note {
+  std::string name;
+  std::string value;
+};
+
+// An administrative act. It closes its tick, and crosses the diode as an audit event.
+struct Act {
+  std::string actor;
+  std::string action;
+  std::string detail;
+  std::optional<Deletion> deletion;  // whose position is the entry's
+  std::optional<Note> note;
+};
+
+// A batch, as it lies in an entry's payload.
+struct Samples {
+  std::string_view batch;
+};
+
+using PlantEntry = std::variant<Samples, Tick, Note, Act>;
+
+SharedBytes encode_entry(const BatchWriter& batch);
+SharedBytes encode_entry(const Tick& tick);
+SharedBytes encode_entry(const Note& note);
+SharedBytes encode_entry(const Act& act);
+
+// `too_new` for a kind that a later release has added. The result points into `payload`.
+Result<PlantEntry> decode_entry(std::string_view payload);
+
+}  // namespace weir

@@ -1,0 +1,136 @@
+#include <absl/cleanup/cleanup.h>
+
+#include <semaphore>
+
+#include "base/await.h"
+#include "base/version.h"
+#include "plant/influx_query.h"
+#include "plant/line_protocol.h"
+#include "plant/routes.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kBodyBytesMax = size_t{32} << 20;
+// Parsing can take a few times a body's size, so large ones take turns.
+constexpr size_t kLargeBodyBytes = size_t{1} << 20;
+constexpr int kLargeBodiesAtOnce = 2;
+// The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
+constexpr const char* kInfluxVersion = "1.8.10";
+
+HttpResponse as_influx(HttpResponse response) {
+  response.headers["X-Influxdb-Version"] = kInfluxVersion;
+  response.headers["X-Influxdb-Build"] = fmt::format("Weir {}", version());
+  return response;
+}
+
+class WriteHandler {
+ public:
+  WriteHandler(Runtime& runtime, Plant& plant) : runtime_(runtime), plant_(plant) {}
+
+  HttpResponse handle(HttpRequest& request) {
+    const Status outcome = write(request);
+    if (outcome.ok()) return as_influx({.status = 204});
+    HttpResponse response = error_response(outcome);
+    ++(response.status == 503 ? plant_.counters().deferred_writes
+                              : plant_.counters().refused_writes);
+    return as_influx(std::move(response));
+  }
+
+ private:
+  struct Prepared {
+    SharedBytes entry;
+    uint64_t row_count = 0;
+    uint64_t refused_lines = 0;
+    std::string refusals;
+  };
+
+  Status write(HttpRequest& request) {
+    WEIR_ASSIGN(const Prepared prepared, prepare(request));
+    WriteCounters& counters = plant_.counters();
+    if (prepared.row_count > 0) {
+      WEIR_TRY(await<Status>(runtime_, kOutcomeTimeout,
+                             [&plant = plant_, entry = prepared.entry](auto reply) {
+                               plant.write(entry, std::move(reply));
+                             }));
+      ++counters.saved_writes;
+      counters.saved_samples += prepared.row_count;
+    }
+    if (prepared.refused_lines == 0) return ok();
+    counters.refused_lines += prepared.refused_lines;
+    return invalid("{}{} dropped={}", prepared.row_count > 0 ? "partial write: " : "",
+                   prepared.refusals, prepared.refused_lines);
+  }
+
+  Result<Prepared> prepare(HttpRequest& request) {
+    const std::string body = std::move(request.body);
+    const bool large = body.size() > kLargeBodyBytes;
+    if (large && !large_turns_.try_acquire_for(2s)) {
+      return unavailable("too many large writes at once");
+    }
+    const absl::Cleanup end_turn = [&] {
+      if (large) large_turns_.release();
+    };
+
+    WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
+    const std::string db = request.parameter(request.query.contains("bucket") ? "bucket" : "db");
+    WEIR_ASSIGN(ParsedWrite parsed,
+                plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
+    SharedBytes entry = encode_entry(parsed.batch);
+    if (entry->size() > ReplicatedLog::kPayloadBytesMax) {
+      return too_large("the request has too many samples to be saved as one: send half as many");
+    }
+    return Prepared{std::move(entry), parsed.batch.row_count(), parsed.refused_lines,
+                    std::move(parsed.refusals)};
+  }
+
+  Runtime& runtime_;
+  Plant& plant_;
+  std::counting_semaphore<kLargeBodiesAtOnce> large_turns_{kLargeBodiesAtOnce};
+};
+
+// Passes while writes can be saved here, so that a load balancer may go by it.
+HttpResponse health(Runtime& runtime, Plant& plant) {
+  const Result<bool> ready = ask(runtime, [&plant] { return plant.takes_writes(); });
+  const bool passes = ready.ok() && *ready;
+  return as_influx(json_response({{"name", "weir"},
+                                  {"status", passes ? "pass" : "fail"},
+                                  {"message", passes ? "ready for writes" : "no quorum"},
+                                  {"checks", boost::json::array()},
+                                  {"version", kInfluxVersion}},
+                                 passes ? 200 : 503));
+}
+
+HttpResponse query(const Catalog& catalog, const HttpRequest& request) {
+  const std::string text = request.parameter("q");
+  const Result<boost::json::value> answer = answer_influx_query(text, catalog);
+  return as_influx(answer.ok() ? json_response(*answer) : error_response(answer.status()));
+}
+
+}  // namespace
+
+void mount_influx_routes(Host& host, Plant& plant) {
+  HttpServer& http = host.http();
+  Runtime& runtime = host.environment().runtime;
+  const auto writes = std::make_shared<WriteHandler>(runtime, plant);
+  for (const char* path : {"/write", "/api/v2/write"}) {
+    http.route(
+        "POST", path, Role::write,
+        [writes](HttpRequest& request) { return writes->handle(request); }, kBodyBytesMax);
+  }
+  http.on_refusal([&plant](const HttpRequest& request) {
+    if (request.path.ends_with("/write")) ++plant.counters().refused_writes;
+  });
+
+  http.route("GET", "/ping", Role::anyone,
+             [](const HttpRequest&) { return as_influx({.status = 204}); });
+  http.route("GET", "/health", Role::anyone,
+             [&runtime, &plant](const HttpRequest&) { return health(runtime, plant); });
+  const Catalog& catalog = plant.replica().store().catalog();
+  for (const char* method : {"GET", "POST"}) {
+    http.route(method, "/query", Role::write,
+               [&catalog](const HttpRequest& request) { return query(catalog, request); });
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,51 @@
+// What a plant's nodes tell each other twice a second, outside the log.
+#pragma once
+
+#include <functional>
+#include <map>
+
+#include "base/environment.h"
+#include "plant/registers.h"
+
+namespace weir {
+
+struct NodeReport {
+  std::string version;
+  Position sealed;
+  Registers registers;
+  bool outbox_writable = false;
+  DiskSpace disk;
+  uint64_t refused_writes = 0;
+  uint64_t refused_lines = 0;
+  uint64_t evicted_spans = 0;
+  std::vector<Alarm> alarms;
+};
+
+class PeerReports {
+ public:
+  static constexpr Duration kInterval = 500ms;
+
+  // `heard` runs for each report that arrives.
+  PeerReports(Environment environment, std::vector<NodeName> peers,
+              std::function<void(const NodeReport&)> heard);
+
+  const std::vector<NodeName>& peers() const { return peers_; }
+  void broadcast(const NodeReport& own);
+  // The newest report of `peer`, unless it has been silent for 3 s.
+  const NodeReport* fresh(const NodeName& peer) const;
+  // How long since `peer` was heard, or since this node started.
+  Duration silence(const NodeName& peer) const;
+
+ private:
+  struct Heard {
+    Duration at{};
+    std::optional<NodeReport> report;
+  };
+
+  Environment environment_;
+  std::vector<NodeName> peers_;
+  std::map<NodeName, Heard> heard_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,211 @@
+#include "plant/plant.h"
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kPeerPrefix = "peer/";
+constexpr uint64_t kAllNameBytesMax = uint64_t{256} << 20;
+constexpr Duration kQuorumPatience = 3s;
+// Room for the log of a whole seal, and for that seal's file.
+constexpr uint64_t kDiskReserveBytes = uint64_t{1} << 30;
+// The store's view of the disk is a moment old.
+constexpr Duration kEvictionInterval = 2s;
+
+}  // namespace
+
+Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions options) {
+  const Budget& budget = options.sender.budget;
+  // A seal can close only on a tick, and must not close late.
+  options.replica.seal_interval = budget.seal_interval() - budget.tick();
+  options.replica.seal_bytes_max = Budget::seal_bytes_max;
+  WEIR_ASSIGN(auto replica, Replica::open(environment, options.replica));
+  return std::unique_ptr<Plant>(new Plant(environment, std::move(options), std::move(replica)));
+}
+
+Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Replica> replica)
+    : environment_(environment),
+      options_(std::move(options)),
+      replica_(std::move(replica)),
+      sender_(environment.runtime, replica_->store(), *this, options_.sender),
+      catalog_(replica_->store().catalog()),
+      leader_known_at_(environment.runtime.now()),
+      tick_closed_at_(leader_known_at_) {}
+
+void Plant::start(RegisterListener listener) {
+  register_listener_ = std::move(listener);
+  replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
+                   .register_changed = std::bind_front(&Plant::register_changed, this)});
+  sender_.start();
+  keep_house();
+}
+
+// ---- Clients ----
+
+Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
+  options.series_max = options_.series_max;
+  options.name_bytes_left = kAllNameBytesMax - std::min(kAllNameBytesMax, name_bytes_.load());
+  return parse_write(body, options, catalog_, spellings_);
+}
+
+void Plant::write(SharedBytes entry, Callback<Status> done) {
+  replica_->submit(std::move(entry), [this, done = std::move(done)](const Status& saved) mutable {
+    count_name_bytes();
+    done(saved);
+  });
+}
+
+void Plant::read(Callback<Result<SnapshotPtr>> done) {
+  if (role() == LogRole::gated || role() == LogRole::stopped) {
+    return done(unavailable("this node is {}", name_of(role())));
+  }
+  replica_->read(std::move(done));
+}
+
+bool Plant::takes_writes() const {
+  const bool in_step = role() == LogRole::leader || role() == LogRole::follower;
+  return in_step && !replica_->log().status().leader.empty();
+}
+
+void Plant::count_name_bytes() {
+  for (; names_counted_ < catalog_.size(); ++names_counted_) {
+    const SeriesView name = catalog_.name(names_counted_);
+    name_bytes_ += name.db.size() + name.key.size() + name.field.size();
+  }
+}
+
+// ---- Operators ----
+
+void Plant::resend(const std::string& actor, const std::string& code,
+                   Callback<Result<Range>> done) {
+  const Result<Range> range = sender_.resend(code);
+  if (!range.ok()) return done(range);
+  act({actor, "resend", fmt::format("positions {} to {}", range->after + 1, range->last)},
+      [range, done = std::move(done)](const Status& saved) mutable {
+        saved.ok() ? done(range) : done(saved);
+      });
+}
+
+Status Plant::override_gate(const std::string& actor) {
+  const std::vector<NodeName> silent = replica_->log().status().waiting_for;
+  WEIR_TRY(replica_->log().override_gate());
+  act_until_saved({actor, "override",
+                   fmt::format("{} went on without {}", environment_.transport.self(),
+                               silent.empty() ? "a peer" : silent.front())});
+  return ok();
+}
+
+void Plant::act_until_saved(const Act& act) {
+  this->act(act, [this, act](const Status& saved) {
+    if (saved.ok()) return;
+    environment_.runtime.after(1s, lifetime_.guard([this, act] { act_until_saved(act); }));
+  });
+}
+
+void Plant::replace(const std::string& actor, const NodeName& node, const std::string& url,
+                    Callback<Status> done) {
+  const std::vector<NodeName>& voters = options_.replica.log.voters;
+  if (std::ranges::find(voters, node) == voters.end()) {
+    return done(not_found("this plant has no node of that name"));
+  }
+  if (node == environment_.transport.self() || replica_->reports().fresh(node) != nullptr) {
+    return done(refused("{} is running; stop it first", node));
+  }
+  act({actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
+       Note{std::string(kPeerPrefix) + node, url}},
+      std::move(done));
+}
+
+std::optional<std::string> Plant::replaced_url(const NodeName& node) const {
+  const auto& values = replica_->registers().values;
+  const auto url = values.find(std::string(kPeerPrefix) + node);
+  return url == values.end() ? std::nullopt : std::optional(url->second.bytes);
+}
+
+// ---- The sender's host ----
+
+void Plant::close_tick(Task done) {
+  tick_closed_at_ = environment_.runtime.now();
+  replica_->close_tick(std::move(done));
+}
+
+void Plant::note(std::string cursors) {
+  replica_->submit(encode_entry(Note{kCursorsRegister, std::move(cursors)}), [](const Status&) {});
+}
+
+void Plant::hand_over() {
+  for (const NodeName& peer : replica_->reports().peers()) {
+    const NodeReport* report = replica_->reports().fresh(peer);
+    if (report != nullptr && report->outbox_writable && replica_->log().hand_over(peer).ok()) {
+      return log::warning("handing over to {}, which can write its outbox", peer);
+    }
+  }
+}
+
+bool Plant::has_quorum() const {
+  return environment_.runtime.now() - leader_known_at_ < kQuorumPatience;
+}
+
+// ---- Events ----
+
+void Plant::role_changed(LogRole role) {
+  leadership_.renew();
+  if (std::exchange(sending_, false)) sender_.follow();
+  if (role != LogRole::leader) return;
+  leader_known_at_ = environment_.runtime.now();
+  // The manifest names the sender's epoch, which the store learns from a span.
+  replica_->when_stored(leadership_.guard([this] {
+    sending_ = true;
+    sender_.lead();
+  }));
+}
+
+void Plant::register_changed(const std::string& name, const std::string& value) {
+  if (name == kCursorsRegister) {
+    sender_.restore(value);
+  } else if (name.starts_with(kPeerPrefix)) {
+    environment_.transport.locate(name.substr(kPeerPrefix.size()), value);
+  } else if (register_listener_) {
+    register_listener_(name, value);
+  }
+}
+
+void Plant::keep_house() {
+  const Duration now = environment_.runtime.now();
+  if (!replica_->log().status().leader.empty()) leader_known_at_ = now;
+  // Whatever becomes of the sender, seals close and the log is trimmed.
+  if (role() == LogRole::leader && now - tick_closed_at_ > 2 * options_.sender.budget.tick()) {
+    close_tick([] {});
+  }
+  count_name_bytes();
+  evict_if_full();
+  replica_->reports().broadcast(own_report());
+  environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
+}
+
+// What is younger than the outage budget is never given up: writes get 503 instead.
+void Plant::evict_if_full() {
+  Store& store = replica_->store();
+  const Duration now = environment_.runtime.now();
+  const DiskSpace disk = store.stats().disk;
+  if (disk.free_bytes >= std::min(kDiskReserveBytes, disk.total_bytes / 10)) return;
+  if (evicted_at_ && now - *evicted_at_ < kEvictionInterval) return;
+  const std::vector<SpanPtr> oldest = store.spans_after(store.floor().position, 1);
+  if (oldest.empty()) return;
+  const SpanHeader& span = oldest.front()->header();
+  const Budget& budget = options_.sender.budget;
+  const Duration age = log_time() - span.last.log_time;
+  if (span.kind != SpanKind::sealed || age < budget.outage + 2 * budget.catch_up) return;
+
+  if (span.last.position > sender_.stats().sending_after) {
+    ++evicted_spans_;
+    evicted_needed_ = {evicted_needed_ ? evicted_needed_->after : span.after.position,
+                       span.last.position};
+  }
+  log::warning("the disk is nearly full; dropping positions up to {}", span.last.position);
+  evicted_at_ = now;
+  store.evict_oldest();
+}
+
+}  // namespace weir

@@ -1,0 +1,115 @@
+// A plant node: its replica of the history, and its end of the link. It touches the world only
+// through its Environment, and lives on the loop except where a method says otherwise.
+//
+//     WEIR_ASSIGN(auto plant, Plant::open(environment, options));
+//     plant->start();
+//     WEIR_ASSIGN(ParsedWrite parsed, plant->parse("m v=1 1", {}));
+//     plant->write(encode_entry(parsed.batch), [](Status saved) { ... });
+#pragma once
+
+#include <atomic>
+
+#include "link/sender.h"
+#include "plant/replica.h"
+#include "plant/write_request.h"
+
+namespace weir {
+
+// The register in which the sender keeps its cursors.
+inline constexpr const char* kCursorsRegister = "link";
+
+struct PlantOptions {
+  ReplicaOptions replica;  // when it seals is taken from the sender's budget
+  SenderOptions sender;
+  uint64_t series_max = 1'000'000;
+};
+
+// Of the writes that came to this node since it started. Any thread may count.
+struct WriteCounters {
+  std::atomic<uint64_t> saved_writes = 0;
+  std::atomic<uint64_t> saved_samples = 0;
+  std::atomic<uint64_t> refused_writes = 0;  // with a 4xx, so that a client drops some or all
+  std::atomic<uint64_t> refused_lines = 0;
+  std::atomic<uint64_t> deferred_writes = 0;  // with a 503
+};
+
+class Plant final : private SenderHost {
+ public:
+  using RegisterListener = std::function<void(const std::string& name, const std::string& value)>;
+
+  // Blocks on the disk, so call it before the loop starts.
+  static Result<std::unique_ptr<Plant>> open(Environment environment, PlantOptions options);
+  // `listener` hears of the registers that the plant itself has no use for.
+  void start(RegisterListener listener = {});
+
+  // From any thread. Fills in the limits of `options`.
+  Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
+  WriteCounters& counters() { return counters_; }
+  const PlantOptions& options() const { return options_; }
+
+  // As Replica::submit.
+  void write(SharedBytes entry, Callback<Status> done);
+  void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
+  // As Replica::read.
+  void read(Callback<Result<SnapshotPtr>> done);
+
+  // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
+  void resend(const std::string& actor, const std::string& code, Callback<Result<Range>> done);
+  // As ReplicatedLog::override_gate. The audit event follows once there is a leader.
+  Status override_gate(const std::string& actor);
+  // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
+  void replace(const std::string& actor, const NodeName& node, const std::string& url,
+               Callback<Status> done);
+
+  // Where `replace` last put `node`, if it did.
+  std::optional<std::string> replaced_url(const NodeName& node) const;
+  Replica& replica() const { return *replica_; }
+  const Sender& sender() const { return sender_; }
+  LogRole role() const { return replica_->log().role(); }
+  bool takes_writes() const;
+  // Of the whole plant, as far as this node has heard. This is what the office sees.
+  PlantHealth health() const override;
+  // Of this node.
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  Plant(Environment environment, PlantOptions options, std::unique_ptr<Replica> replica);
+
+  void close_tick(Task done) override;
+  void note(std::string cursors) override;
+  void hand_over() override;
+  Duration log_time() const override { return replica_->log().log_time(); }
+  bool has_quorum() const override;
+
+  void role_changed(LogRole role);
+  void register_changed(const std::string& name, const std::string& value);
+  void act_until_saved(const Act& act);
+  void keep_house();
+  void count_name_bytes();
+  void evict_if_full();
+  std::vector<Alarm> own_alarms() const;
+  std::vector<NodeName> nodes_down() const;
+  NodeReport own_report() const;
+
+  Environment environment_;
+  PlantOptions options_;
+  std::unique_ptr<Replica> replica_;
+  Sender sender_;
+  const Catalog& catalog_;
+  Spellings spellings_;
+  WriteCounters counters_;
+  RegisterListener register_listener_;
+  std::atomic<uint64_t> name_bytes_ = 0;
+  SeriesId names_counted_ = 0;
+  Duration leader_known_at_;
+  Duration tick_closed_at_;
+  std::optional<Duration> evicted_at_;
+  std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
+  uint64_t evicted_spans_ = 0;
+  bool sending_ = false;
+  Lifetime leadership_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

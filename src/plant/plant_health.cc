@@ -1,0 +1,110 @@
+// How a Plant describes itself: to its peers, to the office and to monitoring.
+#include "base/version.h"
+#include "plant/plant.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kDownAfter = 5s;
+constexpr Duration kEvictionAlarmFor = 24h;
+
+}  // namespace
+
+std::vector<NodeName> Plant::nodes_down() const {
+  std::vector<NodeName> down = replica_->reports().peers();
+  std::erase_if(
+      down, [&](const NodeName& peer) { return replica_->reports().silence(peer) < kDownAfter; });
+  return down;
+}
+
+std::vector<Alarm> Plant::own_alarms() const {
+  std::vector<Alarm> alarms = replica_->alarms();
+  if (evicted_needed_ && environment_.runtime.now() - *evicted_at_ < kEvictionAlarmFor) {
+    alarms.push_back({"spans_evicted",
+                      fmt::format("the disk is full, so positions {} to {} were dropped although "
+                                  "the link still needed them",
+                                  evicted_needed_->after + 1, evicted_needed_->last),
+                      "Restart the diode. If the office lacks the range and no other node has "
+                      "it, start a new lineage there."});
+  }
+  if (catalog_.size() >= options_.series_max / 10 * 9) {
+    alarms.push_back({"series_limit",
+                      fmt::format("the plant has {} series; new ones are refused at {}",
+                                  catalog_.size(), options_.series_max),
+                      "Look for a collector that puts a changing value in a tag, or raise "
+                      "plant.series_max."});
+  }
+  return alarms;
+}
+
+std::vector<Alarm> Plant::alarms() const {
+  std::vector<Alarm> alarms = own_alarms();
+  for (Alarm& alarm : sender_.alarms()) alarms.push_back(std::move(alarm));
+  return alarms;
+}
+
+NodeReport Plant::own_report() const {
+  return {.version = std::string(version()),
+          .sealed = replica_->store().sealed().position,
+          .registers = replica_->registers(),
+          .outbox_writable = sender_.outbox_writable(),
+          .disk = replica_->store().stats().disk,
+          .refused_writes = counters_.refused_writes,
+          .refused_lines = counters_.refused_lines,
+          .evicted_spans = evicted_spans_,
+          .alarms = own_alarms()};
+}
+
+PlantHealth Plant::health() const {
+  const DiskSpace disk = replica_->store().stats().disk;
+  PlantHealth health{.node = environment_.transport.self(),
+                     .node_count = static_cast<uint32_t>(options_.replica.log.voters.size()),
+                     .nodes_down = nodes_down(),
+                     .disk_free_bytes = disk.free_bytes,
+                     .disk_total_bytes = disk.total_bytes,
+                     .refused_writes = counters_.refused_writes,
+                     .refused_lines = counters_.refused_lines,
+                     .evicted_spans = evicted_spans_,
+                     .retention = options_.replica.retention,
+                     .alarms = own_alarms()};
+  for (const NodeName& peer : replica_->reports().peers()) {
+    const NodeReport* report = replica_->reports().fresh(peer);
+    if (report == nullptr) continue;
+    health.refused_writes += report->refused_writes;
+    health.refused_lines += report->refused_lines;
+    health.evicted_spans = std::max(health.evicted_spans, report->evicted_spans);
+    if (report->disk.total_bytes > 0 && report->disk.free_bytes < health.disk_free_bytes) {
+      health.disk_free_bytes = report->disk.free_bytes;
+      health.disk_total_bytes = report->disk.total_bytes;
+    }
+    for (const Alarm& alarm : report->alarms) {
+      if (std::ranges::find(health.alarms, alarm) != health.alarms.end()) continue;
+      health.alarms.push_back({alarm.code, peer + ": " + alarm.message, alarm.action});
+    }
+  }
+  return health;
+}
+
+void Plant::report(Metrics& metrics) const {
+  const auto count = [&](const char* name, const char* help, uint64_t value) {
+    metrics.counter(name, help, static_cast<double>(value));
+  };
+  count("weir_plant_writes_total", "Write requests saved through this node.",
+        counters_.saved_writes);
+  count("weir_plant_samples_total", "Samples saved through this node.", counters_.saved_samples);
+  count("weir_plant_refused_writes_total", "Write requests that got a 4xx.",
+        counters_.refused_writes);
+  count("weir_plant_refused_lines_total", "Lines that were refused.", counters_.refused_lines);
+  count("weir_plant_deferred_writes_total", "Write requests that got a 503.",
+        counters_.deferred_writes);
+  count("weir_plant_evicted_spans_total", "Spans dropped for space while the link needed them.",
+        evicted_spans_);
+  metrics.gauge("weir_plant_series", "Series that the plant knows.", catalog_.size());
+  metrics.gauge("weir_plant_nodes_down", "Peers that have been silent for 5 s.",
+                static_cast<double>(nodes_down().size()));
+  replica_->log().report(metrics);
+  replica_->store().report(metrics);
+  sender_.report(metrics);
+}
+
+}  // namespace weir

@@ -1,0 +1,47 @@
+// The little that a plant replicates besides its history: the sender's cursors, tokens and the
+// addresses of replaced nodes. Spans do not carry it, so it has a file of its own to outlive the
+// log's trimming (docs/formats/plant-log.md), and nodes that skip entries learn it from their
+// peers.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/file_system.h"
+#include "consensus/model.h"
+
+namespace weir {
+
+// The latest entry to set a name wins, so copies may be merged in any order.
+struct Registers {
+  struct Value {
+    Position position;
+    std::string bytes;
+
+    bool operator==(const Value&) const = default;
+  };
+
+  Position through;  // every entry up to here has had its effect
+  std::map<std::string, Value> values;
+
+  // Returns whether this is news.
+  bool set(const std::string& name, const Value& value);
+  // Returns the names that changed.
+  std::vector<std::string> merge(const Registers& other);
+
+  bool operator==(const Registers&) const = default;
+};
+
+// With the store's sealed spans, this is the log's snapshot.
+struct Checkpoint {
+  LogMark sealed;  // at most `registers.through`
+  Registers registers;
+
+  bool operator==(const Checkpoint&) const = default;
+};
+
+std::string encode_checkpoint(const Checkpoint& checkpoint);
+Result<Checkpoint> decode_checkpoint(std::string_view bytes);
+
+}  // namespace weir

@@ -1,0 +1,260 @@
+#include "plant/replica.h"
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+// Beyond these, entries wait in the log, and in the end writers get 503.
+constexpr uint64_t kWaitingRowsMax = 2'000'000;  // 21 bytes each
+constexpr uint64_t kLiveBytesMax = uint64_t{512} << 20;
+// An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
+constexpr uint64_t kIdleEntriesMax = 4096;
+constexpr size_t kSkippedRemembered = 1024;
+
+std::string checkpoint_path(const ReplicaOptions& options) {
+  return options.folder + "/checkpoint";
+}
+
+LogMark mark_of(const Boundary& boundary) { return {boundary.position, boundary.hash}; }
+
+// Without a good one, the node replays its log or catches up from a peer.
+Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path) {
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return Checkpoint{};
+  WEIR_TRY(bytes.status());
+  Result<Checkpoint> checkpoint = decode_checkpoint(*bytes);
+  if (!absl::IsDataLoss(checkpoint.status())) return checkpoint;
+  log::warning("{}: {}", path, message_of(checkpoint.status()));
+  return Checkpoint{};
+}
+
+std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
+  std::erase(names, self);
+  return names;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaOptions options) {
+  WEIR_TRY(environment.fs.make_folder(options.folder));
+  options.log.folder = options.folder + "/log";
+  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, checkpoint_path(options)));
+  WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,
+                                                    .folder = options.folder + "/store",
+                                                    .retention = options.retention}));
+  return std::unique_ptr<Replica>(
+      new Replica(environment, std::move(options), std::move(store), std::move(checkpoint)));
+}
+
+Replica::Replica(Environment environment, ReplicaOptions options, std::unique_ptr<Store> store,
+                 Checkpoint checkpoint)
+    : environment_(environment),
+      options_(std::move(options)),
+      store_(std::move(store)),
+      exchange_(environment),
+      spans_(environment.runtime, *store_, options_.encode_lanes, [this] { regulate(); }),
+      reports_(environment, others(options_.log.voters, environment.transport.self()),
+               [this](const NodeReport& report) { merge_registers(report.registers); }),
+      log_(environment, options_.log, *this),
+      registers_(std::move(checkpoint.registers)),
+      checkpointed_(checkpoint.sealed) {
+  if (store_->sealed().position < checkpointed_.position) checkpointed_ = mark_of(store_->sealed());
+  restart_machine();
+}
+
+void Replica::start(Listener listener) {
+  listener_ = std::move(listener);
+  for (const auto& [name, value] : registers_.values) listener_.register_changed(name, value.bytes);
+  store_->on_change(lifetime_.guard([this] {
+    spans_.release_waiters();
+    checkpoint_if_due();
+    regulate();
+  }));
+  store_->start();
+  exchange_.attach(*store_, reports_.peers());
+  log_.start(checkpointed_);
+}
+
+void Replica::restart_machine() {
+  machine_.emplace(StateMachine::Start{options_.source, store_->lineage(), store_->applied(),
+                                       store_->seal_count(), store_->series_count()},
+                   store_->catalog());
+  applied_ = store_->applied().position;
+}
+
+// ---- Proposing ----
+
+void Replica::submit(SharedBytes entry, Callback<Status> done) {
+  log_.propose(std::move(entry),
+               [this, done = std::move(done)](const Result<Position>& position) mutable {
+                 if (!position.ok()) return done(position.status());
+                 if (!failure().ok()) return done(unavailable("{}", message_of(failure())));
+                 done(skipped_.contains(*position) ? unavailable("the entry was malformed") : ok());
+               });
+}
+
+void Replica::close_tick(Task done) {
+  const Tick tick{.seal = seal_is_due() ? machine_->open_seal() : 0};
+  if (tick.seal == 0 && machine_->tick_is_empty()) return when_stored(std::move(done));
+  submit(encode_entry(tick), [this, done = std::move(done)](const Status& saved) mutable {
+    if (saved.ok()) when_stored(std::move(done));
+  });
+}
+
+bool Replica::seal_is_due() const {
+  const std::optional<Duration> began = machine_->seal_began();
+  if (!began) return applied_ - machine_->last_boundary().position > kIdleEntriesMax;
+  // The size is known only once the previous seal's last tick has been encoded.
+  const bool full = store_->seal_count() + 1 == machine_->open_seal() &&
+                    spans_.open_seal_bytes() >= options_.seal_bytes_max;
+  return full || log_.log_time() - *began >= options_.seal_interval;
+}
+
+// Even with nothing open here, the entry must go through the log: this node may be behind.
+void Replica::read(Callback<Result<SnapshotPtr>> done) {
+  submit(encode_entry(Tick{}), [this, done = std::move(done)](const Status& saved) mutable {
+    if (!saved.ok()) return done(saved);
+    when_stored([this, done = std::move(done)]() mutable { done(store_->snapshot()); });
+  });
+}
+
+void Replica::when_stored(Task task) {
+  spans_.when_stored(machine_->last_boundary().position, std::move(task));
+}
+
+// ---- Applying ----
+
+void Replica::apply(const CommittedEntry& entry) {
+  if (!failure().ok()) return;
+  Status outcome;
+  if (entry.payload->empty()) {
+    outcome = apply_to_history(entry, nullptr);
+  } else if (const Result<PlantEntry> decoded = decode_entry(*entry.payload); decoded.ok()) {
+    apply_to_registers(entry.position, *decoded);
+    outcome = apply_to_history(entry, &*decoded);
+  } else {
+    outcome = decoded.status();
+  }
+
+  if (absl::IsUnimplemented(outcome)) {
+    unreadable_ = at(fmt::format("position {}", entry.position), outcome);
+    return regulate();
+  }
+  if (!outcome.ok()) {
+    log::error("skipping position {}, as every node does: {}", entry.position, message_of(outcome));
+    skipped_.insert(entry.position);
+    if (skipped_.size() > kSkippedRemembered) skipped_.erase(skipped_.begin());
+  }
+  registers_.through = std::max(registers_.through, entry.position);
+}
+
+// After a crash between a seal and its checkpoint, the first entries are in the store already.
+Status Replica::apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded) {
+  if (entry.position <= applied_) return ok();
+  applied_ = entry.position;
+  WEIR_ASSIGN(std::optional<ClosedTick> closed, machine_->apply(entry, decoded));
+  if (closed) {
+    spans_.add(*std::move(closed));
+    regulate();
+  }
+  return ok();
+}
+
+void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
+  const Note* note = std::get_if<Note>(&decoded);
+  if (const Act* act = std::get_if<Act>(&decoded); act != nullptr && act->note) note = &*act->note;
+  if (note != nullptr && registers_.set(note->name, {position, note->value})) {
+    listener_.register_changed(note->name, note->value);
+  }
+}
+
+void Replica::merge_registers(const Registers& theirs) {
+  for (const std::string& name : registers_.merge(theirs)) {
+    listener_.register_changed(name, registers_.values[name].bytes);
+  }
+}
+
+void Replica::regulate() {
+  const bool pause = !failure().ok() || spans_.waiting_rows() > kWaitingRowsMax ||
+                     store_->stats().live_bytes > kLiveBytesMax;
+  if (pause != std::exchange(paused_, pause)) log_.pause_applying(pause);
+}
+
+Status Replica::failure() const { return unreadable_.ok() ? spans_.failure() : unreadable_; }
+
+// ---- The snapshot ----
+
+void Replica::checkpoint_if_due() {
+  const Position sealed = store_->sealed().position;
+  if (checkpointing_ || sealed <= checkpointed_.position || registers_.through < sealed) return;
+  checkpointing_ = true;
+  save_checkpoint([this](const Status& saved) {
+    if (saved.ok()) log_.trim(checkpointed_.position);
+    environment_.runtime.after(saved.ok() ? 0s : 1s, lifetime_.guard([this] {
+      checkpointing_ = false;
+      checkpoint_if_due();
+    }));
+  });
+}
+
+void Replica::save_checkpoint(Callback<Status> done) {
+  const LogMark sealed = mark_of(store_->sealed());
+  environment_.runtime.offload(
+      "checkpoint",
+      [&fs = environment_.fs, path = checkpoint_path(options_),
+       bytes = encode_checkpoint({sealed, registers_})] { return publish_file(fs, path, bytes); },
+      lifetime_.guard([this, sealed, done = std::move(done)](const Status& saved) mutable {
+        checkpoint_failure_ = saved;
+        if (saved.ok()) checkpointed_ = sealed;
+        done(saved);
+      }));
+}
+
+void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
+                       Callback<Result<LogMark>> done) {
+  spans_.abandon();
+  if (store_->sealed().position >= target.position) return finish_catch_up(std::move(done));
+
+  std::vector<NodeName> able;
+  for (const NodeName& peer : peers) {
+    const NodeReport* report = reports_.fresh(peer);
+    if (report != nullptr && report->sealed >= target.position) able.push_back(peer);
+  }
+  if (able.empty()) return done(unavailable("no peer has told of spans up to {}", target.position));
+  // In turn, since one of them may have a damaged file.
+  const NodeName& peer = able[pulls_++ % able.size()];
+  exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
+                 [this, done = std::move(done)](const Status& pulled) mutable {
+                   pulled.ok() ? finish_catch_up(std::move(done)) : done(pulled);
+                 });
+}
+
+void Replica::finish_catch_up(Callback<Result<LogMark>> done) {
+  const Boundary reached = store_->sealed();
+  if (store_->applied() != reached || registers_.through < reached.position) {
+    return done(unavailable("no peer has told of its registers at {}", reached.position));
+  }
+  restart_machine();
+  regulate();
+  save_checkpoint([reached, done = std::move(done)](const Status& saved) mutable {
+    saved.ok() ? done(mark_of(reached)) : done(saved);
+  });
+}
+
+std::vector<Alarm> Replica::alarms() const {
+  std::vector<Alarm> alarms = log_.status().alarms;
+  for (Alarm& alarm : store_->alarms()) alarms.push_back(std::move(alarm));
+  if (!failure().ok()) {
+    alarms.push_back({"apply_stopped", "this node has stopped at " + message_of(failure()),
+                      "Install the release that the other nodes run, and restart this one."});
+  }
+  if (!checkpoint_failure_.ok()) {
+    alarms.push_back({"checkpoint_failed",
+                      "the log cannot be trimmed: " + message_of(checkpoint_failure_),
+                      "Free space on, or replace, this node's data disk."});
+  }
+  return alarms;
+}
+
+}  // namespace weir

@@ -1,0 +1,99 @@
+// One node's copy of a plant's history: the replicated log, applied to the store (docs/writing.md).
+// Lives on the loop.
+#pragma once
+
+#include <memory>
+#include <set>
+
+#include "consensus/replicated_log.h"
+#include "plant/peer_reports.h"
+#include "plant/span_maker.h"
+#include "store/exchange.h"
+
+namespace weir {
+
+struct ReplicaOptions {
+  std::string source;
+  std::string folder;
+  ReplicatedLog::Options log;  // its folder is filled in
+  Duration retention{};        // zero keeps everything that the disk holds
+  Duration seal_interval = 60s;
+  uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
+  size_t encode_lanes = 2;
+};
+
+class Replica final : private ReplicatedLog::Application {
+ public:
+  struct Listener {
+    std::function<void(LogRole)> role_changed = [](LogRole) {};
+    // Also for each register that a restart finds.
+    std::function<void(const std::string& name, const std::string& value)> register_changed =
+        [](const std::string&, const std::string&) {};
+  };
+
+  // Blocks on the disk, so call it before the loop starts.
+  static Result<std::unique_ptr<Replica>> open(Environment environment, ReplicaOptions options);
+  void start(Listener listener);
+
+  // `done` gets ok once a quorum has synced `entry` and this node has applied it. After
+  // `unavailable` it may still be saved, whole.
+  void submit(SharedBytes entry, Callback<Status> done);
+  // Proposes a boundary if anything waits for one. `done` runs once the store has it.
+  void close_tick(Task done);
+  // `done` gets all that was saved, through any node, before this call.
+  void read(Callback<Result<SnapshotPtr>> done);
+  // `task` runs once every tick closed so far is in the store.
+  void when_stored(Task task);
+
+  Store& store() const { return *store_; }
+  ReplicatedLog& log() { return log_; }
+  const ReplicatedLog& log() const { return log_; }
+  PeerReports& reports() { return reports_; }
+  const PeerReports& reports() const { return reports_; }
+  const Registers& registers() const { return registers_; }
+  // Up to here a restart needs no entry of the log.
+  Position checkpointed() const { return checkpointed_.position; }
+  std::vector<Alarm> alarms() const;
+
+ private:
+  Replica(Environment environment, ReplicaOptions options, std::unique_ptr<Store> store,
+          Checkpoint checkpoint);
+
+  void apply(const CommittedEntry& entry) override;
+  void catch_up(LogMark target, const std::vector<NodeName>& peers,
+                Callback<Result<LogMark>> done) override;
+  void role_changed(LogRole role) override { listener_.role_changed(role); }
+
+  Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
+  void apply_to_registers(Position position, const PlantEntry& decoded);
+  void merge_registers(const Registers& theirs);
+  void restart_machine();
+  void finish_catch_up(Callback<Result<LogMark>> done);
+  bool seal_is_due() const;
+  void regulate();
+  void checkpoint_if_due();
+  void save_checkpoint(Callback<Status> done);
+  Status failure() const;
+
+  Environment environment_;
+  ReplicaOptions options_;
+  std::unique_ptr<Store> store_;
+  SpanExchange exchange_;
+  SpanMaker spans_;
+  PeerReports reports_;
+  ReplicatedLog log_;
+  Listener listener_;
+  std::optional<StateMachine> machine_;
+  Registers registers_;
+  LogMark checkpointed_;
+  Position applied_;
+  std::set<Position> skipped_;  // the latest malformed entries
+  Status unreadable_;           // an entry of a later release, at which applying has stopped
+  Status checkpoint_failure_;
+  bool checkpointing_ = false;
+  bool paused_ = false;
+  uint64_t pulls_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

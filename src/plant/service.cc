@@ -1,0 +1,68 @@
+#include "plant/service.h"
+
+#include "base/wire.h"
+#include "node/token_routes.h"
+#include "plant/config.h"
+#include "plant/routes.h"
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kTokenPrefix = "token/";
+
+}  // namespace
+
+Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
+  WEIR_ASSIGN(PlantOptions options, read_plant_options(host.settings(), host.config()));
+  WEIR_ASSIGN(auto opened, Plant::open(host.environment(), std::move(options)));
+  std::unique_ptr<PlantService> service(new PlantService(host, std::move(opened)));
+  Plant& plant = *service->plant_;
+  mount_influx_routes(host, plant);
+  mount_admin_routes(host, plant);
+  mount_delete_route(host, plant);
+  mount_token_routes(host, std::bind_front(&PlantService::commit_token, service.get()));
+  plant.start(std::bind_front(&PlantService::register_changed, service.get()));
+  return service;
+}
+
+std::vector<SourceLocation> PlantService::locate() const {
+  SourceLocation location{plant_->options().replica.source};
+  location.replicas.push_back({host_.name(), peer_url(host_, *plant_, host_.name())});
+  const PeerReports& reports = plant_->replica().reports();
+  for (const NodeName& peer : reports.peers()) {
+    if (reports.fresh(peer) == nullptr) continue;
+    location.replicas.push_back({peer, peer_url(host_, *plant_, peer)});
+  }
+  return {location};
+}
+
+void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
+  if (source != plant_->options().replica.source) return done(not_found("no such source here"));
+  // The read returns all that was saved before it began, however old its last boundary is.
+  const int64_t began_ns = host_.environment().runtime.wall_ns();
+  plant_->read([began_ns, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
+    if (!snapshot.ok()) return done(snapshot.status());
+    done(PinnedSource{
+        {.lag_s = 0, .newest = (*snapshot)->position(), .complete_through_ns = began_ns},
+        *snapshot});
+  });
+}
+
+void PlantService::register_changed(const std::string& name, const std::string& value) {
+  if (!name.starts_with(kTokenPrefix)) return;
+  // A record that cannot be read grants nothing.
+  token_changes_[name.substr(kTokenPrefix.size())] =
+      wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
+  host_.tokens().set_changes(token_changes_);
+}
+
+Status PlantService::commit_token(const std::string& actor, const std::string& name,
+                                  const std::optional<TokenRecord>& record) {
+  return save_act(host_.environment().runtime, *plant_,
+                  {.actor = actor,
+                   .action = record ? "token add" : "token revoke",
+                   .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
+                   .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}});
+}
+
+}  // namespace weir

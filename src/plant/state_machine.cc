@@ -1,0 +1,88 @@
+#include "plant/state_machine.h"
+
+#include <algorithm>
+
+namespace weir {
+
+StateMachine::StateMachine(const Start& start, Catalog& catalog) : catalog_(catalog) {
+  open_.contents.header = {.source = start.source,
+                           .lineage = start.lineage,
+                           .after = start.sealed,
+                           .seals_before = start.seal_count,
+                           .series_before = start.series_count,
+                           .series_after = start.series_count};
+}
+
+Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entry,
+                                                      const PlantEntry* decoded) {
+  const auto take_held = [&](const auto& held) { return take(held, entry); };
+  WEIR_ASSIGN(const bool closes,
+              decoded != nullptr ? std::visit(take_held, *decoded) : begin_epoch(entry));
+  return closes ? std::optional(close(entry)) : std::nullopt;
+}
+
+Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& /*entry*/) {
+  WEIR_TRY(apply_batch(samples.batch, catalog_, open_.contents.header.series_after, open_.rows));
+  tick_bytes_ += samples.batch.size();
+  return tick_bytes_ >= kTickBytesMax;
+}
+
+Result<bool> StateMachine::take(const Tick& tick, const CommittedEntry& /*entry*/) {
+  seal_asked_ = tick.seal == open_seal();
+  return seal_asked_ || !tick_is_empty();
+}
+
+Result<bool> StateMachine::take(const Note& /*note*/, const CommittedEntry& /*entry*/) {
+  return false;
+}
+
+Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
+  SpanNotes& notes = open_.contents.notes;
+  if (act.deletion) {
+    const std::vector<SeriesId>& series = act.deletion->series;
+    if (series.empty() || series.back() >= open_.contents.header.series_after ||
+        std::ranges::adjacent_find(series, std::greater_equal()) != series.end() ||
+        act.deletion->from_ns > act.deletion->to_ns) {
+      return corrupt("a malformed deletion");
+    }
+    notes.deletions.emplace_back(*act.deletion).position = entry.position;
+  }
+  notes.audit.push_back({entry.position, entry.wall_ns, act.actor, act.action, act.detail});
+  tick_bytes_ += entry.payload->size();
+  return true;
+}
+
+// A new leader's sender can then name its epoch at once, even on an idle plant.
+bool StateMachine::begin_epoch(const CommittedEntry& entry) {
+  if (!entry.epoch) return false;
+  if (open_.contents.header.lineage == 0) open_.contents.header.lineage = *entry.epoch;
+  open_.contents.notes.epochs.push_back({entry.position, *entry.epoch});
+  return true;
+}
+
+ClosedTick StateMachine::close(const CommittedEntry& entry) {
+  seal_bytes_ += std::exchange(tick_bytes_, 0);
+  const bool seals = std::exchange(seal_asked_, false) || seal_bytes_ >= kSealBytesMax;
+  if (seals) {
+    seal_bytes_ = 0;
+    seal_began_.reset();
+  } else if (!seal_began_) {
+    seal_began_ = entry.log_time;
+  }
+
+  ClosedTick closed = std::exchange(open_, {});
+  SpanHeader& header = closed.contents.header;
+  header.last = {entry.position, entry.hash, entry.log_time, entry.wall_ns};
+  header.seals_after = header.seals_before + (seals ? 1 : 0);
+  for (SeriesId id = header.series_before; id < header.series_after; ++id) {
+    closed.contents.names.push_back({id, catalog_.name(id).copy()});
+  }
+
+  SpanHeader& next = open_.contents.header = header;
+  next.after = header.last;
+  next.seals_before = header.seals_after;
+  next.series_before = header.series_after;
+  return closed;
+}
+
+}  // namespace weir
