@@ -1,0 +1,86 @@
+#include "plant/state_machine.h"
+
+#include <gtest/gtest.h>
+
+#include "plant/write_request.h"
+
+namespace weir {
+namespace {
+
+class Machine : public testing::Test {
+ protected:
+  Result<std::optional<ClosedTick>> apply(const SharedBytes& payload) {
+    const PlantEntry decoded = decode_entry(*payload).value();
+    return machine.apply({.position = ++position, .hash = position.value, .payload = payload},
+                         &decoded);
+  }
+  SharedBytes lines(std::string_view body) {
+    return encode_entry(parse_write(body, {}, catalog, spellings)->batch);
+  }
+  std::optional<ClosedTick> open_epoch(uint64_t id) {
+    return *machine.apply({.position = ++position, .epoch = id, .payload = share("")}, nullptr);
+  }
+
+  Catalog catalog;
+  Spellings spellings;
+  StateMachine machine{{.source = "s01"}, catalog};
+  Position position;
+};
+
+TEST_F(Machine, TheFirstEpochNamesTheLineage) {
+  EXPECT_EQ(open_epoch(77)->contents.header.lineage, 77);
+  const ClosedTick second = *open_epoch(88);
+  EXPECT_EQ(second.contents.header.lineage, 77);
+  EXPECT_EQ(second.contents.notes.epochs, (std::vector<Epoch>{{{2}, 88}}));
+}
+
+TEST_F(Machine, TwoNodesThatNameOneNewSeriesGetOneId) {
+  const SharedBytes first = lines("b v=1 1\na v=2 1");
+  const SharedBytes second = lines("a v=3 2\nc v=4 2");
+  EXPECT_FALSE(*apply(first));
+  EXPECT_FALSE(*apply(second));
+  const ClosedTick tick = **apply(encode_entry(Tick{}));
+  EXPECT_EQ(tick.rows.series, (std::vector<SeriesId>{0, 1, 1, 2}));
+  EXPECT_EQ(tick.contents.names.size(), 3);
+}
+
+TEST_F(Machine, ACatalogThatIsAheadStillRegistersEachSeriesInItsOwnTick) {
+  const SharedBytes named = lines("a v=1 1");
+  catalog.add({"", "a", "v"});
+  catalog.add({"", "b", "v"});
+  EXPECT_FALSE(*apply(named));
+  EXPECT_EQ((*apply(encode_entry(Tick{})))->contents.header.series_after, 1);
+}
+
+TEST_F(Machine, ReadsAndNotesMakeNoEmptySpans) {
+  EXPECT_FALSE(*apply(encode_entry(Note{"link", "x"})));
+  EXPECT_FALSE(*apply(encode_entry(Tick{})));
+}
+
+TEST_F(Machine, ARepeatedSealClosesOnce) {
+  EXPECT_TRUE((*apply(encode_entry(Tick{.seal = 1})))->contents.header.closes_seal());
+  EXPECT_FALSE(*apply(encode_entry(Tick{.seal = 1})));
+  EXPECT_EQ(machine.open_seal(), 2);
+}
+
+TEST_F(Machine, ALargeTickClosesWithoutTheLeader) {
+  std::string body;
+  for (int line = 0; line < 50'000; ++line) body += fmt::format("m v=0.5 {}\n", line);
+  const SharedBytes entry = lines(body);
+  size_t bytes = entry->size();
+  while (!*apply(entry)) bytes += entry->size();
+  EXPECT_GE(bytes, StateMachine::kTickBytesMax);
+  EXPECT_LT(bytes, StateMachine::kTickBytesMax + entry->size());
+}
+
+TEST_F(Machine, ADeletionClosesItsTickAndAMalformedOneChangesNothing) {
+  EXPECT_FALSE(*apply(lines("a v=1 1")));
+  EXPECT_FALSE(apply(encode_entry(Act{.deletion = Deletion{.series = {1}}})).ok());
+  const ClosedTick tick = **apply(encode_entry(Act{"ann", "delete", "", Deletion{.series = {0}}}));
+  EXPECT_EQ(tick.contents.notes.deletions, (std::vector<Deletion>{{{3}, {0}}}));
+  EXPECT_EQ(tick.contents.notes.audit.size(), 1);
+  EXPECT_EQ(tick.rows.size(), 1);
+}
+
+}  // namespace
+}  // namespace weir
