@@ -235,6 +235,7 @@ Status RecordLog::trim_before(uint64_t number) {
   return attempt([&] {
     for (; segments_.size() > 1 && segments_[1].first <= number; segments_.pop_front()) {
       WEIR_TRY(remove_segment(first()));
+      if (options_.retire) options_.retire(std::move(segments_.front().file));
     }
     return ok();
   });

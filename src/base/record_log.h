@@ -7,6 +7,7 @@
 #include <absl/functional/function_ref.h>
 
 #include <deque>
+#include <functional>
 #include <memory>
 #include <string>
 #include <vector>
@@ -25,6 +26,9 @@ class RecordLog {
     // For a caller that can get the records again elsewhere: instead of failing on damage, drop
     // the damaged record and all after it, and report it in `damage()`.
     bool cut_at_damage = false;
+    // Closing a removed segment frees its blocks, which takes about 0.4 ms a megabyte. If set, this
+    // gets each trimmed one, to let go of it where no append waits.
+    std::function<void(std::shared_ptr<File>)> retire;
   };
 
   // `record` is valid during the call only. An error ends `open` with that error.

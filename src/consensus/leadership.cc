@@ -92,7 +92,7 @@ void Leadership::on(const NodeName& from, Forward forward) {
   if (next_in_order && pending_bytes_ < kPendingBytesMax) {
     newest = forward.id.serial;
     pending_bytes_ += sizeof forward + forward.payload->size();
-    pending_.push_back(forward);
+    pending_.emplace_back(from, forward);
   }
   taken_[from] = {forward.id.proposer, newest};
 }
@@ -121,6 +121,7 @@ void Leadership::append_pending(Clocks clocks) {
     log_time_offset_ = log_.last().log_time - clocks.now;
     append(clocks, {.point = {.membership = opening_.membership}, .epoch = opening_.epoch},
            share(""));
+    for (auto& [name, follower] : followers_) follower.awaited = log_.last().position;
   }
   if (hand_over_) return;
   if (const std::optional<Membership> step = wanted_step()) {
@@ -132,10 +133,11 @@ void Leadership::append_pending(Clocks clocks) {
   const Position settled = std::min(log_.committed(), log_.synced());
   while (!pending_.empty() &&
          log_.bytes_between(settled, log_.last().position) < kUnsettledBytesMax) {
-    Forward& forward = pending_.front();
+    auto& [proposer, forward] = pending_.front();
     pending_bytes_ -= sizeof forward + forward.payload->size();
     append(clocks, {.point = {.membership = membership()}, .proposal = forward.id},
            std::move(forward.payload));
+    if (followers_.contains(proposer)) followers_[proposer].awaited = log_.last().position;
     pending_.pop_front();
   }
 }
@@ -197,7 +199,8 @@ void Leadership::replicate(const NodeName& name, Follower& follower) {
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
     send_append(name, follower, log_.slice(follower.sent, limit, kAppendBytesMax));
   }
-  if (follower.streaming && follower.reachable() && follower.told < log_.committed()) {
+  // Other commits ride on the next append or heartbeat, which saves a third of the messages.
+  if (follower.told < std::min(follower.awaited, log_.committed())) {
     follower.told = log_.committed();
     send(name, Commit{log_.committed()});
   }

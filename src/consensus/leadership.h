@@ -53,6 +53,7 @@ class Leadership {
     Position agreed;
     Position synced;         // falls when the follower comes back with less
     Position told;           // the newest commit that it was told of
+    Position awaited;        // the newest entry whose commit it should hear of at once
     bool streaming = false;  // it was known to hold `sent`, before what is in flight
     uint64_t round = 0;
     int64_t silent_ticks = 0;
@@ -90,7 +91,7 @@ class Leadership {
   std::map<NodeName, Follower> followers_;
   std::optional<HandOver> hand_over_;
 
-  std::deque<Forward> pending_;
+  std::deque<std::pair<NodeName, Forward>> pending_;
   size_t pending_bytes_ = 0;
   std::map<uint64_t, uint64_t> newest_serial_;  // by proposer
   std::map<NodeName, ProposalId> taken_;

@@ -40,7 +40,7 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
       data_channel_(options_.channel + "-data"),
       lane_("log " + options_.channel),
       storage_(
-          std::make_shared<raft::Storage>(environment.fs, options_.folder, options_.segment_bytes)),
+          std::make_shared<raft::Storage>(environment, options_.folder, options_.segment_bytes)),
       proposals_(environment.runtime.random() | 1),
       applied_at_(environment.runtime.now()),
       served_at_(applied_at_) {}

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/environment.h"
 #include "base/record_log.h"
 #include "consensus/core.h"
 
@@ -13,8 +14,8 @@ class Storage {
     Status damage;  // if there was any, `stored` is what lay before it
   };
 
-  Storage(FileSystem& fs, std::string folder, uint64_t segment_bytes)
-      : fs_(fs), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
+  Storage(Environment environment, std::string folder, uint64_t segment_bytes)
+      : runtime_(environment.runtime), fs_(environment.fs), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
 
   // Damage is `corrupt`, unless `cut_at_damage`. What is left after a cut is simply an old disk.
   Result<Opened> open(bool cut_at_damage);
@@ -36,6 +37,7 @@ class Storage {
   Status open_records(bool cut_at_damage, Opened& opened);
   Status try_write(const Write& write);
 
+  Runtime& runtime_;
   FileSystem& fs_;
   std::string folder_;
   uint64_t segment_bytes_;
