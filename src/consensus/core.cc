@@ -12,9 +12,9 @@ constexpr uint64_t kOverrideTermJump = 1000;
 
 }  // namespace
 
-Core::Core(Group group, Timing timing, const Stored& stored, uint64_t seed)
+Core::Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed)
     : group_(std::move(group)),
-      timing_(timing),
+      tuning_(tuning),
       random_(seed),
       log_(stored.base, stored.heads),
       gate_(group_, random_()),

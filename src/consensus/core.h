@@ -35,7 +35,7 @@ struct Effects {
 
 class Core {
  public:
-  Core(Group group, Timing timing, const Stored& stored, uint64_t seed);
+  Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed);
   Core(const Core&) = delete;
 
   void tick();
@@ -104,7 +104,7 @@ class Core {
   void acknowledge();
 
   Group group_;
-  Timing timing_;
+  Tuning tuning_;
   std::mt19937_64 random_;
   EntryLog log_;
   BootGate gate_;

@@ -59,7 +59,7 @@ void Core::count_votes() {
   wanted_base_.reset();
   leader_ = group_.self;
   const uint64_t epoch = std::max<uint64_t>(random_(), 1);
-  leadership_.emplace(group_, timing_, Leadership::Opening{term_, epoch, electorate()}, log_,
+  leadership_.emplace(group_, tuning_, Leadership::Opening{term_, epoch, electorate()}, log_,
                       outbox_);
 }
 

@@ -9,7 +9,6 @@ constexpr int kUnreachableTicks = 20;
 constexpr int kForgetLearnerTicks = 200;
 constexpr int kHandOverTicks = 20;
 
-constexpr size_t kAppendBytesMax = size_t{1} << 20;
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
 constexpr size_t kWindowBytes = size_t{8} << 20;
 // Appended, and not yet both committed and on this disk.
@@ -22,9 +21,9 @@ constexpr size_t kKeptForFollowersBytesMax = size_t{64} << 20;
 
 bool Leadership::Follower::reachable() const { return silent_ticks < kUnreachableTicks; }
 
-Leadership::Leadership(const Group& group, Timing timing, Opening opening, EntryLog& log,
+Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log,
                        Outbox& outbox)
-    : group_(group), timing_(timing), opening_(opening), log_(log), outbox_(outbox) {
+    : group_(group), tuning_(tuning), opening_(opening), log_(log), outbox_(outbox) {
   for (const NodeName& name : group_.other_voters()) {
     Follower& follower = followers_[name] = {.sent = sendable_to(name)};
     send_append(name, follower, {});
@@ -151,7 +150,7 @@ std::optional<Membership> Leadership::wanted_step() const {
     const Follower& peer = followers_.at(peers[i]);
     if (stage == Stage::sealed && peer.caught_up) return Membership{Stage::pair, index};
     if (stage == Stage::pair && peer.caught_up) return Membership{};
-    const bool long_silent = peer.silent_ticks * timing_.tick >= timing_.vote_out_after;
+    const bool long_silent = peer.silent_ticks * tuning_.tick >= tuning_.vote_out_after;
     if (stage != Stage::sealed && long_silent && followers_.at(peers[1 - i]).fit) {
       return Membership{stage == Stage::all ? Stage::pair : Stage::sealed, index};
     }
@@ -197,7 +196,7 @@ void Leadership::replicate(const NodeName& name, Follower& follower) {
   const Position limit = sendable_to(name);
   while (follower.streaming && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
-    send_append(name, follower, log_.slice(follower.sent, limit, kAppendBytesMax));
+    send_append(name, follower, log_.slice(follower.sent, limit, tuning_.append_bytes_max));
   }
   // Other commits ride on the next append or heartbeat, which saves a third of the messages.
   if (follower.told < std::min(follower.awaited, log_.committed())) {
@@ -244,7 +243,7 @@ std::vector<VoterHealth> Leadership::voters() const {
                       .fit = voter.fit,
                       .voted_out = !group_.decides(name, membership()),
                       .synced = voter.synced,
-                      .silent_for = voter.silent_ticks * timing_.tick});
+                      .silent_for = voter.silent_ticks * tuning_.tick});
   }
   return health;
 }

@@ -16,9 +16,10 @@ struct Clocks {
   int64_t wall_ns = 0;
 };
 
-struct Timing {
+struct Tuning {
   Duration tick{};
   Duration vote_out_after{};
+  size_t append_bytes_max = 0;
 };
 
 // One term as leader: takes proposals, appends, replicates, commits and steps the membership.
@@ -30,7 +31,7 @@ class Leadership {
     Membership membership;
   };
 
-  Leadership(const Group& group, Timing timing, Opening opening, EntryLog& log, Outbox& outbox);
+  Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log, Outbox& outbox);
 
   void tick(bool disk_well);
   void on(const NodeName& from, const Ack& ack);
@@ -81,7 +82,7 @@ class Leadership {
   void send(const NodeName& to, decltype(Message::body) body);
 
   const Group& group_;
-  Timing timing_;
+  Tuning tuning_;
   Opening opening_;
   EntryLog& log_;
   Outbox& outbox_;

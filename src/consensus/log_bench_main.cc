@@ -2,7 +2,7 @@
 //
 //     weir_log_bench EMPTY_FOLDER ENTRY_BYTES IN_FLIGHT SECONDS [follower]
 //
-// It ends by cutting the leader off, and timing one more write.
+// It ends by cutting the leader off, and tuning one more write.
 #include <absl/strings/numbers.h>
 
 #include <ctime>

@@ -83,8 +83,9 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
     ++repairs_;
     log::warning("dropped the log from its damage on: {}", message_of(opened->damage));
   }
-  core_.emplace(group_, raft::Timing{options_.tick, options_.vote_out_after}, opened->stored,
-                environment_.runtime.random());
+  core_.emplace(group_,
+                raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max},
+                opened->stored, environment_.runtime.random());
   wake();
 }
 

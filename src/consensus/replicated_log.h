@@ -26,6 +26,7 @@ class ReplicatedLog {
     Duration vote_out_after = 60s;
     size_t proposed_bytes_max = size_t{64} << 20;  // awaiting their outcome on this node
     size_t cache_bytes_max = size_t{16} << 20;     // synced entries that stay in memory
+    size_t append_bytes_max = size_t{1} << 20;     // entries that share a message
     uint64_t segment_bytes = uint64_t{16} << 20;
   };
 

@@ -19,6 +19,7 @@ class Storm {
       : cluster_(seed, 3, static_cast<int>(seed % 4 == 0)), coverage_(coverage) {
     cluster_.options.vote_out_after = dice_.chance(0.7) ? 1200ms : 60s;
     cluster_.options.cache_bytes_max = dice_.chance(0.5) ? 300 : 1 << 20;
+    cluster_.options.append_bytes_max = dice_.chance(0.5) ? 1 : 1 << 20;
     cluster_.network.faults = {.delay_max = dice_.chance(0.3) ? 40ms : 1ms,
                                .loss = dice_.chance(0.3) ? 0.05 : 0,
                                .duplication = dice_.chance(0.3) ? 0.05 : 0,
@@ -86,7 +87,7 @@ class Storm {
 
   void strike(Member& member) {
     fake::Disk::Faults& disk = member.machine.disk.faults;
-    switch (dice_.below(16)) {
+    switch (dice_.below(17)) {
       case 0:
         return crash(member, false);
       case 1:
@@ -114,6 +115,8 @@ class Storm {
       case 10:
       case 11:
         return lose_disk(member);
+      case 12:
+        return topple_leaders();
       default:
         return mend();
     }
@@ -137,6 +140,29 @@ class Storm {
     member.machine.disk.faults.on_frozen = [this, &member] {
       cluster_.scheduler.at({}, [this, &member] { crash(member, dice_.chance(0.5)); });
     };
+  }
+
+  // Cuts each new leader off within moments, which leaves logs of many terms side by side.
+  void topple_leaders() {
+    uint64_t term = 0;
+    Member* leader = nullptr;
+    const auto elected = [&] {
+      for (Member& member : cluster_.members) {
+        const LogStatus now = member.log ? member.log->status() : LogStatus();
+        if (now.leader != member.machine.self() || now.term <= term) continue;
+        term = now.term;
+        leader = &member;
+        return true;
+      }
+      return false;
+    };
+    for (int round = 0; round < 5 && dice_.run_until(elected, 3s); ++round) {
+      if (dice_.chance(0.5))
+        dice_.run_for(dice_.between(0ms, 6 * cluster_.network.faults.delay_max));
+      cluster_.network.faults.cut.clear();
+      cluster_.network.isolate(leader->machine.self());
+      if (leader->log) cluster_.propose(*leader);
+    }
   }
 
   void black_out() {

@@ -15,7 +15,10 @@ class Storage {
   };
 
   Storage(Environment environment, std::string folder, uint64_t segment_bytes)
-      : runtime_(environment.runtime), fs_(environment.fs), folder_(std::move(folder)), segment_bytes_(segment_bytes) {}
+      : runtime_(environment.runtime),
+        fs_(environment.fs),
+        folder_(std::move(folder)),
+        segment_bytes_(segment_bytes) {}
 
   // Damage is `corrupt`, unless `cut_at_damage`. What is left after a cut is simply an old disk.
   Result<Opened> open(bool cut_at_damage);

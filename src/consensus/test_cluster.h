@@ -149,6 +149,10 @@ inline Member::Member(Cluster& cluster, const NodeName& name)
     : machine(cluster.network, name), cluster_(cluster) {}
 
 inline void Member::start() {
+  // After a kill, a snapshot may be visible and not yet durable.
+  const fake::Disk::Faults faults = std::exchange(machine.disk.faults, {});
+  machine.disk.sync_folder("/data").IgnoreError();
+  machine.disk.faults = faults;
   applied = stored();
   log = std::make_unique<ReplicatedLog>(machine.environment(), cluster_.options, *this);
   log->start(applied);
