@@ -1,5 +1,8 @@
 #include "net/http.h"
 
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+
 #include <array>
 #include <boost/json/parse.hpp>
 #include <boost/json/serialize.hpp>
@@ -41,6 +44,24 @@ std::string HttpRequest::parameter(const std::string& name) const { return value
 
 std::string HttpRequest::header(const std::string& lower_case_name) const {
   return value_in(headers, lower_case_name);
+}
+
+std::string percent_decoded(const std::string& text) {
+  int size = 0;
+  const std::unique_ptr<char, decltype(&curl_free)> decoded(
+      curl_easy_unescape(nullptr, text.c_str(), static_cast<int>(text.size()), &size), curl_free);
+  return {decoded.get(), static_cast<size_t>(size)};
+}
+
+std::map<std::string, std::string> parse_form(std::string text) {
+  std::ranges::replace(text, '+', ' ');
+  std::map<std::string, std::string> form;
+  for (const absl::string_view pair : absl::StrSplit(text, '&', absl::SkipEmpty())) {
+    const std::pair<std::string, std::string> halves =
+        absl::StrSplit(pair, absl::MaxSplits('=', 1));
+    form[percent_decoded(halves.first)] = percent_decoded(halves.second);
+  }
+  return form;
 }
 
 HttpResponse json_response(const boost::json::value& body, int status) {

@@ -46,6 +46,10 @@ struct HttpResponse {
   std::function<void(Socket&)> upgrade;
 };
 
+std::string percent_decoded(const std::string& text);
+// A query string, or a body in that form.
+std::map<std::string, std::string> parse_form(std::string text);
+
 HttpResponse json_response(const boost::json::value& body, int status = 200);
 
 // {"error": ..., "code": ..., "message": ...}, which InfluxDB's v1 and v2 clients both read.

@@ -1,8 +1,6 @@
 #include "net/http_connection.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/str_split.h>
-#include <curl/curl.h>
 
 #include <boost/beast/core/flat_buffer.hpp>
 #include <boost/beast/http/buffer_body.hpp>
@@ -20,24 +18,6 @@ namespace http = boost::beast::http;
 constexpr size_t kHeadBytesMax = size_t{32} << 10;
 constexpr size_t kReadBytes = size_t{16} << 10;
 constexpr size_t kChunkedStepBytes = size_t{128} << 10;
-
-std::string percent_decoded(const std::string& text) {
-  int size = 0;
-  const std::unique_ptr<char, decltype(&curl_free)> decoded(
-      curl_easy_unescape(nullptr, text.c_str(), static_cast<int>(text.size()), &size), curl_free);
-  return {decoded.get(), static_cast<size_t>(size)};
-}
-
-void read_target(const std::string& target, HttpRequest& request) {
-  using Halves = std::pair<std::string, std::string>;
-  auto [path, query] = Halves(absl::StrSplit(target, absl::MaxSplits('?', 1)));
-  request.path = percent_decoded(path);
-  std::ranges::replace(query, '+', ' ');
-  for (const absl::string_view pair : absl::StrSplit(query, '&', absl::SkipEmpty())) {
-    const auto [name, value] = Halves(absl::StrSplit(pair, absl::MaxSplits('=', 1)));
-    request.query[percent_decoded(name)] = percent_decoded(value);
-  }
-}
 
 std::string head_of(const HttpResponse& response, std::string_view framing, bool keep_alive) {
   const auto reason = http::obsolete_reason(static_cast<http::status>(response.status));
@@ -124,7 +104,10 @@ Result<HttpRequest> HttpConnection::read_head() {
   state_->body_consumed = parser.is_done();
 
   HttpRequest request{.method = parser.get().method_string()};
-  read_target(parser.get().target(), request);
+  const std::string_view target = parser.get().target();
+  const size_t mark = std::min(target.find('?'), target.size());
+  request.path = percent_decoded(std::string(target.substr(0, mark)));
+  if (mark < target.size()) request.query = parse_form(std::string(target.substr(mark + 1)));
   for (const auto& field : parser.get()) {
     request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
   }

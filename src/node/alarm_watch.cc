@@ -10,7 +10,17 @@ namespace {
 constexpr size_t kUnpostedMax = 1000;
 constexpr Duration kRetryPause = 5s;
 
+boost::json::object alarm_json(const Alarm& alarm) {
+  return {{"code", alarm.code}, {"message", alarm.message}, {"action", alarm.action}};
+}
+
 }  // namespace
+
+boost::json::array alarms_json(const std::vector<Alarm>& alarms) {
+  boost::json::array list;
+  for (const Alarm& alarm : alarms) list.push_back(alarm_json(alarm));
+  return list;
+}
 
 AlarmWatch::AlarmWatch(Runtime& runtime, std::string node, Webhook webhook)
     : runtime_(runtime), node_(std::move(node)), webhook_(std::move(webhook)) {
@@ -51,15 +61,13 @@ void AlarmWatch::announce(const Key& key, const Alarm& alarm, bool firing) {
   log::write(firing ? log::Level::error : log::Level::info, text);
   if (!webhook_) return;
   if (unposted_.size() == kUnpostedMax) unposted_.pop_front();
-  unposted_.push_back(
-      boost::json::serialize(boost::json::object{{"state", firing ? "firing" : "resolved"},
-                                                 {"time", format_wall(runtime_.wall_ns())},
-                                                 {"node", node_},
-                                                 {"subject", subject},
-                                                 {"code", alarm.code},
-                                                 {"message", alarm.message},
-                                                 {"action", alarm.action},
-                                                 {"text", text}}));
+  boost::json::object notice = alarm_json(alarm);
+  notice.insert({{"state", firing ? "firing" : "resolved"},
+                 {"time", format_wall(runtime_.wall_ns())},
+                 {"node", node_},
+                 {"subject", subject},
+                 {"text", text}});
+  unposted_.push_back(boost::json::serialize(notice));
   if (!posting_) post_next();
 }
 

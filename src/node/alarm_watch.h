@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/json/array.hpp>
 #include <deque>
 #include <functional>
 #include <map>
@@ -9,6 +10,9 @@
 #include "base/runtime.h"
 
 namespace weir {
+
+// As GET /status lists them.
+boost::json::array alarms_json(const std::vector<Alarm>& alarms);
 
 // Notices alarms coming and going, logs them, and tells a webhook. Lives on the loop.
 class AlarmWatch {
