@@ -63,10 +63,11 @@ struct Weight {
   }
 
   void print(std::string_view label) const {
-    fmt::print("{:<10} {:>9.0f} samples {:6.3f} B each: series {:.3f}, times {:.3f}, values {:.3f}, "
-               "positions {:.3f}, names {:.3f}\n",
-               label, rows, bytes / rows, column_bytes[0] / rows, column_bytes[1] / rows,
-               column_bytes[2] / rows, column_bytes[3] / rows, name_bytes / rows);
+    fmt::print(
+        "{:<10} {:>9.0f} samples {:6.3f} B each: series {:.3f}, times {:.3f}, values {:.3f}, "
+        "positions {:.3f}, names {:.3f}\n",
+        label, rows, bytes / rows, column_bytes[0] / rows, column_bytes[1] / rows,
+        column_bytes[2] / rows, column_bytes[3] / rows, name_bytes / rows);
   }
 };
 
@@ -95,7 +96,8 @@ class Substation {
 
     clear_rows(rows_);
     for (uint32_t i = 0; i < kCollectors; ++i) {
-      while (sent_ns_[i] + kBatchNs + static_cast<int64_t>(random_() % 10'000'000) < last_.wall_ns) {
+      while (sent_ns_[i] + kBatchNs + static_cast<int64_t>(random_() % 10'000'000) <
+             last_.wall_ns) {
         generator_.rows(sent_ns_[i], sent_ns_[i] + kBatchNs, rows_, nullptr, {i, kCollectors});
         sent_ns_[i] += kBatchNs;
       }
@@ -145,8 +147,9 @@ Status time_reads(const SpanPtr& span) {
     const SeriesId series = i * (span->header().series_after / kLookups);
     WEIR_TRY(scan(span, {.series = {&series, 1}}, {.positions = false}, one_ns));
   }
-  fmt::print("ns a sample: decode {:.1f}, with positions {:.1f}, verify {:.1f}; one series {:.0f} us\n",
-             values_ns / rows, all_ns / rows, verify_ns / rows, one_ns / kLookups / 1000);
+  fmt::print(
+      "ns a sample: decode {:.1f}, with positions {:.1f}, verify {:.1f}; one series {:.0f} us\n",
+      values_ns / rows, all_ns / rows, verify_ns / rows, one_ns / kLookups / 1000);
   return ok();
 }
 
@@ -196,7 +199,8 @@ Status run_file(const std::string& path) {
     for (const Line::Field& field : line.fields) {
       const auto [entry, added] = ids.try_emplace({line.key, field.name}, ids.size());
       const SeriesId id = entry->second;
-      if (added) contents.names.push_back({id, {"", std::string(line.key), std::string(field.name)}});
+      if (added)
+        contents.names.push_back({id, {"", std::string(line.key), std::string(field.name)}});
       if (field.type == ValueType::string) {
         append_text_row(rows, id, line.time_ns, field.text, {1});
       } else {

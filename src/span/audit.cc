@@ -80,41 +80,46 @@ Status audit_sections(const SpanHeader& header, const Sections& sections,
   return audit_names(header, sections.names, used);
 }
 
-Status RowAudit::add(Slice slice) {
-  const Rows& rows = slice.rows;
-  const bool has_ticks = table_.size() > 1;
+[[gnu::flatten]] Status RowAudit::add(Slice slice) {
+  const auto series = slice.of(slice.rows.series);
+  const auto times_ns = slice.of(slice.rows.time_ns);
+  const auto types = slice.of(slice.rows.type);
+  const auto bits = slice.of(slice.rows.bits);
+  const Position* ticks = table_.size() > 1 ? &slice.rows.position[slice.begin] : nullptr;
+  const Tick* table = table_.ticks().data();
+
+  // The loop has no branch on where a series begins, which in a live span cannot be predicted.
+  size_t used_count = used_series_.size();
+  used_series_.resize(used_count + series.size());
+  SeriesId* const used = used_series_.data();
+  LastRow last = last_;
   uint64_t sum = 0;
-  for (size_t i = slice.begin; i < slice.end; ++i) {
-    const SeriesId series = rows.series[i];
-    const int64_t time_ns = rows.time_ns[i];
-    const uint64_t tick = has_ticks ? rows.position[i].value : 0;
-    const ValueType type = rows.type[i];
-    uint64_t value = rows.bits[i];
-
-    if (used_series_.empty() || series > used_series_.back()) {
-      used_series_.push_back(series);
-      rewrites_ = 0;
-    } else if (series == used_series_.back() && time_ns > time_ns_) {
-      rewrites_ = 0;
-    } else if (series == used_series_.back() && time_ns == time_ns_ && tick >= tick_) {
-      rewrites_ = tick == tick_ ? rewrites_ + 1 : 0;
-    } else {
-      return invalid("a row of series {} at time {} is out of order", series, time_ns);
+  for (size_t i = 0; i < series.size(); ++i) {
+    LastRow row{series[i], times_ns[i], ticks != nullptr ? ticks[i].value : 0};
+    used[used_count] = series[i];
+    used_count += static_cast<size_t>(row.series != last.series);
+    if (row.key() <= last.key()) [[unlikely]] {
+      if (row.key() < last.key() || row.tick < last.tick) {
+        return invalid("a row of series {} at time {} is out of order", row.series, row.time_ns);
+      }
+      if (row.tick == last.tick) row.rewrites = last.rewrites + 1;
     }
-    time_ns_ = time_ns;
-    tick_ = tick;
+    last = row;
 
-    if (type == ValueType::string) {
-      value = checksum(rows.texts[value]);
-    } else if (type == ValueType::boolean && value > 1) {
-      return invalid("a boolean of series {} is neither 0 nor 1", series);
+    uint64_t value = bits[i];
+    if (types[i] == ValueType::string) {
+      value = checksum(slice.rows.texts[value]);
+    } else if (types[i] == ValueType::boolean && value > 1) {
+      return invalid("a boolean of series {} is neither 0 nor 1", row.series);
     }
-    const std::array<uint64_t, 4> record = {series | static_cast<uint64_t>(type) << 32,
-                                            static_cast<uint64_t>(time_ns), value,
-                                            table_.ticks()[tick].position.value};
-    sum += XXH3_64bits_withSeed(record.data(), sizeof record, rewrites_);
+    const std::array<uint64_t, 4> record = {series[i] | static_cast<uint64_t>(types[i]) << 32,
+                                            static_cast<uint64_t>(row.time_ns), value,
+                                            table[row.tick].position.value};
+    sum += XXH3_64bits_withSeed(record.data(), sizeof record, row.rewrites);
   }
-  row_count_ += slice.end - slice.begin;
+  used_series_.resize(used_count);
+  last_ = last;
+  row_count_ += series.size();
   row_checksum_ += sum;
   return ok();
 }

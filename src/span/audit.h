@@ -27,14 +27,20 @@ class RowAudit {
   const std::vector<SeriesId>& used_series() const { return used_series_; }
 
  private:
+  struct LastRow {
+    int64_t series = -1;
+    int64_t time_ns = 0;
+    uint64_t tick = 0;
+    uint64_t rewrites = 0;  // how many rows before it share its series, time and tick
+
+    __int128 key() const { return (static_cast<__int128>(series) << 64) + time_ns; }
+  };
+
   const TickTable& table_;
   uint64_t row_count_ = 0;
   uint64_t row_checksum_ = 0;
   std::vector<SeriesId> used_series_;
-  // The last row.
-  int64_t time_ns_ = 0;
-  uint64_t tick_ = 0;
-  uint64_t rewrites_ = 0;  // how many rows before it share its series, time and tick
+  LastRow last_;
 };
 
 }  // namespace weir::codec

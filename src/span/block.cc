@@ -8,6 +8,8 @@
 namespace weir::codec {
 namespace {
 
+constexpr size_t kRunRowsMin = 16;
+
 template <class Stream>
 struct RunStreams {
   Stream series_steps;  // from the run before
@@ -56,15 +58,20 @@ bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run
   return in.finished() && streams_finished(streams);
 }
 
+bool decode_any_values(Runs runs, std::string_view bytes, Rows& rows) {
+  ByteReader in(bytes);
+  const bool by_row = in.fixed<uint8_t>() != 0;
+  return by_row ? decode_values_by_row(rows.type, in.rest(), rows.bits, rows.texts)
+                : decode_values(runs, in.rest(), rows.bits, rows.texts);
+}
+
 template <class Number>
 bool summarize_values(std::span<const uint64_t> bits, BlockSummary& summary) {
   auto min = std::bit_cast<Number>(bits[0]);
   Number max = min;
   double sum = 0;
-  bool has_nan = false;
   for (const uint64_t value_bits : bits) {
     const auto value = std::bit_cast<Number>(value_bits);
-    has_nan |= std::isnan(value);
     min = std::min(min, value);
     max = std::max(max, value);
     sum += static_cast<double>(value);
@@ -72,7 +79,7 @@ bool summarize_values(std::span<const uint64_t> bits, BlockSummary& summary) {
   summary.min_bits = std::bit_cast<uint64_t>(min);
   summary.max_bits = std::bit_cast<uint64_t>(max);
   summary.sum = sum;
-  return !has_nan && !std::isnan(sum);
+  return !std::isnan(sum);
 }
 
 bool summarize(Slice slice, BlockSummary& summary) {
@@ -94,7 +101,7 @@ bool summarize(Slice slice, BlockSummary& summary) {
 
 }  // namespace
 
-void encode_block(Slice slice, const TickTable& table, std::string& out) {
+void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out) {
   thread_local std::vector<Run> runs;
   thread_local std::string column;
   ByteWriter writer(column);
@@ -107,7 +114,14 @@ void encode_block(Slice slice, const TickTable& table, std::string& out) {
   end_column();
   encode_times(runs, slice.of(rows.time_ns), writer);
   end_column();
-  encode_values(runs, slice.of(rows.bits), rows.texts, writer);
+  // Choosing models for a run costs as much as coding a dozen rows, and a live span is soon sealed.
+  const bool by_row = kind == SpanKind::live && runs.size() * kRunRowsMin > slice.end - slice.begin;
+  writer.fixed(by_row);
+  if (by_row) {
+    encode_values_by_row(slice.of(rows.type), slice.of(rows.bits), rows.texts, writer);
+  } else {
+    encode_values(runs, slice.of(rows.bits), rows.texts, writer);
+  }
   end_column();
   if (table.size() > 1) {
     encode_ticks(runs, slice.of(rows.time_ns), slice.of(rows.position), table, writer);
@@ -145,8 +159,8 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
     return malformed("positions");
   }
   if (columns.values) {
-    if (!decode_values(runs, value_bytes, rows.bits, rows.texts)) return malformed("values");
     for (const Run& run : runs) std::ranges::fill(run.of(std::span(rows.type)), run.type);
+    if (!decode_any_values(runs, value_bytes, rows)) return malformed("values");
   }
   if (!columns.times) rows.time_ns.clear();
   return ok();
@@ -154,15 +168,16 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
 
 BlockInfo describe_block(Slice slice) {
   const auto series = slice.of(slice.rows.series);
-  BlockInfo block{.first_series = series.front(),
-                  .last_series = series.back(),
-                  .min_time_ns = std::numeric_limits<int64_t>::max(),
-                  .max_time_ns = std::numeric_limits<int64_t>::min(),
-                  .row_count = static_cast<uint32_t>(series.size())};
-  for (const int64_t time_ns : slice.of(slice.rows.time_ns)) {
-    block.min_time_ns = std::min(block.min_time_ns, time_ns);
-    block.max_time_ns = std::max(block.max_time_ns, time_ns);
+  int64_t min_time_ns = slice.rows.time_ns[slice.begin];
+  int64_t max_time_ns = slice.rows.time_ns[slice.end - 1];
+  if (series.front() != series.back()) {
+    for (const int64_t time_ns : slice.of(slice.rows.time_ns)) {
+      min_time_ns = std::min(min_time_ns, time_ns);
+      max_time_ns = std::max(max_time_ns, time_ns);
+    }
   }
+  BlockInfo block{series.front(), series.back(), min_time_ns, max_time_ns,
+                  static_cast<uint32_t>(series.size())};
   if (BlockSummary summary; series.front() == series.back() && summarize(slice, summary)) {
     block.has_summary = true;
     block.summary = summary;

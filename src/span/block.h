@@ -20,7 +20,7 @@ struct Slice {
 };
 
 // Appends 1 to kBlockRowsMax sorted rows.
-void encode_block(Slice slice, const TickTable& table, std::string& out);
+void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out);
 
 // `table` is needed only for positions.
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,

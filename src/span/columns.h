@@ -33,6 +33,12 @@ void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<
 bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
                    std::vector<std::string>& texts);
 
+// The same for runs that are too short to repay the choice of a model: faster, and a little larger.
+void encode_values_by_row(std::span<const ValueType> types, std::span<const uint64_t> bits,
+                          const std::vector<std::string>& texts, ByteWriter& out);
+bool decode_values_by_row(std::span<const ValueType> types, std::string_view bytes,
+                          std::span<uint64_t> bits, std::vector<std::string>& texts);
+
 void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const Position> ticks,
                   const TickTable& table, ByteWriter& out);
 bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view bytes,

@@ -68,12 +68,13 @@ Result<SpanPtr> encode_span(const SpanContents& contents, const Rows& rows) {
   WEIR_TRY(find_frontiers(rows, ticks));
 
   Rows sorted;
-  codec::RowSorter().append_sorted(rows, sorted);
+  const codec::Piece all{
+      .rows = &rows,
+      .end = rows.size(),
+      .position_offset = rows.position.empty() ? ticks.back().position.value : 0};
+  codec::RowSorter(ticks.size() > 1).append_sorted({&all, 1}, sorted);
   sorted.texts = rows.texts;
-  if (ticks.size() > 1) {
-    sorted.position.resize(sorted.size(), ticks.back().position);
-    for (Position& position : sorted.position) position = {tick_closed_by(ticks, position)};
-  }
+  for (Position& position : sorted.position) position = {tick_closed_by(ticks, position)};
 
   const codec::TickTable table(std::move(ticks));
   codec::SpanWriter writer(contents.header, table, nullptr);

@@ -160,6 +160,8 @@ class FormChooser {
   size_t best_cost_ = std::numeric_limits<size_t>::max();
 };
 
+bool is_near(uint64_t a, uint64_t b) { return difference(a, b) < (1 << 12); }
+
 struct Misfits {
   size_t count = 0;
   uint64_t example_bits = 0;
@@ -215,6 +217,40 @@ void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
   }
   for (size_t i = 0; i < integers.size(); ++i) {
     const uint64_t rank = add_difference(rank_of_decimal(integers[i], form), corrections[i]);
+    integers[i] = bits_at_rank(rank, form.narrow);
+  }
+}
+
+void each_float_to_integer(std::span<const ValueType> types, std::span<const uint64_t> bits,
+                           std::span<uint64_t> integers, std::span<uint64_t> form_codes) {
+  // A float32 that uses these bits is a measurement, not a round number: no need to try decimals.
+  constexpr uint64_t kLastFloatBits = uint64_t{0x3ff} << 29;
+  FloatForm last;
+  for (size_t i = 0; i < types.size(); ++i) {
+    Mapped mapped{.integer = bits[i]};
+    FloatForm form;
+    if (types[i] == ValueType::float64 && is_narrow(bits[i]) && (bits[i] & kLastFloatBits) != 0) {
+      form.narrow = true;
+      mapped.integer = rank_of(as_double(bits[i]), true);
+    } else if (types[i] == ValueType::float64) {
+      // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
+      mapped = map_value(bits[i], last);
+      if (!last.decimal || mapped.correction != 0 || !is_near(integers[i - 1], mapped.integer)) {
+        last = form_of_one(bits[i], mapped);
+      }
+      form = last;
+    }
+    integers[i] = mapped.integer;
+    form_codes[i] = form.code();
+  }
+}
+
+void each_integer_to_float(std::span<const ValueType> types, std::span<uint64_t> integers,
+                           std::span<const uint64_t> form_codes) {
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (types[i] != ValueType::float64) continue;
+    const FloatForm form = FloatForm::from_code(form_codes[i]);
+    const uint64_t rank = form.decimal ? rank_of_decimal(integers[i], form) : integers[i];
     integers[i] = bits_at_rank(rank, form.narrow);
   }
 }

@@ -4,6 +4,8 @@
 #include <cstdint>
 #include <span>
 
+#include "span/model.h"
+
 namespace weir::codec {
 
 struct FloatForm {
@@ -31,5 +33,12 @@ FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t>
 // In place.
 void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
                         std::span<const uint64_t> corrections);
+
+// Gives each float a form of its own, one that needs no correction. Other types keep their bits,
+// and get a code of zero.
+void each_float_to_integer(std::span<const ValueType> types, std::span<const uint64_t> bits,
+                           std::span<uint64_t> integers, std::span<uint64_t> form_codes);
+void each_integer_to_float(std::span<const ValueType> types, std::span<uint64_t> integers,
+                           std::span<const uint64_t> form_codes);
 
 }  // namespace weir::codec

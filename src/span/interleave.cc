@@ -73,15 +73,24 @@ Interleaver::Key Interleaver::key_of(size_t input, size_t row) const {
   return {rows.series[row], rows.time_ns[row], input};
 }
 
-void Interleaver::take(Input& input, size_t count) {
-  const size_t base = round_.size();
-  append_rows(round_, input.rows, input.next, input.next + count);
-  if (input.rows.position.empty()) {
-    round_.position.resize(round_.size(), Position{input.first_tick});
-  } else {
-    for (size_t i = base; i < round_.size(); ++i) round_.position[i].value += input.first_tick;
+void Interleaver::take(Input& input, size_t count, Rows& to) {
+  Rows& rows = input.rows;
+  Piece piece{&rows, input.next, input.next + count, input.first_tick};
+  input.next = piece.end;
+  round_.push_back(piece);
+  if (rows.texts.empty()) return;
+  // The rows are not read again, so their indexes can be changed to those of the texts' copies.
+  constexpr size_t kNotCopied = std::numeric_limits<size_t>::max();
+  copies_.assign(rows.texts.size(), kNotCopied);
+  for (size_t i = piece.begin; i < piece.end; ++i) {
+    if (rows.type[i] != ValueType::string) continue;
+    size_t& copy = copies_[rows.bits[i]];
+    if (copy == kNotCopied) {
+      copy = to.texts.size();
+      to.texts.push_back(rows.texts[rows.bits[i]]);
+    }
+    rows.bits[i] = copy;
   }
-  input.next += count;
 }
 
 Result<bool> Interleaver::append_round(Rows& to) {
@@ -94,7 +103,7 @@ Result<bool> Interleaver::append_round(Rows& to) {
     const Key key = key_of(i, inputs_[i].next + quota - 1);
     if (!cut || key < *cut) cut = key;
   }
-  clear_rows(round_);
+  round_.clear();
   for (size_t i = 0; i < inputs_.size(); ++i) {
     Input& input = inputs_[i];
     size_t count = std::min(input.left(), quota);
@@ -105,14 +114,8 @@ Result<bool> Interleaver::append_round(Rows& to) {
           std::ranges::partition_point(rows, [&](size_t row) { return key_of(i, row) < *cut; }) -
           rows.begin();
     }
-    take(input, count);
+    take(input, count, to);
   }
-  if (!to.texts.empty()) {
-    for (size_t i = 0; i < round_.size(); ++i) {
-      if (round_.type[i] == ValueType::string) round_.bits[i] += to.texts.size();
-    }
-  }
-  std::ranges::move(round_.texts, std::back_inserter(to.texts));
   sorter_.append_sorted(round_, to);
   return cut.has_value();
 }

@@ -35,12 +35,13 @@ class Interleaver {
 
   Status top_up(Input& input, size_t quota);
   Key key_of(size_t input, size_t row) const;
-  void take(Input& input, size_t count);
+  void take(Input& input, size_t count, Rows& to);
 
   std::vector<Input> inputs_;
   Rows block_;
-  Rows round_;
-  RowSorter sorter_;
+  std::vector<Piece> round_;
+  std::vector<size_t> copies_;
+  RowSorter sorter_{true};
 };
 
 // Removes the first `count` rows, and the texts that only they used.

@@ -2,90 +2,123 @@
 
 #include <algorithm>
 #include <bit>
+#include <limits>
 #include <numeric>
 
 namespace weir::codec {
 namespace {
 
+// A table of counters may be this many times longer than the rows before two short ones are faster.
+constexpr size_t kCountersPerRowMax = 16;
+
 template <class T>
-void gather(const std::vector<T>& from, std::span<const uint32_t> order, std::vector<T>& to,
-            size_t at) {
-  to.resize(std::max(to.size(), at + order.size()));
-  T* out = to.data() + at;
-  const T* in = from.data();
-  for (const uint32_t row : order) *out++ = in[row];
+void reorder(std::vector<T>& column, size_t begin, const std::vector<uint32_t>& order) {
+  const std::vector<T> before(column.data() + begin, column.data() + begin + order.size());
+  for (size_t i = 0; i < order.size(); ++i) column[begin + i] = before[order[i]];
 }
 
 }  // namespace
 
-// A radix sort whose digits are as wide as the row count justifies: usually there is one.
-void RowSorter::order_by_series(const std::vector<SeriesId>& series) {
-  order_.resize(series.size());
-  spare_.resize(series.size());
-  std::iota(order_.begin(), order_.end(), 0);
-  if (std::ranges::is_sorted(series)) return;
-  SeriesId lowest = series[0];
-  SeriesId highest = series[0];
-  for (const SeriesId id : series) {
-    lowest = std::min(lowest, id);
-    highest = std::max(highest, id);
+struct RowSorter::Digit {
+  SeriesId lowest = 0;
+  unsigned shift = 0;
+  uint32_t mask = 0;
+  uint32_t highest = 0;
+
+  uint32_t of(SeriesId series) const { return ((series - lowest) >> shift) & mask; }
+};
+
+// One pass of a radix sort.
+void RowSorter::scatter(std::span<const Piece> pieces, Digit digit, Rows& to) {
+  places_.assign(size_t{digit.highest} + 2, 0);
+  uint32_t* const places = places_.data();
+  for (const Piece piece : pieces) {
+    const SeriesId* series = piece.rows->series.data();
+    for (size_t i = piece.begin; i < piece.end; ++i) ++places[digit.of(series[i])];
   }
-  const unsigned digit_bits = std::clamp<unsigned>(std::bit_width(series.size()) + 2, 8, 19);
-  const uint32_t mask = (1U << digit_bits) - 1;
-  for (unsigned shift = 0; uint64_t{highest - lowest} >> shift != 0; shift += digit_bits) {
-    const auto digit = [=](SeriesId id) { return ((id - lowest) >> shift) & mask; };
-    counts_.assign(std::min(mask, (highest - lowest) >> shift) + 1, 0);
-    for (const SeriesId id : series) ++counts_[digit(id)];
-    std::exclusive_scan(counts_.begin(), counts_.end(), counts_.begin(), 0U);
-    for (const uint32_t row : order_) spare_[counts_[digit(series[row])]++] = row;
-    order_.swap(spare_);
+  std::exclusive_scan(places_.begin(), places_.end(), places, static_cast<uint32_t>(to.size()));
+  const size_t size = places_.back();
+  to.series.resize(size);
+  to.time_ns.resize(size);
+  to.type.resize(size);
+  to.bits.resize(size);
+  if (keeps_positions_) to.position.resize(size);
+
+  for (const Piece piece : pieces) {
+    const Rows& from = *piece.rows;
+    const bool has_positions = !from.position.empty();
+    for (size_t i = piece.begin; i < piece.end; ++i) {
+      const uint32_t place = places[digit.of(from.series[i])]++;
+      to.series[place] = from.series[i];
+      to.time_ns[place] = from.time_ns[i];
+      to.type[place] = from.type[i];
+      to.bits[place] = from.bits[i];
+      if (keeps_positions_) {
+        to.position[place] =
+            (has_positions ? from.position[i] : Position{}) + piece.position_offset;
+      }
+    }
   }
 }
 
-// Late rows are few, so only they are sorted, and then merged with the rest.
-void RowSorter::order_by_time(std::span<uint32_t> order, const std::vector<int64_t>& times_ns) {
+// For the rows of one series. Late rows are few, so only they are sorted, then merged with the
+// rest.
+void RowSorter::order_by_time(Rows& rows, size_t begin, size_t end) {
+  const int64_t* times_ns = &rows.time_ns[begin];
   const auto earlier = [&](uint32_t a, uint32_t b) {
     return std::pair(times_ns[a], a) < std::pair(times_ns[b], b);
   };
-  size_t timely = 1;
-  size_t late = 0;
-  for (const uint32_t row : order.subspan(1)) {
-    if (times_ns[row] < times_ns[order[timely - 1]]) {
-      spare_[late++] = row;
-    } else {
-      order[timely++] = row;
-    }
+  std::vector<uint32_t> timely = {0};
+  std::vector<uint32_t> late;
+  for (uint32_t row = 1; row < end - begin; ++row) {
+    (times_ns[row] < times_ns[timely.back()] ? late : timely).push_back(row);
   }
-  std::sort(spare_.data(), spare_.data() + late, earlier);
-  for (size_t out = order.size(); late > 0;) {
-    const bool take_timely = timely > 0 && earlier(spare_[late - 1], order[timely - 1]);
-    order[--out] = take_timely ? order[--timely] : spare_[--late];
-  }
+  std::ranges::sort(late, earlier);
+  places_.resize(end - begin);
+  std::ranges::merge(timely, late, places_.begin(), earlier);
+  reorder(rows.time_ns, begin, places_);
+  reorder(rows.type, begin, places_);
+  reorder(rows.bits, begin, places_);
+  if (keeps_positions_) reorder(rows.position, begin, places_);
 }
 
-void RowSorter::append_sorted(const Rows& from, Rows& to) {
-  const size_t base = to.size();
-  order_by_series(from.series);
-  gather(from.series, order_, to.series, base);
-  gather(from.time_ns, order_, to.time_ns, base);
-  const SeriesId* series = to.series.data() + base;
-  const int64_t* times_ns = to.time_ns.data() + base;
-  for (size_t i = 1; i < order_.size(); ++i) {
-    // Without a branch for each test, since in a live span neither can be predicted.
-    if (static_cast<int>(series[i] == series[i - 1]) +
-            static_cast<int>(times_ns[i] < times_ns[i - 1]) <
-        2)
-      continue;
-    size_t begin = i;
-    while (begin > 0 && series[begin - 1] == series[i]) --begin;
-    while (i + 1 < order_.size() && series[i + 1] == series[begin]) ++i;
-    const std::span<uint32_t> order(&order_[begin], i + 1 - begin);
-    order_by_time(order, from.time_ns);
-    gather(from.time_ns, order, to.time_ns, base + begin);
+void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
+  SeriesId lowest = std::numeric_limits<SeriesId>::max();
+  SeriesId highest = 0;
+  size_t count = 0;
+  for (const Piece piece : pieces) {
+    for (size_t i = piece.begin; i < piece.end; ++i) {
+      lowest = std::min(lowest, piece.rows->series[i]);
+      highest = std::max(highest, piece.rows->series[i]);
+    }
+    count += piece.end - piece.begin;
   }
-  gather(from.type, order_, to.type, base);
-  gather(from.bits, order_, to.bits, base);
-  if (!from.position.empty()) gather(from.position, order_, to.position, base);
+  if (count == 0) return;
+
+  const size_t base = to.size();
+  const uint32_t range = highest - lowest;
+  if (range / kCountersPerRowMax <= count) {
+    scatter(pieces, {.lowest = lowest, .mask = ~0U, .highest = range}, to);
+  } else {
+    const unsigned half_bits = (std::bit_width(range) + 1) / 2;
+    const uint32_t mask = (1U << half_bits) - 1;
+    Rows half_sorted;
+    scatter(pieces, {lowest, 0, mask, mask}, half_sorted);
+    const Piece all{.rows = &half_sorted, .end = count};
+    scatter({&all, 1}, {lowest, half_bits, mask, mask}, to);
+  }
+
+  const SeriesId* series = to.series.data();
+  const int64_t* times_ns = to.time_ns.data();
+  for (size_t i = base + 1, end = to.size(); i < end; ++i) {
+    // One branch, since in a live span neither half of the test could be predicted.
+    const bool same_series = series[i] == series[i - 1];
+    if (static_cast<int>(same_series) + static_cast<int>(times_ns[i] < times_ns[i - 1]) < 2)
+      continue;
+    const auto [first, last] = std::equal_range(series + base, series + end, series[i]);
+    i = last - series;
+    order_by_time(to, first - series, i);
+  }
 }
 
 }  // namespace weir::codec

@@ -8,20 +8,30 @@
 
 namespace weir::codec {
 
+// Rows [begin, end) of a table, and what to add to them on the way.
+struct Piece {
+  const Rows* rows = nullptr;
+  size_t begin = 0;
+  size_t end = 0;
+  uint64_t position_offset = 0;  // an empty position column counts as zeros
+};
+
 // Keeps its memory from call to call.
 class RowSorter {
  public:
-  // Appends the rows to `to` by series, then time; rows that tie keep their order. Texts are not
-  // copied, so a string's index keeps its meaning. An empty position column is skipped.
-  void append_sorted(const Rows& from, Rows& to);
+  explicit RowSorter(bool keeps_positions) : keeps_positions_(keeps_positions) {}
+
+  // Appends the pieces' rows to `to` by series, then time; rows that tie keep their order. Texts
+  // are not copied.
+  void append_sorted(std::span<const Piece> pieces, Rows& to);
 
  private:
-  void order_by_series(const std::vector<SeriesId>& series);
-  void order_by_time(std::span<uint32_t> order, const std::vector<int64_t>& times_ns);
+  struct Digit;
+  void scatter(std::span<const Piece> pieces, Digit digit, Rows& to);
+  void order_by_time(Rows& rows, size_t begin, size_t end);
 
-  std::vector<uint32_t> order_;
-  std::vector<uint32_t> spare_;
-  std::vector<uint32_t> counts_;
+  bool keeps_positions_;
+  std::vector<uint32_t> places_;
 };
 
 }  // namespace weir::codec

@@ -41,7 +41,8 @@ void clear_rows(Rows& rows) {
 
 void sort_rows(Rows& rows) {
   Rows sorted;
-  codec::RowSorter().append_sorted(rows, sorted);
+  const codec::Piece all{.rows = &rows, .end = rows.size()};
+  codec::RowSorter(!rows.position.empty()).append_sorted({&all, 1}, sorted);
   sorted.texts = std::move(rows.texts);
   rows = std::move(sorted);
 }

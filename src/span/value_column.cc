@@ -1,5 +1,7 @@
 #include <absl/container/flat_hash_map.h>
 
+#include <utility>
+
 #include "span/columns.h"
 #include "span/compress.h"
 #include "span/float_form.h"
@@ -18,15 +20,22 @@ struct ValueStreams {
   Stream text_sizes;
 };
 
-class LastFirsts {
+template <class Stream>
+struct RowValueStreams {
+  Stream forms;  // one a row; zero unless it is a float
+  Stream steps;  // from the last integer of the same form or type
+  Stream text_sizes;
+};
+
+class LastIntegers {
  public:
-  uint64_t& of(ValueType type, FloatForm form) {
-    return firsts_[type == ValueType::float64 ? form.code()
-                                              : FloatForm::kCodes + static_cast<size_t>(type)];
+  // `form_code` is zero unless the type is float.
+  uint64_t& of(ValueType type, uint64_t form_code) {
+    return integers_[FloatForm::kCodes * static_cast<size_t>(type) + form_code];
   }
 
  private:
-  std::array<uint64_t, FloatForm::kCodes + static_cast<size_t>(ValueType::string) + 1> firsts_{};
+  std::array<uint64_t, FloatForm::kCodes*(static_cast<size_t>(ValueType::string) + 1)> integers_{};
 };
 
 // Numbers a block's distinct strings in order of appearance.
@@ -36,8 +45,13 @@ class Dictionary {
                   std::span<uint64_t> numbers, NumberWriter& sizes) {
     for (size_t i = 0; i < indexes.size(); ++i) {
       const std::string_view text = texts[indexes[i]];
+      if (!numbers_.empty() && text == last_text_) {
+        numbers[i] = last_number_;
+        continue;
+      }
       const auto [entry, added] = numbers_.try_emplace(text, numbers_.size());
-      numbers[i] = entry->second;
+      last_text_ = text;
+      numbers[i] = last_number_ = entry->second;
       if (added) {
         sizes.put(text.size());
         joined_.append(text);
@@ -55,6 +69,8 @@ class Dictionary {
  private:
   absl::flat_hash_map<std::string_view, uint64_t> numbers_;
   std::string joined_;
+  std::string_view last_text_;
+  uint64_t last_number_ = 0;
 };
 
 bool read_dictionary(ByteReader& in, NumberReader& size_stream, std::vector<std::string>& texts) {
@@ -91,7 +107,7 @@ void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<
   auto& streams = thread_streams;
   Scratch mapped;       // NOLINT(*-member-init): written before it is read
   Scratch corrections;  // NOLINT(*-member-init)
-  LastFirsts last_firsts;
+  LastIntegers last_firsts;
   Dictionary dictionary;
   for (const Run& run : runs) {
     std::span<const uint64_t> integers = {mapped.data(), run.size};
@@ -106,7 +122,7 @@ void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<
     } else {
       integers = run.of(bits);
     }
-    uint64_t& last_first = last_firsts.of(run.type, form);
+    uint64_t& last_first = last_firsts.of(run.type, form.code());
     streams.firsts.put(difference(last_first, integers[0]));
     last_first = integers[0];
     if (run.size > 1) put_sequence(streams.rest, integers);
@@ -123,13 +139,13 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
   load_streams(streams, in);
   if (!read_dictionary(in, streams.text_sizes, texts)) return false;
   Scratch corrections;  // NOLINT(*-member-init): written before it is read
-  LastFirsts last_firsts;
+  LastIntegers last_firsts;
   for (const Run& run : runs) {
     const std::span<uint64_t> integers = run.of(bits);
     const uint64_t code = run.type == ValueType::float64 ? streams.forms.get() : 0;
     if (code >= FloatForm::kCodes) return false;
     const FloatForm form = FloatForm::from_code(code);
-    uint64_t& last_first = last_firsts.of(run.type, form);
+    uint64_t& last_first = last_firsts.of(run.type, code);
     integers[0] = last_first = add_difference(last_first, streams.firsts.get());
     if (run.size > 1) get_sequence(streams.rest, integers);
     if (run.type == ValueType::float64) {
@@ -139,6 +155,47 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
       return false;
     }
   }
+  return streams_finished(streams);
+}
+
+void encode_values_by_row(std::span<const ValueType> types, std::span<const uint64_t> bits,
+                          const std::vector<std::string>& texts, ByteWriter& out) {
+  thread_local RowValueStreams<NumberWriter> streams;
+  Scratch integers;  // NOLINT(*-member-init): written before it is read
+  Scratch codes;     // NOLINT(*-member-init)
+  each_float_to_integer(types, bits, integers, codes);
+  LastIntegers lasts;
+  Dictionary dictionary;
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (types[i] == ValueType::string) {
+      dictionary.number_all(bits.subspan(i, 1), texts, {&integers[i], 1}, streams.text_sizes);
+    }
+    const uint64_t integer = integers[i];
+    integers[i] = difference(std::exchange(lasts.of(types[i], codes[i]), integer), integer);
+  }
+  streams.forms.put_all({codes.data(), types.size()}, 0);
+  streams.steps.put_all({integers.data(), types.size()}, 0);
+  flush_streams(streams, out);
+  dictionary.flush(out);
+}
+
+bool decode_values_by_row(std::span<const ValueType> types, std::string_view bytes,
+                          std::span<uint64_t> bits, std::vector<std::string>& texts) {
+  thread_local RowValueStreams<NumberReader> streams;
+  ByteReader in(bytes);
+  load_streams(streams, in);
+  if (!read_dictionary(in, streams.text_sizes, texts)) return false;
+  Scratch codes;  // NOLINT(*-member-init): written before it is read
+  streams.forms.get_all({codes.data(), types.size()}, 0);
+  streams.steps.get_all(bits, 0);
+  LastIntegers lasts;
+  for (size_t i = 0; i < types.size(); ++i) {
+    if (codes[i] >= FloatForm::kCodes) return false;
+    uint64_t& last = lasts.of(types[i], codes[i]);
+    bits[i] = last = add_difference(last, bits[i]);
+    if (types[i] == ValueType::string && bits[i] >= texts.size()) return false;
+  }
+  each_integer_to_float(types, bits, codes);
   return streams_finished(streams);
 }
 

@@ -79,7 +79,7 @@ size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
 Status SpanWriter::write_block(Slice slice) {
   WEIR_TRY(audit_.add(slice));
   block_bytes_.clear();
-  encode_block(slice, table_, block_bytes_);
+  encode_block(slice, layout_.header.kind, table_, block_bytes_);
   const Extent extent = append(block_bytes_);
 
   const Rows& rows = slice.rows;
