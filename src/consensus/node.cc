@@ -206,7 +206,7 @@ void ReplicatedLog::Node::advance() {
     Runtime& runtime = environment_.runtime;
     raft::Effects effects = core_->advance({runtime.now(), runtime.wall_ns()});
     // Loads go onto the lane first, as the write may trim or replace what they read.
-    for (raft::Outgoing& outgoing : effects.messages) send(std::move(outgoing));
+    send(std::move(effects.messages));
     if (effects.write) write(*std::move(effects.write));
     feed_application();
   }
@@ -227,23 +227,41 @@ void ReplicatedLog::Node::write(raft::Write write) {
       }));
 }
 
-void ReplicatedLog::Node::send(raft::Outgoing outgoing) {
-  const auto* append = std::get_if<raft::Append>(&outgoing.message.body);
-  if (append == nullptr) return transmit(outgoing);
-  // Once one append waits for the disk, the later ones queue behind it to keep their order.
-  std::deque<QueuedAppend>& queue = queued_appends_[outgoing.to];
-  const bool in_memory = append->entries.empty() || append->entries.front().payload;
-  if (in_memory && queue.empty()) return transmit(outgoing);
-  QueuedAppend& queued = queue.emplace_back(QueuedAppend{std::move(outgoing), in_memory});
-  if (in_memory) return;
-  Entries& entries = std::get<raft::Append>(queued.outgoing.message.body).entries;
-  load(std::move(entries), [this, &queue, &queued, &entries](Entries loaded) {
-    entries = std::move(loaded);
-    queued.ready = true;
-    for (; !queue.empty() && queue.front().ready; queue.pop_front()) {
-      transmit(queue.front().outgoing);
+void ReplicatedLog::Node::send(raft::Outbox messages) {
+  Entries wanted;
+  std::vector<raft::Entry*> blanks;
+  for (raft::Outgoing& outgoing : messages) {
+    if (!std::holds_alternative<raft::Append>(outgoing.message.body)) {
+      transmit(outgoing);
+      continue;
     }
+    // Once one append waits for the disk, the later ones queue behind it to keep their order.
+    raft::Outgoing& queued = queued_appends_[outgoing.to].emplace_back(std::move(outgoing));
+    for (raft::Entry& entry : std::get<raft::Append>(queued.message.body).entries) {
+      if (entry.payload) continue;
+      wanted.push_back(entry);
+      blanks.push_back(&entry);
+    }
+  }
+  send_loaded_appends();
+  if (wanted.empty()) return;
+  load(std::move(wanted), [this, blanks = std::move(blanks)](Entries loaded) {
+    // An unreadable entry goes out empty. Its receiver sees that by the hash, and drops it.
+    for (size_t i = 0; i < blanks.size(); ++i) {
+      blanks[i]->payload = loaded.empty() ? share("") : std::move(loaded[i].payload);
+    }
+    send_loaded_appends();
   });
+}
+
+void ReplicatedLog::Node::send_loaded_appends() {
+  const auto loaded = [](const raft::Outgoing& outgoing) {
+    const Entries& entries = std::get<raft::Append>(outgoing.message.body).entries;
+    return entries.empty() || entries.front().payload;
+  };
+  for (auto& [peer, queue] : queued_appends_) {
+    for (; !queue.empty() && loaded(queue.front()); queue.pop_front()) transmit(queue.front());
+  }
 }
 
 void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {

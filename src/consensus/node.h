@@ -28,11 +28,6 @@ class ReplicatedLog::Node {
  private:
   using Entries = std::vector<raft::Entry>;
 
-  struct QueuedAppend {
-    raft::Outgoing outgoing;
-    bool ready = false;
-  };
-
   // node.cc
   void open(bool cut_at_damage);
   void on_opened(bool cut_at_damage, const Result<raft::Storage::Opened>& opened);
@@ -44,7 +39,8 @@ class ReplicatedLog::Node {
   void wake();
   void advance();
   void write(raft::Write write);
-  void send(raft::Outgoing outgoing);
+  void send(raft::Outbox messages);
+  void send_loaded_appends();
   // Reads the payloads that are on disk only. After an error `done` gets no entries.
   void load(Entries entries, Callback<Entries> done);
   void transmit(const raft::Outgoing& outgoing);
@@ -72,7 +68,7 @@ class ReplicatedLog::Node {
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
   bool awake_ = false;
-  std::map<NodeName, std::deque<QueuedAppend>> queued_appends_;
+  std::map<NodeName, std::deque<raft::Outgoing>> queued_appends_;
   LogRole announced_role_ = LogRole::gated;
 
   LogMark applied_;
