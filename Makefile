@@ -24,8 +24,10 @@ lint:
 	JOBS=$(JOBS) tools/lint
 
 format:
-	git ls-files '*.cc' '*.h' '*.js' | xargs -r clang-format-19 -i
+	@tools/install lint
+	git ls-files '*.cc' '*.h' | xargs -r clang-format-19 -i
 	git ls-files '*.py' | xargs -r black --quiet
+	.deps/biome/biome format --write
 
 sanitize:
 	@tools/install build test

@@ -1,0 +1,118 @@
+#include <boost/json/serialize.hpp>
+
+#include "cli/command.h"
+
+namespace weir {
+namespace {
+
+namespace json = boost::json;
+
+// The exit codes of a Nagios plugin.
+enum Health { kWell = 0, kRepairing = 1, kAlarmed = 2, kUnknown = 3 };
+
+std::string text(const json::value& value) {
+  return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
+}
+
+std::string length(const json::value& seconds) {
+  return seconds.is_null() ? "unknown" : format_duration(from_seconds(seconds.to_number<double>()));
+}
+
+std::string percent(const json::value& share) {
+  return share.is_null() ? "?" : fmt::format("{:.2f}%", 100 * share.to_number<double>());
+}
+
+std::string plant_summary(const json::value& plant) {
+  if (plant.is_null()) return "never heard";
+  if (!plant.at("quorum").as_bool()) return "no quorum";
+  const auto nodes = plant.at("nodes").to_number<int>();
+  return fmt::format("{} of {} up", nodes - plant.at("nodes_down").to_number<int>(), nodes);
+}
+
+void print_chains(const json::array& chains) {
+  constexpr std::string_view kRow = "{:<12} {:<10} {:>9} {:>12} {:>7} {:>7}  {:<12} {}\n";
+  fmt::print(kRow, "SOURCE", "STATE", "LAG", "APPLIED", "LOSS", "BUDGET", "PLANT", "GAPS");
+  for (const json::value& chain : chains) {
+    std::string gaps = text(chain.at("gaps"));
+    if (const json::value& up = chain.at("catch_up");
+        chain.at("state") == "repairing" && !up.is_null()) {
+      gaps += fmt::format(" {} done, time left {}", percent(up.at("progress")),
+                          length(up.at("left_s")));
+    }
+    const json::value& budget = chain.at("budget");
+    fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), length(chain.at("lag_s")),
+               text(chain.at("applied")), percent(chain.at("link").at("loss")),
+               percent(budget.is_null() ? budget : budget.at("loss")),
+               plant_summary(chain.at("plant")), gaps);
+  }
+}
+
+void print_nodes(const json::array& nodes) {
+  fmt::print("\nOffice:");
+  for (const json::value& node : nodes) {
+    fmt::print("  {} {}", text(node.at("name")),
+               node.at("up").as_bool() ? text(node.at("state")) : "DOWN");
+  }
+  fmt::print("\n");
+}
+
+// Each alarm with its subject.
+std::vector<std::pair<std::string, json::value>> alarms_in(const json::object& status) {
+  std::vector<std::pair<std::string, json::value>> found;
+  for (const json::value& alarm : status.at("alarms").as_array()) found.emplace_back("", alarm);
+  if (!status.contains("chains")) return found;
+  for (const json::value& chain : status.at("chains").as_array()) {
+    for (const json::value& alarm : chain.at("alarms").as_array()) {
+      found.emplace_back(" on " + text(chain.at("source")), alarm);
+    }
+  }
+  return found;
+}
+
+void print_status(const json::object& status) {
+  if (status.contains("chains")) {
+    print_chains(status.at("chains").as_array());
+    print_nodes(status.at("nodes").as_array());
+  } else {
+    for (const auto& [key, value] : status) {
+      if (key != "alarms") fmt::print("{:<18} {}\n", std::string_view(key), text(value));
+    }
+  }
+  for (const auto& [subject, alarm] : alarms_in(status)) {
+    fmt::print("\nALARM {}{}: {}\n  Next: {}\n", text(alarm.at("code")), subject,
+               text(alarm.at("message")), text(alarm.at("action")));
+  }
+}
+
+Result<Health> report(const Target& target, bool as_json) {
+  WEIR_ASSIGN(
+      const std::string body,
+      HttpClient(target.credentials).fetch({.url = target.url + "/status", .timeout = 10s}));
+  WEIR_ASSIGN(const json::object status, parse_json_object(body));
+  if (!status.contains("alarms")) return invalid("{} is not a plant or office node", target.url);
+  if (as_json) {
+    fmt::print("{}", body);
+  } else {
+    print_status(status);
+  }
+  if (!alarms_in(status).empty()) return kAlarmed;
+  const auto live = [](const json::value& chain) { return chain.at("state") == "live"; };
+  return !status.contains("chains") || std::ranges::all_of(status.at("chains").as_array(), live)
+             ? kWell
+             : kRepairing;
+}
+
+const Command kStatus("status", "Show health; exit 0 well, 1 repairing, 2 alarm, 3 no answer",
+                      [](Arguments& arguments) {
+                        auto target = arguments.target();
+                        auto as_json = arguments.flag("--json", "Print the node's answer as it is");
+                        return [=]() -> Status {
+                          const Result<Health> health = report(*target, *as_json);
+                          if (!health.ok())
+                            fmt::print(stderr, "weir: {}\n", message_of(health.status()));
+                          std::exit(health.value_or(kUnknown));
+                        };
+                      });
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,62 @@
+import { byId } from "./dom.js";
+
+const COLOURS = ["#2b7de9", "#e8710a", "#1e9e62", "#c2419b", "#8a63d2", "#0fa3b1"];
+export const LINES_MAX = COLOURS.length;
+
+/**
+ * A time chart in UTC that fills the width of its element.
+ * @param {string} id
+ * @param {{labels: string[], height: number, format?: (value: number) => string, joinGaps?: boolean,
+ *          onZoom?: (from_s: number, to_s: number) => void}} look
+ */
+export function timeChart(id, { labels, height, format, joinGaps, onZoom }) {
+  const parent = byId(id);
+  const style = getComputedStyle(parent);
+  const line = { stroke: () => style.getPropertyValue("--line"), width: 1 };
+  const axis = { stroke: () => style.getPropertyValue("--dim"), grid: line, ticks: line };
+  const clock = (/** @type {number} */ seconds) => new Date(seconds * 1000).toISOString();
+  const chart = new uPlot(
+    {
+      width: parent.clientWidth,
+      height,
+      legend: { show: Boolean(onZoom) },
+      cursor: { drag: { x: Boolean(onZoom), setScale: false } },
+      scales: format ? { y: { range: (_chart, _low, high) => [0, 1.1 * (high || 1)] } } : {},
+      axes: [
+        {
+          ...axis,
+          space: 90,
+          values: (_chart, ticks, _axis, _space, step) =>
+            ticks.map((tick) =>
+              step >= 86400 ? clock(tick).slice(0, 10) : clock(tick).slice(11, step < 1 ? 23 : 19),
+            ),
+        },
+        { ...axis, size: 72, ...(format && { values: (_chart, ticks) => ticks.map(format) }) },
+      ],
+      series: [
+        { label: "UTC", value: (_chart, seconds) => (seconds === null ? "--" : clock(seconds)) },
+        ...labels.map((label, index) => ({
+          label,
+          stroke: COLOURS[index],
+          width: 1.5,
+          spanGaps: joinGaps,
+        })),
+      ],
+      tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "UTC"),
+      hooks: {
+        setSelect: [
+          (self) => {
+            const { left, width } = self.select;
+            if (width > 0) onZoom?.(self.posToVal(left, "x"), self.posToVal(left + width, "x"));
+          },
+        ],
+        destroy: [() => resizing.disconnect()],
+      },
+    },
+    [[]],
+    parent,
+  );
+  const resizing = new ResizeObserver(() => chart.setSize({ width: parent.clientWidth, height }));
+  resizing.observe(parent);
+  return chart;
+}

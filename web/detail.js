@@ -1,0 +1,143 @@
+// Why one chain is as it is, and what to do next.
+
+import { timeChart } from "./chart.js";
+import { bar, el, fill } from "./dom.js";
+import { bytes, count, duration, moment, percent } from "./format.js";
+import { alarmCard, lossAgainstBudget, plantSummary, statePill } from "./health.js";
+
+/** @type {ReturnType<typeof timeChart>|undefined} */
+let lagChart;
+
+/** @param {Record<string, import('./dom.js').Child>} values */
+function facts(values) {
+  return el(
+    "dl.facts",
+    ...Object.entries(values).map(([name, value]) => el("div", el("dt", name), el("dd", value))),
+  );
+}
+
+/** @param {Chain} chain */
+function gapTimeline({ gap_details: gaps, newest }) {
+  if (gaps.length === 0) return [];
+  const margin = Math.ceil((newest - gaps[0].first + 1) / 8);
+  /** @type {Array<[string, number]>} */
+  const stretches = [["good", margin]];
+  gaps.forEach((gap, index) => {
+    stretches.push([gap.being_sent ? "warn" : "bad", gap.last - gap.first + 1]);
+    stretches.push(["", (gaps[index + 1]?.first ?? newest + 1) - gap.last - 1]);
+  });
+  return [
+    el("h3", "Gaps"),
+    bar(stretches),
+    el(
+      "div.ends",
+      el("span", "visible to queries"),
+      el("span", `held, up to position ${count(newest)}`),
+    ),
+    ...gaps
+      .slice(0, 4)
+      .map((gap) =>
+        el(
+          "p",
+          `${moment(gap.from)} to ${moment(gap.to)} `,
+          el("span.dim", `positions ${count(gap.first)} to ${count(gap.last)}, `),
+          gap.being_sent
+            ? el("span.toned.warn", "being sent again")
+            : el("span.toned.bad", "no longer sent"),
+        ),
+      ),
+  ];
+}
+
+/** @param {Chain} chain */
+function catchUp({ catch_up: up, state }) {
+  if (!up || state !== "repairing") return [];
+  return [
+    el("h3", "Catching up"),
+    bar([
+      ["good", up.progress],
+      ["", 1 - up.progress],
+    ]),
+    el(
+      "p",
+      `${percent(up.progress)} done; missing: ${duration(up.missing_s)}; time left: ${duration(up.left_s)}`,
+    ),
+  ];
+}
+
+/** @param {Chain} chain */
+function linkFacts(chain) {
+  const { link, budget } = chain;
+  return facts({
+    "Loss / budget": lossAgainstBudget(chain),
+    "Files lost": `${count(link.files_lost)} of ${count(link.files + link.files_lost)}`,
+    "Spans rebuilt": count(link.spans_rebuilt),
+    Use: `${+link.mbit.toPrecision(3)} Mbit/s (${percent(link.share)})`,
+    "Heals an outage of": budget
+      ? `${duration(budget.outage_s)} in ${duration(budget.catch_up_s)}`
+      : "unknown",
+  });
+}
+
+/** @param {Chain} chain */
+function plantFacts(chain) {
+  const { plant, clock_offset_s: offset } = chain;
+  if (!plant) return el("p.dim", "Nothing has been heard from this plant.");
+  return facts({
+    Nodes: plantSummary(chain),
+    Sender: `${plant.sender}, version ${plant.version}`,
+    "Disk free": bytes(plant.disk_free_bytes),
+    "Refused writes": count(plant.refused_writes),
+    Unsent: bytes(plant.unsent_bytes),
+    Clock:
+      offset === null
+        ? "unknown"
+        : `${duration(Math.abs(offset))} ${offset < 0 ? "ahead" : "behind"}`,
+  });
+}
+
+/**
+ * @param {Chain} chain
+ * @param {string} now the office's time
+ */
+export function showDetail(chain, now) {
+  fill("detail-top", [
+    el("h2", `${chain.source} `, statePill(chain)),
+    ...chain.alarms.map(alarmCard),
+    el(
+      "p",
+      `Complete through ${moment(chain.complete_through)}. `,
+      chain.lag_unknown
+        ? `Lag is unknown: ${chain.lag_unknown}`
+        : `Lag is ${duration(chain.lag_s)}.`,
+    ),
+    ...chain.breaks.map((split) =>
+      el(
+        "p.toned.warn",
+        `New lineage since ${moment(split.time)}, by ${split.actor}: ${split.reason}`,
+      ),
+    ),
+    ...gapTimeline(chain),
+    ...catchUp(chain),
+  ]);
+
+  const { step_s: step, lag_s: lags } = chain.history;
+  const times = lags.map((_, index) => Date.parse(now) / 1000 - (lags.length - 1 - index) * step);
+  lagChart ??= timeChart("lag-chart", { labels: ["lag"], height: 150, format: duration });
+  lagChart.setData([times, lags]);
+
+  fill("detail-bottom", [
+    el("h3", "Link"),
+    linkFacts(chain),
+    el("h3", "Plant, as last heard"),
+    plantFacts(chain),
+    el("h3", `Replicas, ${bytes(chain.stored_bytes)} each`),
+    el(
+      "p",
+      ...chain.replica_details.flatMap(({ node, state }) => [
+        el(`span.pill.${state === "open" ? "good" : "bad"}`, `${node} ${state}`),
+        " ",
+      ]),
+    ),
+  ]);
+}

@@ -1,0 +1,29 @@
+/** @param {number|null|undefined} seconds */
+export function duration(seconds) {
+  if (seconds === null || seconds === undefined) return "unknown";
+  if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
+  if (seconds < 120) return `${+seconds.toFixed(1)} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  return `${+(seconds / 3600).toFixed(1)} h`;
+}
+
+/** @param {number|null} share */
+export function percent(share) {
+  return share === null ? "?" : `${+(share * 100).toPrecision(2)}%`;
+}
+
+/** @param {number} count */
+export function bytes(count) {
+  const power = Math.min(4, Math.floor(Math.log10(Math.max(count, 1)) / 3));
+  return `${+(count / 1000 ** power).toPrecision(3)} ${["B", "kB", "MB", "GB", "TB"][power]}`;
+}
+
+/** @param {string|null|undefined} time RFC 3339 in UTC */
+export function moment(time) {
+  return time ? `${time.slice(0, 19).replace("T", " ")} UTC` : "unknown";
+}
+
+/** @param {number} number */
+export function count(number) {
+  return number.toLocaleString("en");
+}

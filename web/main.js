@@ -1,0 +1,72 @@
+// Signing in, choosing the view, and polling the node.
+
+import "./query.js";
+
+import { hasToken, Refusal, setToken, status } from "./api.js";
+import { byId } from "./dom.js";
+import { moment } from "./format.js";
+import { showOverview } from "./overview.js";
+import { search } from "./sensors.js";
+
+let lastHeard = "";
+
+function showView() {
+  // A link may carry the token after the "#", which a browser never sends.
+  if (location.hash.startsWith("#token=")) {
+    setToken(location.hash.slice("#token=".length));
+    history.replaceState(null, "", "#chains");
+  }
+  const view = !hasToken() ? "sign-in" : location.hash === "#data" ? "data" : "chains";
+  for (const id of ["sign-in", "chains", "data"]) byId(id).hidden = id !== view;
+  for (const link of document.querySelectorAll("a"))
+    link.ariaCurrent = String(link.hash === `#${view}`);
+  byId("sign-out").hidden = !hasToken();
+  if (view === "data") search();
+}
+
+/** @param {string} why */
+function signOut(why) {
+  setToken("");
+  byId("sign-in-problem").textContent = why;
+  showView();
+}
+
+/** @param {string} problem empty if the node answered */
+function showReachability(problem) {
+  byId("unreachable").hidden = !problem;
+  byId("unreachable").textContent = problem;
+  byId("chains").classList.toggle("stale", Boolean(problem));
+  if (problem) document.title = "(no answer) Weir";
+}
+
+async function poll() {
+  if (!hasToken()) return;
+  try {
+    const now = await status();
+    lastHeard = now.time;
+    byId("whoami").textContent = `${now.node} · version ${now.version} · ${moment(now.time)}`;
+    showOverview(now);
+    showReachability("");
+  } catch (error) {
+    if (error instanceof Refusal && [401, 403].includes(error.status)) {
+      return signOut("That token is unknown, revoked, or lacks the read role.");
+    }
+    showReachability(`This node does not answer; open another. Last heard: ${moment(lastHeard)}.`);
+    if (!(error instanceof Refusal)) console.warn(error);
+  }
+}
+
+byId("sign-in").onsubmit = (event) => {
+  event.preventDefault();
+  setToken(byId("token").value.trim());
+  byId("token").value = "";
+  showView();
+};
+byId("sign-out").onclick = () => signOut("");
+window.onhashchange = showView;
+
+showView();
+for (;;) {
+  await poll();
+  await new Promise((wake) => setTimeout(wake, hasToken() ? 1000 : 100));
+}

@@ -1,0 +1,123 @@
+// Which chains are sick, at a glance.
+
+import { showDetail } from "./detail.js";
+import { bar, byId, el, fill } from "./dom.js";
+import { duration } from "./format.js";
+import {
+  alarmCard,
+  lossAgainstBudget,
+  plantSummary,
+  statePill,
+  STATES,
+  toneOf,
+  toneOfState,
+} from "./health.js";
+
+/** @type {Status|undefined} */
+let latest;
+/** Until the user picks one, the sickest chain is shown. */
+let picked = "";
+
+/** @param {Chain[]} chains */
+function sickestFirst(chains) {
+  const rank = (/** @type {Chain} */ chain) =>
+    STATES.indexOf(chain.state) - (chain.alarms.length > 0 ? 0.5 : 0);
+  return [...chains].sort((a, b) => rank(a) - rank(b));
+}
+
+/** @param {Status} status */
+function showHeadline({ chains, alarms }) {
+  const sick = sickestFirst(chains).filter((chain) => toneOf(chain) !== "good");
+  const named = sick
+    .slice(0, 4)
+    .map(
+      (chain) => `${chain.source} ${chain.state === "live" ? chain.alarms[0].code : chain.state}`,
+    );
+  const parts = [
+    sick.length === 0
+      ? `All ${chains.length} chains are live`
+      : `${sick.length} of ${chains.length} chains: ${named.join(", ")}${sick.length > named.length ? ", …" : ""}`,
+  ];
+  if (alarms.length > 0) parts.push(`${alarms.length} office alarm${alarms.length > 1 ? "s" : ""}`);
+  const tone = sick.length > 0 ? toneOf(sick[0]) : alarms.length > 0 ? "warn" : "good";
+  byId("headline").className = `banner ${tone}`;
+  byId("headline").textContent = parts.join(" · ");
+  document.title = tone === "good" ? "Weir" : `(${sick.length + alarms.length}) Weir`;
+}
+
+/** @param {string[]} states */
+function historyBar(states) {
+  /** @type {Array<[string, number]>} */
+  const runs = [];
+  for (const tone of states.map(toneOfState)) {
+    if (runs.at(-1)?.[0] !== tone) runs.push([tone, 0]);
+    runs[runs.length - 1][1] += 1;
+  }
+  return bar(runs);
+}
+
+/**
+ * @param {HTMLElement} element
+ * @param {Chain} chain
+ */
+function picking(element, chain) {
+  element.dataset.source = chain.source;
+  return element;
+}
+
+/**
+ * @param {Chain} chain
+ * @param {boolean} selected
+ */
+function chainRow(chain, selected) {
+  const lag = el("span", duration(chain.lag_s));
+  const cells = [
+    el("strong", chain.source),
+    statePill(chain),
+    lag,
+    historyBar(chain.history.state),
+    lossAgainstBudget(chain),
+    plantSummary(chain),
+  ];
+  const row = el("tr", ...cells.map((cell) => el("td", cell)));
+  row.ariaSelected = String(selected);
+  return picking(row, chain);
+}
+
+/** @param {Status} status */
+export function showOverview(status) {
+  latest = status;
+  const chains = sickestFirst(status.chains);
+  const shown = chains.find((chain) => chain.source === picked) ?? chains[0];
+  showHeadline(status);
+  fill("office-alarms", status.alarms.map(alarmCard));
+  fill(
+    "tiles",
+    status.chains.map((chain) => picking(el(`button.tile.${toneOf(chain)}`, chain.source), chain)),
+  );
+  fill("nodes", [
+    el("span.dim", "Office"),
+    ...status.nodes.map((node) => {
+      const remark = !node.up ? " down" : node.state === "active" ? "" : ` ${node.state}`;
+      return el(`span.tile.${node.up ? "good" : "bad"}`, node.name + remark);
+    }),
+  ]);
+  fill(
+    "chain-rows",
+    chains.map((chain) => chainRow(chain, chain === shown)),
+  );
+  byId("detail").hidden = !shown;
+  if (shown) showDetail(shown, status.time);
+}
+
+// Rows are redrawn every second, which could swallow a click between press and release.
+for (const type of ["pointerdown", "click"]) {
+  byId("chains").addEventListener(type, (event) => {
+    const source = /** @type {HTMLElement} */ (event.target)
+      .closest("[data-source]")
+      ?.getAttribute("data-source");
+    if (!source || !latest) return;
+    picked = source;
+    showOverview(latest);
+  });
+}

@@ -1,0 +1,65 @@
+// GET /status at the office, as docs/status.md describes it.
+
+interface Alarm {
+  code: string;
+  message: string;
+  action: string;
+  resend_code?: string;
+  resend_until?: string | null;
+}
+
+interface Gap {
+  first: number;
+  last: number;
+  from: string | null;
+  to: string | null;
+  being_sent: boolean;
+}
+
+interface Chain {
+  source: string;
+  state: string;
+  lag_s: number | null;
+  lag_unknown: string | null;
+  clock_offset_s: number | null;
+  applied: number;
+  newest: number;
+  complete_through: string | null;
+  gap_details: Gap[];
+  catch_up: { missing_s: number | null; progress: number; left_s: number | null } | null;
+  alarms: Alarm[];
+  link: {
+    files: number;
+    files_lost: number;
+    spans_rebuilt: number;
+    loss: number | null;
+    mbit: number;
+    share: number | null;
+  };
+  budget: { loss: number; outage_s: number; catch_up_s: number } | null;
+  plant: {
+    version: string;
+    sender: string;
+    nodes: number;
+    nodes_down: number;
+    quorum: boolean;
+    disk_free_bytes: number;
+    refused_writes: number;
+    unsent_bytes: number;
+  } | null;
+  breaks: { time: string; actor: string; reason: string }[];
+  replica_details: { node: string; state: string }[];
+  stored_bytes: number;
+  history: { step_s: number; lag_s: (number | null)[]; state: string[] };
+}
+
+interface Status {
+  node: string;
+  version: string;
+  time: string;
+  alarms: Alarm[];
+  nodes: { name: string; up: boolean; state: string }[];
+  chains: Chain[];
+}
+
+declare const uPlot: typeof import("../.deps/uplot/dist/uPlot");
