@@ -1,7 +1,7 @@
 JOBS ?= $(shell nproc)
 PYTHON = /usr/bin/python3
 
-.PHONY: build demo test lint format sanitize clean
+.PHONY: build demo package test lint format sanitize clean
 
 build:
 	@tools/install build
@@ -11,8 +11,12 @@ build:
 demo: build
 	build/release/weir demo --dir demo --substations 2 --rate 5000 --drop 0.002
 
+package: build
+	@tools/install package
+	tools/package build/release/weir dist
+
 test:
-	@tools/install build test
+	@tools/install build test package
 	@cmake --preset release >/dev/null
 	@cmake --build build/release -j $(JOBS)
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure

@@ -80,16 +80,11 @@ std::string Display::table(const std::vector<uint64_t>& samples) {
     boost::json::object& chain = by_source[substation.name];
     boost::json::object relay =
         get_json(client_, substation.relay.http + "/stats").value_or(boost::json::object());
-    // Only the relay knows what it lost. An office that is current has made good all that had been
-    // lost by the last table, a second ago or more.
-    const uint64_t lost = count_at(relay, "files_lost");
-    const bool current = text_at(chain, "state") == "live" && chain["lag_s"].is_number() &&
-                         chain["lag_s"].to_number<double>() < 1;
-    if (current) rebuilt_[substation.name] = lost_[substation.name];
-    lost_[substation.name] = lost;
+    boost::json::object link =
+        chain["link"].is_object() ? chain["link"].get_object() : boost::json::object();
     text += fmt::format(kRow, substation.name, text_at(chain, "state"), lag_of(chain), samples[i],
-                        count_at(relay, "files_in"), lost, rebuilt_[substation.name],
-                        first_alarm(chain));
+                        count_at(relay, "files_in"), count_at(relay, "files_lost"),
+                        count_at(link, "spans_rebuilt"), first_alarm(chain));
   }
   return text;
 }

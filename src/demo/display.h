@@ -27,8 +27,6 @@ class Display {
 
   const DemoLayout& layout_;
   HttpClient client_;
-  std::map<std::string, uint64_t> lost_;
-  std::map<std::string, uint64_t> rebuilt_;
 };
 
 }  // namespace weir

@@ -11,6 +11,7 @@ with Cluster(folder, substations=2, settings={"budget.outage": "20s"}) as cluste
 from harness.cluster import Cluster, Substation
 from harness.load import Load
 from harness.node import Connection, Node, Response
+from harness.probe import Probe
 from harness.program import BINARY, ROOT, SHARED_DATA, wait_until, weir
 from harness.site import free_hosts, site_nodes
 
@@ -22,6 +23,7 @@ __all__ = [
     "Connection",
     "Load",
     "Node",
+    "Probe",
     "Response",
     "Substation",
     "free_hosts",
