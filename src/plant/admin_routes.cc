@@ -2,21 +2,13 @@
 #include "base/version.h"
 #include "link/export.h"
 #include "net/address.h"
+#include "node/alarm_watch.h"
 #include "plant/routes.h"
 
 namespace weir {
 namespace {
 
 namespace json = boost::json;
-
-json::array alarms_json(const std::vector<Alarm>& alarms) {
-  json::array list;
-  for (const Alarm& alarm : alarms) {
-    list.emplace_back(
-        json::object{{"code", alarm.code}, {"message", alarm.message}, {"action", alarm.action}});
-  }
-  return list;
-}
 
 json::object range_json(const Range& range) {
   return {{"first", range.after.value + 1}, {"last", range.last.value}};

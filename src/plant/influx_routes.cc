@@ -102,7 +102,8 @@ HttpResponse health(Runtime& runtime, Plant& plant) {
 }
 
 HttpResponse query(const Catalog& catalog, const HttpRequest& request) {
-  const std::string text = request.parameter("q");
+  std::string text = request.parameter("q");
+  if (text.empty()) text = parse_form(request.body)["q"];
   const Result<boost::json::value> answer = answer_influx_query(text, catalog);
   return as_influx(answer.ok() ? json_response(*answer) : error_response(answer.status()));
 }
