@@ -1,0 +1,52 @@
+// What earlier releases wrote must stay readable.
+#include <gtest/gtest.h>
+
+#include "base/hash.h"
+#include "plant/entry.h"
+#include "plant/registers.h"
+#include "plant/write_request.h"
+
+namespace weir {
+namespace {
+
+std::string golden(const std::string& name) {
+  return read_file(posix_file_system(), WEIR_GOLDEN + name).value();
+}
+
+TEST(PlantFormat, TheDocumentedBatchIsWrittenAndRead) {
+  Catalog catalog;
+  for (const char* field : {"a", "b", "c", "v"}) catalog.add({"d", "m,a=1", field});
+  Spellings spellings;
+  const ParsedWrite parsed = *parse_write(R"(m,a=1 v=0.5,q="ok" 100)", {"d"}, catalog, spellings);
+  const std::string entry = golden("plant-samples-1.bin");
+  EXPECT_EQ(to_hex(*encode_entry(parsed.batch)), to_hex(entry));
+
+  SeriesId series_count = 4;
+  Rows rows;
+  const Samples samples = std::get<Samples>(*decode_entry(entry));
+  ASSERT_EQ(apply_batch(samples.batch, catalog, series_count, rows), ok());
+  EXPECT_EQ(rows.series, (std::vector<SeriesId>{3, 4}));
+  EXPECT_EQ(rows.time_ns, (std::vector<int64_t>{100, 100}));
+  EXPECT_EQ(rows.texts.at(rows.bits[1]), "ok");
+}
+
+TEST(PlantFormat, AnActOfVersion1Opens) {
+  const Act act = std::get<Act>(*decode_entry(golden("plant-act-1.bin")));
+  EXPECT_EQ(act.actor + act.action + act.detail, "anndeletex");
+  EXPECT_EQ(act.deletion, (Deletion{{0}, {3, 4}, -1, 100}));
+  EXPECT_EQ(act.note->name + act.note->value, "nv");
+}
+
+TEST(PlantFormat, ACheckpointOfVersion1OpensAndNoDamagedOneDoes) {
+  const std::string bytes = golden("plant-checkpoint-1.bin");
+  const Checkpoint expected{{{9}, 77}, {{12}, {{"link", {{11}, "cursors"}}}}};
+  EXPECT_EQ(*decode_checkpoint(bytes), expected);
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string damaged = bytes;
+    damaged[i] ^= 1;
+    EXPECT_TRUE(absl::IsDataLoss(decode_checkpoint(damaged).status()));
+  }
+}
+
+}  // namespace
+}  // namespace weir
