@@ -66,6 +66,9 @@ def main() -> int:
         tree = Path(scratch) / "weir"
         shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("build", ".git", "dist"))
         subprocess.run(["cmake", "--preset", "release"], cwd=tree, check=True, capture_output=True)
+        for name in [arguments.only] if arguments.only else PROGRAMS:
+            if count_failures(tree, name, arguments.seeds, arguments.jobs) > 0:
+                sys.exit(f"some {name} seeds fail with no bug planted")
         for bug in bugs:
             simulations = [name for name in bug["simulations"] if arguments.only in (None, name)]
             if simulations and (not arguments.names or bug["name"] in arguments.names):
