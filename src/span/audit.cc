@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <array>
 
-#include "base/hash.h"
 
 namespace weir::codec {
 namespace {
@@ -52,6 +51,10 @@ Status audit_names(const SpanHeader& header, const std::vector<NamedSeries>& nam
   return ok();
 }
 
+[[gnu::flatten]] uint64_t hash_of(const std::array<uint64_t, 4>& record, uint64_t seed) {
+  return XXH3_64bits_withSeed(record.data(), sizeof record, seed);
+}
+
 }  // namespace
 
 Status as_corrupt(const Status& status) {
@@ -80,7 +83,7 @@ Status audit_sections(const SpanHeader& header, const Sections& sections,
   return audit_names(header, sections.names, used);
 }
 
-[[gnu::flatten]] Status RowAudit::add(Slice slice) {
+Status RowAudit::add(Slice slice) {
   const auto series = slice.of(slice.rows.series);
   const auto times_ns = slice.of(slice.rows.time_ns);
   const auto types = slice.of(slice.rows.type);
@@ -108,14 +111,14 @@ Status audit_sections(const SpanHeader& header, const Sections& sections,
 
     uint64_t value = bits[i];
     if (types[i] == ValueType::string) {
-      value = checksum(slice.rows.texts[value]);
+      value = XXH3_64bits(slice.rows.texts[value].data(), slice.rows.texts[value].size());
     } else if (types[i] == ValueType::boolean && value > 1) {
       return invalid("a boolean of series {} is neither 0 nor 1", row.series);
     }
     const std::array<uint64_t, 4> record = {series[i] | static_cast<uint64_t>(types[i]) << 32,
                                             static_cast<uint64_t>(row.time_ns), value,
                                             table[row.tick].position.value};
-    sum += XXH3_64bits_withSeed(record.data(), sizeof record, row.rewrites);
+    sum += hash_of(record, row.rewrites);
   }
   used_series_.resize(used_count);
   last_ = last;

@@ -11,9 +11,9 @@ namespace weir::codec {
 namespace {
 
 // A round aims at this many rows, which with their sorted copy stay in the processor's cache.
-constexpr size_t kRoundRows = 32'768;
+constexpr size_t kRoundRows = 16384;
 // But it must take enough from an input to be worth the visit.
-constexpr size_t kQuotaMin = 128;
+constexpr size_t kQuotaMin = 48;
 constexpr size_t kQuotaMax = 4096;
 
 template <class T>
