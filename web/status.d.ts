@@ -61,5 +61,3 @@ interface Status {
   nodes: { name: string; up: boolean; state: string }[];
   chains: Chain[];
 }
-
-declare const uPlot: typeof import("../.deps/uplot/dist/uPlot");
