@@ -14,6 +14,7 @@ import tempfile
 import tomllib
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 ROOT = Path(__file__).resolve().parent.parent
 PROGRAMS = {"log": "consensus_test", "system": "weir_sim"}
@@ -39,7 +40,7 @@ def count_failures(tree: Path, simulation: str, seeds: int, jobs: int) -> int:
         return list(passed).count(False)
 
 
-def try_bug(tree: Path, bug: dict, simulations: list[str], seeds: int, jobs: int) -> bool:
+def try_bug(tree: Path, bug: dict[str, Any], simulations: list[str], seeds: int, jobs: int) -> bool:
     path = tree / bug["file"]
     original = path.read_text()
     if original.count(bug["old"]) != 1:
