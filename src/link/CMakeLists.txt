@@ -1,1 +1,2 @@
-weir_module(link weir_store weir_span weir_base PkgConfig::isal PkgConfig::sodium CURL::libcurl)
+weir_module(link weir_store weir_span weir_node weir_net weir_base PkgConfig::isal PkgConfig::sodium
+  CURL::libcurl)

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "link/keys.h"
+#include "link/manifest.h"
 #include "store/store.h"
 
 namespace weir {
@@ -22,8 +23,8 @@ class Export {
   Export() = default;
 
   std::vector<SigningKey> keys_;
-  std::vector<Epoch> epochs_;
-  Boundary head_;
+  std::string source_;
+  Manifest manifest_;
   std::vector<SpanPtr> spans_;
 };
 

@@ -67,6 +67,7 @@ class Reassembler {
   std::string lane_;
   std::map<SpanLabel, PartialPtr> partials_;  // nearest first
   uint64_t files_made_ = 0;
+  size_t spools_ = 0;
   bool assembling_ = false;
   ReassemblerStats stats_;
   Lifetime lifetime_;

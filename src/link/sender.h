@@ -86,8 +86,8 @@ class Sender {
   void follow();
 
   // Sends the spans that a telephone code (resend_code.h) names, at spare link rate, and goes on
-  // after a failover. `refused` unless leading, `invalid` for a mistyped code or another chain's,
-  // `not_found` if the plant no longer has the start of the range.
+  // after a failover. Returns the part that the plant has. `refused` unless leading; `invalid` for
+  // a mistyped code or another chain's; `not_found` if nothing is left of the range.
   Result<Range> resend(std::string_view code);
 
   bool outbox_writable() const;

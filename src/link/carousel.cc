@@ -1,0 +1,89 @@
+#include "link/carousel.h"
+
+#include "base/wire.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kFlyingSpansMax = 256;
+
+}  // namespace
+
+void Carousel::set_window(Range window) {
+  window_ = window;
+  std::erase_if(flights_, [&](const Flight& flight) {
+    if (flight.span->shape().range.last > window.after) return false;
+    land(flight);
+    return true;
+  });
+}
+
+void Carousel::earn(Duration elapsed) {
+  // What a slow disk or a busy outbox has held back is made up for, so that the turn holds.
+  credit_.earn(bytes_per_s_, elapsed, std::max(plan_.spread / 4, 2 * plan_.tick));
+}
+
+std::optional<ShardOrder> Carousel::next() {
+  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 2;
+  while (static_cast<double>(bytes_to_go_) < reach_bytes && admit()) {
+  }
+  if (flights_.empty()) {
+    credit_ = {};
+    return std::nullopt;
+  }
+  Flight flight = std::move(flights_.front());
+  flights_.pop_front();
+  const ShardOrder order{flight.span, flight.stripe, flight.next_shard};
+  credit_.spend(order.cost_bytes());
+  bytes_to_go_ -= order.cost_bytes();
+  flight.next_shard = (flight.next_shard + 1) % flight.span->shards_per_stripe();
+  if (--flight.shards_left > 0) {
+    flights_.push_back(std::move(flight));
+  } else {
+    land(flight);
+  }
+  return order;
+}
+
+SpanPtr Carousel::upcoming() const {
+  const std::vector<SpanPtr> spans = store_.spans_after(std::max(cursor_, window_.after), 1);
+  if (spans.empty()) return nullptr;
+  const SpanHeader& header = spans.front()->header();
+  const bool inside = header.kind == SpanKind::sealed && header.last.position <= window_.last;
+  return inside ? spans.front() : nullptr;
+}
+
+bool Carousel::admit() {
+  if (flying_.size() >= kFlyingSpansMax) return false;
+  SpanPtr span = upcoming();
+  if (!span && turns_ == Turns::endless) {
+    const Position end = std::exchange(cursor_, {});
+    span = upcoming();
+    cursor_ = end;
+  }
+  if (!span) return false;
+  const Range range = range_of(span->header());
+  if (std::ranges::find(flying_, range, &Flying::range) != flying_.end()) return false;
+
+  const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
+  const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
+  bytes_to_go_ += plan_.coded_bytes(span->size_bytes());
+  const auto cut_span = std::make_shared<CutSpan>(std::move(span), shard_bytes_max,
+                                                  plan_.parity_shards[shape.data_shards]);
+  for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
+    // Stripes begin at different shards, so that few at a time have their parity in memory.
+    const uint32_t first = checksum(wire::encode(range), stripe) % shape.data_shards;
+    flights_.push_back({cut_span, stripe, first, cut_span->shards_per_stripe()});
+  }
+  flying_.push_back({range, shape.stripes()});
+  cursor_ = range.last;
+  return true;
+}
+
+void Carousel::land(const Flight& flight) {
+  bytes_to_go_ -= flight.shards_left * ShardOrder{flight.span}.cost_bytes();
+  const auto span = std::ranges::find(flying_, flight.span->shape().range, &Flying::range);
+  if (--span->stripes == 0) flying_.erase(span);
+}
+
+}  // namespace weir

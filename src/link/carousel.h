@@ -1,0 +1,68 @@
+// Sends the sealed spans of a window at a steady rate, oldest first, over and over or just once.
+//
+// Many stripes are in flight, and take turns to send one shard, which puts the shards of each many
+// files apart. A span joins whenever the bytes still to go fall below half a spread's worth. So
+// the stripes are at all stages at once, and each shard comes round exactly one turn later.
+#pragma once
+
+#include <deque>
+
+#include "link/credit.h"
+#include "link/cut_span.h"
+#include "link/plan.h"
+#include "store/store.h"
+
+namespace weir {
+
+class Carousel {
+ public:
+  enum class Turns : uint8_t { one, endless };
+
+  // Begins with the span that follows `cursor`.
+  Carousel(const Store& store, const Plan& plan, Turns turns, Position cursor = {})
+      : store_(store), plan_(plan), turns_(turns), cursor_(cursor) {}
+
+  // The spans that end in `window`. Those that it has left behind are abandoned in mid-flight.
+  void set_window(Range window);
+  void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
+  void earn(Duration elapsed);
+
+  // How far it is behind its rate, in seconds; not positive if it may not send.
+  double owed_s() const { return bytes_per_s_ > 0 ? credit_.bytes() / bytes_per_s_ : 0; }
+  // Empty if there is nothing to send, which forfeits the credit.
+  std::optional<ShardOrder> next();
+
+  // Where another node would go on: before the span that has been in flight longest.
+  Position resume_after() const { return flying_.empty() ? cursor_ : flying_.front().range.after; }
+  // Of one turn: whether all has left.
+  bool finished() const { return flights_.empty() && !upcoming(); }
+
+ private:
+  struct Flight {
+    std::shared_ptr<CutSpan> span;
+    uint32_t stripe = 0;
+    uint32_t next_shard = 0;
+    uint32_t shards_left = 0;
+  };
+  struct Flying {
+    Range range;
+    uint64_t stripes = 0;
+  };
+
+  SpanPtr upcoming() const;
+  bool admit();
+  void land(const Flight& flight);
+
+  const Store& store_;
+  const Plan& plan_;
+  Turns turns_;
+  Position cursor_;
+  Range window_;
+  double bytes_per_s_ = 0;
+  Credit credit_;
+  std::deque<Flight> flights_;
+  std::deque<Flying> flying_;  // in order of admission
+  uint64_t bytes_to_go_ = 0;
+};
+
+}  // namespace weir

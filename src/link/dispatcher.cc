@@ -1,0 +1,162 @@
+#include "link/dispatcher.h"
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kLane = "outbox";
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kCheckInterval = 2s;
+constexpr Duration kProbeAfter = 2s;
+constexpr Duration kReliefAfter = 2s;
+// A small test write may succeed where files fail, so a failure is remembered for this long.
+constexpr Duration kBrokenMemory = 30s;
+constexpr Duration kStallAlarmAfter = 30s;
+
+// Fresh, short and plain. Names sort by age only for the sake of diodes that go by name.
+std::string file_name(const Manifest& manifest, uint64_t random) {
+  return fmt::format("{:011x}-{:010x}{}", manifest.log_time / 1ms, random >> 24, kDiodeFileSuffix);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
+                       const SenderOptions& options)
+    : runtime_(runtime),
+      plan_(plan),
+      outbox_(options.outbox),
+      source_(std::move(source)),
+      keys_(options.keys),
+      gauge_(plan, options.outbox_bytes_max, options.remove_after),
+      retry_at_(runtime.now()),
+      check_at_(runtime.now()) {}
+
+void Dispatcher::survey() {
+  if (surveying_ || runtime_.now() < retry_at_) return;
+  surveying_ = true;
+  runtime_.offload(
+      kLane, [outbox = outbox_] { return outbox->waiting(); },
+      lifetime_.guard([this](const Result<std::vector<std::string>>& waiting) {
+        surveying_ = false;
+        if (!waiting.ok()) return failed(waiting.status());
+        for (std::string& name : gauge_.observe(*waiting, runtime_.now())) {
+          // One that stays shows up in the next listing, and gets its turn again.
+          runtime_.on_lane(kLane, [outbox = outbox_, name = std::move(name)] {
+            outbox->remove(name).IgnoreError();
+          });
+        }
+        if (!gauge_.full()) {
+          full_since_.reset();
+          probed_ = false;
+        } else if (!full_since_) {
+          full_since_ = runtime_.now();
+        }
+      }));
+}
+
+void Dispatcher::rest() {
+  full_since_.reset();
+  returned_.reset();
+  if (!broken_at_) failing_since_.reset();
+}
+
+void Dispatcher::check() {
+  if (checking_ || runtime_.now() < check_at_) return;
+  checking_ = true;
+  runtime_.offload(
+      kLane, [outbox = outbox_] { return outbox->prepare(); },
+      lifetime_.guard([this](const Status& prepared) {
+        checking_ = false;
+        check_at_ = runtime_.now() + kCheckInterval;
+        if (!prepared.ok()) return failed(prepared);
+        if (broken_at_ && runtime_.now() - *broken_at_ > kBrokenMemory) broken_at_.reset();
+      }));
+}
+
+bool Dispatcher::ready() const {
+  return !writing_since_ && !full_since_ && runtime_.now() >= retry_at_;
+}
+
+bool Dispatcher::flowing() const { return stalled_for() == Duration{}; }
+
+bool Dispatcher::wants_probe() const {
+  return full_since_ && !probed_ && !writing_since_ && runtime_.now() - *full_since_ > kProbeAfter;
+}
+
+bool Dispatcher::wants_relief() const {
+  return failing_since_ && broken_at_ && *broken_at_ - *failing_since_ >= kReliefAfter;
+}
+
+Duration Dispatcher::stalled_for() const {
+  const Duration now = runtime_.now();
+  const Duration slow_write = writing_since_.value_or(now) + gauge_.patience();
+  return now - std::min({now, full_since_.value_or(now), failing_since_.value_or(now), slow_write});
+}
+
+void Dispatcher::send(Draft draft, Task done) {
+  writing_since_ = runtime_.now();
+  probed_ = full_since_.has_value();
+  std::string name = file_name(draft.manifest, runtime_.random());
+  auto shared = std::make_shared<Draft>(std::move(draft));
+  runtime_.offload(
+      kLane,
+      [outbox = outbox_, source = source_, keys = keys_, name, shared]() -> Result<uint64_t> {
+        CutPackets made = cut(shared->live);
+        for (const auto& [span, error] : made.failures) {
+          log::error("a live span cannot be sent: {}", message_of(error));
+        }
+        made.packets.insert(made.packets.end(), shared->sealed.begin(), shared->sealed.end());
+        const std::vector<SharedBytes> pieces = pack(source, shared->manifest, made.packets, keys);
+        WEIR_TRY(outbox->put(name, pieces));
+        uint64_t size = 0;
+        for (const SharedBytes& piece : pieces) size += piece->size();
+        return size;
+      },
+      lifetime_.guard(
+          [this, name, shared, done = std::move(done)](const Result<uint64_t>& size) mutable {
+            sent(std::move(name), size, std::move(*shared));
+            done();
+          }));
+}
+
+void Dispatcher::sent(std::string name, const Result<uint64_t>& size, Draft draft) {
+  const Duration began = *std::exchange(writing_since_, std::nullopt);
+  if (!size.ok()) {
+    ++failed_files_;
+    // Trying an oversized file again would block all that follows it.
+    const bool has_packets = !draft.live.empty() || !draft.sealed.empty();
+    if (has_packets && !absl::IsOutOfRange(size.status())) returned_ = std::move(draft);
+    return failed(size.status());
+  }
+  ++files_;
+  bytes_ += *size;
+  failing_since_.reset();
+  broken_at_.reset();
+  gauge_.wrote(std::move(name), *size, began, runtime_.now());
+}
+
+void Dispatcher::failed(const Status& error) {
+  error_ = error;
+  retry_at_ = runtime_.now() + kRetryInterval;
+  if (!failing_since_) failing_since_ = runtime_.now();
+  const bool diode_is_slow = absl::IsFailedPrecondition(error) || absl::IsOutOfRange(error) ||
+                             (absl::IsResourceExhausted(error) && gauge_.waiting_files() > 0);
+  if (!diode_is_slow) broken_at_ = runtime_.now();
+}
+
+std::optional<Alarm> Dispatcher::alarm() const {
+  if (wants_relief()) {
+    return Alarm{"outbox_unwritable",
+                 fmt::format("cannot write the outbox: {}", message_of(error_)),
+                 "Check the folder or server that link.outbox names."};
+  }
+  if (stalled_for() < kStallAlarmAfter) return std::nullopt;
+  return Alarm{"outbox_stalled",
+               fmt::format("the diode has taken no file for {}{}",
+                           format_duration(std::chrono::floor<std::chrono::seconds>(stalled_for())),
+                           failing_since_ ? ": " + message_of(error_) : ""),
+               "Check the diode. If it never deletes what it has sent, set link.remove_after."};
+}
+
+}  // namespace weir

@@ -1,0 +1,76 @@
+// Turns a budget into what the sender does (docs/link.md). `weir plan` uses the same sums.
+#pragma once
+
+#include <array>
+
+#include "link/budget.h"
+#include "link/loss_model.h"
+#include "link/manifest.h"
+
+namespace weir {
+
+// A live span leaves at once, and again this many files later.
+inline constexpr std::array<uint32_t, 5> kEchoes = {1, 3, 7, 15, 31};
+// The part of the link's capacity that echoes may take when it is short.
+inline constexpr double kEchoShare = 0.25;
+
+// What is younger than `window` is sent once in each `turn`.
+struct Round {
+  Duration window{};
+  Duration turn{};
+};
+
+// The part that does not depend on the data.
+struct Plan {
+  explicit Plan(const Budget& budget);
+
+  Budget budget;
+  Duration tick;
+  Duration replan_interval;
+  uint64_t file_bytes_max;  // packets and their labels
+  uint32_t sealed_shard_bytes_max;
+  uint32_t live_shard_bytes_max;
+
+  Round hiccup;  // live spans
+  Round reboot;  // sealed spans; no window if the outage carousel is about as quick
+  Round outage;  // sealed spans that are too old for `reboot`
+
+  // The shards of a stripe are spread over this long, if their carousel's turn allows.
+  Duration spread;
+  std::array<uint32_t, kDataShardsMax + 1> parity_shards{};  // by the count of data shards
+
+  LossModel losses() const { return {budget.loss, budget.burst}; }
+  // How many files apart the `shards` of a stripe travel.
+  double spacing_files(uint32_t shards) const;
+  // What one sending of a sealed span costs, with parity and labels.
+  uint64_t coded_bytes(uint64_t span_bytes) const;
+
+  // With every turn `stretch` times as long as planned:
+  Duration catch_up(double stretch) const;
+  Duration outage_window(double stretch) const;
+  // The outage carousel leaves younger spans to the reboot carousel.
+  Duration outage_window_start(double stretch) const;
+};
+
+// What there is to send: new live bytes, and the cost of one turn of each carousel.
+struct Demand {
+  double live_bytes_per_s = 0;
+  double hiccup_bytes = 0;
+  double reboot_bytes = 0;
+  double outage_bytes = 0;
+};
+
+// In bytes a second.
+struct Shares {
+  double echo = 0;  // a limit, seldom reached
+  double hiccup = 0;
+  double reboot = 0;
+  double outage = 0;
+  double total = 0;    // of all that is expected to flow, first sendings included
+  double stretch = 1;  // above 1 if the carousels do not fit, and turn that much more slowly
+};
+
+// First sendings come first, then echoes. The carousels slow down alike to fit in what is left.
+Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s);
+
+}  // namespace weir
