@@ -93,11 +93,12 @@ class Snapshot {
   // beyond this snapshot, or has expired.
   Result<SnapshotPtr> as_of(Position position) const;
 
-  std::unique_ptr<Scan> scan(Selection selection, ScanOptions options = {}) const;
-  std::unique_ptr<CorrectionScan> corrections(Selection selection) const;
+  std::unique_ptr<Scan> scan(const Selection& selection, ScanOptions options = {}) const;
+  std::unique_ptr<CorrectionScan> corrections(const Selection& selection) const;
 
   // For each selected series that has any, its latest row in the time range: the value in force at
-  // `to_ns`. By series, with positions. Leaves out rows that lead their write by kClockLeadMax.
+  // `to_ns`. By series, with positions. If `to_ns` is left open, a row that leads its write by more
+  // than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
 
   // In order of position.
@@ -106,6 +107,7 @@ class Snapshot {
   std::vector<ShownBreak> breaks() const;
 
   // For each of `positions` (any order), the last boundary at or before it: a row's write time.
+  // One that has expired comes back with only its position.
   Result<std::vector<Boundary>> boundaries_at(const std::vector<Position>& positions) const;
 
   // An upper bound from the spans' headers, for planning.

@@ -1,0 +1,185 @@
+#include "store/history.h"
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
+  const std::string path = folder + "/" + kBreaksFileName;
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return std::vector<LineageBreak>();
+  WEIR_TRY(bytes.status());
+  Result<std::vector<LineageBreak>> breaks = decode_breaks(*bytes);
+  if (breaks.ok()) return breaks;
+  if (!absl::IsDataLoss(breaks.status())) return at(path, breaks.status());
+  log::warning("{} is damaged, and must come from a peer", path);
+  return std::vector<LineageBreak>();
+}
+
+std::shared_ptr<Shelf> shelf_of(FileSystem& fs, const StoreOptions& options,
+                                const std::vector<LineageBreak>& breaks, size_t era) {
+  const LineageBreak* facts = era == 0 ? nullptr : &breaks[era - 1];
+  return std::make_shared<Shelf>(fs, options.folder + "/" + era_folder_name(era, facts));
+}
+
+// Spans that were held beyond a skipped gap are the new era's first. Safe to repeat.
+Status hand_down(FileSystem& fs, const StoreOptions& options,
+                 const std::vector<LineageBreak>& breaks, size_t era) {
+  const LineageBreak& facts = breaks[era - 1];
+  if (facts.new_after <= facts.old_last) return ok();
+  return shelf_of(fs, options, breaks, era)
+      ->inherit(*shelf_of(fs, options, breaks, era - 1), facts.new_after);
+}
+
+Result<OpenedEra> open_era(FileSystem& fs, const StoreOptions& options,
+                           const std::vector<LineageBreak>& breaks, size_t era) {
+  OpenedEra opened{.shelf = shelf_of(fs, options, breaks, era)};
+  if (options.journal) {
+    opened.journal = std::make_shared<Journal>(fs, opened.shelf->folder() + "/journal");
+  }
+  const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
+  WEIR_ASSIGN(opened.recovered, opened.shelf->recover(opened.journal.get(), partial));
+  return opened;
+}
+
+}  // namespace
+
+std::string era_folder_name(size_t era, const LineageBreak* facts) {
+  if (!facts) return "era-0";
+  return fmt::format("era-{}-{:016x}-{}", era, facts->lineage, facts->new_after);
+}
+
+History::History(Environment environment, StoreOptions options)
+    : context_{environment.runtime, environment.fs, std::move(options)} {
+  context_.changed = [this] { announce_change(); };
+}
+
+Result<std::unique_ptr<History>> History::open(Environment environment, StoreOptions options) {
+  FileSystem& fs = environment.fs;
+  WEIR_TRY(fs.make_folder(options.folder));
+  WEIR_TRY(fs.sync_folder(options.folder));
+  WEIR_ASSIGN(const std::vector<LineageBreak> breaks, read_breaks(fs, options.folder));
+  for (size_t era = 1; era <= breaks.size(); ++era) WEIR_TRY(hand_down(fs, options, breaks, era));
+
+  auto history = std::make_unique<History>(environment, options);
+  for (size_t era = 0; era <= breaks.size(); ++era) {
+    WEIR_ASSIGN(OpenedEra opened, open_era(fs, options, breaks, era));
+    history->begin_era(std::move(opened), era == 0 ? nullptr : &breaks[era - 1]);
+  }
+  return history;
+}
+
+void History::begin_era(OpenedEra opened, const LineageBreak* facts) {
+  if (!facts) {
+    offsets_.push_back(0);
+    keepers_.push_back(std::make_unique<Keeper>(context_, 0, Position{}, std::move(opened)));
+    return;
+  }
+  newest().close(facts->old_last);
+  const Position start = std::max(facts->old_last + offsets_.back() + 1, facts->new_after);
+  offsets_.push_back(start - facts->new_after);
+  breaks_.push_back(*facts);
+  keepers_.push_back(
+      std::make_unique<Keeper>(context_, facts->lineage, facts->new_after, std::move(opened)));
+}
+
+void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
+  if (breaks_before < breaks_.size()) return done(ok());
+  if (breaks_before > breaks_.size() || breaking_) {
+    return done(unavailable("an earlier lineage break is not recorded yet"));
+  }
+  if (facts.old_last < newest().era().origin() || facts.old_last.value >= uint64_t{1} << 56 ||
+      facts.new_after.value >= uint64_t{1} << 56) {
+    return done(
+        invalid("no lineage can end at {} and go on after {}", facts.old_last, facts.new_after));
+  }
+  breaking_ = true;
+  std::vector<LineageBreak> breaks = breaks_;
+  breaks.push_back(facts);
+  context_.runtime.offload(
+      context_.lanes.seal,
+      [&fs = context_.fs, options = context_.options, breaks]() -> Result<OpenedEra> {
+        WEIR_TRY(publish_file(fs, options.folder + "/" + kBreaksFileName, encode_breaks(breaks)));
+        WEIR_TRY(hand_down(fs, options, breaks, breaks.size()));
+        return open_era(fs, options, breaks, breaks.size());
+      },
+      lifetime_.guard([this, facts = std::move(facts),
+                       done = std::move(done)](Result<OpenedEra> opened) mutable {
+        breaking_ = false;
+        if (!opened.ok()) return done(opened.status());
+        begin_era(*std::move(opened), &facts);
+        announce_change();
+        done(ok());
+      }));
+}
+
+void History::announce_change() {
+  snapshot_ = nullptr;
+  if (std::exchange(announcing_, true)) return;
+  context_.runtime.post(lifetime_.guard([this] { announcing_ = false; }));
+  // A task each, since a listener may destroy the store.
+  for (const auto& listener : listeners_) context_.runtime.post(lifetime_.guard(listener));
+}
+
+size_t History::working_era() const {
+  size_t era = 0;
+  while (keepers_[era]->era().complete()) ++era;
+  return era;
+}
+
+Position History::shown(size_t era, Position plant_position) const {
+  return plant_position + offsets_[era];
+}
+
+Position History::position() const {
+  const size_t era = working_era();
+  return shown(era, keepers_[era]->era().applied().position());
+}
+
+EraView History::view_of(size_t era) const {
+  const Era& spans = keepers_[era]->era();
+  EraView view{.offset = offsets_[era],
+               .floor = spans.floor().boundary,
+               .limit = spans.complete() ? *spans.end() : spans.applied().position(),
+               .ids = spans.ids(),
+               .notes = spans.notes()};
+  if (era > 0 && view.floor.position == spans.origin()) {
+    view.floor.wall_ns = breaks_[era - 1].wall_ns;
+  }
+  return view;
+}
+
+SnapshotPtr History::snapshot() const {
+  if (snapshot_) return snapshot_;
+  const size_t working = working_era();
+  auto parts = std::make_shared<SnapshotParts>();
+  uint64_t rewrites = working;
+  for (size_t era = 0; era <= working; ++era) {
+    const Era& spans = keepers_[era]->era();
+    const EraView& view = parts->eras.emplace_back(view_of(era));
+    if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
+    for (Era::Readable& readable : spans.readable_after(Position{})) {
+      if (readable.stored.range().after >= view.limit) break;
+      parts->pieces.push_back({std::move(readable.stored), era});
+    }
+    rewrites += spans.rewrites();
+  }
+  if (!memo_ || rewrites != memo_rewrites_) memo_ = std::make_shared<NewestMemo>();
+  memo_rewrites_ = rewrites;
+
+  const Era& spans = keepers_[working]->era();
+  parts->source = context_.options.source;
+  parts->lineage = spans.lineage();
+  parts->last =
+      spans.applied() == spans.floor() ? parts->eras.back().floor : spans.applied().boundary;
+  parts->last.position = position();
+  parts->catalog = context_.catalog;
+  // At a plant the catalog runs ahead of the applied spans.
+  parts->series_count = breaks_.empty() ? spans.applied().series : context_.catalog->size();
+  parts->memo = memo_;
+  parts->was_read = was_read_;
+  return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
+}
+
+}  // namespace weir

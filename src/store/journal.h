@@ -1,0 +1,33 @@
+#pragma once
+
+#include <deque>
+#include <span>
+
+#include "base/record_log.h"
+#include "span/span.h"
+
+namespace weir {
+
+// The live spans that no sealed file covers yet, one a record. Blocks on the disk, and belongs to
+// one lane. Unlike its log it outlasts a failure: the next call opens the log again.
+class Journal {
+ public:
+  Journal(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
+
+  // The spans that end after `position`, in the order written, up to any damage.
+  Result<std::vector<SpanPtr>> recover(Position position);
+  // Durable on success.
+  Status write(std::span<const SpanPtr> spans);
+  // Frees the space of spans that end at or before `position`.
+  Status trim(Position position);
+
+ private:
+  Status change(absl::FunctionRef<Status()> action);
+
+  FileSystem& fs_;
+  std::string folder_;
+  std::unique_ptr<RecordLog> log_;
+  std::deque<Position> lasts_;  // of the log's newest records
+};
+
+}  // namespace weir

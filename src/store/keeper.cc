@@ -1,0 +1,327 @@
+#include "store/keeper.h"
+
+#include <algorithm>
+
+namespace weir {
+
+struct Keeper::Candidate {
+  Arrival arrival;
+  std::vector<Boundary> inner;
+  std::optional<Draft> draft;
+
+  static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
+                                   const IdMap* known) {
+    WEIR_ASSIGN(const SpanPtr span, opened);
+    if (span->header().source != source) {
+      return invalid("a span of {} was offered to {}", span->header().source, source);
+    }
+    WEIR_TRY(verify(*span));
+    Candidate candidate;
+    WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known));
+    WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
+    return candidate;
+  }
+
+  Result<Stored> publish(Shelf& shelf) const {
+    const Stored& offered = arrival.stored;
+    if (draft) return shelf.publish(*draft, offered.range());
+    WEIR_ASSIGN(const SharedBytes bytes, offered.span->bytes());
+    return shelf.make_file(offered.range(), 0, [&](File& file) { return file.write(0, *bytes); });
+  }
+};
+
+Keeper::Keeper(StoreContext& context, uint64_t lineage, Position origin, OpenedEra opened)
+    : context_(context),
+      era_(context.catalog, lineage, origin),
+      shelf_(std::move(opened.shelf)),
+      journal_(std::move(opened.journal)),
+      lost_(std::move(opened.recovered.lost)) {
+  if (opened.recovered.ledger) era_.raise_floor(*opened.recovered.ledger);
+  for (Arrival& arrival : opened.recovered.spans) {
+    const Stored& stored = arrival.stored;
+    // A file that begins before the floor must list it, as it did when it came.
+    const std::vector<Boundary> inner{era_.floor().boundary};
+    const Verdict verdict = era_.judge(stored.header(), inner);
+    if (verdict == Verdict::apply || verdict == Verdict::hold) {
+      era_.insert(std::move(arrival), true);
+    } else if (stored.file) {
+      lost_.push_back({stored.file->path(), stored.range()});
+    }
+  }
+}
+
+Keeper::~Keeper() { shelf_->abandoned = true; }
+
+HeldBytes Keeper::held_bytes() const {
+  HeldBytes held;
+  const Era::Entries& entries = era_.entries();
+  for (auto next = entries.upper_bound(era_.reach()); next != entries.end(); ++next) {
+    const Stored& stored = next->second.stored;
+    (stored.file ? held.in_files : held.in_memory) += stored.span->size_bytes();
+  }
+  return held;
+}
+
+std::shared_ptr<const IdMap> Keeper::known_ids() const {
+  return era_.origin().value > 0 ? era_.ids() : nullptr;
+}
+
+const std::string& Keeper::next_install_lane() {
+  return context_.lanes.install[installs_++ % context_.lanes.install.size()];
+}
+
+void Keeper::offer(SharedBytes bytes, Done done) {
+  // Opening reads only the header, which says whose lane this is.
+  Result<SpanPtr> span = Span::open(std::move(bytes));
+  const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
+  context_.runtime.offload(
+      sealed ? next_install_lane() : context_.lanes.live,
+      [span, source = context_.options.source, known = known_ids()] {
+        return Candidate::examine(span, source, known.get());
+      },
+      lifetime_.guard([this, done = std::move(done)](Result<Candidate> candidate) mutable {
+        if (!candidate.ok()) return done(candidate.status());
+        admit(*std::move(candidate), std::move(done));
+      }));
+}
+
+void Keeper::offer(Draft draft, Done done) {
+  context_.runtime.offload(
+      next_install_lane(),
+      [draft = std::move(draft), shelf = shelf_, source = context_.options.source,
+       known = known_ids()] {
+        auto candidate = Candidate::examine(Span::open(draft.file), source, known.get());
+        if (candidate.ok() && candidate->arrival.stored.header().kind != SpanKind::sealed) {
+          candidate = invalid("a live span was offered as a file");
+        }
+        if (candidate.ok()) {
+          candidate->draft = draft;
+        } else {
+          shelf->discard(draft);
+        }
+        return candidate;
+      },
+      lifetime_.guard([this, done = std::move(done)](Result<Candidate> candidate) mutable {
+        if (!candidate.ok()) return done(candidate.status());
+        admit(*std::move(candidate), std::move(done));
+      }));
+}
+
+void Keeper::admit(Candidate candidate, Done done) {
+  const SpanPtr span = candidate.arrival.stored.span;
+  const SpanHeader& header = span->header();
+  const Position last = header.last.position;
+  const bool sealed = header.kind == SpanKind::sealed;
+  Verdict verdict = era_.judge(header, candidate.inner);
+  if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
+  const StoreOptions& options = context_.options;
+  if (verdict == Verdict::hold &&
+      !make_room(sealed, last, span->size_bytes(),
+                 sealed ? options.held_bytes_max : options.held_live_bytes_max)) {
+    verdict = Verdict::discard;
+  }
+
+  if (verdict == Verdict::discard || verdict == Verdict::fork) {
+    if (candidate.draft) {
+      context_.runtime.on_lane(context_.lanes.seal, [shelf = shelf_, draft = *candidate.draft] {
+        shelf->discard(draft);
+      });
+    }
+    return done(verdict);
+  }
+  if (sealed) return install(std::move(candidate), std::move(done));
+  era_.insert(std::move(candidate.arrival), !journal_);
+  if (verdict == Verdict::hold) {
+    settle();
+    return done(verdict);
+  }
+  waiting_.emplace(last, std::move(done));
+  settle();
+}
+
+void Keeper::install(Candidate candidate, Done done) {
+  era_.expect(candidate.arrival.stored.header());
+  const auto shared = std::make_shared<Candidate>(std::move(candidate));
+  context_.runtime.offload(
+      next_install_lane(), [shared, shelf = shelf_] { return shared->publish(*shelf); },
+      lifetime_.guard([this, shared, done = std::move(done)](Result<Stored> file) mutable {
+        const Stored offered = shared->arrival.stored;
+        era_.stop_expecting(offered.header());
+        context_.disk_failure = file.status();
+        if (file.ok()) {
+          shared->arrival.stored = *std::move(file);
+          era_.insert(std::move(shared->arrival), true);
+        } else if (absl::IsResourceExhausted(file.status())) {
+          // Spans further on give way, so that the next copy of this one lands.
+          const uint64_t held = held_bytes().in_files;
+          make_room(true, offered.range().last, std::min(held, offered.span->size_bytes()), held);
+        }
+        settle();
+        if (!file.ok()) return done(file.status());
+        done(offered.range().last <= era_.applied().position() ? Verdict::apply : Verdict::hold);
+      }));
+}
+
+// Evicts held spans that end after `last`, the furthest first, until `bytes` more would fit. It
+// evicts no more than `bytes`, since what a lost file has cut off may far exceed the limit.
+bool Keeper::make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes) {
+  const HeldBytes held = held_bytes();
+  const uint64_t total = bytes + (for_file ? held.in_files : held.in_memory);
+  const uint64_t excess = std::min(bytes, total - std::min(total, limit_bytes));
+  const Position kept = std::max(last, era_.reach());
+  std::vector<Position> victims;
+  uint64_t freed = 0;
+  for (auto next = era_.entries().rbegin(); freed < excess; ++next) {
+    if (next == era_.entries().rend() || next->first <= kept) return false;
+    if ((next->second.stored.file != nullptr) != for_file) continue;
+    victims.push_back(next->first);
+    freed += next->second.stored.span->size_bytes();
+  }
+  for (const Position victim : victims) era_.drop_held(victim);
+  context_.evicted_held_spans += victims.size();
+  return true;
+}
+
+void Keeper::append(const SpanPtr& span) {
+  if (span->header().last.position <= era_.applied().position()) return;
+  WEIR_CHECK(span->header().after.position == era_.applied().position());
+  Result<Arrival> arrival = read_arrival({.span = span}, nullptr);
+  WEIR_CHECK(arrival.ok());
+  era_.insert(*std::move(arrival), true);
+  settle();
+}
+
+void Keeper::settle() {
+  for (const auto& file : era_.take_retired()) retired_.push_back({file, file->path()});
+  write_journal();
+  if (journal_ && era_.sealed().position() > trimmed_) {
+    trimmed_ = era_.sealed().position();
+    context_.runtime.on_lane(context_.lanes.live, [journal = journal_, position = trimmed_] {
+      journal->trim(position).IgnoreError();  // the next seal tries again
+    });
+  }
+  if (std::exchange(announced_version_, era_.version()) != era_.version()) context_.changed();
+  while (!waiting_.empty()) {
+    const Position last = waiting_.begin()->first;
+    const bool applied = last <= era_.applied().position();
+    if (!applied && last <= era_.reach()) break;
+    // In a task of its own, since the caller may destroy the store.
+    context_.runtime.post(
+        lifetime_.guard([applied, done = std::move(waiting_.begin()->second)]() mutable {
+          done(applied ? Verdict::apply : Verdict::discard);
+        }));
+    waiting_.erase(waiting_.begin());
+  }
+}
+
+// Whatever is next in line when the last sync ends goes into the next one.
+void Keeper::write_journal() {
+  if (journal_busy_ || !journal_) return;
+  const Range range{era_.applied().position(), era_.reach()};
+  std::vector<SpanPtr> spans;
+  const Era::Entries& entries = era_.entries();
+  for (auto next = entries.upper_bound(range.after);
+       next != entries.end() && next->first <= range.last; ++next) {
+    if (!next->second.durable) spans.push_back(next->second.stored.span);
+  }
+  if (spans.empty()) return;
+  journal_busy_ = true;
+  context_.runtime.offload(
+      context_.lanes.live,
+      [journal = journal_, shelf = shelf_, spans] {
+        return shelf->abandoned ? unavailable("the store is closed") : journal->write(spans);
+      },
+      lifetime_.guard([this, range, spans](const Status& status) {
+        journal_busy_ = false;
+        context_.disk_failure = status;
+        if (!status.ok()) return fail_journal(range, status);
+        era_.mark_durable(spans);
+        settle();
+      }));
+}
+
+// The spans are dropped, so that they are wanted again: their next copies are the retry.
+void Keeper::fail_journal(Range range, const Status& failure) {
+  const Era::Entries& entries = era_.entries();
+  for (auto next = entries.upper_bound(range.after);
+       next != entries.end() && next->first <= range.last;) {
+    const auto& [last, entry] = *next++;
+    if (!entry.durable) era_.drop_held(last);
+  }
+  for (auto& [last, done] : std::exchange(waiting_, {})) {
+    context_.runtime.post(
+        lifetime_.guard([failure, done = std::move(done)]() mutable { done(failure); }));
+  }
+  settle();
+}
+
+absl::AnyInvocable<Ledger()> Keeper::ledger_maker(const Mark& floor) const {
+  return [ledger = era_.ledger_at(floor), ids = era_.ids(), catalog = context_.catalog]() mutable {
+    for (SeriesId id = 0; id < std::min(ledger.floor.series, ids->end()); ++id) {
+      if (const auto known = ids->to_store(id)) {
+        ledger.names.push_back({id, catalog->name(*known).copy()});
+      }
+    }
+    return std::move(ledger);
+  };
+}
+
+void Keeper::expire(const Mark& floor, Callback<Status> done) {
+  write_ledger(ledger_maker(floor), std::move(done));
+}
+
+void Keeper::adopt_ledger(std::string bytes, Callback<Status> done) {
+  context_.runtime.offload(
+      context_.lanes.seal, [bytes = std::move(bytes)] { return decode_ledger(bytes); },
+      lifetime_.guard([this, done = std::move(done)](Result<Ledger> ledger) mutable {
+        if (!ledger.ok()) return done(ledger.status());
+        if (ledger->floor.position() <= era_.applied().position()) return done(ok());
+        if (era_.contradicts(ledger->lineage, ledger->notes.epochs, ledger->floor.boundary)) {
+          return done(refused("the peer holds another history of {}", context_.options.source));
+        }
+        write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
+                     std::move(done));
+      }));
+}
+
+void Keeper::write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done) {
+  if (ledger_busy_) return done(unavailable("the ledger is being written"));
+  ledger_busy_ = true;
+  context_.runtime.offload(
+      context_.lanes.seal,
+      [shelf = shelf_, make = std::move(make)]() mutable -> Result<Ledger> {
+        WEIR_ASSIGN(Ledger ledger, make());
+        WEIR_TRY(shelf->write_ledger(encode_ledger(ledger)));
+        return ledger;
+      },
+      lifetime_.guard([this, done = std::move(done)](const Result<Ledger>& ledger) mutable {
+        ledger_busy_ = false;
+        context_.disk_failure = ledger.status();
+        if (ledger.ok()) era_.raise_floor(*ledger);
+        sweep();
+        done(ledger.status());
+      }));
+}
+
+void Keeper::sweep() {
+  settle();
+  std::vector<std::string> paths;
+  std::erase_if(retired_, [&](const Retired& retired) {
+    if (retired.file.expired()) paths.push_back(retired.path);
+    return retired.file.expired();
+  });
+  std::erase_if(lost_, [&](const LostFile& lost) {
+    const bool replaced = lost.range.last <= era_.sealed().position();
+    if (replaced) paths.push_back(lost.path);
+    return replaced;
+  });
+  if (paths.empty()) return;
+  context_.runtime.on_lane(context_.lanes.seal, [shelf = shelf_, paths = std::move(paths)] {
+    for (const std::string& path : paths) {
+      // What stays behind is removed at the next start.
+      if (!shelf->abandoned) shelf->fs().remove(path).IgnoreError();
+    }
+  });
+}
+
+}  // namespace weir

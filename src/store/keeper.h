@@ -1,0 +1,121 @@
+// Brings spans into one era, and keeps its folder in step with it. On the loop.
+//
+// A sealed span is verified, judged, written and synced, and only then enters the era. A live span
+// waits in memory until it is next in line, and is applied once the journal has synced it.
+#pragma once
+
+#include "base/runtime.h"
+#include "store/era.h"
+#include "store/options.h"
+#include "store/shelf.h"
+
+namespace weir {
+
+// The lanes of a store, which has threads of its own so that no chain can delay another.
+struct Lanes {
+  explicit Lanes(const std::string& source)
+      : live("live-" + source),
+        install{"bulk-in0-" + source, "bulk-in1-" + source},
+        seal("seal-" + source),
+        tidy("bulk-tidy-" + source) {}
+
+  std::string live;                    // verifies and journals live spans
+  std::array<std::string, 2> install;  // one verifies while the other waits for the disk
+  std::string seal;                    // also the small files, and removals
+  std::string tidy;                    // compaction, thinning and the scrub
+};
+
+// What the parts of one store share.
+struct StoreContext {
+  Runtime& runtime;
+  FileSystem& fs;
+  StoreOptions options;
+  Lanes lanes{options.source};
+  std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
+  std::function<void()> changed;
+  uint64_t evicted_held_spans = 0;
+  Status disk_failure;  // of the latest write
+};
+
+// An era's folder, recovered but not yet in use.
+struct OpenedEra {
+  std::shared_ptr<Shelf> shelf;
+  std::shared_ptr<Journal> journal;  // null at a plant
+  Recovered recovered;
+};
+
+struct HeldBytes {
+  uint64_t in_files = 0;
+  uint64_t in_memory = 0;
+};
+
+class Keeper {
+ public:
+  using Done = Callback<Result<Verdict>>;
+
+  Keeper(StoreContext& context, uint64_t lineage, Position origin, OpenedEra opened);
+  Keeper(const Keeper&) = delete;
+  ~Keeper();
+
+  const Era& era() const { return era_; }
+  const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
+  const std::vector<LostFile>& lost() const { return lost_; }
+  HeldBytes held_bytes() const;
+
+  void offer(SharedBytes bytes, Done done);
+  // The same for a sealed span that the caller has written to a draft, which this call takes over.
+  void offer(Draft draft, Done done);
+  void append(const SpanPtr& span);
+
+  void close(Position end) { era_.close(end); }
+
+  // Changes the era, then catches up with the consequences.
+  template <class Change>
+  void change(Change change) {
+    change(era_);
+    settle();
+  }
+
+  // Durably expires the spans up to `floor`, which ends an applied span.
+  void expire(const Mark& floor, Callback<Status> done);
+  // Takes over a peer's ledger, in place of spans that can no longer be had.
+  void adopt_ledger(std::string bytes, Callback<Status> done);
+  // For a lane: makes the ledger at `floor`.
+  absl::AnyInvocable<Ledger()> ledger_maker(const Mark& floor) const;
+
+  // Removes the retired files that nobody reads any more.
+  void sweep();
+
+ private:
+  struct Candidate;
+  struct Retired {
+    std::weak_ptr<const SpanFile> file;
+    std::string path;
+  };
+
+  std::shared_ptr<const IdMap> known_ids() const;
+  const std::string& next_install_lane();
+  void admit(Candidate candidate, Done done);
+  void install(Candidate candidate, Done done);
+  bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
+  void settle();
+  void write_journal();
+  void fail_journal(Range range, const Status& failure);
+  void write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done);
+
+  StoreContext& context_;
+  Era era_;
+  std::shared_ptr<Shelf> shelf_;
+  std::shared_ptr<Journal> journal_;
+  std::vector<LostFile> lost_;
+  std::vector<Retired> retired_;
+  std::multimap<Position, Done> waiting_;  // for `applied` to reach a live span
+  bool journal_busy_ = false;
+  bool ledger_busy_ = false;
+  Position trimmed_;
+  uint64_t installs_ = 0;
+  uint64_t announced_version_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

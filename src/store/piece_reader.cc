@@ -1,0 +1,92 @@
+#include "store/piece_reader.h"
+
+#include <algorithm>
+
+namespace weir {
+
+bool may_hold(const SpanHeader& header, const Slice& slice) {
+  return header.row_count > 0 && header.min_time_ns <= slice.to_ns &&
+         header.max_time_ns >= slice.from_ns && !slice.lineage_ids.empty() &&
+         slice.lineage_ids.front() < header.series_after;
+}
+
+PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
+    : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {
+  reader_.seek({slice.lineage_ids, slice.from_ns, slice.to_ns});
+}
+
+Result<const BlockInfo*> PieceReader::next_block() {
+  Result<const BlockInfo*> block = reader_.next_block();
+  return block.ok() ? block : stored_.blame(block.status());
+}
+
+size_t PieceReader::first_choice(SeriesId lineage_id, size_t choice) const {
+  return gallop(slice_.lineage_ids, choice, slice_.lineage_ids.size(), lineage_id);
+}
+
+bool PieceReader::touches(const Deletion& deletion, const BlockInfo& block) const {
+  if (deletion.position <= era_.shown(stored_.range().after) ||
+      deletion.to_ns < block.min_time_ns || deletion.from_ns > block.max_time_ns) {
+    return false;
+  }
+  for (size_t choice = first_choice(block.first_series);
+       choice < slice_.lineage_ids.size() && slice_.lineage_ids[choice] <= block.last_series;
+       ++choice) {
+    if (std::ranges::binary_search(deletion.series, slice_.store_ids[choice])) return true;
+  }
+  return false;
+}
+
+bool PieceReader::may_hide(const BlockInfo& block) const {
+  return stored_.range().last > era_.limit ||
+         std::ranges::any_of(slice_.deletions,
+                             [&](const Deletion& deletion) { return touches(deletion, block); });
+}
+
+Status PieceReader::decode(const BlockInfo& block, Rows& rows) {
+  const bool hides = may_hide(block);
+  const Status decoded = reader_.decode(block, {.positions = slice_.positions || hides}, rows);
+  if (!decoded.ok()) return stored_.blame(decoded);
+  if (era_.offset != 0) {
+    for (Position& position : rows.position) position = era_.shown(position);
+  }
+  if (hides) hide(block, rows);
+  if (!slice_.positions) rows.position.clear();
+  return ok();
+}
+
+void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
+  std::vector<bool> hidden(rows.size());
+  for (const Deletion& deletion : slice_.deletions) {
+    if (!touches(deletion, block)) continue;
+    for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
+      if (!std::ranges::binary_search(deletion.series, slice_.store_ids[run->choice])) continue;
+      for (size_t row = run->begin; row < run->end; ++row) {
+        if (rows.position[row] <= deletion.position && rows.time_ns[row] >= deletion.from_ns &&
+            rows.time_ns[row] <= deletion.to_ns) {
+          hidden[row] = true;
+        }
+      }
+    }
+  }
+  const Position limit = era_.shown(era_.limit);
+  drop_rows(rows, [&](size_t row) { return hidden[row] || rows.position[row] > limit; });
+}
+
+std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t row) const {
+  const std::vector<SeriesId>& ids = slice_.lineage_ids;
+  while (row < rows.size()) {
+    choice = first_choice(rows.series[row], choice);
+    if (choice >= ids.size()) break;
+    Run run{.choice = choice, .begin = gallop(rows.series, row, rows.size(), ids[choice])};
+    run.end = row = gallop(rows.series, run.begin, rows.size(), ids[choice] + 1);
+    run.begin = gallop(rows.time_ns, run.begin, run.end, slice_.from_ns);
+    if (run.begin < run.end && rows.time_ns[run.end - 1] > slice_.to_ns) {
+      run.end = gallop(rows.time_ns, run.begin, run.end, slice_.to_ns + 1);
+    }
+    if (run.begin < run.end) return run;
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir

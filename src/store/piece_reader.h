@@ -1,0 +1,85 @@
+#pragma once
+
+#include "span/reader.h"
+#include "store/snapshot_parts.h"
+
+namespace weir {
+
+// What to read from the spans of one era.
+struct Slice {
+  std::vector<SeriesId> lineage_ids;  // sorted, not empty
+  std::vector<SeriesId> store_ids;    // of the same series
+  int64_t from_ns = 0;
+  int64_t to_ns = 0;
+  bool positions = false;
+  std::span<const Deletion> deletions;
+};
+
+// Rows [begin, end) of a decoded block: those of one series that lie in the slice's time range.
+struct Run {
+  size_t choice = 0;  // an index into the slice's ids
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+bool may_hold(const SpanHeader& header, const Slice& slice);
+
+// Reads one span as its snapshot sees it. The piece, the era and the slice must outlive it.
+class PieceReader {
+ public:
+  PieceReader(const Piece& piece, const EraView& era, const Slice& slice);
+
+  // Null at the end. Valid until the next call.
+  Result<const BlockInfo*> next_block();
+  // The first of the slice's series, from `choice` on, that is not before `lineage_id`.
+  size_t first_choice(SeriesId lineage_id, size_t choice = 0) const;
+  // Whether a deletion or the snapshot's end may hide some of the block's rows.
+  bool may_hide(const BlockInfo& block) const;
+
+  // The rows that are not hidden, with lineage ids and (if the slice asks) shown positions.
+  Status decode(const BlockInfo& block, Rows& rows);
+  // The first run of a series from `choice` on, in the rows from `row` on.
+  std::optional<Run> find_run(const Rows& rows, size_t choice, size_t row) const;
+
+ private:
+  bool touches(const Deletion& deletion, const BlockInfo& block) const;
+  void hide(const BlockInfo& block, Rows& rows) const;
+
+  const Stored& stored_;
+  const EraView& era_;
+  const Slice& slice_;
+  SpanReader reader_;
+};
+
+// Removes the rows for which `drop(index)` is true; their texts stay. `drop` may look at that row
+// and at later ones.
+template <class Drop>
+void drop_rows(Rows& rows, Drop drop) {
+  const bool positions = !rows.position.empty();
+  size_t kept = 0;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (drop(row)) continue;
+    rows.series[kept] = rows.series[row];
+    rows.time_ns[kept] = rows.time_ns[row];
+    rows.type[kept] = rows.type[row];
+    rows.bits[kept] = rows.bits[row];
+    if (positions) rows.position[kept] = rows.position[row];
+    ++kept;
+  }
+  rows.series.resize(kept);
+  rows.time_ns.resize(kept);
+  rows.type.resize(kept);
+  rows.bits.resize(kept);
+  if (positions) rows.position.resize(kept);
+}
+
+// The first index from `from` on whose value is not below `bound`. Quick when it is near.
+template <class T>
+size_t gallop(const std::vector<T>& sorted, size_t from, size_t end, T bound) {
+  size_t step = 1;
+  for (; from + step <= end && sorted[from + step - 1] < bound; step *= 2) from += step;
+  const auto first = sorted.begin();
+  return std::lower_bound(first + from, first + std::min(end, from + step - 1), bound) - first;
+}
+
+}  // namespace weir

@@ -1,0 +1,123 @@
+// The two ways to read a stream of versions: keeping the last of each sample, or the changes.
+#include "span/rows.h"
+#include "store/versions.h"
+
+namespace weir {
+namespace {
+
+bool rewritten(const Rows& rows, size_t row) {
+  return row + 1 < rows.size() && rows.time_ns[row] == rows.time_ns[row + 1] &&
+         rows.series[row] == rows.series[row + 1];
+}
+
+bool same_value(const Rows& rows, size_t a, size_t b) {
+  if (rows.type[a] != rows.type[b]) return false;
+  if (rows.type[a] != ValueType::string) return rows.bits[a] == rows.bits[b];
+  return rows.texts[rows.bits[a]] == rows.texts[rows.bits[b]];
+}
+
+// Batches of versions that never part a write from its rewrite: the last row of a batch, if it may
+// yet be rewritten, also begins the next.
+class Batches {
+ public:
+  template <class... Args>
+  explicit Batches(Args&&... args) : versions_(std::forward<Args>(args)...) {}
+
+  bool finished() const { return failure_.ok() && versions_.finished() && !carries(); }
+  bool carries() const { return carried_.size() > 0; }
+
+  Status next(Rows& rows, std::vector<RunSummary>& summaries) {
+    clear_rows(rows);
+    append_rows(rows, carried_, 0, carried_.size());
+    clear_rows(carried_);
+    if (failure_.ok()) failure_ = versions_.fill(rows, summaries);
+    WEIR_TRY(failure_);
+    if (rows.size() > 0 && versions_.may_rewrite(rows.series.back(), rows.time_ns.back())) {
+      append_rows(carried_, rows, rows.size() - 1, rows.size());
+    }
+    return ok();
+  }
+
+ private:
+  Versions versions_;
+  Rows carried_;
+  Status failure_;
+};
+
+class FinalScan final : public Scan {
+ public:
+  FinalScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection,
+            ScanOptions options)
+      : batches_(parts, selection, std::move(options), deletions_of(*parts, &selection)) {}
+
+  Result<bool> next(Rows& rows) override {
+    clear_rows(rows);
+    summaries_.clear();
+    while (rows.size() == 0 && summaries_.empty()) {
+      if (batches_.finished()) return false;
+      WEIR_TRY(batches_.next(rows, summaries_));
+      const size_t final_rows = rows.size() - (batches_.carries() ? 1 : 0);
+      if (final_rows < rows.size() || has_rewrites(rows)) {
+        drop_rows(rows, [&](size_t row) { return row >= final_rows || rewritten(rows, row); });
+      }
+    }
+    return true;
+  }
+
+  const std::vector<RunSummary>& summaries() const override { return summaries_; }
+
+ private:
+  static bool has_rewrites(const Rows& rows) {
+    const auto& times = rows.time_ns;
+    for (auto same = std::adjacent_find(times.begin(), times.end()); same != times.end();
+         same = std::adjacent_find(same + 1, times.end())) {
+      if (rewritten(rows, same - times.begin())) return true;
+    }
+    return false;
+  }
+
+  Batches batches_;
+  std::vector<RunSummary> summaries_;
+};
+
+class ChangeScan final : public CorrectionScan {
+ public:
+  // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
+  ChangeScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection)
+      : batches_(
+            parts, selection,
+            ScanOptions{.positions = true, .summarizes = [](int64_t, int64_t) { return true; }},
+            std::vector<Deletion>()) {}
+
+  Result<bool> next(Corrections& corrections) override {
+    clear_rows(corrections.before);
+    clear_rows(corrections.after);
+    while (corrections.before.size() == 0) {
+      if (batches_.finished()) return false;
+      std::vector<RunSummary> skipped;
+      WEIR_TRY(batches_.next(rows_, skipped));
+      for (size_t row = 0; row < rows_.size(); ++row) {
+        if (!rewritten(rows_, row) || same_value(rows_, row, row + 1)) continue;
+        append_rows(corrections.before, rows_, row, row + 1);
+        append_rows(corrections.after, rows_, row + 1, row + 2);
+      }
+    }
+    return true;
+  }
+
+ private:
+  Batches batches_;
+  Rows rows_;
+};
+
+}  // namespace
+
+std::unique_ptr<Scan> Snapshot::scan(const Selection& selection, ScanOptions options) const {
+  return std::make_unique<FinalScan>(parts_, selection, std::move(options));
+}
+
+std::unique_ptr<CorrectionScan> Snapshot::corrections(const Selection& selection) const {
+  return std::make_unique<ChangeScan>(parts_, selection);
+}
+
+}  // namespace weir

@@ -1,0 +1,174 @@
+#include "store/snapshot.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "store/snapshot_parts.h"
+
+namespace weir {
+namespace {
+
+Boundary shown(const EraView& era, Boundary boundary) {
+  boundary.position = era.shown(boundary.position);
+  return boundary;
+}
+
+size_t era_at(const SnapshotParts& parts, Position position) {
+  return std::ranges::upper_bound(parts.breaks, position, {}, &ShownBreak::position) -
+         parts.breaks.begin();
+}
+
+// The first piece that is in `era` and ends at or after `plant_position`, or is in a later era.
+auto piece_at(const SnapshotParts& parts, size_t era, Position plant_position) {
+  return std::ranges::lower_bound(
+      parts.pieces, std::pair(era, plant_position), {},
+      [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });
+}
+
+// Reads a piece's boundaries only when a position lies inside it, and once for a run of these.
+class BoundaryFinder {
+ public:
+  explicit BoundaryFinder(const SnapshotParts& parts) : parts_(parts) {}
+
+  Result<Boundary> at_or_before(Position position) {
+    const size_t era = era_at(parts_, position);
+    const EraView& view = parts_.eras[era];
+    const Position wanted = std::min(position - view.offset, view.limit);
+    const auto piece = piece_at(parts_, era, wanted);
+    if (piece == parts_.pieces.end() || piece->era != era ||
+        wanted <= piece->stored.range().after) {
+      if (wanted < view.floor.position) return refused("position {} has expired", position);
+      return shown(view, view.floor);
+    }
+    if (wanted == piece->stored.range().last) return shown(view, piece->stored.header().last);
+    if (loaded_ != &*piece) {
+      WEIR_ASSIGN(boundaries_, all_boundaries(piece->stored));
+      loaded_ = &*piece;
+    }
+    return shown(view, *--std::ranges::upper_bound(boundaries_, wanted, {}, &Boundary::position));
+  }
+
+ private:
+  const SnapshotParts& parts_;
+  const Piece* loaded_ = nullptr;
+  std::vector<Boundary> boundaries_;
+};
+
+}  // namespace
+
+Result<std::vector<Boundary>> all_boundaries(const Stored& stored) {
+  Result<std::vector<Boundary>> boundaries = stored.span->inner_boundaries();
+  if (!boundaries.ok()) return stored.blame(boundaries.status());
+  boundaries->insert(boundaries->begin(), stored.header().after);
+  boundaries->push_back(stored.header().last);
+  return boundaries;
+}
+
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection) {
+  std::vector<Deletion> found;
+  for (const EraView& era : parts.eras) {
+    for (const Deletion& deletion : era.notes->deletions) {
+      if (deletion.position > era.limit) break;
+      if (selection &&
+          (deletion.to_ns < selection->from_ns || deletion.from_ns > selection->to_ns)) {
+        continue;
+      }
+      Deletion kept{era.shown(deletion.position), {}, deletion.from_ns, deletion.to_ns};
+      for (const SeriesId lineage_id : deletion.series) {
+        const std::optional<SeriesId> id = era.ids->to_store(lineage_id);
+        if (id && (!selection || std::ranges::binary_search(selection->series, *id))) {
+          kept.series.push_back(*id);
+        }
+      }
+      std::ranges::sort(kept.series);
+      if (!selection || !kept.series.empty()) found.push_back(std::move(kept));
+    }
+  }
+  return found;
+}
+
+const std::string& Snapshot::source() const { return parts_->source; }
+uint64_t Snapshot::lineage() const { return parts_->lineage; }
+const Boundary& Snapshot::last() const { return parts_->last; }
+const Catalog& Snapshot::catalog() const { return *parts_->catalog; }
+SeriesId Snapshot::series_count() const { return parts_->series_count; }
+std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
+std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
+
+Selection Snapshot::everything() const {
+  Selection all{.series = std::vector<SeriesId>(series_count())};
+  std::iota(all.series.begin(), all.series.end(), 0);
+  return all;
+}
+
+Result<SnapshotPtr> Snapshot::as_of(Position position) const {
+  if (position > last().position) {
+    return refused("{} has not reached position {}", source(), position);
+  }
+  auto parts = std::make_shared<SnapshotParts>(*parts_);
+  WEIR_ASSIGN(parts->last, BoundaryFinder(*parts_).at_or_before(position));
+  const size_t era = era_at(*parts, position);
+  parts->eras.resize(era + 1);
+  parts->breaks.resize(era);
+  const Position limit = parts->eras[era].limit = parts->last.position - parts->eras[era].offset;
+  std::erase_if(parts->pieces, [&](const Piece& piece) {
+    return std::pair(piece.era, piece.stored.range().after) >= std::pair(era, limit);
+  });
+  parts->memo = nullptr;
+  return std::make_shared<const Snapshot>(std::move(parts));
+}
+
+std::vector<AuditEvent> Snapshot::audit() const {
+  std::vector<AuditEvent> events;
+  for (const EraView& era : parts_->eras) {
+    for (AuditEvent event : era.notes->audit) {
+      if (event.position > era.limit) break;
+      event.position = era.shown(event.position);
+      events.push_back(std::move(event));
+    }
+  }
+  return events;
+}
+
+Result<std::vector<Boundary>> Snapshot::boundaries_at(
+    const std::vector<Position>& positions) const {
+  std::vector<size_t> order(positions.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
+  std::vector<Boundary> boundaries(positions.size());
+  BoundaryFinder finder(*parts_);
+  for (const size_t index : order) {
+    Result<Boundary> boundary = finder.at_or_before(positions[index]);
+    if (absl::IsFailedPrecondition(boundary.status())) {
+      boundary = Boundary{.position = positions[index]};
+    }
+    WEIR_ASSIGN(boundaries[index], std::move(boundary));
+  }
+  return boundaries;
+}
+
+uint64_t Snapshot::estimate_rows(const Selection& selection) const {
+  uint64_t rows = 0;
+  for (const Piece& piece : parts_->pieces) {
+    const SpanHeader& header = piece.stored.header();
+    if (header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns) {
+      rows += header.row_count;
+    }
+  }
+  return selection.series.empty() ? 0 : rows;
+}
+
+std::vector<Selection> split(const Selection& selection, size_t count) {
+  const std::vector<SeriesId>& series = selection.series;
+  count = std::min(std::max<size_t>(count, 1), series.size());
+  std::vector<Selection> parts;
+  for (size_t part = 0; part < count; ++part) {
+    parts.push_back({{series.begin() + series.size() * part / count,
+                      series.begin() + series.size() * (part + 1) / count},
+                     selection.from_ns,
+                     selection.to_ns});
+  }
+  return parts;
+}
+
+}  // namespace weir

@@ -1,0 +1,68 @@
+// What a Snapshot is made of.
+#pragma once
+
+#include <mutex>
+
+#include "store/snapshot.h"
+#include "store/stored.h"
+
+namespace weir {
+
+// One lineage, in its own plant positions.
+struct EraView {
+  uint64_t offset = 0;  // from plant positions to shown ones
+  Boundary floor;
+  Position limit;  // later rows and notes are not part of the snapshot
+  std::shared_ptr<const IdMap> ids;
+  std::shared_ptr<const SpanNotes> notes;
+
+  Position shown(Position position) const { return position + offset; }
+};
+
+struct Piece {
+  Stored stored;
+  size_t era = 0;
+};
+
+// One sample, or none.
+struct Sample {
+  bool found = false;
+  ValueType type = ValueType::float64;
+  int64_t time_ns = 0;
+  uint64_t bits = 0;
+  Position position;
+  std::string text;
+};
+
+// Each series' newest sample as earlier readers found it, so that the next one reads only the spans
+// applied since. Shared by a store's snapshots, and replaced whenever rows may have gone.
+struct NewestMemo {
+  struct Entry {
+    Position through;
+    Sample sample;
+  };
+
+  std::mutex mutex;
+  std::vector<Entry> by_series;
+};
+
+struct SnapshotParts {
+  std::string source;
+  uint64_t lineage = 0;
+  Boundary last;
+  std::shared_ptr<const Catalog> catalog;
+  SeriesId series_count = 0;
+  std::vector<EraView> eras;
+  std::vector<ShownBreak> breaks;               // one before each era but the first
+  std::vector<Piece> pieces;                    // in write order
+  std::shared_ptr<NewestMemo> memo;             // may be null
+  std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making
+};
+
+// In shown positions and store ids, and cut down to `selection` if one is given.
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection);
+
+// The span's boundaries from `after` to `last`, in plant positions.
+Result<std::vector<Boundary>> all_boundaries(const Stored& stored);
+
+}  // namespace weir

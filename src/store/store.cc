@@ -1,0 +1,225 @@
+#include "store/store.h"
+
+#include <algorithm>
+
+#include "store/upkeep.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kHeldRunsMax = 32;
+constexpr double kDiskDaysMin = 7;
+constexpr uint64_t kDiskFreeBytesMin = uint64_t{1} << 30;
+
+std::vector<Range> held_runs(const Era& era) {
+  std::vector<Range> runs;
+  const Era::Entries& entries = era.entries();
+  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
+    const Range range = next->second.stored.range();
+    if (!runs.empty() && runs.back().last == range.after) {
+      runs.back().last = range.last;
+    } else if (runs.size() < kHeldRunsMax) {
+      runs.push_back(range);
+    }
+  }
+  return runs;
+}
+
+std::optional<Alarm> disk_alarm(const StoreStats& stats) {
+  const uint64_t low_bytes = std::min(kDiskFreeBytesMin, stats.disk.total_bytes / 20);
+  const bool filling = stats.disk_days_left && *stats.disk_days_left < kDiskDaysMin;
+  if (!filling && stats.disk.free_bytes >= low_bytes) return std::nullopt;
+  std::string message =
+      fmt::format("the data disk has {} MB free", stats.disk.free_bytes / 1000000);
+  if (stats.disk_days_left) message += fmt::format(", for {:.1f} days", *stats.disk_days_left);
+  return Alarm{"disk_filling", message, "Add disk space, or shorten retention."};
+}
+
+}  // namespace
+
+struct Store::State {
+  explicit State(std::unique_ptr<History> opened) : history(std::move(opened)), upkeep(*history) {}
+
+  const Era& era() const { return history->newest().era(); }
+
+  std::unique_ptr<History> history;
+  Upkeep upkeep;
+  std::optional<Range> mismatch;  // the latest seal that differed from the plant's
+};
+
+Result<std::unique_ptr<Store>> Store::open(Environment environment, StoreOptions options) {
+  WEIR_ASSIGN(auto history, History::open(environment, std::move(options)));
+  return std::unique_ptr<Store>(new Store(std::make_unique<State>(std::move(history))));
+}
+
+Store::Store(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Store::~Store() = default;
+
+void Store::start() { state_->upkeep.start(); }
+History& Store::history() { return *state_->history; }
+const std::string& Store::source() const { return state_->history->context().options.source; }
+
+void Store::on_change(std::function<void()> listener) {
+  state_->history->on_change(std::move(listener));
+}
+
+const Boundary& Store::applied() const { return state_->era().applied().boundary; }
+const Boundary& Store::sealed() const { return state_->era().sealed().boundary; }
+const Boundary& Store::floor() const { return state_->era().floor().boundary; }
+uint64_t Store::seal_count() const { return state_->era().applied().seals; }
+SeriesId Store::series_count() const { return state_->era().applied().series; }
+uint64_t Store::lineage() const { return state_->era().lineage(); }
+const std::vector<Epoch>& Store::epochs() const { return state_->era().notes()->epochs; }
+const std::vector<LineageBreak>& Store::breaks() const { return state_->history->breaks(); }
+Position Store::position() const { return state_->history->position(); }
+SnapshotPtr Store::snapshot() const { return state_->history->snapshot(); }
+
+Position Store::shown(Position plant_position) const {
+  return state_->history->shown(breaks().size(), plant_position);
+}
+
+std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) const {
+  std::vector<SpanPtr> spans;
+  const Era::Entries& entries = state_->era().entries();
+  for (auto next = entries.upper_bound(position);
+       next != entries.end() && next->first <= applied().position && spans.size() < count_max;
+       ++next) {
+    spans.push_back(next->second.stored.span);
+  }
+  return spans;
+}
+
+Catalog& Store::catalog() { return *state_->history->context().catalog; }
+void Store::append(const SpanPtr& span) { state_->history->newest().append(span); }
+void Store::pin_after(Position position) { state_->upkeep.pin_after(position); }
+void Store::evict_oldest() { state_->upkeep.evict_oldest(); }
+
+bool Store::wants(Range range, SpanKind kind) const { return state_->era().wants(range, kind); }
+
+void Store::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
+  state_->history->newest().offer(std::move(bytes), std::move(done));
+}
+
+bool Store::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
+                        const Boundary& newest) const {
+  return state_->era().contradicts(lineage, epochs, newest);
+}
+
+std::vector<Gap> Store::gaps(const Boundary& newest) const { return state_->era().gaps(newest); }
+
+std::optional<Position> Store::first_held_seal() const {
+  const Era::Entries& entries = state_->era().entries();
+  for (auto next = entries.upper_bound(applied().position); next != entries.end(); ++next) {
+    if (next->second.stored.file) return next->second.stored.range().after;
+  }
+  return std::nullopt;
+}
+
+std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
+  const auto found = state_->era().entries().find(range.last);
+  if (found == state_->era().entries().end()) return std::nullopt;
+  const Stored stored = found->second.stored;
+  if (!stored.file || stored.range() != range) return std::nullopt;
+  if (stored.header().row_checksum == row_checksum) return true;
+  state_->mismatch = range;
+  state_->history->newest().change([&](Era& era) { era.mark_damaged(stored); });
+  return false;
+}
+
+void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
+  state_->history->add_break(breaks_before, std::move(facts), std::move(done));
+}
+
+Holdings Store::holdings() const {
+  const size_t working = state_->history->working_era();
+  const Era& era = state_->history->keepers()[working]->era();
+  return {breaks().size(), working, era.applied().position(), held_runs(era)};
+}
+
+bool Store::lacks(const Holdings& peer) const {
+  const size_t working = state_->history->working_era();
+  if (peer.breaks > breaks().size() || peer.era > working) return true;
+  if (peer.era < working) return false;
+  const Era& era = state_->history->keepers()[working]->era();
+  if (peer.applied > era.reach()) return true;
+  const std::vector<Gap> gaps = era.gaps({.position = era.end().value_or(Position{UINT64_MAX})});
+  return std::ranges::any_of(gaps, [&](const Gap& gap) {
+    return std::ranges::any_of(peer.held, [&](Range run) {
+      return run.overlaps({gap.after.position, gap.last.position});
+    });
+  });
+}
+
+void Store::suspect(Range range) {
+  const Era::Entries& entries = state_->era().entries();
+  const auto found = entries.lower_bound(range.last);
+  if (found != entries.end() && found->second.stored.file) found->second.stored.file->suspect();
+}
+
+StoreStats Store::stats() const {
+  StoreStats stats{.evicted_held_spans = state_->history->context().evicted_held_spans,
+                   .disk_days_left = state_->upkeep.disk_days_left(),
+                   .disk = state_->upkeep.disk()};
+  for (const auto& keeper : state_->history->keepers()) {
+    stats.damaged_spans += keeper->lost().size();
+    for (const auto& [last, entry] : keeper->era().entries()) {
+      const uint64_t bytes = entry.stored.span->size_bytes();
+      if (last > keeper->era().applied().position()) {
+        stats.held_bytes += bytes;
+        continue;
+      }
+      (entry.stored.file ? stats.file_bytes : stats.live_bytes) += bytes;
+      stats.file_count += entry.stored.file ? 1 : 0;
+      stats.row_count += entry.stored.header().row_count;
+      stats.damaged_spans += entry.damaged ? 1 : 0;
+    }
+  }
+  return stats;
+}
+
+std::vector<Alarm> Store::alarms() const {
+  std::vector<Alarm> alarms;
+  const StoreStats now = stats();
+  if (const Status& failure = state_->history->context().disk_failure; !failure.ok()) {
+    alarms.push_back({"store_write_failed",
+                      fmt::format("{} cannot be stored: {}", source(), message_of(failure)),
+                      "Free space on the data disk, or replace it. The node retries by itself."});
+  }
+  if (now.damaged_spans > 0) {
+    alarms.push_back(
+        {"span_damaged", fmt::format("{} files of {} are damaged", now.damaged_spans, source()),
+         "The node fetches them from a peer. Check that one is up, and check the disk."});
+  }
+  if (const std::optional<Range> range = state_->mismatch) {
+    alarms.push_back(
+        {"seal_mismatch",
+         fmt::format("the rows of {} at positions {} to {} differed from the plant's", source(),
+                     range->after + 1, range->last),
+         "The plant's copy replaces them. Test this node's memory, and report a bug."});
+  }
+  if (std::optional<Alarm> alarm = disk_alarm(now)) alarms.push_back(*std::move(alarm));
+  return alarms;
+}
+
+void Store::report(Metrics& metrics) const {
+  const StoreStats now = stats();
+  const Metrics::Labels labels{{"source", source()}};
+  const auto gauge = [&](const char* name, const char* help, double value) {
+    metrics.gauge(fmt::format("weir_store_{}", name), help, value, labels);
+  };
+  gauge("files", "Applied span files.", now.file_count);
+  gauge("file_bytes", "Size of the applied span files.", now.file_bytes);
+  gauge("live_bytes", "Size of the applied spans that are not sealed yet.", now.live_bytes);
+  gauge("held_bytes", "Size of the spans that wait behind a gap.", now.held_bytes);
+  gauge("rows", "Applied rows, counting rewrites.", now.row_count);
+  gauge("series", "Series in the catalog.", state_->history->context().catalog->size());
+  gauge("damaged_spans", "Files that wait for repair.", now.damaged_spans);
+  gauge("disk_free_bytes", "Free space on the data disk.", now.disk.free_bytes);
+  if (now.disk_days_left) gauge("disk_days_left", "Until the disk is full.", *now.disk_days_left);
+  metrics.counter("weir_store_evicted_held_spans_total", "Held spans dropped to make room.",
+                  now.evicted_held_spans, labels);
+  metrics.counter("weir_store_scrubbed_bytes_total", "Bytes read back and checked.",
+                  state_->upkeep.scrubbed_bytes(), labels);
+}
+
+}  // namespace weir

@@ -1,0 +1,277 @@
+#include "store/upkeep.h"
+
+#include "base/log.h"
+#include "span/merge.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kTick = 1s;
+// Bundles cost a second encoding of every row, so they are made only while someone reads.
+constexpr Duration kBundleAfterRead = 5min;
+constexpr Duration kRestAfterTidyFailure = 1min;
+
+uint64_t size_of(const std::vector<Stored>& spans) {
+  uint64_t bytes = 0;
+  for (const Stored& stored : spans) bytes += stored.span->size_bytes();
+  return bytes;
+}
+
+}  // namespace
+
+struct Upkeep::Merge {
+  std::vector<Stored> inputs;
+  SpanKind kind = SpanKind::sealed;  // a live merger is a bundle, and stays in memory
+  uint64_t thinned = 0;
+  std::function<bool(const SeriesView&)> expired;
+
+  Result<Stored> perform(Shelf& shelf, const Catalog& catalog, const IdMap& ids) const {
+    MergeOptions options{.kind = kind, .cancelled = &shelf.abandoned};
+    options.name_of = [&](SeriesId id) -> Result<SeriesName> {
+      const std::optional<SeriesId> known = ids.to_store(id);
+      if (!known) return corrupt("series {} has no name", id);
+      return catalog.name(*known).copy();
+    };
+    if (expired) {
+      options.expired = [&](SeriesId id) {
+        const std::optional<SeriesId> known = ids.to_store(id);
+        return known && expired(catalog.name(*known));
+      };
+    }
+    std::vector<SpanPtr> spans;
+    spans.reserve(inputs.size());
+    for (const Stored& input : inputs) spans.push_back(input.span);
+    if (kind == SpanKind::live) {
+      WEIR_ASSIGN(SpanPtr merged, merge_spans(spans, options));
+      return Stored{.span = std::move(merged)};
+    }
+    return shelf.make_file({inputs.front().range().after, inputs.back().range().last}, thinned,
+                           [&](File& file) { return merge_spans(spans, options, file).status(); });
+  }
+};
+
+Upkeep::Upkeep(History& history)
+    : history_(history), context_(history.context()), retention_(context_.options) {}
+
+void Upkeep::start() {
+  history_.on_change([this] { seal(); });
+  context_.runtime.post(lifetime_.guard([this] { tick(); }));
+}
+
+void Upkeep::tick() {
+  for (const auto& keeper : history_.keepers()) keeper->sweep();
+  measure_disk();
+  keep_reserve();
+  expire();
+  scrub();
+  take_up_work();
+  context_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+void Upkeep::take_up_work() {
+  seal();
+  thin();
+  compact();
+}
+
+bool Upkeep::is_free(const Slot& slot) const {
+  return !slot.busy && context_.runtime.now() >= slot.rest_until;
+}
+
+void Upkeep::seal() {
+  if (!is_free(sealing_)) return;
+  for (const auto& keeper : history_.keepers()) {
+    const Era& era = keeper->era();
+    if (era.applied().seals == era.sealed().seals && !era.complete()) continue;
+    std::vector<Stored> spans = plan_seal(era);
+    if (!spans.empty()) return run(sealing_, context_.lanes.seal, *keeper, {std::move(spans)});
+  }
+  bundle();
+}
+
+void Upkeep::bundle() {
+  const Duration now = context_.runtime.now();
+  if (history_.take_was_read()) bundle_until_ = now + kBundleAfterRead;
+  if (now >= bundle_until_) return;
+  std::vector<Stored> spans = plan_bundle(history_.newest().era());
+  if (spans.empty()) return;
+  run(sealing_, context_.lanes.seal, history_.newest(), {std::move(spans), SpanKind::live});
+}
+
+void Upkeep::compact() {
+  if (!context_.options.compact || !is_free(tidying_)) return;
+  for (const auto& keeper : history_.keepers()) {
+    // While a chain catches up, the disk has better things to do.
+    if (keeper->held_bytes().in_files > 0) continue;
+    std::vector<Stored> spans = plan_compaction(keeper->era(), context_.options);
+    if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
+    return run(tidying_, context_.lanes.tidy, *keeper, {std::move(spans)});
+  }
+}
+
+// Oldest first, or removing a correction would bring back the value that it replaced.
+void Upkeep::thin() {
+  if (context_.options.retention_rules.empty() || !is_free(tidying_)) return;
+  const std::optional<Duration> longest = retention_.longest();
+  for (size_t era = 0; era <= history_.working_era(); ++era) {
+    Keeper& keeper = *history_.keepers()[era];
+    for (const auto& [last, entry] : keeper.era().entries()) {
+      if (last > keeper.era().sealed().position() || entry.damaged) return;
+      const Duration age = age_of(era, entry.stored.header());
+      const uint64_t stage = retention_.stage(age);
+      if (stage == 0 || (longest && age >= *longest && expiring_.busy)) return;
+      if (stage == entry.stored.file->name().thinned) continue;
+      const auto expired = [retention = retention_, age](const SeriesView& name) {
+        return retention.expired(name, age);
+      };
+      return run(tidying_, context_.lanes.tidy, keeper,
+                 {{entry.stored}, SpanKind::sealed, stage, expired});
+    }
+  }
+}
+
+void Upkeep::run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merge) {
+  slot.busy = true;
+  context_.runtime.offload(
+      lane,
+      [merge = std::move(merge), shelf = keeper.shelf(), catalog = context_.catalog,
+       ids = keeper.era().ids()] {
+        Result<Stored> merged = merge.perform(*shelf, *catalog, *ids);
+        if (merged.ok() || absl::IsResourceExhausted(merged.status())) return merged;
+        for (const Stored& input : merge.inputs) {
+          if (input.file) input.file->suspect();
+        }
+        return merged;
+      },
+      lifetime_.guard([this, &slot, &keeper](const Result<Stored>& merged) {
+        slot.busy = false;
+        if (!merged.ok()) {
+          log::warning("{}: cannot merge spans: {}", context_.options.source,
+                       message_of(merged.status()));
+          if (&slot == &sealing_) context_.disk_failure = merged.status();
+          slot.rest_until =
+              context_.runtime.now() + (&slot == &sealing_ ? kTick : kRestAfterTidyFailure);
+          return;
+        }
+        if (merged->file) context_.disk_failure = ok();
+        keeper.change(
+            [&](Era& era) { merged->file ? era.replace(*merged) : era.add_bundle(*merged); });
+        take_up_work();
+      }));
+}
+
+// Each lineage has a log time of its own, so an age adds up the eras since.
+Duration Upkeep::age_of(size_t era, const SpanHeader& header) const {
+  const auto& keepers = history_.keepers();
+  Duration age = keepers[era]->era().applied().boundary.log_time - header.last.log_time;
+  for (size_t later = era + 1; later <= history_.working_era(); ++later) {
+    const Era& spans = keepers[later]->era();
+    if (spans.applied().position() == spans.floor().position()) continue;
+    age += spans.applied().boundary.log_time -
+           spans.entries().begin()->second.stored.header().after.log_time;
+  }
+  return age;
+}
+
+void Upkeep::expire() {
+  const std::optional<Duration> keep = retention_.longest();
+  if (!keep || !is_free(expiring_) || (!context_.options.journal && !pinned_after_)) return;
+  for (size_t era = 0; era <= history_.working_era(); ++era) {
+    Keeper& keeper = *history_.keepers()[era];
+    std::optional<Mark> floor;
+    for (const auto& [last, entry] : keeper.era().entries()) {
+      // Each expiry rewrites the ledger with all names, so the first file waits for company.
+      const Duration age_min = floor ? *keep : *keep + *keep / 64;
+      if (last > keeper.era().sealed().position() || last > pinned_after_.value_or(last) ||
+          age_of(era, entry.stored.header()) < age_min) {
+        break;
+      }
+      floor = end_of(entry.stored.header());
+    }
+    if (floor) {
+      expiring_.busy = true;
+      return keeper.expire(*floor, [this](const Status& /*retried*/) { expiring_.busy = false; });
+    }
+    if (!keeper.era().entries().empty()) return;
+  }
+}
+
+void Upkeep::evict_oldest() {
+  Keeper& keeper = history_.newest();
+  const Era& era = keeper.era();
+  if (expiring_.busy || era.sealed().position() == era.floor().position()) return;
+  expiring_.busy = true;
+  keeper.expire(end_of(era.entries().begin()->second.stored.header()),
+                [this](const Status& /*asked_again*/) { expiring_.busy = false; });
+}
+
+void Upkeep::keep_reserve() {
+  if (!retention_.longest() && context_.options.journal) return;
+  // Generous for a name, its id and their lengths.
+  const uint64_t bytes = 4096 + uint64_t{256} * std::bit_ceil(context_.catalog->size());
+  if (!context_.disk_failure.ok()) reserved_bytes_ = 0;
+  if (bytes <= reserved_bytes_ || disk_.free_bytes < 4 * bytes) return;
+  reserved_bytes_ = bytes;
+  context_.runtime.on_lane(context_.lanes.seal, [shelf = history_.newest().shelf(), bytes] {
+    if (!shelf->abandoned) shelf->reserve(bytes).IgnoreError();
+  });
+}
+
+void Upkeep::scrub() {
+  std::vector<std::pair<size_t, const Era::Entry*>> files;
+  double total_bytes = 0;
+  for (size_t era = 0; era < history_.keepers().size(); ++era) {
+    for (const auto& [last, entry] : history_.keepers()[era]->era().entries()) {
+      if (!entry.stored.file || entry.damaged) continue;
+      if (entry.stored.file->take_suspicion()) check(*history_.keepers()[era], entry.stored);
+      files.emplace_back(era, &entry);
+      total_bytes += static_cast<double>(entry.stored.span->size_bytes());
+    }
+  }
+  const Duration period = context_.options.scrub_period;
+  if (files.empty() || period == 0ns || scrubbing_.busy) return;
+  scrub_credit_bytes_ += total_bytes * std::min(1.0, to_seconds(kTick) / to_seconds(period));
+
+  const auto place_of = [](const auto& file) {
+    return std::pair(file.first, file.second->stored.range().last);
+  };
+  // A random start, so that a node that restarts often still comes to every file.
+  if (!scrubbed_) scrubbed_ = place_of(files[context_.runtime.random() % files.size()]);
+  size_t index = std::ranges::upper_bound(files, *scrubbed_, {}, place_of) - files.begin();
+  for (;; ++index) {
+    const auto& file = files[index % files.size()];
+    const auto bytes = static_cast<double>(file.second->stored.span->size_bytes());
+    if (bytes > scrub_credit_bytes_) return;
+    scrub_credit_bytes_ -= bytes;
+    scrubbed_ = place_of(file);
+    check(*history_.keepers()[file.first], file.second->stored);
+  }
+}
+
+void Upkeep::check(Keeper& keeper, const Stored& stored) {
+  scrubbing_.busy = true;
+  context_.runtime.offload(
+      context_.lanes.tidy, [stored] { return verify_bytes(*stored.span); },
+      lifetime_.guard([this, &keeper, stored](const Status& status) {
+        scrubbing_.busy = false;
+        scrubbed_bytes_ += stored.span->size_bytes();
+        if (status.ok()) return;
+        log::error("{} is damaged: {}", stored.file->path(), message_of(status));
+        keeper.change([&](Era& era) { era.mark_damaged(stored); });
+      }));
+}
+
+void Upkeep::measure_disk() {
+  if (std::exchange(measuring_.busy, true)) return;
+  context_.runtime.offload(
+      context_.lanes.seal,
+      [&fs = context_.fs, folder = context_.options.folder] { return fs.space(folder); },
+      lifetime_.guard([this](const Result<DiskSpace>& space) {
+        measuring_.busy = false;
+        if (!space.ok()) return;
+        disk_ = *space;
+        trend_.note(context_.runtime.now(), disk_.free_bytes);
+      }));
+}
+
+}  // namespace weir

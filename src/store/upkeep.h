@@ -1,0 +1,66 @@
+// A store's background work: sealing, bundling, compaction, retention and the scrub. On the loop.
+#pragma once
+
+#include "store/disk_trend.h"
+#include "store/history.h"
+#include "store/plan.h"
+
+namespace weir {
+
+class Upkeep {
+ public:
+  explicit Upkeep(History& history);
+  Upkeep(const Upkeep&) = delete;
+
+  void start();
+
+  void pin_after(Position position) { pinned_after_ = position; }
+  void evict_oldest();
+
+  const DiskSpace& disk() const { return disk_; }
+  std::optional<double> disk_days_left() const { return trend_.days_left(); }
+  uint64_t scrubbed_bytes() const { return scrubbed_bytes_; }
+
+ private:
+  // One kind of work, of which one piece runs at a time.
+  struct Slot {
+    bool busy = false;
+    Duration rest_until = Duration::min();  // after a failure
+  };
+  struct Merge;
+
+  void tick();
+  void take_up_work();
+  bool is_free(const Slot& slot) const;
+  void seal();
+  void bundle();
+  void compact();
+  void thin();
+  void run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merge);
+  void expire();
+  void keep_reserve();
+  Duration age_of(size_t era, const SpanHeader& header) const;
+  void scrub();
+  void check(Keeper& keeper, const Stored& stored);
+  void measure_disk();
+
+  History& history_;
+  StoreContext& context_;
+  Retention retention_;
+  std::optional<Position> pinned_after_;
+  Slot sealing_;
+  Slot tidying_;
+  Slot expiring_;
+  Slot scrubbing_;
+  Slot measuring_;
+  Duration bundle_until_ = Duration::min();
+  uint64_t reserved_bytes_ = 0;
+  double scrub_credit_bytes_ = 0;
+  std::optional<std::pair<size_t, Position>> scrubbed_;  // the era and end of the last file checked
+  uint64_t scrubbed_bytes_ = 0;
+  DiskSpace disk_;
+  DiskTrend trend_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,218 @@
+#include "store/versions.h"
+
+#include <algorithm>
+
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+// A batch ends once it has cost this much: a row counts 1, and so do 512 bytes of text.
+constexpr size_t kBatchCost = 8192;
+constexpr size_t kTextBytesPerCost = 512;
+constexpr size_t kSummaryCost = 8;
+// Beyond this many files, a cursor lets go of its block between series and decodes it again later.
+// 768 blocks of 4,096 rows at 21 bytes are 66 MB.
+constexpr size_t kDecodedFilesMax = 768;
+
+size_t row_cost(const Rows& rows) {
+  size_t longest = 0;
+  for (const std::string& text : rows.texts) longest = std::max(longest, text.size());
+  return 1 + longest / kTextBytesPerCost;
+}
+
+}  // namespace
+
+struct Versions::Cursor {
+  std::optional<PieceReader> reader;  // empty at the end
+  const Slice* slice = nullptr;
+  bool in_file = false;
+  BlockInfo block;
+  bool continues = false;  // the block begins by rewriting the last row of the one before
+  bool decoded = false;
+  Run run;  // until decoded, only the choice
+  Rows rows;
+  size_t row_cost = 1;
+
+  Key key(uint32_t index) const {
+    const int64_t time_ns =
+        decoded ? rows.time_ns[run.begin] : std::max(block.min_time_ns, slice->from_ns);
+    return {slice->store_ids[run.choice], index, time_ns, decoded};
+  }
+};
+
+Versions::Versions(std::shared_ptr<const SnapshotParts> parts, Selection selection,
+                   ScanOptions options, std::vector<Deletion> deletions)
+    : parts_(std::move(parts)),
+      selection_(std::move(selection)),
+      options_(std::move(options)),
+      deletions_(std::move(deletions)) {
+  *parts_->was_read = true;
+}
+
+Versions::~Versions() = default;
+
+Status Versions::fill(Rows& rows, std::vector<RunSummary>& summaries) {
+  for (size_t cost = 0; cost < kBatchCost && !finished();) {
+    if (heap_.empty()) {
+      WEIR_TRY(begin_group());
+      continue;
+    }
+    Cursor& cursor = cursors_[heap_.front().cursor];
+    if (cursor.decoded) {
+      cost += take_rows(cursor, rows) * cursor.row_cost;
+      if (cursor.run.begin == cursor.run.end) WEIR_TRY(finish_run(cursor));
+    } else if (summarize(cursor, summaries)) {
+      cost += kSummaryCost;
+      WEIR_TRY(next_block(cursor));
+    } else {
+      WEIR_TRY(decode(cursor));
+    }
+    reorder_top();
+  }
+  return ok();
+}
+
+bool Versions::may_rewrite(SeriesId series, int64_t time_ns) const {
+  return !heap_.empty() && heap_.front().series == series && heap_.front().time_ns <= time_ns;
+}
+
+// A group is the next series that every lineage stores in the same order: all of them, unless a
+// rebuilt plant numbered its series differently.
+void Versions::choose_group() {
+  const std::vector<EraView>& eras = parts_->eras;
+  slices_.assign(eras.size(), {.from_ns = selection_.from_ns,
+                               .to_ns = selection_.to_ns,
+                               .positions = options_.positions,
+                               .deletions = deletions_});
+  for (; next_series_ < selection_.series.size(); ++next_series_) {
+    const SeriesId series = selection_.series[next_series_];
+    for (size_t era = 0; era < eras.size(); ++era) {
+      const std::optional<SeriesId> id = eras[era].ids->to_lineage(series);
+      const std::vector<SeriesId>& ids = slices_[era].lineage_ids;
+      if (id && !ids.empty() && *id < ids.back()) return;
+    }
+    for (size_t era = 0; era < eras.size(); ++era) {
+      if (const std::optional<SeriesId> id = eras[era].ids->to_lineage(series)) {
+        slices_[era].lineage_ids.push_back(*id);
+        slices_[era].store_ids.push_back(series);
+      }
+    }
+  }
+}
+
+Status Versions::begin_group() {
+  cursors_.clear();
+  choose_group();
+  for (const Piece& piece : parts_->pieces) {
+    const Slice& slice = slices_[piece.era];
+    if (!may_hold(piece.stored.header(), slice)) continue;
+    Cursor& cursor = cursors_.emplace_back();
+    cursor.reader.emplace(piece, parts_->eras[piece.era], slice);
+    cursor.slice = &slice;
+    cursor.in_file = piece.stored.file != nullptr;
+    WEIR_TRY(next_block(cursor));
+    if (cursor.reader) heap_.push_back(cursor.key(cursors_.size() - 1));
+  }
+  std::sort(heap_.begin(), heap_.end());
+  return ok();
+}
+
+const Versions::Key* Versions::runner_up() const {
+  if (heap_.size() < 2) return nullptr;
+  return heap_.size() > 2 && heap_[2] < heap_[1] ? &heap_[2] : &heap_[1];
+}
+
+bool Versions::summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const {
+  const BlockInfo& block = cursor.block;
+  if (!options_.summarizes || !block.has_summary || !block.summary.times_rise ||
+      block.continues_time || cursor.continues || block.min_time_ns < selection_.from_ns ||
+      block.max_time_ns > selection_.to_ns) {
+    return false;
+  }
+  const SeriesId series = heap_.front().series;
+  const Key* other = runner_up();
+  if (other && other->series == series && other->time_ns <= block.max_time_ns) return false;
+  if (cursor.reader->may_hide(block)) return false;
+  if (!options_.summarizes(block.min_time_ns, block.max_time_ns)) return false;
+  summaries.push_back(
+      {series, block.min_time_ns, block.max_time_ns, block.row_count, block.summary});
+  return true;
+}
+
+size_t Versions::take_rows(Cursor& cursor, Rows& rows) {
+  const SeriesId series = heap_.front().series;
+  Run& run = cursor.run;
+  size_t end = std::min(run.end, run.begin + 1 + kBatchCost / cursor.row_cost);
+  const Key* other = runner_up();
+  if (other && other->series == series && other->time_ns <= cursor.rows.time_ns[end - 1]) {
+    end = gallop(cursor.rows.time_ns, run.begin + 1, end, other->time_ns);
+  }
+  const size_t count = end - run.begin;
+  append_rows(rows, cursor.rows, run.begin, end);
+  if (rows.series.back() != series) std::fill(rows.series.end() - count, rows.series.end(), series);
+  run.begin = end;
+  return count;
+}
+
+Status Versions::decode(Cursor& cursor) {
+  if (!spare_rows_.empty()) {
+    cursor.rows = std::move(spare_rows_.back());
+    spare_rows_.pop_back();
+  }
+  cursor.decoded = true;
+  decoded_files_ += cursor.in_file;
+  WEIR_TRY(cursor.reader->decode(cursor.block, cursor.rows));
+  cursor.row_cost = row_cost(cursor.rows);
+  const std::optional<Run> run = cursor.reader->find_run(cursor.rows, cursor.run.choice, 0);
+  if (!run) return next_block(cursor);
+  cursor.run = *run;
+  return ok();
+}
+
+Status Versions::finish_run(Cursor& cursor) {
+  const auto run = cursor.reader->find_run(cursor.rows, cursor.run.choice + 1, cursor.run.end);
+  if (!run) return next_block(cursor);
+  cursor.run = *run;
+  if (cursor.in_file && decoded_files_ > kDecodedFilesMax) release_rows(cursor);
+  return ok();
+}
+
+Status Versions::next_block(Cursor& cursor) {
+  release_rows(cursor);
+  const std::vector<SeriesId>& ids = cursor.slice->lineage_ids;
+  do {
+    WEIR_ASSIGN(const BlockInfo* block, cursor.reader->next_block());
+    if (!block) {
+      cursor.reader.reset();
+      return ok();
+    }
+    cursor.continues = cursor.block.continues_time;
+    cursor.block = *block;
+    cursor.run.choice = cursor.reader->first_choice(block->first_series);
+  } while (cursor.run.choice == ids.size() || ids[cursor.run.choice] > cursor.block.last_series);
+  return ok();
+}
+
+void Versions::release_rows(Cursor& cursor) {
+  if (!cursor.decoded) return;
+  cursor.decoded = false;
+  decoded_files_ -= cursor.in_file;
+  spare_rows_.push_back(std::move(cursor.rows));
+}
+
+void Versions::reorder_top() {
+  const uint32_t index = heap_.front().cursor;
+  const Key key = cursors_[index].reader ? cursors_[index].key(index) : heap_.back();
+  if (!cursors_[index].reader) heap_.pop_back();
+  size_t place = 0;
+  for (size_t child = 1; child < heap_.size(); child = 2 * place + 1) {
+    if (child + 1 < heap_.size() && heap_[child + 1] < heap_[child]) ++child;
+    if (!(heap_[child] < key)) break;
+    heap_[place] = heap_[child];
+    place = child;
+  }
+  if (!heap_.empty()) heap_[place] = key;
+}
+
+}  // namespace weir
