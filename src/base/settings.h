@@ -68,6 +68,9 @@ class Settings {
   std::string path(const Setting<std::string>& setting, const std::string& name = {}) const;
   std::string resolve(const std::string& path) const;
 
+  // A declared setting's value, as it was spelled.
+  std::string text_of(const std::string& pattern, const std::string& name = {}) const;
+
   // The names used under `section`, sorted: "a" and "b" for peers.a.url and peers.b.url.
   std::vector<std::string> names(const std::string& section) const;
 
@@ -75,8 +78,6 @@ class Settings {
   std::string where(const std::string& key) const;
 
  private:
-  std::string text_of(const std::string& pattern, const std::string& name) const;
-
   std::string file_;
   std::map<std::string, std::string> values_;
   std::map<std::string, uint32_t> lines_;
