@@ -87,7 +87,7 @@ class Storm {
 
   void strike(Member& member) {
     fake::Disk::Faults& disk = member.machine.disk.faults;
-    switch (dice_.below(17)) {
+    switch (dice_.below(20)) {
       case 0:
         return crash(member, false);
       case 1:
@@ -117,6 +117,10 @@ class Storm {
         return lose_disk(member);
       case 12:
         return topple_leaders();
+      case 13:
+        return forget_at_the_worst_moment(member);
+      case 14:
+        return stay_away(member);
       default:
         return mend();
     }
@@ -163,6 +167,46 @@ class Storm {
       cluster_.network.isolate(leader->machine.self());
       if (leader->log) cluster_.propose(*leader);
     }
+  }
+
+  void work_for(Duration length) {
+    for (int step = 0; step < 8; ++step) {
+      if (Member& member = any_member(); member.log) cluster_.propose(member);
+      dice_.run_for(length / 8);
+    }
+  }
+
+  void calm_down() {
+    mend();
+    long_dead_ = nullptr;
+    cluster_.start();
+    work_for(1s);
+    observe();
+  }
+
+  // Long enough to be voted out. The backups then hold a membership that may soon be stale.
+  void stay_away(Member& member) {
+    calm_down();
+    cluster_.network.isolate(member.machine.self());
+    work_for(dice_.between(1s, 3s));
+    for (Member& other : cluster_.members) backups_[&other] = other.machine.disk.image();
+    if (dice_.chance(0.5)) forget_at_the_worst_moment(any_member());
+  }
+
+  // `member` and one witness save writes. Then it forgets them, and can reach only the third node.
+  void forget_at_the_worst_moment(Member& member) {
+    if (dice_.chance(0.7)) calm_down();
+    const NodeName laggard = any_member().machine.self();
+    cluster_.network.faults.cut.clear();
+    cluster_.network.isolate(laggard);
+    work_for(dice_.between(0ms, 2s));
+    lose_disk(member);
+    cluster_.network.faults.cut.clear();
+    for (const NodeName& voter : cluster_.options.voters) {
+      if (voter != laggard && voter != member.machine.self()) cluster_.network.isolate(voter);
+    }
+    if (!member.log) member.start();
+    work_for(2s);
   }
 
   void black_out() {
