@@ -1,0 +1,20 @@
+#include "cli/command.h"
+#include "plant/service.h"
+
+namespace weir {
+namespace {
+
+Status run_plant(const Result<Settings>& settings) {
+  WEIR_TRY(settings.status());
+  WEIR_ASSIGN(const auto host, Host::create(*settings));
+  WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
+  return host->run();
+}
+
+const Command kPlant("plant", "Run one node of a substation's historian", [](Arguments& arguments) {
+  auto settings = arguments.settings();
+  return [=] { return run_plant(settings()); };
+});
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,279 @@
+#include "plant/plant.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "fake/machine.h"
+#include "link/resend_code.h"
+#include "plant/deletion.h"
+
+namespace weir {
+namespace {
+
+using Values = std::map<std::string, double>;  // by "key time"
+
+// Three nodes, whose diode takes every file at once.
+class Substation : public testing::Test {
+ protected:
+  struct Node {
+    Node(fake::Network& network, const NodeName& name) : machine(network, name) {}
+
+    fake::Machine machine;
+    std::unique_ptr<Plant> plant;
+    std::map<std::string, std::string> registers;
+    bool outbox_works = true;
+    bool diode_stalled = false;
+    uint64_t files = 0;
+  };
+
+  struct CountingOutbox final : Outbox {
+    explicit CountingOutbox(Node& owner) : node(owner) {}
+    Status prepare() override { return node.outbox_works ? ok() : io_error("not mounted"); }
+    Status put(const std::string& /*name*/, const std::vector<SharedBytes>& /*pieces*/) override {
+      WEIR_TRY(node.diode_stalled ? refused("full") : prepare());
+      ++node.files;
+      return ok();
+    }
+    Result<std::vector<std::string>> waiting() override { return std::vector<std::string>(); }
+    Status remove(const std::string& /*name*/) override { return ok(); }
+    Node& node;
+  };
+
+  void SetUp() override {
+    for (const NodeName& name : names) start(nodes.emplace_back(network, name));
+    leader();
+  }
+
+  void start(Node& node) {
+    PlantOptions options{.replica = {.source = "s01", .folder = "/data"},
+                         .sender = {.budget = {.outage = 10s, .catch_up = 4s},
+                                    .keys = {SigningKey::derive("s01")},
+                                    .outbox = std::make_shared<CountingOutbox>(node)}};
+    options.replica.log.voters = names;
+    options.replica.log.segment_bytes = 4096;
+    node.plant = Plant::open(node.machine.environment(), options).value();
+    node.plant->start([&node](const std::string& name, const std::string& value) {
+      node.registers[name] = value;
+    });
+  }
+
+  static void stop(Node& node) {
+    node.machine.lose_power();
+    node.plant.reset();
+    node.registers.clear();
+  }
+
+  Node& with_role(LogRole role) {
+    const auto has_it = [&](const Node& node) { return node.plant && node.plant->role() == role; };
+    WEIR_CHECK(scheduler.run_until([&] { return std::ranges::any_of(nodes, has_it); }, 30s));
+    return *std::ranges::find_if(nodes, has_it);
+  }
+  Node& leader() { return with_role(LogRole::leader); }
+  Node& follower() { return with_role(LogRole::follower); }
+
+  template <class Outcome>
+  Outcome outcome_of(const std::function<void(Callback<Outcome>)>& begin) {
+    std::optional<Outcome> outcome;
+    begin([&](Outcome result) { outcome = std::move(result); });
+    WEIR_CHECK(scheduler.run_until([&] { return outcome.has_value(); }, 30s));
+    return *outcome;
+  }
+
+  Status write(Node& node, const std::string& key, int64_t time_ns, double value) {
+    const std::string line = fmt::format("{} v={} {}", key, value, time_ns);
+    const SharedBytes entry = encode_entry(node.plant->parse(line, {})->batch);
+    Status status =
+        outcome_of<Status>([&](auto done) { node.plant->write(entry, std::move(done)); });
+    if (status.ok()) saved[fmt::format("{} {}", key, time_ns)] = value;
+    return status;
+  }
+
+  // Rewrites, and a new series now and then.
+  void write_for(Duration length) {
+    for (const Duration end = scheduler.now() + length; scheduler.now() < end; ++writes) {
+      const std::string key = fmt::format("m,n={}", scheduler.below(1 + writes / 10));
+      const auto time_ns = static_cast<int64_t>(scheduler.below(20));
+      ASSERT_EQ(write(leader(), key, time_ns, static_cast<double>(writes)), ok());
+      scheduler.run_for(30ms);
+    }
+  }
+
+  Status act(Node& node, const Act& act) {
+    return outcome_of<Status>([&](auto done) { node.plant->act(act, std::move(done)); });
+  }
+
+  SnapshotPtr snapshot(Node& node) {
+    WEIR_CHECK(scheduler.run_until([&] { return node.plant->takes_writes(); }, 30s));
+    return outcome_of<Result<SnapshotPtr>>([&](auto done) { node.plant->read(std::move(done)); })
+        .value();
+  }
+
+  Values read(Node& node) {
+    const SnapshotPtr history = snapshot(node);
+    const std::unique_ptr<Scan> scan = history->scan(history->everything());
+    Values values;
+    for (Rows rows; scan->next(rows).value();) {
+      for (size_t row = 0; row < rows.size(); ++row) {
+        const std::string_view key = history->catalog().name(rows.series[row]).key;
+        values[fmt::format("{} {}", key, rows.time_ns[row])] =
+            std::bit_cast<double>(rows.bits[row]);
+      }
+    }
+    return values;
+  }
+
+  const std::vector<NodeName> names = {"a", "b", "c"};
+  fake::Scheduler scheduler{7};
+  fake::Network network{scheduler};
+  std::deque<Node> nodes;
+  Values saved;
+  uint64_t writes = 0;
+};
+
+TEST_F(Substation, AWriteOnAnyNodeIsReadAtOnceOnAnyOther) {
+  for (size_t turn = 0; turn < 9; ++turn) {
+    ASSERT_EQ(write(nodes[turn % 3], "m", 1, static_cast<double>(turn)), ok());
+    EXPECT_EQ(read(nodes[turn / 3]), saved);
+  }
+}
+
+TEST_F(Substation, AllNodesMakeTheSameSealedBytesAndTrimTheirLogs) {
+  write_for(10s);
+  scheduler.run_for(5s);
+  const std::vector<SpanPtr> expected = leader().plant->replica().store().spans_after({});
+  ASSERT_GT(expected.size(), 2);
+  for (Node& node : nodes) {
+    const std::vector<SpanPtr> spans = node.plant->replica().store().spans_after({});
+    ASSERT_EQ(spans.size(), expected.size());
+    for (size_t i = 0; i < spans.size(); ++i) {
+      EXPECT_EQ(spans[i]->header().kind, SpanKind::sealed);
+      EXPECT_EQ(**spans[i]->bytes(), **expected[i]->bytes());
+    }
+    EXPECT_GT(node.plant->replica().log().status().first.value, writes / 2);
+  }
+}
+
+TEST_F(Substation, BlackoutsLoseNoWriteAndNoRegister) {
+  for (int round = 0; round < 20; ++round) {
+    ASSERT_EQ(act(leader(), {.note = Note{"token", std::to_string(round)}}), ok());
+    write_for(scheduler.between(10ms, 2s));
+    for (Node& node : nodes) stop(node);
+    for (Node& node : nodes) start(node);
+    for (Node& node : nodes) {
+      ASSERT_EQ(read(node), saved);
+      ASSERT_EQ(node.registers["token"], std::to_string(round));
+    }
+  }
+}
+
+TEST_F(Substation, AnEmptiedNodeCatchesUpFromSpansAndCanLead) {
+  Node& emptied = follower();
+  write_for(3s);
+  stop(emptied);
+  emptied.machine.disk.restore({});
+  ASSERT_EQ(act(leader(), {.note = Note{"token", "revoked"}}), ok());
+  write_for(8s);
+  ASSERT_GT(leader().plant->replica().log().status().first.value, 100);
+  start(emptied);
+  write_for(3s);
+  EXPECT_EQ(read(emptied), saved);
+  EXPECT_EQ(emptied.registers["token"], "revoked");
+
+  ASSERT_EQ(leader().plant->replica().log().hand_over(emptied.machine.self()), ok());
+  scheduler.run_for(1s);
+  write_for(3s);
+  EXPECT_EQ(&leader(), &emptied);
+  EXPECT_GT(emptied.files, 0);
+  for (Node& node : nodes) EXPECT_EQ(read(node), saved);
+}
+
+TEST_F(Substation, ANodeWithADamagedCheckpointLearnsItsRegistersAgain) {
+  ASSERT_EQ(act(leader(), {.note = Note{"token", "revoked"}}), ok());
+  write_for(8s);
+  Node& node = follower();
+  stop(node);
+  node.machine.disk.flip_bit("/data/checkpoint", 200);
+  start(node);
+  EXPECT_EQ(read(node), saved);
+  EXPECT_EQ(node.registers["token"], "revoked");
+}
+
+TEST_F(Substation, AStalledDiodeDelaysNoWriteAndNoSeal) {
+  for (Node& node : nodes) node.diode_stalled = true;
+  write_for(20s);
+  EXPECT_GT(writes, 20s / 40ms);
+  EXPECT_GT(leader().plant->replica().log().status().first.value, writes / 2);
+}
+
+TEST_F(Substation, ALeaderThatCannotWriteItsOutboxHandsOver) {
+  Node& first = leader();
+  first.outbox_works = false;
+  scheduler.run_for(20s);
+  EXPECT_NE(&leader(), &first);
+  EXPECT_GT(leader().files, 0);
+}
+
+TEST_F(Substation, TheLeaderKnowsOfItsPeersRefusalsAndDeaths) {
+  Node& node = follower();
+  node.plant->counters().refused_lines += 3;
+  scheduler.run_for(1s);
+  EXPECT_EQ(leader().plant->health().refused_lines, 3);
+  stop(node);
+  scheduler.run_for(6s);
+  EXPECT_THAT(leader().plant->health().nodes_down, testing::ElementsAre(node.machine.self()));
+}
+
+TEST_F(Substation, ADeleteHidesItsRangeButNoLaterWrite) {
+  for (int64_t time_ns = 1; time_ns <= 4; ++time_ns) {
+    ASSERT_EQ(write(leader(), "m,bay=7,phase=a", time_ns, 1), ok());
+  }
+  ASSERT_EQ(write(leader(), "m,bay=70", 2, 1), ok());
+  const DeleteRequest request{.key = split_key("m,bay=7"), .from_ns = 2, .until_ns = 4};
+  const DeletePlan plan = plan_deletion(*snapshot(follower()), request).value();
+  EXPECT_EQ(plan.sample_count, 2);
+  ASSERT_EQ(act(follower(), {"ann", "delete", describe(request, plan), plan.deletion}), ok());
+  saved.erase("m,bay=7,phase=a 2");
+  ASSERT_EQ(write(leader(), "m,bay=7,phase=a", 3, 9), ok());
+  EXPECT_EQ(read(leader()), saved);
+  EXPECT_EQ(snapshot(leader())->audit().at(0).actor, "ann");
+}
+
+TEST_F(Substation, AResendIsAudited) {
+  write_for(3s);
+  Plant& plant = *leader().plant;
+  const std::string code = resend_code("s01", plant.replica().store().lineage(), {{0}, {20}});
+  EXPECT_TRUE(outcome_of<Result<Range>>([&](auto done) {
+                plant.resend("ann", code, std::move(done));
+              }).ok());
+  EXPECT_EQ(snapshot(follower())->audit().at(0).action, "resend");
+}
+
+TEST_F(Substation, AMalformedEntryIsNotAcknowledgedAndStopsNothing) {
+  Plant& plant = *follower().plant;
+  EXPECT_FALSE(
+      outcome_of<Status>([&](auto done) { plant.write(share("\1junk"), std::move(done)); }).ok());
+  write_for(100ms);
+  EXPECT_EQ(read(follower()), saved);
+}
+
+TEST_F(Substation, AnEntryOfALaterReleaseIsNeverSkipped) {
+  Plant& plant = *leader().plant;
+  plant.write(share("\x7f"), [](const Status&) {});
+  EXPECT_FALSE(write(leader(), "m", 1, 1).ok());
+  EXPECT_THAT(plant.alarms(), testing::Contains(testing::Field(&Alarm::code, "apply_stopped")));
+}
+
+TEST_F(Substation, AFullDiskGivesUpTheOldestSpansAndSaysSo) {
+  for (Node& node : nodes) node.diode_stalled = true;
+  write_for(30s);
+  for (Node& node : nodes) {
+    node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() * 21 / 20;
+  }
+  scheduler.run_for(10s);
+  const PlantHealth health = leader().plant->health();
+  EXPECT_GT(health.evicted_spans, 0);
+  EXPECT_THAT(health.alarms, testing::Contains(testing::Field(&Alarm::code, "spans_evicted")));
+}
+
+}  // namespace
+}  // namespace weir
