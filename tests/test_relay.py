@@ -1,40 +1,13 @@
 """The relay alone, between plain folders and mock office nodes."""
 
-import http.server
 import json
 import os
-import threading
 import time
 
 import pytest
 
 from harness import free_hosts, site_nodes, wait_until, weir
-
-
-class MockOffice(http.server.ThreadingHTTPServer):
-    """Keeps what is uploaded. With `awake` cleared it answers nothing, like a paused node."""
-
-    class Handler(http.server.BaseHTTPRequestHandler):
-        protocol_version = "HTTP/1.1"
-
-        def do_PUT(self):
-            body = self.rfile.read(int(self.headers["Content-Length"]))
-            self.server.awake.wait()
-            if self.server.status == 204 and self.headers["Authorization"] == "Token secret":
-                self.server.files.append((self.path.removeprefix("/files/"), body))
-            self.send_response(self.server.status)
-            self.send_header("Content-Length", "0")
-            self.end_headers()
-
-        def log_message(self, *_):
-            pass
-
-    def __init__(self, status=204):
-        super().__init__(("127.0.0.1", 0), self.Handler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
-        self.status, self.files, self.awake = status, [], threading.Event()
-        self.awake.set()
-        threading.Thread(target=self.serve_forever, daemon=True).start()
+from harness.mock_office import MockOffice
 
 
 @pytest.fixture
@@ -42,7 +15,7 @@ def start_relay(tmp_path):
     nodes = []
 
     def start(deliver=tmp_path / "out"):
-        (tmp_path / "office.token").write_text("secret\n")
+        (tmp_path / "office.token").write_text(MockOffice.TOKEN + "\n")
         weir(
             *("init", "relay", "--dir", tmp_path / "site", "--hosts", free_hosts(1)),
             *("--data", tmp_path / "data", "--copy", tmp_path / "office.token"),

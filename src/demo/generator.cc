@@ -38,7 +38,7 @@ struct DeviceType {
 
 const DeviceType& type_of(Kind kind) {
   static const std::array<DeviceType, 6> types = {{
-      {"phasor", {"v_a", "v_b", "v_c", "i_a", "i_b", "i_c", "angle", "frequency"}},
+      {"phasor", {"v_a", "v_b", "v_c", "v_deg", "i", "i_deg", "power_w", "frequency"}},
       {"analog", {"value", "Quality"}},
       {"meter", {"energy_wh", "reactive_var", "power_kw"}},
       {"vibration", {"rms"}},
@@ -158,10 +158,11 @@ class GroupWriter {
     for (uint32_t phase = 0; phase < 3; ++phase) {
       put_float(out_, phase, static_cast<float>(76'200 - 300 * load + 150 * noise(roll())));
     }
-    for (uint32_t phase = 3; phase < 6; ++phase) {
-      put_float(out_, phase, static_cast<float>(380 + 60 * load + 2 * noise(roll())));
-    }
-    put_float(out_, 6, static_cast<float>(170 * load + 0.05 * noise(roll())));
+    const double current = 380 + 60 * load + 2 * noise(roll());
+    put_float(out_, 3, static_cast<float>(170 * load + 0.05 * noise(roll())));
+    put_float(out_, 4, static_cast<float>(current));
+    put_float(out_, 5, static_cast<float>(170 * load - 9 + 0.3 * noise(roll())));
+    put_float(out_, 6, current * 225'786.3);
     put_float(out_, 7, decimal(50 - 0.04 * load + 0.002 * noise(roll()), 1e4));
   }
 

@@ -1,6 +1,6 @@
 // A substation's samples, made up from a seed.
 //
-// Four fifths come from a few 50 Hz phasor channels (float32 and decimal). The rest come from
+// Four fifths come from a few 50 Hz phasor channels (mostly float32). The rest come from
 // thousands of slow points with jittered times: decimals with a quality string, meter registers,
 // noisy doubles, and switches and messages that report only on change. About one analog sample in
 // a thousand is corrected ten seconds later, and as many are back-filled three hours late.

@@ -23,26 +23,6 @@ const Setting<std::string> kDeliverAuthority{
 
 constexpr std::string_view kFilesPath = "/files/";
 
-Result<std::unique_ptr<Courier>> make_courier(Host& host) {
-  const Settings& settings = host.settings();
-  const std::vector<std::string> targets = settings.get(kDeliver);
-  const size_t urls = std::ranges::count_if(targets, [](const std::string& target) {
-    return target.starts_with("http://") || target.starts_with("https://");
-  });
-  if (urls == 0 && targets.size() == 1) {
-    const std::string folder = settings.resolve(targets[0]);
-    WEIR_TRY(host.environment().fs.make_folder(folder));
-    return make_folder_courier(host.environment(), folder);
-  }
-  if (urls == 0 || urls < targets.size()) {
-    return invalid("{}: give one folder, or office URLs", settings.where(kDeliver.key()));
-  }
-  const Result<std::string> token = read_secret(settings.path(kDeliverToken));
-  WEIR_TRY(at(settings.where(kDeliverToken.key()), token.status()));
-  return make_upload_courier(
-      targets, {.token = *token, .tls = {.authority = settings.path(kDeliverAuthority)}});
-}
-
 boost::json::object to_json(const DiodeStats& stats) {
   return {{"files_in", stats.files_in},          {"bytes_in", stats.bytes_in},
           {"files_out", stats.files_out},        {"bytes_out", stats.bytes_out},
@@ -95,16 +75,44 @@ void collect(const DiodeStats& stats, Metrics& metrics) {
 
 }  // namespace
 
-Status run_relay(Settings settings) {
-  WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
-  std::vector<std::string> folders;
-  for (const std::string& folder : host->settings().get(kInbox)) {
-    folders.push_back(host->settings().resolve(folder));
-    WEIR_TRY(host->environment().fs.make_folder(folders.back()));
+Result<RelayOptions> read_relay_options(const Settings& settings) {
+  RelayOptions options;
+  for (const std::string& folder : settings.get(kInbox)) {
+    options.inbox.push_back(settings.resolve(folder));
   }
-  WEIR_ASSIGN(std::unique_ptr<Courier> courier, make_courier(*host));
-  Relay relay(host->environment(), host->data_folder(), std::move(courier));
-  const Inbox inbox(host->environment(), std::move(folders), relay);
+  const std::vector<std::string> targets = settings.get(kDeliver);
+  const size_t urls = std::ranges::count_if(targets, [](const std::string& target) {
+    return target.starts_with("http://") || target.starts_with("https://");
+  });
+  if (urls == 0 && targets.size() == 1) {
+    options.folder = settings.resolve(targets[0]);
+    if (std::ranges::count(options.inbox, options.folder) == 0) return options;
+    return invalid("{}: is also an inbox", settings.where(kDeliver.key()));
+  }
+  if (urls == 0 || urls < targets.size()) {
+    return invalid("{}: give one folder, or office URLs", settings.where(kDeliver.key()));
+  }
+  const Result<std::string> token = read_secret(settings.path(kDeliverToken));
+  WEIR_TRY(at(settings.where(kDeliverToken.key()), token.status()));
+  options.urls = targets;
+  options.credentials = {.token = *token, .tls = {.authority = settings.path(kDeliverAuthority)}};
+  if (const std::string& path = options.credentials.tls.authority; !path.empty()) {
+    WEIR_TRY(
+        at(settings.where(kDeliverAuthority.key()), read_file(posix_file_system(), path).status()));
+  }
+  return options;
+}
+
+Status run_relay(Settings settings) {
+  WEIR_ASSIGN(const RelayOptions options, read_relay_options(settings));
+  WEIR_ASSIGN(const std::unique_ptr<Host> host, Host::create(std::move(settings)));
+  const Environment environment = host->environment();
+  for (const std::string& folder : options.inbox) WEIR_TRY(environment.fs.make_folder(folder));
+  if (options.urls.empty()) WEIR_TRY(environment.fs.make_folder(options.folder));
+  Relay relay(environment, host->data_folder(),
+              options.urls.empty() ? make_folder_courier(environment, options.folder)
+                                   : make_upload_courier(options.urls, options.credentials));
+  const Inbox inbox(environment, options.inbox, relay);
   add_routes(host->http(), relay);
   host->add_metrics([&](Metrics& metrics) { collect(relay.stats(), metrics); });
   return host->run();

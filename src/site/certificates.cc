@@ -2,6 +2,7 @@
 
 #include <openssl/err.h>
 #include <openssl/pem.h>
+#include <openssl/ssl.h>
 #include <openssl/x509v3.h>
 
 #include <memory>
@@ -130,6 +131,33 @@ Result<std::string> make_node_certificate(const Authority& authority, const std:
                {NID_authority_key_identifier, "keyid"},
                {NID_subject_alt_name, (is_ip_address(host) ? "IP:" : "DNS:") + host}},
               issuer.get(), issuer_key.get());
+}
+
+Status check_certificate(const TlsFiles& files, const std::string& host) {
+  const std::unique_ptr<SSL_CTX, Freer<SSL_CTX_free>> tls(SSL_CTX_new(TLS_method()));
+  STACK_OF(X509)* intermediates = nullptr;
+  const std::unique_ptr<X509_STORE_CTX, Freer<X509_STORE_CTX_free>> check(X509_STORE_CTX_new());
+  if (SSL_CTX_use_certificate_chain_file(tls.get(), files.certificate.c_str()) != 1 ||
+      SSL_CTX_load_verify_file(tls.get(), files.authority.c_str()) != 1 ||
+      SSL_CTX_get0_chain_certs(tls.get(), &intermediates) != 1 ||
+      X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(tls.get()),
+                          SSL_CTX_get0_certificate(tls.get()), intermediates) != 1) {
+    return failure("read the certificates");
+  }
+  X509_VERIFY_PARAM* wanted = X509_STORE_CTX_get0_param(check.get());
+  if (is_ip_address(host)) {
+    X509_VERIFY_PARAM_set1_ip_asc(wanted, host.c_str());
+  } else {
+    X509_VERIFY_PARAM_set1_host(wanted, host.c_str(), host.size());
+  }
+  if (X509_verify_cert(check.get()) != 1) {
+    return invalid("peers that call {} would refuse it: {}", host,
+                   X509_verify_cert_error_string(X509_STORE_CTX_get_error(check.get())));
+  }
+  time_t soon = std::time(nullptr) + time_t{30} * 24 * 3600;
+  if (X509_cmp_time(X509_get0_notAfter(SSL_CTX_get0_certificate(tls.get())), &soon) > 0)
+    return ok();
+  return invalid("it expires within 30 days; `weir init ... --update` renews it");
 }
 
 }  // namespace weir

@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/status.h"
+#include "net/tls.h"
 
 namespace weir {
 
@@ -22,5 +23,9 @@ struct Authority {
 // Good as a server at `host`, a name or an address, and as a client.
 Result<std::string> make_node_certificate(const Authority& authority, const std::string& node,
                                           const std::string& host, const std::string& key);
+
+// Whether a peer that trusts `files.authority` would accept `files.certificate` from `host`, now
+// and for the next 30 days.
+Status check_certificate(const TlsFiles& files, const std::string& host);
 
 }  // namespace weir

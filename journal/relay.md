@@ -1,0 +1,36 @@
+# The relay, and what its sending side may know
+
+**Problem.** Every test of the link runs through the relay, so a leak of the office's state into it
+would quietly turn Weir into a two-way system, and a slow relay would be blamed on Weir.
+
+**The model is separate from the moving of files.** `Diode` has no clock and no I/O, so the simulator
+gets the same faults from a seed. Files carry a function that loads their bytes, not the bytes: a
+40 GB queue lies in unlinked files on disk, and truncation and corruption wrap that function.
+
+**A cap pushes back; nothing else does.** With `mbit` set, files stay in the outbox until the wire
+can take them, as at a real diode. A relay that swallowed them into a queue would hide the one signal
+that the sender may use. A blackhole's files also take their turn on the wire: dropping them at once
+would let a sender tell a blackhole from a working link by its speed. For the same reason
+`files_out` counts what left the diode, not what the office took, and the far end loses files rather
+than slow the near end.
+
+**Replays come only from delivered files.** Replaying what a blackhole ate would heal a gap that a
+test expects to stay open.
+
+**Finding an office node that answers.** Considered, not built:
+
+| Way | Cost when a node hangs |
+|---|---|
+| one node at a time, with a timeout | every file waits out the timeout once; a short one fails large files |
+| round robin | a sixth of all files wait, and files overtake each other all day |
+| every file to two nodes | none, but twice the office's intake all day |
+
+Built: the first node gets every file, and the next gets a copy if there is no answer within 75 ms plus
+the bytes' time. The office discards duplicates anyway. A node whose last upload failed still gets a
+copy now and then, but no file waits for it, so there is no health check to get wrong. With
+`bench/relay.py`, 500 files of 100 kB: p99 6.1 ms with both nodes well, and p99 5.4 ms, max 82 ms, with
+the first hung. Flat out it carried 2.5 Gbit/s, with the Python on either side setting the pace.
+
+**Ports in the demo.** Asking the kernel for port 0 gives an ephemeral port, which any outgoing
+connection may take while its node is down for a test. The demo takes blocks of 40 ports below that
+range, and listens on each block's first port so that parallel demos keep off each other.
