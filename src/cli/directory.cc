@@ -1,0 +1,98 @@
+// The commands that change the office's directory: its nodes and its sources.
+#include "cli/command.h"
+
+namespace weir {
+namespace {
+
+// Collects a command's arguments, and posts them to the office under their names.
+class Request {
+ public:
+  explicit Request(Arguments& arguments) : arguments_(arguments) {}
+
+  Request& text(const std::string& parameter, const std::string& name, const std::string& help) {
+    texts_[parameter] = arguments_.required<std::string>(name, help);
+    return *this;
+  }
+  Request& source() { return text("source", "source", "The substation, such as s01"); }
+  Request& key() { return text("key", "key", "The plant's public key, in hex"); }
+  Request& reason() { return text("reason", "--reason", "Why, for the audit trail"); }
+  Request& new_node() {
+    return text("node", "node", "The new node's node.name")
+        .text("peer_url", "--peer-url", "Its peer port, such as https://HOST:8087")
+        .text("http", "--http", "Its client port, such as https://HOST:8086");
+  }
+  Request& force(const std::string& help) {
+    force_ = arguments_.flag("--force", help);
+    return *this;
+  }
+
+  Action post(const std::string& verb) {
+    return [verb, texts = texts_, force = force_, target = arguments_.target()]() -> Status {
+      std::string url = fmt::format("{}/admin/office/{}?force={}", target->url, verb, *force);
+      for (const auto& [name, value] : texts) url += "&" + name + "=" + url_escape(*value);
+      WEIR_ASSIGN(const std::string answer,
+                  HttpClient(target->credentials).fetch({.method = "POST", .url = url}));
+      WEIR_ASSIGN(boost::json::object outcome, parse_json_object(answer));
+      if (!outcome["done"].is_string()) return corrupt("{} is no office node", target->url);
+      fmt::print("{}\n", std::string_view(outcome["done"].get_string()));
+      return ok();
+    };
+  }
+
+ private:
+  Arguments& arguments_;
+  std::map<std::string, std::shared_ptr<std::string>> texts_;
+  std::shared_ptr<bool> force_ = std::make_shared<bool>(false);
+};
+
+const Command kAddNode("node add", "Add an office node, which then takes its share of the chains",
+                       [](Arguments& arguments) {
+                         return Request(arguments).new_node().post("add-node");
+                       });
+
+const Command kDrainNode(
+    "node drain", "Move all chains off an office node", [](Arguments& arguments) {
+      return Request(arguments).text("node", "node", "Its name").post("drain-node");
+    });
+
+const Command kReplaceNode(
+    "node replace", "Put a new office node in the place of another, dead or alive",
+    [](Arguments& arguments) {
+      return Request(arguments)
+          .text("old", "old", "The node that goes")
+          .new_node()
+          .force("Even where a second replica is down, so that reads may go backward")
+          .post("replace-node");
+    });
+
+const Command kEnrol("source enrol", "Accept a substation's files at the office",
+                     [](Arguments& arguments) {
+                       return Request(arguments).source().key().post("enrol");
+                     });
+
+const Command kAddKey("source add-key", "Accept one more signing key", [](Arguments& arguments) {
+  return Request(arguments).source().key().post("add-key");
+});
+
+const Command kRevokeKey("source revoke-key", "Refuse what a key has signed, from now on",
+                         [](Arguments& arguments) {
+                           return Request(arguments).source().key().post("revoke-key");
+                         });
+
+const Command kNewLineage(
+    "source new-lineage", "Go on with a forked chain's new history, or past a lost range",
+    [](Arguments& arguments) {
+      return Request(arguments)
+          .source()
+          .reason()
+          .force("Give up a range even though the plant could send it again")
+          .post("new-lineage");
+    });
+
+const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's old history",
+                           [](Arguments& arguments) {
+                             return Request(arguments).source().reason().post("dismiss-fork");
+                           });
+
+}  // namespace
+}  // namespace weir

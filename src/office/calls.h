@@ -1,0 +1,66 @@
+// Requests and replies between office nodes, over a Transport that may lose either.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <string>
+
+#include "base/environment.h"
+#include "base/wire.h"
+
+namespace weir {
+
+// A Request is a wire struct with a `Reply` type and a `kId` that is unique on its channel. Each
+// call has a fresh random nonce, so a reply always postdates the call that it answers.
+class Calls {
+ public:
+  template <class Request>
+  using Respond = Callback<Result<typename Request::Reply>>;
+
+  Calls(Environment environment, std::string channel);
+
+  // `done` runs exactly once, never before this returns. A timeout is `unavailable`.
+  template <class Request>
+  void call(const NodeName& to, const Request& request, Duration timeout, Respond<Request> done) {
+    std::string message = begin(Request::kId, timeout, to,
+                                [done = std::move(done)](Result<std::string_view> reply) mutable {
+                                  if (!reply.ok()) return done(reply.status());
+                                  done(wire::decode<typename Request::Reply>(*reply));
+                                });
+    ByteWriter out(message);
+    wire::write(out, request);
+    environment_.transport.send(to, channel_, std::move(message));
+  }
+
+  // `handler` may respond later, or never.
+  template <class Request>
+  void serve(std::function<void(const NodeName& from, Request, Respond<Request>)> handler) {
+    handlers_[Request::kId] = [this, handler = std::move(handler)](
+                                  const NodeName& from, uint64_t nonce, std::string_view body) {
+      Result<Request> request = wire::decode<Request>(body);
+      if (!request.ok()) return respond(from, nonce, request.status());
+      handler(from, *std::move(request), [this, from, nonce](auto reply) {
+        if (!reply.ok()) return respond(from, nonce, reply.status());
+        respond(from, nonce, wire::encode(*reply));
+      });
+    };
+  }
+
+ private:
+  using RawDone = Callback<Result<std::string_view>>;
+
+  std::string begin(uint8_t id, Duration timeout, const NodeName& to, RawDone done);
+  void finish(uint64_t nonce, Result<std::string_view> reply);
+  void respond(const NodeName& to, uint64_t nonce, const Result<std::string>& reply);
+  void receive(const NodeName& from, std::string_view message);
+
+  Environment environment_;
+  std::string channel_;
+  std::map<uint64_t, RawDone> waiting_;
+  std::map<uint8_t, std::function<void(const NodeName&, uint64_t, std::string_view)>> handlers_;
+};
+
+// The reply to a request that needs none but success.
+struct Done {};
+
+}  // namespace weir

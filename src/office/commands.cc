@@ -1,0 +1,239 @@
+#include "office/commands.h"
+
+#include <algorithm>
+
+#include "link/keys.h"
+#include "office/options.h"
+#include "office/steward.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kArgumentBytesMax = 1000;
+constexpr size_t kKeysMax = 8;
+
+// Each verb fills in the patch, and says what it did.
+class Planner {
+ public:
+  Planner(const OfficeCommand& command, const Directory& directory, const Roster& roster,
+          int64_t wall_ns)
+      : command_(command), directory_(directory), roster_(roster), wall_ns_(wall_ns) {}
+
+  Result<Patch> plan() {
+    using Verb = Result<std::string> (Planner::*)();
+    static const std::map<std::string, Verb> kVerbs = {
+        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
+        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
+        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
+        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
+        {"token", &Planner::change_token},        {"override", &Planner::note_gate}};
+    const auto verb = kVerbs.find(command_.verb);
+    if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
+    for (const auto& [name, value] : command_.arguments) {
+      if (value.size() <= kArgumentBytesMax) continue;
+      return too_large("an argument may have {} bytes at most", kArgumentBytesMax);
+    }
+    WEIR_ASSIGN(std::string detail, (this->*verb->second)());
+    patch_.based_on = directory_.version;
+    patch_.event = AuditEvent{{}, wall_ns_, command_.actor, command_.verb, std::move(detail)};
+    return patch_;
+  }
+
+ private:
+  std::string argument(const std::string& name) const {
+    const auto found = command_.arguments.find(name);
+    return found == command_.arguments.end() ? "" : found->second;
+  }
+
+  bool forced() const { return argument("force") == "true"; }
+
+  Result<SourceRecord*> edit_source() {
+    const std::string name = argument("source");
+    const auto found = directory_.sources.find(name);
+    if (found == directory_.sources.end()) return not_found("no source '{}' is enrolled", name);
+    return &(patch_.sources[name] = found->second);
+  }
+
+  Result<std::string> add_node() {
+    const std::string name = argument("node");
+    WEIR_TRY(check_name(name));
+    const NodeRecord record{.url = argument("peer_url"), .http = argument("http")};
+    for (const std::string& url : {record.url, record.http}) {
+      if (url.starts_with("http://") || url.starts_with("https://")) continue;
+      return invalid("'{}' is no http or https URL", url);
+    }
+    for (const auto& [other, known] : directory_.nodes) {
+      if (other == name || known.url != record.url || directory_.is_retired(other)) continue;
+      if (other != argument("old")) return refused("{} already listens at {}", other, record.url);
+    }
+    patch_.nodes[name] = record;
+    return fmt::format("{} joins the office at {}", name, record.http);
+  }
+
+  Result<std::string> drain(const NodeName& name) {
+    const auto found = directory_.nodes.find(name);
+    if (found == directory_.nodes.end()) return not_found("the office has no node '{}'", name);
+    (patch_.nodes[name] = found->second).draining = true;
+
+    Directory after = directory_;
+    patch_.based_on = directory_.version;
+    apply(patch_, after);
+    const size_t active = std::ranges::count_if(
+        after.nodes, [](const auto& node) { return !node.second.draining; });
+    if (active < kReplicasPerChain) {
+      return refused("that would leave {} nodes for three replicas; add one first", active);
+    }
+    if (directory_.seats.size() == 1 && directory_.seat_of(name)) {
+      return refused("{} is the only voter of an office that began with fewer than three nodes", name);
+    }
+    return fmt::format("{} hands over its {} chains", name, directory_.load_of(name));
+  }
+
+  Result<std::string> drain_node() { return drain(argument("node")); }
+
+  Result<std::string> replace_node() {
+    if (argument("old") == argument("node")) return add_node();
+    WEIR_ASSIGN(const std::string added, add_node());
+    WEIR_ASSIGN(const std::string drained, drain(argument("old")));
+    if (!forced()) return added + "; " + drained;
+
+    // The operator's word that the old copies are gone, whatever state the others are in.
+    for (const auto& [name, record] : directory_.sources) {
+      if (!record.placement.is_replica(argument("old"))) continue;
+      if (record.placement.is_replica(argument("node"))) continue;
+      Placement& placement = (patch_.sources[name] = record).placement;
+      placement = after_move(placement, {argument("node"), argument("old")});
+      ++placement.version;
+    }
+    return added + "; " + drained + ", by force";
+  }
+
+  Result<std::string> key_argument() const {
+    WEIR_ASSIGN(const PublicKey key, PublicKey::parse(argument("key")));
+    return key.hex();
+  }
+
+  Result<std::string> enrol() {
+    const std::string name = argument("source");
+    WEIR_TRY(check_name(name));
+    if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
+    WEIR_ASSIGN(const std::string key, key_argument());
+    // A chain cannot open until all its replicas have answered once.
+    std::vector<NodeName> replicas =
+        least_loaded(directory_, available_nodes(directory_, roster_), kReplicasPerChain);
+    if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
+      return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
+    }
+    patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}};
+    return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
+  }
+
+  Result<std::string> add_key() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::string key, key_argument());
+    std::erase(source->keys, key);
+    if (source->keys.size() >= kKeysMax) return refused("a source has {} keys at most", kKeysMax);
+    source->keys.push_back(key);
+    return fmt::format("{} may sign with {}", argument("source"), key);
+  }
+
+  // By the whole key, or its id: the first 16 digits.
+  Result<std::string> revoke_key() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    const std::string key = argument("key");
+    const auto matches = [&](const std::string& known) {
+      return key.size() >= 2 * sizeof(KeyId) && known.starts_with(key);
+    };
+    if (std::erase_if(source->keys, matches) == 0) {
+      return not_found("{} has no key '{}'", argument("source"), key);
+    }
+    return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"), key,
+                       source->keys.size());
+  }
+
+  // The open replicas' reports, if they are a majority and have seen every ruling.
+  Result<std::vector<const ReplicaReport*>> witnesses(const SourceRecord& source) const {
+    if (argument("reason").empty()) return invalid("give a reason, for the audit trail");
+    std::vector<const ReplicaReport*> open;
+    for (const NodeName& node : source.placement.replicas) {
+      if (!roster_.is_open(node, argument("source"))) continue;
+      const ReplicaReport* report = roster_.replica_on(node, argument("source"));
+      if (report->placement_version == source.placement.version) open.push_back(report);
+    }
+    if (source.pending_break || open.size() < source.placement.majority()) {
+      return unavailable("too few replicas of {} are open and up to date", argument("source"));
+    }
+    return open;
+  }
+
+  Result<std::string> new_lineage() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
+    const std::string name = argument("source");
+    const std::optional<Successor>& successor =
+        (*std::ranges::max_element(open, {}, &ReplicaReport::position))->chain.successor;
+    if (!successor) {
+      return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
+    }
+    if (successor->contested) {
+      return refused("the old history of {} is still being sent. Stop one of the two plants first; "
+                     "to keep the old one, use dismiss-fork", name);
+    }
+    if (successor->plant_has_gap && !forced()) {
+      return refused("the plant still has what {} lacks, so a resend would lose nothing. To give it "
+                     "up anyway, add --force", name);
+    }
+    source->retired_epochs.insert(successor->retired_epochs.begin(), successor->retired_epochs.end());
+    source->pending_break = BreakRecord{{.lineage = successor->lineage,
+                                         .new_after = successor->after,
+                                         .wall_ns = wall_ns_,
+                                         .actor = command_.actor,
+                                         .reason = argument("reason")}};
+    ++source->placement.version;
+    return fmt::format("{} goes on with lineage {:016x} after its position {}: {}", name,
+                       successor->lineage, successor->after, argument("reason"));
+  }
+
+  Result<std::string> dismiss_fork() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
+    bool forked = false;
+    for (const ReplicaReport* report : open) {
+      if (!report->fork) continue;
+      forked = true;
+      source->retired_epochs.insert(report->fork->rival_epochs.begin(),
+                                    report->fork->rival_epochs.end());
+    }
+    if (!forked) return refused("{} is not forked", argument("source"));
+    ++source->rulings;
+    ++source->placement.version;
+    return fmt::format("{} keeps its history: {}", argument("source"), argument("reason"));
+  }
+
+  Result<std::string> change_token() {
+    patch_.tokens[argument("name")] = command_.token;
+    if (!command_.token) return fmt::format("revoked {}", argument("name"));
+    return fmt::format("added {} with the role {}", argument("name"), name_of(command_.token->role));
+  }
+
+  // The gate is opened first, since this log may be waiting for the same dead node.
+  Result<std::string> note_gate() {
+    return fmt::format("{} was opened on {} at {}", argument("source"), argument("nodes"),
+                       argument("time"));
+  }
+
+  const OfficeCommand& command_;
+  const Directory& directory_;
+  const Roster& roster_;
+  int64_t wall_ns_;
+  Patch patch_;
+};
+
+}  // namespace
+
+Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
+                   int64_t wall_ns) {
+  return Planner(command, directory, roster, wall_ns).plan();
+}
+
+}  // namespace weir

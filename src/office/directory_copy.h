@@ -1,0 +1,46 @@
+// This node's copy of the directory. A node that hears of an older copy sends its own there, so a
+// change reaches every node that is up, whether or not the directory's log still has a leader.
+#pragma once
+
+#include "base/environment.h"
+#include "office/directory.h"
+#include "office/roster.h"
+
+namespace weir {
+
+class DirectoryCopy {
+ public:
+  // Blocks on the disk. Gives `seed` if there is no copy yet.
+  static Result<Directory> load(FileSystem& fs, const std::string& folder, const Directory& seed);
+
+  // `changed` runs after each adoption.
+  DirectoryCopy(Environment environment, std::string folder, Directory directory,
+                const Roster& roster, std::function<void()> changed);
+
+  // The same object for as long as this one lives.
+  const Directory& get() const { return directory_; }
+  // Adopts a newer directory, once it is on disk.
+  void offer(const Directory& directory);
+  void tick();
+
+  // Whether this node has, since it started, heard enough of the office to know that its copy is
+  // not from an old disk.
+  bool is_current() const { return current_; }
+
+ private:
+  void save_next();
+  bool has_heard_enough() const;
+
+  Environment environment_;
+  std::string folder_;
+  Directory directory_;
+  const Roster& roster_;
+  std::function<void()> changed_;
+  std::optional<Directory> next_;
+  uint64_t newest_version_;  // adopted, or about to be
+  bool saving_ = false;
+  bool current_ = false;
+  std::map<NodeName, std::pair<uint64_t, Duration>> sent_;  // which version, and when
+};
+
+}  // namespace weir

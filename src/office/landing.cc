@@ -1,0 +1,158 @@
+#include "office/landing.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kScanLane = "office-landing-scan";
+constexpr std::string_view kFileLane = "office-landing";
+constexpr size_t kFreshFilesMax = 256;
+constexpr size_t kTakingMax = 4;
+// Looking into a file costs a read, so a long backlog is found over several polls.
+constexpr size_t kLooksPerScanMax = 2048;
+constexpr Duration kRetryAfter = 500ms;
+
+// Diodes and upload tools that write under another name first use one of these.
+bool has_temporary_name(const std::string& name) {
+  return std::ranges::any_of(std::array{".tmp", ".part", ".filepart"},
+                             [&](const char* suffix) { return name.ends_with(suffix); });
+}
+
+}  // namespace
+
+struct Landing::Scan {
+  Status status;
+  std::vector<std::string> fresh;
+  std::vector<std::string> backlog;
+  Duration took{};
+};
+
+class Landing::Scanner {
+ public:
+  Scanner(Environment environment, LandingOptions options)
+      : runtime_(environment.runtime), fs_(environment.fs), options_(std::move(options)) {}
+
+  Scan scan() {
+    const Duration began = runtime_.now();
+    if (!std::exchange(made_folder_, true)) fs_.make_folder(options_.folder).IgnoreError();
+    const Result<std::vector<std::string>> names = fs_.list(options_.folder);
+    if (!names.ok()) return {.status = names.status()};
+    Scan scan{.took = runtime_.now() - began};
+
+    std::erase_if(entries_,
+                  [&](const auto& entry) { return !std::ranges::binary_search(*names, entry.first); });
+    const bool pile = names->size() - entries_.size() > kFreshFilesMax;
+    size_t looks = 0;
+    for (const std::string& name : *names) {
+      Entry& entry = entries_.try_emplace(name, Entry{.backlog = pile}).first->second;
+      if (entry.passed_on || name.starts_with('.')) continue;
+      if (entry.backlog && ++looks > kLooksPerScanMax) continue;
+      entry.passed_on = is_ready(name, entry);
+      if (entry.passed_on) (entry.backlog ? scan.backlog : scan.fresh).push_back(name);
+    }
+    return scan;
+  }
+
+  // A diode may use the name again.
+  void forget(const std::string& name) { entries_.erase(name); }
+
+ private:
+  struct Entry {
+    bool backlog = false;
+    bool passed_on = false;
+    std::optional<uint64_t> size;
+    Duration grew_at{};
+  };
+
+  // What cannot be read, such as a folder, is never ready, and so is never removed.
+  bool is_ready(const std::string& name, Entry& entry) {
+    const auto file = fs_.open(options_.folder + "/" + name, OpenMode::read);
+    if (!file.ok()) return false;
+    const Result<uint64_t> size = (*file)->size();
+    const Result<std::string> start = read_start(**file);
+    if (!size.ok() || !start.ok()) return false;
+    if (std::exchange(entry.size, *size) != *size) entry.grew_at = runtime_.now();
+    if (runtime_.now() - entry.grew_at >= options_.settle) return true;
+    const FileHead head = read_head_unverified(*start);
+    return !head.rejection && *size >= head.file_bytes && !has_temporary_name(name);
+  }
+
+  Runtime& runtime_;
+  FileSystem& fs_;
+  LandingOptions options_;
+  bool made_folder_ = false;
+  std::map<std::string, Entry> entries_;
+};
+
+Landing::Landing(Environment environment, LandingOptions options, Take take)
+    : environment_(environment),
+      options_(std::move(options)),
+      take_(std::move(take)),
+      scanner_(std::make_shared<Scanner>(environment, options_)) {}
+
+void Landing::poll() {
+  environment_.runtime.offload(
+      kScanLane, [scanner = scanner_] { return scanner->scan(); },
+      [this](Scan scan) {
+        // A full folder is slow to list, and listing it must not take a whole core.
+        environment_.runtime.after(std::max(options_.poll, 4 * scan.took), [this] { poll(); });
+        enqueue(std::move(scan));
+      });
+}
+
+void Landing::enqueue(Scan scan) {
+  error_ = scan.status;
+  std::ranges::move(scan.backlog, std::back_inserter(backlog_.files));
+  std::ranges::move(scan.fresh, std::back_inserter(fresh_.files));
+  for (; fresh_.files.size() > kFreshFilesMax; fresh_.files.pop_front()) {
+    backlog_.files.push_back(std::move(fresh_.files.front()));
+  }
+  pump(fresh_);
+  pump(backlog_);
+}
+
+void Landing::pump(Queue& queue) {
+  for (; queue.taking < kTakingMax && !queue.files.empty(); queue.files.pop_front()) {
+    ++queue.taking;
+    take(queue, queue.files.front());
+  }
+}
+
+void Landing::take(Queue& queue, const std::string& name) {
+  auto taken = [this, &queue, name](const Result<Receipt>& receipt) {
+    if (!absl::IsUnavailable(receipt.status())) return finish(queue, name, true);
+    // The file may be all that is left of its spans, so it waits for a replica, behind the rest.
+    environment_.runtime.after(kRetryAfter, [this, name] { backlog_.files.push_back(name); });
+    --queue.taking;
+    pump(queue);
+  };
+  environment_.runtime.offload(
+      kFileLane,
+      [&fs = environment_.fs, path = options_.folder + "/" + name] {
+        return fs.open(path, OpenMode::read);
+      },
+      [this, &queue, name, taken](const Result<std::shared_ptr<File>>& file) {
+        if (!file.ok()) return finish(queue, name, false);
+        take_(std::shared_ptr<const File>(*file), queue.pace, taken);
+      });
+}
+
+void Landing::finish(Queue& queue, const std::string& name, bool remove) {
+  environment_.runtime.on_lane(kFileLane, [environment = environment_, scanner = scanner_, name,
+                                           path = options_.folder + "/" + name, remove] {
+    // A file that cannot be removed stays known, so that it is taken only once.
+    if (remove && !environment.fs.remove(path).ok()) return;
+    environment.runtime.on_lane(kScanLane, [scanner, name] { scanner->forget(name); });
+  });
+  --queue.taking;
+  pump(queue);
+}
+
+std::vector<Alarm> Landing::alarms() const {
+  if (error_.ok()) return {};
+  return {{"landing_unreadable", "the landing folder cannot be read: " + message_of(error_),
+           "Mount it again, or correct office.landing."}};
+}
+
+}  // namespace weir

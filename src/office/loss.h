@@ -1,0 +1,52 @@
+// Measures a link from the counters of the files that cross it.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "base/time.h"
+
+namespace weir {
+
+class LossMeter {
+ public:
+  // Counters rise by one with each file of a session. Duplicates are ignored.
+  void heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now);
+
+  uint64_t files() const { return files_; }
+  // A file that turns up late is taken off again.
+  uint64_t files_lost() const { return files_lost_; }
+
+  // Of the last 2,000 files sent. An outage is not loss, and has a budget of its own.
+  double recent_loss() const;
+  // Whether that is more than chance explains, given the budget's share and mean burst.
+  bool exceeds(double loss, double burst) const;
+
+  // Over the last ten seconds.
+  double files_per_second(Duration now) const;
+  double bytes_per_second(Duration now) const;
+
+ private:
+  struct Arrival {
+    Duration time{};
+    uint64_t bytes = 0;
+  };
+
+  void count(uint64_t bytes, Duration now);
+  void advance(uint64_t counter);
+  uint64_t settled_lost() const;
+  uint64_t settled_files() const;
+
+  uint64_t session_ = 0;
+  uint64_t counter_ = 0;
+  uint64_t files_ = 0;
+  uint64_t files_lost_ = 0;
+  // Files sent are numbered on through sessions and outages. `missing_` holds recent such numbers,
+  // and those from `run_first_` on map back to counters.
+  uint64_t sent_ = 0;
+  uint64_t run_first_ = 0;
+  std::set<uint64_t> missing_;
+  std::deque<Arrival> arrivals_;
+};
+
+}  // namespace weir

@@ -1,0 +1,139 @@
+#include "office/majority.h"
+
+namespace weir {
+namespace {
+
+// Short enough to ask again within a read, in case a message was lost.
+constexpr Duration kConfirmTimeout = 1s;
+constexpr uint64_t kNoRead = 0;
+
+}  // namespace
+
+Majority::~Majority() {
+  for (auto& [id, read] : reads_) {
+    runtime_.post([done = std::move(read.done)]() mutable {
+      done(unavailable("the chain has moved to another node"));
+    });
+  }
+}
+
+void Majority::read(Callback<Result<PinnedSource>> done) {
+  const uint64_t id = ++reads_begun_;
+  reads_[id] = {.done = std::move(done), .deadline = runtime_.now() + kReadTimeout};
+  advance_read(id);
+}
+
+void Majority::finish(uint64_t id, Result<PinnedSource> outcome) {
+  if (auto read = reads_.extract(id)) read.mapped().done(std::move(outcome));
+}
+
+void Majority::advance_read(uint64_t id) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end()) return;
+  Read& read = found->second;
+  const std::string source = reader_.chain().source;
+  if (!reader_.is_open()) return finish(id, unavailable("this copy of {} is not open", source));
+  if (runtime_.now() >= read.deadline) {
+    return finish(id, unavailable("no second replica of {} confirms this one", source));
+  }
+  if (reader_.is_frozen()) return;
+
+  const PinnedSource pinned = reader_.pin_own();
+  if (pinned.snapshot->position() < read.floor.value_or(Position{})) return;
+  const std::vector<NodeName> peers = reader_.peers();
+  if (peers.empty()) return finish(id, pinned);
+  for (const NodeName& peer : peers) {
+    if (read.asking.insert(peer).second) ask(id, peer, pinned, read.floor.has_value());
+  }
+}
+
+void Majority::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned,
+                   bool above_floor) {
+  const Boundary last = pinned.snapshot->last();
+  auto answered = [this, id, peer, pinned, last, above_floor](const Result<Confirm::Reply>& reply) {
+    if (reply.ok()) note_opinion(peer, reply->agrees, last.position);
+    const auto found = reads_.find(id);
+    if (found == reads_.end()) return;
+    Read& read = found->second;
+    read.asking.erase(peer);
+    if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
+    if (above_floor || (reply->open_at && *reply->open_at <= last.position)) {
+      return finish(id, pinned);
+    }
+    if (!reply->open_at) return;
+    read.floor = std::min(*reply->open_at, read.floor.value_or(*reply->open_at));
+    advance_read(id);
+  };
+  calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
+              lifetime_.guard(std::move(answered)));
+}
+
+void Majority::compare_with_peers() {
+  const PinnedSource pinned = reader_.pin_own();
+  for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, false);
+}
+
+void Majority::witness(const NodeName& from, const Confirm& request,
+                       Calls::Respond<Confirm> respond) {
+  SnapshotPtr snapshot = reader_.pin_own().snapshot;
+  Question question{.from = from,
+                    .request = request,
+                    .respond = std::move(respond),
+                    .deadline = runtime_.now() + kConfirmTimeout};
+  if (reader_.is_open()) question.open_at = snapshot->position();
+  if (snapshot->position() >= request.position) {
+    return compare(std::move(question), std::move(snapshot));
+  }
+  questions_.push_back(std::move(question));
+}
+
+void Majority::compare(Question question, SnapshotPtr snapshot) {
+  const Position position = question.request.position;
+  auto answer = [this, question = std::move(question)](const Result<Boundary>& own) mutable {
+    if (!own.ok()) return question.respond(own.status());
+    const bool agrees =
+        own->position == question.request.position && own->hash == question.request.hash;
+    note_opinion(question.from, agrees, question.request.position);
+    question.respond(Confirm::Reply{agrees, question.open_at});
+  };
+  if (position == snapshot->position()) return answer(snapshot->last());
+  if (position == Position{}) return answer(Boundary{});
+  runtime_.offload(
+      "office-witness",
+      [snapshot = std::move(snapshot), position]() -> Result<Boundary> {
+        WEIR_ASSIGN(const std::vector<Boundary> boundaries, snapshot->boundaries_at({position}));
+        return boundaries.front();
+      },
+      lifetime_.guard(std::move(answer)));
+}
+
+// Histories that have parted never meet again, so agreement on an earlier position proves nothing.
+void Majority::note_opinion(const NodeName& peer, bool agrees, Position position) {
+  if (!agrees) {
+    dissenters_.insert(peer);
+    differed_at_[peer] = position;
+  } else if (position >= differed_at_[peer]) {
+    dissenters_.erase(peer);
+  }
+}
+
+void Majority::advance() {
+  for (auto question = questions_.begin(); question != questions_.end();) {
+    SnapshotPtr snapshot = reader_.pin_own().snapshot;
+    if (question->request.chain.placement_version != reader_.chain().placement_version) {
+      question->respond(unavailable("the placement has changed"));
+    } else if (snapshot->position() >= question->request.position) {
+      compare(std::move(*question), std::move(snapshot));
+    } else if (runtime_.now() < question->deadline) {
+      ++question;
+      continue;
+    }
+    question = questions_.erase(question);
+  }
+  std::vector<uint64_t> ids;
+  ids.reserve(reads_.size());
+  for (const auto& [id, read] : reads_) ids.push_back(id);
+  for (const uint64_t id : ids) advance_read(id);
+}
+
+}  // namespace weir

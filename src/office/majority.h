@@ -1,0 +1,82 @@
+// One replica's part in reading a chain through a majority, as the reader and as a witness.
+//
+// The reader pins its own synced position p, and only then asks both peers to confirm p and its
+// hash on their disks. An open peer that stood at or below p when asked completes the read. If it
+// stood higher, the reader waits to reach that, pins again, and takes any peer's confirmation.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "office/requests.h"
+#include "query/sources.h"
+#include "store/snapshot.h"
+
+namespace weir {
+
+class Majority {
+ public:
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual ChainRef chain() const = 0;
+    virtual std::vector<NodeName> peers() const = 0;
+    virtual PinnedSource pin_own() const = 0;
+    // Whether it is through its gate, and may answer.
+    virtual bool is_open() const = 0;
+    // Whether it must hold still for a moment, while a lineage break is agreed.
+    virtual bool is_frozen() const = 0;
+  };
+
+  static constexpr Duration kReadTimeout = 3s;
+
+  Majority(Runtime& runtime, Calls& calls, const Reader& reader)
+      : runtime_(runtime), calls_(calls), reader_(reader) {}
+  // Reads in progress end with `unavailable`.
+  ~Majority();
+
+  void read(Callback<Result<PinnedSource>> done);
+  // The request's placement version is this replica's.
+  void witness(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
+  // Call it when the store has advanced, and every tick.
+  void advance();
+
+  // Asks as a read would, only to bring `dissenters` up to date.
+  void compare_with_peers();
+  // Those whose hash differed from this replica's at the last comparison.
+  const std::set<NodeName>& dissenters() const { return dissenters_; }
+
+ private:
+  struct Read {
+    Callback<Result<PinnedSource>> done;
+    Duration deadline{};
+    // The higher answer of two open replicas, once there is one.
+    std::optional<Position> floor;
+    std::set<NodeName> asking;
+  };
+  struct Question {
+    NodeName from;
+    Confirm request;
+    Calls::Respond<Confirm> respond;
+    std::optional<Position> open_at;
+    Duration deadline{};
+  };
+
+  void advance_read(uint64_t id);
+  void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
+  void finish(uint64_t id, Result<PinnedSource> outcome);
+  void compare(Question question, SnapshotPtr snapshot);
+  void note_opinion(const NodeName& peer, bool agrees, Position position);
+
+  Runtime& runtime_;
+  Calls& calls_;
+  const Reader& reader_;
+  uint64_t reads_begun_ = 0;
+  std::map<uint64_t, Read> reads_;
+  std::list<Question> questions_;
+  std::set<NodeName> dissenters_;
+  std::map<NodeName, Position> differed_at_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,277 @@
+#include "office/office.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "base/version.h"
+
+namespace weir {
+namespace {
+
+constexpr std::string_view kReportChannel = "office-reports";
+constexpr char kReportVersion = 1;
+constexpr uint64_t kTicksPerSurvey = 5;
+constexpr uint64_t kTicksPerDiskCheck = 20;
+constexpr Duration kCommandTimeout = 8s;
+constexpr Duration kGateTimeout = 2s;
+constexpr Duration kAuditRetryAfter = 1s;
+
+}  // namespace
+
+Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOptions options) {
+  WEIR_ASSIGN(Directory directory,
+              DirectoryCopy::load(environment.fs, options.data_folder, options.seed));
+  std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(directory)));
+  office->directory_changed();
+  environment.runtime.post([node = office.get()] { node->start(); });
+  return office;
+}
+
+Office::Office(Environment environment, OfficeOptions options, Directory directory)
+    : environment_(environment),
+      options_(std::move(options)),
+      roster_(environment.runtime.now()),
+      calls_(environment, "office"),
+      bulk_calls_(environment, "office-bulk"),
+      exchange_(environment),
+      directory_(environment, options_.data_folder, std::move(directory), roster_,
+                 [this] { directory_changed(); }),
+      replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
+      intake_(environment, bulk_calls_, roster_),
+      shelf_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
+      landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
+      boot_(environment.runtime.random()) {
+  environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
+  calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
+    DirectoryLog* log = seated_log();
+    if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
+    log->run(std::move(command), std::move(respond));
+  });
+}
+
+void Office::start() {
+  shelf_.start();
+  if (!options_.landing.folder.empty()) landing_.start();
+  tick();
+}
+
+void Office::tick() {
+  environment_.runtime.after(Roster::kReportEvery, [this] { tick(); });
+  const Duration now = environment_.runtime.now();
+  roster_.tick(now);
+  replicas_.tick(directory_.is_current());
+  send_report();
+  directory_.tick();
+  take_seat();
+  if (DirectoryLog* log = seated_log()) log->tick();
+  if (ticks_ % kTicksPerDiskCheck == 0) watch_disk();
+  if (++ticks_ % kTicksPerSurvey == 0) lag_history_.observe(overview(), now);
+}
+
+void Office::watch_directory(std::function<void(const Directory&)> listener) {
+  directory_listener_ = std::move(listener);
+  directory_listener_(directory());
+}
+
+void Office::directory_changed() {
+  for (auto [name, record] : directory().nodes) {
+    if (const auto seeded = options_.seed.nodes.find(name);
+        record.founder && seeded != options_.seed.nodes.end()) {
+      record = seeded->second;
+    }
+    if (nodes_[name].url != record.url) environment_.transport.locate(name, record.url);
+    nodes_[name] = record;
+    nodes_[name].draining = directory().nodes.at(name).draining;
+  }
+  std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
+  intake_.adopt(directory());
+  replicas_.adopt();
+  if (directory_listener_) directory_listener_(directory());
+}
+
+DirectoryLog* Office::seated_log() const {
+  const auto log = logs_.find(directory().seat_of(self()).value_or(""));
+  return log == logs_.end() ? nullptr : log->second.get();
+}
+
+void Office::take_seat() {
+  const std::optional<NodeName> seat = directory().seat_of(self());
+  if (!seat || !directory_.is_current() || logs_.contains(*seat)) return;
+  logs_[*seat] = std::make_unique<DirectoryLog>(
+      environment_, options_, *seat, directory(), roster_,
+      [this](const Directory& committed) { directory_.offer(committed); });
+}
+
+void Office::send_report() {
+  const DirectoryLog* log = seated_log();
+  NodeReport report{.boot = boot_,
+                    .sequence = ticks_ + 1,
+                    .version = std::string(version()),
+                    .directory_version = directory().version,
+                    .votes = log != nullptr && log->votes(),
+                    .leads = log != nullptr && log->leads(),
+                    .disk = disk_.space(),
+                    .disk_days_left = disk_.days_left(),
+                    .landing_files = landing_.waiting_files(),
+                    .files = intake_.files(),
+                    .replicas = replicas_.reports()};
+  for (const std::vector<Alarm>& alarms :
+       {intake_.alarms(), shelf_.alarms(), landing_.alarms(), disk_.alarms(),
+        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+    std::ranges::copy(alarms, std::back_inserter(report.alarms));
+  }
+  const std::string message = kReportVersion + wire::encode(report);
+  for (const auto& [node, record] : nodes_) {
+    if (node == self()) continue;
+    // Reports to a silent node only pile up, so they slow down until it speaks.
+    const bool wanted = roster_.silent_for(node) < Roster::kDownAfter || ticks_ % kTicksPerSurvey == 0;
+    if (wanted) environment_.transport.send(node, kReportChannel, message);
+  }
+  roster_.record(self(), std::move(report));
+}
+
+void Office::receive_report(const NodeName& from, std::string_view message) {
+  if (!message.starts_with(kReportVersion)) return;
+  Result<NodeReport> report = wire::decode<NodeReport>(message.substr(1));
+  if (report.ok()) roster_.record(from, *std::move(report));
+}
+
+void Office::watch_disk() {
+  environment_.runtime.offload(
+      Replica::kDiskLane, [this] { return environment_.fs.space(options_.data_folder); },
+      [this](const Result<DiskSpace>& space) {
+        if (!space.ok()) return;
+        uint64_t stored_bytes = 0;
+        for (const auto& [source, replica] : replicas_.reports()) stored_bytes += replica.stored_bytes;
+        disk_.observe(*space, stored_bytes, environment_.runtime.now());
+      });
+}
+
+void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done) {
+  intake_.take(file, pace, [this, file, done = std::move(done)](Result<Receipt> receipt) mutable {
+    if (receipt.ok() && receipt->rejection == Rejection::too_new) shelf_.keep(file, *receipt);
+    file = {};
+    done(std::move(receipt));
+  });
+}
+
+void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done) {
+  take(std::move(bytes), Intake::Pace::live, std::move(done));
+}
+
+std::vector<SourceLocation> Office::locate() const {
+  std::vector<SourceLocation> locations;
+  for (const auto& [source, record] : directory().sources) {
+    std::vector<NodeName> replicas = record.placement.replicas;
+    // Those that can answer soonest: open, without a gap, and lately heard from.
+    std::ranges::stable_sort(replicas, {}, [&, &source = source](const NodeName& node) {
+      const ReplicaReport* report = roster_.replica_on(node, source);
+      return std::tuple(!roster_.is_open(node, source),
+                        roster_.silent_for(node) > 3 * Roster::kReportEvery,
+                        report == nullptr || report->chain.state != ChainState::live);
+    });
+    SourceLocation& location = locations.emplace_back(SourceLocation{source});
+    for (const NodeName& node : replicas) location.replicas.push_back({node, nodes_.at(node).url});
+  }
+  return locations;
+}
+
+void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
+  Replica* replica = replicas_.find(source);
+  if (replica == nullptr) return done(unavailable("{} has no open copy of {}", self(), source));
+  replica->read(std::move(done));
+}
+
+void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
+  for (const auto& [seat, node] : directory().seats) {
+    const NodeReport* report = roster_.report_of(node);
+    if (report != nullptr && report->leads) {
+      return calls_.call(node, command, kCommandTimeout, std::move(done));
+    }
+  }
+  done(unavailable("the office's directory has no leader; two of its three voters must be up"));
+}
+
+void Office::run_until_done(const OfficeCommand& command) {
+  run(command, [this, command](const Result<std::string>& outcome) {
+    if (!absl::IsUnavailable(outcome.status())) return;
+    environment_.runtime.after(kAuditRetryAfter, [this, command] { run_until_done(command); });
+  });
+}
+
+void Office::audit_gate(const std::string& source, const std::string& nodes,
+                        const std::string& actor) {
+  log::warning("{} overrode the boot gate of {} on {}", actor, source, nodes);
+  run_until_done({.verb = "override",
+                  .arguments = {{"source", source},
+                                {"nodes", nodes},
+                                {"time", format_wall(environment_.runtime.wall_ns())}},
+                  .actor = actor});
+}
+
+void Office::open_gate(const std::string& source, const std::string& actor,
+                       Callback<Result<std::string>> done) {
+  const auto record = directory().sources.find(source);
+  if (record == directory().sources.end()) return done(not_found("no source '{}' is enrolled", source));
+  struct Progress {
+    size_t pending = 0;
+    std::vector<NodeName> opened;
+    Callback<Result<std::string>> done;
+  };
+  const std::vector<NodeName>& replicas = record->second.placement.replicas;
+  const auto progress = std::make_shared<Progress>(Progress{replicas.size(), {}, std::move(done)});
+  for (const NodeName& node : replicas) {
+    calls_.call(node, OpenGate{source}, kGateTimeout, [=, this](const Result<Done>& opened) {
+      if (opened.ok()) progress->opened.push_back(node);
+      if (--progress->pending > 0) return;
+      if (progress->opened.empty()) return progress->done(refused("no replica of {} waits", source));
+      const std::string nodes = fmt::format("{}", fmt::join(progress->opened, " and "));
+      audit_gate(source, nodes, actor);
+      progress->done(fmt::format("{} no longer waits on {}", source, nodes));
+    });
+  }
+}
+
+Result<std::string> Office::open_directory_gate(const std::string& actor) {
+  DirectoryLog* log = seated_log();
+  if (log == nullptr) return refused("{} is no voter in the directory's log", self());
+  WEIR_TRY(log->override_gate());
+  audit_gate("the directory", self(), actor);
+  return fmt::format("the directory no longer waits on {}", self());
+}
+
+Overview Office::overview() const {
+  Overview overview = survey(directory(), nodes_, roster_);
+  overview.node = self();
+  overview.wall_ns = environment_.runtime.wall_ns();
+  return overview;
+}
+
+// The first node that is up speaks for the chains and for the nodes that are down, so that a
+// webhook hears of each alarm once.
+std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
+  std::vector<std::pair<std::string, Alarm>> alarms;
+  if (const NodeReport* own = roster_.report_of(self())) {
+    for (const Alarm& alarm : own->alarms) alarms.emplace_back("", alarm);
+  }
+  const Overview all = overview();
+  const auto first_up = std::ranges::find_if(all.nodes, [&](const NodeView& node) {
+    return roster_.silent_for(node.name) < Roster::kDownAfter;
+  });
+  if (first_up == all.nodes.end() || first_up->name != self()) return alarms;
+  for (const NodeView& node : all.nodes) {
+    if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
+  }
+  for (const ChainView& chain : all.chains) {
+    for (const ChainAlarm& alarm : chain.report.alarms) alarms.emplace_back(chain.source, alarm.alarm);
+  }
+  return alarms;
+}
+
+void Office::report(Metrics& metrics) const {
+  weir::report(overview(), metrics);
+  intake_.report(metrics);
+  replicas_.report(metrics);
+}
+
+}  // namespace weir

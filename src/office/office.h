@@ -1,0 +1,90 @@
+// One office node (docs/office.md). It runs whole on a simulated machine:
+//
+//     OfficeOptions options{.data_folder = "/data", .seed = seed_directory(nodes, sources)};
+//     WEIR_ASSIGN(auto office, Office::open(machine.environment(), options));
+//     office->take_file(bytes, done);
+//     office->pin("s01", done);  // on a node that `locate` names
+//
+// Every method but `open` runs on the loop. The node must outlive the loop's tasks.
+#pragma once
+
+#include "office/directory_copy.h"
+#include "office/directory_log.h"
+#include "office/disk_watch.h"
+#include "office/landing.h"
+#include "office/overview.h"
+#include "office/replica_set.h"
+#include "office/shelf.h"
+
+namespace weir {
+
+class Office final : public Sources {
+ public:
+  // Reads the directory from disk. The rest begins once the loop runs.
+  static Result<std::unique_ptr<Office>> open(Environment environment, OfficeOptions options);
+
+  // `listener` runs now, and after each change to the directory.
+  void watch_directory(std::function<void(const Directory&)> listener);
+
+  // An error means that no replica took the file; a bad file has a receipt that says why.
+  void take_file(SharedBytes bytes, Callback<Result<Receipt>> done);
+
+  std::vector<SourceLocation> locate() const override;
+  void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
+  std::vector<AuditEvent> office_audit() const override { return directory().audit; }
+
+  // With `unavailable`, the command may yet take effect.
+  void run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done);
+  // Opens every replica of `source` that waits at its boot gate.
+  void open_gate(const std::string& source, const std::string& actor,
+                 Callback<Result<std::string>> done);
+  // The same for this node's seat in the directory's log.
+  Result<std::string> open_directory_gate(const std::string& actor);
+
+  Overview overview() const;
+  const LagHistory& lag_history() const { return lag_history_; }
+  // Those that this node is the one to raise, by source, or by "" for the rest.
+  std::vector<std::pair<std::string, Alarm>> own_alarms() const;
+  void report(Metrics& metrics) const;
+
+  const Directory& directory() const { return directory_.get(); }
+  // Null unless this node holds the chain.
+  Replica* replica(const std::string& source) const { return replicas_.find(source); }
+
+ private:
+  Office(Environment environment, OfficeOptions options, Directory directory);
+
+  const NodeName& self() const { return environment_.transport.self(); }
+  void start();
+  void tick();
+  void directory_changed();
+  void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done);
+  DirectoryLog* seated_log() const;
+  void take_seat();
+  void send_report();
+  void receive_report(const NodeName& from, std::string_view message);
+  void watch_disk();
+  void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
+  void run_until_done(const OfficeCommand& command);
+
+  Environment environment_;
+  OfficeOptions options_;
+  Roster roster_;
+  Calls calls_;
+  Calls bulk_calls_;
+  SpanExchange exchange_;
+  DirectoryCopy directory_;
+  std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
+  std::function<void(const Directory&)> directory_listener_;
+  std::map<NodeName, std::unique_ptr<DirectoryLog>> logs_;  // by seat
+  ReplicaSet replicas_;
+  Intake intake_;
+  Shelf shelf_;
+  Landing landing_;
+  DiskWatch disk_;
+  LagHistory lag_history_;
+  uint64_t boot_;
+  uint64_t ticks_ = 0;
+};
+
+}  // namespace weir

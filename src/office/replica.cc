@@ -1,0 +1,332 @@
+#include "office/replica.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "office/state_file.h"
+#include "office/succession.h"
+
+namespace weir {
+namespace {
+
+// How long to wait for the diode to bring what a peer already has.
+constexpr Duration kLivePatience = 100ms;
+constexpr Duration kCatchUpPatience = 5s;
+constexpr Duration kGateAlarmAfter = 5s;
+constexpr Duration kCompareEvery = 1s;
+constexpr Duration kRememberEvery = 5s;
+// Two histories that were both heard within this are both being sent.
+constexpr Duration kContestedWithin = 2s;
+constexpr size_t kRivalEpochsMax = 256;
+
+std::string memory_path(const std::string& folder) { return folder + "/replica"; }
+
+Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& gate) {
+  return {"replica_gated",
+          fmt::format("{} does not answer for {} until it has heard from {}", self, source,
+                      fmt::join(gate.silent_peers(), " and ")),
+          fmt::format("Bring {} back. If that cannot be done, run `weir override {}`: should "
+                      "{}'s disk be old or empty, queries may then lack what they once showed, "
+                      "until it arrives again.",
+                      fmt::join(gate.silent_peers(), " and "), source, self)};
+}
+
+}  // namespace
+
+Result<Replica::Disk> Replica::load(Environment environment, const std::string& source,
+                                    const std::string& folder, const ChainOptions& options) {
+  StoreOptions store_options = options.store;
+  store_options.source = source;
+  store_options.folder = store_folder(folder);
+  store_options.journal = true;
+  store_options.compact = true;
+  Disk disk{.folder = folder};
+  WEIR_TRY(environment.fs.make_folder(folder));
+  WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
+  WEIR_ASSIGN(disk.store, Store::open(environment, std::move(store_options)));
+  return disk;
+}
+
+Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record)
+    : node_(node),
+      folder_(std::move(disk.folder)),
+      options_(options),
+      store_(std::move(disk.store)),
+      installer_(node.environment, *store_, folder_ + "/spool", options.spool_bytes_max,
+                 [this](Range range) {
+                   declare_fork(fmt::format("a span of positions {} to {} does not continue it",
+                                            range.after + 1, range.last));
+                 }),
+      mender_(node.environment.runtime, node.exchange, *store_),
+      gate_(node.calls),
+      majority_(node.environment.runtime, node.calls, *this),
+      hearing_(options.transit, std::move(disk.memory.hearing)),
+      diagnosis_(options.silence, now()),
+      gated_since_(now()),
+      fork_(std::move(disk.memory.fork)) {
+  store_->on_change([this] { store_changed(); });
+  store_->start();
+  adopt(std::move(record));
+  store_changed();
+}
+
+Replica::~Replica() { node_.exchange.detach(store_->source()); }
+
+std::vector<NodeName> Replica::others(std::vector<NodeName> nodes) const {
+  std::erase(nodes, self());
+  return nodes;
+}
+
+ReplicaState Replica::state() const {
+  const Placement& placement = record_.placement;
+  if (!placement.is_replica(self())) return ReplicaState::joining;
+  const std::vector<NodeName> witnesses = peers();
+  if (witnesses.size() > 1 && std::ranges::all_of(witnesses, [&](const NodeName& peer) {
+        return majority_.dissenters().contains(peer);
+      })) {
+    return ReplicaState::diverged;
+  }
+  if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
+    return ReplicaState::leaving;
+  }
+  return gate_.is_open() ? ReplicaState::open : ReplicaState::gated;
+}
+
+bool Replica::is_frozen() const {
+  return record_.pending_break || store_->breaks().size() != record_.breaks.size();
+}
+
+void Replica::adopt(SourceRecord record) {
+  if (!record_.placement.is_replica(self())) {
+    gate_.close();
+    gated_since_ = now();
+  }
+  if (record.breaks.size() != record_.breaks.size() && !record_.placement.replicas.empty()) {
+    hearing_ = Hearing(options_.transit, {.clock_offset = hearing_.memory().clock_offset});
+  }
+  record_ = std::move(record);
+  if (fork_ && fork_->rulings < record_.rulings) {
+    fork_.reset();
+    rival_.reset();
+  }
+  // Detaching ends a pull, which a stopped replica must not go on with.
+  if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
+  node_.exchange.attach(*store_, others(record_.placement.holders()));
+  update_pause();
+  start_next_lineage();
+}
+
+void Replica::update_pause() {
+  installer_.pause(fork_ || is_frozen() || state() == ReplicaState::leaving);
+}
+
+void Replica::start_next_lineage() {
+  const size_t made = store_->breaks().size();
+  if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
+  store_->start_lineage(made, record_.breaks[made].facts,
+                        lifetime_.guard([this](const Status& started) {
+                          starting_lineage_ = false;
+                          if (started.ok()) return update_pause();
+                          log::warning("new lineage of {}: {}", store_->source(), message_of(started));
+                        }));
+}
+
+void Replica::store_changed() {
+  if (store_->position() < position_) gate_.close();
+  position_ = store_->position();
+  if (!is_frozen()) hearing_.applied(store_->applied());
+  gate_.advance(position_);
+  majority_.advance();
+}
+
+void Replica::tick(bool may_open) {
+  if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
+  store_changed();
+  watch_for_forks();
+  update_pause();
+  start_next_lineage();
+  installer_.tick();
+  mend();
+  const bool filling = installer_.filling() || node_.exchange.pulling(store_->source());
+  chain_report_ = diagnosis_.examine({*store_, hearing_, fork_, filling, now()});
+  chain_report_.successor = successor();
+  if (now() - remembered_at_ >= kRememberEvery) remember();
+}
+
+void Replica::mend() {
+  if (state() == ReplicaState::leaving) return;
+  std::map<NodeName, Holdings> holdings;
+  for (const NodeName& peer : others(record_.placement.holders())) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report == nullptr || report->state == ReplicaState::diverged ||
+        report->state == ReplicaState::failed || majority_.dissenters().contains(peer)) {
+      continue;
+    }
+    holdings[peer] = report->holdings;
+  }
+  mender_.tick(holdings, installer_.filling() && is_open() ? kCatchUpPatience : kLivePatience);
+}
+
+void Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
+  if (manifest.standing == Standing::no_quorum) return hearing_.overheard(manifest, now());
+  if (manifest.lineage != 0 && store_->contradicts(manifest.lineage, manifest.epochs, manifest.head)) {
+    declare_fork(manifest.lineage != store_->lineage()
+                     ? "its plant has begun again from nothing"
+                     : fmt::format("it is at position {}, by another way", manifest.head.position));
+    if (manifest.standing == Standing::exported) return;
+    if (!rival_ || manifest.session != rival_->session || manifest.counter > rival_->counter) {
+      rival_ = manifest;
+      rival_heard_at_ = now();
+    }
+    return hearing_.overheard(manifest, now());
+  }
+  for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
+  if (manifest.standing == Standing::leading) {
+    hearing_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
+                   store_->applied());
+  }
+}
+
+void Replica::take(LiveDelivery delivery) {
+  if (is_frozen() || record_.retired_epochs.contains(delivery.parcel.epoch)) return;
+  hear(delivery.manifest, delivery.file_bytes);
+  installer_.take_live(std::move(delivery.parcel.packets));
+}
+
+void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
+  if (record_.retired_epochs.contains(delivery.parcel.epoch)) return done(Done{});
+  installer_.take_bulk(std::move(delivery.parcel.packets), std::move(done));
+}
+
+void Replica::declare_fork(std::string evidence) {
+  if (fork_) return;
+  fork_ = Fork{record_.rulings, node_.environment.runtime.wall_ns(), std::move(evidence)};
+  update_pause();
+  remember();
+}
+
+void Replica::watch_for_forks() {
+  for (const NodeName& peer : others(record_.placement.holders())) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (fork_ || report == nullptr || !report->fork || report->fork->rulings < record_.rulings) {
+      continue;
+    }
+    fork_ = report->fork;
+    remember();
+  }
+  if (fork_ && rival_ && fork_->rival_epochs.size() < kRivalEpochsMax) {
+    for (const uint64_t epoch : foreign_epochs(*store_, *rival_)) {
+      if (std::ranges::count(fork_->rival_epochs, epoch) == 0) fork_->rival_epochs.push_back(epoch);
+    }
+  }
+  // Replicas compare hashes even when nobody reads, so that one that went astray finds out.
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) && !is_frozen()) {
+    compared_at_ = now();
+    majority_.compare_with_peers();
+  }
+}
+
+std::optional<Successor> Replica::successor() const {
+  const std::optional<Manifest>& newest = hearing_.newest();
+  if (chain_report_.state == ChainState::halted && newest) return successor_of_gap(*store_, *newest);
+  if (!fork_) return std::nullopt;
+  // A rival whose epochs are all beyond a gap passes for the chain's own, until a span shows it.
+  if (!rival_) return newest ? std::optional(successor_of_fork(*store_, *newest, {})) : std::nullopt;
+  Successor successor = successor_of_fork(*store_, *rival_, newest);
+  const std::optional<Duration> own_heard_at = hearing_.heard_at();
+  successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
+  return successor;
+}
+
+void Replica::remember() {
+  remembered_at_ = now();
+  ReplicaMemory memory{fork_, hearing_.memory()};
+  std::string bytes = wire::encode(memory);
+  if (bytes == remembered_) return;
+  remembered_ = std::move(bytes);
+  node_.environment.runtime.offload(
+      kDiskLane,
+      [&fs = node_.environment.fs, path = memory_path(folder_), memory = std::move(memory)] {
+        return save_state(fs, path, memory);
+      },
+      lifetime_.guard([this](const Status& saved) {
+        if (!saved.ok()) remembered_.clear();
+      }));
+}
+
+PinnedSource Replica::pin_own() const {
+  SourceStatus status{.state = std::string(name_of(fork_ ? ChainState::forked : chain_report_.state)),
+                      .newest = std::max(chain_report_.newest, store_->position()),
+                      .complete_through_ns = hearing_.complete_through_ns()};
+  if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) status.lag_s = to_seconds(*lag);
+  return {std::move(status), store_->snapshot()};
+}
+
+// A newer placement is on its way here with the next reports, and the sender asks again.
+Status Replica::check(const NodeName& from, const ChainRef& chain) const {
+  const Placement& placement = record_.placement;
+  if (chain.placement_version == placement.version && placement.is_replica(from) &&
+      placement.is_replica(self())) {
+    return ok();
+  }
+  return unavailable("{} has placement {} of {}, not {}", self(), placement.version, chain.source,
+                     chain.placement_version);
+}
+
+Result<Position> Replica::answer(const NodeName& from, const Probe& probe) const {
+  WEIR_TRY(check(from, probe.chain));
+  return store_->position();
+}
+
+void Replica::answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond) {
+  if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
+  if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
+  majority_.witness(from, confirm, std::move(respond));
+}
+
+Status Replica::force_gate() {
+  if (state() != ReplicaState::gated) return refused("{} is not waiting at its gate", self());
+  gate_.probe(chain(), peers());
+  gate_.force();
+  gate_.advance(store_->position());
+  return ok();
+}
+
+std::vector<Alarm> Replica::alarms() const {
+  std::vector<Alarm> alarms = store_->alarms();
+  std::ranges::copy(installer_.alarms(), std::back_inserter(alarms));
+  const std::string& source = store_->source();
+  if (state() == ReplicaState::gated && now() - gated_since_ >= kGateAlarmAfter &&
+      !gate_.silent_peers().empty()) {
+    alarms.push_back(gate_alarm(source, self(), gate_));
+  }
+  if (state() == ReplicaState::diverged) {
+    alarms.push_back({"replica_diverged",
+                      fmt::format("{} holds a history of {} that its peers do not", self(), source),
+                      fmt::format("No query sees it. The office moves the chain if it has a spare "
+                                  "node; otherwise stop {}, remove {} and start it again.",
+                                  self(), folder_)});
+  }
+  return alarms;
+}
+
+ReplicaReport Replica::report() const {
+  const StoreStats stats = store_->stats();
+  return {.state = state(),
+          .placement_version = record_.placement.version,
+          .position = store_->position(),
+          .holdings = store_->holdings(),
+          .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
+          .lineage = store_->lineage(),
+          .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+          .fork = fork_,
+          .alarms = alarms(),
+          .chain = chain_report_};
+}
+
+void Replica::report(Metrics& metrics) const {
+  store_->report(metrics);
+  installer_.report(metrics);
+}
+
+}  // namespace weir

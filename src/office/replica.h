@@ -1,0 +1,115 @@
+// This node's copy of one chain. Replicas need no leader, since the plant has ordered the history:
+// each applies what reaches it, and takes what it missed from the others.
+#pragma once
+
+#include "office/diagnosis.h"
+#include "office/directory.h"
+#include "office/gate.h"
+#include "office/installer.h"
+#include "office/majority.h"
+#include "office/mender.h"
+#include "office/options.h"
+#include "office/roster.h"
+
+namespace weir {
+
+// What a replica keeps on disk beside its store.
+struct ReplicaMemory {
+  static constexpr std::string_view kMagic = "WEIROREP";
+
+  std::optional<Fork> fork;
+  HearingMemory hearing;
+};
+
+// Lives on the loop, and may be destroyed at any time.
+class Replica final : Majority::Reader {
+ public:
+  // What the replicas on one node share.
+  struct Node {
+    Environment environment;
+    Calls& calls;
+    SpanExchange& exchange;
+    const Roster& roster;
+  };
+
+  struct Disk {
+    std::string folder;
+    std::unique_ptr<Store> store;
+    ReplicaMemory memory;
+  };
+
+  static constexpr std::string_view kDiskLane = "office-disk";
+  static std::string store_folder(const std::string& folder) { return folder + "/store"; }
+  // Blocks, so it runs on kDiskLane.
+  static Result<Disk> load(Environment environment, const std::string& source,
+                           const std::string& folder, const ChainOptions& options);
+
+  // `record` must name this node as a holder, here and in `adopt`.
+  Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record);
+  ~Replica() override;
+
+  void adopt(SourceRecord record);
+  // Until `may_open`, the node is not sure that its placement is current.
+  void tick(bool may_open);
+
+  void take(LiveDelivery delivery);
+  void take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done);
+  void read(Callback<Result<PinnedSource>> done) { majority_.read(std::move(done)); }
+  Result<Position> answer(const NodeName& from, const Probe& probe) const;
+  void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
+  Status force_gate();
+
+  ReplicaReport report() const;
+  void report(Metrics& metrics) const;
+  Store& store() { return *store_; }
+
+ private:
+  ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
+  std::vector<NodeName> peers() const override { return others(record_.placement.replicas); }
+  PinnedSource pin_own() const override;
+  bool is_open() const override { return state() == ReplicaState::open; }
+  bool is_frozen() const override;
+
+  const NodeName& self() const { return node_.environment.transport.self(); }
+  Duration now() const { return node_.environment.runtime.now(); }
+  std::vector<NodeName> others(std::vector<NodeName> nodes) const;
+  ReplicaState state() const;
+  Status check(const NodeName& from, const ChainRef& chain) const;
+
+  void store_changed();
+  void update_pause();
+  void start_next_lineage();
+  void mend();
+  void hear(const Manifest& manifest, uint64_t file_bytes);
+  void declare_fork(std::string evidence);
+  void watch_for_forks();
+  std::optional<Successor> successor() const;
+  void remember();
+  std::vector<Alarm> alarms() const;
+
+  Node node_;
+  std::string folder_;
+  ChainOptions options_;
+  SourceRecord record_;
+  std::unique_ptr<Store> store_;
+  Installer installer_;
+  Mender mender_;
+  Gate gate_;
+  Majority majority_;
+  Hearing hearing_;
+  Diagnosis diagnosis_;
+  ChainReport chain_report_;
+
+  Position position_;
+  Duration gated_since_;
+  bool starting_lineage_ = false;
+  std::optional<Fork> fork_;
+  std::optional<Manifest> rival_;  // the newest manifest of another history
+  Duration rival_heard_at_{};
+  Duration compared_at_{};
+  Duration remembered_at_{};
+  std::string remembered_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,48 @@
+// The replicas on this node: opens and closes them as the placement says, and routes requests.
+#pragma once
+
+#include "office/replica.h"
+
+namespace weir {
+
+class ReplicaSet {
+ public:
+  static std::string chains_folder(const std::string& data_folder) { return data_folder + "/chains"; }
+
+  // `directory` is the node's copy, which outlives this.
+  ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
+             const Directory& directory);
+
+  // Call it as soon as the directory has changed.
+  void adopt();
+  void tick(bool directory_is_current);
+
+  // Null unless this node holds the chain and has opened its store.
+  Replica* find(const std::string& source) const;
+  std::map<std::string, ReplicaReport> reports() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  struct Slot {
+    std::unique_ptr<Replica> replica;
+    bool busy = false;  // its folder is being opened or removed
+    Status failure;
+    bool removed = false;
+    std::optional<Duration> closed_at;  // or failed to open
+    std::optional<Duration> unneeded_since;
+  };
+
+  void serve(Calls& bulk_calls);
+  bool holds(const SourceRecord& record) const;
+  void open(const std::string& source, Slot& slot);
+  void remove_if_unneeded(const std::string& source, Slot& slot);
+  std::string folder_for(const std::string& source) const;
+  const ChainOptions& options_for(const std::string& source) const;
+
+  Replica::Node node_;
+  const OfficeOptions& options_;
+  const Directory& directory_;
+  std::map<std::string, Slot> slots_;
+};
+
+}  // namespace weir

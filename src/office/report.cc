@@ -1,0 +1,28 @@
+#include "office/report.h"
+
+#include <array>
+
+namespace weir {
+namespace {
+
+// A report from a later release may hold a value that this one does not know.
+template <class Enum, size_t Count>
+std::string_view name_in(const std::array<std::string_view, Count>& names, Enum value) {
+  const auto index = static_cast<size_t>(value);
+  return index < Count ? names[index] : "unknown";
+}
+
+}  // namespace
+
+std::string_view name_of(ChainState state) {
+  return name_in(std::to_array<std::string_view>({"live", "repairing", "silent", "halted", "forked"}),
+                 state);
+}
+
+std::string_view name_of(ReplicaState state) {
+  return name_in(std::to_array<std::string_view>(
+                     {"open", "gated", "joining", "leaving", "diverged", "failed"}),
+                 state);
+}
+
+}  // namespace weir

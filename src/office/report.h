@@ -1,0 +1,127 @@
+// What each office node tells the others, ten times a second. Reports steer files, repairs, moves
+// and the status page. They may be stale, so no read and no gate ever rests on one.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/alarm.h"
+#include "base/file_system.h"
+#include "base/transport.h"
+#include "link/manifest.h"
+#include "store/holdings.h"
+
+namespace weir {
+
+// From best to worst.
+enum class ChainState : uint8_t { live, repairing, silent, halted, forked };
+std::string_view name_of(ChainState state);
+
+enum class ReplicaState : uint8_t {
+  open,
+  gated,     // takes files, but has yet to catch up with both peers
+  joining,   // copies the chain, and is not yet a replica
+  leaving,   // stopped at its final position, for its successor to copy
+  diverged,  // holds a history that both peers contradict
+  failed,    // its store cannot be opened
+};
+std::string_view name_of(ReplicaState state);
+
+struct GapReport {
+  Position first;  // shown positions
+  Position last;
+  int64_t from_ns = 0;  // plant wall times; 0 before the chain's first entry
+  int64_t to_ns = 0;
+  bool being_sent = false;
+};
+
+struct CatchUp {
+  Duration missing{};  // plant time
+  double progress = 0;
+  std::optional<Duration> left;
+};
+
+struct LinkReport {
+  uint64_t files = 0;
+  uint64_t files_lost = 0;
+  uint64_t files_rebuilt = 0;
+  double loss = 0;
+  double files_per_second = 0;
+  double bytes_per_second = 0;
+};
+
+struct ChainAlarm {
+  Alarm alarm;
+  std::string resend_code;  // empty unless a resend would help
+  std::optional<int64_t> resend_until_ns;
+};
+
+// That another history claims a source. It lasts until an operator's next ruling on the chain.
+struct Fork {
+  uint64_t rulings = 0;  // how many there had been
+  int64_t found_ns = 0;
+  std::string evidence;
+  std::vector<uint64_t> rival_epochs;
+
+  bool operator==(const Fork&) const = default;
+};
+
+// The history that a new lineage would follow.
+struct Successor {
+  uint64_t lineage = 0;
+  Position after;                        // a plant position
+  std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
+  bool plant_has_gap = false;            // so that a resend would make the break needless
+  bool contested = false;                // the old history is still being sent as well
+};
+
+// A chain as one replica sees it.
+struct ChainReport {
+  ChainState state = ChainState::silent;
+  std::optional<Duration> lag;
+  std::string lag_unknown;  // why
+  std::optional<Duration> clock_offset;
+  std::optional<Duration> silent_for;
+  Position newest;  // shown
+  std::optional<int64_t> complete_through_ns;
+  std::vector<GapReport> gaps;
+  std::optional<CatchUp> catch_up;
+  std::vector<ChainAlarm> alarms;
+  LinkReport link;
+  std::optional<KeptBudget> budget;
+  std::optional<PlantHealth> plant;
+  bool plant_has_quorum = true;
+  std::optional<Successor> successor;  // only while halted or forked
+};
+
+struct ReplicaReport {
+  ReplicaState state = ReplicaState::gated;
+  uint64_t placement_version = 0;
+  Position position;  // shown
+  Holdings holdings;
+  bool at_rest = false;  // no span is on its way into the store
+  uint64_t lineage = 0;
+  uint64_t stored_bytes = 0;
+  std::optional<Fork> fork;
+  std::vector<Alarm> alarms;  // about this copy, not the chain
+  ChainReport chain;
+};
+
+struct NodeReport {
+  uint64_t boot = 0;  // random
+  uint64_t sequence = 0;
+  std::string version;
+  uint64_t directory_version = 0;
+  bool votes = false;  // in the directory's log, and through its gate
+  bool leads = false;
+  DiskSpace disk;
+  std::optional<double> disk_days_left;
+  uint64_t landing_files = 0;
+  std::map<std::string, uint64_t> files;  // by outcome
+  std::vector<Alarm> alarms;
+  std::map<std::string, ReplicaReport> replicas;  // by source
+};
+
+}  // namespace weir

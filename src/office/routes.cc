@@ -1,0 +1,94 @@
+#include "office/routes.h"
+
+#include "base/await.h"
+#include "node/token_routes.h"
+#include "office/status_json.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kUploadTimeout = 30s;
+constexpr Duration kCommandTimeout = 10s;
+constexpr std::string_view kCommandPath = "/admin/office/";
+
+// A damaged file is answered with 400, though its whole packets have been taken.
+HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
+  const auto receipt = await<Result<Receipt>>(
+      runtime, kUploadTimeout, [&office, bytes = share(std::move(request.body))](auto reply) mutable {
+        office.take_file(std::move(bytes), std::move(reply));
+      });
+  if (!receipt.ok()) return error_response(receipt.status());
+  if (!receipt->rejection) return {.status = 204};
+  const std::string_view cause = name_of(*receipt->rejection);
+  if (receipt->rejection == Rejection::too_new) {
+    return json_response(boost::json::object{{"outcome", cause}, {"message", receipt->detail}}, 202);
+  }
+  return error_response(invalid("{}: {}", cause, receipt->detail));
+}
+
+HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
+  const auto state = ask(runtime, [&office, source = request.parameter("source"),
+                                   with_history = request.parameter("history") == "1"] {
+    Overview overview = office.overview();
+    if (!source.empty()) {
+      std::erase_if(overview.chains, [&](const ChainView& chain) { return chain.source != source; });
+    }
+    return std::pair(std::move(overview),
+                     with_history ? office.lag_history().steps() : LagHistory::Steps{});
+  });
+  if (!state.ok()) return error_response(state.status());
+  return json_response(status_json(state->first, state->second));
+}
+
+Result<std::string> run(Runtime& runtime, Office& office, OfficeCommand command) {
+  return await<Result<std::string>>(runtime, kCommandTimeout,
+                                    [&office, command = std::move(command)](auto reply) {
+                                      office.run(command, std::move(reply));
+                                    });
+}
+
+HttpResponse say(const Result<std::string>& done) {
+  return done.ok() ? json_response(boost::json::object{{"done", *done}})
+                   : error_response(done.status());
+}
+
+HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& request) {
+  const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
+  // These have routes of their own, which do more than change the directory.
+  if (verb == "token" || verb == "override") return say(not_found("no such route"));
+  return say(
+      run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
+}
+
+HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& request) {
+  return say(await<Result<std::string>>(
+      runtime, kCommandTimeout,
+      [&office, source = request.parameter("source"), actor = request.principal](auto reply) {
+        if (source.empty()) return reply(office.open_directory_gate(actor));
+        office.open_gate(source, actor, std::move(reply));
+      }));
+}
+
+}  // namespace
+
+void mount_office(Host& host, Office& office) {
+  Runtime& runtime = host.environment().runtime;
+  const auto bound = [&](auto handler) {
+    return std::bind_front(handler, std::ref(runtime), std::ref(office));
+  };
+  host.http().route("PUT", "/files/*", Role::write, bound(take_file), kFileBytesMax);
+  host.http().route("GET", "/status", Role::read, bound(status));
+  host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
+  host.http().route("POST", "/admin/override", Role::admin, bound(override_gate));
+  mount_token_routes(host, [&runtime, &office](const std::string& actor, const std::string& name,
+                                               const std::optional<TokenRecord>& record) {
+    return run(runtime, office, {"token", {{"name", name}}, record, actor}).status();
+  });
+
+  office.watch_directory(
+      [&host](const Directory& directory) { host.tokens().set_changes(directory.tokens); });
+  host.add_metrics([&office](Metrics& metrics) { office.report(metrics); });
+  host.add_alarms([&office] { return office.own_alarms(); });
+}
+
+}  // namespace weir
