@@ -1,0 +1,33 @@
+#include "site/check.h"
+
+#include "cli/command.h"
+#include "plant/config.h"
+#include "relay/service.h"
+
+namespace weir {
+namespace {
+
+std::vector<NodeKind> node_kinds() {
+  return {
+      {"plant",
+       {"plant"},
+       [](const Settings& settings, const NodeConfig& node) {
+         return read_plant_options(settings, node).status();
+       }},
+      {"office", {"office", "sources"}, [](const Settings&, const NodeConfig&) { return ok(); }},
+      {"relay", {"relay"}, [](const Settings& settings, const NodeConfig&) {
+         return read_relay_options(settings).status();
+       }}};
+}
+
+const Command kCheck("check", "Find the mistakes in a node's config", [](Arguments& arguments) {
+  return [load = arguments.settings()]() -> Status {
+    WEIR_ASSIGN(const Settings settings, load());
+    WEIR_ASSIGN(const std::string verdict, check_node(settings, node_kinds()));
+    fmt::print("{}\n", verdict);
+    return ok();
+  };
+});
+
+}  // namespace
+}  // namespace weir

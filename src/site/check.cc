@@ -1,0 +1,117 @@
+#include "site/check.h"
+
+#include <fmt/ranges.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "net/address.h"
+#include "site/certificates.h"
+
+namespace weir {
+namespace {
+
+namespace stdfs = std::filesystem;
+
+// Keys that hold a file's path end in "_file", but for this one.
+constexpr std::string_view kTlsKey = "tls.key";
+
+class Checker {
+ public:
+  explicit Checker(const Settings& settings) : settings_(settings) {}
+
+  Result<std::string> check(const std::vector<NodeKind>& kinds) {
+    const NodeKind* kind = find_kind(kinds);
+    const Result<NodeConfig> node = read_node_config(settings_);
+    note(node.status());
+    if (node.ok()) {
+      check_data_folder(node->data_folder);
+      check_ports(*node);
+      check_own_certificate(*node);
+      if (kind != nullptr) note(kind->check(settings_, *node));
+    }
+    check_secrets_are_private();
+    if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
+    return fmt::format("{} is a sound {} node on {}, {} TLS", node->name, kind->name,
+                       node->clients.address, node->clients.tls ? "with" : "WITHOUT");
+  }
+
+ private:
+  void note(const Status& status) {
+    if (!status.ok()) mistakes_.push_back(message_of(status));
+  }
+  void note(const std::string& key, const Status& status) {
+    note(at(settings_.where(key), status));
+  }
+
+  const NodeKind* find_kind(const std::vector<NodeKind>& kinds) {
+    const NodeKind* found = nullptr;
+    for (const NodeKind& kind : kinds) {
+      for (const std::string& section : kind.sections) {
+        const std::vector<std::string> names = settings_.names(section);
+        if (names.empty()) continue;
+        if (found == nullptr) found = &kind;
+        if (found == &kind) continue;
+        note(section + "." + names[0],
+             invalid("is for the {} side, but this file also sets up a {} node", kind.name,
+                     found->name));
+      }
+    }
+    if (found == nullptr) {
+      note(
+          invalid("nothing says what this node is: set plant.source, sources.NAME.keys, "
+                  "office.landing or relay.deliver"));
+    }
+    return found;
+  }
+
+  void check_data_folder(const std::string& folder) {
+    std::error_code error;
+    stdfs::path existing = stdfs::absolute(folder);
+    while (!stdfs::exists(existing, error)) existing = existing.parent_path();
+    if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
+      note("node.data", invalid("{} is not a folder that this user can write", existing.string()));
+    }
+  }
+
+  void check_ports(const NodeConfig& node) {
+    std::map<uint16_t, std::string> keys_by_port;
+    for (const auto& [key, text] : {std::pair("node.listen", node.clients.address),
+                                    std::pair("node.peer_listen", node.peer_port.address),
+                                    std::pair("node.pg_listen", node.pg_address)}) {
+      const Result<Address> address = parse_address(text);
+      if (!address.ok()) continue;
+      const auto [first, fresh] = keys_by_port.emplace(address->port, key);
+      if (!fresh) note(key, invalid("port {} is also that of {}", address->port, first->second));
+    }
+  }
+
+  void check_own_certificate(const NodeConfig& node) {
+    const auto self = std::ranges::find(node.peers, node.name, &Peer::name);
+    if (!node.clients.tls || self == node.peers.end()) return;
+    note("tls.certificate", check_certificate(node.tls, parse_address(self->url)->host));
+  }
+
+  void check_secrets_are_private() {
+    for (const auto& [key, spec] : declared_settings()) {
+      if (!key.ends_with("_file") && key != kTlsKey) continue;
+      const std::string path = settings_.resolve(settings_.text_of(key));
+      std::error_code missing;
+      const stdfs::perms mode = stdfs::status(path, missing).permissions();
+      if (!missing && (mode & stdfs::perms::others_all) != stdfs::perms::none) {
+        note(key, invalid("every user may open {}; run `chmod o=` on it", path));
+      }
+    }
+  }
+
+  const Settings& settings_;
+  std::vector<std::string> mistakes_;
+};
+
+}  // namespace
+
+Result<std::string> check_node(const Settings& settings, const std::vector<NodeKind>& kinds) {
+  return Checker(settings).check(kinds);
+}
+
+}  // namespace weir
