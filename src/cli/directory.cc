@@ -79,15 +79,15 @@ const Command kRevokeKey("source revoke-key", "Refuse what a key has signed, fro
                            return Request(arguments).source().key().post("revoke-key");
                          });
 
-const Command kNewLineage(
-    "source new-lineage", "Go on with a forked chain's new history, or past a lost range",
-    [](Arguments& arguments) {
-      return Request(arguments)
-          .source()
-          .reason()
-          .force("Give up a range even though the plant could send it again")
-          .post("new-lineage");
-    });
+const Command kNewLineage("source new-lineage",
+                          "Go on with a forked chain's new history, or past a lost range",
+                          [](Arguments& arguments) {
+                            return Request(arguments)
+                                .source()
+                                .reason()
+                                .force("Give up a range even though the plant could send it again")
+                                .post("new-lineage");
+                          });
 
 const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's old history",
                            [](Arguments& arguments) {

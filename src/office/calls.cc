@@ -1,6 +1,6 @@
 #include "office/calls.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // A message is one of these or a request's id, then the nonce, then the body.
@@ -63,9 +63,10 @@ void Calls::receive(const NodeName& from, std::string_view message) {
   if (id == kFailure) return finish(nonce, read_failure(in));
   const auto handler = handlers_.find(id);
   if (handler == handlers_.end()) {
-    return respond(from, nonce, too_new("{} knows no request {}", environment_.transport.self(), id));
+    return respond(from, nonce,
+                   too_new("{} knows no request {}", environment_.transport.self(), id));
   }
   handler->second(from, nonce, in.rest());
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -8,7 +8,7 @@
 #include "base/environment.h"
 #include "base/wire.h"
 
-namespace weir {
+namespace weir::office {
 
 // A Request is a wire struct with a `Reply` type and a `kId` that is unique on its channel. Each
 // call has a fresh random nonce, so a reply always postdates the call that it answers.
@@ -63,4 +63,4 @@ class Calls {
 // The reply to a request that needs none but success.
 struct Done {};
 
-}  // namespace weir
+}  // namespace weir::office

@@ -6,7 +6,7 @@
 #include "office/options.h"
 #include "office/steward.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr size_t kArgumentBytesMax = 1000;
@@ -78,13 +78,14 @@ class Planner {
     Directory after = directory_;
     patch_.based_on = directory_.version;
     apply(patch_, after);
-    const size_t active = std::ranges::count_if(
-        after.nodes, [](const auto& node) { return !node.second.draining; });
+    const size_t active =
+        std::ranges::count_if(after.nodes, [](const auto& node) { return !node.second.draining; });
     if (active < kReplicasPerChain) {
       return refused("that would leave {} nodes for three replicas; add one first", active);
     }
     if (directory_.seats.size() == 1 && directory_.seat_of(name)) {
-      return refused("{} is the only voter of an office that began with fewer than three nodes", name);
+      return refused("{} is the only voter of an office that began with fewer than three nodes",
+                     name);
     }
     return fmt::format("{} hands over its {} chains", name, directory_.load_of(name));
   }
@@ -147,8 +148,8 @@ class Planner {
     if (std::erase_if(source->keys, matches) == 0) {
       return not_found("{} has no key '{}'", argument("source"), key);
     }
-    return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"), key,
-                       source->keys.size());
+    return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"),
+                       key, source->keys.size());
   }
 
   // The open replicas' reports, if they are a majority and have seen every ruling.
@@ -176,14 +177,19 @@ class Planner {
       return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
     }
     if (successor->contested) {
-      return refused("the old history of {} is still being sent. Stop one of the two plants first; "
-                     "to keep the old one, use dismiss-fork", name);
+      return refused(
+          "the old history of {} is still being sent. Stop one of the two plants first; "
+          "to keep the old one, use dismiss-fork",
+          name);
     }
     if (successor->plant_has_gap && !forced()) {
-      return refused("the plant still has what {} lacks, so a resend would lose nothing. To give it "
-                     "up anyway, add --force", name);
+      return refused(
+          "the plant still has what {} lacks, so a resend would lose nothing. To give it "
+          "up anyway, add --force",
+          name);
     }
-    source->retired_epochs.insert(successor->retired_epochs.begin(), successor->retired_epochs.end());
+    source->retired_epochs.insert(successor->retired_epochs.begin(),
+                                  successor->retired_epochs.end());
     source->pending_break = BreakRecord{{.lineage = successor->lineage,
                                          .new_after = successor->after,
                                          .wall_ns = wall_ns_,
@@ -213,7 +219,8 @@ class Planner {
   Result<std::string> change_token() {
     patch_.tokens[argument("name")] = command_.token;
     if (!command_.token) return fmt::format("revoked {}", argument("name"));
-    return fmt::format("added {} with the role {}", argument("name"), name_of(command_.token->role));
+    return fmt::format("added {} with the role {}", argument("name"),
+                       name_of(command_.token->role));
   }
 
   // The gate is opened first, since this log may be waiting for the same dead node.
@@ -236,4 +243,4 @@ Result<Patch> plan(const OfficeCommand& command, const Directory& directory, con
   return Planner(command, directory, roster, wall_ns).plan();
 }
 
-}  // namespace weir
+}  // namespace weir::office

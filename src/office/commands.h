@@ -4,7 +4,7 @@
 #include "office/directory.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 struct OfficeCommand {
   static constexpr uint8_t kId = 5;
@@ -20,4 +20,4 @@ struct OfficeCommand {
 Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
                    int64_t wall_ns);
 
-}  // namespace weir
+}  // namespace weir::office

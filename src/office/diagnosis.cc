@@ -4,7 +4,7 @@
 
 #include "link/resend_code.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr size_t kGapsReportedMax = 32;
@@ -31,26 +31,27 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
   ChainAlarm result;
   result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap));
   if (manifest.health.retention > 0s) {
-    const int64_t written_ns = gap.after.wall_ns != 0
-                                   ? gap.after.wall_ns
-                                   : gap.last.wall_ns - gap.last.log_time.count();
+    const int64_t written_ns =
+        gap.after.wall_ns != 0 ? gap.after.wall_ns : gap.last.wall_ns - gap.last.log_time.count();
     result.resend_until_ns = written_ns + manifest.health.retention.count();
   }
   result.alarm = {
       std::move(code), fmt::format("{}, {}", describe(store, gap), why),
-      fmt::format("At the plant, run `weir resend {0}`, or `weir export {0}` and bring the disk. {1}",
-                  result.resend_code,
-                  result.resend_until_ns
-                      ? fmt::format("It has the data until {}.", format_wall(*result.resend_until_ns))
-                      : "It keeps the data for as long as its disk allows.")};
+      fmt::format(
+          "At the plant, run `weir resend {0}`, or `weir export {0}` and bring the disk. {1}",
+          result.resend_code,
+          result.resend_until_ns
+              ? fmt::format("It has the data until {}.", format_wall(*result.resend_until_ns))
+              : "It keeps the data for as long as its disk allows.")};
   return result;
 }
 
 ChainAlarm lost_alarm(const Store& store, const Gap& gap) {
-  return {{"gap_lost", describe(store, gap) + ", and the plant no longer has the start of them",
-           fmt::format("Restore them from an export or a backup. Failing that, accept the loss with "
-                       "`weir source new-lineage {}`.",
-                       store.source())}};
+  return {
+      {"gap_lost", describe(store, gap) + ", and the plant no longer has the start of them",
+       fmt::format("Restore them from an export or a backup. Failing that, accept the loss with "
+                   "`weir source new-lineage {}`.",
+                   store.source())}};
 }
 
 ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
@@ -65,25 +66,24 @@ ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
 
 ChainAlarm silence_alarm(const std::string& source, const Hearing& hearing) {
   if (!hearing.plant_has_quorum()) {
-    return {{"plant_no_quorum", fmt::format("{}'s plant has no quorum, and saves no writes", source),
+    return {{"plant_no_quorum",
+             fmt::format("{}'s plant has no quorum, and saves no writes", source),
              "Bring the plant's other nodes back. Its diode works."}};
   }
   return {{"silent",
-           hearing.newest()
-               ? fmt::format("nothing new from {} since plant time {}", source,
-                             format_wall(hearing.newest()->wall_ns))
-               : fmt::format("nothing has been heard from {}", source),
+           hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
+                                          format_wall(hearing.newest()->wall_ns))
+                            : fmt::format("nothing has been heard from {}", source),
            "Check the diode, the plant's outbox, and this office's counts of rejected files."}};
 }
 
 void add_link_alarms(const std::string& source, const Hearing& hearing, ChainReport& report) {
   if (const auto& budget = report.budget;
       budget && hearing.loss().exceeds(budget->loss, budget->burst)) {
-    report.alarms.push_back(
-        {{"loss_over_budget",
-          fmt::format("{} loses {:.1f}% of its files; the budget is {:.2g}%", source,
-                      100 * report.link.loss, 100 * budget->loss),
-          "Have the diode checked, or raise budget.loss at the plant."}});
+    report.alarms.push_back({{"loss_over_budget",
+                              fmt::format("{} loses {:.1f}% of its files; the budget is {:.2g}%",
+                                          source, 100 * report.link.loss, 100 * budget->loss),
+                              "Have the diode checked, or raise budget.loss at the plant."}});
   }
   if (!report.plant) return;
   for (const Alarm& alarm : report.plant->alarms) {
@@ -151,14 +151,16 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
 
 CatchUp Diagnosis::catch_up(const Facts& facts, bool moving) const {
   CatchUp result{.missing = samples_.back().missing};
-  if (missing_max_ > 0s) result.progress = 1 - to_seconds(result.missing) / to_seconds(missing_max_);
+  if (missing_max_ > 0s)
+    result.progress = 1 - to_seconds(result.missing) / to_seconds(missing_max_);
   if (!moving) return result;
 
   const Sample& peak = *std::ranges::max_element(samples_, {}, &Sample::missing);
   if (const Duration gained = peak.missing - result.missing; gained > 0s) {
     result.left = from_seconds(std::min(
         to_seconds(facts.now - peak.time) * to_seconds(result.missing) / to_seconds(gained), 1e9));
-  } else if (const auto& newest = facts.hearing.newest(); newest && newest->budget.catch_up > open_for_) {
+  } else if (const auto& newest = facts.hearing.newest();
+             newest && newest->budget.catch_up > open_for_) {
     // The carousel is elsewhere in its turn, which ends no later than this.
     result.left = newest->budget.catch_up - open_for_;
   }
@@ -222,4 +224,4 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   return report;
 }
 
-}  // namespace weir
+}  // namespace weir::office

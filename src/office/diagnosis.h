@@ -7,7 +7,7 @@
 #include "office/report.h"
 #include "store/store.h"
 
-namespace weir {
+namespace weir::office {
 
 class Diagnosis {
  public:
@@ -48,4 +48,4 @@ class Diagnosis {
   uint64_t files_rebuilt_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::office

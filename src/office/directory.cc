@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 template <class Map>
@@ -39,9 +39,8 @@ std::optional<NodeName> Directory::seat_of(const NodeName& node) const {
 
 bool Directory::is_retired(const NodeName& node) const {
   return nodes.at(node).draining && !seat_of(node) &&
-         std::ranges::none_of(sources, [&](const auto& source) {
-           return source.second.placement.is_replica(node);
-         });
+         std::ranges::none_of(
+             sources, [&](const auto& source) { return source.second.placement.is_replica(node); });
 }
 
 std::vector<NodeName> Directory::members() const {
@@ -74,4 +73,4 @@ std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeN
   return candidates;
 }
 
-}  // namespace weir
+}  // namespace weir::office

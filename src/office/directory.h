@@ -13,7 +13,7 @@
 #include "office/report.h"
 #include "store/holdings.h"
 
-namespace weir {
+namespace weir::office {
 
 inline constexpr size_t kReplicasPerChain = 3;
 
@@ -99,4 +99,4 @@ bool apply(const Patch& patch, Directory& directory);
 std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeName> candidates,
                                    size_t count);
 
-}  // namespace weir
+}  // namespace weir::office

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "office/state_file.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr std::string_view kChannel = "office-directory";
@@ -46,7 +46,8 @@ void DirectoryCopy::save_next() {
       [this, directory = *std::exchange(next_, std::nullopt)]() mutable {
         // A revoked token must stop working even on a full disk. After a restart the copy is then
         // old, which the boot allows for.
-        if (const Status saved = save_state(environment_.fs, path_in(folder_), directory); !saved.ok()) {
+        if (const Status saved = save_state(environment_.fs, path_in(folder_), directory);
+            !saved.ok()) {
           log::error("saving the directory: {}", message_of(saved));
         }
         return std::move(directory);
@@ -89,4 +90,4 @@ void DirectoryCopy::tick() {
   }
 }
 
-}  // namespace weir
+}  // namespace weir::office

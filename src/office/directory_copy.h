@@ -6,7 +6,7 @@
 #include "office/directory.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 class DirectoryCopy {
  public:
@@ -43,4 +43,4 @@ class DirectoryCopy {
   std::map<NodeName, std::pair<uint64_t, Duration>> sent_;  // which version, and when
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "office/steward.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr size_t kCommandsMax = 256;
@@ -57,7 +57,7 @@ void DirectoryLog::apply(const CommittedEntry& entry) {
   if (auto* whole = std::get_if<Directory>(&*change)) {
     if (whole->version <= agreed_.version) return;
     agreed_ = std::move(*whole);
-  } else if (!weir::apply(std::get<Patch>(*change), agreed_)) {
+  } else if (!office::apply(std::get<Patch>(*change), agreed_)) {
     return;
   }
   last_change_ = entry.position;
@@ -73,13 +73,12 @@ void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*p
 
 void DirectoryLog::propose(const Entry& entry, Callback<Status> done) {
   proposing_ = true;
-  log_.propose(share(wire::encode(entry)),
-               [this, done = std::move(done)](const Result<Position>& position) mutable {
-                 proposing_ = false;
-                 if (!position.ok()) return done(position.status());
-                 done(*position == last_change_ ? ok()
-                                                : unavailable("another change came first; try again"));
-               });
+  log_.propose(share(wire::encode(entry)), [this, done = std::move(done)](
+                                               const Result<Position>& position) mutable {
+    proposing_ = false;
+    if (!position.ok()) return done(position.status());
+    done(*position == last_change_ ? ok() : unavailable("another change came first; try again"));
+  });
 }
 
 void DirectoryLog::run(OfficeCommand command, Calls::Respond<OfficeCommand> done) {
@@ -134,7 +133,8 @@ void DirectoryLog::work() {
 }
 
 void DirectoryLog::tick() {
-  for (; !commands_.empty() && commands_.front().deadline <= runtime_.now(); commands_.pop_front()) {
+  for (; !commands_.empty() && commands_.front().deadline <= runtime_.now();
+       commands_.pop_front()) {
     commands_.front().done(unavailable("the office's directory is busy, or has lost its leader"));
   }
   work();
@@ -152,4 +152,4 @@ std::vector<Alarm> DirectoryLog::alarms() const {
            "the missing voter back, or run `weir override` against this node."}};
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -9,7 +9,7 @@
 #include "office/commands.h"
 #include "office/options.h"
 
-namespace weir {
+namespace weir::office {
 
 // Lets the log address seats while the nodes in them change. It hears only a seat's present holder,
 // so a voter that has been replaced counts for nothing, alive or not.
@@ -80,4 +80,4 @@ class DirectoryLog final : ReplicatedLog::Application {
   bool proposing_ = false;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // Unanswered bytes. A chain whose disk is slow holds no more than its share of a peer's.
@@ -41,7 +41,8 @@ void Forwarder::pump(const NodeName& peer, PeerQueue& queue) {
     return !entry.second.items.empty() && entry.second.sent_bytes < kChainWindowBytes;
   };
   while (queue.sent_bytes < kPeerWindowBytes) {
-    auto next = std::find_if(queue.chains.upper_bound(queue.last_served), queue.chains.end(), is_ready);
+    auto next =
+        std::find_if(queue.chains.upper_bound(queue.last_served), queue.chains.end(), is_ready);
     if (next == queue.chains.end()) next = std::ranges::find_if(queue.chains, is_ready);
     if (next == queue.chains.end()) return;
     queue.last_served = next->first;
@@ -64,4 +65,4 @@ void Forwarder::pump(const NodeName& peer, PeerQueue& queue) {
   }
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -7,7 +7,7 @@
 
 #include "office/requests.h"
 
-namespace weir {
+namespace weir::office {
 
 class Forwarder {
  public:
@@ -48,4 +48,4 @@ class Forwarder {
   uint64_t dropped_bytes_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
@@ -24,7 +24,8 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
                   state.asking = false;
                   // Any answer since the boot will do. A later one is lower only if the peer has
                   // lost its disk, and then the earlier one could never be reached.
-                  if (reply.ok()) state.position = std::min(*reply, state.position.value_or(*reply));
+                  if (reply.ok())
+                    state.position = std::min(*reply, state.position.value_or(*reply));
                 }));
   }
 }
@@ -63,4 +64,4 @@ Position Gate::floor() const {
   return highest;
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -6,7 +6,7 @@
 
 #include "office/requests.h"
 
-namespace weir {
+namespace weir::office {
 
 class Gate {
  public:
@@ -38,4 +38,4 @@ class Gate {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr size_t kSessionsKept = 32;
@@ -107,4 +107,4 @@ Result<Duration> Hearing::lag(Duration now) const {
   return std::max<Duration>(now - office_time, 0s);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -9,7 +9,7 @@
 #include "office/lag.h"
 #include "office/loss.h"
 
-namespace weir {
+namespace weir::office {
 
 struct SessionMark {
   uint64_t session = 0;
@@ -74,4 +74,4 @@ class Hearing {
   std::optional<int64_t> complete_through_ns_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -1,6 +1,6 @@
 #include "office/installer.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr uint64_t kLiveSpoolBytesMax = uint64_t{1} << 30;
@@ -90,10 +90,12 @@ bool Installer::filling() const { return filled_at_ && runtime_.now() - *filled_
 std::vector<Alarm> Installer::alarms() const {
   if (!last_refusal_ || runtime_.now() - last_refusal_->first >= kRefusalShownFor) return {};
   const Status& error = last_refusal_->second;
-  return {{"span_refused",
-           fmt::format("a signed span of {} was not stored: {}", store_.source(), message_of(error)),
-           absl::IsUnimplemented(error) ? "Upgrade this office node."
-                                        : "Check this node's disk, and free some of it if it is full."}};
+  return {
+      {"span_refused",
+       fmt::format("a signed span of {} was not stored: {}", store_.source(), message_of(error)),
+       absl::IsUnimplemented(error)
+           ? "Upgrade this office node."
+           : "Check this node's disk, and free some of it if it is full."}};
 }
 
 void Installer::report(Metrics& metrics) const {
@@ -113,4 +115,4 @@ void Installer::report(Metrics& metrics) const {
                 static_cast<double>(live.spool_bytes + bulk.spool_bytes), labels);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -8,7 +8,7 @@
 #include "office/requests.h"
 #include "store/store.h"
 
-namespace weir {
+namespace weir::office {
 
 class Installer {
  public:
@@ -52,4 +52,4 @@ class Installer {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

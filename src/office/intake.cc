@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr std::string_view kLiveLane = "office-intake";
@@ -36,7 +36,8 @@ struct Destination {
     // A replica that is still completing an earlier lineage counts in that one's positions.
     if (!holdings || holdings->era != holdings->breaks) return true;
     return range.last > holdings->applied &&
-           std::ranges::none_of(holdings->held, [&](const Range& run) { return run.covers(range); });
+           std::ranges::none_of(holdings->held,
+                                [&](const Range& run) { return run.covers(range); });
   }
 };
 
@@ -216,7 +217,8 @@ std::vector<Alarm> Intake::alarms() const {
   if (!last_stranger_ || environment_.runtime.now() - last_stranger_->first >= kStrangerShownFor) {
     return {};
   }
-  return {{"files_not_enrolled", "files arrive that no enrolled key signed: " + last_stranger_->second,
+  return {{"files_not_enrolled",
+           "files arrive that no enrolled key signed: " + last_stranger_->second,
            "If the plant is yours, use `weir source enrol` or `weir office add-key`. If not, find "
            "out who can write to the diode."}};
 }
@@ -234,4 +236,4 @@ void Intake::report(Metrics& metrics) const {
                   static_cast<double>(skipped_bytes_ + forwarder_.dropped_bytes()));
 }
 
-}  // namespace weir
+}  // namespace weir::office

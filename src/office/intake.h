@@ -9,7 +9,7 @@
 #include "office/forwarder.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 // A file as uploaded, or as it lies in a folder. Of the second, only what is wanted is read.
 using FileBytes = std::variant<SharedBytes, std::shared_ptr<const File>>;
@@ -70,4 +70,4 @@ class Intake {
   std::optional<std::pair<Duration, std::string>> last_stranger_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

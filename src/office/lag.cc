@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // Two clocks that differ by less than this agree.
@@ -94,4 +94,4 @@ Result<Duration> LagEstimator::office_time_of(Instant moment) const {
   return moment.monotonic + *baseline_ - transit_;
 }
 
-}  // namespace weir
+}  // namespace weir::office

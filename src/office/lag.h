@@ -12,7 +12,7 @@
 #include "base/status.h"
 #include "base/time.h"
 
-namespace weir {
+namespace weir::office {
 
 // One moment on one side's two clocks.
 struct Instant {
@@ -54,4 +54,4 @@ class LagEstimator {
   Instant last_arrived_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

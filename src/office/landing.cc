@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr std::string_view kScanLane = "office-landing-scan";
@@ -40,8 +40,9 @@ class Landing::Scanner {
     if (!names.ok()) return {.status = names.status()};
     Scan scan{.took = runtime_.now() - began};
 
-    std::erase_if(entries_,
-                  [&](const auto& entry) { return !std::ranges::binary_search(*names, entry.first); });
+    std::erase_if(entries_, [&](const auto& entry) {
+      return !std::ranges::binary_search(*names, entry.first);
+    });
     const bool pile = names->size() - entries_.size() > kFreshFilesMax;
     size_t looks = 0;
     for (const std::string& name : *names) {
@@ -155,4 +156,4 @@ std::vector<Alarm> Landing::alarms() const {
            "Mount it again, or correct office.landing."}};
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -11,7 +11,7 @@
 #include "office/intake.h"
 #include "office/options.h"
 
-namespace weir {
+namespace weir::office {
 
 class Landing {
  public:
@@ -47,4 +47,4 @@ class Landing {
   Status error_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

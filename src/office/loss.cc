@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr uint64_t kWindowFiles = 2000;
@@ -86,4 +86,4 @@ double LossMeter::bytes_per_second(Duration now) const {
   return static_cast<double>(bytes) / to_seconds(kRateWindow);
 }
 
-}  // namespace weir
+}  // namespace weir::office

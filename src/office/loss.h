@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace weir {
+namespace weir::office {
 
 class LossMeter {
  public:
@@ -49,4 +49,4 @@ class LossMeter {
   std::deque<Arrival> arrivals_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

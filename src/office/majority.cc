@@ -1,6 +1,6 @@
 #include "office/majority.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // Short enough to ask again within a read, in case a message was lost.
@@ -136,4 +136,4 @@ void Majority::advance() {
   for (const uint64_t id : ids) advance_read(id);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -12,7 +12,7 @@
 #include "query/sources.h"
 #include "store/snapshot.h"
 
-namespace weir {
+namespace weir::office {
 
 class Majority {
  public:
@@ -79,4 +79,4 @@ class Majority {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr Duration kRetryAfter = 1s;
@@ -36,4 +36,4 @@ void Mender::tick(const std::map<NodeName, Holdings>& peers, Duration patience) 
                  }));
 }
 
-}  // namespace weir
+}  // namespace weir::office

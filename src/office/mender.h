@@ -5,7 +5,7 @@
 
 #include "store/exchange.h"
 
-namespace weir {
+namespace weir::office {
 
 class Mender {
  public:
@@ -30,4 +30,4 @@ class Mender {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

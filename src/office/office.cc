@@ -5,7 +5,7 @@
 #include "base/log.h"
 #include "base/version.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr std::string_view kReportChannel = "office-reports";
@@ -110,21 +110,21 @@ void Office::send_report() {
                     .directory_version = directory().version,
                     .votes = log != nullptr && log->votes(),
                     .leads = log != nullptr && log->leads(),
-                    .disk = disk_.space(),
-                    .disk_days_left = disk_.days_left(),
+                    .disk = disk_,
+                    .disk_days_left = replicas_.disk_days_left(),
                     .landing_files = landing_.waiting_files(),
                     .files = intake_.files(),
                     .replicas = replicas_.reports()};
-  for (const std::vector<Alarm>& alarms :
-       {intake_.alarms(), shelf_.alarms(), landing_.alarms(), disk_.alarms(),
-        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+  for (const std::vector<Alarm>& alarms : {intake_.alarms(), shelf_.alarms(), landing_.alarms(),
+                                           log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
   const std::string message = kReportVersion + wire::encode(report);
   for (const auto& [node, record] : nodes_) {
     if (node == self()) continue;
     // Reports to a silent node only pile up, so they slow down until it speaks.
-    const bool wanted = roster_.silent_for(node) < Roster::kDownAfter || ticks_ % kTicksPerSurvey == 0;
+    const bool wanted =
+        roster_.silent_for(node) < Roster::kDownAfter || ticks_ % kTicksPerSurvey == 0;
     if (wanted) environment_.transport.send(node, kReportChannel, message);
   }
   roster_.record(self(), std::move(report));
@@ -139,12 +139,7 @@ void Office::receive_report(const NodeName& from, std::string_view message) {
 void Office::watch_disk() {
   environment_.runtime.offload(
       Replica::kDiskLane, [this] { return environment_.fs.space(options_.data_folder); },
-      [this](const Result<DiskSpace>& space) {
-        if (!space.ok()) return;
-        uint64_t stored_bytes = 0;
-        for (const auto& [source, replica] : replicas_.reports()) stored_bytes += replica.stored_bytes;
-        disk_.observe(*space, stored_bytes, environment_.runtime.now());
-      });
+      [this](const Result<DiskSpace>& space) { disk_ = space.value_or(disk_); });
 }
 
 void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done) {
@@ -212,7 +207,8 @@ void Office::audit_gate(const std::string& source, const std::string& nodes,
 void Office::open_gate(const std::string& source, const std::string& actor,
                        Callback<Result<std::string>> done) {
   const auto record = directory().sources.find(source);
-  if (record == directory().sources.end()) return done(not_found("no source '{}' is enrolled", source));
+  if (record == directory().sources.end())
+    return done(not_found("no source '{}' is enrolled", source));
   struct Progress {
     size_t pending = 0;
     std::vector<NodeName> opened;
@@ -224,7 +220,8 @@ void Office::open_gate(const std::string& source, const std::string& actor,
     calls_.call(node, OpenGate{source}, kGateTimeout, [=, this](const Result<Done>& opened) {
       if (opened.ok()) progress->opened.push_back(node);
       if (--progress->pending > 0) return;
-      if (progress->opened.empty()) return progress->done(refused("no replica of {} waits", source));
+      if (progress->opened.empty())
+        return progress->done(refused("no replica of {} waits", source));
       const std::string nodes = fmt::format("{}", fmt::join(progress->opened, " and "));
       audit_gate(source, nodes, actor);
       progress->done(fmt::format("{} no longer waits on {}", source, nodes));
@@ -263,15 +260,16 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
   }
   for (const ChainView& chain : all.chains) {
-    for (const ChainAlarm& alarm : chain.report.alarms) alarms.emplace_back(chain.source, alarm.alarm);
+    for (const ChainAlarm& alarm : chain.report.alarms)
+      alarms.emplace_back(chain.source, alarm.alarm);
   }
   return alarms;
 }
 
 void Office::report(Metrics& metrics) const {
-  weir::report(overview(), metrics);
+  office::report(overview(), metrics);
   intake_.report(metrics);
   replicas_.report(metrics);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -10,13 +10,12 @@
 
 #include "office/directory_copy.h"
 #include "office/directory_log.h"
-#include "office/disk_watch.h"
 #include "office/landing.h"
 #include "office/overview.h"
 #include "office/replica_set.h"
 #include "office/shelf.h"
 
-namespace weir {
+namespace weir::office {
 
 class Office final : public Sources {
  public:
@@ -81,10 +80,10 @@ class Office final : public Sources {
   Intake intake_;
   Shelf shelf_;
   Landing landing_;
-  DiskWatch disk_;
+  DiskSpace disk_;
   LagHistory lag_history_;
   uint64_t boot_;
   uint64_t ticks_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -7,12 +7,13 @@
 
 #include "link/keys.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 using List = Setting<std::vector<std::string>>;
 
-const List kKeys{"sources.*.keys", "", "The plant's public keys, in hex. Read when it is enrolled."};
+const List kKeys{"sources.*.keys", "",
+                 "The plant's public keys, in hex. Read when it is enrolled."};
 const List kReplicas{"sources.*.replicas", "", "The nodes that hold it. By default, the emptiest."};
 const List kSourceRetention{"sources.*.retention", "", "As office.retention, and tried first."};
 const Setting<Duration> kTransit{"sources.*.transit", "0",
@@ -26,8 +27,9 @@ const Setting<Duration> kSilence{"office.silence", "10s",
                                  "A chain with nothing new for this long is silent."};
 const Setting<Duration> kReplaceAfter{"office.replace_after", "10m",
                                       "A node that is down this long loses its chains to others."};
-const List kRetention{"office.retention", "",
-                      "How long samples are kept, as 'PATTERN=90d' or '10000d'. By default, for ever."};
+const List kRetention{
+    "office.retention", "",
+    "How long samples are kept, as 'PATTERN=90d' or '10000d'. By default, for ever."};
 const Setting<ByteSize> kHeldMax{"office.held_max", "64GB",
                                  "Disk for each chain's spans that wait behind a gap."};
 const Setting<ByteSize> kSpoolMax{"office.spool_max", "16GB",
@@ -61,8 +63,9 @@ Result<ChainOptions> read_chain(const Settings& settings, const std::string& sou
   std::vector<std::string> rules = settings.get(kSourceRetention, source);
   std::ranges::copy(settings.get(kRetention), std::back_inserter(rules));
   if (const Status added = add_retention(rules, chain.store); !added.ok()) {
-    return at(settings.where(source.empty() ? kRetention.key() : "sources." + source + ".retention"),
-              added);
+    return at(
+        settings.where(source.empty() ? kRetention.key() : "sources." + source + ".retention"),
+        added);
   }
   return chain;
 }
@@ -84,14 +87,15 @@ Result<SeedSource> read_source(const Settings& settings, const NodeConfig& node,
   }
   const size_t wanted = std::min(kReplicasPerChain, node.peers.size());
   if (!source.replicas.empty() && (known.size() != wanted || source.replicas.size() != wanted)) {
-    return invalid("{}: must name {} different peers", settings.where("sources." + name + ".replicas"),
-                   wanted);
+    return invalid("{}: must name {} different peers",
+                   settings.where("sources." + name + ".replicas"), wanted);
   }
   return source;
 }
 
 // The office removes the files in its landing folder.
-Status check_landing(const Settings& settings, const std::string& landing, const std::string& data) {
+Status check_landing(const Settings& settings, const std::string& landing,
+                     const std::string& data) {
   const auto normal = [](const std::string& path) {
     return (std::filesystem::absolute(path) / "").lexically_normal().string();
   };
@@ -157,4 +161,4 @@ Status check_name(const std::string& name) {
   return invalid("a name is 1 to 63 letters, digits, '-', '_' or '.', and starts with no sign");
 }
 
-}  // namespace weir
+}  // namespace weir::office

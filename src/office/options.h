@@ -6,7 +6,7 @@
 #include "office/directory.h"
 #include "store/options.h"
 
-namespace weir {
+namespace weir::office {
 
 struct ChainOptions {
   StoreOptions store;  // the office fills in the source, the folder and its two flags
@@ -46,4 +46,4 @@ Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource>
 // Of a source or a node: 1 to 63 letters, digits, '-', '_' or '.', the first a letter or digit.
 Status check_name(const std::string& name);
 
-}  // namespace weir
+}  // namespace weir::office

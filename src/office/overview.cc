@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // So that a node's own start, or another's restart, raises no alarm.
@@ -54,9 +54,10 @@ std::optional<Alarm> majority_alarm(const ChainView& chain, const Placement& pla
     if (roster.silent_for(node) >= kAlarmAfter) down.push_back(node);
   }
   if (placement.replicas.size() - down.size() >= placement.majority()) return std::nullopt;
-  return Alarm{"chain_unreadable",
-               fmt::format("{} cannot be read while {} are down", chain.source, fmt::join(down, " and ")),
-               "Bring one of them back. If both are lost, see the runbook."};
+  return Alarm{
+      "chain_unreadable",
+      fmt::format("{} cannot be read while {} are down", chain.source, fmt::join(down, " and ")),
+      "Bring one of them back. If both are lost, see the runbook."};
 }
 
 ChainView chain_view(const std::string& source, const SourceRecord& record,
@@ -110,9 +111,9 @@ void add_node(const NodeName& name, const NodeRecord& record, const Directory& d
   } else if (roster.silent_for(name) >= kAlarmAfter) {
     node.down_alarm = overview.alarms.emplace_back(
         Alarm{"office_node_down", fmt::format("office node {} is down", name),
-         fmt::format("Start it, or run `weir node replace {}`. Its chains move to other nodes "
-                     "by themselves after office.replace_after.",
-                     name)});
+              fmt::format("Start it, or run `weir node replace {}`. Its chains move to other nodes "
+                          "by themselves after office.replace_after.",
+                          name)});
   }
 }
 
@@ -146,7 +147,8 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
         std::ranges::count(chain.replicas, ReplicaState::open, &ReplicaView::state));
   metrics.counter("weir_chain_files_lost_total", "Files that never arrived.",
                   static_cast<double>(report.link.files_lost), labels);
-  if (report.budget) gauge("weir_chain_loss_budget_ratio", "The loss planned for.", report.budget->loss);
+  if (report.budget)
+    gauge("weir_chain_loss_budget_ratio", "The loss planned for.", report.budget->loss);
   if (report.plant) {
     gauge("weir_chain_plant_nodes_down", "As the plant says.", report.plant->nodes_down.size());
     gauge("weir_chain_plant_disk_free_bytes", "As the plant says.", report.plant->disk_free_bytes);
@@ -172,13 +174,8 @@ void report(const Overview& overview, Metrics& metrics) {
     metrics.gauge("weir_office_node_up", "Whether this node hears that one.", node.report ? 1 : 0,
                   {{"node", node.name}});
     if (node.name != overview.node || !node.report) continue;
-    metrics.gauge("weir_office_disk_free_bytes", "On the data disk.",
-                  static_cast<double>(node.report->disk.free_bytes));
     metrics.gauge("weir_office_landing_files", "Files that wait in the landing folder.",
                   static_cast<double>(node.report->landing_files));
-    if (const std::optional<double> days = node.report->disk_days_left) {
-      metrics.gauge("weir_office_disk_days_left", "At the rate that the chains grow.", *days);
-    }
   }
 }
 
@@ -194,4 +191,4 @@ void LagHistory::observe(const Overview& overview, Duration now) {
   }
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -7,7 +7,7 @@
 #include "office/directory.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 struct ReplicaView {
   NodeName node;
@@ -74,4 +74,4 @@ class LagHistory {
   std::optional<Duration> step_began_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -6,7 +6,7 @@
 #include "office/state_file.h"
 #include "office/succession.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // How long to wait for the diode to bring what a peer already has.
@@ -123,12 +123,12 @@ void Replica::update_pause() {
 void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
   if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
-  store_->start_lineage(made, record_.breaks[made].facts,
-                        lifetime_.guard([this](const Status& started) {
-                          starting_lineage_ = false;
-                          if (started.ok()) return update_pause();
-                          log::warning("new lineage of {}: {}", store_->source(), message_of(started));
-                        }));
+  store_->start_lineage(
+      made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
+        starting_lineage_ = false;
+        if (started.ok()) return update_pause();
+        log::warning("new lineage of {}: {}", store_->source(), message_of(started));
+      }));
 }
 
 void Replica::store_changed() {
@@ -169,7 +169,8 @@ void Replica::mend() {
 
 void Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
   if (manifest.standing == Standing::no_quorum) return hearing_.overheard(manifest, now());
-  if (manifest.lineage != 0 && store_->contradicts(manifest.lineage, manifest.epochs, manifest.head)) {
+  if (manifest.lineage != 0 &&
+      store_->contradicts(manifest.lineage, manifest.epochs, manifest.head)) {
     declare_fork(manifest.lineage != store_->lineage()
                      ? "its plant has begun again from nothing"
                      : fmt::format("it is at position {}, by another way", manifest.head.position));
@@ -220,7 +221,8 @@ void Replica::watch_for_forks() {
     }
   }
   // Replicas compare hashes even when nobody reads, so that one that went astray finds out.
-  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) && !is_frozen()) {
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) &&
+      !is_frozen()) {
     compared_at_ = now();
     majority_.compare_with_peers();
   }
@@ -228,10 +230,12 @@ void Replica::watch_for_forks() {
 
 std::optional<Successor> Replica::successor() const {
   const std::optional<Manifest>& newest = hearing_.newest();
-  if (chain_report_.state == ChainState::halted && newest) return successor_of_gap(*store_, *newest);
+  if (chain_report_.state == ChainState::halted && newest)
+    return successor_of_gap(*store_, *newest);
   if (!fork_) return std::nullopt;
   // A rival whose epochs are all beyond a gap passes for the chain's own, until a span shows it.
-  if (!rival_) return newest ? std::optional(successor_of_fork(*store_, *newest, {})) : std::nullopt;
+  if (!rival_)
+    return newest ? std::optional(successor_of_fork(*store_, *newest, {})) : std::nullopt;
   Successor successor = successor_of_fork(*store_, *rival_, newest);
   const std::optional<Duration> own_heard_at = hearing_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
@@ -255,9 +259,10 @@ void Replica::remember() {
 }
 
 PinnedSource Replica::pin_own() const {
-  SourceStatus status{.state = std::string(name_of(fork_ ? ChainState::forked : chain_report_.state)),
-                      .newest = std::max(chain_report_.newest, store_->position()),
-                      .complete_through_ns = hearing_.complete_through_ns()};
+  SourceStatus status{
+      .state = std::string(name_of(fork_ ? ChainState::forked : chain_report_.state)),
+      .newest = std::max(chain_report_.newest, store_->position()),
+      .complete_through_ns = hearing_.complete_through_ns()};
   if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) status.lag_s = to_seconds(*lag);
   return {std::move(status), store_->snapshot()};
 }
@@ -278,7 +283,8 @@ Result<Position> Replica::answer(const NodeName& from, const Probe& probe) const
   return store_->position();
 }
 
-void Replica::answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond) {
+void Replica::answer(const NodeName& from, const Confirm& confirm,
+                     Calls::Respond<Confirm> respond) {
   if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
   if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
   majority_.witness(from, confirm, std::move(respond));
@@ -329,4 +335,4 @@ void Replica::report(Metrics& metrics) const {
   installer_.report(metrics);
 }
 
-}  // namespace weir
+}  // namespace weir::office

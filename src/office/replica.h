@@ -11,7 +11,7 @@
 #include "office/options.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 // What a replica keeps on disk beside its store.
 struct ReplicaMemory {
@@ -112,4 +112,4 @@ class Replica final : Majority::Reader {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

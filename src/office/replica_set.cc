@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // Time for a closed store's last writes to end, or a failed disk to recover.
@@ -44,11 +44,12 @@ void ReplicaSet::serve(Calls& bulk_calls) {
     if (replica == nullptr) return respond(not_here(delivery.parcel.source));
     replica->take(std::move(delivery), std::move(respond));
   });
-  node_.environment.transport.listen(kLiveChannel, [this](const NodeName&, const std::string& bytes) {
-    Result<LiveDelivery> delivery = wire::decode<LiveDelivery>(bytes);
-    if (!delivery.ok()) return;
-    if (Replica* replica = find(delivery->parcel.source)) replica->take(*std::move(delivery));
-  });
+  node_.environment.transport.listen(
+      kLiveChannel, [this](const NodeName&, const std::string& bytes) {
+        Result<LiveDelivery> delivery = wire::decode<LiveDelivery>(bytes);
+        if (!delivery.ok()) return;
+        if (Replica* replica = find(delivery->parcel.source)) replica->take(*std::move(delivery));
+      });
 }
 
 Replica* ReplicaSet::find(const std::string& source) const {
@@ -104,7 +105,9 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
   node_.environment.runtime.offload(
       Replica::kDiskLane,
       [environment = node_.environment, source, folder = folder_for(source),
-       options = options_for(source)] { return Replica::load(environment, source, folder, options); },
+       options = options_for(source)] {
+        return Replica::load(environment, source, folder, options);
+      },
       [this, source, &slot](Result<Replica::Disk> disk) {
         slot = {.failure = disk.status(), .closed_at = node_.environment.runtime.now()};
         const auto record = directory_.sources.find(source);
@@ -139,13 +142,23 @@ std::map<std::string, ReplicaReport> ReplicaSet::reports() const {
     } else if (!slot.failure.ok()) {
       reports[source] = {
           .state = ReplicaState::failed,
-          .alarms = {{"replica_failed",
-                      fmt::format("{} cannot open its copy of {}: {}",
-                                  node_.environment.transport.self(), source, message_of(slot.failure)),
-                      "Check the disk. The office moves the chain if it has a spare node."}}};
+          .alarms = {
+              {"replica_failed",
+               fmt::format("{} cannot open its copy of {}: {}", node_.environment.transport.self(),
+                           source, message_of(slot.failure)),
+               "Check the disk. The office moves the chain if it has a spare node."}}};
     }
   }
   return reports;
+}
+
+std::optional<double> ReplicaSet::disk_days_left() const {
+  for (const auto& [source, slot] : slots_) {
+    if (!slot.replica) continue;
+    if (const std::optional<double> days = slot.replica->store().stats().disk_days_left)
+      return days;
+  }
+  return std::nullopt;
 }
 
 void ReplicaSet::report(Metrics& metrics) const {
@@ -154,4 +167,4 @@ void ReplicaSet::report(Metrics& metrics) const {
   }
 }
 
-}  // namespace weir
+}  // namespace weir::office

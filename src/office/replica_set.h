@@ -3,11 +3,13 @@
 
 #include "office/replica.h"
 
-namespace weir {
+namespace weir::office {
 
 class ReplicaSet {
  public:
-  static std::string chains_folder(const std::string& data_folder) { return data_folder + "/chains"; }
+  static std::string chains_folder(const std::string& data_folder) {
+    return data_folder + "/chains";
+  }
 
   // `directory` is the node's copy, which outlives this.
   ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
@@ -20,6 +22,7 @@ class ReplicaSet {
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
   std::map<std::string, ReplicaReport> reports() const;
+  std::optional<double> disk_days_left() const;
   void report(Metrics& metrics) const;
 
  private:
@@ -45,4 +48,4 @@ class ReplicaSet {
   std::map<std::string, Slot> slots_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <array>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 // A report from a later release may hold a value that this one does not know.
@@ -15,8 +15,8 @@ std::string_view name_in(const std::array<std::string_view, Count>& names, Enum 
 }  // namespace
 
 std::string_view name_of(ChainState state) {
-  return name_in(std::to_array<std::string_view>({"live", "repairing", "silent", "halted", "forked"}),
-                 state);
+  return name_in(
+      std::to_array<std::string_view>({"live", "repairing", "silent", "halted", "forked"}), state);
 }
 
 std::string_view name_of(ReplicaState state) {
@@ -25,4 +25,4 @@ std::string_view name_of(ReplicaState state) {
                  state);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -13,7 +13,7 @@
 #include "link/manifest.h"
 #include "store/holdings.h"
 
-namespace weir {
+namespace weir::office {
 
 // From best to worst.
 enum class ChainState : uint8_t { live, repairing, silent, halted, forked };
@@ -124,4 +124,4 @@ struct NodeReport {
   std::map<std::string, ReplicaReport> replicas;  // by source
 };
 
-}  // namespace weir
+}  // namespace weir::office

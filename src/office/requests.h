@@ -4,7 +4,7 @@
 #include "link/diode_file.h"
 #include "office/calls.h"
 
-namespace weir {
+namespace weir::office {
 
 // Names a chain as the sender knows it. A replica that knows another version refuses.
 struct ChainRef {
@@ -71,4 +71,4 @@ inline uint64_t newest_epoch(const Manifest& manifest) {
 
 inline constexpr std::string_view kLiveChannel = "office-live";
 
-}  // namespace weir
+}  // namespace weir::office

@@ -1,6 +1,6 @@
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 void Roster::tick(Duration now) {
   const Duration absent = now - now_ - 5 * kReportEvery;
@@ -39,4 +39,4 @@ Duration Roster::silent_for(const NodeName& node) const {
   return now_ - (entry == entries_.end() ? started_ : entry->second.heard);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -5,7 +5,7 @@
 
 #include "office/report.h"
 
-namespace weir {
+namespace weir::office {
 
 class Roster {
  public:
@@ -39,4 +39,4 @@ class Roster {
   std::map<NodeName, Entry> entries_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

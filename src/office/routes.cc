@@ -4,7 +4,7 @@
 #include "node/token_routes.h"
 #include "office/status_json.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr Duration kUploadTimeout = 30s;
@@ -13,15 +13,17 @@ constexpr std::string_view kCommandPath = "/admin/office/";
 
 // A damaged file is answered with 400, though its whole packets have been taken.
 HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
-  const auto receipt = await<Result<Receipt>>(
-      runtime, kUploadTimeout, [&office, bytes = share(std::move(request.body))](auto reply) mutable {
-        office.take_file(std::move(bytes), std::move(reply));
-      });
+  const auto receipt =
+      await<Result<Receipt>>(runtime, kUploadTimeout,
+                             [&office, bytes = share(std::move(request.body))](auto reply) mutable {
+                               office.take_file(std::move(bytes), std::move(reply));
+                             });
   if (!receipt.ok()) return error_response(receipt.status());
   if (!receipt->rejection) return {.status = 204};
   const std::string_view cause = name_of(*receipt->rejection);
   if (receipt->rejection == Rejection::too_new) {
-    return json_response(boost::json::object{{"outcome", cause}, {"message", receipt->detail}}, 202);
+    return json_response(boost::json::object{{"outcome", cause}, {"message", receipt->detail}},
+                         202);
   }
   return error_response(invalid("{}: {}", cause, receipt->detail));
 }
@@ -31,7 +33,8 @@ HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& r
                                    with_history = request.parameter("history") == "1"] {
     Overview overview = office.overview();
     if (!source.empty()) {
-      std::erase_if(overview.chains, [&](const ChainView& chain) { return chain.source != source; });
+      std::erase_if(overview.chains,
+                    [&](const ChainView& chain) { return chain.source != source; });
     }
     return std::pair(std::move(overview),
                      with_history ? office.lag_history().steps() : LagHistory::Steps{});
@@ -91,4 +94,4 @@ void mount_office(Host& host, Office& office) {
   host.add_alarms([&office] { return office.own_alarms(); });
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -4,9 +4,9 @@
 #include "node/host.h"
 #include "office/office.h"
 
-namespace weir {
+namespace weir::office {
 
 // Also connects the host's tokens, metrics and alarms. Both must live as long as the node serves.
 void mount_office(Host& host, Office& office);
 
-}  // namespace weir
+}  // namespace weir::office

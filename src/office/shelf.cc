@@ -2,7 +2,7 @@
 
 #include "base/hash.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr std::string_view kLane = "bulk-shelf";
@@ -50,8 +50,9 @@ void Shelf::offer_next() {
       [this](const std::pair<std::shared_ptr<File>, uint64_t>& opened) {
         const auto& [file, size] = opened;
         if (!file) return settle(0, Receipt{});
-        intake_.take(std::shared_ptr<const File>(file), Intake::Pace::patient,
-                     [this, size = size](const Result<Receipt>& receipt) { settle(size, receipt); });
+        intake_.take(
+            std::shared_ptr<const File>(file), Intake::Pace::patient,
+            [this, size = size](const Result<Receipt>& receipt) { settle(size, receipt); });
       });
 }
 
@@ -67,8 +68,9 @@ void Shelf::settle(uint64_t size, const Result<Receipt>& receipt) {
     kept_bytes_ += size;
     detail_ = receipt->detail;
   } else {
-    environment_.runtime.on_lane(
-        kLane, [&fs = environment_.fs, path = folder_ + "/" + name] { fs.remove(path).IgnoreError(); });
+    environment_.runtime.on_lane(kLane, [&fs = environment_.fs, path = folder_ + "/" + name] {
+      fs.remove(path).IgnoreError();
+    });
   }
   offer_next();
 }
@@ -98,4 +100,4 @@ std::vector<Alarm> Shelf::alarms() const {
            "Upgrade the office, node by node. Each takes in its kept files as it starts."}};
 }
 
-}  // namespace weir
+}  // namespace weir::office

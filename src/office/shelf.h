@@ -6,7 +6,7 @@
 
 #include "office/intake.h"
 
-namespace weir {
+namespace weir::office {
 
 class Shelf {
  public:
@@ -36,4 +36,4 @@ class Shelf {
   std::string detail_;
 };
 
-}  // namespace weir
+}  // namespace weir::office

@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr uint32_t kVersion = 1;
@@ -38,4 +38,4 @@ Result<std::optional<std::string>> read_state(FileSystem& fs, const std::string&
   return std::string(in.rest());
 }
 
-}  // namespace weir
+}  // namespace weir::office

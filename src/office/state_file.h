@@ -6,7 +6,7 @@
 #include "base/file_system.h"
 #include "base/wire.h"
 
-namespace weir {
+namespace weir::office {
 
 std::string frame_state(std::string_view magic, std::string_view body);
 
@@ -27,4 +27,4 @@ Result<T> load_state(FileSystem& fs, const std::string& path, T fallback = {}) {
   return wire::decode<T>(*body);
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -4,7 +4,7 @@
 
 #include "base/version.h"
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 using boost::json::array;
@@ -122,30 +122,31 @@ object chain_json(const ChainView& chain) {
   for (const ReplicaView& replica : chain.replicas) {
     if (!replica.joining) urls.emplace_back(replica.http);
   }
-  return {{"source", chain.source},
-          {"state", name_of(report.state)},
-          {"lag_s", seconds(report.lag)},
-          {"lag_unknown", report.lag ? value() : text_or_null(report.lag_unknown)},
-          {"clock_offset_s", seconds(report.clock_offset)},
-          {"silent_s", seconds(report.silent_for)},
-          {"applied", chain.applied.value},
-          {"newest", std::max(report.newest, chain.applied).value},
-          {"complete_through", wall(report.complete_through_ns)},
-          {"gaps", each(report.gaps,
-                        [](const GapReport& gap) { return array{gap.first.value, gap.last.value}; })},
-          {"gap_details", each(report.gaps, gap_json)},
-          {"catch_up", catch_up_json(report.catch_up)},
-          {"alarms", each(report.alarms, chain_alarm_json)},
-          {"link", link_json(report)},
-          {"budget", budget_json(report.budget)},
-          {"plant", plant_json(report)},
-          {"lineage", chain.lineage != 0 ? value(fmt::format("{:016x}", chain.lineage)) : value()},
-          {"breaks", each(chain.breaks, break_json)},
-          {"keys", each(chain.keys, text_or_null)},
-          {"replicas", std::move(urls)},
-          {"replica_details", each(chain.replicas, replica_json)},
-          {"placement_version", chain.placement_version},
-          {"stored_bytes", chain.stored_bytes}};
+  return {
+      {"source", chain.source},
+      {"state", name_of(report.state)},
+      {"lag_s", seconds(report.lag)},
+      {"lag_unknown", report.lag ? value() : text_or_null(report.lag_unknown)},
+      {"clock_offset_s", seconds(report.clock_offset)},
+      {"silent_s", seconds(report.silent_for)},
+      {"applied", chain.applied.value},
+      {"newest", std::max(report.newest, chain.applied).value},
+      {"complete_through", wall(report.complete_through_ns)},
+      {"gaps", each(report.gaps,
+                    [](const GapReport& gap) { return array{gap.first.value, gap.last.value}; })},
+      {"gap_details", each(report.gaps, gap_json)},
+      {"catch_up", catch_up_json(report.catch_up)},
+      {"alarms", each(report.alarms, chain_alarm_json)},
+      {"link", link_json(report)},
+      {"budget", budget_json(report.budget)},
+      {"plant", plant_json(report)},
+      {"lineage", chain.lineage != 0 ? value(fmt::format("{:016x}", chain.lineage)) : value()},
+      {"breaks", each(chain.breaks, break_json)},
+      {"keys", each(chain.keys, text_or_null)},
+      {"replicas", std::move(urls)},
+      {"replica_details", each(chain.replicas, replica_json)},
+      {"placement_version", chain.placement_version},
+      {"stored_bytes", chain.stored_bytes}};
 }
 
 object node_json(const NodeView& node) {
@@ -187,4 +188,4 @@ value status_json(const Overview& overview, const LagHistory::Steps& history) {
                 {"chains", std::move(chains)}};
 }
 
-}  // namespace weir
+}  // namespace weir::office

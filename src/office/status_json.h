@@ -5,9 +5,9 @@
 
 #include "office/overview.h"
 
-namespace weir {
+namespace weir::office {
 
 // Chains that are in `history` get theirs.
 boost::json::value status_json(const Overview& overview, const LagHistory::Steps& history);
 
-}  // namespace weir
+}  // namespace weir::office

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 constexpr size_t kJoinsPerNodeMax = 2;
@@ -229,4 +229,4 @@ Placement after_move(Placement placement, const Move& move) {
   return placement;
 }
 
-}  // namespace weir
+}  // namespace weir::office

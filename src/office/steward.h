@@ -5,7 +5,7 @@
 #include "office/directory.h"
 #include "office/roster.h"
 
-namespace weir {
+namespace weir::office {
 
 // A node that is silent for `replace_after` loses its chains and its seat. The patch's event, if
 // it has one, lacks only its time.
@@ -18,4 +18,4 @@ std::vector<NodeName> available_nodes(const Directory& directory, const Roster& 
 // The placement with `move` complete.
 Placement after_move(Placement placement, const Move& move);
 
-}  // namespace weir
+}  // namespace weir::office

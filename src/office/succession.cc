@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::office {
 namespace {
 
 bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
@@ -14,11 +14,13 @@ Position shared_through(const Store& store, const Manifest& rival) {
   const std::vector<Epoch>& own = store.epochs();
   const auto theirs = std::ranges::mismatch(
       std::ranges::subrange(
-          rival.epochs.empty() ? own.end() : std::ranges::find(own, rival.epochs.front()), own.end()),
+          rival.epochs.empty() ? own.end() : std::ranges::find(own, rival.epochs.front()),
+          own.end()),
       rival.epochs);
   // With no epoch in common, or none of its own, the rival may have parted anywhere.
   if (theirs.in2 == rival.epochs.begin() || theirs.in2 == rival.epochs.end()) return {};
-  const Position own_end = theirs.in1 == own.end() ? store.applied().position : theirs.in1->first - 1;
+  const Position own_end =
+      theirs.in1 == own.end() ? store.applied().position : theirs.in1->first - 1;
   return std::min(own_end, theirs.in2->first - 1);
 }
 
@@ -65,4 +67,4 @@ Successor successor_of_gap(const Store& store, const Manifest& newest) {
           .plant_has_gap = plant_has_gap};
 }
 
-}  // namespace weir
+}  // namespace weir::office

@@ -4,7 +4,7 @@
 #include "office/report.h"
 #include "store/store.h"
 
-namespace weir {
+namespace weir::office {
 
 // The ids of `manifest`'s epochs that the store's history does not have.
 std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest);
@@ -16,4 +16,4 @@ Successor successor_of_fork(const Store& store, const Manifest& rival,
 // For the same plant, past a gap.
 Successor successor_of_gap(const Store& store, const Manifest& newest);
 
-}  // namespace weir
+}  // namespace weir::office

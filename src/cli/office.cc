@@ -1,0 +1,22 @@
+#include "cli/command.h"
+#include "office/routes.h"
+
+namespace weir {
+namespace {
+
+Status run_office(const Result<Settings>& settings) {
+  WEIR_TRY(settings.status());
+  WEIR_ASSIGN(const auto host, Host::create(*settings));
+  WEIR_ASSIGN(auto options, office::OfficeOptions::from(*settings, host->config()));
+  WEIR_ASSIGN(const auto node, office::Office::open(host->environment(), std::move(options)));
+  office::mount_office(*host, *node);
+  return host->run();
+}
+
+const Command kOffice("office", "Run one node of the office's cluster", [](Arguments& arguments) {
+  auto settings = arguments.settings();
+  return [=] { return run_office(settings()); };
+});
+
+}  // namespace
+}  // namespace weir
