@@ -1,16 +1,20 @@
 #!/usr/bin/python3
 """Line-protocol ingest: a Weir plant against Debian's VictoriaMetrics and InfluxDB.
 
-Each system gets the same samples from the same client, on the same four cores. Weir's three nodes
-share those cores in `cost`, and have four each in the other cases. Every answer is checked.
+In the cases `mixed` and `narrow`, each system gets the same requests from the same client on the
+same four cores, which Weir's three nodes share. In the others, they have four cores each, and what
+they hold at the end is checked bit for bit.
 Needs 16 cores, and the packages in tools/packages-bench.txt.
 """
 
 import argparse
+import concurrent.futures
 import contextlib
 import datetime
+import functools
 import json
 import os
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -50,49 +54,94 @@ def generate(urls: list[str], token: str, **options: object) -> Any:
     return json.loads(subprocess.run(command, check=True, stdout=subprocess.PIPE).stdout)
 
 
-def backlog(seconds: int, **options: object) -> dict[str, object]:
-    """Samples of the recent past, which the client sends as fast as they are taken."""
-    start = datetime.datetime.now(datetime.UTC) - datetime.timedelta(seconds=seconds + 3600)
-    return {"start": f"{start:%FT%TZ}", "duration": f"{seconds}s", "collectors": 8, **options}
+class Recording:
+    """The generator's samples as ready requests, which eight connections send at full speed.
+
+    InfluxDB 1.6 has no unsigned type, so those become integers. `narrow` gives each numeric field
+    a line of its own, as many collectors do.
+    """
+
+    def __init__(self, narrow: bool):
+        start = f"{datetime.datetime.now(datetime.UTC) - datetime.timedelta(hours=1):%FT%TZ}"
+        script = f"{BINARY} generate --url - --start {start} --duration 240s | sed 's/u,/i,/'"
+        if narrow:
+            split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
+            script += f" | awk '/\"/ {{ print; next }} {{ {split} }}'"
+        with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
+            lines = process.stdout
+            assert lines
+            self.bodies = list(iter(lambda: lines.read(300_000) + lines.readline(), b""))
+
+    def send(self, urls: list[str], token: str | None) -> Any:
+        bodies = iter(self.bodies)
+        waits_ms = []
+
+        def collect(index: int) -> None:
+            os.sched_setaffinity(0, CLIENT_CORES)
+            connection = Connection(urls[index % len(urls)], token)
+            for body in bodies:
+                sent = time.monotonic()
+                connection.request("POST", "/write?db=load", body).ok()
+                waits_ms.append((time.monotonic() - sent) * 1000)
+
+        began = time.monotonic()
+        with concurrent.futures.ThreadPoolExecutor(8) as pool:
+            list(pool.map(collect, range(8)))
+        cuts = statistics.quantiles(waits_ms, n=100)
+        return {"seconds": time.monotonic() - began, "ack_ms": {"p50": cuts[49], "p99": cuts[98]}}
 
 
-def measure(pids: list[int | None], write: Callable[[], Any], settle: Callable[[], object]) -> Any:
-    """CPU time runs on until `settle` has seen all that was written reach its final files."""
+def measure(pids: list[int | None], write: Callable[[], Any], settle: Callable[[], int]) -> Any:
+    """`settle` waits until all that was written is in its final files, and counts the samples."""
     before = [cpu_seconds(pid) for pid in pids]
     began = time.monotonic()
     report = write()
-    settle()
-    elapsed = time.monotonic() - began
-    used = [cpu_seconds(pid) - start for pid, start in zip(pids, before)]
+    busy = max(cpu_seconds(pid) - start for pid, start in zip(pids, before))
+    busy /= time.monotonic() - began
+    samples = report["stored"] = settle()
+    used = sum(cpu_seconds(pid) - start for pid, start in zip(pids, before))
     report["figures"] = {
-        "M samples/s": report["samples"] / report["seconds"] / 1e6,
-        "M samples/CPU-s": report["samples"] / sum(used) / 1e6,
+        "M samples/s": samples / report["seconds"] / 1e6,
+        "M samples/CPU-s": samples / used / 1e6,
         "ack p50 ms": report["ack_ms"]["p50"],
         "ack p99 ms": report["ack_ms"]["p99"],
-        "cores, busiest node": max(used) / elapsed,
+        "cores, busiest node": busy,
         "MB, largest node": max(map(peak_megabytes, pids)),
     }
     return report
 
 
-def run_weir(folder: Path, load: dict[str, object], shared: bool, history: str = "") -> Figures:
+@contextlib.contextmanager
+def running_plant(folder: Path, cores_each: bool, history: str = "") -> Iterator[LonePlant]:
     with LonePlant(folder, binary=ARGUMENTS.binary) as plant:
         if history:
             weir("history", *(n.data for n in plant.nodes), "--source=s01", f"--length={history}")
         for index, node in enumerate(plant.nodes):
-            node.command[:0] = pinned(CORES[:4] if shared else CORES[4 * index : 4 * index + 4])
+            first = 4 * index if cores_each else 0
+            node.command[:0] = pinned(CORES[first : first + 4])
         plant.start()
-        leader = plant.leader()
-        urls = [node.http for node in (*plant.followers(), leader)]
+        yield plant
 
-        def sealed() -> None:
-            # Paced runs span several seals. A backlog's last seal must be waited for.
-            if "start" in load:
-                last = leader.status()["applied"]
-                wait_until(lambda: all(n.status()["sealed"] >= last for n in plant.nodes), "", 90)
 
-        pids = [node.pid for node in plant.nodes]
-        report = measure(pids, lambda: generate(urls, leader.token, **load), sealed)
+def measure_plant(plant: LonePlant, write: Callable[[list[str], str], Any]) -> Any:
+    leader = plant.leader()
+    rows_before = leader.status()["rows"]
+
+    def settle() -> int:
+        leader.sql("SELECT count(*) FROM chains")
+        last = leader.status()["applied"]
+        for node in plant.nodes:
+            wait_until(lambda: time.sleep(1) or node.status()["sealed"] >= last, "seal", 120)
+        (rows,) = {node.status()["rows"] for node in plant.nodes}
+        return int(rows - rows_before)
+
+    urls = [node.http for node in (*plant.followers(), leader)]
+    return measure([node.pid for node in plant.nodes], lambda: write(urls, leader.token), settle)
+
+
+def run_generator(folder: Path, history: str = "", **load: object) -> Figures:
+    with running_plant(folder, True, history) as plant:
+        report = measure_plant(plant, lambda urls, token: generate(urls, token, **load))
         query = report["query"].replace("{where}", "db = 'load'")
         found = plant.followers()[0].sql(query, timeout=600)["rows"]
         assert sorted(found) == sorted(report["series"]), "Weir's samples differ"
@@ -112,33 +161,33 @@ def server(command: list[str], url: str, env: dict[str, str]) -> Iterator[tuple[
         process.wait()
 
 
-def run_victoria(folder: Path, load: dict[str, object]) -> Figures:
+def run_victoria(folder: Path, recording: Recording, samples: int) -> Figures:
     address = free_hosts(1)
     url = f"http://{address}"
-    command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}"]
+    command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
     with server([*command, f"-httpListenAddr={address}"], url, {"GOMAXPROCS": "4"}) as (pid, http):
-        report = measure(
-            [pid],
-            lambda: generate([url], "none", **load),
-            lambda: http.request("GET", "/internal/force_flush").ok(),
-        )
 
-        def stored() -> int:
+        def has_all() -> bool:
+            http.request("GET", "/internal/force_flush").ok()
             lines = http.request("GET", "/metrics").text.splitlines()
-            return sum(int(n.split()[1]) for n in lines if n.startswith('vm_rows{type="storage'))
+            stored = [line for line in lines if line.startswith('vm_rows{type="storage')]
+            return sum(int(line.split()[1]) for line in stored) == samples
 
-        wait_until(lambda: stored() == report["samples"], "full count in VictoriaMetrics")
+        report = measure(
+            [pid], lambda: recording.send([url], None), lambda: wait_until(has_all) and samples
+        )
         return dict(report["figures"])
 
 
-def run_influx(folder: Path, load: dict[str, object]) -> Figures:
+def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) -> Figures:
     address, backup_address = free_hosts(2).split(",")
     url = f"http://{address}"
     config = folder / "influxdb.conf"
     config.write_text(
         f'reporting-enabled = false\nbind-address = "{backup_address}"\n'
-        f'[meta]\ndir = "{folder}/meta"\n[data]\ndir = "{folder}/data"\nwal-dir = "{folder}/wal"\n'
-        f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\nlog-enabled = false\n'
+        f'[meta]\ndir = "{folder}/meta"\n[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\n'
+        f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
+        "log-enabled = false\n"
     )
     with server(["/usr/bin/influxd", "-config", str(config)], url, {}) as (pid, http):
 
@@ -147,41 +196,55 @@ def run_influx(folder: Path, load: dict[str, object]) -> Figures:
             return http.request("POST", path).ok().json()["results"][0]
 
         query("CREATE DATABASE load")
-        report = measure([pid], lambda: generate([url], "none", **load), lambda: None)
+        report = measure([pid], lambda: recording.send([url], None), lambda: samples)
         tables = query("SELECT count(*) FROM /.*/")["series"]
         count = sum(cell or 0 for table in tables for cell in table["values"][0][1:])
-        assert count == sum(row[3] for row in report["series"]), "InfluxDB's count differs"
+        assert count == distinct, f"InfluxDB has {count} samples, and Weir {distinct}"
         return dict(report["figures"])
 
 
-def cases(seconds: int) -> dict[str, Callable[[Path], Figures]]:
-    cost = backlog(300, batch="250ms")
-    paced: dict[str, object] = {"duration": f"{seconds}s"}
-    wide = {**paced, "rate": 1_500_000, "series": 400_000, "collectors": 8}
-    return {
-        "cost weir": lambda folder: run_weir(folder, cost, shared=True),
-        "cost victoria": lambda folder: run_victoria(folder, cost),
-        "cost influx": lambda folder: run_influx(folder, cost),
-        "peak": lambda folder: run_weir(folder, backlog(1200, batch="1s"), False),
-        "steady": lambda folder: run_weir(folder, {**paced, "collectors": 4}, False, "30m"),
-        "one collector": lambda folder: run_weir(folder, {**paced, "batch": "20ms"}, False),
-        "wide": lambda folder: run_weir(folder, wide, False),
+def compare(folder: Path, narrow: bool) -> Iterator[tuple[str, Figures]]:
+    """The peers check Weir's counts: VictoriaMetrics that of writes, InfluxDB that of samples."""
+    recording = recorded(narrow)
+    with running_plant(folder, False) as plant:
+        report = measure_plant(plant, recording.send)
+        distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
+    yield "Weir x 3", report["figures"]
+    yield "VictoriaMetrics", run_victoria(folder, recording, report["stored"])
+    if not ARGUMENTS.no_influx:
+        yield "InfluxDB", run_influx(folder, recording, report["stored"], distinct)
+
+
+recorded = functools.cache(Recording)
+
+
+def run_case(name: str, folder: Path) -> Iterator[tuple[str, Figures]]:
+    if name in ("mixed", "narrow"):
+        yield from compare(folder, name == "narrow")
+        return
+    duration = f"{ARGUMENTS.seconds}s"
+    loads: dict[str, dict[str, Any]] = {
+        "peak": dict(start="2020-01-01T00:00:00Z", duration="20m", batch="1s", collectors=8),
+        "steady": dict(history="30m", duration=duration, collectors=4),
+        "single": dict(duration=duration, batch="20ms"),  # about 1,000 lines a request
+        "wide": dict(duration=duration, rate=1_500_000, series=400_000, collectors=8),
     }
+    yield "Weir x 3", run_generator(folder, **loads[name])
 
 
 def main() -> None:
     for _ in range(ARGUMENTS.repeats):
-        for name, run in cases(ARGUMENTS.seconds).items():
-            if ARGUMENTS.cases and not name.startswith(tuple(ARGUMENTS.cases)):
-                continue
+        for name in ARGUMENTS.cases.split(","):
             with tempfile.TemporaryDirectory(dir=ARGUMENTS.dir) as folder:
-                figures = run(Path(folder))
-            print(f"{name:14}", "; ".join(f"{v:.2f} {k}" for k, v in figures.items()), flush=True)
+                for system, figures in run_case(name, Path(folder)):
+                    text = "; ".join(f"{value:.2f} {unit}" for unit, value in figures.items())
+                    print(f"{name:7}{system:16}{text}", flush=True)
 
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("cases", nargs="*", help=f"the start of any of: {', '.join(cases(0))}")
+    parser.add_argument("--cases", default="mixed,narrow,peak,steady,single,wide")
+    parser.add_argument("--no-influx", action="store_true", help="leave out the slowest system")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=130, help="the length of a paced case")
     parser.add_argument("--dir", help="a folder on the disk to measure")

@@ -42,7 +42,8 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, checkpoint_path(options)));
   WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,
                                                     .folder = options.folder + "/store",
-                                                    .retention = options.retention}));
+                                                    .retention = options.retention,
+                                                    .scrub_period = options.scrub_period}));
   return std::unique_ptr<Replica>(
       new Replica(environment, std::move(options), std::move(store), std::move(checkpoint)));
 }
@@ -74,6 +75,8 @@ void Replica::start(Listener listener) {
   store_->start();
   exchange_.attach(*store_, reports_.peers());
   log_.start(checkpointed_);
+  log_.trim(checkpointed_.position);
+  checkpoint_if_due();
 }
 
 void Replica::restart_machine() {

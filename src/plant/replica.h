@@ -17,6 +17,7 @@ struct ReplicaOptions {
   std::string folder;
   ReplicatedLog::Options log;  // its folder is filled in
   Duration retention{};        // zero keeps everything that the disk holds
+  Duration scrub_period = 168h;
   Duration seal_interval = 60s;
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
