@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "base/status.h"
+
 namespace weir {
 
 // Each comment says what `Column::at` reads. Types without one are read with `Column::text`.
@@ -69,5 +71,15 @@ struct Batch {
   size_t rows = 0;
   std::vector<Column> columns;
 };
+
+// How many bytes a row takes in `Column::values`.
+size_t value_width(SqlType type);
+// Whether a column of this type is read with `Column::text`.
+bool is_textual(SqlType type);
+
+// `bytes` hold a row count, then each column's three parts, each after its length. The batch points
+// into them.
+Status decode_batch(std::string_view bytes, const std::vector<ColumnInfo>& columns, Batch& batch);
+void append_column(const Column& column, std::string& bytes);
 
 }  // namespace weir

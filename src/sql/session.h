@@ -69,8 +69,6 @@ class Session {
 
   // An IANA name. It is "UTC" at first, and stays as it was if `name` is invalid.
   virtual Status set_time_zone(const std::string& name) = 0;
-  // What `getvariable(name)` gives in this session's statements, for compatibility macros.
-  virtual void set_variable(const std::string& name, const std::string& value) = 0;
   // Polled while a statement runs; true cancels it.
   virtual void watch(std::function<bool()> abandoned) = 0;
 

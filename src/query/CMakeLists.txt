@@ -1,0 +1,1 @@
+weir_module(query weir_store weir_net)

@@ -1,0 +1,133 @@
+// Counts, sums and extremes for each series and grain of time, from which DuckDB finishes any
+// aggregate whose groups are unions of those.
+#include <algorithm>
+
+#include "query/scans.h"
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+constexpr int64_t kEndOfTime = std::numeric_limits<int64_t>::max();
+
+struct Partial {
+  SeriesId series = 0;
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+  int64_t grain_last_ns = 0;
+  uint64_t rows = 0;
+  uint64_t numbers = 0;
+  double sum = 0;
+  double min = std::numeric_limits<double>::infinity();
+  double max = -std::numeric_limits<double>::infinity();
+  double newest = 0;
+  int64_t newest_ns = 0;
+};
+
+// The last instant of the grain that holds `time_ns`.
+int64_t grain_last(const PartialScan& kind, int64_t time_ns) {
+  if (time_ns < kind.merge_from_ns) return time_ns;
+  if (kind.grain_ns <= 0) return kEndOfTime;
+  const int64_t into_ns = time_ns % kind.grain_ns;
+  return add_saturating(time_ns, into_ns < 0 ? -into_ns - 1 : kind.grain_ns - into_ns - 1);
+}
+
+class Summer {
+ public:
+  Summer(const PartialScan& kind, PageBuilder& out) : kind_(kind), out_(out) {}
+
+  Status add(const RunSummary& run) {
+    WEIR_TRY(enter(run.series, run.first_ns));
+    const BlockSummary& values = run.values;
+    partial_.rows += run.row_count;
+    partial_.numbers += run.row_count;
+    partial_.sum += values.sum;
+    partial_.min = std::min(partial_.min, value_as_double(values.type, values.min_bits));
+    partial_.max = std::max(partial_.max, value_as_double(values.type, values.max_bits));
+    partial_.newest = value_as_double(values.type, values.last_bits);
+    partial_.newest_ns = partial_.last_ns = run.last_ns;
+    return ok();
+  }
+
+  Status add(const Rows& rows, size_t row, size_t end) {
+    while (row < end) {
+      WEIR_TRY(enter(rows.series[row], rows.time_ns[row]));
+      Partial partial = partial_;  // a local stays in registers
+      const size_t begin = row;
+      for (; row < end && rows.series[row] == partial.series &&
+             rows.time_ns[row] <= partial.grain_last_ns;
+           ++row) {
+        if (rows.type[row] == ValueType::string) continue;
+        partial.newest = value_as_double(rows.type[row], rows.bits[row]);
+        partial.newest_ns = rows.time_ns[row];
+        ++partial.numbers;
+        partial.sum += partial.newest;
+        partial.min = std::min(partial.min, partial.newest);
+        partial.max = std::max(partial.max, partial.newest);
+      }
+      partial.rows += row - begin;
+      partial.last_ns = rows.time_ns[row - 1];
+      partial_ = partial;
+    }
+    return ok();
+  }
+
+  Status emit() {
+    const Partial& done = partial_;
+    if (done.rows == 0) return ok();
+    const bool any = done.numbers > 0;
+    return out_.add_row(
+        done.series, done.first_ns,
+        {Cell::of(done.rows), Cell::of(done.numbers), Cell::when(any, done.sum),
+         Cell::when(any, done.min), Cell::when(any, done.max), Cell::of(done.last_ns),
+         Cell::when(any, done.newest), Cell::when(any, done.newest_ns)});
+  }
+
+ private:
+  Status enter(SeriesId series, int64_t time_ns) {
+    if (partial_.rows > 0 && partial_.series == series && time_ns <= partial_.grain_last_ns) {
+      return ok();
+    }
+    WEIR_TRY(emit());
+    partial_ = {.series = series, .first_ns = time_ns, .grain_last_ns = grain_last(kind_, time_ns)};
+    return ok();
+  }
+
+  const PartialScan& kind_;
+  PageBuilder& out_;
+  Partial partial_;
+};
+
+// The first row from `row` on that comes after `run`.
+size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
+  while (row < rows.size() &&
+         std::pair(rows.series[row], rows.time_ns[row]) < std::pair(run.series, run.first_ns)) {
+    ++row;
+  }
+  return row;
+}
+
+}  // namespace
+
+Status scan(const Snapshot& snapshot, Selection selection, const PartialScan& kind,
+            PageBuilder& out) {
+  const auto in_one_grain = [&](int64_t first_ns, int64_t last_ns) {
+    return last_ns <= grain_last(kind, first_ns);
+  };
+  const auto samples = snapshot.scan(std::move(selection), {.summarizes = in_one_grain});
+  Summer summer(kind, out);
+  for (Rows rows;;) {
+    WEIR_ASSIGN(const bool more, samples->next(rows));
+    if (!more) return summer.emit();
+    size_t row = 0;
+    for (const RunSummary& run : samples->summaries()) {
+      const size_t end = first_row_after(rows, row, run);
+      WEIR_TRY(summer.add(rows, std::exchange(row, end), end));
+      WEIR_TRY(summer.add(run));
+    }
+    WEIR_TRY(summer.add(rows, row, rows.size()));
+    WEIR_TRY(out.pulse());
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,71 @@
+// One source as one query sees it: a snapshot pinned on a replica, which moves to another replica,
+// at the same position, if that one fails.
+#pragma once
+
+#include <mutex>
+
+#include "query/replica_links.h"
+
+namespace weir {
+
+// Thread-safe. Destroying it releases the pin.
+class RemoteSnapshot {
+ public:
+  // Tries the replicas in turn for a few seconds, then gives `unavailable`.
+  static Result<std::unique_ptr<RemoteSnapshot>> pin(ReplicaLinks& links, SourceLocation location,
+                                                     PinRequest request);
+  ~RemoteSnapshot();
+
+  const std::string& source() const { return location_.source; }
+  // Of the first pin, which a move never changes.
+  const PinReply& facts() const { return facts_; }
+
+  Result<std::vector<AuditEvent>> audit();
+
+ private:
+  friend class RemoteScan;
+
+  struct Holder {
+    size_t replica = 0;
+    LeaseId lease = 0;
+  };
+
+  RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request);
+
+  const std::string& url_of(const Holder& holder) const;
+  Holder holder();
+  // Does nothing if another thread has moved on from `failed` already.
+  Status move_from(const Holder& failed);
+  Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
+
+  ReplicaLinks& links_;
+  SourceLocation location_;
+  PinRequest request_;
+  PinReply facts_;
+  std::mutex mutex_;
+  std::optional<Holder> holder_;
+};
+
+// Gives each row of a scan exactly once, or an error, whatever happens to the replicas.
+class RemoteScan {
+ public:
+  // The request's lease is filled in here.
+  RemoteScan(RemoteSnapshot& snapshot, ScanRequest request)
+      : snapshot_(snapshot), request_(std::move(request)) {}
+
+  // The index in `page` of the first new row; nothing at the end.
+  Result<std::optional<size_t>> next(Page& page);
+
+ private:
+  Result<bool> read(Page& page);
+
+  RemoteSnapshot& snapshot_;
+  ScanRequest request_;
+  RemoteSnapshot::Holder holder_;
+  std::optional<ReplicaLinks::Call> call_;
+  Frame frame_;
+  std::optional<std::pair<SeriesId, int64_t>> last_;  // the last row given
+  int failures_ = 0;                                  // since then
+};
+
+}  // namespace weir

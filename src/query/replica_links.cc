@@ -1,0 +1,80 @@
+#include "query/replica_links.h"
+
+#include "net/upgrade.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kIdlePerNodeMax = 8;
+constexpr Duration kSuspicion = 10s;
+
+}  // namespace
+
+ReplicaLinks::Call::Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket)
+    : links_(&links), url_(std::move(url)), socket_(std::move(socket)) {}
+
+Status ReplicaLinks::Call::next(Frame& frame) {
+  WEIR_CHECK(socket_ != nullptr);
+  do {
+    if (Status read = read_frame(*socket_, frame); !read.ok()) {
+      return links_->note_failure(url_, std::move(read));
+    }
+  } while (frame.kind == FrameKind::pulse);
+  if (frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
+    links_->keep(url_, std::move(socket_));
+  }
+  return frame.kind == FrameKind::error ? decode_error(frame.body) : ok();
+}
+
+Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const ReplicaRequest& request,
+                                              Duration patience) {
+  std::unique_ptr<Socket> socket = take_idle(url);
+  if (socket == nullptr) {
+    auto opened = connect_upgraded(url, kScanPath, credentials_, patience);
+    if (!opened.ok()) return note_failure(url, opened.status());
+    socket = *std::move(opened);
+  }
+  socket->set_timeout(patience);
+  if (Status sent = FrameWriter(*socket).request(request); !sent.ok()) {
+    return note_failure(url, std::move(sent));
+  }
+  return Call(*this, url, std::move(socket));
+}
+
+void ReplicaLinks::release(const std::string& url, LeaseId lease) {
+  std::unique_ptr<Socket> socket = take_idle(url);
+  if (socket && FrameWriter(*socket).request(ReplicaRequest(ReleaseRequest{lease})).ok()) {
+    keep(url, std::move(socket));
+  }
+}
+
+bool ReplicaLinks::failed_lately(const std::string& url) {
+  const std::scoped_lock lock(mutex_);
+  return std::chrono::steady_clock::now() < nodes_[url].suspect_until;
+}
+
+std::unique_ptr<Socket> ReplicaLinks::take_idle(const std::string& url) {
+  const std::scoped_lock lock(mutex_);
+  for (auto& idle = nodes_[url].idle; !idle.empty();) {
+    std::unique_ptr<Socket> socket = std::move(idle.back());
+    idle.pop_back();
+    if (!socket->peer_hung_up()) return socket;
+  }
+  return nullptr;
+}
+
+void ReplicaLinks::keep(const std::string& url, std::unique_ptr<Socket> socket) {
+  const std::scoped_lock lock(mutex_);
+  Node& node = nodes_[url];
+  if (node.idle.size() < kIdlePerNodeMax) node.idle.push_back(std::move(socket));
+}
+
+Status ReplicaLinks::note_failure(const std::string& url, Status error) {
+  const std::scoped_lock lock(mutex_);
+  Node& node = nodes_[url];
+  node.idle.clear();
+  node.suspect_until = std::chrono::steady_clock::now() + kSuspicion;
+  return unavailable("{}", message_of(error));
+}
+
+}  // namespace weir

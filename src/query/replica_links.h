@@ -1,0 +1,66 @@
+// A SQL worker's connections to the replicas.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <mutex>
+
+#include "net/http_client.h"
+#include "net/socket.h"
+#include "query/frames.h"
+#include "query/protocol.h"
+
+namespace weir {
+
+// Keeps connections open between queries, and remembers which nodes failed lately. Thread-safe.
+class ReplicaLinks {
+ public:
+  // One request and its answer. The connection is kept only if the answer was read to its end.
+  class Call {
+   public:
+    Call(ReplicaLinks& links, std::string url, std::unique_ptr<Socket> socket);
+
+    // The next frame that is no pulse or error.
+    Status next(Frame& frame);
+
+   private:
+    ReplicaLinks* links_;
+    std::string url_;
+    std::unique_ptr<Socket> socket_;
+  };
+
+  explicit ReplicaLinks(Credentials credentials) : credentials_(std::move(credentials)) {}
+
+  // The call fails if the replica is silent for `patience`.
+  Result<Call> call(const std::string& url, const ReplicaRequest& request, Duration patience);
+
+  // For a request whose answer is one `end` frame.
+  template <class Reply>
+  Result<Reply> ask(const std::string& url, const ReplicaRequest& request, Duration patience) {
+    WEIR_ASSIGN(Call answer, call(url, request, patience));
+    Frame frame;
+    WEIR_TRY(answer.next(frame));
+    return wire::decode<Reply>(frame.body);
+  }
+
+  // Never waits: without an open connection, the lease is left to run out.
+  void release(const std::string& url, LeaseId lease);
+
+  bool failed_lately(const std::string& url);
+
+ private:
+  struct Node {
+    std::vector<std::unique_ptr<Socket>> idle;
+    std::chrono::steady_clock::time_point suspect_until;
+  };
+
+  std::unique_ptr<Socket> take_idle(const std::string& url);
+  void keep(const std::string& url, std::unique_ptr<Socket> socket);
+  Status note_failure(const std::string& url, Status error);
+
+  Credentials credentials_;
+  std::mutex mutex_;
+  std::map<std::string, Node> nodes_;
+};
+
+}  // namespace weir

@@ -1,0 +1,132 @@
+#include "query/scans.h"
+
+#include <algorithm>
+#include <tuple>
+
+#include "query/companion.h"
+
+namespace weir {
+namespace {
+
+// `newest` holds all its rows at once, and cannot pulse.
+constexpr size_t kNewestSeriesAtOnce = 8192;
+
+// The store's columns are sent as they are.
+Status send_samples(const Snapshot& snapshot, Selection selection, PageSink& sink) {
+  const auto samples = snapshot.scan(std::move(selection));
+  Rows rows;
+  Page page{.cells = {{}}};
+  const auto trade = [&] {
+    page.series.swap(rows.series);
+    page.time_ns.swap(rows.time_ns);
+    page.cells[0].type.swap(rows.type);
+    page.cells[0].bits.swap(rows.bits);
+    page.texts.swap(rows.texts);
+  };
+  while (true) {
+    WEIR_ASSIGN(const bool more, samples->next(rows));
+    if (!more) return ok();
+    trade();
+    WEIR_TRY(page.size() == 0 ? sink.pulse() : sink.send(page));
+    trade();
+  }
+}
+
+Status scan(const Snapshot& snapshot, Selection selection, const SampleScan& kind,
+            PageBuilder& out) {
+  WEIR_ASSIGN(const Companions qualities,
+              read_quality(snapshot, selection, *kind.quality, {}, out));
+  const auto samples = snapshot.scan(std::move(selection));
+  std::optional<SeriesId> series;
+  CompanionCursor quality;
+  for (Rows rows;;) {
+    WEIR_ASSIGN(const bool more, samples->next(rows));
+    if (!more) return ok();
+    for (size_t row = 0; row < rows.size(); ++row) {
+      if (series != rows.series[row]) quality = qualities.of(series.emplace(rows.series[row]));
+      if (quality.state_at(rows.time_ns[row]) != kGoodQuality) continue;
+      WEIR_TRY(out.begin_row(*series, rows.time_ns[row]));
+      out.end_row({out.value(rows, row)});
+    }
+    WEIR_TRY(out.pulse());
+  }
+}
+
+Status scan(const Snapshot& snapshot, const Selection& selection, const NewestScan& kind,
+            PageBuilder& out) {
+  for (const Selection& part :
+       split(selection, selection.series.size() / kNewestSeriesAtOnce + 1)) {
+    WEIR_ASSIGN(const Rows rows, snapshot.newest(part));
+    for (size_t row = 0; row < rows.size(); ++row) {
+      int64_t age_ns = 0;
+      const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);
+      WEIR_TRY(out.begin_row(rows.series[row], rows.time_ns[row]));
+      out.end_row({kind.delivered ? out.value(rows, row) : Cell{},
+                   Cell::when(kind.delivered && !overflowed, age_ns)});
+    }
+    WEIR_TRY(out.pulse());
+  }
+  return ok();
+}
+
+Status scan(const Snapshot& snapshot, Selection selection, const CorrectionsScan&,
+            PageBuilder& out) {
+  const auto corrections = snapshot.corrections(std::move(selection));
+  for (Corrections batch;;) {
+    WEIR_ASSIGN(const bool more, corrections->next(batch));
+    if (!more) return ok();
+    const Rows& after = batch.after;
+    WEIR_ASSIGN(const auto written, snapshot.boundaries_at(batch.before.position));
+    WEIR_ASSIGN(const auto corrected, snapshot.boundaries_at(after.position));
+    for (size_t row = 0; row < after.size(); ++row) {
+      WEIR_TRY(out.begin_row(after.series[row], after.time_ns[row]));
+      out.end_row({out.value(batch.before, row), out.value(after, row),
+                   Cell::of(written[row].wall_ns), Cell::of(corrected[row].wall_ns),
+                   Cell::of(after.position[row].value)});
+    }
+    WEIR_TRY(out.pulse());
+  }
+}
+
+Status scan(const Snapshot& snapshot, const Selection& selection, const DeletionsScan&,
+            PageBuilder& out) {
+  const std::vector<Deletion> deletions = snapshot.deletions();
+  std::vector<Position> positions;
+  std::vector<std::tuple<SeriesId, int64_t, size_t>> rows;
+  for (const Deletion& deletion : deletions) {
+    for (const SeriesId series : deletion.series) {
+      if (!std::ranges::binary_search(selection.series, series)) continue;
+      rows.emplace_back(series, deletion.from_ns, positions.size());
+    }
+    positions.push_back(deletion.position);
+  }
+  std::ranges::sort(rows);
+  WEIR_ASSIGN(const auto boundaries, snapshot.boundaries_at(positions));
+  for (const auto& [series, from_ns, index] : rows) {
+    WEIR_TRY(out.add_row(series, from_ns,
+                         {Cell::of(deletions[index].to_ns), Cell::of(boundaries[index].wall_ns),
+                          Cell::of(positions[index].value)}));
+  }
+  return ok();
+}
+
+}  // namespace
+
+Status run_scan(const Snapshot& snapshot, Selection selection, const ScanKind& kind,
+                PageSink& sink) {
+  if (const auto* samples = std::get_if<SampleScan>(&kind); samples && !samples->quality) {
+    return send_samples(snapshot, std::move(selection), sink);
+  }
+  PageBuilder out(sink);
+  WEIR_TRY(std::visit(
+      [&](const auto& how) { return scan(snapshot, std::move(selection), how, out); }, kind));
+  return out.flush();
+}
+
+int64_t add_saturating(int64_t time_ns, int64_t change_ns) {
+  int64_t sum = 0;
+  if (!__builtin_add_overflow(time_ns, change_ns, &sum)) return sum;
+  return change_ns < 0 ? std::numeric_limits<int64_t>::min() : std::numeric_limits<int64_t>::max();
+}
+
+}  // namespace weir

@@ -1,0 +1,179 @@
+// Time-weighted means and extremes for each bucket, with or without samples in it.
+#include <algorithm>
+
+#include "query/companion.h"
+#include "query/fold.h"
+#include "span/rows.h"
+
+namespace weir {
+namespace {
+
+struct Point {
+  int64_t time_ns = 0;
+  double value = 0;
+};
+
+struct Bucket {
+  uint64_t samples = 0;
+  int64_t covered_ns = 0;
+  double step_area = 0;
+  double linear_area = 0;
+  Point min;
+  Point max;
+
+  void count(const Point& point) {
+    if (samples == 0 || point.value < min.value) min = point;
+    if (samples == 0 || point.value > max.value) max = point;
+    ++samples;
+  }
+  // A value held for `length_ns`, while the line through it had the mean `linear`.
+  void cover(int64_t length_ns, double held, double linear) {
+    covered_ns += length_ns;
+    step_area += held * static_cast<double>(length_ns);
+    linear_area += linear * static_cast<double>(length_ns);
+  }
+};
+
+// Exact in 64 unsigned bits, even between a device's 1677 and 2262.
+double elapsed_ns(int64_t from_ns, int64_t to_ns) {
+  return static_cast<double>(static_cast<uint64_t>(to_ns) - static_cast<uint64_t>(from_ns));
+}
+
+class TrendFold final : public SeriesFold {
+ public:
+  TrendFold(const TrendScan& kind, const Companions* qualities, PageBuilder& out)
+      : kind_(kind), edges_(kind.edges_ns), qualities_(qualities), out_(out) {}
+
+  void begin(SeriesId series) override {
+    series_ = series;
+    index_ = 0;
+    held_.reset();
+    if (qualities_ != nullptr) quality_ = qualities_->of(series);
+  }
+
+  Status add(const Rows& rows, size_t row, size_t end) override {
+    for (; row < end; ++row) {
+      if (qualities_ == nullptr) row = add_within_bucket(rows, row, end);
+      if (row == end) break;
+      const int64_t time_ns = rows.time_ns[row];
+      WEIR_ASSIGN(const bool good, follow_quality(time_ns));
+      if (good && rows.type[row] != ValueType::string) {
+        WEIR_TRY(reach({time_ns, value_as_double(rows.type[row], rows.bits[row])}));
+      } else {
+        WEIR_TRY(release(time_ns));
+      }
+    }
+    return ok();
+  }
+
+  Status end() override {
+    WEIR_TRY(follow_quality(edges_.back()).status());
+    return release(edges_.back());
+  }
+
+ private:
+  bool in_period() const { return index_ + 1 < edges_.size(); }
+
+  // Most samples follow another in their bucket. Returns the first row that does not.
+  size_t add_within_bucket(const Rows& rows, size_t row, size_t end) {
+    if (!held_ || !in_period() || held_->time_ns < edges_[index_]) return row;
+    const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
+    Bucket bucket = bucket_;  // locals stay in registers
+    Point held = *held_;
+    for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] != ValueType::string;
+         ++row) {
+      const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
+      bucket.cover(point.time_ns - held.time_ns, held.value, (held.value + point.value) / 2);
+      bucket.count(point);
+      held = point;
+    }
+    bucket_ = bucket;
+    held_ = held;
+    return row;
+  }
+
+  // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
+  Result<bool> follow_quality(int64_t time_ns) {
+    if (qualities_ == nullptr) return true;
+    time_ns = std::max(time_ns, edges_.front() - 1);
+    while (const CompanionChange* change = quality_.step(time_ns)) {
+      if (change->state != kGoodQuality) WEIR_TRY(release(change->time_ns));
+    }
+    return quality_.state_at(time_ns) == kGoodQuality;
+  }
+
+  Status reach(const Point& point) {
+    const bool sloped = held_ && point.time_ns <= kind_.horizon_ns;
+    WEIR_TRY(advance(
+        point.time_ns,
+        sloped ? (point.value - held_->value) / elapsed_ns(held_->time_ns, point.time_ns) : 0));
+    if (in_period() && point.time_ns >= edges_[index_]) bucket_.count(point);
+    held_ = point;
+    return ok();
+  }
+
+  Status release(int64_t time_ns) {
+    WEIR_TRY(advance(time_ns, 0));
+    held_.reset();
+    return ok();
+  }
+
+  // Carries the held value to `time_ns`, and emits the buckets that end by then.
+  Status advance(int64_t time_ns, double slope) {
+    for (; in_period(); ++index_) {
+      const int64_t to_ns = std::min({time_ns, edges_[index_ + 1], kind_.horizon_ns});
+      const int64_t from_ns = held_ ? std::max(held_->time_ns, edges_[index_]) : to_ns;
+      if (from_ns < to_ns) {
+        const double middle_ns =
+            (elapsed_ns(held_->time_ns, from_ns) + elapsed_ns(held_->time_ns, to_ns)) / 2;
+        bucket_.cover(to_ns - from_ns, held_->value, held_->value + slope * middle_ns);
+      }
+      if (time_ns < edges_[index_ + 1]) break;
+      WEIR_TRY(emit());
+    }
+    return ok();
+  }
+
+  Status emit() {
+    const Bucket bucket = std::exchange(bucket_, {});
+    const auto covered = static_cast<double>(bucket.covered_ns);
+    const bool sampled = bucket.samples > 0;
+    return out_.add_row(
+        series_, edges_[index_],
+        {Cell::of(bucket.samples), covered > 0 ? Cell::of(bucket.step_area / covered) : Cell{},
+         covered > 0 ? Cell::of(bucket.linear_area / covered) : Cell{},
+         Cell::of(covered / elapsed_ns(edges_[index_], edges_[index_ + 1])),
+         Cell::when(sampled, bucket.min.value), Cell::when(sampled, bucket.min.time_ns),
+         Cell::when(sampled, bucket.max.value), Cell::when(sampled, bucket.max.time_ns)});
+  }
+
+  const TrendScan& kind_;
+  const std::vector<int64_t>& edges_;
+  const Companions* qualities_;
+  PageBuilder& out_;
+
+  SeriesId series_ = 0;
+  size_t index_ = 0;
+  Bucket bucket_;
+  std::optional<Point> held_;
+  CompanionCursor quality_;
+};
+
+}  // namespace
+
+Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind,
+            PageBuilder& out) {
+  WEIR_TRY(check_edges(kind.edges_ns));
+  if (kind.edges_ns.front() == std::numeric_limits<int64_t>::min()) return invalid("too early");
+  selection.from_ns = kind.edges_ns.front();
+  selection.to_ns = kind.edges_ns.back() - 1;
+  std::optional<Companions> qualities;
+  if (kind.quality) {
+    // The line through the last bucket ends at a later sample, whose quality matters too.
+    WEIR_ASSIGN(qualities, read_quality(snapshot, selection, *kind.quality, kind.horizon_ns, out));
+  }
+  TrendFold fold(kind, qualities ? &*qualities : nullptr, out);
+  return fold_series(snapshot, selection, kind.horizon_ns, fold, out);
+}
+
+}  // namespace weir

@@ -1,0 +1,1 @@
+weir_module(sql weir_query weir_node duckdb)

@@ -1,0 +1,228 @@
+#include "sql/database.h"
+
+#include <duckdb.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/main/stream_query_result.hpp>
+#include <duckdb/main/valid_checker.hpp>
+#include <duckdb/planner/planner.hpp>
+#include <thread>
+
+#include "sql/containment.h"
+#include "sql/conversion.h"
+#include "sql/planning.h"
+#include "sql/query.h"
+#include "sql/tables.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Clock = std::chrono::steady_clock;
+using Bindings = case_insensitive_map_t<BoundParameterData>;
+
+// A join hands the scan its exact keys while the other side has at most this many rows.
+constexpr int kJoinKeysMax = 20000;
+
+// DuckDB's own wait spins while another thread has the task, which here mostly waits for a replica.
+class Backoff {
+ public:
+  void wait() {
+    const Duration waited = Clock::now() - began_;
+    if (waited < 500us) return std::this_thread::yield();
+    std::this_thread::sleep_for(std::min<Duration>(waited / 32, 2ms));
+  }
+
+ private:
+  Clock::time_point began_ = Clock::now();
+};
+
+unique_ptr<QueryResult> start(Connection& connection, unique_ptr<SQLStatement> statement,
+                              Bindings& bindings) {
+  auto pending = connection.PendingQuery(std::move(statement), bindings, true);
+  for (Backoff backoff; !pending->HasError();) {
+    const PendingExecutionResult progress = pending->ExecuteTask();
+    if (PendingQueryResult::IsResultReady(progress)) break;
+    if (progress != PendingExecutionResult::RESULT_NOT_READY) backoff.wait();
+  }
+  if (pending->HasError()) pending->ThrowError();
+  return pending->Execute();
+}
+
+// Null at the end.
+unique_ptr<DataChunk> fetch(QueryResult& result) {
+  if (result.type == QueryResultType::STREAM_RESULT) {
+    auto& stream = result.Cast<StreamQueryResult>();
+    for (Backoff backoff; !stream.HasError();) {
+      const StreamExecutionResult progress = stream.ExecuteTask();
+      if (StreamQueryResult::IsChunkReady(progress)) break;
+      backoff.wait();
+    }
+  }
+  auto chunk = result.HasError() ? nullptr : result.FetchRaw();
+  if (result.HasError()) result.ThrowError();
+  return chunk && chunk->size() > 0 ? std::move(chunk) : nullptr;
+}
+
+void run_script(Connection& connection, const std::string& script) {
+  for (auto& statement : connection.ExtractStatements(script)) {
+    const auto result = connection.Query(std::move(statement));
+    if (result->HasError()) result->ThrowError();
+  }
+}
+
+void configure(DBConfig& config, const WorkerSetup& setup) {
+  config.options.maximum_threads = setup.threads;
+  // DuckDB counts only its buffers. The rest is for series names, and for what it does not count.
+  config.options.maximum_memory = setup.memory_bytes / 4 * 3;
+  config.options.use_temporary_directory = false;
+  config.options.autoload_known_extensions = false;
+  config.options.autoinstall_known_extensions = false;
+  add_plan_checks(config);
+  add_planning(config);
+}
+
+}  // namespace
+
+struct Database::State {
+  explicit State(const WorkerSetup& setup) : world(setup) {}
+
+  void apply_session(const WorkerRequest& request) const;
+  Description describe(const WorkerRequest& request) const;
+  Status execute(const WorkerRequest& request, const Send& send, bool& sent);
+  Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
+  void reconnect();
+
+  World world;
+  unique_ptr<DuckDB> database;
+  shared_ptr<Query> query;
+  unique_ptr<Connection> connection;
+};
+
+void Database::State::reconnect() {
+  connection = make_uniq<Connection>(*database);
+  query.reset();
+}
+
+void Database::State::apply_session(const WorkerRequest& request) const {
+  ClientContext& context = *connection->context;
+  Value zone(request.time_zone);
+  if (request.time_zone != "UTC") {
+    const auto& option = DBConfig::GetConfig(context).extension_parameters.at("TimeZone");
+    option.set_function(context, SetScope::SESSION, zone);
+  }
+  context.config.set_variables["TimeZone"] = zone;
+}
+
+Description Database::State::describe(const WorkerRequest& request) const {
+  ClientContext& context = *connection->context;
+  const unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
+  Description description;
+  for (const Parameter& parameter : request.parameters) {
+    description.parameters.push_back(parameter.type);
+  }
+  description.parameters.resize(std::max(request.parameters.size(), parameter_count(*statement)));
+  // The first pass finds the types of the parameters, and the second those of the columns.
+  for (const bool last : {false, true}) {
+    Planner planner(context);
+    for (size_t index = 0; index < description.parameters.size(); ++index) {
+      const Parameter null{.type = description.parameters[index]};
+      if (last || null.type != SqlType::unknown) {
+        planner.parameter_data[std::to_string(index + 1)] =
+            BoundParameterData(parameter_value(context, null));
+      }
+    }
+    context.RunFunctionInTransaction([&] { planner.CreatePlan(statement->Copy()); });
+    for (const auto& [name, found] : planner.value_map) {
+      const SqlType type = describe_column("", found->return_type).type;
+      description.parameters[std::stoul(name) - 1] =
+          type == SqlType::json ? SqlType::unknown : type;
+    }
+    if (last || statement->named_param_map.empty()) {
+      description.columns = describe_columns(planner.names, planner.types);
+      break;
+    }
+  }
+  return description;
+}
+
+Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
+  ClientContext& context = *connection->context;
+  unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
+  if (parameter_count(*statement) > request.parameters.size()) {
+    return invalid("the statement needs {} parameters, and got {}", parameter_count(*statement),
+                   request.parameters.size());
+  }
+  Bindings bindings;
+  for (const auto& [name, unused] : statement->named_param_map) {
+    const Parameter& parameter = request.parameters[std::stoul(name) - 1];
+    bindings[name] = BoundParameterData(parameter_value(context, parameter));
+  }
+  const unique_ptr<QueryResult> result = start(*connection, std::move(statement), bindings);
+  unique_ptr<DataChunk> chunk = fetch(*result);
+  sent = true;
+  WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result->names, result->types))));
+  for (ChunkEncoder encoder(context); chunk; chunk = fetch(*result)) {
+    WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
+  }
+  return ok();
+}
+
+Result<std::string> Database::State::attempt(const WorkerRequest& request, const Send& send,
+                                             bool& sent) {
+  if (query) reconnect();
+  query = Query::begin(*connection->context, world, request.sources);
+  try {
+    apply_session(request);
+    if (request.verb == WorkerRequest::Verb::check_zone) return "";
+    if (request.verb == WorkerRequest::Verb::describe) return wire::encode(describe(request));
+    WEIR_TRY(execute(request, send, sent));
+    return wire::encode(query->outcome());
+  } catch (const std::exception& exception) {
+    const Status ours = query->failure();
+    return ours.ok() ? status_of_exception(exception) : ours;
+  }
+}
+
+Database::Database(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Database::~Database() = default;
+
+Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
+  auto state = std::make_unique<State>(setup);
+  try {
+    DBConfig config;
+    configure(config, setup);
+    state->database = make_uniq<DuckDB>(nullptr, &config);
+    ExtensionLoader loader(*state->database->instance, "weir");
+    Connection connection(*state->database);
+    run_script(connection, fmt::format("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = "
+                                       "'gregorian'; SET GLOBAL dynamic_or_filter_threshold = {}",
+                                       kJoinKeysMax));
+    register_scan_tables(loader);
+    register_info_tables(loader);
+    for (const char* script : {kTableViewsSql, kLockDownSql}) {
+      run_script(connection, script);
+    }
+    state->reconnect();
+  } catch (const std::exception& exception) {
+    return at("cannot start DuckDB", status_of_exception(exception));
+  }
+  return std::unique_ptr<Database>(new Database(std::move(state)));
+}
+
+Result<std::string> Database::answer(const WorkerRequest& request, const Send& send) {
+  bool sent = false;
+  Result<std::string> answer = state_->attempt(request, send, sent);
+  // No other replica could continue a scan, but one may serve a new snapshot.
+  if (!answer.ok() && !sent && state_->query->lost_a_scan()) {
+    answer = state_->attempt(request, send, sent);
+  }
+  return answer;
+}
+
+bool Database::tidy() {
+  if (ValidChecker::IsInvalidated(*state_->database->instance)) return false;
+  state_->reconnect();
+  return true;
+}
+
+}  // namespace weir

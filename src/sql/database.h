@@ -1,0 +1,29 @@
+// DuckDB with Weir's tables, locked down. It runs in a worker process, one request at a time.
+#pragma once
+
+#include "query/frames.h"
+#include "sql/worker_protocol.h"
+
+namespace weir {
+
+class Database {
+ public:
+  using Send = std::function<Status(FrameKind, std::string_view body)>;
+
+  static Result<std::unique_ptr<Database>> open(const WorkerSetup& setup);
+  ~Database();
+
+  // Sends all frames but the last, and returns that one's body.
+  Result<std::string> answer(const WorkerRequest& request, const Send& send);
+
+  // The work that need not delay an answer: releases its snapshots, and makes a fresh connection
+  // for the next. False if an internal error has left DuckDB unusable.
+  bool tidy();
+
+ private:
+  struct State;
+  explicit Database(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

@@ -1,0 +1,62 @@
+// The conditions of a WHERE clause or a join that narrow a scan. A condition on a series' names is
+// evaluated by DuckDB against the cached names, so any expression at all selects series ids.
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/planner/table_filter.hpp>
+
+#include "sql/name_table.h"
+
+namespace weir {
+
+using ExpressionPtr = duckdb::unique_ptr<duckdb::Expression>;
+
+inline constexpr size_t kTimeColumn = kNameColumnCount;
+inline constexpr size_t kTimeNsColumn = kNameColumnCount + 1;
+
+// Rewrites an expression over a scan's output into one over its table, whose columns are then
+// BoundReferenceExpressions. Null if it uses anything else, or is volatile.
+ExpressionPtr over_table(const duckdb::Expression& expression, const duckdb::LogicalGet& get);
+
+// The table's column, if that is all there is to `expression`.
+std::optional<size_t> column_of(const duckdb::Expression& expression);
+// Null unless `expression` is a constant other than NULL.
+const duckdb::Value* constant_of(const duckdb::Expression& expression);
+
+class Filters {
+ public:
+  // The table's first `name_columns` are NameColumns. If `timed`, time and time_ns follow them.
+  Filters(size_t name_columns, bool timed) : name_columns_(name_columns), timed_(timed) {}
+
+  // Takes from `conditions` those that the scan will apply exactly.
+  void absorb(const duckdb::LogicalGet& get, duckdb::vector<ExpressionPtr>& conditions);
+  // A join's filters are hints: the join checks again.
+  void absorb_hints(const duckdb::TableFunctionInitInput& input,
+                    const std::vector<duckdb::LogicalType>& table_types);
+
+  bool narrows_series() const { return !on_series_.empty(); }
+  std::string describe() const;
+
+  std::vector<std::string> select_sources(duckdb::ClientContext& context,
+                                          const std::vector<std::string>& sources) const;
+  Selection select(duckdb::ClientContext& context, NameTable& names, SeriesId count) const;
+
+ private:
+  using Condition = std::shared_ptr<const duckdb::Expression>;
+
+  bool add(ExpressionPtr condition);
+  void add_hint(const duckdb::TableFilter& filter, const duckdb::Expression& column);
+  bool add_time_condition(const duckdb::Expression& condition);
+  bool add_time_bound(const duckdb::Expression& column, duckdb::ExpressionType comparison,
+                      const duckdb::Expression& bound);
+
+  size_t name_columns_;
+  bool timed_;
+  std::vector<Condition> on_source_;
+  std::vector<Condition> on_series_;
+  // Inclusive, and wide enough for any bound.
+  __int128 from_ns_ = std::numeric_limits<int64_t>::min();
+  __int128 to_ns_ = std::numeric_limits<int64_t>::max();
+};
+
+}  // namespace weir

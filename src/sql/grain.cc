@@ -1,0 +1,108 @@
+#include "sql/grain.h"
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+#include <duckdb/planner/expression/bound_function_expression.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <numeric>
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// time_bucket counts from Monday, 3 January 2000.
+constexpr Duration kBucketOrigin = 10959 * 24h;
+// Since 2012, every time zone's offset and every change of it has been on a quarter hour.
+constexpr Duration kZoneGrain = 15min;
+constexpr Duration kZonesRegularSince = 15340 * 24h;
+
+class Refiner {
+ public:
+  Refiner(bool in_utc, PartialScan& scan) : in_utc_(in_utc), scan_(scan) {}
+
+  bool visit(const Expression& expression) {
+    if (const auto column = column_of(expression)) return *column < kNameColumnCount;
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST &&
+        expression.return_type == LogicalType::DATE &&
+        is_time(*expression.Cast<BoundCastExpression>().child)) {
+      return cut_calendar(24h, in_utc_);
+    }
+    if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION &&
+        cut_by(expression.Cast<BoundFunctionExpression>())) {
+      return true;
+    }
+    bool all = true;
+    ExpressionIterator::EnumerateChildren(
+        expression, [&](const Expression& child) { all = all && visit(child); });
+    return all;
+  }
+
+ private:
+  static bool is_time(const Expression& expression) { return column_of(expression) == kTimeColumn; }
+
+  bool cut_by(const BoundFunctionExpression& call) {
+    const std::string& name = call.function.name;
+    const auto& arguments = call.children;
+    if (arguments.size() == 1) return is_time(*arguments[0]) && cut_part(name);
+    if (arguments.size() < 2) return false;
+    if (name == "//")
+      return column_of(*arguments[0]) == kTimeNsColumn && cut_quotient(*arguments[1]);
+    const Value* first = constant_of(*arguments[0]);
+    if (first == nullptr || !is_time(*arguments[1])) return false;
+    if (name == "time_bucket") return cut_bucket(first->GetValue<interval_t>(), arguments);
+    const bool by_part = name == "date_trunc" || name == "datetrunc" || name == "date_part";
+    return by_part && arguments.size() == 2 && cut_part(first->ToString());
+  }
+
+  bool cut_part(const std::string& name) {
+    using Part = DatePartSpecifier;
+    static const std::map<Part, Duration> kUnits{
+        {Part::SECOND, 1s}, {Part::MINUTE, 1min}, {Part::HOUR, 1h}, {Part::DAY, 24h},
+        {Part::DOW, 24h},   {Part::ISODOW, 24h},  {Part::DOY, 24h}, {Part::WEEK, 24h},
+        {Part::MONTH, 24h}, {Part::QUARTER, 24h}, {Part::YEAR, 24h}};
+    Part part{};
+    return TryGetDatePartSpecifier(name, part) && kUnits.contains(part) &&
+           cut_calendar(kUnits.at(part), in_utc_);
+  }
+
+  bool cut_bucket(interval_t width, const vector<ExpressionPtr>& arguments) {
+    const bool zoned = arguments.size() == 3 && constant_of(*arguments[2]) != nullptr &&
+                       arguments[2]->return_type.id() == LogicalTypeId::VARCHAR;
+    if (arguments.size() != 2 && !zoned) return false;
+    if (width.micros < 0 || width.micros > INT64_MAX / 1000) return false;
+    const Duration unit(std::gcd(
+        width.micros * 1000, width.micros == 0 ? Duration(24h).count() : kBucketOrigin.count()));
+    if (!zoned && width.micros != 0) return cut(unit);
+    return cut_calendar(unit, in_utc_ && !zoned);
+  }
+
+  // Division rounds toward zero, so its steps lie otherwise before 1970.
+  bool cut_quotient(const Expression& divisor) {
+    const Value* value = constant_of(divisor);
+    if (value == nullptr || value->GetValue<int64_t>() <= 0) return false;
+    return cut(Duration(value->GetValue<int64_t>()), 0s);
+  }
+
+  bool cut_calendar(Duration unit, bool in_utc) {
+    if (in_utc) return cut(unit);
+    return cut(Duration(std::gcd(unit.count(), kZoneGrain.count())), kZonesRegularSince);
+  }
+
+  bool cut(Duration grain, Duration since = Duration::min()) {
+    scan_.grain_ns = std::gcd(scan_.grain_ns, grain.count());
+    scan_.merge_from_ns = std::max(scan_.merge_from_ns, since.count());
+    return true;
+  }
+
+  bool in_utc_;
+  PartialScan& scan_;
+};
+
+}  // namespace
+
+bool refine_grain(const Expression& expression, bool in_utc, PartialScan& scan) {
+  return Refiner(in_utc, scan).visit(expression);
+}
+
+}  // namespace weir

@@ -1,0 +1,12 @@
+// Finds how finely a GROUP BY cuts time.
+#pragma once
+
+#include "sql/scan_use.h"
+
+namespace weir {
+
+// Narrows `scan` until `expression`, which is over the table `samples`, has one value in each of
+// its rows. False if that cannot be shown, as when the expression reads a sample's value.
+bool refine_grain(const duckdb::Expression& expression, bool in_utc, PartialScan& scan);
+
+}  // namespace weir

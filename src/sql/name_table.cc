@@ -1,0 +1,133 @@
+#include "sql/name_table.h"
+
+#include "base/bytes.h"
+#include "span/series_key.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+std::string_view view_of(const string_t& text) { return {text.GetData(), text.GetSize()}; }
+string_t text_of(std::string_view text) {
+  return {text.data(), static_cast<uint32_t>(text.size())};
+}
+
+// Rows come in order of series, so the first and the last tell whether all have the same.
+void select(Vector& all, std::span<const SeriesId> series, Vector& out) {
+  if (series.front() == series.back() && !all.GetType().IsNested()) {
+    out.SetVectorType(VectorType::CONSTANT_VECTOR);
+    *ConstantVector::GetData<string_t>(out) = FlatVector::GetData<string_t>(all)[series.front()];
+    return;
+  }
+  SelectionVector selection(series.size());
+  std::ranges::copy(series, selection.data());
+  out.Slice(all, selection, series.size());
+}
+
+void select(std::vector<string_t>& texts, std::span<const SeriesId> series, Vector& out) {
+  Vector all(LogicalType::VARCHAR, data_ptr_cast(texts.data()));
+  select(all, series, out);
+}
+
+}  // namespace
+
+LogicalType tags_type() {
+  static const LogicalType kType = LogicalType::MAP(LogicalType::VARCHAR, LogicalType::VARCHAR);
+  return kType;
+}
+
+NameTable::NameTable(std::string source, uint64_t catalog_id)
+    : source_(std::move(source)), catalog_id_(catalog_id) {}
+
+Status NameTable::extend(std::string names) {
+  if (names.empty()) return ok();
+  ByteReader in(storage_.emplace_back(std::move(names)));
+  while (!in.rest().empty()) {
+    const SeriesView name{in.sized(), in.sized(), in.sized()};
+    if (!in.ok()) return corrupt("malformed series names");
+    dbs_.push_back(text_of(name.db));
+    keys_.push_back(text_of(name.key));
+    fields_.push_back(text_of(name.field));
+  }
+  return ok();
+}
+
+void NameTable::show(NameColumn column, std::span<const SeriesId> series, Vector& out) {
+  switch (column) {
+    case NameColumn::source:
+      return out.Reference(source_);
+    case NameColumn::db:
+      return select(dbs_, series, out);
+    case NameColumn::key:
+      return select(keys_, series, out);
+    case NameColumn::field:
+      return select(fields_, series, out);
+    case NameColumn::measurement:
+      split_keys();
+      return select(measurements_, series, out);
+    case NameColumn::tags:
+      split_keys();
+      return select(*tags_, series, out);
+  }
+}
+
+string_t NameTable::keep(const std::string& text) {
+  if (text.size() <= string_t::INLINE_LENGTH) return text_of(text);
+  if (const auto found = kept_.find(text); found != kept_.end()) return found->second;
+  const std::string& stored = storage_.emplace_back(text);
+  return kept_[stored] = text_of(stored);
+}
+
+void NameTable::split_keys() {
+  const std::scoped_lock lock(mutex_);
+  if (tags_capacity_ < size()) {
+    tags_capacity_ = size() + size() / 4;
+    auto larger = make_uniq<Vector>(tags_type(), tags_capacity_);
+    if (tags_) {
+      std::copy_n(FlatVector::GetData<list_entry_t>(*tags_), measurements_.size(),
+                  FlatVector::GetData<list_entry_t>(*larger));
+      ListVector::ReferenceEntry(*larger, *tags_);
+    }
+    tags_ = std::move(larger);
+  }
+  auto* entries = FlatVector::GetData<list_entry_t>(*tags_);
+  for (SeriesId id = measurements_.size(); id < size(); ++id) {
+    if (id > 0 && keys_[id] == keys_[id - 1]) {
+      measurements_.push_back(measurements_.back());
+      entries[id] = entries[id - 1];
+      continue;
+    }
+    const KeyParts parts = split_key(view_of(keys_[id]));
+    measurements_.push_back(keep(parts.measurement));
+    idx_t next = ListVector::GetListSize(*tags_);
+    entries[id] = {next, parts.tags.size()};
+    ListVector::Reserve(*tags_, next + parts.tags.size());
+    ListVector::SetListSize(*tags_, next + parts.tags.size());
+    for (const Tag& tag : parts.tags) {
+      FlatVector::GetData<string_t>(MapVector::GetKeys(*tags_))[next] = keep(tag.name);
+      FlatVector::GetData<string_t>(MapVector::GetValues(*tags_))[next++] = keep(tag.value);
+    }
+  }
+}
+
+void NameTable::index_keys() {
+  const std::scoped_lock lock(mutex_);
+  for (SeriesId id = previous_with_hash_.size(); id < size(); ++id) {
+    const size_t hash = std::hash<std::string_view>()(view_of(keys_[id]));
+    SeriesId& last = last_with_hash_.try_emplace(hash, id).first->second;
+    previous_with_hash_.push_back(std::exchange(last, id));
+  }
+}
+
+void NameTable::find_key(std::string_view key, std::vector<SeriesId>& series) {
+  index_keys();
+  const auto last = last_with_hash_.find(std::hash<std::string_view>()(key));
+  if (last == last_with_hash_.end()) return;
+  for (SeriesId id = last->second;; id = previous_with_hash_[id]) {
+    if (view_of(keys_[id]) == key) series.push_back(id);
+    if (previous_with_hash_[id] == id) return;
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,13 @@
+// Weir's last passes over a DuckDB plan, which move work to the replicas.
+#pragma once
+
+#include <duckdb.hpp>
+
+namespace weir {
+
+void add_planning(duckdb::DBConfig& config);
+
+// If `aggregate` reads `samples` directly, and can be finished from a PartialScan, makes it so.
+void push_down_aggregate(duckdb::ClientContext& context, duckdb::LogicalOperator& aggregate);
+
+}  // namespace weir

@@ -1,0 +1,68 @@
+// What one statement knows of the cluster: a snapshot of each source that it reads.
+#pragma once
+
+#include <duckdb.hpp>
+#include <duckdb/main/client_context_state.hpp>
+
+#include "query/remote_snapshot.h"
+#include "sql/name_table.h"
+#include "sql/worker_protocol.h"
+
+namespace weir {
+
+// What a worker keeps from one statement to the next.
+struct World {
+  explicit World(const WorkerSetup& given) : setup(given), links(given.credentials) {}
+
+  const WorkerSetup setup;
+  ReplicaLinks links;
+  std::map<std::string, std::unique_ptr<NameTable>> names;  // by source
+};
+
+struct SourceView {
+  std::unique_ptr<RemoteSnapshot> snapshot;
+  NameTable* names = nullptr;  // holds at least the snapshot's series
+};
+
+// Thread-safe. Its methods throw, as DuckDB expects, and keep the Status for the client.
+class Query final : public duckdb::ClientContextState {
+ public:
+  static duckdb::shared_ptr<Query> begin(duckdb::ClientContext& context, World& world,
+                                         std::vector<SourceLocation> sources);
+  static Query& of(duckdb::ClientContext& context);
+  Query(World& world, std::vector<SourceLocation> sources);
+
+  std::vector<std::string> source_names() const;
+  // Pins, side by side, those that the statement has not read yet.
+  std::vector<SourceView*> pin(const std::vector<std::string>& sources);
+  std::vector<AuditEvent> office_audit();
+  size_t threads() const { return world_.setup.threads; }
+
+  [[noreturn]] void fail(const Status& error);
+  [[noreturn]] void fail_scan(const Status& error);
+  template <class T>
+  T take(Result<T> result) {
+    if (!result.ok()) fail(result.status());
+    return *std::move(result);
+  }
+
+  Status failure();
+  bool lost_a_scan() const { return lost_a_scan_; }
+  QueryOutcome outcome();
+
+ private:
+  Status pin_one(const std::string& source, SourceView& view);
+
+  World& world_;
+  const std::vector<SourceLocation> sources_;
+  std::mutex pin_mutex_;
+  std::map<std::string, SourceView> views_;
+  std::mutex failure_mutex_;
+  Status failure_;
+  std::atomic<bool> lost_a_scan_ = false;
+};
+
+// "through TIME", or that nothing has arrived.
+std::string describe_delivery(std::optional<int64_t> complete_through_ns);
+
+}  // namespace weir

@@ -1,0 +1,219 @@
+// Runs a ScanUse: pins its sources, selects its series, and shares them out among DuckDB's threads.
+#include "sql/scan_use.h"
+
+#include <duckdb/execution/partition_info.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+
+#include "sql/cells.h"
+#include "sql/query.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// A part costs a request, and a block more to decode in each span, so it should not be tiny.
+constexpr size_t kPartSeriesMin = 16;
+
+// Consecutive series of one source, for one thread.
+struct Part {
+  SourceView* view = nullptr;
+  ScanRequest request;
+};
+
+struct SharedScan final : GlobalTableFunctionState {
+  idx_t MaxThreads() const override { return std::max<idx_t>(parts.size(), 1); }
+
+  std::vector<column_t> column_ids;
+  std::vector<Part> parts;
+  std::atomic<size_t> next_part = 0;
+};
+
+struct ThreadScan final : LocalTableFunctionState {
+  size_t part = 0;
+  std::optional<RemoteScan> scan;
+  Page page;
+  size_t row = 0;
+};
+
+uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
+  uint32_t wanted = 0;
+  for (const column_t id : column_ids) {
+    if (use.columns[id].cell != ScanColumn::kRowTime) wanted |= 1U << use.columns[id].cell;
+  }
+  return wanted;
+}
+
+// Every source is asked to fit, even one without a matching series: those may be yet to arrive.
+Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
+                                SourceView& view) {
+  const PinReply& facts = view.snapshot->facts();
+  const Standing standing = use.mark ? use.mark->at(view.snapshot->source())
+                                     : Standing{{}, facts.status.complete_through_ns};
+  if (standing.as_of > facts.position) {
+    return refused("the mark is at position {}, and the chain only at {}", *standing.as_of,
+                   facts.position);
+  }
+  ScanRequest request{.as_of = standing.as_of,
+                      .selection = filters.select(context, *view.names, facts.series_count),
+                      .kind = use.kind.value_or(SampleScan{})};
+  if (use.fit) WEIR_TRY(use.fit(standing, request.kind, request.selection));
+  return request;
+}
+
+unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
+                                                TableFunctionInitInput& input) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  Query& query = Query::of(context);
+  if (!use.argument_error.ok()) query.fail(use.argument_error);
+  Filters filters = use.filters;
+  std::vector<LogicalType> types;
+  std::ranges::transform(use.columns, std::back_inserter(types), type_of);
+  filters.absorb_hints(input, types);
+  std::vector<std::string> sources = filters.select_sources(context, query.source_names());
+  // A source that a mark does not name was enrolled after it.
+  if (use.mark) std::erase_if(sources, [&](const auto& name) { return !use.mark->contains(name); });
+
+  auto shared = make_uniq<SharedScan>();
+  shared->column_ids = input.column_ids;
+  for (SourceView* view : query.pin(sources)) {
+    Result<ScanRequest> request = plan_source(context, use, filters, *view);
+    if (!request.ok()) query.fail(at(view->snapshot->source(), request.status()));
+    request->wanted_cells = wanted_cells(use, shared->column_ids);
+    const Selection whole = std::exchange(request->selection, {});
+    if (whole.series.empty()) continue;
+    const size_t parts = std::clamp<size_t>(whole.series.size() / kPartSeriesMin, 1,
+                                            (query.threads() - 1) / sources.size() + 1);
+    for (Selection& selection : split(whole, parts)) {
+      shared->parts.push_back({view, *request});
+      shared->parts.back().request.selection = std::move(selection);
+    }
+  }
+  return shared;
+}
+
+// False once no part is left.
+bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan& thread) {
+  while (true) {
+    if (thread.scan) {
+      const Result<std::optional<size_t>> first = thread.scan->next(thread.page);
+      if (!first.ok()) query.fail_scan(first.status());
+      thread.row = first->value_or(thread.page.size());
+      if (first->has_value()) return true;
+      thread.scan.reset();
+    }
+    const size_t index = shared.next_part++;
+    if (index >= shared.parts.size()) return false;
+    thread.part = index;
+    Part& part = shared.parts[index];
+    if (!use.kind) {
+      thread.page.series = std::move(part.request.selection.series);
+      thread.row = 0;
+      return true;
+    }
+    thread.scan.emplace(*part.view->snapshot, std::move(part.request));
+  }
+}
+
+void read_rows(ClientContext& context, TableFunctionInput& input, DataChunk& output) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  auto& shared = input.global_state->Cast<SharedScan>();
+  auto& thread = input.local_state->Cast<ThreadScan>();
+  if (thread.row == thread.page.size() && !next_page(Query::of(context), use, shared, thread))
+    return;
+  const size_t count = std::min<size_t>(thread.page.size() - thread.row, STANDARD_VECTOR_SIZE);
+  NameTable& names = *shared.parts[thread.part].view->names;
+  for (size_t index = 0; index < shared.column_ids.size(); ++index) {
+    const column_t id = shared.column_ids[index];
+    if (id < kNameColumnCount) {
+      names.show(NameColumn(id), {&thread.page.series[thread.row], count}, output.data[index]);
+    } else {
+      show_cells(thread.page, thread.row, count, use.columns[id], output.data[index]);
+    }
+  }
+  thread.row += count;
+  output.SetCardinality(count);
+}
+
+// Rough, but enough to make a join build its table from the side with the fewer rows.
+unique_ptr<NodeStatistics> estimate(ClientContext&, const FunctionData* data) {
+  const auto& use = data->Cast<ScanUse>();
+  const bool row_per_series = !use.kind || std::holds_alternative<NewestScan>(*use.kind);
+  const idx_t series = use.filters.narrows_series() ? 500 : 500'000;
+  return make_uniq<NodeStatistics>(series * (row_per_series ? 1 : 10'000));
+}
+
+InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& input) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  InsertionOrderPreservingMap<std::string> lines;
+  if (std::string filters = use.filters.describe(); !filters.empty()) {
+    lines["Selects"] = std::move(filters);
+  }
+  if (use.kind && std::holds_alternative<PartialScan>(*use.kind))
+    lines["Aggregates"] = "at replicas";
+  return lines;
+}
+
+}  // namespace
+
+LogicalType type_of(const ScanColumn& column) {
+  switch (column.shape) {
+    case Shape::timestamp:
+      return LogicalType::TIMESTAMP_TZ;
+    case Shape::interval:
+      return LogicalType::INTERVAL;
+    case Shape::bigint:
+      return LogicalType::BIGINT;
+    case Shape::hugeint:
+      return LogicalType::HUGEINT;
+    case Shape::real:
+      return LogicalType::DOUBLE;
+    case Shape::boolean:
+      return LogicalType::BOOLEAN;
+    default:
+      return column.name == "tags" ? tags_type() : LogicalType::VARCHAR;
+  }
+}
+
+ScanUse::ScanUse(bool timed)
+    : TableUse(Filters(kNameColumnCount, timed)),
+      columns{{"source"}, {"db"}, {"key"}, {"measurement"}, {"tags"}, {"field"}} {}
+
+void ScanUse::add_time_columns() {
+  columns.push_back({"time", Shape::timestamp});
+  columns.push_back({"time_ns", Shape::bigint});
+}
+
+void ScanUse::add_value_columns(const std::string& prefix, int cell) {
+  columns.push_back({prefix + "type", Shape::type_name, cell});
+  columns.push_back({prefix + "value", Shape::real, cell});
+  columns.push_back({prefix + "int_value", Shape::hugeint, cell});
+  columns.push_back({prefix + "text_value", Shape::text, cell});
+}
+
+unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this); }
+
+void make_scan_function(TableFunction& function) {
+  adopt(function);
+  function.function = read_rows;
+  function.init_global = start_scan;
+  function.init_local = [](ExecutionContext&, TableFunctionInitInput&,
+                           GlobalTableFunctionState*) -> unique_ptr<LocalTableFunctionState> {
+    return make_uniq<ThreadScan>();
+  };
+  // Lets threads scan side by side, and still give rows in order of source, series and time.
+  function.get_partition_data = [](ClientContext&, TableFunctionGetPartitionInput& input) {
+    return OperatorPartitionData(input.local_state->Cast<ThreadScan>().part);
+  };
+  function.projection_pushdown = true;
+  function.cardinality = estimate;
+  function.to_string = explain;
+}
+
+ScanUse* scan_use_of(LogicalOperator& plan) {
+  if (plan.type != LogicalOperatorType::LOGICAL_GET) return nullptr;
+  auto& get = plan.Cast<LogicalGet>();
+  return get.function.function == read_rows ? &get.bind_data->Cast<ScanUse>() : nullptr;
+}
+
+}  // namespace weir
