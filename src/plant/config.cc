@@ -10,6 +10,8 @@ const Setting<std::string> kSource{"plant.source", "",
 const Setting<Duration> kRetention{
     "plant.retention", "30d",
     "How long the plant keeps a sample after it was written, disk allowing; 0 is for ever."};
+const Setting<Duration> kScrubPeriod{
+    "plant.scrub_period", "168h", "Each stored byte is read and checked this often; 0 is never."};
 const Setting<uint64_t> kSeriesMax{"plant.series_max", "1000000",
                                    "Lines that would add series beyond this many are refused."};
 
@@ -26,7 +28,8 @@ bool is_source_name(const std::string& name) {
 Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
   PlantOptions options{.replica = {.source = settings.get(kSource),
                                    .folder = node.data_folder,
-                                   .retention = settings.get(kRetention)},
+                                   .retention = settings.get(kRetention),
+                                   .scrub_period = settings.get(kScrubPeriod)},
                        .series_max = settings.get(kSeriesMax)};
   if (!is_source_name(options.replica.source)) {
     return invalid("{} must be 1 to 63 letters, digits, '-' or '_'", settings.where(kSource.key()));
