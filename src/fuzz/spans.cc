@@ -1,0 +1,27 @@
+#include "fuzz/target.h"
+#include "span/test_spans.h"
+
+namespace weir::fuzz {
+namespace {
+
+std::vector<std::string> spans() {
+  std::vector<std::string> made;
+  for (uint64_t seed = 1; seed <= 12; ++seed) {
+    const auto chain = test_spans::make_chain(seed, 1 + seed % 4 * 5, 3, seed * seed * 8);
+    made.push_back(*chain.spans[0]->bytes().value());
+    made.push_back(*merge_spans(chain.spans, test_spans::sealing()).value()->bytes().value());
+  }
+  return made;
+}
+
+const Target kSpan("span", spans, [](std::string_view bytes) {
+  const Result<SpanPtr> span = Span::open(share(std::string(bytes)));
+  if (!span.ok()) return;
+  const bool readable = (*span)->notes().ok() && (*span)->names().ok() && read_all_rows(*span).ok();
+  const Result<SpanPtr> merged = merge_spans({&*span, 1}, test_spans::sealing());
+  // What the office accepts, it must be able to read and to seal.
+  if (verify(**span).ok()) WEIR_CHECK(readable && merged.ok() && verify(**merged).ok());
+});
+
+}  // namespace
+}  // namespace weir::fuzz

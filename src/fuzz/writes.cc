@@ -1,0 +1,65 @@
+// From a request's text to a span and back, and the log entries in between.
+
+#include "fuzz/target.h"
+#include "plant/entry.h"
+#include "plant/write_request.h"
+#include "span/encode.h"
+
+namespace weir::fuzz {
+namespace {
+
+std::vector<std::string> bodies() {
+  return {"bay,b=2,a=1 volts=230.1,n=-3i,u=4u,on=t,s=\"a \\\"b\\\"\" 1800000000000000000\n",
+          "# comment\r\na\\ b,c\\,=d\\= e\\ =1e-3\r\n\r\nm f=1 -5\nm f=2 -5\nm f=\"x\ny\""};
+}
+
+BatchWriter batch_of(std::string_view body, const Catalog& catalog, Spellings& spellings) {
+  return parse_write(body, {.db = "db"}, catalog, spellings).value().batch;
+}
+
+// Whatever a plant has acknowledged must fit in a span that the office accepts.
+void check_storable(const Catalog& catalog, SeriesId series_count, const Rows& rows) {
+  SpanContents contents{
+      .header = {
+          .source = "s", .lineage = 1, .last = {.position = {1}}, .series_after = series_count}};
+  for (SeriesId id = 0; id < series_count; ++id)
+    contents.names.push_back({id, catalog.name(id).copy()});
+  const Result<SpanPtr> span = encode_span(contents, rows);
+  WEIR_CHECK(span.ok() && verify(**span).ok());
+}
+
+const Target kLineProtocol("line_protocol", bodies, [](std::string_view body) {
+  Catalog catalog;
+  Spellings spellings;
+  SeriesId series_count = 0;
+  std::array<Rows, 2> rows;
+  // The second time, the series are known and take the fast path.
+  for (Rows& round : rows) {
+    std::string batch;
+    batch_of(body, catalog, spellings).append_to(batch);
+    WEIR_CHECK(apply_batch(batch, catalog, series_count, round).ok());
+  }
+  WEIR_CHECK(rows[0].series == rows[1].series && rows[0].time_ns == rows[1].time_ns &&
+             rows[0].bits == rows[1].bits && rows[0].texts == rows[1].texts);
+  check_storable(catalog, series_count, rows[0]);
+});
+
+std::vector<std::string> entries() {
+  Spellings spellings;
+  return {*encode_entry(batch_of(bodies()[0], Catalog(), spellings)), *encode_entry(Tick{1}),
+          *encode_entry(Act{"who", "delete", "why", Deletion{.series = {1}}, Note{"a", "b"}})};
+}
+
+const Target kLogEntry("log_entry", entries, [](std::string_view payload) {
+  const Result<PlantEntry> entry = decode_entry(payload);
+  if (!entry.ok() || !std::holds_alternative<Samples>(*entry)) return;
+  Catalog catalog;
+  SeriesId series_count = 0;
+  Rows rows;
+  if (!apply_batch(std::get<Samples>(*entry).batch, catalog, series_count, rows).ok()) {
+    WEIR_CHECK(series_count == 0 && rows.size() == 0);
+  }
+});
+
+}  // namespace
+}  // namespace weir::fuzz
