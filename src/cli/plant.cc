@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "plant/service.h"
+#include "sql/service.h"
 
 namespace weir {
 namespace {
@@ -8,6 +9,7 @@ Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
+  WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
   return host->run();
 }
 
