@@ -1,6 +1,7 @@
 #include "site/check.h"
 
 #include "cli/command.h"
+#include "office/options.h"
 #include "plant/config.h"
 #include "relay/service.h"
 
@@ -8,16 +9,19 @@ namespace weir {
 namespace {
 
 std::vector<NodeKind> node_kinds() {
-  return {
-      {"plant",
-       {"plant"},
-       [](const Settings& settings, const NodeConfig& node) {
-         return read_plant_options(settings, node).status();
-       }},
-      {"office", {"office", "sources"}, [](const Settings&, const NodeConfig&) { return ok(); }},
-      {"relay", {"relay"}, [](const Settings& settings, const NodeConfig&) {
-         return read_relay_options(settings).status();
-       }}};
+  return {{"plant",
+           {"plant"},
+           [](const Settings& settings, const NodeConfig& node) {
+             return read_plant_options(settings, node).status();
+           }},
+          {"office",
+           {"office", "sources"},
+           [](const Settings& settings, const NodeConfig& node) {
+             return office::OfficeOptions::from(settings, node).status();
+           }},
+          {"relay", {"relay"}, [](const Settings& settings, const NodeConfig&) {
+             return read_relay_options(settings).status();
+           }}};
 }
 
 const Command kCheck("check", "Find the mistakes in a node's config", [](Arguments& arguments) {

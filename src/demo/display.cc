@@ -84,7 +84,7 @@ std::string Display::table(const std::vector<uint64_t>& samples) {
         chain["link"].is_object() ? chain["link"].get_object() : boost::json::object();
     text += fmt::format(kRow, substation.name, text_at(chain, "state"), lag_of(chain), samples[i],
                         count_at(relay, "files_in"), count_at(relay, "files_lost"),
-                        count_at(link, "spans_rebuilt"), first_alarm(chain));
+                        count_at(link, "files_rebuilt"), first_alarm(chain));
   }
   return text;
 }

@@ -133,7 +133,7 @@ boost::json::object Driver::report() const {
             {"p99", quantile_ms(requests_by_ack_us_, 0.99)},
             {"p999", quantile_ms(requests_by_ack_us_, 0.999)},
             {"max", quantile_ms(requests_by_ack_us_, 1)}}},
-          {"query", Ledger::query()},
+          {"query", LoadLedger::query()},
           {"series", ledger_.to_json()}};
 }
 

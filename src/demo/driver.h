@@ -46,7 +46,7 @@ class Driver {
 
   const DriveOptions options_;
   const Generator generator_;
-  Ledger ledger_;
+  LoadLedger ledger_;
   const std::chrono::steady_clock::time_point began_ = std::chrono::steady_clock::now();
   const int64_t began_wall_ns_;
   std::atomic<uint32_t> running_;

@@ -21,12 +21,12 @@ constexpr std::array<const char*, 5> kTypeNames = {"float", "integer", "unsigned
 
 }  // namespace
 
-void Ledger::add(const Rows& rows, const Rows& replaced) {
+void LoadLedger::add(const Rows& rows, const Rows& replaced) {
   toggle(rows, 1);
   toggle(replaced, -1);
 }
 
-void Ledger::toggle(const Rows& rows, int64_t count_change) {
+void LoadLedger::toggle(const Rows& rows, int64_t count_change) {
   for (size_t row = 0; row < rows.size(); ++row) {
     Entry& entry = entries_[rows.series[row]];
     entry.count += count_change;
@@ -35,7 +35,7 @@ void Ledger::toggle(const Rows& rows, int64_t count_change) {
   }
 }
 
-boost::json::array Ledger::to_json() const {
+boost::json::array LoadLedger::to_json() const {
   boost::json::array series;
   for (size_t id = 0; id < entries_.size(); ++id) {
     const Entry& entry = entries_[id];
@@ -48,7 +48,7 @@ boost::json::array Ledger::to_json() const {
   return series;
 }
 
-std::string Ledger::query() {
+std::string LoadLedger::query() {
   return fmt::format(
       "SELECT key, field, type, count(*), bit_xor(hash(xor(time_ns::UBIGINT, CASE type "
       "WHEN 'float' THEN hash(value) "

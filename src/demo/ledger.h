@@ -12,9 +12,9 @@
 
 namespace weir {
 
-class Ledger {
+class LoadLedger {
  public:
-  explicit Ledger(const Generator& generator)
+  explicit LoadLedger(const Generator& generator)
       : generator_(generator), entries_(generator.series().size()) {}
 
   // Takes what Generator::rows made. Threads may add at once, if each keeps to its own Collector.

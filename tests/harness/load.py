@@ -19,14 +19,19 @@ class Load:
         self.plant = plant
         self.db = db
         self.report: Any = None
-        command = [str(BINARY), "generate", "--db", db, "--token", plant.nodes[0].token]
+        command = [str(BINARY), "generate", "--db", db]
         command += ["--url", ",".join(node.http for node in plant.nodes)]
         if plant.nodes[0].authority:
             command += ["--ca", str(plant.nodes[0].authority)]
         for name, value in options.items():
             command += [f"--{name}"] if value is True else [f"--{name}", str(value)]
         self._output = tempfile.TemporaryFile()
-        self.process = subprocess.Popen(command, stdout=self._output, stderr=subprocess.PIPE)
+        self.process = subprocess.Popen(
+            command,
+            stdout=self._output,
+            stderr=subprocess.PIPE,
+            env={"WEIR_TOKEN": plant.nodes[0].token},
+        )
 
     def __enter__(self) -> "Load":
         return self
