@@ -71,7 +71,7 @@ function linkFacts(chain) {
   return facts({
     "Loss / budget": lossAgainstBudget(chain),
     "Files lost": `${count(link.files_lost)} of ${count(link.files + link.files_lost)}`,
-    "Spans rebuilt": count(link.spans_rebuilt),
+    "Files rebuilt": count(link.files_rebuilt),
     Use: `${+link.mbit.toPrecision(3)} Mbit/s (${percent(link.share)})`,
     "Heals an outage of": budget
       ? `${duration(budget.outage_s)} in ${duration(budget.catch_up_s)}`

@@ -35,8 +35,9 @@ export function lossAgainstBudget({ link, budget, alarms }) {
 export function plantSummary({ plant }) {
   if (!plant) return el("span.dim", "never heard");
   if (!plant.quorum) return el("span.toned.bad", "no quorum");
-  const text = `${plant.nodes - plant.nodes_down} of ${plant.nodes} up`;
-  return el(plant.nodes_down > 0 ? "span.toned.warn" : "span", text);
+  if (plant.nodes_down.length > 0)
+    return el("span.toned.warn", `${plant.nodes_down.join(", ")} down`);
+  return el("span", `${plant.nodes} up`);
 }
 
 /** @param {Alarm} alarm */

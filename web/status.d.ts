@@ -31,7 +31,7 @@ interface Chain {
   link: {
     files: number;
     files_lost: number;
-    spans_rebuilt: number;
+    files_rebuilt: number;
     loss: number | null;
     mbit: number;
     share: number | null;
@@ -41,7 +41,7 @@ interface Chain {
     version: string;
     sender: string;
     nodes: number;
-    nodes_down: number;
+    nodes_down: string[];
     quorum: boolean;
     disk_free_bytes: number;
     refused_writes: number;

@@ -1,5 +1,8 @@
 #include "cli/command.h"
+#include "console/console.h"
 #include "office/routes.h"
+#include "pg/server.h"
+#include "sql/service.h"
 
 namespace weir {
 namespace {
@@ -10,6 +13,9 @@ Status run_office(const Result<Settings>& settings) {
   WEIR_ASSIGN(auto options, office::OfficeOptions::from(*settings, host->config()));
   WEIR_ASSIGN(const auto node, office::Office::open(host->environment(), std::move(options)));
   office::mount_office(*host, *node);
+  WEIR_ASSIGN(const auto sql, mount_sql(*host, *node));
+  mount_postgresql(*host, *sql);
+  mount_console(host->http());
   return host->run();
 }
 

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "pg/server.h"
 #include "plant/service.h"
 #include "sql/service.h"
 
@@ -10,6 +11,7 @@ Status run_plant(const Result<Settings>& settings) {
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
+  mount_postgresql(*host, *sql);
   return host->run();
 }
 

@@ -25,8 +25,8 @@ std::string percent(const json::value& share) {
 std::string plant_summary(const json::value& plant) {
   if (plant.is_null()) return "never heard";
   if (!plant.at("quorum").as_bool()) return "no quorum";
-  const auto nodes = plant.at("nodes").to_number<int>();
-  return fmt::format("{} of {} up", nodes - plant.at("nodes_down").to_number<int>(), nodes);
+  const json::array& down = plant.at("nodes_down").as_array();
+  return down.empty() ? text(plant.at("nodes")) + " up" : text(down.front()) + " down";
 }
 
 void print_chains(const json::array& chains) {

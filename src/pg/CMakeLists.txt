@@ -1,0 +1,1 @@
+weir_module(pg weir_sql weir_node)

@@ -1,0 +1,195 @@
+#include "pg/dialect.h"
+
+#include <absl/strings/ascii.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "base/version.h"
+#include "pg/catalog.h"
+#include "pg/words.h"
+
+namespace weir::pg {
+namespace {
+
+// `from` is matched word by word. An "_" before a closing bracket or a comma stands for the words
+// up to it, and `to` gets those as {0}, {1} and so on.
+struct Rule {
+  explicit Rule(const std::pair<std::string, std::string>& pair)
+      : from(pair.first), to(pair.second) {}
+  Rule(const Rule&) = delete;
+
+  const std::string from;
+  const std::string to;
+  const std::vector<Word> words = words_of(from);
+};
+using Rules = std::deque<Rule>;
+
+Rules make_rules(std::initializer_list<std::pair<std::string, std::string>> pairs) {
+  return {pairs.begin(), pairs.end()};
+}
+
+// Applied to every query.
+const Rules& general_rules() {
+  static const Rules rules = make_rules({
+      {"pg_catalog.", ""},
+      {"from public.", "FROM "},
+      {"join public.", "JOIN "},
+      {"from \"public\".", "FROM "},
+      {"join \"public\".", "JOIN "},
+      {"from \"weir\".\"public\".", "FROM "},
+      {"version()", fmt::format("'PostgreSQL 15.0 (Weir {})'", version())},
+      {"current_schema()", "'public'"},
+      {"current_database()", "'weir'"},
+      {"pg_client_encoding()", "'UTF8'"},
+  });
+  return rules;
+}
+
+// Applied to queries on the catalogs.
+const Rules& catalog_rules() {
+  static const Rules rules = make_rules({
+      {"operator(~)", "~"},
+      {"operator(!~)", "!~"},
+      {"collate default", ""},
+      {"::regtype", ""},
+      {"::regclass", ""},
+      {"::oid", "::INT"},
+      {"format_type(_, _)", "(SELECT long_name FROM pg_type f WHERE f.oid = {0})"},
+      {"pg_get_userbyid(_)", "'weir'"},
+      {"pg_encoding_to_char(_)", "'UTF8'"},
+      {"pg_table_is_visible(_)", "true"},
+      {"pg_get_expr(_)", "NULL::TEXT"},
+      {"obj_description(_)", "NULL::TEXT"},
+      {"col_description(_)", "NULL::TEXT"},
+      {"pg_size_pretty(_)", "NULL::TEXT"},
+      {"array_to_string(c.reloptions || array(_), _)", "''"},
+      {"to_regtype(_)", "(SELECT oid FROM pg_type f WHERE {0} IN (f.typname, f.long_name))"},
+      {"quote_ident(_)", "({0})"},
+      {"parse_ident(_)", "string_split({0}, '.')"},
+      // Grafana unpacks the search path with a scalar function in FROM.
+      {"generate_series(_) as i, string_to_array(_) s", "(SELECT 1 AS i, ['public'] AS s)"},
+  });
+  return rules;
+}
+
+// psql asks these about every table, in syntax that DuckDB lacks. Weir has none of them.
+constexpr std::array kAbsentCatalogs = {"pg_policy", "pg_publication", "pg_statistic_ext",
+                                        "pg_constraint"};
+
+// The number of words that `rule` matches at the start of `words`, or 0.
+size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {
+  size_t at = 0;
+  size_t captures = 0;
+  for (size_t i = 0; i < rule.words.size(); ++i) {
+    if (rule.words[i].is("_")) {
+      const size_t start = at;
+      while (at < words.size() && !words[at].is(rule.words[i + 1].text) && !words[at].is(")")) {
+        at = words[at].is("(") ? std::min(closing_bracket(words, at) + 1, words.size()) : at + 1;
+      }
+      captured.at(captures++) = text_of(words.subspan(start, at - start));
+    } else if (at == words.size() || !words[at++].is(rule.words[i].text)) {
+      return 0;
+    }
+  }
+  return at;
+}
+
+// `replace(rest)` gives how many words to replace at the start of `rest`, and with what.
+template <class Replace>
+std::string rewrite(const std::string& query, Replace replace) {
+  const std::vector<Word> words = words_of(query);
+  std::string out;
+  const char* copied_to = query.data();
+  for (Words rest = words; !rest.empty();) {
+    const auto [count, replacement] = replace(rest);
+    if (count > 0) {
+      out.append(copied_to, rest[0].text.data()).append(replacement);
+      copied_to = text_of(rest.first(count)).end();
+    }
+    rest = rest.subspan(std::max<size_t>(count, 1));
+  }
+  return out.append(copied_to, query.data() + query.size());
+}
+
+using Replacement = std::pair<size_t, std::string>;
+
+std::string apply_rules(const Rules& rules, const std::string& query) {
+  return rewrite(query, [&](Words rest) -> Replacement {
+    std::array<std::string_view, 2> captured;
+    for (const Rule& rule : rules) {
+      if (const size_t count = match(rule, rest, captured)) {
+        return {count, fmt::format(fmt::runtime(rule.to), captured[0], captured[1])};
+      }
+    }
+    return {};
+  });
+}
+
+std::string fill_in_variables(const std::string& query, const Variables& variables) {
+  return rewrite(query, [&](Words rest) -> Replacement {
+    if (rest[0].is("current_user") || rest[0].is("session_user")) {
+      return {1, quote(*variables.get("session_authorization"), '\'')};
+    }
+    if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[3].is(")")) return {};
+    const Result<std::string> value = variables.get(absl::AsciiStrToLower(rest[2].value()));
+    return value.ok() ? Replacement{4, quote(*value, '\'')} : Replacement{};
+  });
+}
+
+// "SHOW TIME ZONE" as a query, or nothing for DuckDB's own SHOW.
+std::optional<std::string> translate_show(Words words, const Variables& variables) {
+  if (words.size() < 2 || !words[0].is("show")) return {};
+  std::string name = absl::AsciiStrToLower(words[1].value());
+  if (name == "time") name = "timezone";
+  if (name == "transaction") name = "transaction_isolation";
+  const Result<std::string> value = variables.get(name);
+  if (!value.ok()) return {};
+  return fmt::format("SELECT {} AS {}", quote(*value, '\''), name);
+}
+
+// Makes each catalog table a common table expression. Gives nothing if the query reads none.
+std::optional<std::string> with_catalog(const std::string& query) {
+  const auto& tables = catalog_tables();
+  const auto short_name = [](const CatalogTable& table) {
+    return quote(table.name.substr(table.name.find('.') + 1), '"');
+  };
+  bool reads_catalog = false;
+  bool reads_absent = false;
+  std::string renamed = rewrite(query, [&](Words rest) -> Replacement {
+    const size_t count = rest[0].is("information_schema") && rest.size() >= 3 ? 3 : 1;
+    const Word name{text_of(rest.first(count))};
+    const auto named = [&](std::string_view table) { return name.is(table); };
+    reads_absent |= std::ranges::any_of(kAbsentCatalogs, named);
+    const auto table = std::ranges::find_if(tables, named, &CatalogTable::name);
+    if (table == tables.end()) return {};
+    reads_catalog = true;
+    return {count, short_name(*table)};
+  });
+  if (reads_absent) return "SELECT NULL WHERE false";
+  if (!reads_catalog) return {};
+
+  // Twice, for a call inside a call.
+  renamed = apply_rules(catalog_rules(), apply_rules(catalog_rules(), renamed));
+  std::vector<std::string> definitions;
+  definitions.reserve(tables.size());
+  for (const CatalogTable& table : tables) {
+    definitions.push_back(
+        fmt::format("{} AS NOT MATERIALIZED ({})", short_name(table), table.query));
+  }
+  const bool has_own = words_of(renamed)[0].is("with");
+  return fmt::format(fmt::runtime(has_own ? "WITH {} FROM (\n{}\n)" : "WITH {} {}"),
+                     fmt::join(definitions, ", "), renamed);
+}
+
+}  // namespace
+
+std::string translate(const std::string& query, const Variables& variables) {
+  if (auto shown = translate_show(words_of(query), variables)) return *shown;
+  const std::string plain = fill_in_variables(
+      apply_rules(general_rules(), apply_rules(general_rules(), query)), variables);
+  return with_catalog(plain).value_or(plain);
+}
+
+}  // namespace weir::pg

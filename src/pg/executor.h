@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "base/time.h"
+#include "pg/results.h"
+#include "pg/variables.h"
+
+namespace weir::pg {
+
+struct Prepared {
+  Statement statement;
+  std::vector<int32_t> parameter_oids;  // 0 where not stated
+  // What the client was told, if it asked. It will read the rows by these types.
+  std::optional<std::vector<ColumnInfo>> described_columns;
+};
+
+// A statement with its parameters, ready to run or under way. A declared cursor is one too.
+struct Portal {
+  Prepared prepared;
+  std::vector<Parameter> parameters;
+  Formats formats;
+  bool hold = false;
+  std::optional<Results> results;
+};
+
+// One connection's statements, portals and transaction, and what each statement does to them.
+class Executor {
+ public:
+  Executor(Channel& channel, Session& session, Variables& variables,
+           std::function<bool()> abandoned);
+
+  // The empty name may be used again. Others must be closed first.
+  Status prepare(const std::string& name, Prepared prepared);
+  Status bind(const std::string& name, Portal portal);
+  Result<Prepared*> prepared(const std::string& name);
+  Result<Portal*> portal(const std::string& name);
+  void close_prepared(const std::string& name) { prepared_.erase(name); }
+  void close_portal(const std::string& name) { portals_.erase(name); }
+
+  // Fills in the parameters' types, and the columns if the statement gives rows.
+  Status infer_types(Prepared& prepared);
+  // Null if the portal gives no rows. May start its query.
+  Result<const std::vector<ColumnInfo>*> columns_of(Portal& portal);
+  // Sends the rows and the closing message. `portal` may be gone afterwards.
+  Status execute(Portal& portal, uint64_t rows_max);
+
+  // Ends a batch of statements, and with it the transaction unless one was begun.
+  void finish_batch(bool failed);
+  bool in_transaction() const { return in_transaction_; }
+
+ private:
+  Status start(Portal& portal, const std::string& sql);
+  Status run(Portal& portal, uint64_t rows_max, const Query& query);
+  Status run(Portal& portal, const Copy& copy);
+  Status run(Portal& portal, const Declare& declare);
+  Status run(Portal& portal, const Fetch& fetch);
+  Status run(const Set& set);
+  Status run(const Begin& begin);
+  Status run(const End& end);
+  Status run(const Empty& empty);
+  Status run(const Ignore& ignore);
+  Status run(const Deallocate& deallocate);
+  Status run(const DiscardAll& discard);
+  Status run(const Close& close);
+  Status complete(const std::string& tag);
+  void end_transaction(bool commit);
+  void restart_timeout();
+
+  Channel& channel_;
+  Session& session_;
+  Variables& variables_;
+  std::map<std::string, Prepared> prepared_;
+  std::map<std::string, Portal> portals_;
+  bool in_transaction_ = false;
+  std::string session_zone_ = "UTC";
+  std::chrono::steady_clock::time_point deadline_;
+};
+
+}  // namespace weir::pg

@@ -1,0 +1,25 @@
+// The start of a connection: TLS, the startup message and the password.
+#pragma once
+
+#include <map>
+
+#include "node/tokens.h"
+#include "pg/channel.h"
+
+namespace weir::pg {
+
+struct Startup {
+  // Set if the connection only came to cancel another's statement.
+  std::optional<uint64_t> cancel_key;
+  // Names in lower case, with those that `options` held as "-c NAME=VALUE".
+  std::map<std::string, std::string> parameters;
+};
+
+// With `tls`, a client that does not ask for it is refused.
+Result<Startup> read_startup(Socket& socket, Channel& channel, const TlsContext& tls);
+
+// Gives the token whose secret the client proved to know. It has the read or admin role.
+Result<TokenRecord> log_in(Socket& socket, Channel& channel, const TokenTable& tokens,
+                           const std::string& user);
+
+}  // namespace weir::pg

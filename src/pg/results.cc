@@ -1,0 +1,160 @@
+#include "pg/results.h"
+
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <limits>
+
+#include "pg/binary_values.h"
+#include "pg/types.h"
+#include "pg/words.h"
+
+namespace weir::pg {
+namespace {
+
+constexpr uint64_t kAllRows = std::numeric_limits<uint64_t>::max();
+
+// Escapes the field that runs from `start` to the end of `out`.
+void escape_field(std::string& out, size_t start, const CopyFormat& format) {
+  const std::string_view field = std::string_view(out).substr(start);
+  const bool csv = format.kind == CopyFormat::Kind::csv;
+  const bool special = std::ranges::any_of(field, [&](char c) {
+    return c == format.delimiter || c == '\n' || c == '\r' || c == (csv ? '"' : '\\');
+  });
+  // A line of "\." would end the data when it is read back.
+  if (csv && (special || format.quote_all || field == format.null || field == "\\.")) {
+    out.replace(start, std::string::npos, quote(field, '"'));
+  } else if (special) {
+    const std::string delimiter(1, format.delimiter);
+    out.replace(start, std::string::npos,
+                absl::StrReplaceAll(std::string(field),
+                                    {{"\\", "\\\\"},
+                                     {"\n", "\\n"},
+                                     {"\r", "\\r"},
+                                     {delimiter, delimiter == "\t" ? "\\t" : "\\" + delimiter}}));
+  }
+}
+
+std::string header_line(const std::vector<ColumnInfo>& columns, const CopyFormat& format) {
+  std::string line;
+  for (const ColumnInfo& column : columns) {
+    const size_t start = line.size();
+    line += column.name;
+    escape_field(line, start, format);
+    line += &column == &columns.back() ? '\n' : format.delimiter;
+  }
+  return line;
+}
+
+}  // namespace
+
+void send_row_description(Channel& channel, const std::vector<ColumnInfo>& columns,
+                          const Formats& formats) {
+  channel.compose('T', [&](std::string& out) {
+    put<int16_t>(out, columns.size());
+    for (size_t i = 0; i < columns.size(); ++i) {
+      const Type& type = type_for(columns[i].type);
+      // Precision and scale, without which ODBC assumes too few digits.
+      const int32_t modifier =
+          type.type == SqlType::numeric ? (38 << 16 | columns[i].scale) + 4 : -1;
+      put_text(out, columns[i].name);
+      put<int32_t>(out, 0);  // no table
+      put<int16_t>(out, 0);  // no column of one
+      put(out, type.oid);
+      put(out, type.size);
+      put(out, modifier);
+      put<int16_t>(out, formats.binary(i) ? 1 : 0);
+    }
+  });
+}
+
+Results::Results(std::unique_ptr<Cursor> cursor, absl::TimeZone zone)
+    : cursor_(std::move(cursor)), columns_(cursor_->columns()) {
+  for (const ColumnInfo& column : columns_) text_.emplace_back(column, zone);
+}
+
+template <class AppendRow>
+Result<uint64_t> Results::send(Channel& channel, char type, uint64_t rows_max,
+                               AppendRow append_row) {
+  uint64_t sent = 0;
+  while (sent < rows_max && cursor_) {
+    if (batch_ == nullptr || row_ == batch_->rows) {
+      failure_ = advance(channel);
+      if (!failure_.ok() || batch_ == nullptr) cursor_.reset();
+      continue;
+    }
+    channel.compose(type, append_row);
+    ++row_;
+    ++sent;
+  }
+  WEIR_TRY(failure_);
+  return sent;
+}
+
+Status Results::advance(Channel& channel) {
+  WEIR_TRY(channel.flush_if_full());
+  WEIR_ASSIGN(batch_, cursor_->next());
+  row_ = 0;
+  while (notices_sent_ < cursor_->notices().size()) {
+    channel.send_warning(cursor_->notices()[notices_sent_++]);
+  }
+  return ok();
+}
+
+Result<uint64_t> Results::send_rows(Channel& channel, const Formats& formats, uint64_t rows_max) {
+  return send(channel, 'D', rows_max, [&](std::string& out) { append_row(out, formats); });
+}
+
+Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) {
+  const bool binary = format.kind == CopyFormat::Kind::binary;
+  channel.compose('H', [&](std::string& out) {
+    put<int8_t>(out, binary ? 1 : 0);
+    put<int16_t>(out, columns_.size());
+    for (size_t i = 0; i < columns_.size(); ++i) put<int16_t>(out, binary ? 1 : 0);
+  });
+  if (format.header && !binary) channel.send('d', header_line(columns_, format));
+
+  // Clients expect the binary signature in one message with what follows it.
+  std::string signature(binary ? std::string_view("PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19) : "");
+  const Formats all_binary{{true}};
+  WEIR_ASSIGN(const uint64_t rows, send(channel, 'd', kAllRows, [&](std::string& out) {
+                if (!binary) return append_copy_line(out, format);
+                out += std::exchange(signature, {});
+                append_row(out, all_binary);
+              }));
+  if (binary) channel.send('d', signature + "\xff\xff");
+  channel.send('c');
+  return rows;
+}
+
+void Results::append_row(std::string& out, const Formats& formats) {
+  put<int16_t>(out, columns_.size());
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    const Column& column = batch_->columns[i];
+    const size_t length_at = out.size();
+    put<int32_t>(out, -1);
+    if (column.is_null(row_)) continue;
+    if (formats.binary(i)) {
+      append_binary(out, columns_[i], column, row_);
+    } else {
+      text_[i].append(out, column, row_);
+    }
+    patch_length(out, length_at);
+  }
+}
+
+void Results::append_copy_line(std::string& out, const CopyFormat& format) {
+  for (size_t i = 0; i < columns_.size(); ++i) {
+    if (i > 0) out += format.delimiter;
+    if (batch_->columns[i].is_null(row_)) {
+      out += format.null;
+      continue;
+    }
+    const size_t start = out.size();
+    text_[i].append(out, batch_->columns[i], row_);
+    escape_field(out, start, format);
+  }
+  out += '\n';
+}
+
+}  // namespace weir::pg

@@ -1,0 +1,53 @@
+// Turns a running query into protocol messages.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "pg/channel.h"
+#include "pg/statement.h"
+#include "pg/text_values.h"
+#include "sql/session.h"
+
+namespace weir::pg {
+
+// Which values are binary: none if empty, all or none if there is one flag, else a flag for each.
+struct Formats {
+  std::vector<bool> flags;
+
+  bool binary(size_t index) const {
+    return flags.size() == 1 ? flags[0] : index < flags.size() && flags[index];
+  }
+};
+
+void send_row_description(Channel& channel, const std::vector<ColumnInfo>& columns,
+                          const Formats& formats);
+
+// Sends a cursor's rows in as many parts as the client asks for, and its notices as they appear.
+class Results {
+ public:
+  Results(std::unique_ptr<Cursor> cursor, absl::TimeZone zone);
+
+  const std::vector<ColumnInfo>& columns() const { return columns_; }
+
+  // Both give the number of rows sent. Fewer than `rows_max` means that there are no more.
+  Result<uint64_t> send_rows(Channel& channel, const Formats& formats, uint64_t rows_max);
+  Result<uint64_t> send_copy(Channel& channel, const CopyFormat& format);
+
+ private:
+  template <class AppendRow>
+  Result<uint64_t> send(Channel& channel, char type, uint64_t rows_max, AppendRow append_row);
+  Status advance(Channel& channel);
+  void append_row(std::string& out, const Formats& formats);
+  void append_copy_line(std::string& out, const CopyFormat& format);
+
+  std::unique_ptr<Cursor> cursor_;  // null once it has ended, well or badly
+  Status failure_;
+  std::vector<ColumnInfo> columns_;
+  std::vector<TextValues> text_;
+  const Batch* batch_ = nullptr;
+  size_t row_ = 0;
+  size_t notices_sent_ = 0;
+};
+
+}  // namespace weir::pg

@@ -1,0 +1,100 @@
+#include "pg/server.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include "pg/conversation.h"
+#include "pg/login.h"
+
+namespace weir::pg {
+namespace {
+
+constexpr Duration kLoginTimeout = 10s;
+
+class Server {
+ public:
+  Server(const TokenTable& tokens, SqlEngine& engine) : tokens_(tokens), engine_(engine) {}
+
+  Status open(const ListenOptions& options) {
+    tls_ = options.tls;
+    WEIR_ASSIGN(listener_, Listener::open(
+                               options, [this](Socket& socket) { attend(socket, false); },
+                               [this](Socket& socket) { attend(socket, true); }));
+    return ok();
+  }
+
+ private:
+  void attend(Socket& socket, bool busy) {
+    Channel channel(socket);
+    if (const Status ended = serve(socket, channel, busy); !ended.ok()) {
+      channel.send_error(ended, "FATAL");
+      if (channel.flush().ok()) socket.linger(1s);
+    }
+  }
+
+  Status serve(Socket& socket, Channel& channel, bool busy) {
+    socket.set_timeout(kLoginTimeout);
+    WEIR_ASSIGN(Startup startup, read_startup(socket, channel, tls_));
+    if (startup.cancel_key) return cancel(*startup.cancel_key);
+    if (busy) return no_space("too many connections");
+    WEIR_ASSIGN(const TokenRecord token,
+                log_in(socket, channel, tokens_, startup.parameters["user"]));
+    socket.set_timeout(0s);
+
+    Variables variables(token.name);
+    for (const auto& [name, value] : startup.parameters) {
+      // Any database name will do: there is one.
+      if (name != "user" && name != "database") WEIR_TRY(variables.set(name, value, false));
+    }
+    variables.keep_as_defaults();
+
+    const std::unique_ptr<Session> session = engine_.open_session();
+    const uint64_t key = enlist(*session);
+    const absl::Cleanup leave = [&] {
+      const std::lock_guard lock(mutex_);
+      sessions_.erase(key);
+    };
+    channel.compose('K', [&](std::string& out) { put(out, key); });
+    Executor executor(channel, *session, variables, [&] { return socket.peer_hung_up(); });
+    return converse(channel, executor, variables, [&] {
+      return tokens_.find(token.name) == token ? ok() : forbidden("this token was revoked");
+    });
+  }
+
+  // Clients read the key's halves as a process id, which must be positive, and a secret.
+  uint64_t enlist(Session& session) {
+    const uint64_t key = ByteReader(secure_random(sizeof key)).fixed<uint64_t>() >> 2 | uint64_t{1}
+                                                                                            << 62;
+    const std::lock_guard lock(mutex_);
+    sessions_[key] = &session;
+    return key;
+  }
+
+  Status cancel(uint64_t key) {
+    const std::lock_guard lock(mutex_);
+    if (const auto found = sessions_.find(key); found != sessions_.end()) found->second->cancel();
+    return ok();
+  }
+
+  const TokenTable& tokens_;
+  SqlEngine& engine_;
+  TlsContext tls_;
+  std::mutex mutex_;
+  std::map<uint64_t, Session*> sessions_;
+  std::unique_ptr<Listener> listener_;
+};
+
+}  // namespace
+}  // namespace weir::pg
+
+namespace weir {
+
+void mount_postgresql(Host& host, SqlEngine& engine) {
+  ListenOptions options = host.config().clients;
+  options.address = host.config().pg_address;
+  if (options.address.empty()) return;
+  host.on_run([options, server = std::make_shared<pg::Server>(host.tokens(), engine)] {
+    return server->open(options);
+  });
+}
+
+}  // namespace weir

@@ -1,0 +1,34 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <optional>
+#include <string>
+
+#include "sql/spelling.h"
+
+namespace weir::pg {
+
+// Spells one column's values as PostgreSQL does with DateStyle ISO and IntervalStyle postgres.
+class TextValues {
+ public:
+  TextValues(const ColumnInfo& column, absl::TimeZone zone) : speller_(column), zone_(zone) {}
+
+  // The value must not be null.
+  void append(std::string& out, const Column& column, size_t row);
+
+ private:
+  void append_timestamp(std::string& out, int64_t micros, bool zoned);
+
+  Speller speller_;
+  absl::TimeZone zone_;
+  // Rows come in runs within one minute, so the last one's spelling is kept.
+  struct Minute {
+    int64_t first_second;
+    std::string before_seconds;
+    std::string after_seconds;
+  };
+  std::optional<Minute> minute_;
+};
+
+}  // namespace weir::pg

@@ -1,0 +1,148 @@
+#include "pg/variables.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
+
+#include <algorithm>
+#include <vector>
+
+namespace weir::pg {
+namespace {
+
+// Gives the value to keep.
+using Check = Result<std::string> (*)(const std::string& value);
+
+Result<std::string> anything(const std::string& value) { return value; }
+
+Result<std::string> check_encoding(const std::string& value) {
+  const std::string name =
+      absl::StrReplaceAll(absl::AsciiStrToUpper(value), {{"-", ""}, {"'", ""}});
+  if (name == "UTF8" || name == "UNICODE") return "UTF8";
+  if (name == "SQL_ASCII") return name;  // bytes pass unconverted
+  return refused("only UTF8 is spoken; with ODBC, choose the Unicode driver");
+}
+
+Result<std::string> check_date_style(const std::string& value) {
+  const std::string style = absl::AsciiStrToUpper(value);
+  if (absl::StrContains(style, "ISO") || style == "MDY" || style == "DMY" || style == "YMD")
+    return "ISO, YMD";
+  return refused("only ISO is spoken");
+}
+
+Result<std::string> check_time_zone(const std::string& value) {
+  std::string name = absl::EqualsIgnoreCase(value, "utc") ? "UTC" : value;
+  // The library would also take a path, and read that file.
+  const bool plain = !name.empty() && absl::ascii_isupper(name[0]) &&
+                     name.find_first_of(".:") == std::string::npos;
+  if (absl::TimeZone zone; plain && absl::LoadTimeZone(name, &zone)) return name;
+  return refused("'{}' is not a time zone such as Europe/Stockholm or UTC", value);
+}
+
+Result<Duration> parse_timeout(const std::string& value) {
+  const std::string text = absl::StrReplaceAll(value, {{" ", ""}, {"min", "m"}});
+  return parse_duration(std::ranges::all_of(text, absl::ascii_isdigit) ? text + "ms" : text);
+}
+
+Result<std::string> check_timeout(const std::string& value) {
+  WEIR_TRY(parse_timeout(value).status());
+  return value;
+}
+
+struct Known {
+  const char* name;
+  const char* initial;
+  Check check;  // null if the value is fixed
+  bool reported;
+};
+
+const std::vector<Known> kKnown = {
+    {"application_name", "", anything, true},
+    {"client_encoding", "UTF8", check_encoding, true},
+    {"DateStyle", "ISO, YMD", check_date_style, true},
+    {"integer_datetimes", "on", nullptr, true},
+    {"IntervalStyle", "postgres", nullptr, true},
+    {"is_superuser", "off", nullptr, true},
+    {"server_encoding", "UTF8", nullptr, true},
+    {"server_version", "15.0", nullptr, true},
+    {"session_authorization", "", nullptr, true},
+    {"standard_conforming_strings", "on", nullptr, true},
+    {"TimeZone", "UTC", check_time_zone, true},
+    {"bytea_output", "hex", nullptr, false},
+    {"default_transaction_isolation", "read committed", nullptr, false},
+    {"max_identifier_length", "63", nullptr, false},
+    {"server_version_num", "150000", nullptr, false},
+    {"statement_timeout", "0", check_timeout, false},
+    {"transaction_isolation", "read committed", nullptr, false},
+    // These change nothing: floats always round-trip, and nothing writes, locks or has a schema.
+    {"client_min_messages", "notice", anything, false},
+    {"default_transaction_read_only", "on", anything, false},
+    {"extra_float_digits", "3", anything, false},
+    {"idle_in_transaction_session_timeout", "0", anything, false},
+    {"lock_timeout", "0", anything, false},
+    {"search_path", "public", anything, false},
+    {"transaction_read_only", "on", anything, false},
+};
+
+}  // namespace
+
+Variables::Variables(const std::string& user) {
+  for (const Known& known : kKnown) current_[absl::AsciiStrToLower(known.name)] = known.initial;
+  current_["session_authorization"] = user;
+  keep_as_defaults();
+}
+
+Status Variables::set(const std::string& name, const std::optional<std::string>& value,
+                      bool local) {
+  WEIR_TRY(get(name).status());
+  const Known& known = *std::ranges::find_if(
+      kKnown, [&](const Known& candidate) { return absl::EqualsIgnoreCase(candidate.name, name); });
+  Result<std::string> kept = defaults_.at(name);
+  if (value && known.check != nullptr) {
+    kept = known.check(*value);
+  } else if (value && !absl::EqualsIgnoreCase(*value, *kept)) {
+    kept = refused("it is always '{}'", *kept);
+  }
+  WEIR_TRY(at(fmt::format("cannot set {}", known.name), kept.status()));
+  current_[name] = *kept;
+  if (!local) after_commit_[name] = *kept;
+  return ok();
+}
+
+void Variables::keep_as_defaults() { defaults_ = after_commit_ = after_rollback_ = current_; }
+void Variables::reset_all() { current_ = after_commit_ = defaults_; }
+
+Result<std::string> Variables::get(const std::string& name) const {
+  const auto value = current_.find(name);
+  if (value == current_.end())
+    return not_found("unrecognized configuration parameter \"{}\"", name);
+  return value->second;
+}
+
+void Variables::end_transaction(bool commit) {
+  if (!commit) after_commit_ = after_rollback_;
+  current_ = after_rollback_ = after_commit_;
+}
+
+Variables::Values Variables::take_reports() {
+  Values changed;
+  for (const Known& known : kKnown) {
+    if (!known.reported) continue;
+    const std::string& value = current_.at(absl::AsciiStrToLower(known.name));
+    const auto [told, fresh] = reported_.try_emplace(known.name, value);
+    if (fresh || std::exchange(told->second, value) != value) changed[known.name] = value;
+  }
+  return changed;
+}
+
+absl::TimeZone Variables::time_zone() const {
+  absl::TimeZone zone;
+  absl::LoadTimeZone(current_.at("timezone"), &zone);
+  return zone;
+}
+
+Duration Variables::statement_timeout() const {
+  return *parse_timeout(current_.at("statement_timeout"));
+}
+
+}  // namespace weir::pg

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/time.h"
+
+namespace weir::pg {
+
+// What SET and SHOW work on. A value that Weir would not honour is refused, not ignored. Names are
+// in lower case.
+class Variables {
+ public:
+  using Values = std::map<std::string, std::string>;
+
+  explicit Variables(const std::string& user);
+
+  // No value restores the one that the connection began with. `local` lasts for the transaction.
+  Status set(const std::string& name, const std::optional<std::string>& value, bool local);
+  void keep_as_defaults();
+  void reset_all();
+  Result<std::string> get(const std::string& name) const;
+
+  // Outside BEGIN, each batch of statements is a transaction.
+  void end_transaction(bool commit);
+
+  // Those that clients are told of unasked and that changed since the last call, as spelled there.
+  Values take_reports();
+
+  absl::TimeZone time_zone() const;
+  Duration statement_timeout() const;  // zero for none
+
+ private:
+  Values defaults_;
+  Values current_;
+  Values after_commit_;
+  Values after_rollback_;
+  Values reported_;
+};
+
+}  // namespace weir::pg

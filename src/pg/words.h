@@ -1,0 +1,34 @@
+// A statement as a list of tokens, for the few statements that the front end must understand.
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace weir::pg {
+
+struct Word {
+  std::string_view text;  // as typed, quotes included
+
+  // For a keyword or symbol in lower case. A quoted name is never a keyword.
+  bool is(std::string_view keyword) const;
+  // What it stands for: a name folded to lower case, or a quoted name or string unquoted.
+  std::string value() const;
+};
+
+using Words = std::span<const Word>;
+
+// The words point into `statement`. Comments are left out.
+std::vector<Word> words_of(const std::string& statement);
+
+// The original text from the first word to the last.
+std::string_view text_of(Words words);
+
+// The index of the bracket that closes `words[open]`, or `words.size()`.
+size_t closing_bracket(Words words, size_t open);
+
+// As an SQL string or name.
+std::string quote(std::string_view text, char mark);
+
+}  // namespace weir::pg
