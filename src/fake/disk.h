@@ -37,6 +37,8 @@ class Disk final : public FileSystem {
   // Each unsynced write is kept, torn or lost. Of the unsynced changes to each folder's names,
   // the earliest few are kept.
   void lose_power();
+  // Every change fails until `thaw` or `lose_power`.
+  void freeze() { frozen_ = true; }
   void thaw() { frozen_ = false; }
   Image image() const;
   // Replaces everything; an empty image is a wiped disk.

@@ -1,0 +1,225 @@
+#include "sim/chain.h"
+
+#include "sim/workload.h"
+
+namespace weir::sim {
+namespace {
+
+constexpr Duration kSettleLimit = 30s;
+constexpr Duration kHealLimit = 60s;
+constexpr Duration kLagPromised = 10s;
+// A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
+// scans, and a pause of 3 s at either end.
+constexpr Duration kLagSlack = 9s;
+constexpr double kCalmLoss = 0.02;
+
+Budget budget_for(Chain::Fate fate) {
+  const bool small = fate == Chain::Fate::beyond_budget;
+  return {.loss = 0.1,
+          .burst = 2,
+          .outage = small ? 5s : 120s,
+          .catch_up = small ? 2s : 5s,
+          .files_per_hour = 18'000};
+}
+
+bool same_contents(const View& a, const View& b) {
+  return a.requests == b.requests && a.cells == b.cells;
+}
+
+}  // namespace
+
+Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
+    : run_(run),
+      source_(std::move(source)),
+      fate_(fate),
+      office_(office),
+      budget_(budget_for(fate)),
+      crossing_(run, std::bind_front(&Headquarters::deliver, &office)) {
+  found_plant({});
+}
+
+Substation& Chain::found_plant(const Substation::Backup& backup) {
+  const std::string name = source_ + std::string(plants_.size(), '+');
+  plants_.push_back(std::make_unique<Substation>(run_, source_, name, budget_, crossing_, backup));
+  plant().site().choose_weather(true);
+  plant().site().start_all();
+  return plant();
+}
+
+void Chain::step(double fault_share) {
+  Substation& active = fate_ == Fate::cloned ? *run_.pick(plants_) : plant();
+  active.make_request();
+  if (run_.chance(fault_share)) active.site().strike();
+  active.site().tend();
+  if (run_.chance(fault_share / 2) && run_.now() >= link_dead_until_) crossing_.strike();
+  if (run_.chance(0.5)) read_at_office();
+  const bool wants_backup = (fate_ == Fate::restored || fate_ == Fate::cloned) && !has_rival();
+  if (wants_backup && run_.chance(0.05) && !plant().site().has_lost_disk()) {
+    backup_ = plant().backup();
+  }
+}
+
+void Chain::meet_fate() {
+  if (fate_ == Fate::within_budget) return;
+  if (fate_ == Fate::beyond_budget) {
+    crossing_.set_mode(DiodeMode::blackhole);
+    link_dead_until_ = run_.now() + 3 * budget_.outage;
+    return;
+  }
+  run_.note("{}: a second history begins", source_);
+  run_.mark(fate_ == Fate::cloned ? "plant cloned" : "plant restored or rebuilt");
+  if (fate_ != Fate::cloned) plant().site().shut_down();
+  found_plant(backup_);
+}
+
+// ---- Judging reads ----
+
+void Chain::read_at_office() {
+  office_.read(source_, [this, floor = shown_through_, began = run_.now()](
+                            const Server& node, const PinnedSource& pinned) {
+    if (const std::optional<View> view = judge(node, pinned, floor)) {
+      judge_lag(*view, pinned.status, began);
+    }
+  });
+}
+
+std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned, Position floor) {
+  const std::string where = fmt::format("{} on {}", source_, node.name());
+  const Result<View> view = view_of(*pinned.snapshot);
+  if (absl::IsDataLoss(view.status()) && office_.site().has_rot(node)) {
+    run_.mark("damage refused");
+    return std::nullopt;
+  }
+  run_.require(at(where, view.status()));
+  if (!view.ok()) return std::nullopt;
+  run_.note("{}: shows position {}, {}", where, view->position, pinned.status.state);
+  run_.mark("office read, " + pinned.status.state);
+
+  if (view->position < floor) {
+    run_.require(violation("{}: P2: shows {} after {} was shown", where, view->position, floor));
+  }
+  if (pinned.status.state == "forked" && !has_rival()) fail("a false alarm of a fork");
+  shown_through_ = std::max(shown_through_, view->position);
+  if (pinned.snapshot->breaks().empty()) {
+    run_.require(at(where, judge_history(*view)));
+    shown_.emplace(view->position, *view);
+  } else if (!break_allowed_) {
+    fail("a new lineage began that no operator asked for");
+  }
+  return *view;
+}
+
+// With a rival, either history will do, but the office must keep to one.
+Status Chain::judge_history(const View& view) const {
+  Status verdict;
+  for (const auto& plant : plants_) {
+    verdict = plant->ledger().judge(view, plant->views());
+    verdict.Update(plant->ledger().judge(view, shown_));
+    if (verdict.ok()) break;
+  }
+  return verdict;
+}
+
+void Chain::judge_lag(const View& view, const SourceStatus& status, Duration began) {
+  if (has_rival() || !status.lag_s) return;
+  const Status kept =
+      plant().ledger().covers(view, began - from_seconds(*status.lag_s) - kLagSlack);
+  run_.require(at(fmt::format("{}: P3: the lag is shown as {} s", source_, *status.lag_s), kept));
+}
+
+// ---- Healing ----
+
+void Chain::heal_plant() {
+  crossing_.spare_writers();
+  if (fate_ == Fate::cloned) plants_.front()->site().heal();
+  plant().site().heal();
+}
+
+std::optional<View> Chain::settle_plant() {
+  std::optional<View> whole = plant().settle(kSettleLimit);
+  if (!whole) fail("P4, P9: the plant does not take writes again");
+  return whole;
+}
+
+void Chain::heal_link() {
+  settle_plant();
+  if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
+  crossing_.heal(kCalmLoss);
+}
+
+void Chain::require_convergence() {
+  std::optional<View> whole = settle_plant();
+  if (!whole) return;
+  const auto is_whole = [&](const View& view) { return same_contents(view, *whole); };
+  if (has_rival()) return require_resolution_of_fork(*whole);
+  if (!office_comes_to(is_whole, kHealLimit)) return fail("P1: the office does not catch up");
+
+  whole = settle_plant();
+  if (whole && !office_comes_to(is_whole, kLagPromised)) return fail("P3: the office lags in calm");
+  // The plant has since shown positions that the office showed first.
+  for (const auto& [position, view] : shown_) run_.require(judge_history(view));
+}
+
+// The office may follow the rival unawares only if it had nothing of the original that differs.
+void Chain::require_resolution_of_fork(const View& whole) {
+  if (fate_ == Fate::cloned) {
+    if (!plants_.front()->settle(kSettleLimit)) return fail("P9: the original takes no writes");
+    const auto alarmed = [&] {
+      return office_.chain(source_)->report.state == office::ChainState::forked;
+    };
+    if (!run_.await(alarmed, kHealLimit)) return fail("two plants send, and no alarm says so");
+    plants_.front()->site().shut_down();
+  }
+  break_allowed_ = true;
+  std::set<RequestId> wanted = whole.requests;
+  if (!shown_.empty()) wanted.merge(std::set(shown_.rbegin()->second.requests));
+  const auto has_both = [&](const View& view) {
+    return std::ranges::includes(view.requests, wanted);
+  };
+  if (!office_comes_to(has_both, kHealLimit)) fail("the operator cannot resolve the fork");
+}
+
+bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit) {
+  const auto latest = std::make_shared<std::map<NodeName, View>>();
+  for (const Duration end = run_.now() + limit; run_.now() < end && !run_.failed();) {
+    const office::ChainView chain = office_.chain(source_).value();
+    answer_alarms(chain);
+    bool done = chain.report.state == office::ChainState::live && chain.report.gaps.empty();
+    for (const office::ReplicaView& replica : chain.replicas) {
+      if (latest->contains(replica.node) && wanted(latest->at(replica.node))) continue;
+      done = false;
+      office_.read_on(
+          replica.node, source_,
+          [this, latest, floor = shown_through_](const Server& node, const PinnedSource& pinned) {
+            if (auto view = judge(node, pinned, floor)) (*latest)[node.name()] = *view;
+          });
+    }
+    if (done) return true;
+    run_.run_for(400ms);
+  }
+  return false;
+}
+
+void Chain::answer_alarms(const office::ChainView& chain) {
+  const office::ChainState state = chain.report.state;
+  if (state != office::ChainState::halted && state != office::ChainState::forked) return;
+  if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
+  if (state == office::ChainState::forked && break_allowed_) {
+    // Following the rival is refused if the office is on its history already.
+    const char* verb = chain.report.successor && !chain.report.successor->contested
+                           ? "new-lineage"
+                           : "dismiss-fork";
+    office_.command({verb, {{"source", source_}, {"reason", "the plant was restored"}}});
+  }
+  if (fate_ == Fate::within_budget) return;
+  for (const office::ChainAlarm& alarm : chain.report.alarms) {
+    if (!alarm.resend_code.empty()) plant().resend(alarm.resend_code);
+  }
+}
+
+void Chain::fail(std::string_view what) {
+  run_.require(
+      violation("{}: {}{}{}", source_, what, plant().site().describe(), office_.site().describe()));
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,63 @@
+// One source from end to end: its plant, its diode, and the judge of what the office shows of it.
+#pragma once
+
+#include "sim/headquarters.h"
+#include "sim/substation.h"
+
+namespace weir::sim {
+
+class Chain {
+ public:
+  enum class Fate : uint8_t {
+    within_budget,  // must heal with no help
+    beyond_budget,  // a blackhole outlasts a small budget; an operator answers the alarm
+    restored,       // the whole plant goes back to a backup
+    rebuilt,        // or to empty disks
+    cloned,         // or a copy of it runs beside it, on the same diode
+  };
+
+  Chain(Run& run, std::string source, Fate fate, Headquarters& office);
+
+  // While faults rage: clients work, and this chain's plant and link may be struck.
+  void step(double fault_share);
+  // The first half of the storm is over.
+  void meet_fate();
+
+  // In this order. A plant must take writes again while its link is still dead.
+  void heal_plant();
+  void heal_link();
+  void require_convergence();
+
+ private:
+  Substation& plant() { return *plants_.back(); }
+  bool has_rival() const { return plants_.size() > 1; }
+  Substation& found_plant(const Substation::Backup& backup);
+
+  void read_at_office();
+  // Judges a read that began when `floor` had been shown, and returns what it saw.
+  std::optional<View> judge(const Server& node, const PinnedSource& pinned, Position floor);
+  Status judge_history(const View& view) const;
+  void judge_lag(const View& view, const SourceStatus& status, Duration began);
+
+  std::optional<View> settle_plant();
+  // Whether every replica comes to show something that `wanted` accepts, with the chain live.
+  bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit);
+  void answer_alarms(const office::ChainView& chain);
+  void require_resolution_of_fork(const View& whole);
+  void fail(std::string_view what);
+
+  Run& run_;
+  std::string source_;
+  Fate fate_;
+  Headquarters& office_;
+  Budget budget_;
+  Crossing crossing_;
+  std::vector<std::unique_ptr<Substation>> plants_;  // the original, and any rival
+  Substation::Backup backup_;
+  Duration link_dead_until_{};
+  Views shown_;  // by the office
+  Position shown_through_;
+  bool break_allowed_ = false;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,48 @@
+// One substation's way to the office: the outbox volume that its nodes share, and the diode.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "fake/disk.h"
+#include "link/outbox.h"
+#include "relay/diode.h"
+#include "sim/run.h"
+
+namespace weir::sim {
+
+class Crossing {
+ public:
+  // Returns nothing, so nothing can travel back.
+  using Deliver = std::function<void(const std::string& name, SharedBytes bytes)>;
+
+  Crossing(Run& run, Deliver deliver);
+
+  // The real folder outbox, as mounted on `node`. `crash` is called if it dies in mid-file.
+  std::shared_ptr<Outbox> mount(const std::string& node, std::function<void()> crash);
+
+  void strike();
+  void set_mode(DiodeMode mode);
+  // No node dies in mid-file from now on.
+  void spare_writers() { crash_next_writer_ = false; }
+  // Leaves only this share of files lost, in bursts.
+  void heal(double drop);
+
+ private:
+  class Mount;
+
+  void pump();
+  void strike_diode(DiodeFaults& faults);
+
+  Run& run_;
+  Deliver deliver_;
+  fake::Disk volume_;
+  Diode diode_;
+  std::set<std::string> unmounted_;
+  std::vector<std::string> nodes_;
+  bool crash_next_writer_ = false;
+  std::set<std::string> names_used_;
+  Duration scanned_at_{};
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,83 @@
+#include "sim/ledger.h"
+
+#include <algorithm>
+#include <vector>
+
+#include "sim/run.h"
+
+namespace weir::sim {
+namespace {
+
+std::optional<std::string> value_in(const View& view, const Cell& cell) {
+  const auto found = view.cells.find(cell);
+  return found == view.cells.end() ? std::nullopt : std::optional(found->second);
+}
+
+}  // namespace
+
+void Ledger::submitted(RequestId id, Effects effects, Duration now) {
+  requests_[id] = {std::move(effects), now};
+}
+
+void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now; }
+
+Status Ledger::judge(const View& view, const Views& others) const {
+  Duration newest = Duration::min();
+  for (const RequestId id : view.requests) {
+    if (!requests_.contains(id)) return violation("P5: request {} was never made", id);
+    newest = std::max(newest, requests_.at(id).submitted_at);
+  }
+  WEIR_TRY(at("P2: a later request is shown", covers(view, newest)));
+
+  const auto later = others.lower_bound(view.position);
+  if (later != others.end() && later->first == view.position) {
+    return later->second == view ? ok() : violation("P2: two reads at {} differ", view.position);
+  }
+  WEIR_TRY(later == others.begin() ? judge_step({}, view)
+                                   : judge_step(std::prev(later)->second, view));
+  return later == others.end() ? ok() : judge_step(view, later->second);
+}
+
+Status Ledger::covers(const View& view, Duration time) const {
+  for (const auto& [id, request] : requests_) {
+    if (request.saved_at < time && !view.requests.contains(id)) {
+      return violation("saved request {} is missing at position {}", id, view.position);
+    }
+  }
+  return ok();
+}
+
+Status Ledger::judge_step(const View& before, const View& after) const {
+  if (!std::ranges::includes(after.requests, before.requests)) {
+    return violation("P2: position {} lacks a request that {} has", after.position,
+                     before.position);
+  }
+  std::map<Cell, std::vector<const Request*>> writers;
+  for (const View* view : {&before, &after}) {
+    for (const auto& [cell, value] : view->cells) writers[cell];
+  }
+  for (const RequestId id : after.requests) {
+    if (before.requests.contains(id)) continue;
+    if (!requests_.contains(id)) return violation("P2: request {} is from another history", id);
+    const Request& request = requests_.at(id);
+    for (const auto& [cell, value] : request.effects) writers[cell].push_back(&request);
+  }
+
+  for (const auto& [cell, requests] : writers) {
+    const std::optional<std::string> value = value_in(after, cell);
+    Duration newest = Duration::min();
+    for (const Request* request : requests) newest = std::max(newest, request->submitted_at);
+    // A request may have come last unless it was saved before another was made.
+    const auto explains = [&, &cell = cell](const Request* request) {
+      return request->saved_at >= newest && request->effects.at(cell) == value;
+    };
+    if (requests.empty() ? value != value_in(before, cell)
+                         : std::ranges::none_of(requests, explains)) {
+      return violation("P2: {} at time {} is {} at position {}, which is not its last write",
+                       cell.first, cell.second, value.value_or("absent"), after.position);
+    }
+  }
+  return ok();
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,58 @@
+// The plain model of one source's history: what clients asked for and were told, and nothing from
+// inside the system. It judges whether what a reader saw can be a prefix of that history.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "base/ordinal.h"
+#include "base/status.h"
+#include "base/time.h"
+
+namespace weir::sim {
+
+using RequestId = uint64_t;
+
+// A series' key, and a timestamp.
+using Cell = std::pair<std::string, int64_t>;
+
+// What one read saw. Each request leaves a trace that nothing overwrites, which gives `requests`.
+struct View {
+  Position position;
+  std::set<RequestId> requests;
+  std::map<Cell, std::string> cells;  // values as in line protocol
+
+  bool operator==(const View&) const = default;
+};
+
+// What a request does to each cell that it touches. No value stands for a deletion.
+using Effects = std::map<Cell, std::optional<std::string>>;
+
+// Reads that must all be prefixes of one history.
+using Views = std::map<Position, View>;
+
+class Ledger {
+ public:
+  void submitted(RequestId id, Effects effects, Duration now);
+  void saved(RequestId id, Duration now);
+
+  // Whether `view` can be a prefix of the history, given that all of `others` are.
+  Status judge(const View& view, const Views& others) const;
+  // Whether `view` has every request that was saved before `time`.
+  Status covers(const View& view, Duration time) const;
+
+ private:
+  struct Request {
+    Effects effects;
+    Duration submitted_at{};
+    Duration saved_at = Duration::max();
+  };
+
+  Status judge_step(const View& before, const View& after) const;
+
+  std::map<RequestId, Request> requests_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,58 @@
+#include "sim/ledger.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::sim {
+namespace {
+
+// Request 1 is saved before 2 and 3 are made. Those overlap, and 3 never gets an answer.
+class LedgerTest : public ::testing::Test {
+ protected:
+  LedgerTest() {
+    ledger.submitted(1, {{hot, "1"}, {cold, "1"}}, 1s);
+    ledger.saved(1, 2s);
+    ledger.submitted(2, {{hot, "2"}}, 3s);
+    ledger.submitted(3, {{hot, std::nullopt}}, 4s);
+    ledger.saved(2, 5s);
+  }
+
+  bool admits(const View& view, const Views& others = {}) const {
+    return ledger.judge(view, others).ok();
+  }
+
+  const Cell hot{"hot", 0};
+  const Cell cold{"cold", 0};
+  Ledger ledger;
+};
+
+TEST_F(LedgerTest, AdmitsEveryPrefixAndEitherOrderOfOverlappingRequests) {
+  EXPECT_TRUE(admits({}));
+  EXPECT_TRUE(admits({Position{1}, {1}, {{hot, "1"}, {cold, "1"}}}));
+  EXPECT_TRUE(admits({Position{3}, {1, 2, 3}, {{hot, "2"}, {cold, "1"}}}));
+  EXPECT_TRUE(admits({Position{3}, {1, 2, 3}, {{cold, "1"}}}));
+}
+
+TEST_F(LedgerTest, RefusesASkipAPartAnOldValueAndAnInvention) {
+  EXPECT_FALSE(admits({Position{2}, {2}, {{hot, "2"}}}));
+  EXPECT_FALSE(admits({Position{1}, {1}, {{hot, "1"}}}));
+  EXPECT_FALSE(admits({Position{2}, {1, 2}, {{hot, "1"}, {cold, "1"}}}));
+  EXPECT_FALSE(admits({Position{1}, {}, {{hot, "1"}}}));
+  EXPECT_FALSE(admits({Position{1}, {9}, {}}));
+}
+
+TEST_F(LedgerTest, RefusesReadsThatDisagreeOnTheOrder) {
+  const Views others{{Position{2}, {Position{2}, {1, 2}, {{hot, "2"}, {cold, "1"}}}}};
+  EXPECT_TRUE(admits({Position{3}, {1, 2, 3}, {{cold, "1"}}}, others));
+  EXPECT_FALSE(admits({Position{3}, {1, 2, 3}, {{hot, "2"}, {cold, "1"}}}, others));
+  EXPECT_FALSE(admits({Position{2}, {1, 3}, {{cold, "1"}}}, others));
+  EXPECT_FALSE(admits({Position{1}, {1, 3}, {{cold, "1"}}}, others));
+}
+
+TEST_F(LedgerTest, KnowsWhatWasSavedByWhen) {
+  const View view{Position{1}, {1}, {{hot, "1"}, {cold, "1"}}};
+  EXPECT_TRUE(ledger.covers(view, 5s).ok());
+  EXPECT_FALSE(ledger.covers(view, 6s).ok());
+}
+
+}  // namespace
+}  // namespace weir::sim

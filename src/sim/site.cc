@@ -1,0 +1,207 @@
+#include "sim/site.h"
+
+namespace weir::sim {
+
+void Site::choose_weather(bool losing_disks) {
+  losing_disks_ = losing_disks;
+  static constexpr std::array kFaults{
+      Fault{"kill", &Site::kill},
+      Fault{"power cut", &Site::cut_power},
+      Fault{"crash within a write", &Site::crash_within_a_write},
+      Fault{"blackout", &Site::black_out},
+      Fault{"long death", &Site::stay_dead},
+      Fault{"pause", &Site::pause},
+      Fault{"partition", &Site::isolate},
+      Fault{"one-way partition", &Site::cut_one_way},
+      Fault{"clock step", &Site::step_clock},
+      Fault{"failing syncs", &Site::fail_syncs},
+      Fault{"full disk", &Site::fill_disk},
+      Fault{"wipe", &Site::wipe},
+      Fault{"restore", &Site::restore},
+      Fault{"bit rot", &Site::rot},
+      Fault{"restore with the witness away", &Site::forget_with_the_witness_away}};
+  // A few kinds at a time reach deeper than all at once, which mostly keep the cluster down.
+  for (const Fault& fault : kFaults) {
+    if (run_.chance(0.4)) faults_.push_back(fault);
+  }
+  const auto sometimes = [&](double share) { return run_.chance(0.25) ? share : 0; };
+  network_.faults = {.delay_max = run_.chance(0.25) ? 20ms : 1ms,
+                     .loss = sometimes(0.03),
+                     .duplication = sometimes(0.05),
+                     .reordering = sometimes(0.05)};
+  for (Server* server : servers_) server->machine.lane_delay_max = run_.chance(0.25) ? 30ms : 1ms;
+}
+
+void Site::strike() {
+  if (run_.chance(0.3)) mend();
+  if (faults_.empty()) return;
+  const Fault& fault = run_.pick(faults_);
+  Server& server = *run_.pick(servers_);
+  run_.note("{}: {}", server.name(), fault.name);
+  run_.mark(fault.name);
+  (this->*fault.inflict)(server);
+}
+
+void Site::tend() {
+  if (amnesiac_ != nullptr && !rotten_ && amnesiac_->recovered()) {
+    run_.mark("recovery from a lost disk");
+    amnesiac_ = nullptr;
+  }
+  Server& server = *run_.pick(servers_);
+  if (run_.chance(0.05)) backups_[&server] = server.machine.disk.image();
+  if (&server != long_dead_ && run_.chance(0.7)) start(server);
+}
+
+void Site::mend() {
+  run_.note("{} and its peers: partitions and disks mend", servers_.front()->name());
+  network_.faults.cut.clear();
+  for (Server* server : servers_) server->machine.disk.faults = {};
+}
+
+void Site::heal() {
+  mend();
+  network_.faults = {};
+  long_dead_ = nullptr;
+  for (Server* server : servers_) server->machine.lane_delay_max = 1ms;
+  run_.run_for(0ns);  // a crash within a write may be due
+  start_all();
+  for (const Server* server : servers_) {
+    if (!server->running()) run_.require(violation("P9: {} cannot start", server->name()));
+  }
+}
+
+void Site::start_all() {
+  for (Server* server : servers_) start(*server);
+}
+
+void Site::shut_down() {
+  mend();
+  for (Server* server : servers_) crash(*server, true);
+}
+
+void Site::start(Server& server) {
+  if (server.running()) return;
+  const Status launched = server.launch();
+  run_.note("{}: starts: {}", server.name(), launched.ToString());
+  if (!launched.ok()) server.machine.kill();
+}
+
+void Site::crash(Server& server, bool power_cut) {
+  // A dead process tidies nothing up, so its destructors must not reach the disk.
+  server.machine.disk.freeze();
+  server.machine.kill();
+  server.discard();
+  server.machine.kill();
+  server.machine.disk.thaw();
+  if (power_cut) server.machine.disk.lose_power();
+}
+
+Site::Images Site::images() const {
+  Images images;
+  for (const Server* server : servers_) images.push_back(server->machine.disk.image());
+  return images;
+}
+
+void Site::restore_all(const Images& images) {
+  for (size_t i = 0; i < servers_.size(); ++i) {
+    crash(*servers_[i], true);
+    servers_[i]->machine.disk.restore(images[i]);
+  }
+  backups_.clear();
+}
+
+std::string Site::describe() const {
+  std::string text;
+  for (const Server* server : servers_) {
+    text +=
+        fmt::format("\n  {}: {}", server->name(), server->running() ? server->describe() : "down");
+  }
+  return text;
+}
+
+void Site::crash_within_a_write(Server& server) {
+  fake::Disk::Faults& faults = server.machine.disk.faults;
+  faults.changes_until_frozen = run_.below(run_.chance(0.5) ? 8 : 60);
+  faults.on_frozen = [this, &server] {
+    run_.at(run_.now(), [this, &server] {
+      run_.note("{}: crashes", server.name());
+      crash(server, run_.chance(0.5));
+    });
+  };
+}
+
+void Site::black_out(Server& /*server*/) {
+  for (Server* server : servers_) crash(*server, true);
+}
+
+void Site::stay_dead(Server& server) {
+  long_dead_ = long_dead_ == nullptr ? &server : nullptr;
+  if (long_dead_ != nullptr) crash(server, true);
+}
+
+void Site::pause(Server& server) { server.machine.pause_for(run_.between(0s, 3s)); }
+
+void Site::isolate(Server& server) { network_.isolate(server.name()); }
+
+void Site::cut_one_way(Server& server) {
+  network_.faults.cut.emplace(server.name(), run_.pick(servers_)->name());
+}
+
+void Site::step_clock(Server& server) {
+  const Duration reach = run_.chance(0.5) ? 10s : 1000h;
+  server.machine.wall_origin_ns += run_.between(-reach, reach).count();
+}
+
+void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure = 0.2; }
+
+void Site::fill_disk(Server& server) {
+  server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
+}
+
+bool Site::may_lose_data(Server& server) {
+  if (!losing_disks_ || (amnesiac_ != nullptr && amnesiac_ != &server)) return false;
+  amnesiac_ = &server;
+  return true;
+}
+
+void Site::wipe(Server& server) {
+  if (!may_lose_data(server)) return;
+  crash(server, true);
+  server.machine.disk.restore({});
+}
+
+void Site::restore(Server& server) {
+  if (!may_lose_data(server)) return;
+  crash(server, true);
+  server.machine.disk.restore(backups_[&server]);
+}
+
+void Site::rot(Server& server) {
+  if (!may_lose_data(server)) return;
+  rotten_ = true;
+  for (const auto& [path, bytes] : server.machine.disk.image()) {
+    if (bytes.empty() || !run_.chance(0.2)) continue;
+    const uint64_t bit = run_.below(bytes.size() * 8);
+    run_.note("{}: byte {} of {} rots", server.name(), bit / 8, path);
+    server.machine.disk.flip_bit(path, bit);
+  }
+}
+
+// One peer misses some writes. Then `server` forgets them, and can reach only that peer.
+void Site::forget_with_the_witness_away(Server& server) {
+  Server* laggard = run_.pick(servers_);
+  mend();
+  network_.isolate(laggard->name());
+  run_.at(run_.now() + run_.between(0s, 1500ms), [this, &server, laggard] {
+    if (!network_.faults.cut.contains({laggard->name(), server.name()})) return;
+    run_.note("{}: is restored, and reaches only {}", server.name(), laggard->name());
+    restore(server);
+    network_.faults.cut.clear();
+    for (const Server* witness : servers_) {
+      if (witness != laggard && witness != &server) network_.isolate(witness->name());
+    }
+    start(server);
+  });
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,100 @@
+// A cluster's machines and network, and all that can go wrong with them.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "fake/machine.h"
+#include "sim/run.h"
+
+namespace weir::sim {
+
+inline constexpr Duration kScrubPeriod = 4s;
+
+// A machine, and the Weir process on it.
+class Server {
+ public:
+  Server(fake::Network& network, const NodeName& name) : machine(network, name) {}
+  virtual ~Server() = default;
+
+  const NodeName& name() const { return machine.self(); }
+  virtual bool running() const = 0;
+  // May fail on a failing disk.
+  virtual Status launch() = 0;
+  // Frees what the process had in memory.
+  virtual void discard() = 0;
+  // Whether it runs, and holds again all that it ever confirmed.
+  virtual bool recovered() const = 0;
+  // One line, for a failure's report.
+  virtual std::string describe() const = 0;
+
+  fake::Machine machine;
+};
+
+// Keeps to the fault model: one server at a time has lost data.
+class Site {
+ public:
+  using Images = std::vector<fake::Disk::Image>;
+
+  explicit Site(Run& run) : run_(run), network_(run) {}
+
+  fake::Network& network() { return network_; }
+  // `server` must outlive this site's use.
+  void add(Server& server) { servers_.push_back(&server); }
+
+  // Draws this run's kinds of fault, and how bad its network and disks are.
+  void choose_weather(bool losing_disks);
+  void strike();
+  // Notices recoveries, takes backups, and restarts some of what is down.
+  void tend();
+  // Ends every fault, and starts what is down.
+  void heal();
+  void start_all();
+  // For good.
+  void shut_down();
+
+  void crash(Server& server, bool power_cut);
+  Images images() const;
+  void restore_all(const Images& images);
+  bool has_lost_disk() const { return amnesiac_ != nullptr; }
+  bool has_rot(const Server& server) const { return rotten_ && amnesiac_ == &server; }
+  std::string describe() const;
+
+ private:
+  struct Fault {
+    const char* name;
+    void (Site::*inflict)(Server&);
+  };
+
+  void start(Server& server);
+  void mend();
+  bool may_lose_data(Server& server);
+
+  void kill(Server& server) { crash(server, false); }
+  void cut_power(Server& server) { crash(server, true); }
+  void crash_within_a_write(Server& server);
+  void black_out(Server& server);
+  void stay_dead(Server& server);
+  void pause(Server& server);
+  void isolate(Server& server);
+  void cut_one_way(Server& server);
+  void step_clock(Server& server);
+  void fail_syncs(Server& server);
+  void fill_disk(Server& server);
+  void wipe(Server& server);
+  void restore(Server& server);
+  void rot(Server& server);
+  void forget_with_the_witness_away(Server& server);
+
+  Run& run_;
+  fake::Network network_;
+  std::vector<Server*> servers_;
+  std::vector<Fault> faults_;
+  std::map<const Server*, fake::Disk::Image> backups_;
+  bool losing_disks_ = false;
+  Server* amnesiac_ = nullptr;
+  bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet
+  Server* long_dead_ = nullptr;
+};
+
+}  // namespace weir::sim

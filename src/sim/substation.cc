@@ -1,0 +1,161 @@
+#include "sim/substation.h"
+
+#include "sim/workload.h"
+
+namespace weir::sim {
+namespace {
+
+// Tiny, so that a short run trims, evicts and votes out.
+ReplicatedLog::Options small_log_options(Run& run, std::vector<NodeName> voters) {
+  return {.voters = std::move(voters),
+          .tick = 100ms,
+          .vote_out_after = run.chance(0.6) ? 2500ms : 60s,
+          .cache_bytes_max = run.chance(0.3) ? 500U : 1U << 20,
+          .append_bytes_max = run.chance(0.5) ? 1U : 1U << 20,
+          .segment_bytes = 2000};
+}
+
+}  // namespace
+
+class Substation::Node final : public Server {
+ public:
+  Node(fake::Network& network, const NodeName& name, PlantOptions options)
+      : Server(network, name), options(std::move(options)) {}
+
+  bool running() const override { return plant != nullptr; }
+  Status launch() override {
+    WEIR_ASSIGN(plant, Plant::open(machine.environment(), options));
+    plant->start();
+    return ok();
+  }
+  void discard() override { plant.reset(); }
+  bool recovered() const override {
+    if (!running() || plant->role() == LogRole::gated) return false;
+    const LogStatus log = plant->replica().log().status();
+    return log.applied + 1 >= log.first;
+  }
+
+  std::string describe() const override {
+    const LogStatus log = plant->replica().log().status();
+    const Store& store = plant->replica().store();
+    const SenderStats sender = plant->sender().stats();
+    std::string text = fmt::format(
+        "{} in term {}, log {}..{}, committed {}, applied {}; stored {}, sealed {}; sent {}, "
+        "sending after {}",
+        name_of(log.role), log.term, log.first, log.last, log.committed, log.applied,
+        store.applied().position, store.sealed().position, sender.sent, sender.sending_after);
+    for (const Alarm& alarm : plant->alarms()) text += "; " + alarm.message;
+    return text;
+  }
+
+  PlantOptions options;
+  std::unique_ptr<Plant> plant;
+};
+
+Substation::Substation(Run& run, const std::string& source, const std::string& name,
+                       const Budget& budget, Crossing& crossing, const Backup& backup)
+    : run_(run), site_(run), ledger_(backup.ledger), views_(backup.views) {
+  const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
+  const PlantOptions options{.replica = {.source = source,
+                                         .folder = "/data",
+                                         .log = small_log_options(run, names),
+                                         .scrub_period = kScrubPeriod},
+                             .sender = {.budget = budget, .keys = {SigningKey::derive(source)}}};
+  for (const NodeName& node_name : names) {
+    Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));
+    node.options.sender.outbox = crossing.mount(node_name, [&] { site_.crash(node, false); });
+    site_.add(node);
+  }
+  site_.restore_all(backup.images);
+}
+
+Substation::~Substation() {
+  for (const auto& node : nodes_) site_.crash(*node, false);
+}
+
+void Substation::make_request() {
+  Node& node = *run_.pick(nodes_);
+  if (!node.running()) return;
+  node.machine.post([this, &node] {
+    const uint64_t kind = run_.below(20);
+    if (kind == 0) return erase(node);
+    if (kind < 4) return read(node, [](const View&) {});
+    write(node, [] {});
+  });
+}
+
+void Substation::write(Node& node, Callback<> saved) {
+  const RequestId id = run_.next_id();
+  Effects effects = random_write(run_, id);
+  const Result<ParsedWrite> parsed = node.plant->parse(lines_of(id, effects), {});
+  if (!parsed.ok() || parsed->refused_lines > 0) {
+    return run_.require(violation("good lines were refused: {}", lines_of(id, effects)));
+  }
+  submit(node, id, std::move(effects), encode_entry(parsed->batch), std::move(saved));
+}
+
+void Substation::erase(Node& node) {
+  const RequestId id = run_.next_id();
+  auto [act, effects] = random_deletion(run_, id, node.plant->replica().store().catalog());
+  submit(node, id, std::move(effects), encode_entry(act), [this] { run_.mark("deletion saved"); });
+}
+
+void Substation::submit(Node& node, RequestId id, Effects effects, SharedBytes entry,
+                        Callback<> saved) {
+  run_.note("{}: takes request {}", node.name(), id);
+  ledger_.submitted(id, std::move(effects), run_.now());
+  node.plant->write(std::move(entry),
+                    [this, id, saved = std::move(saved)](const Status& outcome) mutable {
+                      run_.note("request {}: {}", id, outcome.ToString());
+                      run_.mark(outcome.ok() ? "request saved" : "request of unknown outcome");
+                      if (!outcome.ok()) return;
+                      ledger_.saved(id, run_.now());
+                      saved();
+                    });
+}
+
+void Substation::read(Node& node, Callback<const View&> seen) {
+  node.plant->read([this, &node, began = run_.now(),
+                    seen = std::move(seen)](const Result<SnapshotPtr>& snapshot) mutable {
+    if (!snapshot.ok()) return;
+    const Result<View> view = view_of(**snapshot);
+    if (absl::IsDataLoss(view.status()) && site_.has_rot(node)) return run_.mark("damage refused");
+    if (!view.ok()) return run_.require(at(node.name(), view.status()));
+    run_.note("{}: shows position {}", node.name(), view->position);
+    run_.mark("plant read");
+    run_.require(at(node.name() + ": P1", ledger_.covers(*view, began)));
+    run_.require(at(node.name(), ledger_.judge(*view, views_)));
+    views_.emplace(view->position, *view);
+    seen(*view);
+  });
+}
+
+std::optional<View> Substation::settle(Duration limit) {
+  const Duration deadline = run_.now() + limit;
+  std::optional<View> whole;
+  for (const auto& node : nodes_) {
+    const auto shown = std::make_shared<std::optional<View>>();
+    while (!*shown && run_.now() < deadline && !run_.failed()) {
+      node->machine.post([this, &node = *node, shown] {
+        write(node,
+              [this, &node, shown] { read(node, [shown](const View& view) { *shown = view; }); });
+      });
+      run_.await([&] { return shown->has_value(); }, 5s);
+    }
+    if (!*shown) return std::nullopt;
+    whole = **shown;
+  }
+  return whole;
+}
+
+void Substation::resend(const std::string& code) {
+  for (const auto& node : nodes_) {
+    if (node->plant->role() != LogRole::leader) continue;
+    node->plant->resend("operator", code, [this, code](const Result<Range>& range) {
+      if (range.ok()) run_.mark("resend");
+      run_.note("resend {}: {}", code, range.status().ToString());
+    });
+  }
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,54 @@
+// Three real plant nodes, their clients, and the ledger of what those clients were told.
+#pragma once
+
+#include <deque>
+
+#include "plant/plant.h"
+#include "sim/crossing.h"
+#include "sim/ledger.h"
+#include "sim/site.h"
+
+namespace weir::sim {
+
+class Substation {
+ public:
+  // The whole plant at one instant. The default is a plant that is built anew.
+  struct Backup {
+    Site::Images images = Site::Images(3);
+    Ledger ledger;
+    Views views;
+  };
+
+  // Its nodes are called `name` plus a letter, and are not yet started.
+  Substation(Run& run, const std::string& source, const std::string& name, const Budget& budget,
+             Crossing& crossing, const Backup& backup);
+  ~Substation();
+
+  Site& site() { return site_; }
+  const Ledger& ledger() const { return ledger_; }
+  const Views& views() const { return views_; }
+  Backup backup() const { return {site_.images(), ledger_, views_}; }
+
+  // A write, a deletion or a read through any node. Its outcome is judged when it comes.
+  void make_request();
+  // Waits until every node has saved a write and shown it. Returns the whole history.
+  std::optional<View> settle(Duration limit);
+  // What the operator does with a code from the office.
+  void resend(const std::string& code);
+
+ private:
+  class Node;
+
+  void write(Node& node, Callback<> saved);
+  void erase(Node& node);
+  void submit(Node& node, RequestId id, Effects effects, SharedBytes entry, Callback<> saved);
+  void read(Node& node, Callback<const View&> seen);
+
+  Run& run_;
+  Site site_;
+  std::vector<std::unique_ptr<Node>> nodes_;
+  Ledger ledger_;
+  Views views_;
+};
+
+}  // namespace weir::sim

@@ -1,0 +1,106 @@
+#include "sim/workload.h"
+
+#include <bit>
+
+namespace weir::sim {
+namespace {
+
+constexpr uint64_t kHotSeries = 3;
+constexpr uint64_t kHotTimes = 4;
+constexpr std::string_view kTraceKey = "request";
+constexpr std::string_view kActor = "simulator";
+
+std::string hot_key(Run& run) { return fmt::format("hot,n={}", run.below(kHotSeries)); }
+
+std::string value_text(ValueType type, uint64_t bits, const std::vector<std::string>& texts) {
+  switch (type) {
+    case ValueType::float64:
+      return fmt::format("{}", std::bit_cast<double>(bits));
+    case ValueType::integer:
+      return fmt::format("{}i", static_cast<int64_t>(bits));
+    case ValueType::unsigned_integer:
+      return fmt::format("{}u", bits);
+    case ValueType::boolean:
+      return bits != 0 ? "true" : "false";
+    case ValueType::string:
+      return fmt::format("\"{}\"", texts.at(bits));
+  }
+  return {};
+}
+
+std::string random_value(Run& run, RequestId id) {
+  switch (run.below(8)) {
+    case 0:
+      return fmt::format("-{}i", id);
+    case 1:
+      return fmt::format("{}u", run.random());
+    case 2:
+      return run.chance(0.5) ? "true" : "false";
+    case 3:
+      return fmt::format("\"text {}\"", id);
+    case 4:
+      return fmt::format("{}", static_cast<double>(run.random()) / 3e15);
+    default:
+      return fmt::format("{}.25", id);
+  }
+}
+
+}  // namespace
+
+Effects random_write(Run& run, RequestId id) {
+  Effects effects;
+  for (uint64_t count = 1 + run.below(3); count > 0; --count) {
+    const std::string key = run.chance(0.1) ? fmt::format("new,n={}", id) : hot_key(run);
+    const Cell cell{key, run.below(kHotTimes)};
+    effects[cell] = random_value(run, id);
+  }
+  return effects;
+}
+
+std::string lines_of(RequestId id, const Effects& effects) {
+  std::string lines = fmt::format("{} v=true {}\n", kTraceKey, id);
+  for (const auto& [cell, value] : effects) {
+    lines += fmt::format("{} v={} {}\n", cell.first, value.value(), cell.second);
+  }
+  return lines;
+}
+
+std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& catalog) {
+  Act act{std::string(kActor), "delete", std::to_string(id)};
+  Effects effects;
+  const std::string key = hot_key(run);
+  if (const std::optional<SeriesId> series = catalog.find({"", key, "v"})) {
+    const auto from = static_cast<int64_t>(run.below(kHotTimes));
+    act.deletion = {.series = {*series}, .from_ns = from, .to_ns = from + 1};
+    effects = {{{key, from}, std::nullopt}, {{key, from + 1}, std::nullopt}};
+  }
+  return {act, effects};
+}
+
+Result<View> view_of(const Snapshot& snapshot) {
+  View view{.position = snapshot.position()};
+  const std::unique_ptr<Scan> scan = snapshot.scan(snapshot.everything());
+  for (Rows rows;;) {
+    WEIR_ASSIGN(const bool more, scan->next(rows));
+    if (!more) break;
+    for (size_t i = 0; i < rows.size(); ++i) {
+      const std::string key(snapshot.catalog().name(rows.series[i]).key);
+      const bool fresh = key == kTraceKey
+                             ? view.requests.insert(rows.time_ns[i]).second
+                             : view.cells
+                                   .emplace(Cell{key, rows.time_ns[i]},
+                                            value_text(rows.type[i], rows.bits[i], rows.texts))
+                                   .second;
+      if (!fresh) return violation("P5: {} at time {} is shown twice", key, rows.time_ns[i]);
+    }
+  }
+  for (const AuditEvent& event : snapshot.audit()) {
+    if (event.action != "delete" || view.requests.insert(std::stoull(event.detail)).second)
+      continue;
+    if (!snapshot.breaks().empty()) continue;  // a restored plant's history begins again
+    return violation("P5: deletion {} is shown twice", event.detail);
+  }
+  return view;
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,22 @@
+// What the simulated clients ask of a plant, and how a snapshot is read back as a View.
+#pragma once
+
+#include "plant/entry.h"
+#include "sim/ledger.h"
+#include "sim/run.h"
+#include "store/snapshot.h"
+
+namespace weir::sim {
+
+// Rewrites a few hot cells with values of every type, and now and then names a new series.
+Effects random_write(Run& run, RequestId id);
+// The line protocol of `effects`, with the request's trace.
+std::string lines_of(RequestId id, const Effects& effects);
+
+// Deletes a stretch of one hot series, if `catalog` has it. The audit event is its trace.
+std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& catalog);
+
+// `corrupt` if the snapshot's files are damaged; a violation if it shows a cell twice.
+Result<View> view_of(const Snapshot& snapshot);
+
+}  // namespace weir::sim
