@@ -11,6 +11,7 @@ constexpr Duration kLagPromised = 10s;
 // A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
 // scans, and a pause of 3 s at either end.
 constexpr Duration kLagSlack = 9s;
+constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
 
 Budget budget_for(Chain::Fate fate) {
@@ -170,6 +171,7 @@ void Chain::require_resolution_of_fork(const View& whole) {
     if (!run_.await(alarmed, kHealLimit)) return fail("two plants send, and no alarm says so");
     plants_.front()->site().shut_down();
   }
+  run_.run_for(kOperatorPatience);
   break_allowed_ = true;
   std::set<RequestId> wanted = whole.requests;
   if (!shown_.empty()) wanted.merge(std::set(shown_.rbegin()->second.requests));
@@ -200,16 +202,21 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
   return false;
 }
 
+// As the runbook says.
 void Chain::answer_alarms(const office::ChainView& chain) {
+  for (const office::ReplicaView& replica : chain.replicas) {
+    if (replica.state != office::ReplicaState::diverged || !break_allowed_) continue;
+    office_.remove_copy(replica.node, source_);
+  }
   const office::ChainState state = chain.report.state;
   if (state != office::ChainState::halted && state != office::ChainState::forked) return;
   if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
   if (state == office::ChainState::forked && break_allowed_) {
-    // Following the rival is refused if the office is on its history already.
-    const char* verb = chain.report.successor && !chain.report.successor->contested
-                           ? "new-lineage"
-                           : "dismiss-fork";
-    office_.command({verb, {{"source", source_}, {"reason", "the plant was restored"}}});
+    // One plant is left. If the office still hears its own history, it is on that plant's already.
+    const bool keep = chain.report.successor && chain.report.successor->contested;
+    office_.command({keep ? "dismiss-fork" : "new-lineage",
+                     {{"source", source_}, {"reason", "the plant was restored"}}});
+    run_.run_for(kOperatorPatience);
   }
   if (fate_ == Fate::within_budget) return;
   for (const office::ChainAlarm& alarm : chain.report.alarms) {

@@ -134,6 +134,16 @@ void Headquarters::command(office::OfficeCommand command) {
   });
 }
 
+void Headquarters::remove_copy(const NodeName& name, const std::string& source) {
+  Node& node = **std::ranges::find(nodes_, name, &Node::name);
+  run_.note("{}: the operator removes its copy of {}", name, source);
+  run_.mark("diverged copy removed");
+  site_.crash(node, false);
+  WEIR_CHECK(node.machine.disk.remove("/data/chains/" + source).ok());
+  site_.start_all();
+  run_.run_for(1s);  // for its old reports to give way
+}
+
 void Headquarters::drain_or_restore_a_node() {
   const Node* asked = any_running();
   if (asked == nullptr) return;

@@ -25,6 +25,8 @@ class Headquarters {
                Callback<const Server&, const PinnedSource&> done);
   // Through any node that runs.
   void command(office::OfficeCommand command);
+  // Stops the node, removes its copy of `source`, and starts it again.
+  void remove_copy(const NodeName& node, const std::string& source);
   void drain_or_restore_a_node();
   // As any node that runs shows it.
   std::optional<office::ChainView> chain(const std::string& source);
