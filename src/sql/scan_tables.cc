@@ -81,15 +81,15 @@ Result<std::vector<int64_t>> edges_of(const Call& call, interval_t step) {
 }
 
 // What mark() gives: SOURCE:POSITION:COMPLETE_THROUGH_NS for each source, with commas between.
-Result<std::map<std::string, Standing>> parse_mark(const std::string& text) {
-  std::map<std::string, Standing> mark;
+Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
+  std::map<std::string, Delivered> mark;
   for (const absl::string_view entry : absl::StrSplit(text, ',')) {
     const std::vector<std::string> parts = absl::StrSplit(entry, ':');
-    Standing& standing = mark[parts[0]];
+    Delivered& delivered = mark[parts[0]];
     if (parts.size() < 2 || parts.size() > 3 ||
-        !absl::SimpleAtoi(parts[1], &standing.as_of.emplace().value) ||
+        !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
         (parts.size() == 3 &&
-         !absl::SimpleAtoi(parts[2], &standing.complete_through_ns.emplace()))) {
+         !absl::SimpleAtoi(parts[2], &delivered.complete_through_ns.emplace()))) {
       return invalid("as_of takes a text that mark() gave");
     }
   }
@@ -110,8 +110,8 @@ Status read_samples(const Call& call, ScanUse& use) {
 }
 
 Status read_latest(const Call&, ScanUse& use) {
-  use.fit = [](const Standing& standing, ScanKind& kind, Selection& selection) {
-    const int64_t now_ns = standing.complete_through_ns.value_or(0);
+  use.fit = [](const Delivered& delivered, ScanKind& kind, Selection& selection) {
+    const int64_t now_ns = delivered.complete_through_ns.value_or(0);
     kind = NewestScan{.instant_ns = now_ns};
     selection.to_ns = add_saturating(now_ns, kClockLead.count());
     return ok();
@@ -121,9 +121,9 @@ Status read_latest(const Call&, ScanUse& use) {
 
 Status values_at(const Call& call, ScanUse& use) {
   WEIR_ASSIGN(const int64_t instant_ns, nanoseconds_of(call.input.inputs[0]));
-  use.fit = [=](const Standing& standing, ScanKind& kind, Selection& selection) {
+  use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
     kind = NewestScan{.instant_ns = instant_ns,
-                      .delivered = standing.complete_through_ns >= instant_ns};
+                      .delivered = delivered.complete_through_ns >= instant_ns};
     selection.to_ns = instant_ns;
     return ok();
   };
@@ -135,8 +135,8 @@ Status trend(const Call& call, ScanUse& use) {
   WEIR_ASSIGN(scan.edges_ns, edges_of(call, call.input.inputs[2].GetValue<interval_t>()));
   WEIR_ASSIGN(scan.quality, quality_of(call));
   use.kind = std::move(scan);
-  use.fit = [](const Standing& standing, ScanKind& kind, Selection&) {
-    std::get<TrendScan>(kind).horizon_ns = standing.complete_through_ns.value_or(INT64_MIN);
+  use.fit = [](const Delivered& delivered, ScanKind& kind, Selection&) {
+    std::get<TrendScan>(kind).horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
     return ok();
   };
   return ok();
@@ -158,10 +158,10 @@ Status energy(const Call& call, ScanUse& use) {
   if (scan.scale == 0) return invalid("scale must be at least 1");
   const int64_t needed_ns = add_saturating(scan.edges_ns.back(), scan.tolerance_ns);
   use.kind = std::move(scan);
-  use.fit = [=](const Standing& standing, ScanKind&, Selection&) {
-    if (standing.complete_through_ns >= needed_ns) return ok();
+  use.fit = [=](const Delivered& delivered, ScanKind&, Selection&) {
+    if (delivered.complete_through_ns >= needed_ns) return ok();
     return refused("this period needs readings through {}, and the source has delivered {}",
-                   format_wall(needed_ns), describe_delivery(standing.complete_through_ns));
+                   format_wall(needed_ns), describe_delivery(delivered.complete_through_ns));
   };
   return ok();
 }

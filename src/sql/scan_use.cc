@@ -48,16 +48,16 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 SourceView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Standing standing = use.mark ? use.mark->at(view.snapshot->source())
-                                     : Standing{{}, facts.status.complete_through_ns};
-  if (standing.as_of > facts.position) {
-    return refused("the mark is at position {}, and the chain only at {}", *standing.as_of,
+  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
+                                     : Delivered{{}, facts.status.complete_through_ns};
+  if (delivered.as_of > facts.position) {
+    return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
   }
-  ScanRequest request{.as_of = standing.as_of,
+  ScanRequest request{.as_of = delivered.as_of,
                       .selection = filters.select(context, *view.names, facts.series_count),
                       .kind = use.kind.value_or(SampleScan{})};
-  if (use.fit) WEIR_TRY(use.fit(standing, request.kind, request.selection));
+  if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
   return request;
 }
 

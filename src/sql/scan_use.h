@@ -30,14 +30,14 @@ struct ScanColumn {
 duckdb::LogicalType type_of(const ScanColumn& column);
 
 // Where one source stood, now or when a mark was taken.
-struct Standing {
+struct Delivered {
   std::optional<Position> as_of;
   std::optional<int64_t> complete_through_ns;
 };
 
 struct ScanUse final : TableUse {
   // Adjusts the scan to what a source has delivered, or refuses it.
-  using Fit = std::function<Status(const Standing&, ScanKind&, Selection&)>;
+  using Fit = std::function<Status(const Delivered&, ScanKind&, Selection&)>;
 
   // `timed` if conditions on time and time_ns may narrow the scan.
   explicit ScanUse(bool timed);
@@ -51,7 +51,7 @@ struct ScanUse final : TableUse {
   std::vector<ScanColumn> columns;
   std::optional<ScanKind> kind;  // absent for the series themselves
   Fit fit;
-  std::optional<std::map<std::string, Standing>> mark;
+  std::optional<std::map<std::string, Delivered>> mark;
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
 };
