@@ -112,6 +112,9 @@ def print_lag(results: list[ProbeResult]) -> None:
         f"({sum(len(r.lags_s) for r in results)} marks, {sum(r.reads for r in results)} queries, "
         f"{sum(r.failed_reads for r in results)} failed)"
     )
+    began = min(result.acknowledged_at[0] for result in results)
+    slowest = (max(zip(r.lags_s, r.acknowledged_at)) for r in results)
+    print("each chain's slowest:", ", ".join(f"{s:.2f} s at {t - began:.0f}" for s, t in slowest))
 
 
 def print_writes(loads: list[Load], samples: int, seconds: float) -> None:

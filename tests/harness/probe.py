@@ -18,6 +18,7 @@ PATIENCE_AFTER_STOP_S = 60
 @dataclass
 class ProbeResult:
     lags_s: list[float] = field(default_factory=list)
+    acknowledged_at: list[float] = field(default_factory=list)  # on time.monotonic()
     never_seen: int = 0
     reads: int = 0
     failed_reads: int = 0
@@ -72,6 +73,7 @@ class _Prober:
         for mark, acknowledged in self.marks[seen:]:
             if mark in shown:
                 result.lags_s.append(max(now - acknowledged, 0))
+                result.acknowledged_at.append(acknowledged)
                 continue
             if max(shown, default=0) > mark:
                 result.backward.append(f"mark {mark} is skipped at position {position}")
