@@ -52,6 +52,7 @@ std::vector<Need> Pull::needs() const {
 }
 
 void Pull::ask_next() {
+  if (goal_.through && keeper().era().sealed().position() >= *goal_.through) return finish(ok());
   while (era_ + 1 < history_.keepers().size() && needs().empty()) {
     ++era_;
     passed_ = {};

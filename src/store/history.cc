@@ -5,18 +5,6 @@
 namespace weir {
 namespace {
 
-Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
-  const std::string path = folder + "/" + kBreaksFileName;
-  const Result<std::string> bytes = read_file(fs, path);
-  if (absl::IsNotFound(bytes.status())) return std::vector<LineageBreak>();
-  WEIR_TRY(bytes.status());
-  Result<std::vector<LineageBreak>> breaks = decode_breaks(*bytes);
-  if (breaks.ok()) return breaks;
-  if (!absl::IsDataLoss(breaks.status())) return at(path, breaks.status());
-  log::warning("{} is damaged, and must come from a peer", path);
-  return std::vector<LineageBreak>();
-}
-
 std::shared_ptr<Shelf> shelf_of(FileSystem& fs, const StoreOptions& options,
                                 const std::vector<LineageBreak>& breaks, size_t era) {
   const LineageBreak* facts = era == 0 ? nullptr : &breaks[era - 1];
@@ -36,7 +24,7 @@ Result<OpenedEra> open_era(FileSystem& fs, const StoreOptions& options,
                            const std::vector<LineageBreak>& breaks, size_t era) {
   OpenedEra opened{.shelf = shelf_of(fs, options, breaks, era)};
   if (options.journal) {
-    opened.journal = std::make_shared<Journal>(fs, opened.shelf->folder() + "/journal");
+    opened.journal = std::make_shared<Journal>(fs, opened.shelf->journal_folder());
   }
   const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
   WEIR_ASSIGN(opened.recovered, opened.shelf->recover(opened.journal.get(), partial));
@@ -44,6 +32,18 @@ Result<OpenedEra> open_era(FileSystem& fs, const StoreOptions& options,
 }
 
 }  // namespace
+
+Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
+  const std::string path = folder + "/" + kBreaksFileName;
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return std::vector<LineageBreak>();
+  WEIR_TRY(bytes.status());
+  Result<std::vector<LineageBreak>> breaks = decode_breaks(*bytes);
+  if (breaks.ok()) return breaks;
+  if (!absl::IsDataLoss(breaks.status())) return at(path, breaks.status());
+  log::warning("{} is damaged, and must come from a peer", path);
+  return std::vector<LineageBreak>();
+}
 
 std::string era_folder_name(size_t era, const LineageBreak* facts) {
   if (!facts) return "era-0";

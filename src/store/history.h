@@ -58,5 +58,7 @@ class History {
 // Within a store's folder. `facts` is the break before the era, or null for the first.
 std::string era_folder_name(size_t era, const LineageBreak* facts);
 inline constexpr const char* kBreaksFileName = "breaks";
+// None if the file is missing or damaged.
+Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder);
 
 }  // namespace weir

@@ -25,14 +25,24 @@ Result<Recovered> Shelf::recover(Journal* journal, bool partial) {
   Recovered recovered;
   IdMap names_seen;
   IdMap* known = partial ? &names_seen : nullptr;
-  WEIR_ASSIGN(recovered.ledger, read_ledger());
+  Result<Ledger> ledger = read_ledger();
+  const bool ledger_lost = absl::IsDataLoss(ledger.status());
+  if (ledger.ok()) {
+    recovered.ledger = *std::move(ledger);
+  } else if (ledger_lost) {
+    log::warning("{}{} is damaged, and must come from a peer", folder_, kLedgerName);
+  } else if (!absl::IsNotFound(ledger.status())) {
+    return at(folder_ + kLedgerName, ledger.status());
+  }
   if (recovered.ledger) note_names(recovered.ledger->names, known);
   WEIR_TRY(recover_files(recovered, known));
   if (!journal) return recovered;
 
   const Position floor = recovered.ledger ? recovered.ledger->floor.position() : Position{};
   WEIR_ASSIGN(const std::vector<SpanPtr> live, journal->recover(floor));
-  for (const SpanPtr& span : live) {
+  // The journal may still hold what has expired, and only the ledger says how much. Without its
+  // first span the rest are merely held.
+  for (const SpanPtr& span : std::span(live).subspan(ledger_lost && !live.empty() ? 1 : 0)) {
     WEIR_ASSIGN(recovered.spans.emplace_back(), read_arrival({.span = span}, known));
   }
   return recovered;
@@ -56,15 +66,9 @@ Result<std::vector<SpanFileName>> Shelf::list_spans() {
   return names;
 }
 
-Result<std::optional<Ledger>> Shelf::read_ledger() {
-  const Result<std::string> bytes = read_file(fs_, folder_ + kLedgerName);
-  if (absl::IsNotFound(bytes.status())) return std::nullopt;
-  WEIR_TRY(bytes.status());
-  Result<Ledger> ledger = decode_ledger(*bytes);
-  if (ledger.ok()) return *std::move(ledger);
-  if (!absl::IsDataLoss(ledger.status())) return at(folder_ + kLedgerName, ledger.status());
-  log::warning("{}{} is damaged, and must come from a peer", folder_, kLedgerName);
-  return std::nullopt;
+Result<Ledger> Shelf::read_ledger() {
+  WEIR_ASSIGN(const std::string bytes, read_file(fs_, folder_ + kLedgerName));
+  return decode_ledger(bytes);
 }
 
 Status Shelf::recover_files(Recovered& recovered, IdMap* known) {

@@ -48,14 +48,14 @@ class Shelf {
   Status reserve(uint64_t bytes);
 
   FileSystem& fs() const { return fs_; }
-  const std::string& folder() const { return folder_; }
+  std::string journal_folder() const { return folder_ + "/journal"; }
 
   // Set when the store is gone: work in progress stops, and publishes nothing.
   std::atomic<bool> abandoned = false;
 
  private:
   Result<std::vector<SpanFileName>> list_spans();
-  Result<std::optional<Ledger>> read_ledger();
+  Result<Ledger> read_ledger();
   Result<Stored> open_span(const SpanFileName& name);
   Status recover_files(Recovered& recovered, IdMap* known);
 

@@ -1,0 +1,109 @@
+#include "store/backup.h"
+
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+class BackupTest : public testing::Test {
+ protected:
+  Result<BackupReport> back_up() { return Backup(*node.store).write(node.machine.disk, "backup"); }
+
+  BackupReport restore() {
+    node.stop();
+    EXPECT_EQ(node.machine.disk.remove("data"), ok());
+    BackupReport report = must(restore_backup(node.machine.disk, "backup", "data"));
+    node.power_cycle();
+    return report;
+  }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+};
+
+TEST_F(BackupTest, ALaterBackupCopiesOnlyWhatIsNew) {
+  chain.add_seals(4);
+  node.offer(chain.sealed);
+  EXPECT_EQ(must(back_up()).files_copied, 4);
+  chain.add_seals(1);
+  chain.add({.writes = {{"c", 1}}});
+  node.offer(chain.live);
+  const BackupReport report = must(back_up());
+  EXPECT_EQ(report.files_copied, 1);
+  EXPECT_EQ(report.files_kept, 4);
+  EXPECT_EQ(must(back_up()).bytes_copied, 0);
+  restore();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(BackupTest, FollowsCompactionExpiryAndLineageBreaks) {
+  node.options.retention = 400s;
+  node.start();
+  Chain rebuilt(2);
+  chain.add_random(300);
+  rebuilt.add_random(300);
+  for (size_t i = 0; i < 600; ++i) {
+    if (i == 300) {
+      ASSERT_EQ(node.start_lineage({chain.last().position, rebuilt.lineage()}), ok());
+    }
+    node.offer(i < 300 ? chain.live[i] : rebuilt.live[i - 300]);
+    if (i % 50 != 49) continue;
+    world.scheduler.run_for(3s);
+    ASSERT_EQ(back_up().status(), ok());
+  }
+  const Table table = node.table();
+  const size_t file_count = node.span_files().size();
+  EXPECT_EQ(restore().damaged.size(), 0);
+  EXPECT_EQ(node.span_files().size(), file_count);
+  EXPECT_EQ(node.table(), table);
+}
+
+TEST_F(BackupTest, ABackupCutShortKeepsAllOfTheOneBefore) {
+  chain.add_random(40);
+  node.offer(chain.live);
+  const Position first = must(back_up()).position;
+  chain.add_random(40);
+  node.offer(chain.live);
+  world.scheduler.run_for(3s);
+  const fake::Disk::Image image = node.machine.disk.image();
+  for (uint64_t step = 0, done = 0; done == 0; ++step) {
+    node.stop();
+    node.machine.disk.restore(image);
+    node.start();
+    node.machine.disk.faults.changes_until_frozen = step;
+    done = back_up().ok();
+    node.machine.disk.faults = {};
+    node.machine.lose_power();
+    restore();
+    ASSERT_GE(node.store->position(), done ? chain.last().position : first) << step;
+    ASSERT_EQ(node.table(), chain.table_at(node.store->position()));
+  }
+}
+
+TEST_F(BackupTest, RefusesAnotherHistoryAndAFolderInUse) {
+  Node other(world, "b");
+  Chain other_chain(2);
+  other_chain.add_seals(2);
+  other.offer(other_chain.sealed);
+  chain.add_seals(3);
+  node.offer(chain.sealed);
+  ASSERT_TRUE(Backup(*other.store).write(node.machine.disk, "backup").ok());
+  EXPECT_TRUE(absl::IsFailedPrecondition(back_up().status()));
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(restore_backup(node.machine.disk, "backup", "data").status()));
+}
+
+TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {
+  chain.add_seals(3);
+  node.offer(chain.sealed);
+  must(back_up());
+  const std::string path = "backup/era-0/" + must(node.machine.disk.list("backup/era-0")).at(1);
+  node.machine.disk.flip_bit(path, 100);
+  EXPECT_EQ(restore().damaged, std::vector{path});
+  EXPECT_EQ(node.store->gaps().size(), 1);
+  EXPECT_EQ(node.store->position(), end_of(chain.sealed[0]));
+}
+
+}  // namespace
+}  // namespace weir::test_store

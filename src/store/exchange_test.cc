@@ -1,0 +1,163 @@
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+class ExchangeTest : public testing::Test {
+ protected:
+  void damage_a_block(Node& node, size_t file) {
+    const SpanPtr span = node.store->spans_after(Position{}).at(file);
+    SpanReader reader(span);
+    node.machine.disk.flip_bit(node.span_files().at(file), 8 * must(reader.next_block())->offset);
+  }
+
+  World world;
+  Chain chain{1};
+  Node a{world, "a"};
+  Node b{world, "b"};
+};
+
+TEST_F(ExchangeTest, TwoReplicasFillEachOthersHolesOverABadNetwork) {
+  world.network.faults = {.loss = 0.1, .duplication = 0.1, .reordering = 0.1};
+  chain.add_random(150);
+  for (size_t i = 0; i < chain.sealed.size(); ++i) (i % 3 == 0 ? a : b).offer(chain.sealed[i]);
+  for (size_t i = 0; i < chain.live.size(); ++i) (i % 2 == 0 ? a : b).offer(chain.live[i]);
+  EXPECT_TRUE(a.store->lacks(b.store->holdings()));
+  EXPECT_EQ(a.pull("b"), ok());
+  EXPECT_FALSE(a.store->lacks(b.store->holdings()));
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(a.table(), chain.table_at(chain.last().position));
+  EXPECT_EQ(b.table(), a.table());
+}
+
+TEST_F(ExchangeTest, AFileOfManyChunksReplacesTheSpansInsideIt) {
+  chain.add_seals(3);
+  Tick large{.closes_seal = true};
+  for (int i = 0; i < 5; ++i) {
+    std::string noise(1'000'000, 0);
+    std::ranges::generate(noise, std::ref(chain.random));
+    large.writes.push_back({"text", i, ValueType::string, 0, noise});
+  }
+  chain.add(large);
+  chain.add_seals(9);
+  a.offer(chain.sealed);
+  b.offer(part(chain.live, 0, 3));
+  world.scheduler.run_for(3s);
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.store->stats().file_count, 1 + 5);
+  EXPECT_TRUE(b.table() == chain.table_at(chain.last().position));
+}
+
+TEST_F(ExchangeTest, AnEmptyPlantNodeCatchesUpEvenAfterExpiry) {
+  a.options = b.options = plant_options();
+  a.options.retention = 10s;
+  a.machine.disk.restore({});
+  a.start();
+  b.start();
+  chain.add({.writes = {{"early", 1}}, .closes_seal = true});
+  chain.add_seals(12);
+  for (const SpanPtr& span : chain.live) a.store->append(span);
+  a.store->pin_after(chain.last().position);
+  world.scheduler.run_for(5s);
+  ASSERT_GT(a.store->floor().position, Position{3});
+
+  const Position through = end_of(chain.sealed[11]);
+  EXPECT_EQ(b.pull("a", through), ok());
+  b.power_cycle();
+  EXPECT_EQ(b.store->sealed().position, through);
+  EXPECT_EQ(b.store->catalog().find({"", "early", "v"}), 0);
+  EXPECT_EQ(b.store->epochs(), chain.epochs);
+  for (const SpanPtr& span : chain.live) b.store->append(span);
+  EXPECT_EQ(b.table(), a.table());
+  EXPECT_FALSE(b.pull("a", chain.last().position + 1).ok());
+}
+
+TEST_F(ExchangeTest, ASilentOrForkedPeerEndsThePull) {
+  Chain other(2);
+  chain.add_seals(1);
+  other.add_seals(3);
+  a.offer(chain.sealed);
+  b.offer(other.sealed);
+  EXPECT_TRUE(absl::IsFailedPrecondition(a.pull("b")));
+  b.stop();
+  EXPECT_TRUE(absl::IsUnavailable(a.pull("b")));
+  EXPECT_EQ(a.store->applied(), chain.last());
+}
+
+TEST_F(ExchangeTest, TheScrubFindsRotAndAPeerRepairsIt) {
+  a.options.scrub_period = 20s;
+  a.start();
+  chain.add_seals(5);
+  a.offer(chain.sealed);
+  b.offer(chain.sealed);
+  damage_a_block(a, 2);
+  world.network.isolate("b");
+  world.scheduler.run_for(25s);
+  EXPECT_TRUE(a.alarmed("span_damaged"));
+  const SnapshotPtr snapshot = a.store->snapshot();
+  EXPECT_TRUE(absl::IsDataLoss(read_table(*snapshot, snapshot->everything()).status()));
+
+  world.network.faults.cut.clear();
+  world.scheduler.run_for(10s);
+  EXPECT_FALSE(a.alarmed("span_damaged"));
+  a.power_cycle();
+  EXPECT_EQ(a.table(), b.table());
+}
+
+TEST_F(ExchangeTest, ACompactedFileIsRepairedFromItsParts) {
+  b.options.compact = false;
+  b.start();
+  chain.add_seals(12);
+  a.offer(chain.sealed);
+  b.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  ASSERT_EQ(a.span_files().size(), 1 + 4);
+  damage_a_block(a, 0);
+  EXPECT_FALSE(read_table(*a.store->snapshot(), {{0, 1}}).ok());
+  world.scheduler.run_for(10s);
+  EXPECT_EQ(a.table(), b.table());
+  a.power_cycle();
+  EXPECT_EQ(a.table(), b.table());
+}
+
+TEST_F(ExchangeTest, DamageIsNotCopiedAndItsOwnerLearnsOfIt) {
+  chain.add_seals(3);
+  a.offer(chain.sealed);
+  damage_a_block(a, 1);
+  EXPECT_TRUE(absl::IsDataLoss(b.pull("a")));
+  EXPECT_EQ(b.store->position(), end_of(chain.sealed[0]));
+  world.scheduler.run_for(2s);
+  EXPECT_TRUE(a.alarmed("span_damaged"));
+}
+
+TEST_F(ExchangeTest, AnyFlippedBitIsRepairedAfterARestartAndNeverRead) {
+  a.options.retention = b.options.retention = 12s;
+  a.options.scrub_period = 1s;
+  b.start();
+  chain.add_seals(9);
+  chain.add({.writes = {{"c", 1}}});
+  b.offer(chain.live);
+  world.scheduler.run_for(5s);
+  b.stop();
+  fake::Disk::Image image = b.machine.disk.image();
+  image.erase("data/era-0/reserve");
+  b.start();
+  for (const auto& [path, bytes] : image) {
+    for (size_t at = 0; at < bytes.size() && !HasFailure(); at += 1 + bytes.size() / 23) {
+      SCOPED_TRACE(fmt::format("{} at {}", path, at));
+      a.stop();
+      a.machine.disk.restore(image);
+      a.machine.disk.flip_bit(path, 8 * at);
+      a.start();
+      EXPECT_EQ(a.pull("b"), ok());
+      const Result<Table> early = read_table(*a.store->snapshot(), {{0, 1, 2}});
+      EXPECT_TRUE(!early.ok() || *early == b.table());
+      world.scheduler.run_for(6s);
+      EXPECT_EQ(a.table(), b.table());
+      EXPECT_EQ(a.store->alarms(), std::vector<Alarm>());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir::test_store

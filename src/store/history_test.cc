@@ -1,0 +1,117 @@
+// Lineage breaks.
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+class LineageTest : public testing::Test {
+ protected:
+  World world;
+  Chain old{1};
+  Node a{world, "a"};
+  Node b{world, "b"};
+};
+
+TEST_F(LineageTest, ARebuiltPlantIsReadTogetherWithTheOldOne) {
+  old.add_random(60);
+  a.offer(old.live);
+  const Position before = a.store->position();
+  Chain rebuilt(2);
+  const LineageBreak facts{before, rebuilt.lineage(), {}, kStartNs, "admin", "new hardware"};
+  ASSERT_EQ(a.start_lineage(facts), ok());
+  EXPECT_EQ(a.store->position(), before + 1);
+
+  rebuilt.add_random(80);
+  a.offer(rebuilt.live);
+  EXPECT_EQ(a.offer(old.live.back()), Verdict::fork);
+  Table expected = old.table_at(before);
+  rebuilt.play({{}, rebuilt.last().position}, expected, before.value + 1);
+  world.scheduler.run_for(5s);
+  a.power_cycle();
+  const SnapshotPtr snapshot = a.store->snapshot();
+  EXPECT_EQ(snapshot->position(), rebuilt.last().position + before.value + 1);
+  EXPECT_EQ(table_of(snapshot), expected);
+  EXPECT_EQ(snapshot->breaks().at(0).facts, facts);
+  EXPECT_EQ(table_of(must(snapshot->as_of(before + 1))), old.table_at(before));
+  const Rows newest = must(snapshot->newest(snapshot->everything()));
+  for (size_t row = 0; row < newest.size(); ++row) {
+    const Write write = write_at(*snapshot, newest, row);
+    EXPECT_EQ(write, std::prev(expected.upper_bound({write.key, INT64_MAX}))->second);
+  }
+
+  EXPECT_TRUE(b.store->lacks(a.store->holdings()));
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.store->position(), a.store->position());
+  EXPECT_EQ(b.table(), expected);
+}
+
+TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
+  old.add_seals(2);
+  old.add({.writes = {{"in_gap", 1}}, .closes_seal = true});
+  old.add_seals(2);
+  a.offer(part(old.live, 0, 3));
+  a.offer(part(old.sealed, 3, 5));
+  const Position before = a.store->position();
+  const Position after = *a.store->first_held_seal();
+  ASSERT_EQ(a.start_lineage({before, old.lineage(), after}), ok());
+  EXPECT_EQ(a.store->position(), old.last().position);
+  EXPECT_FALSE(a.store->contradicts(old.lineage(), old.epochs, old.last()));
+  EXPECT_EQ(a.offer(old.sealed[2]), Verdict::discard);
+
+  EXPECT_EQ(a.offer(old.add({.writes = {{"a", 5}, {"fresh", 5}}})), Verdict::apply);
+  EXPECT_EQ(a.offer(old.add({.writes = {{"in_gap", 2}}, .closes_seal = true})), Verdict::hold);
+  EXPECT_EQ(a.offer(old.sealed.back()), Verdict::apply);
+  a.power_cycle();
+  EXPECT_EQ(a.offer(old.add({.writes = {{"in_gap", 3}}})), Verdict::apply);
+  Table expected = old.table_at(before);
+  old.play({after, old.last().position}, expected);
+  EXPECT_EQ(a.table(), expected);
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.table(), expected);
+}
+
+TEST_F(LineageTest, AReplicaShowsNothingNewUntilItHasAllOfTheOld) {
+  old.add_seals(3);
+  Chain rebuilt(2);
+  rebuilt.add_seals(1);
+  a.offer(old.live);
+  b.offer(old.live[0]);
+  const LineageBreak facts{old.last().position, rebuilt.lineage()};
+  ASSERT_EQ(b.start_lineage(facts), ok());
+  b.offer(rebuilt.live);
+  EXPECT_EQ(b.table(), old.table_at(Position{3}));
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.store->position(), b.store->shown(rebuilt.last().position));
+}
+
+TEST_F(LineageTest, AReplicaThatWasAheadHidesWhatTheBreakLeftOut) {
+  old.add_seals(3);
+  a.offer(part(old.live, 0, 3));
+  b.offer(old.sealed);
+  ASSERT_EQ(a.start_lineage({a.store->position(), 5}), ok());
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.table(), a.table());
+}
+
+TEST(Lineage, APowerCutAtAnyStepOfABreakLosesNoHeldSpan) {
+  Chain chain(1);
+  chain.add_seals(5);
+  const LineageBreak facts{end_of(chain.live[2]), chain.lineage(), end_of(chain.sealed[2])};
+  for (uint64_t step = 0; step < 25; ++step) {
+    World world(step);
+    Node node(world, "a");
+    node.offer(part(chain.live, 0, 3));
+    node.offer(part(chain.sealed, 3, 5));
+    node.machine.disk.faults.changes_until_frozen = step;
+    const bool done = node.start_lineage(facts).ok();
+    node.machine.disk.faults = {};
+    node.power_cycle();
+    EXPECT_TRUE(!done || node.store->breaks().size() == 1);
+    EXPECT_EQ(world.wait<Status>([&](auto end) { node.store->start_lineage(0, facts, end); }),
+              ok());
+    EXPECT_EQ(node.store->position(), chain.last().position) << step;
+  }
+}
+
+}  // namespace
+}  // namespace weir::test_store

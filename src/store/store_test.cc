@@ -1,0 +1,173 @@
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+class StoreTest : public testing::Test {
+ protected:
+  StoreTest() { chain.add_seals(6); }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+};
+
+TEST_F(StoreTest, HoldsSpansBeyondAGapAndShowsNoneOfThem) {
+  EXPECT_EQ(node.offer(chain.live[0]), Verdict::apply);
+  EXPECT_EQ(node.offer(chain.live[2]), Verdict::hold);
+  EXPECT_EQ(node.offer(chain.sealed[3]), Verdict::hold);
+  const auto last = [&](size_t tick) { return chain.live[tick]->header().last; };
+  EXPECT_EQ(node.store->gaps(chain.last()),
+            (std::vector<Gap>{{last(0), last(1)}, {last(2), last(5)}, {last(7), last(11)}}));
+  EXPECT_EQ(node.table(), chain.table_at(end_of(chain.live[0])));
+
+  EXPECT_EQ(node.offer(chain.live[1]), Verdict::apply);
+  EXPECT_EQ(node.store->applied(), last(2));
+  node.offer(part(chain.sealed, 1, 3));
+  EXPECT_EQ(node.store->applied(), last(7));
+  EXPECT_EQ(node.table(), chain.table_at(last(7).position));
+}
+
+TEST_F(StoreTest, RepeatsAreNotWantedAndChangeNothing) {
+  node.offer(chain.live);
+  for (const auto& spans : {chain.live, chain.sealed}) {
+    for (const SpanPtr& span : spans) {
+      EXPECT_FALSE(node.store->wants(range_of(span), span->header().kind));
+      EXPECT_EQ(node.offer(span), Verdict::discard);
+    }
+  }
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(StoreTest, HeldFilesSurviveAPowerCut) {
+  node.offer(part(chain.sealed, 1, 6));
+  node.power_cycle();
+  EXPECT_EQ(node.store->first_held_seal(), end_of(chain.sealed[0]));
+  EXPECT_EQ(node.offer(chain.sealed[0]), Verdict::apply);
+  EXPECT_EQ(node.store->applied(), chain.last());
+}
+
+TEST_F(StoreTest, ItsOwnSealsMatchThePlantsAndEmptyTheJournal) {
+  node.offer(chain.live);
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(node.store->sealed(), chain.last());
+  EXPECT_EQ(node.store->stats().live_bytes, 0);
+  for (const SpanPtr& span : chain.sealed) {
+    EXPECT_EQ(node.store->check_seal(range_of(span), span->header().row_checksum), true);
+  }
+  EXPECT_EQ(node.store->alarms(), std::vector<Alarm>());
+}
+
+TEST_F(StoreTest, ASealThatDiffersAlarmsAndIsWantedAgain) {
+  node.offer(chain.live);
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(node.store->check_seal(range_of(chain.sealed[2]), 1), false);
+  EXPECT_TRUE(node.alarmed("seal_mismatch"));
+  EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::apply);
+  EXPECT_EQ(node.store->stats().damaged_spans, 0);
+}
+
+TEST_F(StoreTest, ARebuiltPlantIsAFork) {
+  node.offer(part(chain.live, 0, 3));
+  Chain rebuilt(2);
+  rebuilt.add_seals(6);
+  for (const size_t tick : {0, 3, 9}) EXPECT_EQ(node.offer(rebuilt.live[tick]), Verdict::fork);
+  EXPECT_TRUE(node.store->contradicts(rebuilt.lineage(), rebuilt.epochs, rebuilt.last()));
+}
+
+TEST_F(StoreTest, ARestoredPlantIsAForkEvenWhereItLooksLikeARepeat) {
+  Chain restored = chain;
+  restored.random.seed(99);
+  restored.add({.opens_epoch = true});
+  chain.add_random(1);
+  chain.add({});
+  chain.add({});
+  node.offer(chain.live);
+
+  EXPECT_TRUE(node.store->contradicts(chain.lineage(), restored.epochs, restored.last()));
+  EXPECT_FALSE(node.store->contradicts(chain.lineage(), chain.epochs, chain.last()));
+  EXPECT_EQ(node.offer(restored.live.back()), Verdict::fork);
+  restored.add({});
+  restored.add({});
+  EXPECT_EQ(node.offer(restored.add({.closes_seal = true})), Verdict::fork);
+  EXPECT_EQ(node.offer(restored.sealed.back()), Verdict::fork);
+  node.power_cycle();
+  EXPECT_EQ(node.store->applied(), chain.last());
+}
+
+TEST_F(StoreTest, AnOldManifestAndAnUnseenEpochContradictNothing) {
+  const std::vector<Epoch> old_epochs = chain.epochs;
+  const Boundary old_last = chain.last();
+  chain.add({.opens_epoch = true});
+  node.offer(chain.live);
+  chain.add({.opens_epoch = true});
+  EXPECT_FALSE(node.store->contradicts(chain.lineage(), old_epochs, old_last));
+  EXPECT_FALSE(node.store->contradicts(chain.lineage(), chain.epochs, chain.last()));
+}
+
+TEST_F(StoreTest, NoDamagedOrMisdeliveredSpanGetsIn) {
+  const std::string whole = **chain.sealed[0]->bytes();
+  for (size_t at = 0; at < whole.size(); ++at) {
+    std::string bytes = whole;
+    bytes[at] ^= 4;
+    for (const std::string& bad : {bytes, whole.substr(0, at)}) {
+      EXPECT_FALSE(
+          world.wait<Result<Verdict>>([&](auto done) { node.store->offer(share(bad), done); })
+              .ok());
+    }
+  }
+  EXPECT_EQ(node.store->position(), Position{});
+  node.options.source = "s02";
+  node.start();
+  EXPECT_TRUE(absl::IsInvalidArgument(node.try_offer(chain.live[0]).status()));
+}
+
+TEST_F(StoreTest, TheFurthestHeldSpanGivesWay) {
+  node.options.held_bytes_max = chain.sealed[3]->size_bytes() * 5 / 2;
+  node.start();
+  EXPECT_EQ(node.offer(chain.sealed[3]), Verdict::hold);
+  EXPECT_EQ(node.offer(chain.sealed[4]), Verdict::hold);
+  EXPECT_EQ(node.offer(chain.sealed[5]), Verdict::discard);
+  EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::hold);
+  EXPECT_EQ(node.store->holdings().held,
+            (std::vector<Range>{{end_of(chain.sealed[1]), end_of(chain.sealed[3])}}));
+  node.offer(part(chain.sealed, 0, 2));
+  EXPECT_EQ(node.store->position(), end_of(chain.sealed[3]));
+}
+
+TEST_F(StoreTest, AGapsFillerLandsOnADiskFullOfHeldSpans) {
+  node.offer(part(chain.sealed, 1, 6));
+  node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes();
+  EXPECT_TRUE(absl::IsResourceExhausted(node.try_offer(chain.sealed[0]).status()));
+  EXPECT_TRUE(node.alarmed("store_write_failed"));
+  world.scheduler.run_for(2s);
+  EXPECT_EQ(node.offer(chain.sealed[0]), Verdict::apply);
+  EXPECT_GE(node.store->position(), end_of(chain.sealed[3]));
+}
+
+TEST_F(StoreTest, APlantKeepsItsSealsAndReplaysTheRest) {
+  Node plant(world, "b", plant_options());
+  chain.add_random(1);
+  chain.add({});
+  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
+  world.scheduler.run_for(2s);
+  plant.power_cycle();
+  EXPECT_EQ(plant.store->applied(), chain.sealed.back()->header().last);
+  EXPECT_EQ(plant.store->epochs().front(), chain.epochs.front());
+  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(StoreTest, MayBeDestroyedWithWorkInFlight) {
+  for (const SpanPtr& span : chain.live) node.store->offer(*span->bytes(), [](auto) {});
+  world.scheduler.run_for(8ms);
+  node.exchange->detach("s01");
+  node.store.reset();
+  world.scheduler.run_for(5s);
+  node.start();
+  EXPECT_EQ(node.table(), chain.table_at(node.store->position()));
+}
+
+}  // namespace
+}  // namespace weir::test_store

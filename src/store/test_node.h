@@ -1,0 +1,106 @@
+// For this module's tests: stores on simulated machines.
+#pragma once
+
+#include "fake/machine.h"
+#include "store/exchange.h"
+#include "store/test_chain.h"
+
+namespace weir::test_store {
+
+inline StoreOptions plant_options() { return {.source = "s01", .folder = "data"}; }
+inline StoreOptions office_options() {
+  return {.source = "s01", .folder = "data", .journal = true, .compact = true};
+}
+
+struct World {
+  explicit World(uint64_t seed = 1) : scheduler(seed) {}
+
+  // The outcome that `start` passes to its callback, within a minute.
+  template <class Outcome, class Start>
+  Outcome wait(Start start) {
+    const auto outcome = std::make_shared<std::optional<Outcome>>();
+    start([outcome](Outcome value) { *outcome = std::move(value); });
+    if (!scheduler.run_until([&] { return outcome->has_value(); }, 1min)) return io_error("no end");
+    return **outcome;
+  }
+
+  fake::Scheduler scheduler;
+  fake::Network network{scheduler};
+};
+
+class Node {
+ public:
+  Node(World& world, const NodeName& name, StoreOptions store_options = office_options())
+      : machine(world.network, name), options(std::move(store_options)), world_(world) {
+    start();
+  }
+
+  Status try_start() {
+    stop();
+    WEIR_ASSIGN(store, Store::open(machine.environment(), options));
+    store->start();
+    exchange = std::make_unique<SpanExchange>(machine.environment());
+    exchange->attach(*store, {"a", "b"});
+    return ok();
+  }
+  void start() { ASSERT_EQ(try_start(), ok()); }
+
+  void stop() {
+    machine.kill();
+    exchange.reset();
+    store.reset();
+  }
+
+  void power_cycle() {
+    machine.lose_power();
+    start();
+  }
+
+  Result<Verdict> try_offer(const SpanPtr& span) {
+    return world_.wait<Result<Verdict>>([&](auto done) { store->offer(*span->bytes(), done); });
+  }
+  Verdict offer(const SpanPtr& span) { return must(try_offer(span)); }
+  void offer(std::span<const SpanPtr> spans) {
+    for (const SpanPtr& span : spans) offer(span);
+  }
+
+  Status pull(const NodeName& peer, std::optional<Position> through = {}) {
+    return world_.wait<Status>([&](auto done) { exchange->pull("s01", peer, through, done); });
+  }
+
+  Status start_lineage(const LineageBreak& facts) {
+    return world_.wait<Status>(
+        [&](auto done) { store->start_lineage(store->breaks().size(), facts, done); });
+  }
+
+  Table table() const { return table_of(store->snapshot()); }
+
+  // In order of position.
+  std::vector<std::string> span_files() const {
+    std::vector<std::string> paths;
+    for (const auto& [path, bytes] : machine.disk.image()) {
+      if (path.starts_with("data/") && path.ends_with(".span")) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  bool alarmed(std::string_view code) const {
+    return std::ranges::count(store->alarms(), code, &Alarm::code) > 0;
+  }
+
+  fake::Machine machine;
+  StoreOptions options;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<SpanExchange> exchange;
+
+ private:
+  World& world_;
+};
+
+inline std::span<const SpanPtr> part(const std::vector<SpanPtr>& spans, size_t begin, size_t end) {
+  return std::span(spans).subspan(begin, end - begin);
+}
+inline Position end_of(const SpanPtr& span) { return span->header().last.position; }
+inline Range range_of(const SpanPtr& span) { return weir::range_of(span->header()); }
+
+}  // namespace weir::test_store
