@@ -1,0 +1,114 @@
+#include <map>
+
+#include "load/repeats.h"
+#include "load/source.h"
+#include "load/values.h"
+
+namespace weir::load {
+namespace {
+
+// The first few of many.
+std::string listed(const std::vector<std::string>& names) {
+  constexpr size_t kListedMax = 8;
+  const size_t count = std::min(names.size(), kListedMax);
+  return fmt::format("{}{}", fmt::join(names.begin(), names.begin() + count, ", "),
+                     count < names.size() ? fmt::format(" and {} more", names.size() - count) : "");
+}
+
+class CsvSource {
+ public:
+  CsvSource(const TextFile& file, const Options& options, TableLayout layout)
+      : file_(file), options_(options), layout_(std::move(layout)) {}
+
+  // Assumes that the day comes first, and starts again if a date proves otherwise.
+  Result<Preview> survey(DateOrder order) {
+    order_ = order;
+    ValueRules& values = values_.emplace(layout_, options_);
+    WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order));
+    TableWalk walk(layout_, options_, std::move(times));
+    Doubts& doubts = walk.doubts();
+    RepeatFinder repeats(layout_);
+    Preview preview;
+    WEIR_TRY(walk.run(file_, [&](const DataRow& data) {
+      values.observe(data, doubts);
+      if (!options_.keep_last) repeats.add(data);
+      preview.add(data.time_ns, 0);
+      return ok();
+    }));
+    if (walk.times().needs_month_first()) return survey(DateOrder::mdy);
+
+    values.settle(doubts);
+    if (const auto clash = repeats.finish(); clash && !doubts.has(Doubt::skipped_hour)) {
+      doubts.raise(
+          Doubt::repeated_time,
+          "lines {} and {} give different values for the same time. If a column tells "
+          "their sensors apart, name it with --tag-column; if clocks went back, give --zone "
+          "a zone's name; if the later row is a correction, use --keep-last.",
+          clash->first, clash->second);
+    }
+    WEIR_TRY(doubts.status());
+    preview.samples = values.sample_count();
+    describe(walk, values, preview);
+    return preview;
+  }
+
+  Status convert(const LineSink& sink) const {
+    WEIR_CHECK(values_.has_value());
+    WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order_));
+    TableWalk walk(layout_, options_, std::move(times));
+    std::string line;
+    WEIR_TRY(walk.run(file_, [&](const DataRow& data) {
+      line.assign(data.key).push_back(' ');
+      values_->append_fields(line, data);
+      if (line.size() == data.key.size() + 1) return ok();
+      const fmt::format_int time_ns(data.time_ns);
+      return sink(line.append(" ").append(time_ns.data(), time_ns.size()));
+    }));
+    return at("it has changed since it was checked", walk.doubts().status());
+  }
+
+ private:
+  void describe(const TableWalk& walk, const ValueRules& values, Preview& preview) const {
+    std::map<std::string, std::vector<std::string>> names;
+    for (size_t i = 0; i < layout_.columns.size(); ++i) {
+      const Column& column = layout_.columns[i];
+      std::string label = column.role == ColumnRole::time ? "time" : "ignored";
+      if (column.role == ColumnRole::tag) label = "tag";
+      if (column.is_field()) label = values.describe(i);
+      names[label].push_back(shown(column.name));
+    }
+    auto& facts = preview.facts;
+    facts.emplace_back(
+        "format",
+        fmt::format("CSV, {} between cells, decimal {}, names on line {}, data from line {}",
+                    layout_.delimiter == '\t' ? "tabs" : shown({&layout_.delimiter, 1}),
+                    values.decimal_mark() == '.' ? "point" : "comma", layout_.header.line,
+                    layout_.first_line));
+    facts.emplace_back("time", listed(names["time"]) + ": " + walk.times().describe());
+    names.erase("time");
+    for (const auto& [label, columns] : names) facts.emplace_back(label, listed(columns));
+    facts.emplace_back(
+        "series", fmt::format("{} under {}", values.series_count(), shown(build_key(layout_.key))));
+    if (walk.skipped_rows() + values.dropped_count() > 0) {
+      facts.emplace_back("left out", fmt::format("{} bad rows, {} cells that hold no value",
+                                                 walk.skipped_rows(), values.dropped_count()));
+    }
+  }
+
+  const TextFile& file_;
+  const Options& options_;
+  TableLayout layout_;
+  DateOrder order_ = DateOrder::dmy;
+  std::optional<ValueRules> values_;
+};
+
+}  // namespace
+
+Result<Source> survey_csv(const TextFile& file, const Options& options) {
+  WEIR_ASSIGN(TableLayout layout, find_table_layout(file, options));
+  const auto csv = std::make_shared<CsvSource>(file, options, std::move(layout));
+  WEIR_ASSIGN(Preview preview, csv->survey(DateOrder::dmy));
+  return Source{std::move(preview), [csv](const LineSink& sink) { return csv->convert(sink); }};
+}
+
+}  // namespace weir::load

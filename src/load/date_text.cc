@@ -1,0 +1,213 @@
+#include "load/date_text.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
+
+#include <algorithm>
+
+namespace weir::load {
+namespace {
+
+constexpr std::array<std::string_view, 12> kMonths = {
+    "january", "february", "march",     "april",   "may",      "june",
+    "july",    "august",   "september", "october", "november", "december"};
+constexpr std::array<std::string_view, 7> kWeekdays = {
+    "monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"};
+
+// Only abbreviations that mean one thing worldwide.
+constexpr std::array<std::pair<std::string_view, int>, 7> kZoneHours = {
+    {{"z", 0}, {"utc", 0}, {"gmt", 0}, {"cet", 1}, {"cest", 2}, {"eet", 2}, {"eest", 3}}};
+
+bool begins_with(std::string_view name, std::string_view word) {
+  return absl::StartsWithIgnoreCase({name.data(), name.size()}, {word.data(), word.size()});
+}
+bool same_word(std::string_view a, std::string_view b) {
+  return a.size() == b.size() && begins_with(a, b);
+}
+
+// From 1; or 0 if the word is neither one of the names nor short for one.
+template <size_t Count>
+int number_of(std::string_view word, const std::array<std::string_view, Count>& names) {
+  if (word.size() < 3) return 0;
+  const auto name = std::ranges::find_if(names, [&](auto full) { return begins_with(full, word); });
+  return name == names.end() ? 0 : static_cast<int>(name - names.begin()) + 1;
+}
+
+struct Number {
+  int value = 0;
+  int digits = 0;
+};
+
+class Scanner {
+ public:
+  explicit Scanner(std::string_view text) : rest_(text) {}
+
+  bool done() const { return rest_.empty(); }
+  std::string_view rest() const { return rest_; }
+
+  bool take(std::string_view any_of) {
+    if (done() || std::ranges::find(any_of, rest_[0]) == any_of.end()) return false;
+    rest_.remove_prefix(1);
+    return true;
+  }
+  void skip(std::string_view any_of) {
+    while (take(any_of)) {
+    }
+  }
+  Number number(int digits_max) {
+    Number read;
+    for (; read.digits < digits_max && !done() && absl::ascii_isdigit(rest_[0]); ++read.digits) {
+      read.value = read.value * 10 + (rest_[0] - '0');
+      rest_.remove_prefix(1);
+    }
+    return read;
+  }
+  std::string_view peek_word() const {
+    return {rest_.begin(), std::ranges::find_if_not(rest_, absl::ascii_isalpha)};
+  }
+  void drop_word() { rest_.remove_prefix(peek_word().size()); }
+  bool take_word(std::string_view word) {
+    if (!same_word(peek_word(), word)) return false;
+    drop_word();
+    return true;
+  }
+
+ private:
+  std::string_view rest_;
+};
+
+// A month's name counts as a number of no digits.
+std::optional<Number> scan_date_part(Scanner& in) {
+  if (const Number number = in.number(4); number.digits > 0) return number;
+  const int month = number_of(in.peek_word(), kMonths);
+  in.drop_word();
+  return month > 0 ? std::optional(Number{month, 0}) : std::nullopt;
+}
+
+bool scan_compact_date(Scanner& in, DateText& date) {
+  Scanner ahead = in;
+  const Number number = ahead.number(8);
+  if (number.digits < 8 || number.value < 1900'00'00 || number.value >= 2200'00'00) return false;
+  date.parts = {number.value / 100'00, number.value / 100 % 100, number.value % 100};
+  date.order = DateOrder::ymd;
+  in = ahead;
+  return true;
+}
+
+bool scan_date(Scanner& in, DateText& date) {
+  if (number_of(in.peek_word(), kWeekdays) > 0) {
+    in.drop_word();
+    in.skip(", .");
+  }
+  if (scan_compact_date(in, date)) return true;
+  std::array<int, 3> digits{};
+  for (size_t i = 0; i < digits.size(); ++i) {
+    if (i > 0 && !in.take("-/., ")) return false;
+    if (i > 0) in.skip(", ");
+    const std::optional<Number> part = scan_date_part(in);
+    if (!part) return false;
+    date.parts[i] = part->value;
+    digits[i] = part->digits;
+  }
+  if (digits[1] > 2 || (digits[0] == 0 && digits[1] == 0)) return false;
+  if (digits[0] == 4) {
+    date.order = DateOrder::ymd;
+    return digits[2] == 1 || digits[2] == 2;
+  }
+  if (digits[0] == 0) date.order = DateOrder::mdy;
+  if (digits[1] == 0) date.order = DateOrder::dmy;
+  date.short_year = digits[2] == 2;
+  return digits[0] <= 2 && (digits[2] == 2 || digits[2] == 4);
+}
+
+bool scan_half_day(Scanner& in, int& hour) {
+  in.skip(" ");
+  const bool afternoon = in.take_word("pm");
+  if (!afternoon && !in.take_word("am")) return true;
+  if (hour < 1 || hour > 12) return false;
+  hour = hour % 12 + (afternoon ? 12 : 0);
+  return true;
+}
+
+bool scan_clock(Scanner& in, DateText& date) {
+  Number hour = in.number(2);
+  const bool separated = in.take(":.");
+  const Number minute = in.number(2);
+  if (hour.digits == 0 || minute.digits < (separated ? 1 : 2)) return false;
+  Number second;
+  if (!separated || in.take(":.")) {
+    second = in.number(2);
+    if (separated && second.digits == 0) return false;
+  }
+  if (second.digits > 0 && in.take(".,")) {
+    Number fraction = in.number(9);
+    for (; fraction.digits < 9; ++fraction.digits) fraction.value *= 10;
+    date.nanosecond = fraction.value;
+    in.skip("0");
+  }
+  if (!scan_half_day(in, hour.value) || minute.value > 59 || second.value > 59) return false;
+  date.has_clock = true;
+  date.second_of_day = (hour.value * 60 + minute.value) * 60 + second.value;
+  // Meters end their day at 24:00.
+  return hour.value < 24 || (date.second_of_day == 24 * 3600 && date.nanosecond == 0);
+}
+
+bool scan_clock_and_offset(Scanner& in, DateText& date) {
+  if (!scan_clock(in, date)) return false;
+  in.skip(" ");
+  if (in.done()) return true;
+  date.offset_s = parse_offset(in.rest());
+  return date.offset_s.has_value();
+}
+
+}  // namespace
+
+std::optional<int> parse_offset(std::string_view text) {
+  Scanner in(text);
+  for (const auto& [name, hours] : kZoneHours) {
+    if (!in.take_word(name)) continue;
+    if (in.done()) return hours * 3600;
+    if (hours != 0) return std::nullopt;
+  }
+  const bool west = in.take("-");
+  if (!west && !in.take("+")) return std::nullopt;
+  const Number hours = in.number(2);
+  in.take(":");
+  const Number minutes = in.number(2);
+  if (!in.done() || hours.digits == 0 || hours.value > 18 || minutes.digits == 1 ||
+      minutes.value > 59) {
+    return std::nullopt;
+  }
+  return (hours.value * 60 + minutes.value) * (west ? -60 : 60);
+}
+
+std::optional<DateText> parse_date_text(std::string_view text) {
+  Scanner in(text);
+  DateText date;
+  if (!scan_date(in, date)) return std::nullopt;
+  if (in.done()) return date;
+  const bool separated = in.take("Tt_-, ");
+  in.skip(" ");
+  // 14 digits are a date and a time, but 10 or 12 are too like a count of seconds.
+  if (!separated && in.rest().size() != 6) return std::nullopt;
+  return scan_clock_and_offset(in, date) ? std::optional(date) : std::nullopt;
+}
+
+bool is_clock_text(std::string_view text) {
+  Scanner in(text);
+  DateText date;
+  return text.substr(0, 3).find(':') != std::string_view::npos && scan_clock_and_offset(in, date);
+}
+
+std::optional<absl::CivilDay> day_of(const DateText& date, DateOrder order) {
+  auto [year, month, day] = date.parts;
+  order = date.order.value_or(order);
+  if (order != DateOrder::ymd) std::swap(year, day);
+  if (order == DateOrder::mdy) std::swap(month, day);
+  if (date.short_year) year += year < 69 ? 2000 : 1900;  // as POSIX has it
+  const absl::CivilDay civil(year, month, day);
+  if (civil.month() != month || civil.day() != day) return std::nullopt;
+  return civil;
+}
+
+}  // namespace weir::load

@@ -1,0 +1,38 @@
+// Dates and clock times as exports spell them, taken apart but not yet placed on the time line.
+#pragma once
+
+#include <absl/time/civil_time.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string_view>
+
+namespace weir::load {
+
+enum class DateOrder : uint8_t { dmy, mdy, ymd };
+
+struct DateText {
+  std::array<int, 3> parts{};      // of the date, as written
+  std::optional<DateOrder> order;  // if the spelling itself settles it
+  bool short_year = false;
+  bool has_clock = false;
+  int second_of_day = 0;
+  int nanosecond = 0;
+  std::optional<int> offset_s;  // east of UTC
+};
+
+// 2024-03-01T12:00:00.5+01:00, 01.03.2024 12:00, 3/1/24 12:00 PM, 01-Mar-2024, March 1, 2024,
+// 20240301T120000Z and their kin. It does not check that the day exists.
+std::optional<DateText> parse_date_text(std::string_view text);
+
+// Whether the text is a clock time alone, such as 12:00:05.
+bool is_clock_text(std::string_view text);
+
+// Z, UTC, +01:00, -0530, UTC+1, CET: seconds east of UTC.
+std::optional<int> parse_offset(std::string_view text);
+
+// Nothing if there is no such day. `order` applies unless the spelling has settled it.
+std::optional<absl::CivilDay> day_of(const DateText& date, DateOrder order);
+
+}  // namespace weir::load

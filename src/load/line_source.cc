@@ -1,0 +1,128 @@
+#include <absl/container/flat_hash_set.h>
+#include <absl/strings/match.h>
+
+#include "base/hash.h"
+#include "load/cell.h"
+#include "load/source.h"
+#include "plant/line_protocol.h"
+
+namespace weir::load {
+namespace {
+
+// What a line without a time is given: a whole number of hours, in 1677.
+constexpr int64_t kNoTimeNs = int64_t{-2'562'047} * 3'600'000'000'000;
+// Times that all lie before March 1973 are more likely in a coarser unit.
+constexpr int64_t kLikelyNsMin = 100'000'000'000'000'000;
+
+constexpr size_t kWindowBytes = 8 * kLineBytesMax;
+constexpr size_t kKnownKeysMax = 2'000'000;
+
+// A string may hold newlines, so only the parser knows where a line ends. It is given a window of
+// the file, and trusted for the lines that begin more than a line's limit before the window's end.
+Status read_lines(const TextFile& file, int64_t unit_ns,
+                  const std::function<Status(const Line&)>& visit) {
+  std::string window;
+  uint64_t lines_before = 0;
+  const auto drain = [&](bool at_end) {
+    const char* trusted_end = window.data() + window.size() - (at_end ? 0 : 2 * kLineBytesMax);
+    size_t done = window.rfind('\n') + 1;
+    LineReader reader(window, unit_ns, kNoTimeNs);
+    for (Line line; reader.next(line);) {
+      if (line.source.data() >= trusted_end) {
+        done = line.source.data() - window.data();
+        break;
+      }
+      line.number += lines_before;
+      WEIR_TRY(visit(line));
+    }
+    if (done == 0 && !at_end) return invalid("line {}: it is longer than 1 MiB", lines_before + 1);
+    lines_before += std::count(window.data(), window.data() + done, '\n');
+    window.erase(0, done);
+    return ok();
+  };
+  WEIR_TRY(file.read([&](std::string_view text) -> Result<bool> {
+    window += text;
+    if (window.size() >= kWindowBytes) WEIR_TRY(drain(false));
+    return true;
+  }));
+  return drain(true);
+}
+
+Status check_line(const Line& line, absl::flat_hash_set<uint64_t>& known_keys) {
+  if (line.fault != nullptr) return invalid("{}", line.fault);
+  if (line.time_ns == kNoTimeNs) return invalid("it has no time, and would be stored as of now");
+  if (known_keys.size() > kKnownKeysMax) known_keys.clear();
+  if (known_keys.insert(checksum(line.key)).second) WEIR_TRY(canonical_key(line.key).status());
+  for (const Line::Field& field : line.fields) {
+    if (line.key.size() + field.name.size() > kNameBytesMax) {
+      return invalid("key and field are longer than {} bytes", kNameBytesMax);
+    }
+  }
+  return ok();
+}
+
+Status convert(const TextFile& file, int64_t unit_ns, const LineSink& sink) {
+  std::string rewritten;
+  return read_lines(file, unit_ns, [&](const Line& line) {
+    const std::string_view source =
+        line.source.substr(0, line.source.find_last_not_of(" \t\r\n") + 1);
+    if (unit_ns == 1) return sink(source);
+    rewritten.assign(source.substr(0, source.find_last_not_of("-0123456789") + 1));
+    return sink(rewritten.append(fmt::format_int(line.time_ns).c_str()));
+  });
+}
+
+Result<bool> begins_with_line_protocol(const TextFile& file) {
+  bool found = false;
+  WEIR_TRY(file.read([&](std::string_view text) {
+    Line line;
+    found =
+        LineReader(text, 1, 0).next(line) && line.fault == nullptr && canonical_key(line.key).ok();
+    return false;
+  }));
+  return found;
+}
+
+}  // namespace
+
+Result<Source> survey_line_protocol(const TextFile& file, const Options& options) {
+  if (!options.measurement.empty() || !options.tags.empty()) {
+    return invalid("line protocol names its own series, so --measurement and --tag do not apply");
+  }
+  WEIR_ASSIGN(const int64_t unit_ns, parse_precision(options.precision));
+  Preview preview;
+  absl::flat_hash_set<uint64_t> known_keys;
+  WEIR_TRY(read_lines(file, unit_ns, [&](const Line& line) {
+    if (const Status status = check_line(line, known_keys); !status.ok()) {
+      return invalid("line {}: {}: {}", line.number, message_of(status), shown(line.source));
+    }
+    preview.add(line.time_ns, line.fields.size());
+    return ok();
+  }));
+  if (options.precision.empty() && preview.samples > 0 && preview.last_ns < kLikelyNsMin) {
+    return invalid(
+        "read as nanoseconds, its newest time, {}, is {}. Give the times' unit with --precision "
+        "s, ms, us or ns",
+        preview.last_ns, format_wall(preview.last_ns));
+  }
+  preview.facts.emplace_back("format", "line protocol, times in " +
+                                           (options.precision.empty() ? "ns" : options.precision));
+  return Source{std::move(preview),
+                [&file, unit_ns](const LineSink& sink) { return convert(file, unit_ns, sink); }};
+}
+
+Result<Source> survey(const TextFile& file, const Options& options) {
+  const auto ends_in = [&](const char* suffix) {
+    return absl::EndsWithIgnoreCase(file.path(), suffix);
+  };
+  bool is_lines = options.format.empty() ? ends_in(".lp") : options.format == "lp";
+  if (options.format.empty() && !is_lines && !ends_in(".csv") && !ends_in(".tsv")) {
+    WEIR_ASSIGN(is_lines, begins_with_line_protocol(file));
+  }
+  WEIR_ASSIGN(Source source,
+              is_lines ? survey_line_protocol(file, options) : survey_csv(file, options));
+  if (source.preview.samples == 0) return invalid("it holds no samples");
+  return source;
+}
+
+}  // namespace weir::load

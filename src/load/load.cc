@@ -1,0 +1,123 @@
+#include "load/load.h"
+
+#include "load/cell.h"
+#include "load/progress.h"
+#include "load/source.h"
+#include "load/uploader.h"
+
+namespace weir::load {
+namespace {
+
+constexpr size_t kPreviewLines = 2;
+constexpr size_t kPreviewLineBytes = 160;
+
+struct Input {
+  std::unique_ptr<TextFile> file;
+  Source source;
+};
+
+Status print_preview(const Input& input) {
+  const Preview& preview = input.source.preview;
+  const auto print = [](std::string_view label, std::string_view text) {
+    fmt::print("  {:<9} {}\n", label, text);
+  };
+  fmt::print("{}\n", input.file->path());
+  for (const auto& [label, text] : preview.facts) print(label, text);
+  print("samples", fmt::format("{}, from {} to {}", preview.samples, format_wall(preview.first_ns),
+                               format_wall(preview.last_ns)));
+  size_t count = 0;
+  const Status stopped = input.source.convert([&](std::string_view line) {
+    print(count == 0 ? "begins" : "", shortened(line, kPreviewLineBytes));
+    return ++count < kPreviewLines ? ok() : absl::CancelledError();
+  });
+  std::fflush(stdout);
+  return absl::IsCancelled(stopped) ? ok() : stopped;
+}
+
+Result<Input> survey_file(const std::string& path, const Options& options) {
+  WEIR_ASSIGN(TextFile opened, TextFile::open(posix_file_system(), path, options.encoding));
+  auto file = std::make_unique<TextFile>(std::move(opened));
+  Progress progress("checking", file->size_bytes());
+  file->on_progress([&](uint64_t bytes) { progress.show(bytes); });
+  WEIR_ASSIGN(Source source, survey(*file, options));
+  file->on_progress(nullptr);
+  return Input{std::move(file), std::move(source)};
+}
+
+Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
+                                        const Options& options, bool prints_previews) {
+  WEIR_TRY(check_options(options));
+  std::vector<Input> inputs;
+  for (const std::string& path : paths) {
+    Result<Input> input = survey_file(path, options);
+    if (!input.ok()) {
+      return invalid("{}: {}\nNothing was written.", path, message_of(input.status()));
+    }
+    if (prints_previews) WEIR_TRY(print_preview(*input));
+    inputs.push_back(*std::move(input));
+  }
+  return inputs;
+}
+
+Status upload(const std::vector<Input>& inputs, Uploader::Post post, Duration patience) {
+  uint64_t total_bytes = 0;
+  for (const Input& input : inputs) total_bytes += input.file->size_bytes();
+  Progress progress("loading", total_bytes);
+  Uploader uploader(std::move(post), patience,
+                    [&](const Status& cause) { progress.show_wait(message_of(cause)); });
+  uint64_t done_bytes = 0;
+  for (const Input& input : inputs) {
+    input.file->on_progress([&](uint64_t bytes) { progress.show(done_bytes + bytes); });
+    Status status = input.source.convert([&](std::string_view line) { return uploader.add(line); });
+    if (status.ok()) status = uploader.flush();
+    if (!status.ok()) {
+      return unavailable(
+          "{}: {}\nPart of this file may be saved, and any before it are. Loading a file again is "
+          "safe: its samples replace themselves.",
+          input.file->path(), message_of(status));
+    }
+    done_bytes += input.file->size_bytes();
+  }
+  return ok();
+}
+
+}  // namespace
+
+Status load_files(const std::vector<std::string>& paths, const Options& options,
+                  const Destination& destination) {
+  const auto started = std::chrono::steady_clock::now();
+  HttpClient client(destination.credentials);
+  HttpCall write{.method = "POST",
+                 .url = destination.url + "/write?db=" + url_escape(destination.db),
+                 .timeout = 60s};
+  // An empty write shows a wrong address or token at once, not after a long survey and many tries.
+  const Result<HttpResponse> probe = client.call(write);
+  WEIR_TRY(at(destination.url, probe.status()));
+  if (const Status refusal = status_of(*probe); !refusal.ok() && !absl::IsUnavailable(refusal)) {
+    return at(destination.url + " is not a plant node that takes this write", refusal);
+  }
+
+  WEIR_ASSIGN(const std::vector<Input> inputs, survey_files(paths, options, true));
+  const auto post = [&](std::string_view batch) {
+    write.body = batch;
+    return client.fetch(write).status();
+  };
+  WEIR_TRY(upload(inputs, post, destination.patience));
+  uint64_t samples = 0;
+  for (const Input& input : inputs) samples += input.source.preview.samples;
+  fmt::print("Saved {} samples in {:.1f} s.\n", samples,
+             to_seconds(std::chrono::steady_clock::now() - started));
+  return ok();
+}
+
+Status preview_files(const std::vector<std::string>& paths, const Options& options, bool as_lines) {
+  WEIR_ASSIGN(const std::vector<Input> inputs, survey_files(paths, options, !as_lines));
+  if (!as_lines) return ok();
+  const auto print = [](std::string_view batch) {
+    const bool written = std::fwrite(batch.data(), 1, batch.size(), stdout) == batch.size();
+    return written && std::fflush(stdout) == 0 ? ok() : io_error("cannot write the output");
+  };
+  return upload(inputs, print, 0s);
+}
+
+}  // namespace weir::load

@@ -1,0 +1,264 @@
+#include "load/table_head.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "load/cell.h"
+#include "load/time_reader.h"
+#include "plant/line_protocol.h"
+
+namespace weir::load {
+namespace {
+
+using Sample = std::vector<SampleRow>;
+
+constexpr size_t kSampleRowsMax = 300;
+constexpr size_t kSampleBytesMax = 16 << 20;
+
+// Rarest first: a file with semicolons may well have commas too.
+constexpr std::string_view kDelimiters = "\t;|,";
+
+bool names_time(std::string_view name) {
+  const std::string plain = plain_name(name);
+  const auto contains = [&](const char* word) { return plain.find(word) != std::string::npos; };
+  return std::ranges::any_of(std::array{"time", "date", "datum", "zeit", "epoch"}, contains) ||
+         plain == "ts" || plain == "t" || plain.starts_with("tid");
+}
+
+bool is_date(std::string_view cell) {
+  const std::optional<DateText> date = parse_date_text(cell);
+  return date && (day_of(*date, DateOrder::dmy) || day_of(*date, DateOrder::mdy) ||
+                  day_of(*date, DateOrder::ymd));
+}
+bool is_number(std::string_view cell) { return read_cell(cell).kind == CellKind::number; }
+bool is_spelled_date(std::string_view cell) { return is_date(cell) && !is_number(cell); }
+bool is_count(std::string_view cell) { return is_date(cell) || likely_unit_ns(cell) != 0; }
+bool is_any_time(std::string_view cell) { return is_date(cell) || is_number(cell); }
+
+using CellTest = bool (*)(std::string_view);
+
+Result<Sample> read_sample(const TextFile& file, char delimiter, uint64_t header_line) {
+  Sample sample;
+  size_t bytes = 0;
+  WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) {
+    if (row.line < header_line) return true;
+    sample.push_back({row.line, {row.cells.begin(), row.cells.end()}});
+    for (const std::string_view cell : row.cells) bytes += cell.size() + sizeof(std::string);
+    return sample.size() < kSampleRowsMax && (bytes < kSampleBytesMax || sample.size() < 4);
+  }));
+  return sample;
+}
+
+size_t count_rows(const Sample& sample, size_t column, CellTest test) {
+  return std::ranges::count_if(sample,
+                               [&](const SampleRow& row) { return test(row.cell(column)); });
+}
+
+// The columns in which nearly as many rows pass the test as in the best one.
+std::vector<size_t> columns_passing(const Sample& sample, CellTest test) {
+  std::vector<size_t> counts;
+  for (const SampleRow& row : sample) {
+    if (row.cells.size() < 2) continue;
+    counts.resize(std::max(counts.size(), row.cells.size()));
+    for (size_t i = 0; i < row.cells.size(); ++i) counts[i] += test(row.cells[i]) ? 1 : 0;
+  }
+  std::vector<size_t> columns;
+  const size_t most = counts.empty() ? 0 : std::ranges::max(counts);
+  for (size_t i = 0; i < counts.size(); ++i) {
+    if (counts[i] * 10 > most * 9) columns.push_back(i);
+  }
+  return columns;
+}
+
+// A reading of the file under one delimiter.
+struct Guess {
+  char delimiter = ',';
+  Sample sample;
+  std::vector<size_t> time_columns;
+  CellTest is_time = nullptr;
+  size_t timed_rows = 0;
+};
+
+bool any_row_names_time(const Sample& sample, size_t column) {
+  return count_rows(sample, column, names_time) > 0;
+}
+
+void find_named_time_column(Guess& guess, const std::string& name) {
+  guess.is_time = is_any_time;
+  for (const SampleRow& row : guess.sample) {
+    if (const std::optional<size_t> column = find_column(row, name);
+        column && row.cells.size() > 1) {
+      guess.time_columns = {*column};
+      return;
+    }
+  }
+}
+
+// Dates win over numbers. A number counts only in the first column, or under a name for time.
+void find_time_columns(Guess& guess) {
+  for (const CellTest test : {is_spelled_date, is_count, is_number}) {
+    std::vector<size_t> columns = columns_passing(guess.sample, test);
+    const auto is_named = [&](size_t column) { return any_row_names_time(guess.sample, column); };
+    if (test != is_spelled_date) {
+      const bool first_will_do = test == is_count && std::ranges::none_of(columns, is_named);
+      std::erase_if(columns,
+                    [&](size_t column) { return first_will_do ? column > 0 : !is_named(column); });
+    }
+    // A date in a title row must not outweigh a column of numbers.
+    if (columns.empty() ||
+        (guess.is_time != nullptr &&
+         count_rows(guess.sample, columns[0], test) <=
+             4 * count_rows(guess.sample, guess.time_columns[0], guess.is_time))) {
+      continue;
+    }
+    guess.time_columns = columns;
+    guess.is_time = test;
+  }
+}
+
+Result<Guess> best_guess(const TextFile& file, const Options& options) {
+  std::string_view delimiters =
+      options.delimiter == "tab" ? "\t" : std::string_view(options.delimiter);
+  if (delimiters.empty()) delimiters = kDelimiters;
+  Guess best;
+  Status failure;
+  for (const char delimiter : delimiters) {
+    Result<Sample> sample = read_sample(file, delimiter, options.header_line);
+    failure = sample.status();
+    if (!sample.ok()) continue;
+    Guess guess{delimiter, *std::move(sample)};
+    if (options.time_column.empty()) {
+      find_time_columns(guess);
+    } else {
+      find_named_time_column(guess, options.time_column);
+    }
+    if (guess.time_columns.empty()) continue;
+    guess.timed_rows = count_rows(guess.sample, guess.time_columns[0], guess.is_time);
+    if (guess.timed_rows * 2 > best.timed_rows * 3) best = std::move(guess);
+  }
+  if (best.timed_rows > 0) return best;
+  WEIR_TRY(failure);
+  return invalid(
+      "no rows with a time and a value are among its first {}. If it has some, say where with "
+      "--time-column, --delimiter and --header-line; a file that is not UTF-8 needs --encoding",
+      kSampleRowsMax);
+}
+
+// A header has no numbers for names, at least not for all of them, and reaches the last value.
+bool could_be_header(const SampleRow& row, const SampleRow& first_data) {
+  const auto is_word = [](const std::string& cell) {
+    return std::ranges::any_of(cell, absl::ascii_isalpha);
+  };
+  return row.cells.size() >= std::max<size_t>(2, first_data.cells.size()) &&
+         std::ranges::any_of(row.cells, is_word);
+}
+
+// Title rows and rows of units may stand above and below the header.
+Result<size_t> find_header(const Guess& guess, size_t first_data) {
+  const Sample& sample = guess.sample;
+  const size_t time_column = guess.time_columns[0];
+  std::vector<size_t> candidates;
+  for (size_t i = 0; i < first_data; ++i) {
+    // A blank line sets a title apart.
+    if (i > 0 && sample[i].line > sample[i - 1].line + 1 &&
+        could_be_header(sample[i], sample[first_data])) {
+      candidates.clear();
+    }
+    if (could_be_header(sample[i], sample[first_data])) candidates.push_back(i);
+  }
+  for (const size_t row : candidates | std::views::reverse) {
+    if (names_time(sample[row].cell(time_column))) return row;
+  }
+  if (candidates.size() == 1) return candidates[0];
+  if (candidates.empty()) {
+    // The check of each row against the header will then say what is wrong.
+    if (first_data > 0 && sample[first_data - 1].cells.size() > 1) return first_data - 1;
+    return invalid("no row above line {} names the columns. Add one", sample[first_data].line);
+  }
+  return invalid("lines {} and {} could both name the columns. Say which with --header-line",
+                 sample[candidates[candidates.size() - 2]].line, sample[candidates.back()].line);
+}
+
+// The first row with a time, unless a header follows it: then it was a title, such as an export's
+// date.
+size_t find_first_data(const Guess& guess) {
+  const Sample& sample = guess.sample;
+  const size_t column = guess.time_columns[0];
+  size_t first = sample.size();
+  for (size_t i = 0; i < sample.size(); ++i) {
+    if (guess.is_time(sample[i].cell(column))) {
+      first = std::min(first, i);
+    } else if (names_time(sample[i].cell(column))) {
+      const bool is_first_header =
+          count_rows({sample.begin(), sample.begin() + i}, column, names_time) == 0;
+      if (is_first_header && i + 1 < sample.size() && guess.is_time(sample[i + 1].cell(column)))
+        return i + 1;
+    }
+  }
+  return first;
+}
+
+Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
+  if (count_rows(head.data, head.time_column, is_spelled_date) * 2 >= head.data.size()) return 0;
+  if (options.precision == "excel") return kDayNs;
+  if (!options.precision.empty()) return parse_precision(options.precision);
+  if (count_rows(head.data, head.time_column, is_date) * 2 >= head.data.size()) return 0;
+  // A device with a wrong clock may have written the first rows.
+  for (const SampleRow& row : head.data | std::views::reverse) {
+    if (const int64_t unit_ns = likely_unit_ns(row.cell(head.time_column))) return unit_ns;
+  }
+  if (count_rows(head.data, head.time_column, is_number) == 0) return 0;
+  return invalid(
+      "line {}: the time {} is a plain number, too small to show its unit. Use --precision excel "
+      "for a spreadsheet's serial dates, or --precision s, ms, us or ns for a count since 1970",
+      head.data[0].line, shown(head.data[0].cell(head.time_column)));
+}
+
+}  // namespace
+
+std::string plain_name(std::string_view name) {
+  std::string plain;
+  for (const unsigned char letter : name) {
+    if (absl::ascii_isalnum(letter) || letter >= 0x80) plain += absl::ascii_tolower(letter);
+  }
+  return plain;
+}
+
+std::optional<size_t> find_column(const SampleRow& header, std::string_view name) {
+  const auto named = std::ranges::find(header.cells, name);
+  if (named != header.cells.end()) return named - header.cells.begin();
+  size_t number = 0;
+  if (!absl::SimpleAtoi(std::string(name), &number) || number == 0) return std::nullopt;
+  return number <= header.cells.size() ? std::optional(number - 1) : std::nullopt;
+}
+
+Result<TableHead> find_table_head(const TextFile& file, const Options& options) {
+  WEIR_ASSIGN(const Guess guess, best_guess(file, options));
+  const Sample& sample = guess.sample;
+  const size_t first_timed = find_first_data(guess);
+  size_t header = 0;
+  if (options.header_line == 0) {
+    WEIR_ASSIGN(header, find_header(guess, first_timed));
+  }
+  TableHead head{guess.delimiter, sample[header], {}, guess.time_columns[0]};
+  if (guess.time_columns.size() > 1) {
+    return invalid(
+        "columns {} and {} both hold times. Say which is the samples' with --time-column",
+        shown(head.header.cell(guess.time_columns[0])),
+        shown(head.header.cell(guess.time_columns[1])));
+  }
+  // A row with numbers is data even if its time is bad, and must not be dropped as one of units.
+  size_t first_data = header + 1;
+  while (first_data < first_timed && std::ranges::none_of(sample[first_data].cells, is_number)) {
+    ++first_data;
+  }
+  head.data.assign(sample.begin() + first_data, sample.end());
+  if (head.data.empty()) return invalid("it has no rows below its header");
+  WEIR_ASSIGN(head.unit_ns, find_unit_ns(head, options));
+  return head;
+}
+
+}  // namespace weir::load

@@ -1,0 +1,36 @@
+// Finds a CSV file's table among its first rows: the delimiter, the header and the times.
+#pragma once
+
+#include <optional>
+
+#include "load/csv_rows.h"
+#include "load/options.h"
+
+namespace weir::load {
+
+struct SampleRow {
+  uint64_t line = 0;
+  std::vector<std::string> cells;
+
+  std::string_view cell(size_t column) const {
+    return column < cells.size() ? std::string_view(cells[column]) : "";
+  }
+};
+
+struct TableHead {
+  char delimiter = ',';
+  SampleRow header;
+  std::vector<SampleRow> data;  // the first rows after the header and any rows of units
+  size_t time_column = 0;
+  int64_t unit_ns = 0;  // of times that are plain numbers; zero for dates
+};
+
+Result<TableHead> find_table_head(const TextFile& file, const Options& options);
+
+// By name, or else by number from 1.
+std::optional<size_t> find_column(const SampleRow& header, std::string_view name);
+
+// Lower case, and letters and digits only: `Tag Name` is `tagname`.
+std::string plain_name(std::string_view name);
+
+}  // namespace weir::load

@@ -1,0 +1,152 @@
+#include "load/table_layout.h"
+
+#include <algorithm>
+#include <filesystem>
+#include <set>
+
+#include "load/cell.h"
+#include "load/date_text.h"
+#include "plant/line_protocol.h"
+
+namespace weir::load {
+namespace {
+
+// As `plain_name` gives them.
+constexpr auto kSensorNames = std::to_array<std::string_view>(
+    {"tag",         "tagname", "tagid",     "name",   "sensor",  "sensorid", "sensorname",
+     "point",       "pointid", "pointname", "series", "signal",  "item",     "itemid",
+     "variable",    "metric",  "channel",   "meter",  "meterid", "device",   "deviceid",
+     "measurement", "field",   "parameter", "nodeid"});
+constexpr auto kValueNames =
+    std::to_array<std::string_view>({"value", "val", "reading", "wert", "värde"});
+
+bool is_one_of(const Column& column, std::span<const std::string_view> names) {
+  return std::ranges::find(names, plain_name(column.name)) != names.end();
+}
+
+template <class Test>
+bool most_cells(const TableHead& head, size_t column, const Test& test) {
+  const size_t count = std::ranges::count_if(
+      head.data, [&](const SampleRow& row) { return test(row.cell(column)); });
+  return count * 2 > head.data.size();
+}
+
+std::optional<size_t> find_clock_column(const TableHead& head) {
+  const auto is_date_alone = [](std::string_view cell) {
+    const std::optional<DateText> date = parse_date_text(cell);
+    return date && !date->has_clock;
+  };
+  if (head.unit_ns != 0 || !most_cells(head, head.time_column, is_date_alone)) return std::nullopt;
+  const size_t count = head.header.cells.size();
+  for (size_t step = 1; step < count; ++step) {
+    const size_t column = (head.time_column + step) % count;
+    if (most_cells(head, column, is_clock_text)) return column;
+  }
+  return std::nullopt;
+}
+
+// A data frame's index: no name, and whole numbers that rise.
+bool is_row_number(const TableHead& head, size_t column) {
+  std::string_view before;
+  return column == 0 && most_cells(head, column, [&](std::string_view cell) {
+           const bool rises = std::pair(cell.size(), cell) > std::pair(before.size(), before);
+           before = cell;
+           return rises && cell.find_first_not_of("0123456789") == std::string_view::npos;
+         });
+}
+
+void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& columns) {
+  const bool has_value = std::ranges::any_of(
+      columns, [](const Column& column) { return is_one_of(column, kValueNames); });
+  const auto is_text = [](std::string_view cell) {
+    return read_cell(cell).kind >= CellKind::quantity;
+  };
+  for (size_t i = 0; i < columns.size(); ++i) {
+    Column& column = columns[i];
+    if (column.name.empty()) {
+      if (is_row_number(head, i)) column.role = ColumnRole::ignored;
+      column.name = fmt::format("column {}", i + 1);
+    } else if (guess_tags && is_one_of(column, kSensorNames) &&
+               (has_value || most_cells(head, i, is_text))) {
+      column.role = ColumnRole::tag;
+    }
+  }
+}
+
+Status assign_role(TableLayout& layout, std::string_view option,
+                   const std::vector<std::string>& names, ColumnRole role) {
+  for (const std::string& name : names) {
+    const std::optional<size_t> column = find_column(layout.header, name);
+    if (!column) {
+      return invalid("{} {} is not a column of line {}", option, shown(name), layout.header.line);
+    }
+    layout.columns[*column].role = role;
+  }
+  return ok();
+}
+
+Status check_names(const TableLayout& layout) {
+  std::set<std::pair<bool, std::string_view>> seen;
+  for (const Tag& tag : layout.key.tags) seen.insert({false, tag.name});
+  for (size_t i = 0; i < layout.columns.size(); ++i) {
+    const Column& column = layout.columns[i];
+    if (column.role < ColumnRole::tag) continue;
+    if (!seen.insert({column.is_field(), column.name}).second) {
+      return invalid("line {}: the name {} is used twice. Rename one, or use --ignore-column {}",
+                     layout.header.line, shown(column.name), i + 1);
+    }
+    if (column.name.ends_with('\\') || column.name.size() > kNameBytesMax / 4) {
+      return invalid("line {}: the name {} is too long, or ends in a backslash", layout.header.line,
+                     shown(column.name));
+    }
+  }
+  if (std::ranges::none_of(layout.columns, &Column::is_field)) {
+    return invalid("line {} names no column of values", layout.header.line);
+  }
+  return ok();
+}
+
+KeyParts common_key(const std::string& path, const Options& options) {
+  KeyParts key{on_one_line(options.measurement.empty() ? std::filesystem::path(path).stem().string()
+                                                       : options.measurement)};
+  for (const std::string& tag : options.tags) {
+    const size_t equals = tag.find('=');
+    key.tags.push_back({on_one_line(tag.substr(0, equals)), on_one_line(tag.substr(equals + 1))});
+  }
+  return key;
+}
+
+}  // namespace
+
+std::string on_one_line(std::string_view text) {
+  std::string line;
+  for (const char letter : text) {
+    if (letter != '\r') line += letter == '\n' || letter == '\t' ? ' ' : letter;
+  }
+  return line;
+}
+
+Result<TableLayout> find_table_layout(const TextFile& file, const Options& options) {
+  WEIR_ASSIGN(const TableHead head, find_table_head(file, options));
+  TableLayout layout{.delimiter = head.delimiter,
+                     .header = head.header,
+                     .first_line = head.data[0].line,
+                     .time_column = head.time_column,
+                     .clock_column = find_clock_column(head),
+                     .unit_ns = head.unit_ns,
+                     .key = common_key(file.path(), options)};
+  for (const std::string& name : head.header.cells) layout.columns.push_back({on_one_line(name)});
+  layout.columns.resize(std::max(layout.columns.size(), head.time_column + 1));
+  guess_roles(head, options.tag_columns.empty(), layout.columns);
+  WEIR_TRY(assign_role(layout, "--tag-column", options.tag_columns, ColumnRole::tag));
+  WEIR_TRY(
+      assign_role(layout, "--integer-column", options.integer_columns, ColumnRole::integer_field));
+  WEIR_TRY(assign_role(layout, "--text-column", options.text_columns, ColumnRole::text_field));
+  WEIR_TRY(assign_role(layout, "--ignore-column", options.ignored_columns, ColumnRole::ignored));
+  layout.columns[layout.time_column].role = ColumnRole::time;
+  if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
+  WEIR_TRY(check_names(layout));
+  return layout;
+}
+
+}  // namespace weir::load

@@ -1,0 +1,54 @@
+// One pass over a CSV file's data rows, giving each its key and its time. The survey and the
+// conversion share it, so what is written is what was checked.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "load/table_layout.h"
+#include "load/time_reader.h"
+
+namespace weir::load {
+
+struct DataRow {
+  Row row;
+  size_t key_index = 0;  // keys are numbered in order of appearance
+  std::string_view key;
+  int64_t time_ns = 0;
+};
+
+class TableWalk {
+ public:
+  TableWalk(const TableLayout& layout, const Options& options, TimeReader times);
+
+  // Ends early if the dates turn out to have the month first.
+  Status run(const TextFile& file, const std::function<Status(const DataRow&)>& visit);
+
+  const TimeReader& times() const { return times_; }
+  Doubts& doubts() { return doubts_; }
+  uint64_t skipped_rows() const { return skipped_rows_; }
+
+ private:
+  struct Key {
+    std::string text;
+    TimeReader::Cursor cursor;
+  };
+
+  Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
+  Result<size_t> find_key(const Row& row);
+  std::string_view time_text(const Row& row);
+  bool is_decoration(const Row& row) const;
+  void reject(const Row& row, std::string_view cause);
+
+  const TableLayout& layout_;
+  const Options& options_;
+  TimeReader times_;
+  Doubts doubts_;
+  std::vector<size_t> tag_columns_;
+  absl::flat_hash_map<std::string, size_t> key_indexes_;  // by the tags' cells, joined
+  std::vector<Key> keys_;
+  size_t key_bytes_ = 0;
+  uint64_t skipped_rows_ = 0;
+  std::string scratch_;
+};
+
+}  // namespace weir::load

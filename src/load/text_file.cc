@@ -1,0 +1,65 @@
+#include "load/text_file.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <iconv.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace weir::load {
+namespace {
+
+constexpr size_t kPieceBytes = 256 << 10;
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+
+}  // namespace
+
+Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::string encoding) {
+  TextFile text;
+  WEIR_ASSIGN(const auto file, fs.open(path, OpenMode::read));
+  WEIR_ASSIGN(text.size_bytes_, file->size());
+  if (text.size_bytes_ == 0) return invalid("it is empty, or a pipe, which cannot be read twice");
+  text.fs_ = &fs;
+  text.path_ = path;
+  text.encoding_ = std::move(encoding);
+  return text;
+}
+
+Status TextFile::read(const Visit& visit) const {
+  iconv_t converter = iconv_open("UTF-8", encoding_.c_str());
+  if (reinterpret_cast<intptr_t>(converter) == -1) {
+    return invalid("--encoding '{}' is not known; `iconv -l` lists those that are", encoding_);
+  }
+  const absl::Cleanup close = [&] { iconv_close(converter); };
+  WEIR_ASSIGN(const auto file, fs_->open(path_, OpenMode::read));
+  std::string raw(std::min<uint64_t>(kPieceBytes, size_bytes_), '\0');
+  std::string converted(4 * raw.size(), '\0');
+  uint64_t line = 1;
+  for (uint64_t offset = 0; offset < size_bytes_;) {
+    const size_t size = std::min<uint64_t>(kPieceBytes, size_bytes_ - offset);
+    WEIR_TRY(file->read_into(offset, raw.data(), size));
+    char* in = raw.data();
+    char* out = converted.data();
+    size_t in_left = size;
+    size_t out_left = converted.size();
+    // A character that the piece's end has cut is read again with the next piece.
+    const bool failed = iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX &&
+                        (errno == EILSEQ || in_left == size);
+    std::string_view text(converted.data(), out);
+    line += std::ranges::count(text, '\n');
+    if (failed) {
+      return invalid(
+          "line {} is not {} (byte 0x{:02x}). Name the file's encoding with --encoding, such as "
+          "--encoding windows-1252 or --encoding UTF-16",
+          line, encoding_, static_cast<uint8_t>(*in));
+    }
+    if (offset == 0 && text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
+    offset += size - in_left;
+    WEIR_ASSIGN(const bool wants_more, visit(text));
+    if (!wants_more) break;
+    if (tell_) tell_(offset);
+  }
+  return ok();
+}
+
+}  // namespace weir::load

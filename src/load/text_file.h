@@ -1,0 +1,36 @@
+// A file, read as UTF-8 text in bounded pieces, as often as needed.
+#pragma once
+
+#include <functional>
+
+#include "base/file_system.h"
+
+namespace weir::load {
+
+class TextFile {
+ public:
+  // Takes a piece, which may end inside a line but not inside a character. False ends the reading.
+  using Visit = std::function<Result<bool>(std::string_view text)>;
+
+  // `encoding` is a name that iconv knows. What is appended to the file later is never read.
+  static Result<TextFile> open(FileSystem& fs, const std::string& path, std::string encoding);
+
+  // From the start, without a byte-order mark. The file is open only meanwhile, since a load may
+  // have thousands.
+  Status read(const Visit& visit) const;
+
+  const std::string& path() const { return path_; }
+  uint64_t size_bytes() const { return size_bytes_; }
+
+  // Told how many of the file's bytes have been read.
+  void on_progress(std::function<void(uint64_t)> tell) { tell_ = std::move(tell); }
+
+ private:
+  FileSystem* fs_ = nullptr;
+  std::string path_;
+  std::string encoding_;
+  uint64_t size_bytes_ = 0;
+  std::function<void(uint64_t)> tell_;
+};
+
+}  // namespace weir::load

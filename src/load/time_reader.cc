@@ -1,0 +1,176 @@
+#include "load/time_reader.h"
+
+#include <charconv>
+
+#include "load/cell.h"
+
+namespace weir::load {
+namespace {
+
+constexpr int64_t kSecondNs = 1'000'000'000;
+constexpr absl::CivilSecond k1970(1970, 1, 1, 0, 0, 0);
+
+std::optional<int64_t> if_in_range(__int128 time_ns) {
+  const auto narrowed = static_cast<int64_t>(time_ns);
+  // Line protocol keeps the extremes for itself.
+  const bool fits = narrowed == time_ns && narrowed > std::numeric_limits<int64_t>::min() + 1 &&
+                    narrowed < std::numeric_limits<int64_t>::max();
+  return fits ? std::optional(narrowed) : std::nullopt;
+}
+
+std::optional<int64_t> to_ns(int64_t seconds, int nanosecond) {
+  return if_in_range(static_cast<__int128>(seconds) * kSecondNs + nanosecond);
+}
+
+// A decimal count of units, without the rounding that a double would bring.
+std::optional<__int128> count_to_ns(std::string_view text, int64_t unit_ns) {
+  int64_t whole = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), whole);
+  if (error != std::errc() || (end != text.end() && *end != '.' && *end != ','))
+    return std::nullopt;
+  __int128 fraction = 0;
+  __int128 scale = 1;
+  for (const char digit : std::string_view(std::min(end + 1, text.end()), text.end())) {
+    if (digit < '0' || digit > '9') return std::nullopt;
+    if (scale > std::numeric_limits<int64_t>::max()) continue;
+    fraction = fraction * 10 + (digit - '0');
+    scale *= 10;
+  }
+  const __int128 whole_ns = static_cast<__int128>(whole) * unit_ns;
+  if (fraction == 0) return whole_ns;
+  return whole_ns + (text[0] == '-' ? -1 : 1) * ((fraction * unit_ns + scale / 2) / scale);
+}
+
+}  // namespace
+
+int64_t likely_unit_ns(std::string_view count) {
+  for (int64_t unit_ns = kSecondNs; unit_ns > 0; unit_ns /= 1000) {
+    const std::optional<__int128> time_ns = count_to_ns(count, unit_ns);
+    if (time_ns && *time_ns >= 100'000'000 * kSecondNs && if_in_range(*time_ns)) return unit_ns;
+  }
+  return 0;
+}
+
+Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, DateOrder order) {
+  TimeReader reader;
+  reader.options_ = &options;
+  reader.unit_ns_ = unit_ns;
+  reader.order_ = order;
+  if (options.date_order == "mdy") reader.order_ = DateOrder::mdy;
+  if (options.date_order == "ymd") reader.order_ = DateOrder::ymd;
+  if (const std::optional<int> offset_s = parse_offset(options.zone);
+      offset_s && options.zone != "CET" && options.zone != "EET") {
+    reader.zone_ = absl::FixedTimeZone(*offset_s);
+  } else if (!options.zone.empty() && !absl::LoadTimeZone(options.zone, &reader.zone_.emplace())) {
+    return invalid(
+        "--zone '{}' is neither a zone such as Europe/Stockholm nor an offset such as +01:00",
+        options.zone);
+  }
+  return reader;
+}
+
+std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cursor cursor,
+                                        Doubts& doubts) {
+  const Place place{text, line, cursor};
+  if (unit_ns_ != 0) return read_count(place, doubts);
+  const std::optional<DateText> date = parse_date_text(text);
+  if (!date) return std::nullopt;
+  const std::optional<absl::CivilDay> day = settle_day(*date, place);
+  if (!day) return std::nullopt;
+  const absl::CivilSecond local = absl::CivilSecond(*day) + date->second_of_day;
+  if (date->offset_s) return to_ns(local - k1970 - *date->offset_s, date->nanosecond);
+  return local_to_ns(local, date->nanosecond, place, doubts);
+}
+
+std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const Place& place) {
+  const std::optional<absl::CivilDay> day = day_of(date, order_);
+  if (date.order) return day;
+  used_order_ = true;
+  if (!options_->date_order.empty() || order_proven_) return day;
+  const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
+  order_proven_ = day && !other;
+  needs_month_first_ |= !day && other && order_ == DateOrder::dmy;
+  const auto note = [&](std::string& first) {
+    if (first.empty()) first = fmt::format("line {}: {}", place.line, shown(place.text));
+  };
+  if (day && other && day != other) note(unsure_date_);
+  if (date.short_year) note(short_year_date_);
+  return day;
+}
+
+std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts) {
+  const std::optional<__int128> count_ns = count_to_ns(place.text, unit_ns_);
+  if (!count_ns) return std::nullopt;
+  if (unit_ns_ != kDayNs) return if_in_range(*count_ns);
+  // A spreadsheet holds about a microsecond, and shows milliseconds.
+  const std::optional<int64_t> since_1900_ns = if_in_range(*count_ns + 500'000);
+  if (!since_1900_ns || *since_1900_ns < 0) return std::nullopt;
+  const int64_t ms = *since_1900_ns / 1'000'000;
+  return local_to_ns(absl::CivilSecond(1899, 12, 30, 0, 0, 0) + ms / 1000,
+                     static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
+}
+
+std::optional<int64_t> TimeReader::local_to_ns(absl::CivilSecond local, int nanosecond,
+                                               const Place& place, Doubts& doubts) {
+  used_zone_ = true;
+  if (!zone_) {
+    if (!doubts.has(Doubt::zone)) {
+      doubts.raise(Doubt::zone,
+                   "line {}: {} has no time zone. Give the clock's with --zone, such as --zone "
+                   "Europe/Stockholm, --zone UTC or --zone +01:00.",
+                   place.line, shown(place.text));
+    }
+    return to_ns(local - k1970, nanosecond);
+  }
+  const absl::TimeZone::TimeInfo info = zone_->At(local);
+  const std::optional<int64_t> first_ns = to_ns(absl::ToUnixSeconds(info.pre), nanosecond);
+  if (info.kind == absl::TimeZone::TimeInfo::UNIQUE) return first_ns;
+  if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) {
+    doubts.raise(Doubt::skipped_hour,
+                 "line {}: {} never occurred in {}, whose clocks went forward then. If this clock "
+                 "ignores daylight saving, give its fixed offset, such as --zone {}.",
+                 place.line, shown(place.text), options_->zone,
+                 absl::FormatTime("%Ez", info.trans - absl::Seconds(1), *zone_));
+    return first_ns;
+  }
+  const std::string& choice = options_->repeated_hour;
+  if (choice.empty()) {
+    doubts.raise(
+        Doubt::repeated_hour,
+        "line {}: {} occurred twice in {}, whose clocks went back then. Use --repeated-hour "
+        "in-order if the rows run through that hour twice, or else first or second; or a "
+        "fixed offset as --zone if this clock ignores daylight saving.",
+        place.line, shown(place.text), options_->zone);
+  }
+  const bool is_second =
+      choice == "second" || (choice != "first" && first_ns <= place.cursor.last_ns);
+  return is_second ? to_ns(absl::ToUnixSeconds(info.post), nanosecond) : first_ns;
+}
+
+void TimeReader::finish(Doubts& doubts) const {
+  if (!short_year_date_.empty()) {
+    doubts.raise(Doubt::date_order,
+                 "{} could begin with the day, the month or the year. Say which with --date-order "
+                 "dmy, mdy or ymd.",
+                 short_year_date_);
+  } else if (!order_proven_ && !unsure_date_.empty()) {
+    doubts.raise(Doubt::date_order,
+                 "{} could have the day or the month first, and no date in the file shows which. "
+                 "Say so with --date-order dmy or --date-order mdy.",
+                 unsure_date_);
+  }
+}
+
+std::string TimeReader::describe() const {
+  constexpr std::array<std::string_view, 3> kOrders = {"day", "month", "year"};
+  std::string text = "dates";
+  if (unit_ns_ == kDayNs) {
+    text = "spreadsheet serial dates";
+  } else if (unit_ns_ != 0) {
+    return fmt::format("units of {} since 1970", absl::FormatDuration(absl::Nanoseconds(unit_ns_)));
+  }
+  if (used_order_) text += fmt::format(", {} first", kOrders.at(static_cast<size_t>(order_)));
+  return text + (used_zone_ ? ", in zone " + options_->zone : ", with their own offsets");
+}
+
+}  // namespace weir::load

@@ -1,0 +1,66 @@
+// Places a file's time cells on the time line, and notices where that would take a guess.
+#pragma once
+
+#include <absl/time/time.h>
+
+#include <limits>
+
+#include "load/date_text.h"
+#include "load/doubts.h"
+#include "load/options.h"
+
+namespace weir::load {
+
+// The unit of a spreadsheet's serial dates: days since 1899-12-30, in local time.
+inline constexpr int64_t kDayNs = 86'400'000'000'000;
+
+// The unit in which a count since 1970 means a year from 1973 to 2262, or zero if there is none.
+int64_t likely_unit_ns(std::string_view count);
+
+// For one pass over one file.
+class TimeReader {
+ public:
+  // Where one series' rows have got to, which tells the two runs of a repeated hour apart.
+  struct Cursor {
+    int64_t last_ns = std::numeric_limits<int64_t>::min();
+  };
+
+  // `unit_ns` is that of times that are plain numbers, or zero if they are dates. `order` is
+  // assumed unless the options give one.
+  static Result<TimeReader> make(const Options& options, int64_t unit_ns, DateOrder order);
+
+  // Nothing if the text is no time. After raising a doubt, it still gives its best guess.
+  std::optional<int64_t> read(std::string_view text, uint64_t line, Cursor cursor, Doubts& doubts);
+
+  // Whether a date has shown that the month comes first, and none that the day does.
+  bool needs_month_first() const { return needs_month_first_; }
+  // After the last row.
+  void finish(Doubts& doubts) const;
+
+  std::string describe() const;
+
+ private:
+  struct Place {
+    std::string_view text;
+    uint64_t line = 0;
+    Cursor cursor;
+  };
+
+  std::optional<absl::CivilDay> settle_day(const DateText& date, const Place& place);
+  std::optional<int64_t> read_count(const Place& place, Doubts& doubts);
+  std::optional<int64_t> local_to_ns(absl::CivilSecond local, int nanosecond, const Place& place,
+                                     Doubts& doubts);
+
+  const Options* options_ = nullptr;
+  int64_t unit_ns_ = 0;
+  std::optional<absl::TimeZone> zone_;
+  DateOrder order_ = DateOrder::dmy;
+  bool order_proven_ = false;
+  bool needs_month_first_ = false;
+  bool used_order_ = false;
+  bool used_zone_ = false;
+  std::string unsure_date_;  // the first that another order reads differently, and its line
+  std::string short_year_date_;
+};
+
+}  // namespace weir::load

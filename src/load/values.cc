@@ -1,0 +1,247 @@
+#include "load/values.h"
+
+#include <charconv>
+#include <utility>
+
+#include "plant/line_protocol.h"
+
+namespace weir::load {
+namespace {
+
+// A double holds every whole number of fewer digits.
+constexpr size_t kHugeDigitsMin = 16;
+
+// Line protocol's suffix for a whole number that fits 64 bits, else zero.
+char integer_suffix(std::string_view number) {
+  const auto fits = [&](auto value) {
+    const auto [end, error] = std::from_chars(number.begin(), number.end(), value);
+    return error == std::errc() && end == number.end();
+  };
+  if (fits(int64_t{})) return 'i';
+  return fits(uint64_t{}) ? 'u' : '\0';
+}
+
+// Turns the number at the end of `out` into an integer, if it is one: 12.0 is.
+bool make_integer(std::string& out, size_t start) {
+  const size_t point = out.find('.', start);
+  const bool is_whole =
+      point == std::string::npos || out.find_first_not_of('0', point + 1) == std::string::npos;
+  const size_t end = std::min(point, out.size());
+  const char suffix = is_whole ? integer_suffix({out.data() + start, end - start}) : '\0';
+  if (suffix == '\0') return false;
+  out.resize(end);
+  out += suffix;
+  return true;
+}
+
+bool is_huge(std::string_view cell) {
+  std::string number;
+  if (cell.size() < kHugeDigitsMin ||
+      (!append_number(number, cell, '.') && !append_number(number, cell, ','))) {
+    return false;
+  }
+  const std::string_view digits = std::string_view(number).substr(number[0] == '-' ? 1 : 0);
+  uint64_t magnitude = 0;
+  std::from_chars(digits.begin(), digits.end(), magnitude);
+  return integer_suffix(number) != '\0' && magnitude > uint64_t{1} << 53;
+}
+
+void append_string(std::string& out, std::string_view text) {
+  out += '"';
+  for (const char letter : text) {
+    if (letter == '"' || letter == '\\') out += '\\';
+    out += letter;
+  }
+  out += '"';
+}
+
+}  // namespace
+
+ValueRules::ValueRules(const TableLayout& layout, const Options& options)
+    : layout_(layout), options_(options), decimal_mark_(options.decimal == "comma" ? ',' : '.') {
+  for (size_t i = 0; i < layout.columns.size(); ++i) {
+    if (!layout.columns[i].is_field()) continue;
+    Field& field = fields_.emplace_back(Field{i, layout.columns[i].role});
+    append_escaped_name(field.prefix, layout.columns[i].name);
+    field.prefix += '=';
+  }
+}
+
+void ValueRules::observe(const DataRow& data, Doubts& doubts) {
+  tallies_.resize(std::max(tallies_.size(), (data.key_index + 1) * fields_.size()));
+  Tally* tally = &tallies_[data.key_index * fields_.size()];
+  size_t line_bytes = data.key.size() + 32;
+  for (const Field& field : fields_) {
+    Tally& own = *tally++;
+    const std::string_view cell = data.row.cell(field.column);
+    if (cell.empty()) continue;
+    line_bytes += field.prefix.size() + cell.size();
+    const CellReading reading =
+        field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
+    const bool was_mixed = own.texts > 0 && !own.is_text();
+    if (reading.kind == CellKind::number) {
+      observe_number(field, cell, reading, data.row.line, own, doubts);
+    } else if (reading.kind == CellKind::boolean) {
+      ++own.booleans;
+    } else if (reading.kind == CellKind::missing) {
+      ++own.missing;
+    } else {
+      own.has_quantity |= reading.kind == CellKind::quantity;
+      if (own.texts++ == 0) own.text_line = data.row.line;
+      if (cell.size() > kStringBytesMax) {
+        doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", data.row.line);
+      }
+    }
+    if (own.texts > 0 && !was_mixed && !own.is_text() && options_.stray_text.empty()) {
+      const std::string& name = layout_.columns[field.column].name;
+      doubts.raise(Doubt::stray_text,
+                   "line {}: {} in column {} is not a plain number, in a series of numbers. Use "
+                   "--stray-text skip to leave such cells out, --stray-text keep to store them as "
+                   "text, or --text-column if the whole column is text.",
+                   own.text_line, own.text_line == data.row.line ? shown(cell) : "the text",
+                   shown(name));
+    }
+  }
+  // Escapes can double a text.
+  if (line_bytes > kLineBytesMax / 2) {
+    doubts.raise(Doubt::bad_value, "line {}: the row's names and values exceed 512 KiB.",
+                 data.row.line);
+  }
+}
+
+void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,
+                                uint64_t line, Tally& tally, Doubts& doubts) {
+  ++tally.numbers;
+  if (cell.size() >= kHugeDigitsMin && !tally.has_huge &&
+      !(reading.has_mark && cell.find_first_of(".,") == cell.find_last_of(".,"))) {
+    tally.has_huge = is_huge(cell);
+  }
+  if (reading.has_mark) {
+    std::string* first = reading.with_point ? &needs_point_ : &needs_comma_;
+    if (reading.with_point && reading.with_comma) {
+      first = cell.find(',') == std::string_view::npos ? &either_point_ : &either_comma_;
+    }
+    if (first->empty()) *first = fmt::format("line {}: {}", line, shown(cell));
+  }
+  if (field.role != ColumnRole::integer_field) return;
+  // 1,234 is whole under one mark only, which is not known yet unless the user has given it.
+  const bool comma = options_.decimal.empty() ? !reading.with_point : decimal_mark_ == ',';
+  const bool unsure =
+      options_.decimal.empty() && reading.has_mark && reading.with_point && reading.with_comma;
+  std::string number;
+  if (unsure || !append_number(number, cell, comma ? ',' : '.') || !make_integer(number, 0)) {
+    doubts.raise(Doubt::bad_value,
+                 "line {}: {} in an --integer-column is not a whole number of 64 bits{}.", line,
+                 shown(cell), unsure ? ", unless --decimal says so" : "");
+  }
+}
+
+void ValueRules::settle(Doubts& doubts) {
+  if (options_.decimal.empty()) {
+    settle_decimal_mark(doubts);
+  } else if (const std::string& misfit = decimal_mark_ == '.' ? needs_comma_ : needs_point_;
+             !misfit.empty()) {
+    doubts.raise(Doubt::decimal_mark,
+                 "{} is not a number under --decimal {}. If its column is not numbers, use "
+                 "--text-column or --ignore-column.",
+                 misfit, options_.decimal);
+  }
+}
+
+void ValueRules::settle_decimal_mark(Doubts& doubts) {
+  if (!needs_point_.empty() && !needs_comma_.empty()) {
+    doubts.raise(Doubt::decimal_mark,
+                 "{} has a decimal point, but {} a decimal comma. Correct one, or name its column "
+                 "with --text-column or --ignore-column.",
+                 needs_point_, needs_comma_);
+    return;
+  }
+  decimal_mark_ = needs_comma_.empty() ? '.' : ',';
+  if (!needs_point_.empty() || !needs_comma_.empty()) return;
+  // Where commas part the cells, a point is a decimal point.
+  const std::string& unsure =
+      either_comma_.empty() && layout_.delimiter != ',' ? either_point_ : either_comma_;
+  if (!unsure.empty()) {
+    doubts.raise(
+        Doubt::decimal_mark,
+        "{} could have a decimal mark or a thousands mark, and no number in the file shows "
+        "which. Say so with --decimal point or --decimal comma.",
+        unsure);
+  }
+}
+
+bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRole role,
+                              const Tally& tally) const {
+  if (!tally.is_text()) {
+    const size_t start = out.size();
+    if (append_number(out, cell, decimal_mark_)) {
+      if (role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
+      return true;
+    }
+    const CellKind kind = read_cell(cell).kind;
+    if (kind == CellKind::boolean) {
+      out += is_true(cell) ? "true" : "false";
+      return true;
+    }
+    if (kind == CellKind::missing || options_.stray_text != "keep") return false;
+  }
+  append_string(out, cell);
+  return true;
+}
+
+void ValueRules::append_fields(std::string& out, const DataRow& data) const {
+  const size_t start = out.size();
+  // The file may have been rewritten since the survey.
+  if ((data.key_index + 1) * fields_.size() > tallies_.size()) return;
+  const Tally* tally = &tallies_[data.key_index * fields_.size()];
+  for (const Field& field : fields_) {
+    const Tally& own = *tally++;
+    const std::string_view cell = data.row.cell(field.column);
+    if (cell.empty()) continue;
+    const size_t before = out.size();
+    if (before > start) out += ',';
+    out += field.prefix;
+    if (!append_value(out, cell, field.role, own)) out.resize(before);
+  }
+}
+
+uint64_t ValueRules::stored_count(const Tally& tally) const {
+  if (tally.is_text()) return tally.texts + tally.booleans + tally.missing;
+  return tally.numbers + tally.booleans + (options_.stray_text == "keep" ? tally.texts : 0);
+}
+
+uint64_t ValueRules::series_count() const {
+  return std::ranges::count_if(tallies_,
+                               [&](const Tally& tally) { return stored_count(tally) > 0; });
+}
+
+uint64_t ValueRules::sample_count() const {
+  uint64_t count = 0;
+  for (const Tally& tally : tallies_) count += stored_count(tally);
+  return count;
+}
+
+uint64_t ValueRules::dropped_count() const {
+  uint64_t count = 0;
+  for (const Tally& tally : tallies_)
+    count += tally.numbers + tally.booleans + tally.texts + tally.missing;
+  return count - sample_count();
+}
+
+std::string ValueRules::describe(size_t column) const {
+  const size_t field = std::ranges::find(fields_, column, &Field::column) - fields_.begin();
+  const bool integers = fields_[field].role == ColumnRole::integer_field;
+  std::vector<std::string_view> kinds;
+  const auto add = [&](bool present, std::string_view kind) {
+    if (present && std::ranges::find(kinds, kind) == kinds.end()) kinds.push_back(kind);
+  };
+  for (size_t i = field; i < tallies_.size(); i += fields_.size()) {
+    const Tally& tally = tallies_[i];
+    add(tally.numbers > 0, integers || tally.has_huge ? "integer" : "float");
+    add(tally.booleans > 0 && !tally.is_text(), "boolean");
+    add(tally.is_text() || (tally.texts > 0 && options_.stray_text == "keep"), "text");
+  }
+  return kinds.empty() ? "empty" : fmt::format("{}", fmt::join(kinds, " and "));
+}
+
+}  // namespace weir::load

@@ -1,0 +1,67 @@
+// Decides, from all of a file's cells, how each is to be stored; and then spells them.
+#pragma once
+
+#include "load/cell.h"
+#include "load/table_walk.h"
+
+namespace weir::load {
+
+class ValueRules {
+ public:
+  ValueRules(const TableLayout& layout, const Options& options);
+
+  // The survey: every row, then `settle`.
+  void observe(const DataRow& data, Doubts& doubts);
+  void settle(Doubts& doubts);
+
+  // Appends `name=value,...`, or nothing if the row has no sample.
+  void append_fields(std::string& out, const DataRow& data) const;
+
+  char decimal_mark() const { return decimal_mark_; }
+  uint64_t series_count() const;
+  uint64_t sample_count() const;
+  uint64_t dropped_count() const;  // cells that are neither empty nor stored
+  // Such as "float and text".
+  std::string describe(size_t column) const;
+
+ private:
+  // Counts of one series' cells.
+  struct Tally {
+    uint64_t numbers = 0;
+    uint64_t booleans = 0;
+    uint64_t texts = 0;
+    uint64_t missing = 0;
+    bool has_quantity = false;
+    bool has_huge = false;  // a whole number that a double would round
+    uint64_t text_line = 0;
+
+    // The series' cells are all taken as they stand: `None` or `true` is then a word like any
+    // other.
+    bool is_text() const { return texts > 0 && numbers == 0 && !has_quantity; }
+  };
+  struct Field {
+    size_t column = 0;
+    ColumnRole role = ColumnRole::field;
+    std::string prefix;  // the escaped name, and =
+  };
+
+  void observe_number(const Field& field, std::string_view cell, CellReading reading, uint64_t line,
+                      Tally& tally, Doubts& doubts);
+  void settle_decimal_mark(Doubts& doubts);
+  uint64_t stored_count(const Tally& tally) const;
+  bool append_value(std::string& out, std::string_view cell, ColumnRole role,
+                    const Tally& tally) const;
+
+  const TableLayout& layout_;
+  const Options& options_;
+  std::vector<Field> fields_;
+  std::vector<Tally> tallies_;  // by key, then field
+  char decimal_mark_ = '.';
+  // The first cell, with its line, that needs a decimal point, a comma, or could have either.
+  std::string needs_point_;
+  std::string needs_comma_;
+  std::string either_point_;  // such as 1.234
+  std::string either_comma_;
+};
+
+}  // namespace weir::load
