@@ -153,12 +153,22 @@ void Chain::require_convergence() {
   if (!whole) return;
   const auto is_whole = [&](const View& view) { return same_contents(view, *whole); };
   if (has_rival()) return require_resolution_of_fork(*whole);
+  if (plant().has_evicted()) return require_resolution_of_loss(*whole);
   if (!office_comes_to(is_whole, kHealLimit)) return fail("P1: the office does not catch up");
 
   whole = settle_plant();
   if (whole && !office_comes_to(is_whole, kLagPromised)) return fail("P3: the office lags in calm");
   // The plant has since shown positions that the office showed first.
   for (const auto& [position, view] : shown_) run_.require(judge_history(view));
+}
+
+// Up to a break that the operator asked for, every read is still judged to be a prefix.
+void Chain::require_resolution_of_loss(const View& kept) {
+  break_allowed_ = true;
+  const auto current = [&](const View& view) {
+    return view.requests.contains(*kept.requests.rbegin());
+  };
+  if (!office_comes_to(current, kHealLimit)) fail("the operator cannot get past a lost range");
 }
 
 // The office may follow the rival unawares only if it had nothing of the original that differs.
@@ -221,6 +231,8 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   if (fate_ == Fate::within_budget) return;
   for (const office::ChainAlarm& alarm : chain.report.alarms) {
     if (!alarm.resend_code.empty()) plant().resend(alarm.resend_code);
+    if (alarm.alarm.code != "gap_lost" || !break_allowed_) continue;
+    office_.command({"new-lineage", {{"source", source_}, {"reason", "the range is lost"}}});
   }
 }
 

@@ -43,6 +43,7 @@ class Chain {
   // Whether every replica comes to show something that `wanted` accepts, with the chain live.
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit);
   void answer_alarms(const office::ChainView& chain);
+  void require_resolution_of_loss(const View& kept);
   void require_resolution_of_fork(const View& whole);
   void fail(std::string_view what);
 

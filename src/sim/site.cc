@@ -2,6 +2,20 @@
 
 namespace weir::sim {
 
+Site::Site(Run& run) : run_(run), network_(run) {
+  if (log::wanted(log::Level::debug)) trace();
+}
+
+// Only looks, so a traced run takes the same course as any other.
+void Site::trace() {
+  run_.at(run_.now() + 200ms, [this] { trace(); });
+  for (const Server* server : servers_) {
+    const std::string line = server->running() ? server->describe() : "down";
+    if (std::exchange(traced_[server], line) == line) continue;
+    log::debug("[{:.4f}] {} is: {}", to_seconds(run_.now()), server->name(), line);
+  }
+}
+
 void Site::choose_weather(bool losing_disks) {
   losing_disks_ = losing_disks;
   static constexpr std::array kFaults{

@@ -36,7 +36,7 @@ class Site {
  public:
   using Images = std::vector<fake::Disk::Image>;
 
-  explicit Site(Run& run) : run_(run), network_(run) {}
+  explicit Site(Run& run);
 
   fake::Network& network() { return network_; }
   // `server` must outlive this site's use.
@@ -67,6 +67,7 @@ class Site {
   };
 
   void start(Server& server);
+  void trace();
   void mend();
   bool may_lose_data(Server& server);
 
@@ -95,6 +96,7 @@ class Site {
   Server* amnesiac_ = nullptr;
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet
   Server* long_dead_ = nullptr;
+  std::map<const Server*, std::string> traced_;
 };
 
 }  // namespace weir::sim

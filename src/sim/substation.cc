@@ -54,7 +54,11 @@ class Substation::Node final : public Server {
 
 Substation::Substation(Run& run, const std::string& source, const std::string& name,
                        const Budget& budget, Crossing& crossing, const Backup& backup)
-    : run_(run), site_(run), ledger_(backup.ledger), views_(backup.views) {
+    : run_(run),
+      eviction_age_(budget.outage + 2 * budget.catch_up),
+      site_(run),
+      ledger_(backup.ledger),
+      views_(backup.views) {
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
   const PlantOptions options{.replica = {.source = source,
                                          .folder = "/data",
@@ -123,6 +127,11 @@ void Substation::read(Node& node, Callback<const View&> seen) {
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
     run_.note("{}: shows position {}", node.name(), view->position);
     run_.mark("plant read");
+    if (node.plant->replica().store().floor().position > Position() &&
+        run_.now() >= eviction_age_) {
+      if (!std::exchange(evicted_, true)) run_.mark("eviction");
+      return seen(*view);
+    }
     run_.require(at(node.name() + ": P1", ledger_.covers(*view, began)));
     run_.require(at(node.name(), ledger_.judge(*view, views_)));
     views_.emplace(view->position, *view);

@@ -27,6 +27,8 @@ class Substation {
   Site& site() { return site_; }
   const Ledger& ledger() const { return ledger_; }
   const Views& views() const { return views_; }
+  // Whether a node with a full disk has dropped history that was older than the budget.
+  bool has_evicted() const { return evicted_; }
   Backup backup() const { return {site_.images(), ledger_, views_}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
@@ -45,6 +47,8 @@ class Substation {
   void read(Node& node, Callback<const View&> seen);
 
   Run& run_;
+  Duration eviction_age_;
+  bool evicted_ = false;
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;
