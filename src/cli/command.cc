@@ -37,6 +37,8 @@ template <class T>
 std::shared_ptr<T> Arguments::option(const std::string& name, const std::string& help, T fallback) {
   auto value = std::make_shared<T>(std::move(fallback));
   CLI::Option* added = app_.add_option(name, *value, help);
+  // Or a list would swallow the positional arguments after it.
+  if (name.starts_with('-')) added->allow_extra_args(false);
   if (*value != T{}) added->capture_default_str();
   return value;
 }
@@ -66,7 +68,7 @@ std::shared_ptr<bool> Arguments::flag(const std::string& name, const std::string
 std::function<Result<Settings>()> Arguments::settings() {
   auto file = option<std::string>("--config", "The node's TOML file");
   auto overrides = option<std::vector<std::string>>("--set", "KEY=VALUE, overriding the file");
-  app_.get_option("--set")->allow_extra_args(false);
+
   return [=] { return Settings::load(*file, *overrides); };
 }
 

@@ -49,7 +49,7 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                                 SourceView& view) {
   const PinReply& facts = view.snapshot->facts();
   const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
-                                     : Delivered{{}, facts.status.complete_through_ns};
+                                       : Delivered{{}, facts.status.complete_through_ns};
   if (delivered.as_of > facts.position) {
     return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
