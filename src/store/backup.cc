@@ -5,6 +5,9 @@
 #include "store/history.h"
 
 namespace weir {
+
+using namespace storage;
+
 namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;

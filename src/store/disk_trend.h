@@ -6,7 +6,7 @@
 
 #include "base/time.h"
 
-namespace weir {
+namespace weir::storage {
 
 // Tells from a day of readings when a disk will be full, whoever is filling it.
 class DiskTrend {
@@ -43,4 +43,4 @@ class DiskTrend {
   double free_bytes_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 Position position_of(const Epoch& epoch) { return epoch.first; }
@@ -120,6 +120,7 @@ void Era::put(Entry entry) {
   std::erase_if(bundles_,
                 [&](const auto& bundle) { return bundle.second.range().overlaps(range); });
   if (range.last <= applied_.position()) entry = {{.stored = entry.stored}, true};
+  if (!entry.stored.file) live_bytes_ += entry.stored.span->size_bytes();
   entries_.emplace(range.last, std::move(entry));
 }
 
@@ -147,7 +148,9 @@ void Era::patch(Entry entry) {
 void Era::erase_inside(Entries& entries, Range range) {
   for (auto next = entries.upper_bound(range.after);
        next != entries.end() && next->first <= range.last; next = entries.erase(next)) {
-    retire(next->second.stored);
+    const Stored& stored = next->second.stored;
+    if (!stored.file) live_bytes_ -= stored.span->size_bytes();
+    retire(stored);
   }
 }
 
@@ -235,4 +238,4 @@ void Era::learn_notes(const SpanNotes& notes) {
   notes_ = std::move(all);
 }
 
-}  // namespace weir
+}  // namespace weir::storage

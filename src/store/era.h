@@ -10,7 +10,7 @@
 #include "store/catalog.h"
 #include "store/ledger.h"
 
-namespace weir {
+namespace weir::storage {
 
 class Era {
  public:
@@ -34,6 +34,8 @@ class Era {
   const Mark& sealed() const { return sealed_; }
   const Mark& applied() const { return applied_; }
   const Entries& entries() const { return entries_; }
+  // Of the entries that are in memory.
+  uint64_t live_bytes() const { return live_bytes_; }
   // The applied spans that end after `position`, with bundles in place of their parts.
   std::vector<Readable> readable_after(Position position) const;
   // Of everything applied, expired or not.
@@ -111,8 +113,9 @@ class Era {
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
+  uint64_t live_bytes_ = 0;
   uint64_t version_ = 0;
   uint64_t rewrites_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -3,7 +3,7 @@
 
 #include "store/era.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 // Two spans of one history nest or are disjoint.
@@ -155,4 +155,4 @@ bool Era::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
          std::ranges::any_of(own, lacked_by(epochs, newest.position));
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -6,6 +6,9 @@
 #include "store/exchange_server.h"
 
 namespace weir {
+
+using namespace storage;
+
 namespace {
 
 constexpr Duration kRepairEvery = 2s;

@@ -6,7 +6,7 @@
 #include "base/bytes.h"
 #include "store/holdings.h"
 
-namespace weir::exchange {
+namespace weir::storage::exchange {
 
 inline constexpr std::string_view kRequestChannel = "spans";
 inline constexpr std::string_view kReplyChannel = "span-data";
@@ -75,4 +75,4 @@ struct Reply {
   Answer answer;
 };
 
-}  // namespace weir::exchange
+}  // namespace weir::storage::exchange

@@ -4,7 +4,7 @@
 
 #include "base/wire.h"
 
-namespace weir::exchange {
+namespace weir::storage::exchange {
 namespace {
 
 constexpr Duration kRepeatAfter = 500ms;
@@ -171,4 +171,4 @@ Status Pull::status_of(const Result<Verdict>& verdict) const {
   return refused("{} holds another history of {}", goal_.peer, history_.context().options.source);
 }
 
-}  // namespace weir::exchange
+}  // namespace weir::storage::exchange

@@ -3,7 +3,7 @@
 #include "store/exchange_protocol.h"
 #include "store/history.h"
 
-namespace weir::exchange {
+namespace weir::storage::exchange {
 
 // One pull from one peer: one request at a time, each repeated until it is answered. On the loop.
 class Pull {
@@ -51,4 +51,4 @@ class Pull {
   Lifetime lifetime_;
 };
 
-}  // namespace weir::exchange
+}  // namespace weir::storage::exchange

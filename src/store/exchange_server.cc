@@ -1,6 +1,6 @@
 #include "store/exchange_server.h"
 
-namespace weir::exchange {
+namespace weir::storage::exchange {
 namespace {
 
 using Prepared = absl::AnyInvocable<Answer()>;
@@ -84,4 +84,4 @@ Prepared prepare_answer(const History& history, const Request& request) {
   return ready(Nothing{});
 }
 
-}  // namespace weir::exchange
+}  // namespace weir::storage::exchange

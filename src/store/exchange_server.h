@@ -3,9 +3,9 @@
 #include "store/exchange_protocol.h"
 #include "store/history.h"
 
-namespace weir::exchange {
+namespace weir::storage::exchange {
 
 // Decides on the loop what to answer. The function returned does the reading, on a lane.
 absl::AnyInvocable<Answer()> prepare_answer(const History& history, const Request& request);
 
-}  // namespace weir::exchange
+}  // namespace weir::storage::exchange

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 std::shared_ptr<Shelf> shelf_of(FileSystem& fs, const StoreOptions& options,
@@ -182,4 +182,4 @@ SnapshotPtr History::snapshot() const {
   return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
 }
 
-}  // namespace weir
+}  // namespace weir::storage

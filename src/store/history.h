@@ -5,7 +5,7 @@
 #include "store/keeper.h"
 #include "store/snapshot_parts.h"
 
-namespace weir {
+namespace weir::storage {
 
 class History {
  public:
@@ -61,4 +61,4 @@ inline constexpr const char* kBreaksFileName = "breaks";
 // None if the file is missing or damaged.
 Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder);
 
-}  // namespace weir
+}  // namespace weir::storage

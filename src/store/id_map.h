@@ -6,7 +6,7 @@
 
 #include "span/model.h"
 
-namespace weir {
+namespace weir::storage {
 
 // Between the series ids in one lineage's spans and those of the store's catalog. They are equal,
 // and the map takes no memory, until a lineage break. After a skipped gap some ids have no name.
@@ -49,4 +49,4 @@ class IdMap {
   std::vector<SeriesId> to_lineage_;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -2,7 +2,7 @@
 
 #include "base/log.h"
 
-namespace weir {
+namespace weir::storage {
 
 Result<std::vector<SpanPtr>> Journal::recover(Position position) {
   std::vector<SpanPtr> spans;
@@ -45,4 +45,4 @@ Status Journal::change(absl::FunctionRef<Status()> action) {
   return status;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -6,7 +6,7 @@
 #include "base/record_log.h"
 #include "span/span.h"
 
-namespace weir {
+namespace weir::storage {
 
 // The live spans that no sealed file covers yet, one a record. Blocks on the disk, and belongs to
 // one lane. Unlike its log it outlasts a failure: the next call opens the log again.
@@ -30,4 +30,4 @@ class Journal {
   std::deque<Position> lasts_;  // of the log's newest records
 };
 
-}  // namespace weir
+}  // namespace weir::storage

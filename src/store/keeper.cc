@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::storage {
 
 struct Keeper::Candidate {
   Arrival arrival;
@@ -324,4 +324,4 @@ void Keeper::sweep() {
   });
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -9,7 +9,7 @@
 #include "store/options.h"
 #include "store/shelf.h"
 
-namespace weir {
+namespace weir::storage {
 
 // The lanes of a store, which has threads of its own so that no chain can delay another.
 struct Lanes {
@@ -118,4 +118,4 @@ class Keeper {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

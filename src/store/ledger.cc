@@ -3,7 +3,7 @@
 #include "base/hash.h"
 #include "base/wire.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 constexpr std::string_view kLedgerMagic = "WLDG";
@@ -52,4 +52,4 @@ Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes) {
   return unframe<std::vector<LineageBreak>>(kBreaksMagic, bytes);
 }
 
-}  // namespace weir
+}  // namespace weir::storage

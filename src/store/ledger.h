@@ -3,7 +3,7 @@
 
 #include "store/stored.h"
 
-namespace weir {
+namespace weir::storage {
 
 // What must be remembered of a lineage's expired spans.
 struct Ledger {
@@ -19,4 +19,4 @@ Result<Ledger> decode_ledger(std::string_view bytes);
 std::string encode_breaks(const std::vector<LineageBreak>& breaks);
 Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes);
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -6,6 +6,9 @@
 #include "store/piece_reader.h"
 
 namespace weir {
+
+using namespace storage;
+
 namespace {
 
 constexpr int64_t kTimeMin = std::numeric_limits<int64_t>::min();

@@ -22,6 +22,9 @@ struct StoreOptions {
   bool journal = false;
   bool compact = false;
 
+  // How many closed seals may be merged at once. More than one only helps a bulk load.
+  size_t seal_lanes = 1;
+
   // Bounds on the spans that wait behind a gap. The furthest are evicted first.
   uint64_t held_bytes_max = uint64_t{64} << 30;       // sealed, on disk
   uint64_t held_live_bytes_max = uint64_t{64} << 20;  // in memory

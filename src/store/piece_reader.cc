@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-namespace weir {
+namespace weir::storage {
 
 bool may_hold(const SpanHeader& header, const Slice& slice) {
   return header.row_count > 0 && header.min_time_ns <= slice.to_ns &&
@@ -89,4 +89,4 @@ std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t
   return std::nullopt;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -3,7 +3,7 @@
 #include "span/reader.h"
 #include "store/snapshot_parts.h"
 
-namespace weir {
+namespace weir::storage {
 
 // What to read from the spans of one era.
 struct Slice {
@@ -82,4 +82,4 @@ size_t gallop(const std::vector<T>& sorted, size_t from, size_t end, T bound) {
   return std::lower_bound(first + from, first + std::min(end, from + step - 1), bound) - first;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -7,7 +7,7 @@
 #include "base/hash.h"
 #include "base/wire.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 // An hour at 150,000 samples/s is 540 million rows. Larger files would make repair slow.
@@ -31,9 +31,11 @@ bool fits_one_file(const std::vector<Stored>& run, std::optional<Duration> short
 
 }  // namespace
 
-std::vector<Stored> plan_seal(const Era& era) {
+std::vector<Stored> plan_seal(const Era& era, Position after) {
   std::vector<Stored> spans;
-  for (Era::Readable& next : era.readable_after(era.sealed().position())) {
+  if (!era.complete() && era.applied().seals == era.sealed().seals) return spans;
+  for (Era::Readable& next : era.readable_after(std::max(after, era.sealed().position()))) {
+    if (next.stored.file && spans.empty()) continue;
     if (next.stored.file) return spans;
     spans.push_back(std::move(next.stored));
     if (spans.back().header().closes_seal()) return spans;
@@ -117,4 +119,4 @@ uint64_t Retention::stage(Duration age) const {
   return checksum(wire::encode(verdicts)) % 999'999'999 + 1;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

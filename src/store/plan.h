@@ -4,12 +4,12 @@
 #include "store/era.h"
 #include "store/options.h"
 
-namespace weir {
+namespace weir::storage {
 
 // Each of these gives adjacent spans to merge, or none.
 
-// The oldest closed seal that is not a file yet, or the last live spans of a complete era.
-std::vector<Stored> plan_seal(const Era& era);
+// The first closed seal past `after` that is no file yet, or the last live spans of a complete era.
+std::vector<Stored> plan_seal(const Era& era, Position after);
 // The newest live spans, once there are 16 of them, and again at 256.
 std::vector<Stored> plan_bundle(const Era& era);
 // The files of 8, 64 or 512 seals that begin at a multiple of that count, so that whatever two
@@ -33,4 +33,4 @@ class Retention {
   std::vector<RetentionRule> rules_;  // the last one matches everything
 };
 
-}  // namespace weir
+}  // namespace weir::storage

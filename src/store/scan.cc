@@ -3,6 +3,9 @@
 #include "store/versions.h"
 
 namespace weir {
+
+using namespace storage;
+
 namespace {
 
 bool rewritten(const Rows& rows, size_t row) {

@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 constexpr const char* kLedgerName = "/ledger";
@@ -161,4 +161,4 @@ Status Shelf::reserve(uint64_t bytes) {
   return size >= bytes ? ok() : file->write(size, std::string(bytes - size, '\0'));
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -7,7 +7,7 @@
 #include "store/journal.h"
 #include "store/ledger.h"
 
-namespace weir {
+namespace weir::storage {
 
 // A span file that is still being written. Removed on start-up if it is left behind.
 struct Draft {
@@ -64,4 +64,4 @@ class Shelf {
   std::atomic<uint64_t> serial_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -68,7 +68,10 @@ struct ShownBreak {
 
 class Snapshot;
 using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+namespace storage {
 struct SnapshotParts;
+}
 
 // Immutable and thread-safe; methods that return a Result read the disk. It keeps its span files
 // from being removed, and so does a scan, which may outlive it. Damage gives `corrupt`, never rows.
@@ -77,7 +80,8 @@ class Snapshot {
   // A sample stamped later than this after it was written is from a device with a wrong clock.
   static constexpr Duration kClockLeadMax = 26h;
 
-  explicit Snapshot(std::shared_ptr<const SnapshotParts> parts) : parts_(std::move(parts)) {}
+  explicit Snapshot(std::shared_ptr<const storage::SnapshotParts> parts)
+      : parts_(std::move(parts)) {}
 
   const std::string& source() const;
   uint64_t lineage() const;
@@ -114,7 +118,7 @@ class Snapshot {
   uint64_t estimate_rows(const Selection& selection) const;
 
  private:
-  std::shared_ptr<const SnapshotParts> parts_;
+  std::shared_ptr<const storage::SnapshotParts> parts_;
 };
 
 // Up to `count` selections of consecutive series that together equal `selection`, for threads.

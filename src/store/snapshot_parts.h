@@ -6,7 +6,7 @@
 #include "store/snapshot.h"
 #include "store/stored.h"
 
-namespace weir {
+namespace weir::storage {
 
 // One lineage, in its own plant positions.
 struct EraView {
@@ -65,4 +65,4 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* 
 // The span's boundaries from `after` to `last`, in plant positions.
 Result<std::vector<Boundary>> all_boundaries(const Stored& stored);
 
-}  // namespace weir
+}  // namespace weir::storage

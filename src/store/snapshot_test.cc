@@ -199,7 +199,7 @@ TEST_F(SnapshotTest, ListsDeletionsAuditEventsAndWriteTimes) {
 TEST_F(SnapshotTest, ReadsMoreFilesThanMayBeOpenOrDecoded) {
   node.options.compact = false;
   node.start();
-  chain.add_seals(2 * SpanFile::kOpenMax);
+  chain.add_seals(2 * storage::SpanFile::kOpenMax);
   node.offer(chain.sealed);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }

@@ -7,7 +7,7 @@
 #include <list>
 #include <mutex>
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 // The open files, most recently used first. A reader keeps an evicted one open until it is done.
@@ -95,4 +95,4 @@ Result<std::shared_ptr<File>> SpanFile::opened() const {
   return file;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

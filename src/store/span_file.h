@@ -6,7 +6,7 @@
 #include "base/file_system.h"
 #include "store/holdings.h"
 
-namespace weir {
+namespace weir::storage {
 
 // A span file is called AFTER-LAST-SERIAL-THINNED.span.
 struct SpanFileName {
@@ -50,4 +50,4 @@ class SpanFile final : public File {
   mutable std::atomic<bool> suspected_ = false;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -5,6 +5,9 @@
 #include "store/upkeep.h"
 
 namespace weir {
+
+using namespace storage;
+
 namespace {
 
 constexpr size_t kHeldRunsMax = 32;
@@ -155,6 +158,8 @@ void Store::suspect(Range range) {
   const auto found = entries.lower_bound(range.last);
   if (found != entries.end() && found->second.stored.file) found->second.stored.file->suspect();
 }
+
+uint64_t Store::live_bytes() const { return state_->era().live_bytes(); }
 
 StoreStats Store::stats() const {
   StoreStats stats{.evicted_held_spans = state_->history->context().evicted_held_spans,

@@ -31,7 +31,9 @@ struct StoreStats {
   DiskSpace disk;                        // as of a moment ago
 };
 
+namespace storage {
 class History;
+}
 
 class Store {
  public:
@@ -127,12 +129,13 @@ class Store {
   // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
   void suspect(Range range);
 
-  StoreStats stats() const;
+  StoreStats stats() const;  // walks all spans
+  uint64_t live_bytes() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
   // For the rest of this module.
-  History& history();
+  storage::History& history();
 
  private:
   struct State;

@@ -159,6 +159,19 @@ TEST_F(StoreTest, APlantKeepsItsSealsAndReplaysTheRest) {
   EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
 }
 
+TEST_F(StoreTest, SealsSeveralAtOnceIfAsked) {
+  StoreOptions options = plant_options();
+  options.seal_lanes = 4;
+  Node plant(world, "b", options);
+  chain.add_seals(30);
+  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  EXPECT_EQ(plant.store->live_bytes(), plant.store->stats().live_bytes);
+  world.scheduler.run_for(100ms);
+  EXPECT_EQ(plant.store->live_bytes(), 0);
+  EXPECT_EQ(plant.span_files().size(), chain.sealed.size());
+  EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
+}
+
 TEST_F(StoreTest, MayBeDestroyedWithWorkInFlight) {
   for (const SpanPtr& span : chain.live) node.store->offer(*span->bytes(), [](auto) {});
   world.scheduler.run_for(8ms);

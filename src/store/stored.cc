@@ -4,7 +4,7 @@
 
 #include "span/reader.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 // Far above any plant's limit; bounds the id map of a lineage that starts in mid-history.
@@ -60,4 +60,4 @@ Result<Arrival> read_arrival(Stored stored, const IdMap* known) {
   return arrival;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

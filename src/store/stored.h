@@ -5,7 +5,7 @@
 #include "store/id_map.h"
 #include "store/span_file.h"
 
-namespace weir {
+namespace weir::storage {
 
 // A boundary, with the counts that go on from it.
 struct Mark {
@@ -46,4 +46,4 @@ struct Arrival {
 // series that are not yet known. Reads the disk.
 Result<Arrival> read_arrival(Stored stored, const IdMap* known);
 
-}  // namespace weir
+}  // namespace weir::storage

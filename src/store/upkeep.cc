@@ -3,7 +3,7 @@
 #include "base/log.h"
 #include "span/merge.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 constexpr Duration kTick = 1s;
@@ -51,7 +51,10 @@ struct Upkeep::Merge {
 };
 
 Upkeep::Upkeep(History& history)
-    : history_(history), context_(history.context()), retention_(context_.options) {}
+    : history_(history),
+      context_(history.context()),
+      retention_(context_.options),
+      sealing_(context_.options.seal_lanes) {}
 
 void Upkeep::start() {
   history_.on_change([this] { seal(); });
@@ -79,14 +82,20 @@ bool Upkeep::is_free(const Slot& slot) const {
 }
 
 void Upkeep::seal() {
-  if (!is_free(sealing_)) return;
+  const auto slot =
+      std::ranges::find_if(sealing_, [this](const Slot& one) { return is_free(one); });
+  if (slot == sealing_.end()) return;
+  const bool alone = std::ranges::none_of(sealing_, &Slot::busy);
+  const size_t index = slot - sealing_.begin();
   for (const auto& keeper : history_.keepers()) {
-    const Era& era = keeper->era();
-    if (era.applied().seals == era.sealed().seals && !era.complete()) continue;
-    std::vector<Stored> spans = plan_seal(era);
-    if (!spans.empty()) return run(sealing_, context_.lanes.seal, *keeper, {std::move(spans)});
+    std::vector<Stored> spans = plan_seal(keeper->era(), alone ? Position{} : sealing_through_);
+    if (spans.empty()) continue;
+    sealing_through_ = spans.back().range().last;
+    const std::string& lane = context_.lanes.seal;
+    run(*slot, index == 0 ? lane : fmt::format("{}-{}", lane, index), *keeper, {std::move(spans)});
+    return seal();
   }
-  bundle();
+  if (alone && index == 0) bundle();
 }
 
 void Upkeep::bundle() {
@@ -95,7 +104,7 @@ void Upkeep::bundle() {
   if (now >= bundle_until_) return;
   std::vector<Stored> spans = plan_bundle(history_.newest().era());
   if (spans.empty()) return;
-  run(sealing_, context_.lanes.seal, history_.newest(), {std::move(spans), SpanKind::live});
+  run(sealing_.front(), context_.lanes.seal, history_.newest(), {std::move(spans), SpanKind::live});
 }
 
 void Upkeep::compact() {
@@ -148,9 +157,9 @@ void Upkeep::run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merg
         if (!merged.ok()) {
           log::warning("{}: cannot merge spans: {}", context_.options.source,
                        message_of(merged.status()));
-          if (&slot == &sealing_) context_.disk_failure = merged.status();
+          if (&slot != &tidying_) context_.disk_failure = merged.status();
           slot.rest_until =
-              context_.runtime.now() + (&slot == &sealing_ ? kTick : kRestAfterTidyFailure);
+              context_.runtime.now() + (&slot != &tidying_ ? kTick : kRestAfterTidyFailure);
           return;
         }
         if (merged->file) context_.disk_failure = ok();
@@ -274,4 +283,4 @@ void Upkeep::measure_disk() {
       }));
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -5,7 +5,7 @@
 #include "store/history.h"
 #include "store/plan.h"
 
-namespace weir {
+namespace weir::storage {
 
 class Upkeep {
  public:
@@ -48,7 +48,8 @@ class Upkeep {
   StoreContext& context_;
   Retention retention_;
   std::optional<Position> pinned_after_;
-  Slot sealing_;
+  std::vector<Slot> sealing_;
+  Position sealing_through_;  // the end of the newest seal being merged
   Slot tidying_;
   Slot expiring_;
   Slot scrubbing_;
@@ -63,4 +64,4 @@ class Upkeep {
   Lifetime lifetime_;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

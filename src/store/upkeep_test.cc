@@ -118,8 +118,8 @@ TEST(Upkeep, APowerCutAtAnyStepOfExpiryLeavesAWholeSuffix) {
 }
 
 TEST(DiskTrend, SteadyFillingGivesDaysLeftAndOneBurstDoesNot) {
-  DiskTrend steady;
-  DiskTrend burst;
+  storage::DiskTrend steady;
+  storage::DiskTrend burst;
   for (int minute = 0; minute <= 1440; ++minute) {
     steady.note(minute * 1min, (4 * 1440 - minute) * 1000);
     burst.note(minute * 1min, minute < 1400 ? 4'000'000 : 1'000'000);

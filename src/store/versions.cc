@@ -4,7 +4,7 @@
 
 #include "span/rows.h"
 
-namespace weir {
+namespace weir::storage {
 namespace {
 
 // A batch ends once it has cost this much: a row counts 1, and so do 512 bytes of text.
@@ -215,4 +215,4 @@ void Versions::reorder_top() {
   if (!heap_.empty()) heap_[place] = key;
 }
 
-}  // namespace weir
+}  // namespace weir::storage

@@ -2,7 +2,7 @@
 
 #include "store/piece_reader.h"
 
-namespace weir {
+namespace weir::storage {
 
 // Every write to a selection, in order of series, time and writing: a merge of one cursor a span.
 // A cursor decodes a block only when the merge reaches it, and hands over whole runs of rows.
@@ -58,4 +58,4 @@ class Versions {
   size_t decoded_files_ = 0;
 };
 
-}  // namespace weir
+}  // namespace weir::storage

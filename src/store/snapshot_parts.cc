@@ -1,0 +1,38 @@
+#include "store/snapshot_parts.h"
+
+#include <algorithm>
+
+namespace weir::storage {
+
+Result<std::vector<Boundary>> all_boundaries(const Stored& stored) {
+  Result<std::vector<Boundary>> boundaries = stored.span->inner_boundaries();
+  if (!boundaries.ok()) return stored.blame(boundaries.status());
+  boundaries->insert(boundaries->begin(), stored.header().after);
+  boundaries->push_back(stored.header().last);
+  return boundaries;
+}
+
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection) {
+  std::vector<Deletion> found;
+  for (const EraView& era : parts.eras) {
+    for (const Deletion& deletion : era.notes->deletions) {
+      if (deletion.position > era.limit) break;
+      if (selection &&
+          (deletion.to_ns < selection->from_ns || deletion.from_ns > selection->to_ns)) {
+        continue;
+      }
+      Deletion kept{era.shown(deletion.position), {}, deletion.from_ns, deletion.to_ns};
+      for (const SeriesId lineage_id : deletion.series) {
+        const std::optional<SeriesId> id = era.ids->to_store(lineage_id);
+        if (id && (!selection || std::ranges::binary_search(selection->series, *id))) {
+          kept.series.push_back(*id);
+        }
+      }
+      std::ranges::sort(kept.series);
+      if (!selection || !kept.series.empty()) found.push_back(std::move(kept));
+    }
+  }
+  return found;
+}
+
+}  // namespace weir::storage
