@@ -1,0 +1,134 @@
+// A stand-in plant for tests and for runs in virtual time: the real store and sender on a simulated
+// machine, fed with incompressible rows at a given byte rate. There is no log; a "failover" is a new
+// sender that starts from the last note.
+#pragma once
+
+#include <ranges>
+
+#include "fake/machine.h"
+#include "link/sender.h"
+#include "span/encode.h"
+#include "span/rows.h"
+
+namespace weir::test_link {
+
+inline const std::string kSource = "s01";
+inline constexpr uint64_t kLineage = 7;
+
+class MemoryOutbox final : public Outbox {
+ public:
+  Status prepare() override { return error; }
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    WEIR_TRY(error);
+    std::string& file = files.emplace_back(name, "").second;
+    for (const SharedBytes& piece : pieces) file += *piece;
+    if (on_put) on_put(file);
+    return ok();
+  }
+  Result<std::vector<std::string>> waiting() override {
+    const auto names = std::views::keys(files);
+    return std::vector<std::string>(names.begin(), names.end());
+  }
+  Status remove(const std::string& name) override {
+    std::erase_if(files, [&](const auto& file) { return file.first == name; });
+    return ok();
+  }
+
+  std::deque<std::pair<std::string, std::string>> files;  // oldest first
+  Status error;
+  std::function<void(const std::string& file)> on_put;
+};
+
+class Plant final : public SenderHost {
+ public:
+  Plant(fake::Scheduler& scheduler, fake::Network& network, const Budget& budget)
+      : scheduler_(scheduler), machine_(network, "plant") {
+    options = {.budget = budget, .keys = {SigningKey::derive(kSource)}, .outbox = outbox};
+    store = Store::open(machine_.environment(), {.source = kSource, .folder = "/plant"}).value();
+    store->start();
+  }
+
+  // Writes history for `length`, a seal at a time, as if it had all been sent.
+  void build_history(Duration length) {
+    for (const Duration end = log_time() + length; log_time() < end;) {
+      scheduler_.run_for(options.budget.seal_interval());
+      seal_opened_ = store->applied().log_time;
+      close_tick([] {});
+    }
+    note_ = Sender::note_of_all_sent(store->applied());
+  }
+
+  void forget_note() { note_.clear(); }
+
+  void start_sender() {
+    sender = std::make_unique<Sender>(machine_, *store, *this, options);
+    if (!note_.empty()) sender->restore(note_);
+    sender->start();
+    sender->lead();
+  }
+
+  void close_tick(Task done) override {
+    const Duration elapsed = log_time() - std::exchange(written_until_, log_time());
+    const auto bytes = static_cast<uint64_t>(bytes_per_s * to_seconds(elapsed));
+    if (bytes > 0 && !seal_opened_) seal_opened_ = log_time();
+    const bool seals = seal_opened_ && log_time() - *seal_opened_ >= options.budget.seal_interval();
+    if (seals) seal_opened_.reset();
+    if (bytes > 0 || seals) store->append(next_span(bytes, seals));
+    machine_.after(2ms, std::move(done));
+  }
+  void note(std::string cursors) override {
+    note_ = std::move(cursors);
+    ++notes;
+    sender->restore(note_);
+  }
+  void hand_over() override { ++hand_overs; }
+  Duration log_time() const override { return scheduler_.now(); }
+  bool has_quorum() const override { return quorum; }
+  PlantHealth health() const override { return {.node = "plant"}; }
+
+  fake::Machine& machine() { return machine_; }
+
+  double bytes_per_s = 0;
+  bool quorum = true;
+  uint64_t notes = 0;
+  uint64_t hand_overs = 0;
+  std::shared_ptr<MemoryOutbox> outbox = std::make_shared<MemoryOutbox>();
+  SenderOptions options;
+  std::unique_ptr<Store> store;
+  std::unique_ptr<Sender> sender;
+
+ private:
+  SpanPtr next_span(uint64_t bytes, bool seals) {
+    const Boundary after = store->applied();
+    const Boundary last{after.position + 2, scheduler_.random(), log_time(), machine_.wall_ns()};
+    SpanContents contents{.header = {.source = kSource,
+                                     .lineage = kLineage,
+                                     .after = after,
+                                     .last = last,
+                                     .seals_before = store->seal_count(),
+                                     .seals_after = store->seal_count() + (seals ? 1 : 0),
+                                     .series_before = store->series_count(),
+                                     .series_after = 1}};
+    if (after.position == Position{}) {
+      contents.notes.epochs = {{Position{1}, kLineage}};
+      contents.names = {{0, {"", "noise", "value"}}};
+      store->catalog().add(SeriesView::of(contents.names[0].name));
+    }
+    Rows rows;
+    for (uint64_t left = bytes; left > 0; left -= rows.texts.back().size()) {
+      std::string text;
+      const uint64_t size = std::min<uint64_t>(left, 64 << 10);
+      while (text.size() < size) ByteWriter(text).fixed(scheduler_.random());
+      append_text_row(rows, 0, last.wall_ns + rows.size(), text.substr(0, size), last.position);
+    }
+    return encode_span(contents, rows).value();
+  }
+
+  fake::Scheduler& scheduler_;
+  fake::Machine machine_;
+  std::string note_;
+  Duration written_until_{};
+  std::optional<Duration> seal_opened_;
+};
+
+}  // namespace weir::test_link
