@@ -94,11 +94,11 @@ Duration Dispatcher::stalled_for() const {
   return now - std::min({now, full_since_.value_or(now), failing_since_.value_or(now), slow_write});
 }
 
-void Dispatcher::send(Draft draft, Task done) {
+void Dispatcher::send(Cargo cargo, Task done) {
   writing_since_ = runtime_.now();
   probed_ = full_since_.has_value();
-  std::string name = file_name(draft.manifest, runtime_.random());
-  auto shared = std::make_shared<Draft>(std::move(draft));
+  std::string name = file_name(cargo.manifest, runtime_.random());
+  auto shared = std::make_shared<Cargo>(std::move(cargo));
   runtime_.offload(
       kLane,
       [outbox = outbox_, source = source_, keys = keys_, name, shared]() -> Result<uint64_t> {
@@ -120,13 +120,13 @@ void Dispatcher::send(Draft draft, Task done) {
           }));
 }
 
-void Dispatcher::sent(std::string name, const Result<uint64_t>& size, Draft draft) {
+void Dispatcher::sent(std::string name, const Result<uint64_t>& size, Cargo cargo) {
   const Duration began = *std::exchange(writing_since_, std::nullopt);
   if (!size.ok()) {
     ++failed_files_;
     // Trying an oversized file again would block all that follows it.
-    const bool has_packets = !draft.live.empty() || !draft.sealed.empty();
-    if (has_packets && !absl::IsOutOfRange(size.status())) returned_ = std::move(draft);
+    const bool has_packets = !cargo.live.empty() || !cargo.sealed.empty();
+    if (has_packets && !absl::IsOutOfRange(size.status())) returned_ = std::move(cargo);
     return failed(size.status());
   }
   ++files_;

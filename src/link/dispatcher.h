@@ -9,7 +9,7 @@
 
 namespace weir {
 
-struct Draft {
+struct Cargo {
   Manifest manifest;             // without its packets
   std::vector<ShardOrder> live;  // cut as the file is written; no other lane has their spans
   std::vector<Packet> sealed;
@@ -34,8 +34,8 @@ class Dispatcher {
   // were passed over, and hold nothing up any more.
   bool wants_probe() const;
   // The packets of a file that could not be written, which belong in the next.
-  std::optional<Draft> take_returned() { return std::exchange(returned_, std::nullopt); }
-  void send(Draft draft, Task done);
+  std::optional<Cargo> take_returned() { return std::exchange(returned_, std::nullopt); }
+  void send(Cargo cargo, Task done);
 
   bool writable() const { return !broken_at_; }
   // Whether writing has failed for a while, for a reason that another node may not have.
@@ -48,7 +48,7 @@ class Dispatcher {
   std::optional<Alarm> alarm() const;
 
  private:
-  void sent(std::string name, const Result<uint64_t>& size, Draft draft);
+  void sent(std::string name, const Result<uint64_t>& size, Cargo cargo);
   void failed(const Status& error);
   Duration stalled_for() const;
 
@@ -69,7 +69,7 @@ class Dispatcher {
   bool surveying_ = false;
   bool checking_ = false;
   bool probed_ = false;
-  std::optional<Draft> returned_;
+  std::optional<Cargo> returned_;
   uint64_t files_ = 0;
   uint64_t bytes_ = 0;
   uint64_t failed_files_ = 0;

@@ -25,7 +25,7 @@ void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {
   prefetch();
 }
 
-Draft Loader::load(const OutboxGauge& gauge) {
+Cargo Loader::load(const OutboxGauge& gauge) {
   schedule_.take_new_spans();
   const Duration elapsed = runtime_.now() - std::exchange(loaded_at_, runtime_.now());
   const double rate =
@@ -34,15 +34,15 @@ Draft Loader::load(const OutboxGauge& gauge) {
   link_.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
 
   FileRoom room(plan_.file_bytes_max);
-  Draft draft{.live = schedule_.fill_live(room, link_)};
+  Cargo cargo{.live = schedule_.fill_live(room, link_)};
   while (!ready_.empty() && link_.any() && room.take(cost_bytes(ready_.front()))) {
     link_.spend(cost_bytes(ready_.front()));
     ready_bytes_ -= cost_bytes(ready_.front());
-    draft.sealed.push_back(std::move(ready_.front()));
+    cargo.sealed.push_back(std::move(ready_.front()));
     ready_.pop_front();
   }
   prefetch();
-  return draft;
+  return cargo;
 }
 
 void Loader::prefetch() {

@@ -14,7 +14,7 @@ class Loader {
   // Once a tick.
   void advance(Duration log_time, const Dispatcher& dispatcher);
   // The packets of the next file.
-  Draft load(const OutboxGauge& gauge);
+  Cargo load(const OutboxGauge& gauge);
 
   Schedule& schedule() { return schedule_; }
   const Schedule& schedule() const { return schedule_; }

@@ -39,7 +39,7 @@ struct Sender::State {
   void tick();
   void tick_leading();
   void send_owed_file();
-  void send(Draft draft);
+  void send(Cargo cargo);
   void note();
   void list_new_seals();
   void new_session();
@@ -110,12 +110,12 @@ void Sender::State::tick_leading() {
 void Sender::State::send_owed_file() {
   if (!loader || !file_owed || span_awaited || !dispatcher.ready()) return;
   file_owed = false;
-  std::optional<Draft> returned = dispatcher.take_returned();
+  std::optional<Cargo> returned = dispatcher.take_returned();
   send(returned ? *std::move(returned) : loader->load(dispatcher.gauge()));
 }
 
-void Sender::State::send(Draft draft) {
-  Manifest& manifest = draft.manifest = describe(store);
+void Sender::State::send(Cargo cargo) {
+  Manifest& manifest = cargo.manifest = describe(store);
   manifest.standing = loader ? Standing::leading : Standing::no_quorum;
   manifest.session = session;
   // A file that could not be written is no loss of the diode's, so its number is used again.
@@ -129,7 +129,7 @@ void Sender::State::send(Draft draft) {
   manifest.seals = seals;
   manifest.budget = kept_budget();
   manifest.health = health();
-  dispatcher.send(std::move(draft), lifetime.guard([this] { send_owed_file(); }));
+  dispatcher.send(std::move(cargo), lifetime.guard([this] { send_owed_file(); }));
 }
 
 void Sender::State::note() {

@@ -107,7 +107,8 @@ TEST(Sender, GapBeyondTheBudgetIsSentOnlyWhenItsCodeIsGiven) {
   link.scheduler.run_for(5s);
   link.suffer(DiodeMode::blackhole, 30s);
   ASSERT_EQ(link.time_to_current(20s), 20s);
-  const Range gap = link.office.store->gaps().at(0);
+  const Gap first = link.office.store->gaps().at(0);
+  const Range gap{first.after.position, first.last.position};
   EXPECT_FALSE(link.office.newest.still_sends(gap));
 
   EXPECT_TRUE(absl::IsInvalidArgument(
