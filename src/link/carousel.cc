@@ -16,6 +16,12 @@ void Carousel::set_window(Range window) {
     land(flight);
     return true;
   });
+  if (!hurried_) return;
+  // Only the newest: after a stall, the others are the backlog's.
+  if (SpanPtr span = window.last > *hurried_ ? span_after(window.last - 1) : nullptr) {
+    if (flying_.size() < kFlyingSpansMax) admit(std::move(span));
+    hurried_ = window.last;
+  }
 }
 
 void Carousel::earn(Duration elapsed) {
@@ -25,7 +31,7 @@ void Carousel::earn(Duration elapsed) {
 
 std::optional<ShardOrder> Carousel::next() {
   const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 2;
-  while (static_cast<double>(bytes_to_go_) < reach_bytes && admit()) {
+  while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
   }
   if (flights_.empty()) {
     credit_ = {};
@@ -45,26 +51,27 @@ std::optional<ShardOrder> Carousel::next() {
   return order;
 }
 
-SpanPtr Carousel::upcoming() const {
-  const std::vector<SpanPtr> spans = store_.spans_after(std::max(cursor_, window_.after), 1);
+SpanPtr Carousel::span_after(Position position) const {
+  const std::vector<SpanPtr> spans = store_.spans_after(std::max(position, window_.after), 1);
   if (spans.empty()) return nullptr;
   const SpanHeader& header = spans.front()->header();
   const bool inside = header.kind == SpanKind::sealed && header.last.position <= window_.last;
   return inside ? spans.front() : nullptr;
 }
 
-bool Carousel::admit() {
+bool Carousel::admit_in_turn() {
   if (flying_.size() >= kFlyingSpansMax) return false;
-  SpanPtr span = upcoming();
-  if (!span && turns_ == Turns::endless) {
-    const Position end = std::exchange(cursor_, {});
-    span = upcoming();
-    cursor_ = end;
-  }
+  SpanPtr span = span_after(cursor_);
+  if (!span && turns_ == Turns::endless) span = span_after({});
   if (!span) return false;
-  const Range range = range_of(span->header());
-  if (std::ranges::find(flying_, range, &Flying::range) != flying_.end()) return false;
+  cursor_ = span->header().after.position;
+  admit(span);
+  cursor_ = span->header().last.position;
+  return true;
+}
 
+void Carousel::admit(SpanPtr span) {
+  const Range range = range_of(span->header());
   const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
   bytes_to_go_ += plan_.coded_bytes(span->size_bytes());
@@ -75,14 +82,12 @@ bool Carousel::admit() {
     const uint32_t first = checksum(wire::encode(range), stripe) % shape.data_shards;
     flights_.push_back({cut_span, stripe, first, cut_span->shards_per_stripe()});
   }
-  flying_.push_back({range, shape.stripes()});
-  cursor_ = range.last;
-  return true;
+  flying_.push_back({cut_span.get(), cursor_, shape.stripes()});
 }
 
 void Carousel::land(const Flight& flight) {
   bytes_to_go_ -= flight.shards_left * ShardOrder{flight.span}.cost_bytes();
-  const auto span = std::ranges::find(flying_, flight.span->shape().range, &Flying::range);
+  const auto span = std::ranges::find(flying_, flight.span.get(), &Flying::span);
   if (--span->stripes == 0) flying_.erase(span);
 }
 

@@ -24,6 +24,9 @@ class Carousel {
 
   // The spans that end in `window`. Those that it has left behind are abandoned in mid-flight.
   void set_window(Range window);
+  // From `position` on, the newest span joins as soon as it is in the window, as well as in turn.
+  // Otherwise a new one could take a turn and a spread to arrive.
+  void hurry_after(Position position) { hurried_ = position; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed);
 
@@ -33,9 +36,9 @@ class Carousel {
   std::optional<ShardOrder> next();
 
   // Where another node would go on: before the span that has been in flight longest.
-  Position resume_after() const { return flying_.empty() ? cursor_ : flying_.front().range.after; }
+  Position resume_after() const { return flying_.empty() ? cursor_ : flying_.front().resume_after; }
   // Of one turn: whether all has left.
-  bool finished() const { return flights_.empty() && !upcoming(); }
+  bool finished() const { return flights_.empty() && !span_after(cursor_); }
 
  private:
   struct Flight {
@@ -45,18 +48,21 @@ class Carousel {
     uint32_t shards_left = 0;
   };
   struct Flying {
-    Range range;
+    const CutSpan* span = nullptr;
+    Position resume_after;
     uint64_t stripes = 0;
   };
 
-  SpanPtr upcoming() const;
-  bool admit();
+  SpanPtr span_after(Position position) const;
+  bool admit_in_turn();
+  void admit(SpanPtr span);
   void land(const Flight& flight);
 
   const Store& store_;
   const Plan& plan_;
   Turns turns_;
   Position cursor_;
+  std::optional<Position> hurried_;
   Range window_;
   double bytes_per_s_ = 0;
   Credit credit_;

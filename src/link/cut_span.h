@@ -11,7 +11,7 @@
 namespace weir {
 
 // What a packet adds to its file besides its bytes, at most.
-inline constexpr uint32_t kLabelBytes = 112;
+inline constexpr uint32_t kLabelBytes = 88;
 
 // SpanLabel::content_hash: the checksum of each MiB in turn, seeded with that of the one before.
 uint64_t content_hash(std::string_view bytes);

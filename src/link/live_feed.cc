@@ -33,15 +33,15 @@ void LiveFeed::expire(Position sealed, Duration log_time) {
   }
 }
 
-void LiveFeed::earn(const Shares& shares, Duration elapsed) {
-  echo_credit_.earn(shares.echo, elapsed, 8 * plan_.tick);
-  carousel_credit_.earn(shares.hiccup, elapsed, 8 * plan_.tick);
+void LiveFeed::earn(double echo_bytes_per_s, double carousel_bytes_per_s, Duration elapsed) {
+  echo_credit_.earn(echo_bytes_per_s, elapsed, 4 * plan_.tick);
+  carousel_credit_.earn(carousel_bytes_per_s, elapsed, std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
 }
 
 std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
   std::vector<ShardOrder> orders;
   const auto repeat = [&](const ShardOrder& order, Credit& credit) {
-    if (!credit.any() || !link.any() || !room.take(order.cost_bytes())) return false;
+    if (!credit.any() || !room.take(order.cost_bytes())) return false;
     credit.spend(order.cost_bytes());
     link.spend(order.cost_bytes());
     orders.push_back(order);
@@ -57,14 +57,14 @@ std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
 
   for (const uint32_t age : kEchoes) {
     // Few files an hour and a tiny budget may make the last echoes too old to send.
-    if (age >= earlier_files_.size() || age * plan_.tick > plan_.outage.window) break;
+    if (age >= earlier_files_.size() || age * plan_.tick > plan_.outage.window) continue;
     for (const ShardOrder& order : earlier_files_[age]) repeat(order, echo_credit_);
   }
-  if (earlier_files_.size() > kEchoes.back()) earlier_files_.pop_back();
+  if (earlier_files_.size() > std::ranges::max(kEchoes)) earlier_files_.pop_back();
 
   for (size_t left = carousel_.size(); left > 0; --left, ++cursor_) {
     if (cursor_ >= carousel_.size()) cursor_ = 0;
-    if (!repeat(carousel_[cursor_], carousel_credit_)) break;
+    if (!link.any() || !repeat(carousel_[cursor_], carousel_credit_)) break;
   }
   for (const ShardOrder& order : earlier_files_.front()) {
     carousel_.push_back(order);

@@ -40,8 +40,8 @@ class LiveFeed {
   // hold.
   void expire(Position sealed, Duration log_time);
 
-  void earn(const Shares& shares, Duration elapsed);
-  // The packets for the next file. Repeats need `link` credit; first sendings only use it up.
+  void earn(double echo_bytes_per_s, double carousel_bytes_per_s, Duration elapsed);
+  // The packets for the next file. All use up `link` credit, but only the carousel waits for it.
   std::vector<ShardOrder> fill(FileRoom& room, Credit& link);
 
   // Where the oldest span begins that has not been in a file yet.

@@ -28,9 +28,7 @@ void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {
 Cargo Loader::load(const OutboxGauge& gauge) {
   schedule_.take_new_spans();
   const Duration elapsed = runtime_.now() - std::exchange(loaded_at_, runtime_.now());
-  const double rate =
-      schedule_.has_backlog() ? plan_.budget.link_bytes_per_s() : gauge.allowance_bytes_per_s();
-  link_.earn(rate, elapsed, std::max(plan_.tick * 3 / 2, std::min<Duration>(elapsed, 1s)));
+  gauge.grant(link_, elapsed);
   link_.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
 
   FileRoom room(plan_.file_bytes_max);

@@ -9,11 +9,13 @@ namespace {
 
 constexpr Duration kPickUpMax = 60s;
 constexpr Duration kVisitMemory = 150s;  // two of the slowest pick-ups
+constexpr Duration kStallAfter = 30s;
 constexpr Duration kPassedOverLife = 5min;
 
-// For each file. Together they keep a link that is slower than configured about 80% busy.
-constexpr double kFall = 0.8;
-constexpr double kClimb = 1.01;
+// While files queue, the diode takes all that it can, and the allowance falls to this share of
+// that, by this factor a file.
+constexpr double kFall = 0.75;
+constexpr double kClimb = 1.02;  // with each file, while none queue
 // A diode may be short of files a second rather than bytes; the carousels must not stop for that.
 constexpr double kAllowanceShareMin = 1.0 / 64;
 
@@ -32,21 +34,19 @@ OutboxGauge::OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Dur
 
 void OutboxGauge::wrote(std::string name, uint64_t bytes, Duration began, Duration now) {
   entries_.push_back({std::move(name), bytes, now});
-  const Duration elapsed = std::max(now - wrote_at_.value_or(now), plan_.tick);
-  wrote_at_ = now;
-  written_bytes_per_s_ = smooth(written_bytes_per_s_, bytes / to_seconds(elapsed), elapsed, 1s);
   // An upload that is slow to finish is a queue too.
-  adapt(std::max(overdue_, now - began), elapsed);
+  adapt(std::max(overdue_, now - began));
 }
 
 std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,
                                               Duration now) {
   const Duration wait = longest_wait(now);
-  const size_t taken = forget_taken(waiting, now);
+  const Taken taken = forget_taken(waiting, now);
   if (!remove_after_) {
     learn_pick_up(taken, wait, now);
     overdue_ = std::max(longest_wait(now) - pick_up_ * 11 / 10, Duration{});
   }
+  measure(taken, now);
   std::vector<std::string> stale;
   std::erase_if(entries_, [&](const Entry& entry) {
     const bool useless = remove_after_ || entry.passed_over;
@@ -57,16 +57,18 @@ std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& wa
   return stale;
 }
 
-size_t OutboxGauge::forget_taken(const std::vector<std::string>& waiting, Duration now) {
+OutboxGauge::Taken OutboxGauge::forget_taken(const std::vector<std::string>& waiting, Duration now) {
   std::set<std::string_view> strangers(waiting.begin(), waiting.end());
   std::deque<Entry> left;
-  size_t taken = 0;
+  Taken taken;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
     if (strangers.erase(entry->name) == 0) {
-      ++taken;
+      ++taken.files;
+      taken.bytes += entry->bytes;
+      taken.largest_bytes = std::max(taken.largest_bytes, entry->bytes);
       continue;
     }
-    entry->passed_over |= taken > 0;
+    entry->passed_over |= taken.files > 0;
     left.push_front(std::move(*entry));
   }
   // An earlier sender's files are ahead in the queue just the same.
@@ -75,23 +77,33 @@ size_t OutboxGauge::forget_taken(const std::vector<std::string>& waiting, Durati
   return taken;
 }
 
+void OutboxGauge::measure(const Taken& taken, Duration now) {
+  const Duration elapsed = std::max(now - observed_at_.value_or(now), plan_.tick / 2);
+  observed_at_ = now;
+  taken_bytes_per_s_ = smooth(taken_bytes_per_s_, taken.bytes / to_seconds(elapsed), elapsed,
+                              std::max<Duration>(12 * plan_.tick, pick_up_));
+  if (taken.files > 0 || longest_wait(now) == Duration{}) {
+    quiet_since_.reset();
+  } else if (!quiet_since_) {
+    quiet_since_ = now;
+  } else if (now - *quiet_since_ > kStallAfter) {
+    allowance_ = plan_.budget.link_bytes_per_s();  // a stall says nothing about the rate
+  }
+}
+
 Duration OutboxGauge::longest_wait(Duration now) const {
   const auto next = std::ranges::find(entries_, false, &Entry::passed_over);
   return next == entries_.end() ? Duration{} : now - next->since;
 }
 
-// A poller takes nothing for a while and then several files at once, again and again. A slow link
-// takes them one by one, and a stall ends only once.
-void OutboxGauge::learn_pick_up(size_t taken, Duration wait, Duration now) {
-  if (taken > 1 && quiet_since_) {
+// A poller takes nothing for a while and then much at once, again and again. A slow link never
+// takes more than its rate and the file that it has begun, and a stall ends only once.
+void OutboxGauge::learn_pick_up(const Taken& taken, Duration wait, Duration now) {
+  const double steady_bytes = taken_bytes_per_s_ * to_seconds(plan_.tick);
+  if (quiet_since_ && static_cast<double>(taken.bytes - taken.largest_bytes) > 1.5 * steady_bytes) {
     // A diode that wants two unchanged scans makes a file wait for two of its pauses.
     const Duration quiet = now - *quiet_since_ + plan_.tick;
     visits_.push_back({now, std::min({wait, 2 * quiet + plan_.tick, kPickUpMax})});
-  }
-  if (taken > 0 || longest_wait(now) == Duration{}) {
-    quiet_since_.reset();
-  } else if (!quiet_since_) {
-    quiet_since_ = now;
   }
   while (!visits_.empty() && now - visits_.front().at > kVisitMemory) visits_.pop_front();
 
@@ -108,15 +120,23 @@ void OutboxGauge::learn_pick_up(size_t taken, Duration wait, Duration now) {
   pick_up_ = second;
 }
 
-void OutboxGauge::adapt(Duration delay, Duration elapsed) {
+void OutboxGauge::adapt(Duration delay) {
   const double link = plan_.budget.link_bytes_per_s();
   if (delay > std::max<Duration>(plan_.tick * 3 / 2, 100ms)) {
-    allowance_ = kFall * std::min(allowance_, 1.5 * written_bytes_per_s_);
+    allowance_ = std::clamp(kFall * taken_bytes_per_s_, kFall * allowance_, allowance_);
   } else {
     allowance_ *= kClimb;
   }
   allowance_ = std::clamp(allowance_, link * kAllowanceShareMin, link);
-  mean_allowance_ = smooth(mean_allowance_, allowance_, std::min(elapsed, 2 * plan_.tick), 20s);
+  mean_allowance_ = smooth(mean_allowance_, allowance_, plan_.tick, 20s);
+}
+
+void OutboxGauge::grant(Credit& credit, Duration elapsed) const {
+  // Of a time without files only the least allowance is made up for, or each pause would end in a
+  // burst that causes the next.
+  const double least_share = plan_.budget.link_bytes_per_s() * kAllowanceShareMin / allowance_;
+  const Duration made_up = from_seconds(to_seconds(std::min<Duration>(elapsed, 10s)) * least_share);
+  credit.earn(allowance_, elapsed, std::max(plan_.tick * 3 / 2, made_up));
 }
 
 bool OutboxGauge::full() const {

@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "link/credit.h"
 #include "link/plan.h"
 
 namespace weir {
@@ -27,12 +28,13 @@ class OutboxGauge {
   // How long a file may be overdue before that counts as a stall.
   Duration patience() const { return std::max<Duration>(4 * plan_.tick, 400ms); }
   size_t waiting_files() const { return entries_.size(); }
-  double written_bytes_per_s() const { return written_bytes_per_s_; }
+  double taken_bytes_per_s() const { return taken_bytes_per_s_; }
   // The time between a polling diode's visits, once it has shown twice.
   Duration pick_up() const { return pick_up_; }
 
-  // The rate to send repeats at. It falls quickly while files queue, and climbs back to the link's.
-  double allowance_bytes_per_s() const { return allowance_; }
+  // Adds what repeats may use of the time since the last file. The allowance falls quickly while
+  // files queue, and climbs back to the link's rate.
+  void grant(Credit& credit, Duration elapsed) const;
   double mean_allowance_bytes_per_s() const { return mean_allowance_; }
 
  private:
@@ -42,15 +44,21 @@ class OutboxGauge {
     Duration since{};
     bool passed_over = false;  // a later file was taken
   };
+  struct Taken {
+    size_t files = 0;
+    uint64_t bytes = 0;
+    uint64_t largest_bytes = 0;
+  };
   struct Visit {
     Duration at{};
     Duration wait{};
   };
 
-  size_t forget_taken(const std::vector<std::string>& waiting, Duration now);
+  Taken forget_taken(const std::vector<std::string>& waiting, Duration now);
   Duration longest_wait(Duration now) const;
-  void learn_pick_up(size_t taken, Duration wait, Duration now);
-  void adapt(Duration delay, Duration elapsed);
+  void learn_pick_up(const Taken& taken, Duration wait, Duration now);
+  void measure(const Taken& taken, Duration now);
+  void adapt(Duration delay);
 
   const Plan& plan_;
   uint64_t bytes_max_;
@@ -58,10 +66,10 @@ class OutboxGauge {
   std::deque<Entry> entries_;  // oldest first
   std::deque<Visit> visits_;
   std::optional<Duration> quiet_since_;  // files have waited, and none was taken
-  std::optional<Duration> wrote_at_;
+  std::optional<Duration> observed_at_;
   Duration pick_up_{};
   Duration overdue_{};  // the wait of the next file in line, beyond the usual pick-up
-  double written_bytes_per_s_ = 0;
+  double taken_bytes_per_s_ = 0;
   double allowance_;
   double mean_allowance_;
 };

@@ -14,6 +14,10 @@ constexpr Duration kHiccupTurn = 10s;
 // 14 chains of 1,500 stripes then all heal in one turn after 98% of 8-hour outages.
 constexpr double kStripeFailureMax = 1e-6;
 constexpr uint32_t kTypicalStripeShards = 36;
+// When the link is short: the most of its capacity that echoes take, and that the hiccup carousel
+// takes to stay quick.
+constexpr double kEchoShare = 0.5;
+constexpr double kHiccupShare = 0.25;
 // The carousels keep this much of the capacity even if live data alone fills it.
 constexpr double kCarouselShareMin = 0.1;
 // The most that a manifest takes besides its packets' labels.
@@ -97,21 +101,28 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
                 .hiccup = rate(demand.hiccup_bytes, plan.hiccup.turn),
                 .reboot = rate(demand.reboot_bytes, plan.reboot.turn),
                 .outage = rate(demand.outage_bytes, plan.outage.turn)};
-  const double urgent =
+  double urgent =
       demand.live_bytes_per_s + std::min(demand.live_bytes_per_s * kEchoes.size(), shares.echo);
-  const double left =
-      std::max(capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin);
-  const double wanted = shares.hiccup + shares.reboot + shares.outage;
-  shares.stretch = std::max(1.0, wanted / left);
-  for (double* share : {&shares.hiccup, &shares.reboot, &shares.outage}) *share /= shares.stretch;
+  const auto left = [&] {
+    return std::max(capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin);
+  };
+  const double sealed = shares.reboot + shares.outage;
+  // Slower than this, the hiccup carousel would miss spans altogether.
+  const double hiccup_floor = std::min(shares.hiccup / 2, capacity_bytes_per_s * kHiccupShare);
+  shares.hiccup =
+      std::max(shares.hiccup / std::max(1.0, (shares.hiccup + sealed) / left()), hiccup_floor);
+  urgent += shares.hiccup;
+  shares.stretch = std::max(1.0, sealed / left());
+  shares.reboot /= shares.stretch;
+  shares.outage /= shares.stretch;
 
   // While the history is short, the outage carousel turns sooner at little cost.
-  const double spare = std::max(left - wanted, 0.0);
+  const double spare = std::max(left() - sealed, 0.0);
   shares.outage = std::clamp(shares.reboot, shares.outage, shares.outage + spare);
   if (shares.reboot > 0) {
     shares.outage = std::min(shares.outage, rate(demand.outage_bytes, plan.reboot.turn));
   }
-  shares.total = urgent + shares.hiccup + shares.reboot + shares.outage;
+  shares.total = urgent + shares.reboot + shares.outage;
   return shares;
 }
 

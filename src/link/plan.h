@@ -9,10 +9,9 @@
 
 namespace weir {
 
-// A live span leaves at once, and again this many files later.
-inline constexpr std::array<uint32_t, 5> kEchoes = {1, 3, 7, 15, 31};
-// The part of the link's capacity that echoes may take when it is short.
-inline constexpr double kEchoShare = 0.25;
+// A live span leaves at once, and again this many files later. When the link is short, the last
+// of these are given up first.
+inline constexpr std::array<uint32_t, 5> kEchoes = {1, 31, 7, 3, 15};
 
 // What is younger than `window` is sent once in each `turn`.
 struct Round {
@@ -39,6 +38,7 @@ struct Plan {
   Duration spread;
   std::array<uint32_t, kDataShardsMax + 1> parity_shards{};  // by the count of data shards
 
+  const Round& quickest() const { return reboot.window > Duration{} ? reboot : outage; }
   LossModel losses() const { return {budget.loss, budget.burst}; }
   // How many files apart the `shards` of a stripe travel.
   double spacing_files(uint32_t shards) const;

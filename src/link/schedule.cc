@@ -38,6 +38,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
   }
+  (plan.reboot.window > Duration{} ? reboot_ : outage_).hurry_after(store.sealed().position);
   take_new_spans();
   new_live_bytes_ = 0;
   replan(plan.budget.link_bytes_per_s());
@@ -68,8 +69,7 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
   if (now_ - replanned_at_ >= plan_.replan_interval) replan(capacity_bytes_per_s);
-  if (!flowing) return;
-  live_.earn(shares_, now_ - before);
+  live_.earn(shares_.echo, backlog_ ? 0 : shares_.hiccup, now_ - before);
   for (Carousel* carousel : turning()) carousel->earn(now_ - before);
 }
 
@@ -95,12 +95,14 @@ void Schedule::replan(double capacity_bytes_per_s) {
       reboot.after = window_after_ = last.position;
       continue;
     }
-    const auto cost = static_cast<double>(plan_.coded_bytes(span->size_bytes()));
+    auto cost = static_cast<double>(plan_.coded_bytes(span->size_bytes()));
+    const Duration age = now_ - last.log_time;
+    if (age < plan_.quickest().turn) cost *= 2;  // it also went out of turn when it was new
     if (last.log_time <= outage_to) {
       outage_last = last.position;
       demand.outage_bytes += cost;
     }
-    if (plan_.reboot.window > now_ - last.log_time) {
+    if (age < plan_.reboot.window) {
       demand.reboot_bytes += cost;
     } else {
       reboot.after = last.position;

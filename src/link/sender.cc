@@ -166,7 +166,7 @@ KeptBudget Sender::State::kept_budget() const {
           .tick = plan.tick,
           .pick_up = gauge.pick_up(),
           .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
-          .used_bytes_per_s = static_cast<uint64_t>(gauge.written_bytes_per_s())};
+          .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s())};
 }
 
 PlantHealth Sender::State::health() const {

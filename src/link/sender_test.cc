@@ -25,10 +25,10 @@ Manifest manifest_of(const std::string& file) { return read_head_unverified(file
 TEST(Sender, LiveSpansArriveWithTheirTickDespiteBursts) {
   Link link(1, Budget{.loss = 0.002}, 3000);
   link.plant.start_sender();
-  const std::vector<Duration> lags = link.sample_lag(10min);
+  const std::vector<Duration> lags = link.sample_lag(20min);
   EXPECT_GT(link.diode.stats().files_lost, 0);
   EXPECT_LT(percentile(lags, 0.99), 100ms);
-  EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 6, 3);
+  EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 3, 3);
 }
 
 TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {
@@ -70,13 +70,11 @@ TEST(Sender, TinyBudgetHealsAgainAndAgainAtTenPercentLoss) {
 
 TEST(Sender, NothingOlderThanTheOutagePlusTwoCatchUpsIsSentAgain) {
   Link link(5, kTiny, 20'000);
-  std::map<Position, Duration> written;
   Duration oldest{};
   link.plant.outbox->on_put = [&](const std::string& file) {
     const Manifest manifest = manifest_of(file);
-    written.emplace(manifest.head.position, manifest.head.log_time);
     for (const PacketLabel& packet : manifest.packets) {
-      const Duration first_row = written.upper_bound(packet.span.range.after)->second;
+      const Duration first_row = *link.plant.written_after(packet.span.range.after);
       oldest = std::max(oldest, link.scheduler.now() - first_row);
     }
   };
@@ -168,13 +166,14 @@ TEST(Sender, StallInsideABlackholeDoesNotCountAgainstTheBudget) {
 }
 
 TEST(Sender, BacklogLeavesAtTheFullLinkRate) {
-  constexpr Budget kBudget{.link_mbit = 8};
-  Link link(11, kBudget, 3000);
-  link.plant.build_history(8h);
+  // Scaled down much further, labels and span headers would outweigh what is being measured.
+  constexpr Budget kBudget{.link_mbit = 20};
+  Link link(11, kBudget, 7500);
+  link.plant.build_history(4h);
   link.plant.forget_note();
   link.plant.start_sender();
-  const double at_link_rate_s = link.plant.sender->stats().unsent_bytes / 1e6;
-  EXPECT_GT(at_link_rate_s, 80);
+  const double at_link_rate_s = link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();
+  EXPECT_GT(at_link_rate_s, 40);
   EXPECT_LT(to_seconds(link.time_to_current(20min)), 1.25 * at_link_rate_s);
 }
 

@@ -72,10 +72,8 @@ class Link {
 
   // How long ago the plant wrote the oldest span that the office has not applied.
   Duration lag() const {
-    const std::vector<SpanPtr> next = plant.store->spans_after(office.store->applied().position, 1);
-    if (next.empty()) return {};
-    const SpanHeader& header = next.front()->header();
-    return scheduler.now() - (header.kind == SpanKind::live ? header.last : header.after).log_time;
+    const Duration now = scheduler.now();
+    return now - plant.written_after(office.store->applied().position).value_or(now);
   }
 
   // How long it takes until the lag is at most `lag_max`, or `limit` if that comes first.
@@ -109,6 +107,7 @@ class Link {
   void carry() {
     const Duration now = scheduler.now();
     diode.set_faults(faults, now);
+    for (const DiodeFile& file : diode.deliver(now)) office.take(*file.bytes());
     auto& files = plant.outbox->files;
     if (now - scanned_at_ >= from_seconds(faults.scan_s) && seen_ == 0) {
       scanned_at_ = now;
@@ -122,8 +121,9 @@ class Link {
       diode.take(DiodeFile::of(next->first, next->second), now);
       if (!faults.never_delete) files.erase(next);
     }
-    for (const DiodeFile& file : diode.deliver(now)) office.take(*file.bytes());
-    scheduler.at(now + (plant.sender || diode.next_event() ? 5ms : 500ms), [this] { carry(); });
+    const Duration next_look = now + (plant.sender ? 5ms : 500ms);
+    scheduler.at(std::clamp(diode.next_event().value_or(next_look), now + 10us, next_look),
+                 [this] { carry(); });
   }
 
   fake::Network network_;

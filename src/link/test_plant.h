@@ -86,7 +86,11 @@ class Plant final : public SenderHost {
   bool has_quorum() const override { return quorum; }
   PlantHealth health() const override { return {.node = "plant"}; }
 
-  fake::Machine& machine() { return machine_; }
+  // When the first boundary after `position` was made.
+  std::optional<Duration> written_after(Position position) const {
+    const auto next = written_.upper_bound(position);
+    return next == written_.end() ? std::nullopt : std::optional(next->second);
+  }
 
   double bytes_per_s = 0;
   bool quorum = true;
@@ -101,6 +105,7 @@ class Plant final : public SenderHost {
   SpanPtr next_span(uint64_t bytes, bool seals) {
     const Boundary after = store->applied();
     const Boundary last{after.position + 2, scheduler_.random(), log_time(), machine_.wall_ns()};
+    written_[last.position] = last.log_time;
     SpanContents contents{.header = {.source = kSource,
                                      .lineage = kLineage,
                                      .after = after,
@@ -126,6 +131,7 @@ class Plant final : public SenderHost {
 
   fake::Scheduler& scheduler_;
   fake::Machine machine_;
+  std::map<Position, Duration> written_;
   std::string note_;
   Duration written_until_{};
   std::optional<Duration> seal_opened_;
