@@ -67,6 +67,9 @@ class Planner {
       if (other != argument("old")) return refused("{} already listens at {}", other, record.url);
     }
     patch_.nodes[name] = record;
+    for (const auto& [source, known] : directory_.sources) {
+      if (known.pinned) (patch_.sources[source] = known).pinned = false;
+    }
     return fmt::format("{} joins the office at {}", name, record.http);
   }
 
@@ -102,7 +105,7 @@ class Planner {
     for (const auto& [name, record] : directory_.sources) {
       if (!record.placement.is_replica(argument("old"))) continue;
       if (record.placement.is_replica(argument("node"))) continue;
-      Placement& placement = (patch_.sources[name] = record).placement;
+      Placement& placement = patch_.sources.try_emplace(name, record).first->second.placement;
       placement = after_move(placement, {argument("node"), argument("old")});
       ++placement.version;
     }

@@ -53,7 +53,7 @@ struct BreakRecord {
 struct SourceRecord {
   std::vector<std::string> keys;  // public, in hex
   Placement placement;
-  bool pinned = false;  // the operator chose the replicas, so balancing leaves them
+  bool pinned = false;  // the settings chose the replicas, so they stay until a node is added
   // New lineages and dismissed forks so far, and the epochs that those left behind.
   uint64_t rulings = 0;
   std::set<uint64_t> retired_epochs;

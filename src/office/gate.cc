@@ -6,8 +6,19 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kProbeTimeout = 500ms;
+constexpr size_t kEpochsComparedMax = 256;
 
 }  // namespace
+
+Probe::Reply Gate::answer_for(const Store& store) {
+  const std::span<const Epoch> epochs = store.epochs();
+  const std::span<const Epoch> last = epochs.last(std::min(epochs.size(), kEpochsComparedMax));
+  return {store.position(),
+          store.breaks().size(),
+          store.lineage(),
+          {last.begin(), last.end()},
+          store.applied()};
+}
 
 void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
   if (open_) return;
@@ -19,24 +30,37 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
   for (const NodeName& peer : peers) {
     PeerState& state = (*peers_)[peer];
     if (std::exchange(state.asking, true)) continue;
-    calls_.call(peer, Probe{chain}, kProbeTimeout,
-                lifetime_.guard([&state](const Result<Position>& reply) {
-                  state.asking = false;
-                  // Any answer since the boot will do. A later one is lower only if the peer has
-                  // lost its disk, and then the earlier one could never be reached.
-                  if (reply.ok())
-                    state.position = std::min(*reply, state.position.value_or(*reply));
-                }));
+    auto answered = [&state](Result<Probe::Reply> reply) {
+      state.asking = false;
+      // Any answer since the boot will do. A later one is lower only if the peer has lost its
+      // disk, and then the earlier one might never be reached.
+      if (reply.ok() && (!state.answer || reply->position < state.answer->position)) {
+        state.answer = *std::move(reply);
+      }
+    };
+    calls_.call(peer, Probe{chain}, kProbeTimeout, lifetime_.guard(std::move(answered)));
   }
 }
 
-void Gate::advance(Position own) {
-  if (peers_ && (forced_ || silent_peers().empty()) && own >= floor()) open_ = true;
+bool Gate::dissents(const PeerState& peer) const {
+  if (!peer.answer) return false;
+  const Probe::Reply& theirs = *peer.answer;
+  return theirs.lineage != 0 && theirs.era == store_.breaks().size() &&
+         store_.contradicts(theirs.lineage, theirs.epochs, theirs.applied);
+}
+
+void Gate::advance() {
+  if (open_ || !peers_) return;
+  open_ = std::ranges::all_of(*peers_, [&](const auto& entry) {
+    const PeerState& peer = entry.second;
+    return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer) : forced_;
+  });
 }
 
 void Gate::force() {
-  if (peers_ && silent_peers().empty()) open_ = true;
+  if (peers_ && silent_peers().empty() && dissenting_peers().empty()) open_ = true;
   forced_ = true;
+  advance();
 }
 
 void Gate::close() {
@@ -46,22 +70,22 @@ void Gate::close() {
   open_ = false;
 }
 
-std::vector<NodeName> Gate::silent_peers() const {
-  std::vector<NodeName> silent;
-  if (!peers_) return silent;
+template <class Test>
+std::vector<NodeName> Gate::peers_that(Test test) const {
+  std::vector<NodeName> names;
+  if (!peers_) return names;
   for (const auto& [peer, state] : *peers_) {
-    if (!state.position) silent.push_back(peer);
+    if (test(state)) names.push_back(peer);
   }
-  return silent;
+  return names;
 }
 
-Position Gate::floor() const {
-  Position highest;
-  if (!peers_) return highest;
-  for (const auto& [peer, state] : *peers_) {
-    highest = std::max(highest, state.position.value_or(Position{}));
-  }
-  return highest;
+std::vector<NodeName> Gate::silent_peers() const {
+  return peers_that([](const PeerState& peer) { return !peer.answer; });
+}
+
+std::vector<NodeName> Gate::dissenting_peers() const {
+  return peers_that([this](const PeerState& peer) { return dissents(peer); });
 }
 
 }  // namespace weir::office

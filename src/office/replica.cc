@@ -14,6 +14,8 @@ constexpr Duration kLivePatience = 100ms;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kGateAlarmAfter = 5s;
 constexpr Duration kCompareEvery = 1s;
+// Time for the peers to compare with each other as well.
+constexpr Duration kStartOverAfter = 3 * kCompareEvery;
 constexpr Duration kRememberEvery = 5s;
 // Two histories that were both heard within this are both being sent.
 constexpr Duration kContestedWithin = 2s;
@@ -58,7 +60,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
                                             range.after + 1, range.last));
                  }),
       mender_(node.environment.runtime, node.exchange, *store_),
-      gate_(node.calls),
+      gate_(node.calls, *store_),
       majority_(node.environment.runtime, node.calls, *this),
       hearing_(options.transit, std::move(disk.memory.hearing)),
       diagnosis_(options.silence, now()),
@@ -77,15 +79,24 @@ std::vector<NodeName> Replica::others(std::vector<NodeName> nodes) const {
   return nodes;
 }
 
+bool Replica::is_outvoted() const {
+  if (majority_.dissenters().size() < 2) return false;
+  const std::vector<NodeName> witnesses = peers();
+  return witnesses.size() == 2 && std::ranges::all_of(witnesses, [&](const NodeName& peer) {
+           return majority_.dissenters().contains(peer) &&
+                  node_.roster.is_open(peer, store_->source()) &&
+                  node_.roster.replica_on(peer, store_->source())->dissenters == 1;
+         });
+}
+
+bool Replica::must_start_over() const {
+  return outvoted_since_ && now() - *outvoted_since_ >= kStartOverAfter;
+}
+
 ReplicaState Replica::state() const {
   const Placement& placement = record_.placement;
   if (!placement.is_replica(self())) return ReplicaState::joining;
-  const std::vector<NodeName> witnesses = peers();
-  if (witnesses.size() > 1 && std::ranges::all_of(witnesses, [&](const NodeName& peer) {
-        return majority_.dissenters().contains(peer);
-      })) {
-    return ReplicaState::diverged;
-  }
+  if (is_outvoted()) return ReplicaState::diverged;
   if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
     return ReplicaState::leaving;
   }
@@ -135,7 +146,7 @@ void Replica::store_changed() {
   if (store_->position() < position_) gate_.close();
   position_ = store_->position();
   if (!is_frozen()) hearing_.applied(store_->applied());
-  gate_.advance(position_);
+  gate_.advance();
   majority_.advance();
 }
 
@@ -226,6 +237,7 @@ void Replica::watch_for_forks() {
     compared_at_ = now();
     majority_.compare_with_peers();
   }
+  outvoted_since_ = is_outvoted() ? outvoted_since_.value_or(now()) : std::optional<Duration>();
 }
 
 std::optional<Successor> Replica::successor() const {
@@ -278,9 +290,9 @@ Status Replica::check(const NodeName& from, const ChainRef& chain) const {
                      chain.placement_version);
 }
 
-Result<Position> Replica::answer(const NodeName& from, const Probe& probe) const {
+Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) const {
   WEIR_TRY(check(from, probe.chain));
-  return store_->position();
+  return Gate::answer_for(*store_);
 }
 
 void Replica::answer(const NodeName& from, const Confirm& confirm,
@@ -294,7 +306,6 @@ Status Replica::force_gate() {
   if (state() != ReplicaState::gated) return refused("{} is not waiting at its gate", self());
   gate_.probe(chain(), peers());
   gate_.force();
-  gate_.advance(store_->position());
   return ok();
 }
 
@@ -302,32 +313,34 @@ std::vector<Alarm> Replica::alarms() const {
   std::vector<Alarm> alarms = store_->alarms();
   std::ranges::copy(installer_.alarms(), std::back_inserter(alarms));
   const std::string& source = store_->source();
-  if (state() == ReplicaState::gated && now() - gated_since_ >= kGateAlarmAfter &&
-      !gate_.silent_peers().empty()) {
-    alarms.push_back(gate_alarm(source, self(), gate_));
-  }
-  if (state() == ReplicaState::diverged) {
-    alarms.push_back({"replica_diverged",
-                      fmt::format("{} holds a history of {} that its peers do not", self(), source),
-                      fmt::format("No query sees it. The office moves the chain if it has a spare "
-                                  "node; otherwise stop {}, remove {} and start it again.",
-                                  self(), folder_)});
+  if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
+  if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
+  if (const std::vector<NodeName> peers = gate_.dissenting_peers(); !peers.empty()) {
+    alarms.push_back({"replicas_disagree",
+                      fmt::format("{} holds another history of {} than {}, and does not answer",
+                                  self(), source, fmt::join(peers, " and ")),
+                      fmt::format("Keep the history that queries have shown. Stop each node that "
+                                  "has the other, remove chains/{} from its data, and start it.",
+                                  source)});
   }
   return alarms;
 }
 
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
-  return {.state = state(),
-          .placement_version = record_.placement.version,
-          .position = store_->position(),
-          .holdings = store_->holdings(),
-          .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
-          .lineage = store_->lineage(),
-          .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
-          .fork = fork_,
-          .alarms = alarms(),
-          .chain = chain_report_};
+  return {
+      .state = state(),
+      .placement_version = record_.placement.version,
+      .position = store_->position(),
+      .holdings = store_->holdings(),
+      .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
+      .dissenters = static_cast<uint64_t>(std::ranges::count_if(
+          peers(), [&](const NodeName& peer) { return majority_.dissenters().contains(peer); })),
+      .lineage = store_->lineage(),
+      .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+      .fork = fork_,
+      .alarms = alarms(),
+      .chain = chain_report_};
 }
 
 void Replica::report(Metrics& metrics) const {

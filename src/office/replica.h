@@ -55,9 +55,12 @@ class Replica final : Majority::Reader {
   void take(LiveDelivery delivery);
   void take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done);
   void read(Callback<Result<PinnedSource>> done) { majority_.read(std::move(done)); }
-  Result<Position> answer(const NodeName& from, const Probe& probe) const;
+  Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
   Status force_gate();
+  // Whether both peers are open on one history and this copy holds another. No read ever showed
+  // the difference, so the copy is best removed.
+  bool must_start_over() const;
 
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
@@ -73,6 +76,7 @@ class Replica final : Majority::Reader {
   const NodeName& self() const { return node_.environment.transport.self(); }
   Duration now() const { return node_.environment.runtime.now(); }
   std::vector<NodeName> others(std::vector<NodeName> nodes) const;
+  bool is_outvoted() const;
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
 
@@ -107,6 +111,7 @@ class Replica final : Majority::Reader {
   std::optional<Manifest> rival_;  // the newest manifest of another history
   Duration rival_heard_at_{};
   Duration compared_at_{};
+  std::optional<Duration> outvoted_since_;
   Duration remembered_at_{};
   std::string remembered_;
   Lifetime lifetime_;

@@ -87,7 +87,10 @@ void ReplicaSet::tick(bool directory_is_current) {
   const Duration now = node_.environment.runtime.now();
   for (const auto& [source, record] : directory_.sources) {
     Slot& slot = slots_[source];
-    if (slot.replica) {
+    if (slot.replica && slot.replica->must_start_over()) {
+      log::warning("this copy of {} differs from both others, and is fetched again", source);
+      slot = {.start_empty = true, .closed_at = now};
+    } else if (slot.replica) {
       slot.replica->tick(directory_is_current);
     } else if (slot.busy) {
       continue;
@@ -105,7 +108,8 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
   node_.environment.runtime.offload(
       Replica::kDiskLane,
       [environment = node_.environment, source, folder = folder_for(source),
-       options = options_for(source)] {
+       options = options_for(source), empty = slot.start_empty]() -> Result<Replica::Disk> {
+        if (empty) WEIR_TRY(environment.fs.remove(folder));
         return Replica::load(environment, source, folder, options);
       },
       [this, source, &slot](Result<Replica::Disk> disk) {

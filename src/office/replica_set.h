@@ -31,6 +31,7 @@ class ReplicaSet {
     bool busy = false;  // its folder is being opened or removed
     Status failure;
     bool removed = false;
+    bool start_empty = false;
     std::optional<Duration> closed_at;  // or failed to open
     std::optional<Duration> unneeded_since;
   };

@@ -101,7 +101,8 @@ struct ReplicaReport {
   uint64_t placement_version = 0;
   Position position;  // shown
   Holdings holdings;
-  bool at_rest = false;  // no span is on its way into the store
+  bool at_rest = false;     // no span is on its way into the store
+  uint64_t dissenters = 0;  // how many peers hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
   std::optional<Fork> fork;

@@ -15,7 +15,14 @@ struct ChainRef {
 // From a replica at its boot gate: how far is your disk?
 struct Probe {
   static constexpr uint8_t kId = 1;
-  using Reply = Position;
+  struct Reply {
+    Position position;
+    // Which history that is, as Store::contradicts takes it.
+    uint64_t era = 0;
+    uint64_t lineage = 0;
+    std::vector<Epoch> epochs;
+    Boundary applied;
+  };
 
   ChainRef chain;
 };

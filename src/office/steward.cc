@@ -162,8 +162,9 @@ class Steward {
   std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {
     if (source.placement.move || source.pending_break) return std::nullopt;
     for (const NodeName& node : source.placement.replicas) {
-      const bool unsound = roster_.replica_on(node, name) != nullptr && !can_hand_over(node, name);
-      if (!must_go(node) && !unsound) continue;
+      const ReplicaReport* replica = roster_.replica_on(node, name);
+      const bool failed = replica != nullptr && replica->state == ReplicaState::failed;
+      if (!must_go(node) && !failed) continue;
       if (std::optional<Patch> patch = begin_move(name, source, node)) return patch;
     }
     if (source.placement.replicas.size() < kReplicasPerChain) return begin_move(name, source, {});

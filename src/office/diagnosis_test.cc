@@ -1,0 +1,145 @@
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+void lose_all_for(World& world, Duration length) {
+  world.link().loss = 1;
+  world.run_for(length);
+  world.link().loss = 0;
+}
+
+TEST(Diagnosis, AChainThatHasNeverSpokenIsListedAsSilent) {
+  World world({});
+  world.link().loss = 1;
+  world.run_for(11s);
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+  EXPECT_EQ(world.chain().report.lag, std::nullopt);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("silent"));
+  EXPECT_EQ(world.read().value().snapshot->position(), Position{});
+}
+
+TEST(Diagnosis, LostFilesAreRebuiltWithoutAnAlarm) {
+  World world({});
+  world.link().loss = 0.003;
+  world.run_for(120s);
+  world.link().loss = 0;
+  world.run_for(2s);
+  const ChainReport report = world.chain().report;
+  EXPECT_EQ(report.state, ChainState::live);
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+  EXPECT_GT(report.link.files_lost, 0);
+  EXPECT_EQ(report.link.files_rebuilt, report.link.files_lost);
+  EXPECT_LT(report.lag.value(), 200ms);
+}
+
+TEST(Diagnosis, LossAboveTheBudgetAlarms) {
+  World world({});
+  world.link().loss = 0.1;
+  world.run_for(40s);
+  EXPECT_THAT(world.alarm_codes(), Contains("loss_over_budget"));
+  EXPECT_NEAR(world.chain().report.link.loss, 0.1, 0.04);
+}
+
+TEST(Diagnosis, AnIdleChainIsLiveAndItsCompletenessAdvances) {
+  World world({});
+  world.run_for(2s);
+  world.plant().idle = true;
+  world.run_for(60s);
+  const SourceStatus status = world.read().value().status;
+  EXPECT_EQ(status.state, "live");
+  EXPECT_LT(status.lag_s.value(), 1.5);
+  const int64_t behind_ns = world.plant().machine().wall_ns() - status.complete_through_ns.value();
+  EXPECT_GT(behind_ns, 0);
+  EXPECT_LT(Duration(behind_ns), 3s);
+}
+
+TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
+  World world({.sources = {"s01", "s02"}});
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+  EXPECT_NEAR(to_seconds(world.chain().report.lag.value()), 15, 0.5);
+  EXPECT_EQ(world.chain("s02").report.state, ChainState::live);
+
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::repairing));
+  const ChainView chain = world.chain();
+  EXPECT_EQ(chain.report.gaps.at(0).first, chain.applied + 1);
+  EXPECT_TRUE(chain.report.gaps.at(0).being_sent);
+  EXPECT_LT(chain.report.catch_up.value().left.value(), 30s);
+  EXPECT_TRUE(world.eventually(
+      [&] {
+        EXPECT_NE(world.chain().report.state, ChainState::halted);
+        return world.chain().report.state == ChainState::live;
+      },
+      5s));
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+}
+
+TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
+  World world({});
+  world.run_for(3s);
+  lose_all_for(world, 60s);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(10s);
+  const ChainView chain = world.chain();
+  const ChainAlarm& halt = chain.report.alarms.at(0);
+  EXPECT_EQ(halt.alarm.code, "gap_unsent");
+  EXPECT_THAT(halt.alarm.message, HasSubstr(fmt::format("positions {} to", chain.applied + 1)));
+  EXPECT_THAT(halt.alarm.message, HasSubstr(format_wall(chain.report.gaps.at(0).from_ns)));
+  EXPECT_EQ(chain.report.plant.value().node_count, 1);
+  EXPECT_NEAR(to_seconds(chain.report.lag.value()), 71, 3);
+  EXPECT_EQ(world.read().value().snapshot->position(), chain.applied);
+  EXPECT_TRUE(absl::IsFailedPrecondition(
+      world.run("new-lineage", {{"source", "s01"}, {"reason", "impatient"}}).status()));
+
+  ASSERT_TRUE(world.plant().sender().resend(halt.resend_code).ok());
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_TRUE(world.reaches(ChainState::live));
+}
+
+TEST(Diagnosis, ARangeThatThePlantHasLostNeedsANewLineage) {
+  World world({.plant_retention = 1s});
+  world.run_for(3s);
+  lose_all_for(world, 200s);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(5s);
+  EXPECT_THAT(world.alarm_codes(), Contains("gap_lost"));
+  const Position before = world.read().value().snapshot->position();
+
+  ASSERT_EQ(world.run("new-lineage", {{"source", "s01"}, {"reason", "flood"}}).status(), ok());
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_TRUE(world.reaches(ChainState::live));
+  const std::vector<ShownBreak> breaks = world.read().value().snapshot->breaks();
+  ASSERT_EQ(breaks.size(), 1);
+  EXPECT_EQ(breaks[0].facts.old_last, before);
+  EXPECT_EQ(breaks[0].facts.reason, "flood");
+}
+
+TEST(Diagnosis, ReplayedFilesNeitherEndASilenceNorChangeData) {
+  World world({});
+  world.run_for(5s);
+  world.plant().idle = true;
+  world.run_for(5s);
+  world.plant().stop();
+  world.run_for(12s);
+  const Position before = world.read().value().snapshot->position();
+  for (const NodeName& node : world.replicas()) world.restart(node);
+  world.run_for(11s);
+  for (const SharedBytes& file : world.link().sent) world.deliver(file);
+  world.run_for(1s);
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+  EXPECT_GT(world.chain().report.lag.value_or(1h), 20s);
+  EXPECT_EQ(world.read().value().snapshot->position(), before);
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,162 @@
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+const OfficeOptions kWithLanding{.landing = {.folder = "/landing", .settle = 3s}};
+
+std::optional<Rejection> upload(World& world, std::string bytes) {
+  const SharedBytes file = share(std::move(bytes));
+  return world
+      .outcome_of<Result<Receipt>>([&](auto done) { world.office("o6").take_file(file, done); })
+      .value()
+      .rejection;
+}
+
+std::string signed_head(const std::string& source, const std::string& signer,
+                        uint16_t version = kDiodeFileVersion) {
+  const std::array keys{TestPlant::key_of(signer)};
+  return write_head(source, {}, keys, version);
+}
+
+void land(World& world, const std::string& name, std::string_view bytes) {
+  ASSERT_EQ(publish_file(world.machine("o6").disk, "/landing/" + name, bytes), ok());
+}
+
+std::vector<std::string> landed(World& world) {
+  return world.machine("o6").disk.list("/landing").value();
+}
+
+std::map<std::string, uint64_t> files_on(World& world, const NodeName& node) {
+  world.run_for(200ms);
+  const std::vector<NodeView> nodes = world.any().overview().nodes;
+  return std::ranges::find(nodes, node, &NodeView::name)->report.value().files;
+}
+
+TEST(Intake, BadFilesAreCountedByCauseAndChangeNothing) {
+  World world({});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(2s);
+  const std::string good = *world.link().sent.back();
+  EXPECT_EQ(upload(world, good), std::nullopt);
+  EXPECT_EQ(upload(world, good.substr(0, good.size() - 1)), Rejection::truncated);
+  EXPECT_EQ(upload(world, "a shopping list, not a diode file"), Rejection::corrupt);
+  EXPECT_EQ(upload(world, signed_head("s01", "forger")), Rejection::unknown_key);
+  EXPECT_EQ(upload(world, signed_head("s77", "s77")), Rejection::misdelivered);
+  EXPECT_EQ(files_on(world, "o6"), (std::map<std::string, uint64_t>{{"accepted", 1},
+                                                                    {"corrupt", 1},
+                                                                    {"misdelivered", 1},
+                                                                    {"truncated", 1},
+                                                                    {"unknown_key", 1}}));
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+}
+
+TEST(Intake, DamagedCopiesOfEveryFileDoNoHarm) {
+  World world({});
+  world.link().divert = [&](const SharedBytes& file) {
+    std::string damaged = *file;
+    damaged[world.scheduler.below(damaged.size())] ^= 0x10;
+    world.deliver(share(damaged));
+    world.deliver(share(file->substr(0, world.scheduler.below(file->size()))));
+    world.deliver(file);
+  };
+  world.run_for(20s);
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+}
+
+TEST(Intake, ATooNewFileIsKeptUnderItsOwnAlarm) {
+  World world({});
+  world.run_for(2s);
+  for (int copy = 0; copy < 2; ++copy) {
+    EXPECT_EQ(upload(world, signed_head("s01", "s01", kDiodeFileVersion + 1)), Rejection::too_new);
+  }
+  world.run_for(1s);
+  // As if this release had been too old for it when it came.
+  world.link().loss = 1;
+  world.run_for(80ms);
+  world.plant().stop();
+  fake::Disk& disk = world.machine("o6").disk;
+  ASSERT_EQ(publish_file(disk, "/data/too-new/kept", *world.link().sent.back()), ok());
+  const Position before = world.read().value().snapshot->position();
+  world.restart("o6");
+  world.run_for(3s);
+  EXPECT_GT(world.read().value().snapshot->position(), before);
+  EXPECT_EQ(disk.list("/data/too-new").value().size(), 1);
+  EXPECT_EQ(world.any().overview().alarms.at(0).code, "file_too_new");
+}
+
+TEST(Landing, AGrowingFileWaitsAndAShortOneIsTakenOnceItStops) {
+  World world({.office = kWithLanding});
+  world.link().loss = 1;
+  world.run_for(1s);
+  const std::string file = *world.link().sent.at(1);
+  land(world, "short", file.substr(0, file.size() - 1));
+  land(world, ".hidden", file);
+  ASSERT_EQ(world.machine("o6").disk.make_folder("/landing/lost+found"), ok());
+  const auto growing = world.machine("o6").disk.open("/landing/growing", OpenMode::replace).value();
+  for (size_t part = 1; part <= 5; ++part) {
+    world.run_for(2s);
+    ASSERT_EQ(growing->write(0, file.substr(0, file.size() * part / 5)), ok());
+  }
+  EXPECT_EQ(files_on(world, "o6"),
+            (std::map<std::string, uint64_t>{{"accepted", 1}, {"truncated", 1}}));
+  EXPECT_THAT(landed(world), ElementsAre(".hidden", "lost+found"));
+}
+
+TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
+  World world({.office = kWithLanding});
+  world.run_for(1s);
+  size_t files = 0;
+  world.link().divert = [&](const SharedBytes& file) {
+    land(world, fmt::format("{:08}", ++files), *file);
+  };
+  world.run_for(2s);
+  EXPECT_TRUE(world.catches_up());
+  for (const NodeName& node : world.up()) world.crash(node);
+  world.run_for(120s);
+  ASSERT_GT(landed(world).size(), 1500);
+
+  // No replica is up yet, so nothing may be thrown away.
+  world.start("o6");
+  world.run_for(10s);
+  ASSERT_GT(landed(world).size(), 1500);
+  for (const char* node : {"o1", "o2", "o3"}) world.start(node);
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_TRUE(world.eventually([&] { return landed(world).size() < 3; }));
+  EXPECT_TRUE(world.reaches(ChainState::live));
+  EXPECT_LT(world.chain().report.lag.value(), 300ms);
+}
+
+TEST(Forwarder, ChainsTakeTurnsAndTheLongestQueueLosesAtTheBound) {
+  fake::Scheduler scheduler(1);
+  fake::Network network(scheduler);
+  fake::Machine from(network, "from");
+  fake::Machine to(network, "to");
+  Calls out(from.environment(), "bulk");
+  Calls in(to.environment(), "bulk");
+  std::vector<std::string> order;
+  in.serve<BulkDelivery>([&](const NodeName&, const BulkDelivery& delivery, auto respond) {
+    order.push_back(delivery.parcel.source);
+    respond(Done{});
+  });
+  Forwarder forwarder(out);
+  const Packet packet{.bytes = share(std::string(4 << 20, 'x'))};
+  std::map<std::string, size_t> dropped;
+  const auto send = [&](const std::string& source) {
+    forwarder.send("to", {source, 0, {packet}},
+                   [&, source](const Status& status) { dropped[source] += status.ok() ? 0 : 1; });
+  };
+  for (int parcel = 0; parcel < 30; ++parcel) send("greedy");
+  for (int parcel = 0; parcel < 3; ++parcel) send("modest");
+  scheduler.run_for(1s);
+  EXPECT_EQ(dropped["modest"], 0);
+  EXPECT_EQ(dropped["greedy"], 7);
+  EXPECT_EQ(std::count(order.begin(), order.begin() + 7, "modest"), 3);
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,111 @@
+#include "office/lag.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::office {
+namespace {
+
+// A plant and an office, each with two clocks, and a diode between them.
+struct Rig {
+  Duration now = 1000h;  // true time
+  Duration log_origin = 990h;
+  Duration plant_ahead{};
+  Duration office_ahead{};
+  uint64_t session = 1;
+  LagEstimator estimator{0s, std::nullopt};
+  Instant last_sent;
+
+  // A file every 100 ms, whose delay changes by `growth` a second.
+  void send_for(Duration length, Duration delay, Duration growth = 0s) {
+    for (const Duration end = now + length; now < end; delay += growth / 10) {
+      now += 100ms;
+      last_sent = {now - delay - log_origin, (now - delay + plant_ahead).count()};
+      estimator.heard(session, last_sent, {now, (now + office_ahead).count()});
+    }
+  }
+  void change_leader(Duration pause) {
+    now += pause;
+    log_origin += pause;
+    ++session;
+  }
+  void restart_office() { estimator = LagEstimator(0s, estimator.clock_offset()); }
+
+  // In seconds; -1 if unknown.
+  double lag() const {
+    const Result<Duration> sent_at = estimator.office_time_of(last_sent);
+    return sent_at.ok() ? to_seconds(now - *sent_at) : -1;
+  }
+};
+
+TEST(Lag, ClocksHoursApartAreShownAsAnOffset) {
+  for (const Duration ahead : {Duration(3h), Duration(-3h)}) {
+    Rig rig{.plant_ahead = ahead};
+    rig.send_for(1s, 5ms);
+    EXPECT_EQ(rig.lag(), -1);
+    rig.send_for(5s, 5ms);
+    EXPECT_NEAR(rig.lag(), 0, 0.01);
+    EXPECT_NEAR(to_seconds(rig.estimator.clock_offset().value()), -to_seconds(ahead), 0.01);
+  }
+}
+
+TEST(Lag, ClockStepsChangeNothing) {
+  Rig rig;
+  rig.send_for(1s, 0s);
+  for (const Duration step : {Duration(5h), Duration(-9h), Duration(7s)}) {
+    rig.plant_ahead += step;
+    rig.office_ahead -= step;
+    rig.send_for(1s, 2s);
+    EXPECT_NEAR(rig.lag(), 2, 0.01);
+  }
+  rig.change_leader(30s);
+  rig.send_for(1s, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, AGrowingDelayShowsInFullThroughAFailover) {
+  Rig rig{.plant_ahead = 2h};
+  rig.send_for(5s, 0s);
+  rig.send_for(600s, 0s, 100ms);
+  EXPECT_NEAR(rig.lag(), 60, 0.2);
+  rig.change_leader(500ms);
+  rig.send_for(10s, 60s);
+  EXPECT_NEAR(rig.lag(), 60, 0.2);
+}
+
+TEST(Lag, ADelayThatARestartCannotTellFromAClockStepIsUnknown) {
+  Rig rig;
+  rig.send_for(1s, 0s);
+  rig.restart_office();
+  rig.send_for(60s, 8h);
+  EXPECT_EQ(rig.lag(), -1);
+  rig.send_for(1s, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, ASlowDiodeAtFirstContactIsUnknownUnlessItIsConfigured) {
+  Rig rig;
+  rig.send_for(60s, 20s);
+  EXPECT_EQ(rig.lag(), -1);
+  rig.estimator = LagEstimator(20s, std::nullopt);
+  rig.send_for(1s, 20s);
+  EXPECT_NEAR(rig.lag(), 20, 0.01);
+}
+
+TEST(Lag, ADrainingQueueAtFirstContactIsNotTakenForAWrongClock) {
+  Rig rig;
+  rig.send_for(60s, 8h, -3s);
+  EXPECT_EQ(rig.lag(), -1);
+}
+
+TEST(Lag, AMomentBeforeAnUnseenPlantOutageIsUnknown) {
+  Rig rig;
+  rig.send_for(1s, 0s);
+  const Instant last_applied = rig.last_sent;
+  rig.change_leader(1h);
+  rig.now += 10s;
+  rig.send_for(1s, 0s);
+  EXPECT_FALSE(rig.estimator.office_time_of(last_applied).ok());
+}
+
+}  // namespace
+}  // namespace weir::office

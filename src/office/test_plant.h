@@ -1,0 +1,121 @@
+// A plant for this module's tests: the real store and sender, with a script for a log.
+#pragma once
+
+#include <gtest/gtest.h>
+
+#include "fake/machine.h"
+#include "link/sender.h"
+#include "span/encode.h"
+#include "span/rows.h"
+
+namespace weir::office {
+
+// Writes one tick of rows whenever the sender closes one, unless it is idle.
+class TestPlant final : SenderHost {
+ public:
+  using Diode = std::function<void(SharedBytes file)>;
+
+  // `past` is the history to start from, as in a restore; none makes a new lineage.
+  TestPlant(fake::Network& network, const std::string& machine, std::string source, Budget budget,
+            Diode diode, const std::vector<SpanPtr>& past = {}, Duration retention = {})
+      : machine_(network, machine),
+        source_(std::move(source)),
+        budget_(budget),
+        epoch_(machine_.random()),
+        store_(*Store::open(machine_.environment(),
+                            {.source = source_, .folder = "/store", .retention = retention})) {
+    store_->start();
+    for (const SpanPtr& span : past) append(span);
+    log_origin_ = machine_.now() - store_->applied().log_time;
+    sender_ = std::make_unique<Sender>(
+        machine_, *store_, static_cast<SenderHost&>(*this),
+        SenderOptions{budget, {key_of(source_)}, std::make_shared<DiodeOutbox>(std::move(diode))});
+    write_tick(true);
+    sender_->start();
+    sender_->lead();
+  }
+
+  static SigningKey key_of(const std::string& source) { return SigningKey::derive(source); }
+
+  void stop() { machine_.kill(); }
+  fake::Machine& machine() { return machine_; }
+  Sender& sender() { return *sender_; }
+  const Store& store() const { return *store_; }
+  const std::vector<SpanPtr>& history() const { return history_; }
+
+  bool idle = false;
+  size_t rows_per_tick = 4;
+
+ private:
+  struct DiodeOutbox final : Outbox {
+    explicit DiodeOutbox(Diode to) : diode(std::move(to)) {}
+    Status prepare() override { return ok(); }
+    Status put(const std::string& /*name*/, const std::vector<SharedBytes>& pieces) override {
+      std::string file;
+      for (const SharedBytes& piece : pieces) file += *piece;
+      diode(share(std::move(file)));
+      return ok();
+    }
+    Result<std::vector<std::string>> waiting() override { return std::vector<std::string>{}; }
+    Status remove(const std::string& /*name*/) override { return ok(); }
+
+    Diode diode;
+  };
+
+  void append(const SpanPtr& span) {
+    if (store_->series_count() == 0) store_->catalog().add({"", "volts", "value"});
+    store_->append(span);
+    history_.push_back(span);
+    unsealed_ = !span->header().closes_seal();
+    if (!unsealed_) sealed_at_ = span->header().last.log_time;
+  }
+
+  bool seal_due() const { return log_time() - sealed_at_ >= budget_.seal_interval(); }
+
+  void write_tick(bool opens_epoch) {
+    const Boundary after = store_->applied();
+    const bool first = after.position == Position{};
+    SpanContents contents{
+        .header = {.source = source_,
+                   .lineage = first ? epoch_ : store_->lineage(),
+                   .after = after,
+                   .last = {after.position + 2, machine_.random(), log_time(), machine_.wall_ns()},
+                   .seals_before = store_->seal_count(),
+                   .seals_after = store_->seal_count() + (seal_due() ? 1 : 0),
+                   .series_before = store_->series_count(),
+                   .series_after = 1}};
+    if (opens_epoch) contents.notes.epochs.push_back({after.position + 1, epoch_});
+    if (first) contents.names.push_back({0, {"", "volts", "value"}});
+    Rows rows;
+    for (size_t row = 0; row < rows_per_tick && !idle; ++row) {
+      append_row(rows, 0, log_time().count() + static_cast<int64_t>(row), ValueType::integer,
+                 machine_.random(), contents.header.last.position);
+    }
+    append(encode_span(contents, rows).value());
+  }
+
+  void close_tick(Task done) override {
+    if (!idle || (unsealed_ && seal_due())) write_tick(false);
+    done();
+  }
+  void note(std::string cursors) override {
+    machine_.post([this, cursors = std::move(cursors)] { sender_->restore(cursors); });
+  }
+  void hand_over() override {}
+  Duration log_time() const override { return machine_.now() - log_origin_; }
+  bool has_quorum() const override { return true; }
+  PlantHealth health() const override { return {.node = machine_.self(), .node_count = 1}; }
+
+  fake::Machine machine_;
+  std::string source_;
+  Budget budget_;
+  uint64_t epoch_;
+  std::unique_ptr<Store> store_;
+  std::unique_ptr<Sender> sender_;
+  std::vector<SpanPtr> history_;
+  Duration log_origin_{};
+  Duration sealed_at_{};
+  bool unsealed_ = false;
+};
+
+}  // namespace weir::office
