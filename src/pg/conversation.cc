@@ -3,6 +3,7 @@
 #include <limits>
 
 #include "pg/binary_values.h"
+#include "pg/dialect.h"
 
 namespace weir::pg {
 namespace {
@@ -97,7 +98,9 @@ class Conversation {
     for (int32_t& oid : prepared.parameter_oids) oid = take<int32_t>(in);
     WEIR_TRY(check_whole(in));
     if (statements.size() > 1) return invalid("a prepared statement holds one command");
-    WEIR_ASSIGN(prepared.statement, parse_statement(statements.empty() ? "" : statements[0]));
+    WEIR_ASSIGN(prepared.statement,
+                parse_statement(
+                    cast_arrays(statements.empty() ? "" : statements[0], prepared.parameter_oids)));
     WEIR_TRY(executor_.prepare(name, std::move(prepared)));
     channel_.send('1');
     return ok();
@@ -112,7 +115,7 @@ class Conversation {
     for (size_t i = 0; i < count && in.ok(); ++i) {
       std::optional<std::string> bytes;
       if (const auto size = take<int32_t>(in); size >= 0) bytes = in.raw(size);
-      WEIR_ASSIGN(const int32_t oid, oid_of(*prepared, i, bytes));
+      const int32_t oid = i < prepared->parameter_oids.size() ? prepared->parameter_oids[i] : 0;
       WEIR_ASSIGN(portal.parameters.emplace_back(),
                   read_parameter(oid, formats.binary(i), std::move(bytes)));
     }
@@ -121,18 +124,6 @@ class Conversation {
     WEIR_TRY(executor_.bind(name, std::move(portal)));
     channel_.send('2');
     return ok();
-  }
-
-  // Text of no stated type is read as a literal would be, unless it may be an array.
-  Result<int32_t> oid_of(const Prepared& prepared, size_t index,
-                         const std::optional<std::string>& bytes) {
-    const auto stated = [&](const Prepared& by) {
-      return index < by.parameter_oids.size() ? by.parameter_oids[index] : 0;
-    };
-    if (stated(prepared) != 0 || !bytes || !bytes->starts_with('{')) return stated(prepared);
-    Prepared inferred = prepared;
-    WEIR_TRY(executor_.infer_types(inferred));
-    return stated(inferred);
   }
 
   Status describe_statement(const std::string& name) {

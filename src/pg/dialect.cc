@@ -1,6 +1,7 @@
 #include "pg/dialect.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 
 #include "base/version.h"
 #include "pg/catalog.h"
+#include "pg/types.h"
 #include "pg/words.h"
 
 namespace weir::pg {
@@ -52,6 +54,7 @@ const Rules& catalog_rules() {
   static const Rules rules = make_rules({
       {"operator(~)", "~"},
       {"operator(!~)", "!~"},
+      {"!~ '^pg_'", "!~ 'pg_.*'"},
       {"collate default", ""},
       {"::regtype", ""},
       {"::regclass", ""},
@@ -184,6 +187,30 @@ std::optional<std::string> with_catalog(const std::string& query) {
 }
 
 }  // namespace
+
+std::string cast_arrays(const std::string& query, std::vector<int32_t>& parameter_oids) {
+  return rewrite(query, [&](Words rest) -> Replacement {
+    const bool quantified = rest.size() > 3 && (rest[0].is("any") || rest[0].is("all")) &&
+                            rest[1].is("(") && rest[3].is(")");
+    const std::string_view word = rest[quantified ? 2 : 0].text;
+    uint32_t number = 0;
+    if (!word.starts_with('$') || !absl::SimpleAtoi(std::string(word.substr(1)), &number) ||
+        number == 0 || number > UINT16_MAX)
+      return {};
+    if (quantified) {
+      parameter_oids.resize(std::max<size_t>(parameter_oids.size(), number));
+      if (int32_t& oid = parameter_oids[number - 1]; oid == 0)
+        oid = type_for(SqlType::text).array_oid;
+      return {};
+    }
+    const Type* element =
+        number <= parameter_oids.size() ? type_with_array_oid(parameter_oids[number - 1]) : nullptr;
+    if (element == nullptr) return {};
+    const char* name =
+        element->type == SqlType::numeric ? "DECIMAL(38, 10)" : type_for(element->type).name;
+    return {1, fmt::format("CAST({}::VARCHAR AS {}[])", word, name)};
+  });
+}
 
 std::string translate(const std::string& query, const Variables& variables) {
   if (auto shown = translate_show(words_of(query), variables)) return *shown;

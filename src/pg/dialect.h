@@ -1,6 +1,7 @@
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "pg/variables.h"
 
@@ -9,5 +10,9 @@ namespace weir::pg {
 // Queries are in DuckDB's dialect, but tools ask about the server in PostgreSQL's. This rewrites
 // those questions: SHOW, current_setting and its kin, and queries on the system catalogs.
 std::string translate(const std::string& query, const Variables& variables);
+
+// An array parameter reaches the engine as text, so this casts each use of one. A parameter of no
+// stated type inside ANY or ALL becomes an array of text.
+std::string cast_arrays(const std::string& query, std::vector<int32_t>& parameter_oids);
 
 }  // namespace weir::pg

@@ -76,11 +76,8 @@ Status Executor::infer_types(Prepared& prepared) {
                                 declared));
   prepared.parameter_oids.resize(std::max(declared.size(), description.parameters.size()));
   for (size_t i = 0; i < description.parameters.size(); ++i) {
-    if (prepared.parameter_oids[i] != 0) continue;
-    // A parameter that is a list shows as JSON.
-    const SqlType type = description.parameters[i];
-    prepared.parameter_oids[i] =
-        type == SqlType::json ? type_for(SqlType::text).array_oid : type_for(type).oid;
+    if (int32_t& oid = prepared.parameter_oids[i]; oid == 0)
+      oid = type_for(description.parameters[i]).oid;
   }
   if (query != nullptr) prepared.described_columns = std::move(description.columns);
   return ok();

@@ -1,0 +1,130 @@
+"""The console in Chromium, and `weir status`."""
+
+import csv
+import os
+import shutil
+import subprocess
+import time
+
+import pytest
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from harness import BINARY, wait_until
+
+MARKUP = "<img src=x onerror=alert(1)>"
+
+
+class Page:
+    def __init__(self, driver):
+        self.driver = driver
+
+    def find(self, selector):
+        return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def type(self, selector, text):
+        self.find(selector).clear()
+        self.find(selector).send_keys(text)
+
+    def wait_for(self, selector, text):
+        def shown():
+            script = "return document.querySelector(arguments[0])?.innerText ?? ''"
+            assert text in (seen := self.driver.execute_script(script, selector)), seen
+            return True
+
+        wait_until(shown, f"'{text}' in {selector}", 90)
+
+
+@pytest.fixture
+def page(tmp_path):
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    quiet = "quic background-networking component-update sync gpu".split()
+    for flag in [
+        "headless",
+        "no-first-run",
+        "window-size=1400,900",
+        *(f"disable-{q}" for q in quiet),
+    ]:
+        options.add_argument(f"--{flag}")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield Page(driver)
+
+
+def status(node):
+    command = [BINARY, "status", "--url", node.http, "--token", node.token]
+    done = subprocess.run(command, capture_output=True, text=True)
+    return done.returncode, done.stdout
+
+
+def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
+    cluster = start_cluster(
+        substations=2, settings={"budget.outage": "5s", "budget.catch_up": "2s"}
+    )
+    node, plant = cluster.office[0], cluster.substations[1]
+    page.driver.get(node.http)
+    page.type("#token", "wrong\n")
+    page.wait_for("#sign-in-problem", "unknown")
+    page.type("#token", cluster.token + "\n")
+    page.wait_for("#headline", "All 2 chains are live")
+    assert status(node)[0] == 0
+
+    plant.faults(mode="blackhole")
+    for second in range(15):
+        plant.write(f"volts value=1 {second}")
+        time.sleep(1)
+    plant.faults(mode="pass")
+    page.wait_for("#headline", "s02 halted")
+    (code,) = {a["resend_code"] for a in cluster.chain("s02")["alarms"] if a.get("resend_code")}
+    page.wait_for("#detail .resend", code)
+    page.wait_for("#detail", "no longer sent")
+    exit_code, printed = status(node)
+    assert exit_code == 2 and code in printed
+
+    node.kill()
+    page.wait_for("#unreachable", "does not answer")
+    assert status(node)[0] == 3
+
+
+def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_path):
+    now_ns, node = time.time_ns(), cluster.office[0]
+    tag = MARKUP.replace(" ", "\\ ").replace("=", "\\=")
+    lines = [f"feeder,name={tag}' amps={i} {now_ns - i * 10**9}" for i in range(100)]
+    cluster.substations[0].write("\n".join([*lines, f'log note="=1+1" {2**60 + 1}']))
+    cluster.wait_current(cluster.substations[0])
+
+    page.driver.get(f"{node.http}/#token={cluster.token}")
+    page.find("a[href='#data']").click()
+    page.type("#search", "AMPS <img '")
+    page.wait_for("#search-note", "1 found")
+    page.wait_for("#sensors", "<img")
+    page.find("#sensors input").click()
+    page.wait_for("#trend-note", "100 samples")
+    assert page.find("#trend-chart canvas").is_displayed()
+
+    page.type("#sql", "SELEKT")
+    page.find("#run").click()
+    page.wait_for("#sql-note", "syntax error")
+    page.type(
+        "#sql",
+        f"SELECT time_ns, text_value, -1.5 AS \"{MARKUP}\" FROM samples WHERE field = 'note'",
+    )
+    page.find("#run").click()
+    page.wait_for("#sql-result", MARKUP)
+    page.find("#download").click()
+    wait_until((tmp_path / "weir.csv").exists, "the download")
+    with open(tmp_path / "weir.csv", encoding="utf-8-sig", newline="") as saved:
+        assert list(csv.reader(saved)) == [
+            ["time_ns", "text_value", MARKUP],
+            [str(2**60 + 1), "'=1+1", "-1.5"],
+        ]
+
+    assert not page.driver.find_elements(By.TAG_NAME, "img")
+    fetched = page.driver.execute_script(
+        "return performance.getEntriesByType('resource').map(r => r.name)"
+    )
+    assert fetched and all(address.startswith(node.http) for address in fetched)

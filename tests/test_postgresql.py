@@ -1,0 +1,272 @@
+"""PostgreSQL's own clients, unmodified, against the office."""
+
+import csv
+import datetime
+import decimal
+import io
+import socket
+import struct
+import subprocess
+import threading
+import urllib.parse
+import zoneinfo
+
+import pandas
+import psycopg
+import psycopg2
+import pyodbc
+import pytest
+import sqlalchemy
+
+UTC = datetime.timezone.utc
+NOON_NS = 1_783_000_000_123_456_789
+NOON = datetime.datetime(2026, 7, 2, 13, 46, 40, 123456, UTC)
+AWKWARD = 'a,"b"\tc\\d\né'
+COLUMNS = (
+    "source db key measurement tags field time time_ns type value int_value text_value".split()
+)
+ENDLESS = "SELECT count(*) FROM range(1000000000000) t(i) WHERE hash(i) = 1"
+
+
+@pytest.fixture(scope="module")
+def url(shared_cluster):
+    text = AWKWARD.replace("\\", "\\\\").replace('"', '\\"')
+    plant = shared_cluster.substations[0]
+    plant.write(
+        f'bay,n=1 volts=0.30000000000000004,wh={2**64 - 1}u,note="{text}" {NOON_NS}', db="pg"
+    )
+    shared_cluster.wait_current(plant)
+    return shared_cluster.office[0].pg
+
+
+def psql(url, *commands):
+    arguments = [part for command in commands for part in ("-c", command)]
+    done = subprocess.run(
+        ["psql", "-XAt", "-v", "ON_ERROR_STOP=1", url, *arguments], capture_output=True, timeout=60
+    )
+    assert done.returncode == 0 and not done.stderr, done.stderr.decode()
+    return done.stdout.decode()
+
+
+def test_every_office_node_answers(shared_cluster, url):
+    for node in shared_cluster.office:
+        query = "SELECT value, time FROM samples WHERE db = 'pg' AND field = 'volts'"
+        assert psql(node.pg, query) == "0.30000000000000004|2026-07-02 13:46:40.123456+00\n"
+
+
+def test_psql_lists_and_describes_tables(url):
+    for command in (r"\d", r"\dt", r"\dt+"):
+        assert {"samples", "series", "chains"} <= {
+            line.split("|")[1] for line in psql(url, command).splitlines()
+        }
+    for command in (r"\d samples", r"\d+ public.samples"):
+        described = dict(line.split("|")[:2] for line in psql(url, command).splitlines())
+        assert list(described) == COLUMNS
+        assert described["time"] == "timestamp with time zone"
+    assert psql(url, r"\l").startswith("weir|")
+    assert psql(url, r"\dn") == "public|weir\n"
+
+
+def test_psql_copies_awkward_text_out_whole(url, tmp_path):
+    query = "SELECT text_value, NULL AS nothing, '' AS empty FROM samples WHERE field = 'note'"
+    psql(url, rf"\copy ({query}) to '{tmp_path}/out.csv' csv header")
+    text = (tmp_path / "out.csv").read_text()
+    assert list(csv.reader(io.StringIO(text))) == [
+        ["text_value", "nothing", "empty"],
+        [AWKWARD, "", ""],
+    ]
+    assert text.endswith(',,""\n')
+    assert psql(url, rf"\copy ({query}) to stdout") == 'a,"b"\\tc\\\\d\\né\t\\N\t\n'
+
+
+VALUES = [
+    True,
+    -(2**15),
+    2**31 - 1,
+    -(2**63),
+    decimal.Decimal("-12345678.00901"),
+    decimal.Decimal("0.00001"),
+    decimal.Decimal(10**20),
+    5e-324,
+    float("inf"),
+    AWKWARD,
+    b"\x00\xff\\x",
+    datetime.date(1969, 12, 31),
+    datetime.time(23, 59, 59, 10),
+    datetime.datetime(1969, 12, 31, 23, 59, 59, 999999),
+    NOON,
+    datetime.timedelta(days=-2, seconds=3, microseconds=5),
+    None,
+]
+
+
+@pytest.mark.parametrize("binary", [False, True])
+@pytest.mark.parametrize("placeholder", ["%t", "%b"])
+def test_psycopg3_values_come_back_unchanged(url, placeholder, binary):
+    with psycopg.connect(url) as connection:
+        for value in VALUES:
+            row = connection.execute(f"SELECT {placeholder}", [value], binary=binary).fetchone()
+            assert row == (value,)
+
+
+def test_psycopg3_prepares_passes_lists_and_rolls_back(url):
+    query = (
+        "SELECT int_value FROM samples WHERE field = ANY(%s) AND time >= %s AND time_ns = ANY(%s)"
+    )
+    with psycopg.connect(url) as connection:
+        for _ in range(8):
+            rows = connection.execute(query, [["wh", "it's [x]"], NOON, [1, NOON_NS]]).fetchall()
+            assert rows == [(2**64 - 1,)]
+        with pytest.raises(psycopg.ProgrammingError):
+            connection.execute("SELEKT 1")
+        connection.rollback()
+        assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_binary_copy(url):
+    with psycopg.connect(url) as connection:
+        with connection.cursor().copy("COPY (FROM range(3)) TO STDOUT (FORMAT binary)") as copy:
+            copy.set_types(["int8"])
+            assert list(copy.rows()) == [(0,), (1,), (2,)]
+
+
+@pytest.mark.parametrize("driver", [psycopg, psycopg2])
+def test_named_cursor_streams_a_result_too_large_to_hold(url, driver):
+    with driver.connect(url) as connection, connection.cursor("big") as cursor:
+        cursor.execute("SELECT * FROM range(%s)", [10**12])
+        assert cursor.fetchmany(3) == [(0,), (1,), (2,)]
+        assert cursor.fetchmany(5000)[-1] == (5002,)
+    connection.close()
+
+
+@pytest.mark.parametrize("driver", [psycopg, psycopg2])
+def test_cancel_ends_the_statement_and_not_the_connection(url, driver):
+    connection = driver.connect(url)
+    cursor, over = connection.cursor(), threading.Event()
+
+    def cancel():
+        while not over.wait(0.2):
+            connection.cancel()
+
+    canceller = threading.Thread(target=cancel)
+    canceller.start()
+    try:
+        with pytest.raises(driver.errors.QueryCanceled):
+            cursor.execute(ENDLESS)
+    finally:
+        over.set()
+        canceller.join()
+    connection.rollback()
+    cursor.execute("SELECT 2")
+    assert cursor.fetchall() == [(2,)]
+    connection.close()
+
+
+def test_statement_timeout_is_honoured(url):
+    with psycopg.connect(url, options="-c statement_timeout=200") as connection:
+        with pytest.raises(psycopg.errors.QueryCanceled):
+            connection.execute(ENDLESS)
+
+
+def test_time_zone_belongs_to_the_session(url):
+    day = "SELECT date_trunc('day', time) FROM samples WHERE db = 'pg' LIMIT 1"
+    assert psql(url, "SET TIME ZONE 'Asia/Kolkata'", day) == "SET\n2026-07-02 00:00:00+05:30\n"
+    assert psql(url, day) == "2026-07-02 00:00:00+00\n"
+    with psycopg.connect(url, options="-c TimeZone=Europe/Stockholm") as connection:
+        connection.execute("SET LOCAL timezone = 'UTC'")
+        connection.commit()
+        stockholm = zoneinfo.ZoneInfo("Europe/Stockholm")
+        assert connection.execute(day).fetchone() == (
+            datetime.datetime(2026, 7, 2, tzinfo=stockholm),
+        )
+
+
+@pytest.mark.parametrize(
+    "statement",
+    [
+        "CREATE TABLE t(i INT)",
+        "COPY samples TO '/tmp/weir-test-copy'",
+        "COPY samples FROM STDIN",
+        "SET memory_limit = '100GB'",
+        "SET timezone = '../../etc/passwd'",
+        "SET client_encoding = 'LATIN1'",
+        "BEGIN ISOLATION LEVEL SERIALIZABLE",
+    ],
+)
+def test_what_cannot_be_honoured_is_refused(url, statement):
+    with psycopg.connect(url, autocommit=True) as connection:
+        with pytest.raises(psycopg.DatabaseError):
+            connection.execute(statement)
+        assert connection.execute("SELECT 1").fetchone() == (1,)
+
+
+@pytest.mark.parametrize("credentials", [{"password": "wrong"}, {"user": "nobody"}])
+def test_wrong_password_and_unknown_user_look_alike(url, credentials):
+    with pytest.raises(psycopg.OperationalError, match="password authentication failed"):
+        psycopg.connect(url, **credentials)
+
+
+def test_oversized_message_is_refused_at_once(url):
+    address = urllib.parse.urlsplit(url)
+    with socket.create_connection((address.hostname, address.port), timeout=30) as raw:
+        raw.sendall(struct.pack(">I", 2**31))
+        assert b"past the limit" in raw.recv(1000)
+
+
+def test_pandas_reads_through_sqlalchemy(url):
+    engine = sqlalchemy.create_engine(url)
+    query = "SELECT time, time_ns, value FROM samples WHERE db = %(db)s AND field = 'volts'"
+    frame = pandas.read_sql_query(query, engine, params={"db": "pg"})
+    assert frame.values.tolist() == [[pandas.Timestamp(NOON), NOON_NS, 0.1 + 0.2]]
+    assert len(pandas.read_sql("SELECT * FROM chains", engine)) == 2
+    engine.dispose()
+
+
+@pytest.mark.parametrize("options", ["", "UseDeclareFetch=1;Fetch=2"])
+def test_odbc_browses_and_queries(url, options):
+    address = urllib.parse.urlsplit(url)
+    connection = pyodbc.connect(
+        f"Driver={{PostgreSQL Unicode}};Server={address.hostname};Port={address.port};"
+        f"Database=weir;Uid={address.username};Pwd={address.password};{options}"
+    )
+    cursor = connection.cursor()
+    assert "samples" in [table.table_name for table in cursor.tables()]
+    assert [column.column_name for column in cursor.columns("samples")] == COLUMNS
+    assert cursor.primaryKeys("samples").fetchall() == []
+    query = 'SELECT value, int_value, text_value FROM "public"."samples" WHERE db = ? AND time_ns = ? ORDER BY field'
+    assert [tuple(row) for row in cursor.execute(query, "pg", NOON_NS)] == [
+        (None, None, AWKWARD),
+        (0.1 + 0.2, None, None),
+        (float(2**64), 2**64 - 1, None),
+    ]
+    connection.close()
+
+
+def test_the_kinds_of_statement_that_grafana_sends(url):
+    path = "string_to_array(current_setting('search_path'), ',')"
+    on_path = f"""quote_ident(table_schema) IN (
+        SELECT CASE WHEN trim(s[i]) = '"$user"' THEN user ELSE trim(s[i]) END
+        FROM generate_series(array_lower({path}, 1), array_upper({path}, 1)) as i, {path} s)"""
+    tables = f"SELECT quote_ident(table_name) FROM information_schema.tables WHERE {on_path}"
+    columns = f"""SELECT quote_ident(column_name) FROM information_schema.columns
+        WHERE array_length(parse_ident('public.samples'), 1) = 2
+          AND quote_ident(table_name) = (parse_ident('public.samples'))[2] AND {on_path}"""
+    panel = """SELECT floor(extract(epoch from time)/300)*300 AS "time", avg(value) FROM samples
+        WHERE time BETWEEN '2026-07-02T00:00:00Z' AND '2026-07-03T00:00:00Z' AND field = 'volts'
+        GROUP BY 1 ORDER BY 1"""
+    assert float(psql(url, "SELECT current_setting('server_version_num')::int/100")) == 1500
+    assert psql(url, "SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == ""
+    assert "samples" in psql(url, tables).split()
+    assert psql(url, columns).split() == COLUMNS
+    assert psql(url, panel) == "1782999900.0|0.30000000000000004\n"
+
+
+def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
+    cluster.wait_current(cluster.substations[0])
+    cluster.substations[0].faults(mode="blackhole")
+    cluster.wait_for_rows("SELECT state FROM chains", [["silent"]])
+    notices = []
+    with psycopg.connect(cluster.office[0].pg) as connection:
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        assert connection.execute("SELECT count(*) FROM samples").fetchone() == (1,)
+    assert len(notices) == 1 and "s01" in notices[0] and "silent" in notices[0]
