@@ -2,7 +2,8 @@
 """Shows that the simulations find known bugs.
 
 Copies the sources to a scratch folder, plants one bug at a time there, and counts the seeds that
-fail. Exits with 1 if a bug goes unnoticed. The checkout itself is never changed.
+fail. Exits with 1 if a bug goes unnoticed, or a seed fails with no bug planted. The checkout itself
+is never changed.
 """
 
 import argparse
@@ -20,37 +21,43 @@ ROOT = Path(__file__).resolve().parent.parent
 PROGRAMS = {"log": "consensus_test", "system": "weir_sim"}
 
 
-def run_seed(build: Path, simulation: str, seed: int) -> bool:
-    """Whether the seed passes."""
+def run_seed(build: Path, simulation: str, seed: int) -> str | None:
+    """How the seed fails, if it does."""
     program = str(build / PROGRAMS[simulation])
     if simulation == "log":
-        command = [program, "--gtest_filter=Simulation.*"]
+        command = [program, "--gtest_filter=Simulation.*", "--gtest_brief=1"]
     else:
         command = [program, "--seed", str(seed)]
     environment = os.environ | {"WEIR_SEEDS": f"{seed}:1"}
-    return subprocess.run(command, env=environment, capture_output=True).returncode == 0
+    result = subprocess.run(command, env=environment, capture_output=True, text=True)
+    return " ".join((result.stderr + result.stdout).split())[:160] if result.returncode else None
 
 
-def count_failures(tree: Path, simulation: str, seeds: int, jobs: int) -> int:
+def failures(tree: Path, simulation: str, options: argparse.Namespace) -> dict[int, str]:
     build = tree / "build/release"
-    target = PROGRAMS[simulation]
-    subprocess.run(["ninja", "--quiet", "-C", build, f"-j{jobs}", target], check=True)
-    with ThreadPoolExecutor(jobs) as pool:
-        passed = pool.map(lambda seed: run_seed(build, simulation, seed), range(seeds))
-        return list(passed).count(False)
+    ninja = ["ninja", "-C", str(build), f"-j{options.jobs}", PROGRAMS[simulation]]
+    subprocess.run(ninja, check=True, stdout=subprocess.DEVNULL)
+    with ThreadPoolExecutor(options.jobs) as pool:
+        outcomes = pool.map(lambda seed: run_seed(build, simulation, seed), range(options.seeds))
+        return {seed: outcome for seed, outcome in enumerate(outcomes) if outcome is not None}
 
 
-def try_bug(tree: Path, bug: dict[str, Any], simulations: list[str], seeds: int, jobs: int) -> bool:
+def report(name: str, simulation: str, failed: dict[int, str], seeds: int) -> None:
+    print(f"{name}: {len(failed)} of {seeds} {simulation} seeds fail", flush=True)
+    for outcome in list(failed.values())[:3]:
+        print(f"    {outcome}", flush=True)
+
+
+def is_found(tree: Path, bug: dict[str, Any], simulation: str, options: argparse.Namespace) -> bool:
     path = tree / bug["file"]
     original = path.read_text()
     if original.count(bug["old"]) != 1:
         sys.exit(f"{bug['name']}: its text no longer occurs exactly once in {bug['file']}")
     path.write_text(original.replace(bug["old"], bug["new"]))
-    failures = {name: count_failures(tree, name, seeds, jobs) for name in simulations}
+    failed = failures(tree, simulation, options)
     path.write_text(original)
-    for name, count in failures.items():
-        print(f"{bug['name']}: {count} of {seeds} {name} seeds fail", flush=True)
-    return any(failures.values())
+    report(bug["name"], simulation, failed, options.seeds)
+    return bool(failed)
 
 
 def main() -> int:
@@ -59,22 +66,25 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--only", choices=PROGRAMS, help="run only this simulation")
-    arguments = parser.parse_args()
+    options = parser.parse_args()
     bugs = tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
+    bugs = [bug for bug in bugs if not options.names or bug["name"] in options.names]
 
-    all_found = True
+    found: dict[str, bool] = {}
+    clean = True
     with tempfile.TemporaryDirectory() as scratch:
         tree = Path(scratch) / "weir"
         shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("build", ".git", "dist"))
         subprocess.run(["cmake", "--preset", "release"], cwd=tree, check=True, capture_output=True)
-        for name in [arguments.only] if arguments.only else PROGRAMS:
-            if count_failures(tree, name, arguments.seeds, arguments.jobs) > 0:
-                sys.exit(f"some {name} seeds fail with no bug planted")
-        for bug in bugs:
-            simulations = [name for name in bug["simulations"] if arguments.only in (None, name)]
-            if simulations and (not arguments.names or bug["name"] in arguments.names):
-                all_found &= try_bug(tree, bug, simulations, arguments.seeds, arguments.jobs)
-    return 0 if all_found else 1
+        for simulation in [options.only] if options.only else PROGRAMS:
+            control = failures(tree, simulation, options)
+            report("no bug", simulation, control, options.seeds)
+            clean = clean and not control
+            for bug in bugs:
+                if simulation in bug["simulations"]:
+                    noticed = is_found(tree, bug, simulation, options)
+                    found[bug["name"]] = noticed or found.get(bug["name"], False)
+    return 0 if clean and all(found.values()) else 1
 
 
 if __name__ == "__main__":

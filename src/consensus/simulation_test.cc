@@ -160,6 +160,7 @@ class Storm {
       }
       return false;
     };
+    const double loss = std::exchange(cluster_.network.faults.loss, dice_.chance(0.5) ? 0.2 : 0);
     for (int round = 0; round < 5 && dice_.run_until(elected, 3s); ++round) {
       if (dice_.chance(0.5))
         dice_.run_for(dice_.between(0ms, 6 * cluster_.network.faults.delay_max));
@@ -167,6 +168,7 @@ class Storm {
       cluster_.network.isolate(leader->machine.self());
       if (leader->log) cluster_.propose(*leader);
     }
+    cluster_.network.faults.loss = loss;
   }
 
   void work_for(Duration length) {

@@ -17,6 +17,7 @@ void Site::trace() {
 }
 
 void Site::choose_weather(bool losing_disks) {
+  raging_ = true;
   losing_disks_ = losing_disks;
   static constexpr std::array kFaults{
       Fault{"kill", &Site::kill},
@@ -30,6 +31,7 @@ void Site::choose_weather(bool losing_disks) {
       Fault{"clock step", &Site::step_clock},
       Fault{"failing syncs", &Site::fail_syncs},
       Fault{"full disk", &Site::fill_disk},
+      Fault{"leaders toppled", &Site::topple_leaders},
       Fault{"wipe", &Site::wipe},
       Fault{"restore", &Site::restore},
       Fault{"bit rot", &Site::rot},
@@ -73,6 +75,7 @@ void Site::mend() {
 }
 
 void Site::heal() {
+  raging_ = false;
   mend();
   network_.faults = {};
   long_dead_ = nullptr;
@@ -89,6 +92,7 @@ void Site::start_all() {
 }
 
 void Site::shut_down() {
+  raging_ = false;
   mend();
   for (Server* server : servers_) crash(*server, true);
 }
@@ -170,6 +174,22 @@ void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure 
 
 void Site::fill_disk(Server& server) {
   server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
+}
+
+void Site::topple_leaders(Server& /*server*/) { topple_next_leader(0, run_.now() + 6s); }
+
+// Cuts each new leader off within moments, which leaves logs of many terms side by side.
+void Site::topple_next_leader(uint64_t toppled_term, Duration until) {
+  if (!raging_ || run_.now() >= until) return;
+  for (const Server* server : servers_) {
+    if (server->leading_term().value_or(0) <= toppled_term) continue;
+    run_.note("{}: is toppled", server->name());
+    toppled_term = server->leading_term().value_or(0);
+    network_.faults.cut.clear();
+    network_.isolate(server->name());
+  }
+  run_.at(run_.now() + run_.between(1ms, 2ms + 4 * network_.faults.delay_max),
+          [=, this] { topple_next_leader(toppled_term, until); });
 }
 
 bool Site::may_lose_data(Server& server) {

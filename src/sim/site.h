@@ -25,6 +25,8 @@ class Server {
   virtual void discard() = 0;
   // Whether it runs, and holds again all that it ever confirmed.
   virtual bool recovered() const = 0;
+  // The term in which it has won an election, if it believes that it leads.
+  virtual std::optional<uint64_t> leading_term() const { return std::nullopt; }
   // One line, for a failure's report.
   virtual std::string describe() const = 0;
 
@@ -85,6 +87,8 @@ class Site {
   void wipe(Server& server);
   void restore(Server& server);
   void rot(Server& server);
+  void topple_leaders(Server& server);
+  void topple_next_leader(uint64_t toppled_term, Duration until);
   void forget_with_the_witness_away(Server& server);
 
   Run& run_;
@@ -92,6 +96,7 @@ class Site {
   std::vector<Server*> servers_;
   std::vector<Fault> faults_;
   std::map<const Server*, fake::Disk::Image> backups_;
+  bool raging_ = false;
   bool losing_disks_ = false;
   Server* amnesiac_ = nullptr;
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet

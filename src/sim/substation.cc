@@ -35,6 +35,12 @@ class Substation::Node final : public Server {
     return log.applied + 1 >= log.first;
   }
 
+  std::optional<uint64_t> leading_term() const override {
+    if (!running()) return std::nullopt;
+    const LogStatus log = plant->replica().log().status();
+    return log.leader == name() ? std::optional(log.term) : std::nullopt;
+  }
+
   std::string describe() const override {
     const LogStatus log = plant->replica().log().status();
     const Store& store = plant->replica().store();
