@@ -34,7 +34,7 @@ void Core::tick() {
   probe();
   if (!leads()) {
     tick_election();
-  } else if (leadership_->hears_quorum()) {
+  } else if (leadership_->has_quorum()) {
     leadership_->tick(disk_well());
   } else {
     forget_leader();

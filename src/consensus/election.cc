@@ -69,7 +69,7 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
                       (gate_.is_open() || request.last.rank() >= gate_.floor().rank());
   if (request.trial) {
     const bool loyal = leads() || (!leader_.empty() && leader_silent_ticks_ < kLoyaltyTicks);
-    const bool granted = worthy && !loyal;
+    const bool granted = worthy && !loyal && !write_failed_;
     // Of two that try at once, one gives way, or they would split the vote.
     const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
     if (granted && outranked && campaign_ && campaign_->trial) campaign_.reset();

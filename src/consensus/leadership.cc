@@ -7,6 +7,7 @@ namespace {
 
 constexpr int kUnreachableTicks = 20;
 constexpr int kForgetLearnerTicks = 200;
+constexpr int kStuckTicksMax = 60;
 constexpr int kHandOverTicks = 20;
 
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
@@ -48,6 +49,10 @@ void Leadership::tick(bool disk_well) {
     // This queues behind the entries in flight, so it is rejected only if some were lost.
     if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
   }
+  const size_t fit = std::ranges::count_if(
+      health, [](const VoterHealth& voter) { return voter.fit && !voter.voted_out; });
+  const bool stuck = fit < group_.quorum() && committed_at_tick_ == log_.committed();
+  stuck_ticks_ = stuck ? stuck_ticks_ + 1 : 0;
   committed_at_tick_ = log_.committed();
 
   if (hand_over_) hand_over_->told = false;
@@ -220,11 +225,11 @@ void Leadership::send(const NodeName& to, decltype(Message::body) body) {
   outbox_.push_back({to, {opening_.term, std::move(body)}});
 }
 
-bool Leadership::hears_quorum() const {
+bool Leadership::has_quorum() const {
   const size_t heard = std::ranges::count_if(followers_, [&](const auto& named) {
     return group_.decides(named.first, membership()) && named.second.reachable();
   });
-  return 1 + heard >= group_.quorum();
+  return 1 + heard >= group_.quorum() && stuck_ticks_ < kStuckTicksMax;
 }
 
 ProposalId Leadership::taken_from(const NodeName& name) const {

@@ -42,7 +42,8 @@ class Leadership {
   // Acts on all that came in since the last call.
   void advance(Clocks clocks);
 
-  bool hears_quorum() const;
+  // False once too few voters answer, or have disks that work.
+  bool has_quorum() const;
   ProposalId taken_from(const NodeName& name) const;
   std::vector<VoterHealth> voters() const;
   // How far the log can be trimmed, up to `wanted`, with no harm to a follower just behind.
@@ -89,6 +90,7 @@ class Leadership {
   std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
   bool disk_well_ = true;
   Position committed_at_tick_;
+  int stuck_ticks_ = 0;  // with no commit, and too few fit voters for one
   std::map<NodeName, Follower> followers_;
   std::optional<HandOver> hand_over_;
 

@@ -128,6 +128,15 @@ TEST_F(Group, ALeaderThatHearsNobodyStepsDown) {
   EXPECT_TRUE(cluster.write(*second));
 }
 
+TEST_F(Group, ALeaderWhoseOnlyFollowerHasAFullDiskStepsDown) {
+  third->kill();
+  second->machine.disk.faults.capacity_bytes = 0;
+  EXPECT_FALSE(cluster.write(*leader));
+  EXPECT_EQ(leader->log->status().leader, "");
+  second->machine.disk.faults = {};
+  EXPECT_TRUE(cluster.write(*leader));
+}
+
 TEST_F(Group, HandsOverWithoutFailingAWrite) {
   wait(200ms);
   ASSERT_TRUE(leader->log->hand_over(third->machine.self()).ok());
