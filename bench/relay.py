@@ -34,7 +34,8 @@ def carry(inbox: Path, offices: list[MockOffice], count: int, size: int, gap_s: 
     delays_ms = sorted((arrived[name] - sent_at[name]) * 1e3 for name in sent_at)
     mbit = count * size * 8e-6 / (max(arrived.values()) - sent_at["0"])
     return (
-        f"{count} files of {size // 1000} kB, {mbit:.0f} Mbit/s: p50 {delays_ms[count // 2]:.1f} ms, "
+        f"{count} files of {size // 1000} kB, {mbit:.0f} Mbit/s: "
+        f"p50 {delays_ms[count // 2]:.1f} ms, "
         f"p99 {delays_ms[count * 99 // 100]:.1f} ms, max {delays_ms[-1]:.1f} ms"
     )
 

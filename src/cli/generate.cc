@@ -2,6 +2,7 @@
 
 #include <boost/json/serialize.hpp>
 
+#include "base/log.h"
 #include "cli/command.h"
 #include "demo/driver.h"
 #include "demo/stop_signal.h"
@@ -30,6 +31,7 @@ Status print_lines(const DriveOptions& options) {
 
 Status drive(DriveOptions options) {
   StopSignal stop;
+  log::start(log::Level::warning, "generate", false);
   Driver driver(std::move(options));
   while (!driver.finished() && !stop.wait(20ms)) {
   }

@@ -3,6 +3,8 @@
 #include <boost/json/value.hpp>
 #include <optional>
 
+#include "base/log.h"
+
 namespace weir {
 namespace {
 
@@ -10,6 +12,7 @@ using Clock = std::chrono::steady_clock;
 
 constexpr Duration kWriteTimeout = 5s;  // as Telegraf's
 constexpr Duration kPauseBeforeRetry = 20ms;
+constexpr Duration kWarnEvery = 5s;
 constexpr Duration kGraceAfterStop = 2s;
 
 int64_t to_three_digits(int64_t number) {
@@ -101,6 +104,7 @@ Status Driver::write(HttpClient& client, size_t& node, const std::string& lines,
     if (stop.stop_requested() && !deadline) deadline = Clock::now() + kGraceAfterStop;
     return deadline && Clock::now() > *deadline;
   };
+  Clock::time_point next_warning = Clock::now() + kWarnEvery;
   for (;; ++node, ++retries_) {
     const std::string url =
         options_.urls[node % options_.urls.size()] + "/write?db=" + url_escape(options_.db);
@@ -109,9 +113,13 @@ Status Driver::write(HttpClient& client, size_t& node, const std::string& lines,
                                                        .body = lines,
                                                        .timeout = kWriteTimeout,
                                                        .cancelled = given_up});
-    const Status status = response.ok() ? status_of(*response) : response.status();
+    Status status = response.ok() ? status_of(*response) : response.status();
     if (response.ok() && response->status < 500) return status;
     if (given_up()) return at("stopped with a batch that may or may not be saved", status);
+    if (Clock::now() > next_warning) {
+      log::warning("still trying: {}", message_of(status));
+      next_warning = Clock::now() + kWarnEvery;
+    }
     std::this_thread::sleep_for(kPauseBeforeRetry);
   }
 }

@@ -4,9 +4,9 @@
 #include <sys/inotify.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <filesystem>
+#include <map>
 
 namespace weir {
 namespace {
@@ -16,22 +16,14 @@ namespace stdfs = std::filesystem;
 // Notifications only hasten the next look: they miss remote writes, and may not be available.
 constexpr int kLookEveryMs = 20;
 
-std::vector<std::string> oldest_first(const std::vector<std::string>& folders, FileSystem& fs) {
-  std::vector<std::pair<stdfs::file_time_type, std::string>> found;
+std::set<std::string> paths_in(const std::vector<std::string>& folders, FileSystem& fs) {
+  std::set<std::string> paths;
   for (const std::string& folder : folders) {
     for (const std::string& name : fs.list(folder).value_or(std::vector<std::string>())) {
-      const std::string path = stdfs::path(folder) / name;
-      std::error_code gone;
       if (name.starts_with('.') || name.ends_with(kTemporarySuffix)) continue;
-      if (stdfs::is_regular_file(path, gone)) {
-        found.emplace_back(stdfs::last_write_time(path, gone), path);
-      }
+      paths.insert(stdfs::path(folder) / name);
     }
   }
-  std::ranges::sort(found);
-  std::vector<std::string> paths;
-  paths.reserve(found.size());
-  for (auto& [written, path] : found) paths.push_back(std::move(path));
   return paths;
 }
 
@@ -73,20 +65,22 @@ void Inbox::wait_for_arrival() {
 }
 
 void Inbox::scan() {
-  const std::vector<std::string> paths = oldest_first(folders_, fs_);
-  const std::set<std::string> present(paths.begin(), paths.end());
+  const std::set<std::string> present = paths_in(folders_, fs_);
   std::erase_if(left_behind_, [&](const std::string& path) { return !present.contains(path); });
+  std::multimap<stdfs::file_time_type, std::string> oldest_first;
+  for (const std::string& path : present) {
+    std::error_code gone;
+    if (left_behind_.contains(path) || !stdfs::is_regular_file(path, gone)) continue;
+    oldest_first.emplace(stdfs::last_write_time(path, gone), path);
+  }
+
   const bool deletes = !relay_.faults().never_delete;
-  for (const std::string& path : paths) {
-    if (!left_behind_.contains(path)) {
-      if (!relay_.wait_for_room(10s)) return;
-      take(path);
-    }
-    if (deletes && fs_.remove(path).ok()) {
-      left_behind_.erase(path);
-    } else {
-      left_behind_.insert(path);
-    }
+  const auto cleared = [&](const std::string& path) { return deletes && fs_.remove(path).ok(); };
+  std::erase_if(left_behind_, cleared);
+  for (const auto& [written, path] : oldest_first) {
+    if (!relay_.wait_for_room(10s)) return;
+    take(path);
+    if (!cleared(path)) left_behind_.insert(path);
   }
 }
 

@@ -139,7 +139,7 @@ Status check_certificate(const TlsFiles& files, const std::string& host) {
   const std::unique_ptr<X509_STORE_CTX, Freer<X509_STORE_CTX_free>> check(X509_STORE_CTX_new());
   if (SSL_CTX_use_certificate_chain_file(tls.get(), files.certificate.c_str()) != 1 ||
       SSL_CTX_load_verify_file(tls.get(), files.authority.c_str()) != 1 ||
-      SSL_CTX_get0_chain_certs(tls.get(), &intermediates) != 1 ||
+      SSL_CTX_get0_chain_certs(tls.get(), static_cast<void*>(&intermediates)) != 1 ||
       X509_STORE_CTX_init(check.get(), SSL_CTX_get_cert_store(tls.get()),
                           SSL_CTX_get0_certificate(tls.get()), intermediates) != 1) {
     return failure("read the certificates");
