@@ -16,6 +16,7 @@
 #include "demo/generator.h"
 #include "span/encode.h"
 #include "span/rows.h"
+#include "store/keeper.h"
 #include "store/store.h"
 
 namespace weir {
@@ -95,7 +96,7 @@ class Bench {
     for (uint64_t files = 0; files != stats().file_count;) {
       files = stats().file_count;
       WEIR_CHECK(await<Status>(runtime_, 1h, [this](auto done) {
-                   runtime_.offload("bulk-tidy-s01", ok, std::move(done));
+                   runtime_.offload(storage::Lanes("s01").tidy, ok, std::move(done));
                  }).ok());
     }
     std::this_thread::sleep_for(1500ms);

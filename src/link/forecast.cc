@@ -95,8 +95,8 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
       plan, made, workload.substations * stripes_per_s * to_seconds(plan.budget.outage));
   made.gaps_per_year = gaps_per_year(plan, workload, made, stripes_per_s);
   made.plant_bytes = stream.bytes_per_s * to_seconds(made.outage_window);
-  made.spool_bytes = (made.shares.outage + made.shares.reboot) * to_seconds(plan.spread) +
-                     2 * stream.span_bytes;
+  made.spool_bytes =
+      (made.shares.outage + made.shares.reboot) * to_seconds(plan.spread) + 2 * stream.span_bytes;
   made.office_bytes_per_day = stream.bytes_per_s * 86'400;
   made.met = made.keeps_up && made.catch_up_p95 <= plan.budget.catch_up &&
              made.gaps_per_year <= kGapsPerYearMax;

@@ -35,7 +35,8 @@ void LiveFeed::expire(Position sealed, Duration log_time) {
 
 void LiveFeed::earn(double echo_bytes_per_s, double carousel_bytes_per_s, Duration elapsed) {
   echo_credit_.earn(echo_bytes_per_s, elapsed, 4 * plan_.tick);
-  carousel_credit_.earn(carousel_bytes_per_s, elapsed, std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
+  carousel_credit_.earn(carousel_bytes_per_s, elapsed,
+                        std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
 }
 
 std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {

@@ -57,7 +57,8 @@ std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& wa
   return stale;
 }
 
-OutboxGauge::Taken OutboxGauge::forget_taken(const std::vector<std::string>& waiting, Duration now) {
+OutboxGauge::Taken OutboxGauge::forget_taken(const std::vector<std::string>& waiting,
+                                             Duration now) {
   std::set<std::string_view> strangers(waiting.begin(), waiting.end());
   std::deque<Entry> left;
   Taken taken;

@@ -60,7 +60,8 @@ TEST_F(ReassemblerTest, AnyShardsAsManyAsTheDataGiveTheSpanInAnyOrder) {
     std::vector<Packet> packets = packets_of(span);
     std::ranges::shuffle(packets, random);
     std::map<uint32_t, uint32_t> lost;
-    std::erase_if(packets, [&](const Packet& shard) { return ++lost[shard.label.stripe] <= kParity; });
+    std::erase_if(packets,
+                  [&](const Packet& shard) { return ++lost[shard.label.stripe] <= kParity; });
     add(std::span(packets).subspan(1));
     ASSERT_EQ(delivered_.size(), tick - 1);
     add(std::span(packets).first(1));

@@ -41,7 +41,8 @@ TEST(ResendCode, WorksOnlyForItsOwnChain) {
   const std::string code = resend_code("s01", 7, {{10}, {20}});
   EXPECT_FALSE(parse_resend_code("s02", 7, code).ok());
   EXPECT_FALSE(parse_resend_code("s01", 8, code).ok());
-  for (const char* nonsense : {"", "----", "abcd-efgh-ijkl", "9999-9999-9999-9999-9999-9999-9999"}) {
+  for (const char* nonsense :
+       {"", "----", "abcd-efgh-ijkl", "9999-9999-9999-9999-9999-9999-9999"}) {
     EXPECT_FALSE(parse_resend_code("s01", 7, nonsense).ok());
   }
 }

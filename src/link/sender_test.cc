@@ -172,7 +172,8 @@ TEST(Sender, BacklogLeavesAtTheFullLinkRate) {
   link.plant.build_history(4h);
   link.plant.forget_note();
   link.plant.start_sender();
-  const double at_link_rate_s = link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();
+  const double at_link_rate_s =
+      link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();
   EXPECT_GT(at_link_rate_s, 40);
   EXPECT_LT(to_seconds(link.time_to_current(20min)), 1.25 * at_link_rate_s);
 }

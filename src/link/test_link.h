@@ -35,10 +35,11 @@ class Receiver {
   }
 
   void offer(SharedBytes bytes, Task done) {
-    store->offer(std::move(bytes), [done = std::move(done)](const Result<Verdict>& verdict) mutable {
-      WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
-      done();
-    });
+    store->offer(std::move(bytes),
+                 [done = std::move(done)](const Result<Verdict>& verdict) mutable {
+                   WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
+                   done();
+                 });
   }
 
  private:
@@ -115,8 +116,9 @@ class Link {
     }
     for (; seen_ > 0 && diode.takes(); --seen_) {
       if (files.empty() || (faults.never_delete && files.back().first <= last_taken_)) continue;
-      const auto next = std::ranges::find_if(
-          files, [&](const auto& file) { return !faults.never_delete || file.first > last_taken_; });
+      const auto next = std::ranges::find_if(files, [&](const auto& file) {
+        return !faults.never_delete || file.first > last_taken_;
+      });
       last_taken_ = next->first;
       diode.take(DiodeFile::of(next->first, next->second), now);
       if (!faults.never_delete) files.erase(next);

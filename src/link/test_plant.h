@@ -1,6 +1,6 @@
 // A stand-in plant for tests and for runs in virtual time: the real store and sender on a simulated
-// machine, fed with incompressible rows at a given byte rate. There is no log; a "failover" is a new
-// sender that starts from the last note.
+// machine, fed with incompressible rows at a given byte rate. There is no log; a "failover" is a
+// new sender that starts from the last note.
 #pragma once
 
 #include <ranges>

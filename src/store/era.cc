@@ -25,6 +25,7 @@ void copy_notes(const SpanNotes& from, Range range, SpanNotes& to) {
 
 Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin)
     : catalog_(std::move(catalog)),
+      given_lineage_(lineage),
       lineage_(lineage),
       origin_(origin),
       floor_{.boundary = {.position = origin}},
@@ -179,6 +180,12 @@ void Era::drop_held(Position last) {
   ++version_;
 }
 
+void Era::drop_all_held() {
+  erase_inside(entries_, {reach(), Position{UINT64_MAX}});
+  if (reach() == origin_) lineage_ = given_lineage_;
+  ++version_;
+}
+
 Ledger Era::ledger_at(const Mark& floor) const {
   Ledger ledger{.lineage = lineage_, .floor = floor};
   copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
@@ -200,6 +207,12 @@ void Era::raise_floor(const Ledger& ledger) {
     learn_names(ledger.names);
     learn_notes(ledger.notes);
     applied_ = floor_;
+    // Nothing else has shown that a held span here continues the ledger's history.
+    const auto next = entries_.begin();
+    if (next != entries_.end() && next->second.stored.range().after <= position &&
+        start_of(next->second.stored.header()) != floor_) {
+      drop_held(next->first);
+    }
   }
   advance();
 }

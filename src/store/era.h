@@ -56,6 +56,8 @@ class Era {
   bool wants(Range range, SpanKind kind) const;
   // `inner` are the span's inner boundaries; they may be left out if no span here lies inside it.
   Verdict judge(const SpanHeader& header, std::span<const Boundary> inner) const;
+  // Whether the span would be a fork even if nothing were held.
+  bool conflicts_with_applied(const SpanHeader& header, std::span<const Boundary> inner) const;
   bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
 
   // Between these two a sealed span is on its way to the disk, and is judged as if it were here.
@@ -73,6 +75,8 @@ class Era {
   void mark_damaged(const Stored& stored);
   // Drops the span that ends at `last`, unless it is applied.
   void drop_held(Position last);
+  // Drops all beyond `reach`, and with them a lineage that only they had claimed.
+  void drop_all_held();
 
   // Without names, which take long to copy: see `ids`. `floor` is `floor()` or ends an applied
   // span.
@@ -89,7 +93,7 @@ class Era {
 
  private:
   const Entry* covering(Range range) const;
-  bool conflicts(const SpanHeader& header, std::span<const Boundary> inner) const;
+  bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
   void put(Entry entry);
   void patch(Entry entry);
   void erase_inside(Entries& entries, Range range);
@@ -99,6 +103,7 @@ class Era {
   void learn_notes(const SpanNotes& notes);
 
   std::shared_ptr<Catalog> catalog_;
+  uint64_t given_lineage_;
   uint64_t lineage_;
   Position origin_;
   std::optional<Position> end_;

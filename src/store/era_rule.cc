@@ -106,8 +106,10 @@ bool Era::wants(Range range, SpanKind kind) const {
   return false;
 }
 
-bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner) const {
-  if (lineage_ != 0 && header.lineage != lineage_) return true;
+bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner,
+                    Position through) const {
+  const uint64_t lineage = through > origin_ ? lineage_ : given_lineage_;
+  if (lineage != 0 && header.lineage != lineage) return true;
   // Nothing is known of the origin but its position.
   for (const Mark& mark : {floor_, applied_}) {
     if (mark.position() == origin_) continue;
@@ -115,7 +117,8 @@ bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner) c
   }
   if (applied_.position() != origin_ && passes_over(header, inner, applied_.boundary)) return true;
   for (auto next = entries_.lower_bound(header.after.position);
-       next != entries_.end() && next->second.stored.range().after <= header.last.position;
+       next != entries_.end() && next->first <= through &&
+       next->second.stored.range().after <= header.last.position;
        ++next) {
     if (conflict(header, inner, next->second.stored.header())) return true;
   }
@@ -124,8 +127,12 @@ bool Era::conflicts(const SpanHeader& header, std::span<const Boundary> inner) c
   });
 }
 
+bool Era::conflicts_with_applied(const SpanHeader& header, std::span<const Boundary> inner) const {
+  return conflicts(header, inner, reach());
+}
+
 Verdict Era::judge(const SpanHeader& header, std::span<const Boundary> inner) const {
-  if (conflicts(header, inner)) return Verdict::fork;
+  if (conflicts(header, inner, Position{UINT64_MAX})) return Verdict::fork;
   // Repeats are routine: the sender cannot know what arrived.
   if (!wants(range_of(header), header.kind)) return Verdict::discard;
   return header.after.position <= reach() ? Verdict::apply : Verdict::hold;

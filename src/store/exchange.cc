@@ -31,12 +31,19 @@ struct SpanExchange::State {
     absl::AnyInvocable<exchange::Answer()> answer = [source = request.source] {
       return exchange::Failure{fmt::format("{} is not stored here", source)};
     };
-    if (found != attached.end()) answer = prepare_answer(found->second.store->history(), request);
+    Position applied;
+    if (found != attached.end()) {
+      const History& history = found->second.store->history();
+      answer = prepare_answer(history, request);
+      if (request.era < history.keepers().size()) {
+        applied = history.keepers()[request.era]->era().applied().position();
+      }
+    }
     ++answers_in_progress;
     environment.runtime.offload(
         "serve-spans",
-        [source = request.source, id = request.id, answer = std::move(answer)]() mutable {
-          return wire::encode(exchange::Reply{source, id, answer()});
+        [source = request.source, id = request.id, applied, answer = std::move(answer)]() mutable {
+          return wire::encode(exchange::Reply{source, id, applied, answer()});
         },
         lifetime.guard([this, from](std::string reply) {
           --answers_in_progress;

@@ -72,6 +72,7 @@ using Answer = std::variant<Nothing, Failure, Break, LedgerFile, LiveSpans, Chun
 struct Reply {
   std::string source;
   uint64_t id = 0;
+  Position applied;  // by the server, in the era asked for
   Answer answer;
 };
 

@@ -84,6 +84,7 @@ void Pull::send_again(uint64_t id, const std::string& message, Duration give_up_
 void Pull::receive(const NodeName& from, Reply reply) {
   if (from != goal_.peer || awaited_id_ != reply.id) return;
   awaited_id_.reset();
+  peer_applied_ = reply.applied;
   std::visit([this](auto& answer) { take(std::move(answer)); }, reply.answer);
 }
 
@@ -133,7 +134,7 @@ void Pull::take(LiveSpans live) {
   };
   const auto progress = std::make_shared<Progress>(Progress{live.spans.size(), ok(), then_next()});
   for (SharedBytes& bytes : live.spans) {
-    keeper().offer(std::move(bytes),
+    keeper().offer(std::move(bytes), peer_applied_,
                    lifetime_.guard([this, progress](const Result<Verdict>& verdict) {
                      progress->status.Update(status_of(verdict));
                      if (--progress->left == 0) progress->done(progress->status);
@@ -157,7 +158,7 @@ void Pull::take(Chunk chunk) {
 
 void Pull::install(Range range) {
   passed_ = range.last;
-  keeper().offer(*std::exchange(*draft_, std::nullopt),
+  keeper().offer(*std::exchange(*draft_, std::nullopt), peer_applied_,
                  lifetime_.guard([this, range](const Result<Verdict>& verdict) {
                    if (absl::IsDataLoss(verdict.status())) ask(Suspect{range});
                    const Status status = status_of(verdict);

@@ -45,6 +45,7 @@ class Pull {
   Callback<Status> done_;
   size_t era_ = 0;
   Position passed_;  // everything that the peer had up to here has been offered
+  Position peer_applied_;
   std::optional<uint64_t> awaited_id_;
   std::shared_ptr<std::optional<Draft>> draft_ =
       std::make_shared<std::optional<Draft>>();  // lane's

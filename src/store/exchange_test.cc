@@ -84,6 +84,25 @@ TEST_F(ExchangeTest, ASilentOrForkedPeerEndsThePull) {
   EXPECT_EQ(a.store->applied(), chain.last());
 }
 
+TEST_F(ExchangeTest, WhatAPeerHasAppliedOutranksHeldSpansOfARival) {
+  chain.add_seals(2);
+  Chain clone = chain;
+  Chain rebuilt(2);
+  clone.random.seed(7);
+  rebuilt.add_seals(2);
+  for (Chain* history : {&chain, &clone, &rebuilt}) history->add_seals(3);
+  b.offer(chain.live);
+  for (const Chain* rival : {&clone, &rebuilt}) {
+    a.stop();
+    a.machine.disk.restore({});
+    a.start();
+    a.offer(part(rival->sealed, 3, 5));
+    EXPECT_EQ(a.pull("b"), ok());
+    a.power_cycle();
+    EXPECT_EQ(a.store->applied(), chain.last());
+  }
+}
+
 TEST_F(ExchangeTest, TheScrubFindsRotAndAPeerRepairsIt) {
   a.options.scrub_period = 20s;
   a.start();

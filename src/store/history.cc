@@ -98,7 +98,7 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
   std::vector<LineageBreak> breaks = breaks_;
   breaks.push_back(facts);
   context_.runtime.offload(
-      context_.lanes.seal,
+      context_.lanes.files,
       [&fs = context_.fs, options = context_.options, breaks]() -> Result<OpenedEra> {
         WEIR_TRY(publish_file(fs, options.folder + "/" + kBreaksFileName, encode_breaks(breaks)));
         WEIR_TRY(hand_down(fs, options, breaks, breaks.size()));

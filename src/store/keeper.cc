@@ -70,7 +70,7 @@ const std::string& Keeper::next_install_lane() {
   return context_.lanes.install[installs_++ % context_.lanes.install.size()];
 }
 
-void Keeper::offer(SharedBytes bytes, Done done) {
+void Keeper::offer(SharedBytes bytes, Position vouched, Done done) {
   // Opening reads only the header, which says whose lane this is.
   Result<SpanPtr> span = Span::open(std::move(bytes));
   const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
@@ -79,13 +79,10 @@ void Keeper::offer(SharedBytes bytes, Done done) {
       [span, source = context_.options.source, known = known_ids()] {
         return Candidate::examine(span, source, known.get());
       },
-      lifetime_.guard([this, done = std::move(done)](Result<Candidate> candidate) mutable {
-        if (!candidate.ok()) return done(candidate.status());
-        admit(*std::move(candidate), std::move(done));
-      }));
+      then_admit(vouched, std::move(done)));
 }
 
-void Keeper::offer(Draft draft, Done done) {
+void Keeper::offer(Draft draft, Position vouched, Done done) {
   context_.runtime.offload(
       next_install_lane(),
       [draft = std::move(draft), shelf = shelf_, source = context_.options.source,
@@ -101,10 +98,36 @@ void Keeper::offer(Draft draft, Done done) {
         }
         return candidate;
       },
-      lifetime_.guard([this, done = std::move(done)](Result<Candidate> candidate) mutable {
-        if (!candidate.ok()) return done(candidate.status());
-        admit(*std::move(candidate), std::move(done));
-      }));
+      then_admit(vouched, std::move(done)));
+}
+
+Callback<Result<Keeper::Candidate>> Keeper::then_admit(Position vouched, Done done) {
+  return lifetime_.guard([this, vouched,
+                          done = std::move(done)](Result<Candidate> examined) mutable {
+    if (!examined.ok()) return done(examined.status());
+    const SpanHeader& header = examined->arrival.stored.header();
+    if (header.last.position > vouched || era_.judge(header, examined->inner) != Verdict::fork ||
+        era_.conflicts_with_applied(header, examined->inner)) {
+      return admit(*std::move(examined), std::move(done));
+    }
+    drop_rivals([this, candidate = *std::move(examined),
+                 done = std::move(done)](const Status& status) mutable {
+      status.ok() ? admit(std::move(candidate), std::move(done)) : done(status);
+    });
+  });
+}
+
+// The files go at once and durably, ahead of any journal write, or recovery might prefer them.
+void Keeper::drop_rivals(Callback<Status> done) {
+  settle();
+  era_.drop_all_held();
+  std::vector<std::string> paths;
+  for (const auto& file : era_.take_retired()) paths.push_back(file->path());
+  context_.runtime.offload(
+      context_.lanes.live,
+      [shelf = shelf_, paths = std::move(paths)] { return shelf->remove(paths); },
+      lifetime_.guard(std::move(done)));
+  settle();
 }
 
 void Keeper::admit(Candidate candidate, Done done) {
@@ -123,7 +146,7 @@ void Keeper::admit(Candidate candidate, Done done) {
 
   if (verdict == Verdict::discard || verdict == Verdict::fork) {
     if (candidate.draft) {
-      context_.runtime.on_lane(context_.lanes.seal, [shelf = shelf_, draft = *candidate.draft] {
+      context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, draft = *candidate.draft] {
         shelf->discard(draft);
       });
     }
@@ -272,15 +295,22 @@ void Keeper::expire(const Mark& floor, Callback<Status> done) {
 
 void Keeper::adopt_ledger(std::string bytes, Callback<Status> done) {
   context_.runtime.offload(
-      context_.lanes.seal, [bytes = std::move(bytes)] { return decode_ledger(bytes); },
+      context_.lanes.files, [bytes = std::move(bytes)] { return decode_ledger(bytes); },
       lifetime_.guard([this, done = std::move(done)](Result<Ledger> ledger) mutable {
         if (!ledger.ok()) return done(ledger.status());
         if (ledger->floor.position() <= era_.applied().position()) return done(ok());
-        if (era_.contradicts(ledger->lineage, ledger->notes.epochs, ledger->floor.boundary)) {
+        const bool rival =
+            era_.contradicts(ledger->lineage, ledger->notes.epochs, ledger->floor.boundary);
+        if (rival && era_.reach() > era_.origin()) {
           return done(refused("the peer holds another history of {}", context_.options.source));
         }
-        write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
-                     std::move(done));
+        auto write = [this, ledger = std::move(ledger),
+                      done = std::move(done)](const Status& status) mutable {
+          if (!status.ok()) return done(status);
+          write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
+                       std::move(done));
+        };
+        rival ? drop_rivals(std::move(write)) : write(ok());
       }));
 }
 
@@ -288,7 +318,7 @@ void Keeper::write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<St
   if (ledger_busy_) return done(unavailable("the ledger is being written"));
   ledger_busy_ = true;
   context_.runtime.offload(
-      context_.lanes.seal,
+      context_.lanes.files,
       [shelf = shelf_, make = std::move(make)]() mutable -> Result<Ledger> {
         WEIR_ASSIGN(Ledger ledger, make());
         WEIR_TRY(shelf->write_ledger(encode_ledger(ledger)));
@@ -316,11 +346,8 @@ void Keeper::sweep() {
     return replaced;
   });
   if (paths.empty()) return;
-  context_.runtime.on_lane(context_.lanes.seal, [shelf = shelf_, paths = std::move(paths)] {
-    for (const std::string& path : paths) {
-      // What stays behind is removed at the next start.
-      if (!shelf->abandoned) shelf->fs().remove(path).IgnoreError();
-    }
+  context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, paths = std::move(paths)] {
+    shelf->remove(paths).IgnoreError();  // what stays behind goes at the next start
   });
 }
 

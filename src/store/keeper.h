@@ -4,6 +4,7 @@
 // waits in memory until it is next in line, and is applied once the journal has synced it.
 #pragma once
 
+#include "base/hash.h"
 #include "base/runtime.h"
 #include "store/era.h"
 #include "store/options.h"
@@ -11,18 +12,22 @@
 
 namespace weir::storage {
 
-// The lanes of a store, which has threads of its own so that no chain can delay another.
+// What arrives has lanes of the chain's own, so that no chain can delay another. Merges share a few
+// among all of a node's chains: they come due together, and each takes much memory.
 struct Lanes {
   explicit Lanes(const std::string& source)
       : live("live-" + source),
         install{"bulk-in0-" + source, "bulk-in1-" + source},
-        seal("seal-" + source),
-        tidy("bulk-tidy-" + source) {}
+        seal(fmt::format("bulk-seal{}", checksum(source) % 2)),
+        tidy(fmt::format("bulk-tidy{}", checksum(source) % 2)) {}
 
   std::string live;                    // verifies and journals live spans
   std::array<std::string, 2> install;  // one verifies while the other waits for the disk
-  std::string seal;                    // also the small files, and removals
-  std::string tidy;                    // compaction, thinning and the scrub
+  std::string seal;
+  std::string tidy;                   // compaction, thinning and the scrub
+  std::string overdue_seal = "seal";  // does not yield, since live spans pile up in memory
+  std::string bundle = "bulk-bundle";
+  std::string files = "store-files";  // the small files, and removals
 };
 
 // What the parts of one store share.
@@ -62,9 +67,11 @@ class Keeper {
   const std::vector<LostFile>& lost() const { return lost_; }
   HeldBytes held_bytes() const;
 
-  void offer(SharedBytes bytes, Done done);
+  // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
+  // rival history: those were never shown, and would keep this replica from ever catching up.
+  void offer(SharedBytes bytes, Position vouched, Done done);
   // The same for a sealed span that the caller has written to a draft, which this call takes over.
-  void offer(Draft draft, Done done);
+  void offer(Draft draft, Position vouched, Done done);
   void append(const SpanPtr& span);
 
   void close(Position end) { era_.close(end); }
@@ -95,6 +102,8 @@ class Keeper {
 
   std::shared_ptr<const IdMap> known_ids() const;
   const std::string& next_install_lane();
+  Callback<Result<Candidate>> then_admit(Position vouched, Done done);
+  void drop_rivals(Callback<Status> done);
   void admit(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);

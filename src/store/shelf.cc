@@ -147,6 +147,12 @@ Result<Stored> Shelf::make_file(Range range, uint64_t thinned,
   return publish(draft, range, thinned);
 }
 
+Status Shelf::remove(const std::vector<std::string>& paths) {
+  if (abandoned) return unavailable("the store is closed");
+  for (const std::string& path : paths) WEIR_TRY(fs_.remove(path));
+  return fs_.sync_folder(folder_);
+}
+
 Status Shelf::write_ledger(std::string_view bytes) {
   if (abandoned) return unavailable("the store is closed");
   Status status = publish_file(fs_, folder_ + kLedgerName, bytes);

@@ -43,11 +43,13 @@ class Shelf {
   // A draft, filled by `write`, and published.
   Result<Stored> make_file(Range range, uint64_t thinned, absl::FunctionRef<Status(File&)> write);
 
+  // Durably.
+  Status remove(const std::vector<std::string>& paths);
+
   Status write_ledger(std::string_view bytes);
   // Keeps this much of the disk free for the ledger, since on a full disk expiry must write first.
   Status reserve(uint64_t bytes);
 
-  FileSystem& fs() const { return fs_; }
   std::string journal_folder() const { return folder_ + "/journal"; }
 
   // Set when the store is gone: work in progress stops, and publishes nothing.

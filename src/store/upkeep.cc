@@ -57,7 +57,10 @@ Upkeep::Upkeep(History& history)
       sealing_(context_.options.seal_lanes) {}
 
 void Upkeep::start() {
-  history_.on_change([this] { seal(); });
+  history_.on_change([this] {
+    seal();
+    bundle();
+  });
   context_.runtime.post(lifetime_.guard([this] { tick(); }));
 }
 
@@ -73,6 +76,7 @@ void Upkeep::tick() {
 
 void Upkeep::take_up_work() {
   seal();
+  bundle();
   thin();
   compact();
 }
@@ -86,25 +90,26 @@ void Upkeep::seal() {
       std::ranges::find_if(sealing_, [this](const Slot& one) { return is_free(one); });
   if (slot == sealing_.end()) return;
   const bool alone = std::ranges::none_of(sealing_, &Slot::busy);
-  const size_t index = slot - sealing_.begin();
   for (const auto& keeper : history_.keepers()) {
-    std::vector<Stored> spans = plan_seal(keeper->era(), alone ? Position{} : sealing_through_);
+    const Era& era = keeper->era();
+    std::vector<Stored> spans = plan_seal(era, alone ? Position{} : sealing_through_);
     if (spans.empty()) continue;
     sealing_through_ = spans.back().range().last;
-    const std::string& lane = context_.lanes.seal;
-    run(*slot, index == 0 ? lane : fmt::format("{}-{}", lane, index), *keeper, {std::move(spans)});
+    const bool overdue = era.applied().seals > era.sealed().seals + 1;
+    std::string lane = overdue ? context_.lanes.overdue_seal : context_.lanes.seal;
+    if (slot != sealing_.begin()) lane += fmt::format("-{}", slot - sealing_.begin());
+    run(*slot, lane, *keeper, {std::move(spans)});
     return seal();
   }
-  if (alone && index == 0) bundle();
 }
 
 void Upkeep::bundle() {
   const Duration now = context_.runtime.now();
   if (history_.take_was_read()) bundle_until_ = now + kBundleAfterRead;
-  if (now >= bundle_until_) return;
+  if (now >= bundle_until_ || !is_free(bundling_)) return;
   std::vector<Stored> spans = plan_bundle(history_.newest().era());
   if (spans.empty()) return;
-  run(sealing_.front(), context_.lanes.seal, history_.newest(), {std::move(spans), SpanKind::live});
+  run(bundling_, context_.lanes.bundle, history_.newest(), {std::move(spans), SpanKind::live});
 }
 
 void Upkeep::compact() {
@@ -221,7 +226,7 @@ void Upkeep::keep_reserve() {
   if (!context_.disk_failure.ok()) reserved_bytes_ = 0;
   if (bytes <= reserved_bytes_ || disk_.free_bytes < 4 * bytes) return;
   reserved_bytes_ = bytes;
-  context_.runtime.on_lane(context_.lanes.seal, [shelf = history_.newest().shelf(), bytes] {
+  context_.runtime.on_lane(context_.lanes.files, [shelf = history_.newest().shelf(), bytes] {
     if (!shelf->abandoned) shelf->reserve(bytes).IgnoreError();
   });
 }
@@ -273,7 +278,7 @@ void Upkeep::check(Keeper& keeper, const Stored& stored) {
 void Upkeep::measure_disk() {
   if (std::exchange(measuring_.busy, true)) return;
   context_.runtime.offload(
-      context_.lanes.seal,
+      context_.lanes.files,
       [&fs = context_.fs, folder = context_.options.folder] { return fs.space(folder); },
       lifetime_.guard([this](const Result<DiskSpace>& space) {
         measuring_.busy = false;

@@ -50,6 +50,7 @@ class Upkeep {
   std::optional<Position> pinned_after_;
   std::vector<Slot> sealing_;
   Position sealing_through_;  // the end of the newest seal being merged
+  Slot bundling_;
   Slot tidying_;
   Slot expiring_;
   Slot scrubbing_;
