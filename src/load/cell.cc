@@ -58,15 +58,17 @@ bool append_parts(std::string& out, std::string_view rest, char decimal_mark) {
   const std::string_view leading = take_digits(rest);
   out += leading.empty() ? "0" : leading;
   const bool may_group = !leading.empty() && leading.size() <= 3 && leading[0] != '0';
+  bool grouped = false;
   while (may_group && take_group_mark(rest, decimal_mark)) {
     const std::string_view group = take_digits(rest);
     if (group.size() != 3) return false;
     out += group;
+    grouped = true;
   }
   const std::string_view fraction = take(rest, {&decimal_mark, 1}) ? take_digits(rest) : "";
   if (leading.empty() && fraction.empty()) return false;
   if (!fraction.empty()) out.append(".").append(fraction);
-  if (take(rest, "e") || take(rest, "E")) {
+  if (!grouped && (take(rest, "e") || take(rest, "E"))) {
     out += !take(rest, "+") && (take(rest, "-") || take(rest, kMinusSign)) ? "e-" : "e";
     const std::string_view exponent = take_digits(rest);
     if (exponent.empty()) return false;

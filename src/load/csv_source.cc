@@ -82,8 +82,7 @@ class CsvSource {
         "format",
         fmt::format("CSV, {} between cells, decimal {}, names on line {}, data from line {}",
                     layout_.delimiter == '\t' ? "tabs" : shown({&layout_.delimiter, 1}),
-                    values.decimal_mark() == '.' ? "point" : "comma", layout_.header.line,
-                    layout_.first_line));
+                    values.describe_decimals(), layout_.header.line, layout_.first_line));
     facts.emplace_back("time", listed(names["time"]) + ": " + walk.times().describe());
     names.erase("time");
     for (const auto& [label, columns] : names) facts.emplace_back(label, listed(columns));

@@ -58,17 +58,19 @@ size_t count_rows(const Sample& sample, size_t column, CellTest test) {
 }
 
 // The columns in which nearly as many rows pass the test as in the best one.
-std::vector<size_t> columns_passing(const Sample& sample, CellTest test) {
+std::vector<size_t> columns_passing(const Sample& sample, CellTest test,
+                                    const std::vector<size_t>& among) {
   std::vector<size_t> counts;
-  for (const SampleRow& row : sample) {
-    if (row.cells.size() < 2) continue;
-    counts.resize(std::max(counts.size(), row.cells.size()));
-    for (size_t i = 0; i < row.cells.size(); ++i) counts[i] += test(row.cells[i]) ? 1 : 0;
+  counts.reserve(among.size());
+  for (const size_t column : among) {
+    counts.push_back(std::ranges::count_if(sample, [&](const SampleRow& row) {
+      return row.cells.size() > 1 && test(row.cell(column));
+    }));
   }
   std::vector<size_t> columns;
   const size_t most = counts.empty() ? 0 : std::ranges::max(counts);
   for (size_t i = 0; i < counts.size(); ++i) {
-    if (counts[i] * 10 > most * 9) columns.push_back(i);
+    if (counts[i] * 10 > most * 9) columns.push_back(among[i]);
   }
   return columns;
 }
@@ -82,10 +84,6 @@ struct Guess {
   size_t timed_rows = 0;
 };
 
-bool any_row_names_time(const Sample& sample, size_t column) {
-  return count_rows(sample, column, names_time) > 0;
-}
-
 void find_named_time_column(Guess& guess, const std::string& name) {
   guess.is_time = is_any_time;
   for (const SampleRow& row : guess.sample) {
@@ -97,26 +95,30 @@ void find_named_time_column(Guess& guess, const std::string& name) {
   }
 }
 
-// Dates win over numbers. A number counts only in the first column, or under a name for time.
+// Dates win over numbers. A number counts only under a name for time, or in the first column.
 void find_time_columns(Guess& guess) {
-  for (const CellTest test : {is_spelled_date, is_count, is_number}) {
-    std::vector<size_t> columns = columns_passing(guess.sample, test);
-    const auto is_named = [&](size_t column) { return any_row_names_time(guess.sample, column); };
-    if (test != is_spelled_date) {
-      const bool first_will_do = test == is_count && std::ranges::none_of(columns, is_named);
-      std::erase_if(columns,
-                    [&](size_t column) { return first_will_do ? column > 0 : !is_named(column); });
-    }
-    // A date in a title row must not outweigh a column of numbers.
-    if (columns.empty() ||
-        (guess.is_time != nullptr &&
-         count_rows(guess.sample, columns[0], test) <=
-             4 * count_rows(guess.sample, guess.time_columns[0], guess.is_time))) {
-      continue;
-    }
-    guess.time_columns = columns;
-    guess.is_time = test;
+  std::vector<size_t> all;
+  for (const SampleRow& row : guess.sample) {
+    while (all.size() < row.cells.size()) all.push_back(all.size());
   }
+  std::vector<size_t> named = all;
+  std::erase_if(named,
+                [&](size_t column) { return count_rows(guess.sample, column, names_time) == 0; });
+
+  size_t rows_to_beat = 0;
+  const auto consider = [&](CellTest test, const std::vector<size_t>& among) {
+    std::vector<size_t> columns = columns_passing(guess.sample, test, among);
+    const size_t rows = columns.empty() ? 0 : count_rows(guess.sample, columns[0], test);
+    if (rows <= rows_to_beat) return;
+    // A date or two in title rows must not outweigh a column of numbers.
+    rows_to_beat = rows <= 2 ? rows : 4 * rows;
+    guess.time_columns = std::move(columns);
+    guess.is_time = test;
+  };
+  consider(is_spelled_date, all);
+  consider(is_count, named);
+  consider(is_count, {0});
+  consider(is_number, named);
 }
 
 Result<Guess> best_guess(const TextFile& file, const Options& options) {
@@ -148,26 +150,26 @@ Result<Guess> best_guess(const TextFile& file, const Options& options) {
 }
 
 // A header has no numbers for names, at least not for all of them, and reaches the last value.
-bool could_be_header(const SampleRow& row, const SampleRow& first_data) {
+bool could_be_header(const SampleRow& row, size_t named_cells) {
   const auto is_word = [](const std::string& cell) {
     return std::ranges::any_of(cell, absl::ascii_isalpha);
   };
-  return row.cells.size() >= std::max<size_t>(2, first_data.cells.size()) &&
-         std::ranges::any_of(row.cells, is_word);
+  return row.cells.size() >= named_cells && std::ranges::any_of(row.cells, is_word);
 }
 
 // Title rows and rows of units may stand above and below the header.
 Result<size_t> find_header(const Guess& guess, size_t first_data) {
   const Sample& sample = guess.sample;
   const size_t time_column = guess.time_columns[0];
+  // The times need no name, even in the last column.
+  const size_t width = std::max<size_t>(2, sample[first_data].cells.size());
+  const size_t named_cells = time_column + 1 == width ? width - 1 : width;
   std::vector<size_t> candidates;
   for (size_t i = 0; i < first_data; ++i) {
+    if (!could_be_header(sample[i], named_cells)) continue;
     // A blank line sets a title apart.
-    if (i > 0 && sample[i].line > sample[i - 1].line + 1 &&
-        could_be_header(sample[i], sample[first_data])) {
-      candidates.clear();
-    }
-    if (could_be_header(sample[i], sample[first_data])) candidates.push_back(i);
+    if (i > 0 && sample[i].line > sample[i - 1].line + 1) candidates.clear();
+    candidates.push_back(i);
   }
   for (const size_t row : candidates | std::views::reverse) {
     if (names_time(sample[row].cell(time_column))) return row;

@@ -28,7 +28,7 @@ template <class Test>
 bool most_cells(const TableHead& head, size_t column, const Test& test) {
   const size_t count = std::ranges::count_if(
       head.data, [&](const SampleRow& row) { return test(row.cell(column)); });
-  return count * 2 > head.data.size();
+  return count * 2 >= head.data.size();
 }
 
 std::optional<size_t> find_clock_column(const TableHead& head) {

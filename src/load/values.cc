@@ -36,10 +36,7 @@ bool make_integer(std::string& out, size_t start) {
 
 bool is_huge(std::string_view cell) {
   std::string number;
-  if (cell.size() < kHugeDigitsMin ||
-      (!append_number(number, cell, '.') && !append_number(number, cell, ','))) {
-    return false;
-  }
+  if (!append_number(number, cell, '.') && !append_number(number, cell, ',')) return false;
   const std::string_view digits = std::string_view(number).substr(number[0] == '-' ? 1 : 0);
   uint64_t magnitude = 0;
   std::from_chars(digits.begin(), digits.end(), magnitude);
@@ -76,31 +73,7 @@ void ValueRules::observe(const DataRow& data, Doubts& doubts) {
     const std::string_view cell = data.row.cell(field.column);
     if (cell.empty()) continue;
     line_bytes += field.prefix.size() + cell.size();
-    const CellReading reading =
-        field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
-    const bool was_mixed = own.texts > 0 && !own.is_text();
-    if (reading.kind == CellKind::number) {
-      observe_number(field, cell, reading, data.row.line, own, doubts);
-    } else if (reading.kind == CellKind::boolean) {
-      ++own.booleans;
-    } else if (reading.kind == CellKind::missing) {
-      ++own.missing;
-    } else {
-      own.has_quantity |= reading.kind == CellKind::quantity;
-      if (own.texts++ == 0) own.text_line = data.row.line;
-      if (cell.size() > kStringBytesMax) {
-        doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", data.row.line);
-      }
-    }
-    if (own.texts > 0 && !was_mixed && !own.is_text() && options_.stray_text.empty()) {
-      const std::string& name = layout_.columns[field.column].name;
-      doubts.raise(Doubt::stray_text,
-                   "line {}: {} in column {} is not a plain number, in a series of numbers. Use "
-                   "--stray-text skip to leave such cells out, --stray-text keep to store them as "
-                   "text, or --text-column if the whole column is text.",
-                   own.text_line, own.text_line == data.row.line ? shown(cell) : "the text",
-                   shown(name));
-    }
+    observe_cell(field, cell, data.row.line, own, doubts);
   }
   // Escapes can double a text.
   if (line_bytes > kLineBytesMax / 2) {
@@ -109,13 +82,43 @@ void ValueRules::observe(const DataRow& data, Doubts& doubts) {
   }
 }
 
+void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_t line,
+                              Tally& tally, Doubts& doubts) {
+  const CellReading reading =
+      field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
+  const bool was_mixed = tally.texts > 0 && !tally.is_text();
+  if (reading.kind == CellKind::number) {
+    observe_number(field, cell, reading, line, tally, doubts);
+  } else if (reading.kind == CellKind::boolean) {
+    ++tally.booleans;
+  } else if (reading.kind == CellKind::missing) {
+    ++tally.missing;
+  } else {
+    tally.has_quantity |= reading.kind == CellKind::quantity;
+    if (tally.texts++ == 0) {
+      tally.text_line = line;
+      tally.text = shortened(cell, 24);
+    }
+    if (cell.size() > kStringBytesMax) {
+      doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", line);
+    }
+  }
+  if (tally.texts > 0 && !was_mixed && !tally.is_text() && options_.stray_text.empty()) {
+    doubts.raise(Doubt::stray_text,
+                 "line {}: '{}' in column {} is not a plain number, in a series of numbers. Use "
+                 "--stray-text skip to leave such cells out, --stray-text keep to store them as "
+                 "text, or --text-column if the whole column is text.",
+                 tally.text_line, tally.text, shown(layout_.columns[field.column].name));
+  }
+}
+
 void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,
                                 uint64_t line, Tally& tally, Doubts& doubts) {
   ++tally.numbers;
-  if (cell.size() >= kHugeDigitsMin && !tally.has_huge &&
-      !(reading.has_mark && cell.find_first_of(".,") == cell.find_last_of(".,"))) {
+  const bool has_fraction = reading.with_point != reading.with_comma &&
+                            cell.find_first_of(".,") == cell.find_last_of(".,");
+  if (cell.size() >= kHugeDigitsMin && !tally.has_huge && !has_fraction)
     tally.has_huge = is_huge(cell);
-  }
   if (reading.has_mark) {
     std::string* first = reading.with_point ? &needs_point_ : &needs_comma_;
     if (reading.with_point && reading.with_comma) {
@@ -149,22 +152,17 @@ void ValueRules::settle(Doubts& doubts) {
 }
 
 void ValueRules::settle_decimal_mark(Doubts& doubts) {
-  if (!needs_point_.empty() && !needs_comma_.empty()) {
-    doubts.raise(Doubt::decimal_mark,
-                 "{} has a decimal point, but {} a decimal comma. Correct one, or name its column "
-                 "with --text-column or --ignore-column.",
-                 needs_point_, needs_comma_);
-    return;
-  }
   decimal_mark_ = needs_comma_.empty() ? '.' : ',';
-  if (!needs_point_.empty() || !needs_comma_.empty()) return;
+  if (needs_point_.empty() != needs_comma_.empty()) return;
+  both_marks_ = !needs_point_.empty();
   // Where commas part the cells, a point is a decimal point.
+  const bool point_is_sure = layout_.delimiter == ',' && !both_marks_;
   const std::string& unsure =
-      either_comma_.empty() && layout_.delimiter != ',' ? either_point_ : either_comma_;
+      either_comma_.empty() && !point_is_sure ? either_point_ : either_comma_;
   if (!unsure.empty()) {
     doubts.raise(
         Doubt::decimal_mark,
-        "{} could have a decimal mark or a thousands mark, and no number in the file shows "
+        "{} could have a decimal mark or a thousands mark, and the other numbers do not show "
         "which. Say so with --decimal point or --decimal comma.",
         unsure);
   }
@@ -174,7 +172,7 @@ bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRol
                               const Tally& tally) const {
   if (!tally.is_text()) {
     const size_t start = out.size();
-    if (append_number(out, cell, decimal_mark_)) {
+    if (append_number(out, cell, decimal_mark_) || (both_marks_ && append_number(out, cell, '.'))) {
       if (role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
       return true;
     }
@@ -203,6 +201,11 @@ void ValueRules::append_fields(std::string& out, const DataRow& data) const {
     out += field.prefix;
     if (!append_value(out, cell, field.role, own)) out.resize(before);
   }
+}
+
+std::string_view ValueRules::describe_decimals() const {
+  if (both_marks_) return "points and commas";
+  return decimal_mark_ == '.' ? "points" : "commas";
 }
 
 uint64_t ValueRules::stored_count(const Tally& tally) const {

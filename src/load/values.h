@@ -17,7 +17,7 @@ class ValueRules {
   // Appends `name=value,...`, or nothing if the row has no sample.
   void append_fields(std::string& out, const DataRow& data) const;
 
-  char decimal_mark() const { return decimal_mark_; }
+  std::string_view describe_decimals() const;
   uint64_t series_count() const;
   uint64_t sample_count() const;
   uint64_t dropped_count() const;  // cells that are neither empty nor stored
@@ -32,8 +32,9 @@ class ValueRules {
     uint64_t texts = 0;
     uint64_t missing = 0;
     bool has_quantity = false;
-    bool has_huge = false;  // a whole number that a double would round
-    uint64_t text_line = 0;
+    bool has_huge = false;   // a whole number that a double would round
+    uint64_t text_line = 0;  // of the first text
+    std::string text;        // its beginning
 
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
     // other.
@@ -45,6 +46,8 @@ class ValueRules {
     std::string prefix;  // the escaped name, and =
   };
 
+  void observe_cell(const Field& field, std::string_view cell, uint64_t line, Tally& tally,
+                    Doubts& doubts);
   void observe_number(const Field& field, std::string_view cell, CellReading reading, uint64_t line,
                       Tally& tally, Doubts& doubts);
   void settle_decimal_mark(Doubts& doubts);
@@ -57,6 +60,7 @@ class ValueRules {
   std::vector<Field> fields_;
   std::vector<Tally> tallies_;  // by key, then field
   char decimal_mark_ = '.';
+  bool both_marks_ = false;  // and each number shows which it has
   // The first cell, with its line, that needs a decimal point, a comma, or could have either.
   std::string needs_point_;
   std::string needs_comma_;

@@ -1,5 +1,7 @@
 #include "span/merge.h"
 
+#include "fake/disk.h"
+#include "span/layout.h"
 #include "span/test_spans.h"
 
 namespace weir::test_spans {
@@ -30,6 +32,64 @@ TEST(Merge, GivesTheSameBytesByAnyRoute) {
   const SharedBytes direct = must(must(encode_span(whole, chain.rows))->bytes());
   EXPECT_TRUE(*direct == *must(must(merge_spans(live, {}))->bytes()));
   EXPECT_TRUE(*direct == *must(must(merge_spans(thirds, {}))->bytes()));
+}
+
+TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
+  SpanContents first = contents(4, 5, 9);
+  first.notes.epochs = {{Position{13}, 77}};
+  SpanContents second = contents(5, 7, 9);
+  second.header.series_after = 10;
+  second.header.seals_after = 1;
+  second.names = {{9, {"", "new", "v"}}};
+  second.notes.deletions = {{Position{18}, {2}, 0, 9}};
+  Rows rows;
+  append_row(rows, 2, 0, ValueType::integer, 1, Position{15});
+  const std::vector inputs = {must(encode_span(first, rows)), must(encode_span(second, {}))};
+
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  ASSERT_EQ(disk.make_folder("/d"), ok());
+  const auto file = must(disk.open("/d/span", OpenMode::replace));
+  const SpanHeader header = must(merge_spans(inputs, sealing(), *file));
+  const SpanPtr sealed = must(Span::open(file));
+  EXPECT_EQ(sealed->header(), header);
+  EXPECT_TRUE(header.closes_seal());
+  EXPECT_EQ(must(sealed->inner_boundaries()), (std::vector{boundary(5), boundary(6)}));
+  EXPECT_EQ(must(sealed->notes()), (SpanNotes{first.notes.epochs, second.notes.deletions}));
+  EXPECT_EQ(must(sealed->names()), (std::vector<NamedSeries>{{2, name_of(2)}, second.names[0]}));
+  EXPECT_EQ(must(must(merge_spans(inputs, {.kind = SpanKind::live}))->names()), second.names);
+}
+
+TEST(Merge, ExpiredSeriesGoButTheRowChecksumStays) {
+  const Chain chain = make_chain(2, 20, 30, 4000);
+  const SpanPtr whole = must(merge_spans(chain.spans, {}));
+  const std::vector thinned = {
+      must(merge_spans(chain.spans, {.expired = [](SeriesId id) { return id % 2 == 0; }}))};
+  const SpanPtr again =
+      must(merge_spans(thinned, {.expired = [](SeriesId id) { return id == 1; }}));
+  Rows kept;
+  for (size_t i = 0; i < chain.rows.size(); ++i) {
+    if (chain.rows.series[i] % 2 == 1 && chain.rows.series[i] != 1)
+      append_rows(kept, chain.rows, i, i + 1);
+  }
+  EXPECT_EQ(verify(*again), ok());
+  EXPECT_EQ(again->header().row_checksum, whole->header().row_checksum);
+  EXPECT_TRUE(same_rows(must(read_all_rows(again)), stably_sorted(kept)));
+}
+
+TEST(Merge, RefusesAGapRowsThatFailTheirChecksumAndStopsWhenCancelled) {
+  const Chain chain = make_chain(3, 5, 3, 100);
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      merge_spans(std::vector{chain.spans[0], chain.spans[2]}, {}).status()));
+
+  SpanLayout layout = chain.spans[0]->layout();
+  ++layout.header.row_checksum;
+  const std::string body = must(chain.spans[0]->read(0, layout.names.offset + layout.names.size));
+  const std::vector wrong = {must(Span::open(share(body + codec::encode_trailer(layout))))};
+  EXPECT_TRUE(absl::IsDataLoss(merge_spans(wrong, {}).status()));
+
+  const std::atomic<bool> cancelled = true;
+  EXPECT_TRUE(absl::IsUnavailable(merge_spans(chain.spans, {.cancelled = &cancelled}).status()));
 }
 
 }  // namespace

@@ -1,0 +1,139 @@
+#include "span/encode.h"
+
+#include <set>
+
+#include "span/test_spans.h"
+
+namespace weir::test_spans {
+namespace {
+
+constexpr size_t kCount = 20'000;
+
+template <class Make>
+Rows one_series(ValueType type, const Make& bits_at) {
+  Rows rows;
+  for (size_t i = 0; i < kCount; ++i) {
+    append_row(rows, 0, kStartNs + static_cast<int64_t>(i) * 20'000'000, type, bits_at(i),
+               boundary(1).position);
+  }
+  return rows;
+}
+
+// Also checks the round trip.
+double bytes_per_row(const Rows& rows, uint64_t ticks = 1) {
+  SpanContents sealed = contents(0, ticks, 1);
+  sealed.header.kind = SpanKind::sealed;
+  const SpanPtr span = must(encode_span(sealed, rows));
+  EXPECT_EQ(verify(*span), ok());
+  EXPECT_TRUE(same_rows(must(read_all_rows(span)), stably_sorted(rows)));
+  return static_cast<double>(span->size_bytes()) / static_cast<double>(rows.size());
+}
+
+TEST(Encode, EachKindOfValueCostsLittleMoreThanItsNoise) {
+  std::mt19937_64 random(1);
+  const auto floats = [](auto value_at) {
+    return bytes_per_row(one_series(ValueType::float64, [&](size_t i) { return bits_of(value_at(i)); }));
+  };
+  const auto one_of_256 = [&] { return static_cast<double>(random() % 256); };
+  EXPECT_LT(floats([](size_t) { return 0.1; }), 0.04);
+  EXPECT_LT(floats([&](size_t) { return (23'000 + one_of_256()) / 100; }), 1.15);
+  EXPECT_LT(floats([&](size_t) { return static_cast<float>((23'000 + one_of_256()) / 100); }), 1.15);
+  EXPECT_LT(floats([&](size_t) { return (23'000 + one_of_256()) * 0.01; }), 1.3);
+  EXPECT_LT(floats([&](size_t) { return 256 + one_of_256() * 0x1p-15; }), 1.15);
+  EXPECT_LT(floats([&](size_t i) { return i % 500 == 0 ? NAN : (9000 + one_of_256()) / 10; }), 1.25);
+  EXPECT_LT(floats([&](size_t) { return std::bit_cast<double>(random()); }), 8.15);
+  EXPECT_LT(bytes_per_row(one_series(ValueType::unsigned_integer, [&](size_t i) { return (1ULL << 63) + i * 9000 + random() % 256; })), 1.15);
+}
+
+TEST(Encode, RepeatedStringsCostAlmostNothing) {
+  Rows rows = one_series(ValueType::string, [](size_t i) { return i % 1000 == 0 ? 1 : 0; });
+  rows.texts = {"OK (0x0)", std::string(300, 'x')};
+  EXPECT_LT(bytes_per_row(rows), 0.04);
+}
+
+TEST(Encode, PositionsThatFollowTimeCostAlmostNothing) {
+  Rows rows = one_series(ValueType::boolean, [](size_t) { return 0; });
+  for (size_t i = 0; i < kCount; ++i) rows.position[i] = boundary(1 + i / 500).position;
+  EXPECT_LT(bytes_per_row(rows, kCount / 500), 0.07);
+}
+
+TEST(Encode, EveryDoubleKeepsItsBitsInAnyCompany) {
+  std::mt19937_64 random(2);
+  const std::array<uint64_t, 8> odd = {bits_of(-0.0), 1, 0x7ff0000000000001, 0xfff8000020000000,
+                                       0x7ff4000000000000, bits_of(INFINITY), bits_of(1e-40F), bits_of(0x1p53)};
+  for (const double usual : {0.0, 0.1, double{0.1F}, 1e22, 1e-22}) {
+    for (const size_t run : {1, 2, 9, 300}) {
+      Rows rows;
+      for (size_t i = 0; i < 900; ++i) {
+        const uint64_t bits = random() % 7 == 0 ? odd[random() % odd.size()] : bits_of(usual);
+        append_row(rows, i / run, static_cast<int64_t>(i), ValueType::float64, bits, Position{3});
+      }
+      const std::vector live = {must(encode_span(contents(0, 1, 900), rows))};
+      EXPECT_TRUE(same_rows(must(read_all_rows(must(merge_spans(live, {})))), rows));
+    }
+  }
+}
+
+TEST(Encode, TheLongestStringsSpreadOverBlocks) {
+  Rows rows;
+  for (int i = 0; i < 6; ++i) {
+    append_text_row(rows, 0, i, std::string(kTextBytesMax, static_cast<char>('a' + i)), Position{3});
+  }
+  EXPECT_LT(bytes_per_row(rows), 1000);
+}
+
+TEST(Encode, SortsSeriesThatLieFarApart) {
+  SpanContents sparse = contents(1, 2, 0);
+  sparse.header.series_before = sparse.header.series_after = ~0U;
+  std::mt19937 random(3);
+  Rows rows;
+  for (int i = 0; i < 3000; ++i) {
+    append_row(rows, random() % 500 * 8'000'000, random() % 4, ValueType::integer, i, Position{6});
+  }
+  EXPECT_TRUE(same_rows(must(read_all_rows(must(encode_span(sparse, rows)))), stably_sorted(rows)));
+}
+
+TEST(Encode, TheRowChecksumSeesEveryColumnAndTheOrderOfRewrites) {
+  Rows rows;
+  append_row(rows, 0, 5, ValueType::integer, 1, Position{3});
+  append_row(rows, 0, 5, ValueType::integer, 2, Position{3});
+  append_text_row(rows, 1, 5, "a", Position{3});
+  std::set<uint64_t> checksums;
+  const std::vector<std::function<void(Rows&)>> changes = {
+      [](Rows&) {},
+      [](Rows& to) { std::swap(to.bits[0], to.bits[1]); },
+      [](Rows& to) { to.series[2] = 2; },
+      [](Rows& to) { to.time_ns[2] = 6; },
+      [](Rows& to) { to.type[0] = ValueType::boolean; },
+      [](Rows& to) { to.texts[0] = "b"; },
+      [](Rows& to) { to.position[2] = Position{6}; }};
+  for (const auto& change : changes) {
+    Rows changed = rows;
+    change(changed);
+    checksums.insert(must(encode_span(contents(0, 2, 3), changed))->header().row_checksum);
+  }
+  EXPECT_EQ(checksums.size(), changes.size());
+}
+
+TEST(Encode, RefusesContentsThatContradictTheRows) {
+  const std::vector<std::function<void(SpanContents&, Rows&)>> faults = {
+      [](SpanContents&, Rows& rows) { rows.position[0] = Position{4}; },
+      [](SpanContents&, Rows& rows) { rows.series[0] = 2; },
+      [](SpanContents&, Rows& rows) { rows.bits[0] = 2; },
+      [](SpanContents&, Rows& rows) { rows.type[0] = ValueType::string; },
+      [](SpanContents&, Rows& rows) { rows.time_ns.clear(); },
+      [](SpanContents& span, Rows&) { span.names.pop_back(); },
+      [](SpanContents& span, Rows&) { span.notes.epochs.push_back({Position{7}, 1}); },
+      [](SpanContents& span, Rows&) { span.inner_boundaries[0] = boundary(2); }};
+  for (const auto& fault : faults) {
+    SpanContents span = contents(0, 2, 2);
+    Rows rows;
+    append_row(rows, 1, 0, ValueType::boolean, 1, Position{3});
+    ASSERT_TRUE(encode_span(span, rows).ok());
+    fault(span, rows);
+    EXPECT_TRUE(absl::IsInvalidArgument(encode_span(span, rows).status())) << &fault - faults.data();
+  }
+}
+
+}  // namespace
+}  // namespace weir::test_spans

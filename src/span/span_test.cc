@@ -1,0 +1,113 @@
+#include "span/span.h"
+
+#include "base/hash.h"
+#include "base/wire.h"
+#include "span/layout.h"
+#include "span/test_spans.h"
+
+namespace weir::test_spans {
+namespace {
+
+Status open_and_verify(std::string bytes) {
+  WEIR_ASSIGN(const SpanPtr span, Span::open(share(std::move(bytes))));
+  return verify(*span);
+}
+
+// Has every section, and either way of storing values.
+SpanPtr small_span(SpanKind kind) {
+  SpanContents span = contents(0, 3, 26);
+  span.header.kind = kind;
+  span.notes = {{{Position{1}, 7}}, {{Position{6}, {1, 2}, -5, 5}}, {{Position{6}, 9, "ann", "delete", "x"}}};
+  History history(1, 26);
+  Rows rows;
+  for (uint64_t tick = 1; tick <= 3; ++tick) append_rows(rows, history.tick(tick, 60), 0, 60);
+  return must(encode_span(span, rows));
+}
+
+TEST(Span, NoticesEveryDamagedByteAndEveryTruncation) {
+  const std::string bytes = *must(small_span(SpanKind::sealed)->bytes());
+  ASSERT_EQ(open_and_verify(bytes), ok());
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string damaged = bytes;
+    damaged[i] = static_cast<char>(damaged[i] ^ (1 << i % 8));
+    EXPECT_TRUE(absl::IsDataLoss(open_and_verify(damaged))) << i;
+    EXPECT_TRUE(absl::IsDataLoss(open_and_verify(bytes.substr(0, i)))) << i;
+  }
+}
+
+// Replaces the checksum of each extent that the change has broken, from the block outward.
+std::string with_checksums_mended(const SpanPtr& original, std::string bytes) {
+  SpanLayout layout = original->layout();
+  const auto mend = [&](Extent& extent) {
+    if (extent.size > 0) extent.checksum = checksum(bytes.substr(extent.offset, extent.size));
+  };
+  Extent& page = layout.pages.at(0).extent;
+  Extent block = codec::extent_of(must(codec::read_page(*original, layout.pages[0])).at(0));
+  const std::string old_checksum = wire::encode(block.checksum);
+  mend(block);
+  if (const std::string mended = wire::encode(block.checksum); mended.size() == old_checksum.size()) {
+    bytes.replace(page.offset + page.size - mended.size(), mended.size(), mended);
+  }
+  for (Extent* extent : {&page, &layout.ticks, &layout.boundaries, &layout.notes, &layout.names}) {
+    mend(*extent);
+  }
+  return bytes.substr(0, layout.names.offset + layout.names.size) + codec::encode_trailer(layout);
+}
+
+TEST(Span, ForgedBytesWithGoodChecksumsGiveAnErrorOrTheTrueRows) {
+  std::mt19937_64 random(1);
+  size_t past_the_checksums = 0;
+  for (const SpanKind kind : {SpanKind::live, SpanKind::sealed}) {
+    const SpanPtr original = small_span(kind);
+    const Rows truth = must(read_all_rows(original));
+    for (int round = 0; round < 4000; ++round) {
+      std::string bytes = *must(original->bytes());
+      bytes[8 + random() % (bytes.size() - 8)] = static_cast<char>(random());
+      const std::vector spans = {must(Span::open(share(with_checksums_mended(original, bytes))))};
+      const Status verified = verify(*spans[0]);
+      const Result<SpanPtr> merged = merge_spans(spans, sealing());
+      past_the_checksums += verify_bytes(*spans[0]).ok() && !verified.ok() ? 1 : 0;
+      if (verified.ok()) { ASSERT_TRUE(same_rows(must(read_all_rows(spans[0])), truth)); }
+      if (merged.ok()) { ASSERT_TRUE(same_rows(must(read_all_rows(*merged)), truth)); }
+    }
+  }
+  EXPECT_GT(past_the_checksums, 3000);
+}
+
+TEST(Span, ALaterVersionIsTooNewRatherThanDamaged) {
+  std::string bytes = "WSPN";
+  ByteWriter out(bytes);
+  out.fixed<uint32_t>(2);
+  const uint64_t sum = codec::trailer_checksum(bytes, "new");
+  out.raw("new");
+  out.fixed<uint32_t>(3);
+  out.fixed(sum);
+  EXPECT_TRUE(absl::IsUnimplemented(open_and_verify(bytes)));
+}
+
+SpanPtr golden(const std::string& name) {
+  const SpanPtr span = must(Span::open(must(posix_file_system().open(WEIR_GOLDEN + name, OpenMode::read))));
+  EXPECT_EQ(verify(*span), ok());
+  return span;
+}
+
+TEST(Span, TheDocumentedExampleOpens) {
+  Rows rows;
+  append_row(rows, 0, 1000, ValueType::float64, bits_of(230.1), Position{3});
+  append_row(rows, 0, 3000, ValueType::float64, bits_of(230.4), Position{3});
+  const SpanPtr span = golden("span-1-example.bin");
+  EXPECT_TRUE(same_rows(must(read_all_rows(span)), rows));
+  EXPECT_EQ(must(span->names()), (std::vector<NamedSeries>{{0, {"", "m", "v"}}}));
+}
+
+// Verification proves the rows against the checksum that their writer computed.
+TEST(Span, LiveAndSealedSpansOfVersion1Open) {
+  EXPECT_EQ(golden("span-1-live.bin")->header().row_count, 180);
+  const SpanPtr sealed = golden("span-1-sealed.bin");
+  EXPECT_EQ(sealed->header().row_count, 3000);
+  EXPECT_EQ(must(sealed->inner_boundaries()), contents(0, 30, 26).inner_boundaries);
+  EXPECT_EQ(must(golden("span-1-live.bin")->notes()), must(small_span(SpanKind::live)->notes()));
+}
+
+}  // namespace
+}  // namespace weir::test_spans
