@@ -74,7 +74,8 @@ def main() -> int:
     clean = True
     with tempfile.TemporaryDirectory() as scratch:
         tree = Path(scratch) / "weir"
-        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("build", ".git", "dist"))
+        shutil.copytree(ROOT, tree, ignore=shutil.ignore_patterns("build", ".*", "dist"))
+        (tree / ".deps").symlink_to(ROOT / ".deps")
         subprocess.run(["cmake", "--preset", "release"], cwd=tree, check=True, capture_output=True)
         for simulation in [options.only] if options.only else PROGRAMS:
             control = failures(tree, simulation, options)

@@ -130,22 +130,21 @@ void Chain::judge_lag(const View& view, const SourceStatus& status, Duration beg
 
 // ---- Healing ----
 
-void Chain::heal_plant() {
+void Chain::require_recovery() {
   crossing_.spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
   plant().site().heal();
+  // A plant takes writes whatever the state of its link.
+  if (!settle_plant()) return;
+  if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
+  crossing_.heal(kCalmLoss);
+  require_convergence();
 }
 
 std::optional<View> Chain::settle_plant() {
   std::optional<View> whole = plant().settle(kSettleLimit);
   if (!whole) fail("P4, P9: the plant does not take writes again");
   return whole;
-}
-
-void Chain::heal_link() {
-  settle_plant();
-  if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
-  crossing_.heal(kCalmLoss);
 }
 
 void Chain::require_convergence() {

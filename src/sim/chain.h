@@ -23,10 +23,8 @@ class Chain {
   // The first half of the storm is over.
   void meet_fate();
 
-  // In this order. A plant must take writes again while its link is still dead.
-  void heal_plant();
-  void heal_link();
-  void require_convergence();
+  // Ends this chain's faults. The office must then come to show just what the plant saved.
+  void require_recovery();
 
  private:
   Substation& plant() { return *plants_.back(); }
@@ -40,6 +38,7 @@ class Chain {
   void judge_lag(const View& view, const SourceStatus& status, Duration began);
 
   std::optional<View> settle_plant();
+  void require_convergence();
   // Whether every replica comes to show something that `wanted` accepts, with the chain live.
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit);
   void answer_alarms(const office::ChainView& chain);

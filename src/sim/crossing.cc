@@ -54,7 +54,11 @@ class Crossing::Mount final : public Outbox {
 };
 
 Crossing::Crossing(Run& run, Deliver deliver)
-    : run_(run), deliver_(std::move(deliver)), volume_(run), diode_({.seed = run.random()}) {
+    : run_(run),
+      deliver_(std::move(deliver)),
+      volume_(run),
+      diode_({.seed = run.random()}),
+      never_deletes_(run.chance(0.05)) {
   WEIR_CHECK(volume_.make_folder(kFolder).ok());
   pump();
 }
@@ -70,10 +74,10 @@ void Crossing::pump() {
     scanned_at_ = run_.now();
     const std::vector<std::string> names = volume_.list(kFolder).value();
     for (const std::string& name : names) {
-      if (name.starts_with('.') || !diode_.takes()) continue;
+      if (name.starts_with('.') || !diode_.takes() || !names_taken_.insert(name).second) continue;
       const std::string path = fmt::format("{}/{}", kFolder, name);
       diode_.take(DiodeFile::of(name, read_file(volume_, path).value()), run_.now());
-      WEIR_CHECK(volume_.remove(path).ok());
+      if (!never_deletes_) WEIR_CHECK(volume_.remove(path).ok());
     }
   }
   for (const DiodeFile& file : diode_.deliver(run_.now())) deliver_(file.name, file.bytes());
@@ -134,6 +138,7 @@ void Crossing::strike_diode(DiodeFaults& faults) {
   faults.files_per_s = maybe(3);
   faults.scan_s = maybe(1);
   faults.queue_mb = 0.01 + maybe(100);
+  faults.file_mb = run_.chance(0.1) ? 0.001 : 0;
   faults.rename = run_.chance(0.5);
 }
 

@@ -21,6 +21,7 @@ class Crossing {
   // The real folder outbox, as mounted on `node`. `crash` is called if it dies in mid-file.
   std::shared_ptr<Outbox> mount(const std::string& node, std::function<void()> crash);
 
+  bool never_deletes() const { return never_deletes_; }
   void strike();
   void set_mode(DiodeMode mode);
   // No node dies in mid-file from now on.
@@ -38,6 +39,8 @@ class Crossing {
   Deliver deliver_;
   fake::Disk volume_;
   Diode diode_;
+  bool never_deletes_;
+  std::set<std::string> names_taken_;
   std::set<std::string> unmounted_;
   std::vector<std::string> nodes_;
   bool crash_next_writer_ = false;

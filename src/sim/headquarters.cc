@@ -98,7 +98,14 @@ void Headquarters::deliver(const std::string& name, const SharedBytes& bytes) {
   fake::Disk& disk = node->machine.disk;
   disk.make_folder(kLanding).IgnoreError();
   const auto file = disk.open(fmt::format("{}/{}", kLanding, name), OpenMode::replace);
-  if (file.ok()) (*file)->write(0, *bytes).IgnoreError();
+  if (!file.ok()) return;
+  // Some files grow under their final name.
+  const size_t at_once = run_.chance(0.2) ? run_.below(bytes->size() + 1) : bytes->size();
+  (*file)->write(0, std::string_view(*bytes).substr(0, at_once)).IgnoreError();
+  if (at_once == bytes->size()) return;
+  node->machine.after(run_.between(0s, 500ms), [file = *file, bytes, at_once] {
+    file->write(at_once, std::string_view(*bytes).substr(at_once)).IgnoreError();
+  });
 }
 
 void Headquarters::read(const std::string& source,

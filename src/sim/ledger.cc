@@ -73,7 +73,7 @@ Status Ledger::judge_step(const View& before, const View& after) const {
     };
     if (requests.empty() ? value != value_in(before, cell)
                          : std::ranges::none_of(requests, explains)) {
-      return violation("P2: {} at time {} is {} at position {}, which is not its last write",
+      return violation("P2: {} at time {} is {:.40} at position {}, which is not its last write",
                        cell.first, cell.second, value.value_or("absent"), after.position);
     }
   }

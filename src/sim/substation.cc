@@ -66,11 +66,15 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
       ledger_(backup.ledger),
       views_(backup.views) {
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
-  const PlantOptions options{.replica = {.source = source,
-                                         .folder = "/data",
-                                         .log = small_log_options(run, names),
-                                         .scrub_period = kScrubPeriod},
-                             .sender = {.budget = budget, .keys = {SigningKey::derive(source)}}};
+  const PlantOptions options{
+      .replica = {.source = source,
+                  .folder = "/data",
+                  .log = small_log_options(run, names),
+                  .scrub_period = kScrubPeriod},
+      .sender = {
+          .budget = budget,
+          .keys = {SigningKey::derive(source)},
+          .remove_after = crossing.never_deletes() ? std::optional<Duration>(3s) : std::nullopt}};
   for (const NodeName& node_name : names) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));
     node.options.sender.outbox = crossing.mount(node_name, [&] { site_.crash(node, false); });
@@ -84,6 +88,10 @@ Substation::~Substation() {
 }
 
 void Substation::make_request() {
+  const auto sends = [](const auto& node) {
+    return node->running() && node->plant->role() == LogRole::leader;
+  };
+  if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
   Node& node = *run_.pick(nodes_);
   if (!node.running()) return;
   node.machine.post([this, &node] {
@@ -99,7 +107,7 @@ void Substation::write(Node& node, Callback<> saved) {
   Effects effects = random_write(run_, id);
   const Result<ParsedWrite> parsed = node.plant->parse(lines_of(id, effects), {});
   if (!parsed.ok() || parsed->refused_lines > 0) {
-    return run_.require(violation("good lines were refused: {}", lines_of(id, effects)));
+    return run_.require(violation("good lines were refused: {:.200}", lines_of(id, effects)));
   }
   submit(node, id, std::move(effects), encode_entry(parsed->batch), std::move(saved));
 }

@@ -28,6 +28,15 @@ std::string value_text(ValueType type, uint64_t bits, const std::vector<std::str
   return {};
 }
 
+// Makes spans that need several shards, and files that take several messages.
+std::string long_text(Run& run) {
+  std::string text = "\"";
+  for (uint64_t words = run.below(4000); words > 0; --words) {
+    text += fmt::format("{:x}", run.random());
+  }
+  return text + "\"";
+}
+
 std::string random_value(Run& run, RequestId id) {
   switch (run.below(8)) {
     case 0:
@@ -49,6 +58,10 @@ std::string random_value(Run& run, RequestId id) {
 
 Effects random_write(Run& run, RequestId id) {
   Effects effects;
+  if (run.chance(0.0006)) {
+    run.mark("large request");
+    for (uint64_t time = 1 + run.below(16); time > 0; --time) effects[{"long", time}] = long_text(run);
+  }
   for (uint64_t count = 1 + run.below(3); count > 0; --count) {
     const std::string key = run.chance(0.1) ? fmt::format("new,n={}", id) : hot_key(run);
     const Cell cell{key, run.below(kHotTimes)};

@@ -1,5 +1,7 @@
 #include "sim/world.h"
 
+#include <ranges>
+
 #include "sim/chain.h"
 
 namespace weir::sim {
@@ -39,10 +41,9 @@ class World {
     rage();
     run_.note("the storm is over");
     office_.site().heal();
-    for (const auto phase : {&Chain::heal_plant, &Chain::heal_link, &Chain::require_convergence}) {
-      for (Chain& chain : chains_) {
-        if (!run_.failed()) (chain.*phase)();
-      }
+    // One at a time, so a chain must become current while another may still be broken.
+    for (Chain& chain : chains_ | std::views::reverse) {
+      if (!run_.failed()) chain.require_recovery();
     }
     return run_.outcome();
   }
