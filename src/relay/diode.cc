@@ -31,11 +31,17 @@ DiodeFile DiodeFile::of(std::string name, std::string contents) {
 }
 
 void Diode::set_faults(const DiodeFaults& faults, Duration now) {
-  if (faults.seed != faults_.seed) random_.seed(faults.seed);
+  const bool new_seed = faults.seed != faults_.seed;
   if (faults.drop != faults_.drop) in_burst_ = false;
   // Time spent holding a queue is not credit for the cap.
   if (faults_.mode == DiodeMode::queue) wire_free_ = std::max(wire_free_, now);
   faults_ = faults;
+  if (new_seed) restart_random();
+}
+
+void Diode::restart_random() {
+  random_.seed(faults_.seed);
+  in_burst_ = false;
 }
 
 bool Diode::takes() const {

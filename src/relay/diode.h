@@ -45,6 +45,7 @@ class Diode {
   const DiodeFaults& faults() const { return faults_; }
   // Caps and delay also apply to the files inside. A new seed restarts the random numbers.
   void set_faults(const DiodeFaults& faults, Duration now);
+  void restart_random();
 
   // False in a stall, and while a cap keeps the wire busy: the file then stays with the sender.
   bool takes() const;

@@ -28,6 +28,8 @@ Relay::Relay(Environment environment, std::string spool_folder, std::unique_ptr<
       fs_(environment.fs),
       spool_path_(std::move(spool_folder) + "/queue"),
       courier_(std::move(courier)),
+      // With one seed for all, every link would lose the same files at the same moment.
+      diode_({.seed = runtime_.random() >> 32}),
       pump_([this](const std::stop_token& stop) { pump(stop); }) {}
 
 bool Relay::wait_for_room(Duration patience) {
@@ -67,6 +69,7 @@ Status Relay::change(boost::json::object changes) {
   const std::lock_guard lock(mutex_);
   WEIR_ASSIGN(const DiodeFaults faults, change_faults(diode_.faults(), changes));
   diode_.set_faults(faults, runtime_.now());
+  if (changes.contains("seed")) diode_.restart_random();
   diode_.replay(replay, runtime_.now());
   if (faults.mode != DiodeMode::queue) spool_ = nullptr;
   changed_.notify_all();

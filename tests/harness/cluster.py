@@ -81,7 +81,7 @@ class Cluster:
         self.office: list[Node] = []
 
     def __enter__(self) -> "Cluster":
-        return self.start()
+        return self if self.process else self.start()
 
     def __exit__(self, *_: object) -> None:
         self.stop()

@@ -1,0 +1,118 @@
+"""Damaged, forged and stray files, and diodes with awkward habits, against running nodes."""
+
+import ctypes
+import random
+import struct
+
+import pytest
+
+from harness import wait_until
+
+
+def capture(plant):
+    """A genuine file with samples in it. The relay is left delivering to a folder, not the office."""
+    folder = plant.relay.folder / "captured"
+    plant.relay.restart("--set", f"relay.deliver={folder}")
+    plant.write("\n".join(f"bulk,n={n} value={random.Random(n).random()} 1" for n in range(2000)))
+
+    def large():
+        return [path for path in folder.glob("*.weir") if path.stat().st_size > 10_000]
+
+    return min(wait_until(large, "file with the samples")).read_bytes()
+
+
+def signed_size(file):
+    """The offsets are those of docs/formats/diode-file.md."""
+    manifest_at = 16 + file[10]
+    return manifest_at + 4 + struct.unpack_from("<I", file, manifest_at)[0]
+
+
+def with_head_checksum(file):
+    xxh3 = ctypes.CDLL("libxxhash.so.0").XXH3_64bits
+    xxh3.restype = ctypes.c_uint64
+    end = struct.unpack_from("<I", file, 12)[0] - 8
+    return file[:end] + struct.pack("<Q", xxh3(file[:end], ctypes.c_size_t(end))) + file[end + 8 :]
+
+
+def flipped(file, offset):
+    return file[:offset] + bytes([file[offset] ^ 1]) + file[offset + 1 :]
+
+
+def from_a_later_release(file, key_file):
+    sodium = ctypes.CDLL("libsodium.so.23")
+    public, secret, signature = (ctypes.create_string_buffer(64) for _ in range(3))
+    sodium.crypto_sign_seed_keypair(
+        public, secret, bytes.fromhex(key_file.read_text().strip()[-64:])
+    )
+    size = signed_size(file)
+    signed = file[:8] + struct.pack("<H", 2) + file[10:size]
+    sodium.crypto_sign_detached(signature, None, signed, ctypes.c_uint64(size), secret)
+    return with_head_checksum(signed + file[size : size + 8] + signature.raw + file[size + 72 :])
+
+
+def test_bad_files_are_counted_by_cause_and_change_nothing(start_cluster):
+    with start_cluster(substations=2) as other_utility:
+        namesake, stranger = map(capture, other_utility.substations)
+    cluster = start_cluster()
+    plant, node = cluster.substations[0], cluster.replicas()[0]
+    cluster.wait_current(plant)
+    genuine = capture(plant)
+    bad = {
+        "truncated": [genuine[:20], genuine[: signed_size(genuine)]],
+        "corrupt": [b"PK\3\4" + bytes(5000), flipped(genuine, 30)],
+        "unsigned": [with_head_checksum(flipped(genuine, 30))],
+        "unknown_key": [namesake],
+        "misdelivered": [stranger],
+        "too_new": [from_a_later_release(genuine, plant.nodes[0].folder / "link.key")],
+    }
+    for cause, files in bad.items():
+        for number, file in enumerate(files):
+            assert node.request("PUT", f"/files/{cause}{number}.weir", file).status < 500
+
+    def counted():
+        [counts] = [
+            entry["files"] for entry in node.status()["nodes"] if entry["http"] == node.http
+        ]
+        assert {cause: counts.get(cause) for cause in bad} == {c: len(f) for c, f in bad.items()}
+        return True
+
+    wait_until(counted, "counts")
+    assert cluster.rows("SELECT count(*) FROM samples WHERE measurement = 'bulk'") == [[0]]
+    assert cluster.chain()["state"] in ("live", "silent")
+
+    dice = random.Random(1)
+    for number in range(300):
+        offset = int(len(genuine) ** dice.random()) - 1
+        file = flipped(genuine, offset) if number % 2 else genuine[:offset]
+        assert dice.choice(cluster.office).request("PUT", f"/files/{number}", file).status < 500
+    plant.relay.restart()
+    cluster.wait_current(plant)
+    expected = [[f"bulk,n={n}", random.Random(n).random()] for n in range(2000)]
+    found = cluster.rows("SELECT key, value FROM samples WHERE measurement = 'bulk'")
+    assert sorted(found) == sorted(expected)
+    assert cluster.wait_for_state(plant.name, "live")["gaps"] == []
+
+
+@pytest.mark.parametrize(
+    "faults, settings",
+    [
+        ({"rename": True, "slow_write_ms": 600}, {}),
+        ({"scan_s": 10}, {}),
+        ({"never_delete": True}, {"link.remove_after": "3s"}),
+        ({"file_mb": 0.256}, {"link.file_max": "256kB"}),
+        ({"files_per_s": 2}, {}),
+    ],
+    ids=["renames and writes in place", "polls", "never deletes", "limits size", "is slow"],
+)
+def test_an_awkward_diode_into_a_landing_folder(start_cluster, start_load, faults, settings):
+    cluster = start_cluster(settings=settings)
+    plant, landing = cluster.substations[0], cluster.folder / "landing"
+    plant.relay.restart("--set", f"relay.deliver={landing}")
+    cluster.office[5].restart("--set", f"office.landing={landing}")
+    plant.faults(**faults)
+
+    # Each batch is over 400 kB however it is packed.
+    start_load(plant, rate=25_000, duration="6s", batch="2s", incompressible=True).check(cluster)
+    assert plant.stats()["files_lost"] == 0
+    plant.faults(mode="stall")
+    wait_until(lambda: not list(landing.glob("[!.]*")), "empty landing folder")
