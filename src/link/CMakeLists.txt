@@ -4,3 +4,6 @@ weir_module(link weir_store weir_span weir_node weir_net weir_base PkgConfig::is
 if(TARGET link_test)
   target_link_libraries(link_test weir_relay)
 endif()
+
+add_executable(link_catch_up catch_up_main.cc)
+target_link_libraries(link_catch_up weir_link weir_relay weir_fake)

@@ -1,5 +1,6 @@
 #include "link/export.h"
 
+#include "base/wire.h"
 #include "link/cut_span.h"
 #include "link/describe.h"
 #include "link/live_feed.h"
@@ -19,6 +20,7 @@ Result<Export> Export::prepare(const Store& store, std::vector<SigningKey> keys,
   made.source_ = store.source();
   made.manifest_ = describe(store);
   made.manifest_.standing = Standing::exported;
+  made.manifest_.session = checksum(wire::encode(range), store.lineage());
   made.spans_ = store.spans_after(range.after);
   std::erase_if(made.spans_,
                 [&](const SpanPtr& span) { return span->header().after.position >= range.last; });

@@ -15,12 +15,14 @@ constexpr int kTurnsMax = 50;
 struct Stream {
   Stream(const Plan& plan, const Workload& workload)
       : bytes_per_s(workload.samples_per_s * workload.bytes_per_sample),
+        live_bytes_per_s(bytes_per_s + kLabelBytes / to_seconds(plan.tick)),
         span_bytes(std::clamp<double>(bytes_per_s * to_seconds(plan.budget.seal_interval()), 1,
                                       Budget::seal_bytes_max)),
         spans_per_s(bytes_per_s / span_bytes),
         coded_bytes_per_s(spans_per_s * plan.coded_bytes(span_bytes)) {}
 
   double bytes_per_s;
+  double live_bytes_per_s;
   double span_bytes;
   double spans_per_s;
   double coded_bytes_per_s;
@@ -28,7 +30,7 @@ struct Stream {
 
 Shares shares_at(const Plan& plan, const Stream& stream, double stretch) {
   const auto coded = [&](Duration length) { return stream.coded_bytes_per_s * to_seconds(length); };
-  const double live = stream.bytes_per_s + kLabelBytes / to_seconds(plan.tick);
+  const double live = stream.live_bytes_per_s;
   Demand demand{live, live * to_seconds(plan.hiccup.window), coded(plan.reboot.window),
                 coded(plan.outage_window(stretch) - plan.outage_window_start(stretch))};
   (demand.reboot_bytes > 0 ? demand.reboot_bytes : demand.outage_bytes) +=
@@ -59,7 +61,7 @@ double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast&
   // After the longest outage, the oldest spans have only the margin left, the next a turn more.
   const double turn_s = to_seconds(plan.outage.turn) * made.shares.stretch;
   const Duration margin = made.outage_window - plan.budget.outage;
-  const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s));
+  const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
   const double per_outage = turn_s * stripes_per_s * stripe_failure(plan, made.cut, turns) +
                             plan.losses().long_run(margin / plan.tick);
   const double files_per_year = kSecondsPerYear / to_seconds(plan.tick);
@@ -88,6 +90,8 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
     made.shares = shares_at(plan, stream, before);
     made.keeps_up = made.shares.stretch < kStretchMax;
   }
+  made.hiccup_turn =
+      from_seconds(stream.live_bytes_per_s * to_seconds(plan.hiccup.window) / made.shares.hiccup);
   made.outage_window = plan.outage_window(made.shares.stretch);
 
   const double stripes_per_s = stream.spans_per_s * made.cut.stripes();

@@ -20,6 +20,7 @@ inline constexpr double kGapsPerYearMax = 1e-6;
 struct Forecast {
   Shares shares;
   SpanLabel cut;  // of a sealed span
+  Duration hiccup_turn{};
   Duration outage_window{};
   Duration catch_up_p95{};          // of the slowest substation
   double gaps_per_year = 0;         // that never heal by themselves, across all substations

@@ -43,6 +43,7 @@ struct PacketLabel {
 
   // Whether the numbers are within the limits above, and agree with each other.
   bool well_formed() const;
+  bool is_whole_span() const { return shard == 0 && span.shard_bytes == span.size_bytes; }
   bool operator==(const PacketLabel&) const = default;
 };
 

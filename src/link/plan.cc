@@ -54,10 +54,12 @@ Plan::Plan(const Budget& asked)
   sealed_shard_bytes_max = std::clamp<uint64_t>(tick_bytes / 32, 1 << 10, 256 << 10);
   file_bytes_max = std::min(room, 2 * (tick_bytes + live_shard_bytes_max));
 
-  // The rest of the catch-up time is for installing the last span, and for a failover.
+  // The rest of the catch-up time is for the last flights, for installing and for a failover. Even
+  // the oldest span of the longest outage gets two turns.
   const Duration catch_up = budget.catch_up;
-  outage.turn = std::max(std::min(catch_up * 9 / 10, catch_up - 1s), catch_up / 2);
   outage.window = outage_window(1);
+  outage.turn = std::min({catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2),
+                          (outage.window - budget.outage) / 2});
   if (outage.turn > 2 * kReboot.turn) {
     reboot = {std::min(kReboot.window, outage.window), kReboot.turn};
   }

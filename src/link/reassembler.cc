@@ -116,7 +116,7 @@ void Reassembler::add(Packet packet) {
   if (!label.well_formed() || packet.bytes->size() != label.span.shard_bytes || !wants(label)) {
     return;
   }
-  const bool whole = label.shard == 0 && label.span.shard_bytes == label.span.size_bytes;
+  const bool whole = label.is_whole_span();
   if (stats_.queue_bytes + packet.bytes->size() > options_.queue_bytes_max ||
       (!whole && !make_room(label.span))) {
     ++stats_.dropped_shards;

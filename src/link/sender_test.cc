@@ -169,8 +169,7 @@ TEST(Sender, BacklogLeavesAtTheFullLinkRate) {
   // Scaled down much further, labels and span headers would outweigh what is being measured.
   constexpr Budget kBudget{.link_mbit = 20};
   Link link(11, kBudget, 7500);
-  link.plant.build_history(4h);
-  link.plant.forget_note();
+  link.plant.write_unsent(4h);
   link.plant.start_sender();
   const double at_link_rate_s =
       link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();

@@ -48,17 +48,23 @@ class Plant final : public SenderHost {
     store->start();
   }
 
-  // Writes history for `length`, a seal at a time, as if it had all been sent.
-  void build_history(Duration length) {
+  // Writes history for `length`, a seal at a time.
+  void write_unsent(Duration length) {
+    const double rate = std::exchange(bytes_per_s, 0);
     for (const Duration end = log_time() + length; log_time() < end;) {
       scheduler_.run_for(options.budget.seal_interval());
-      seal_opened_ = store->applied().log_time;
-      close_tick([] {});
+      const Duration elapsed = options.budget.seal_interval();
+      store->append(next_span(static_cast<uint64_t>(rate * to_seconds(elapsed)), true));
     }
-    note_ = Sender::note_of_all_sent(store->applied());
+    written_until_ = log_time();
+    bytes_per_s = rate;
   }
 
-  void forget_note() { note_.clear(); }
+  // The same, as if it had all been sent.
+  void build_history(Duration length) {
+    write_unsent(length);
+    note_ = Sender::note_of_all_sent(store->applied());
+  }
 
   void start_sender() {
     sender = std::make_unique<Sender>(machine_, *store, *this, options);

@@ -1,0 +1,109 @@
+// `weir export` and `weir import`: a gap crosses on a disk, as a folder of diode files.
+#include <thread>
+
+#include "cli/command.h"
+#include "link/diode_file.h"
+#include "link/outbox.h"
+
+namespace weir {
+namespace {
+
+constexpr int kUploadAttempts = 120;
+
+// Splits diode files that come back to back.
+class FileSplitter {
+ public:
+  explicit FileSplitter(std::string folder) : folder_(std::move(folder)) {}
+
+  Status add(std::string_view piece) {
+    pending_ += piece;
+    while (pending_.size() >= needed_) {
+      const FileHead head = read_head_unverified(pending_);
+      if (head.rejection && head.rejection != Rejection::truncated) {
+        return corrupt("the plant sent something else: {}", head.detail);
+      }
+      needed_ = head.rejection ? head.head_bytes : head.file_bytes;
+      if (pending_.size() < needed_) break;
+      // Exports of several plants or gaps may share a folder.
+      const std::string name = fmt::format("{:016x}-{:06}{}", head.manifest.session,
+                                           head.manifest.counter, kDiodeFileSuffix);
+      WEIR_TRY(publish_file(posix_file_system(), folder_ + "/" + name,
+                            std::string_view(pending_).substr(0, needed_)));
+      ++files;
+      bytes += needed_;
+      pending_.erase(0, std::exchange(needed_, kPreambleBytes));
+    }
+    return ok();
+  }
+
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+
+ private:
+  std::string folder_;
+  std::string pending_;
+  uint64_t needed_ = kPreambleBytes;
+};
+
+Status export_to(const Target& plant, const std::string& code, const std::string& folder) {
+  WEIR_TRY(posix_file_system().make_folder(folder));
+  FileSplitter splitter(folder);
+  const HttpCall call{.url = plant.url + "/export?code=" + url_escape(code),
+                      .timeout = 0s,
+                      .sink = [&](std::string_view piece) { return splitter.add(piece); }};
+  WEIR_TRY(HttpClient(plant.credentials).fetch(call).status());
+  fmt::print("Saved {} files, {:.1f} MB. At the office, run: weir import {}\n", splitter.files,
+             splitter.bytes / 1e6, folder);
+  return ok();
+}
+
+Status upload(HttpClient& client, const std::string& url, const std::string& path) {
+  WEIR_ASSIGN(const std::string file, read_file(posix_file_system(), path));
+  const FileHead head = read_head_unverified(file);
+  if (head.rejection) return corrupt("{}", head.detail);
+  if (const auto damage = unpack(head, file, [](const PacketLabel&) { return true; }).damage) {
+    return corrupt("{}; export it again", name_of(*damage));
+  }
+  for (int attempt = 1;; ++attempt) {
+    WEIR_ASSIGN(const HttpResponse response,
+                client.call({.method = "PUT", .url = url, .body = file, .timeout = 5min}));
+    Status status = status_of(response);
+    if (!absl::IsUnavailable(status) || attempt == kUploadAttempts) return status;
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+Status import_from(const Target& office, const std::string& folder) {
+  WEIR_ASSIGN(std::vector<std::string> names, posix_file_system().list(folder));
+  std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
+  if (names.empty()) return not_found("{} holds no {} files", folder, kDiodeFileSuffix);
+  HttpClient client(office.credentials);
+  for (const std::string& name : names) {
+    const Status uploaded = upload(client, office.url + "/files/" + url_escape(name),
+                                   fmt::format("{}/{}", folder, name));
+    if (!uploaded.ok()) return at(name, uploaded);
+  }
+  fmt::print("The office took {} files. `weir status` shows whether the gap has closed.\n",
+             names.size());
+  return ok();
+}
+
+const Command kExport("export", "At a plant: save a gap to a folder, by the office's code",
+                      [](Arguments& arguments) {
+                        auto code = arguments.required<std::string>(
+                            "code", "The code that the office shows");
+                        auto folder = arguments.required<std::string>("folder", "Where to save it");
+                        auto target = arguments.target();
+                        return [=] { return export_to(*target, *code, *folder); };
+                      });
+
+const Command kImport("import", "At the office: take in what `weir export` saved",
+                      [](Arguments& arguments) {
+                        auto folder =
+                            arguments.required<std::string>("folder", "What `weir export` saved");
+                        auto target = arguments.target();
+                        return [=] { return import_from(*target, *folder); };
+                      });
+
+}  // namespace
+}  // namespace weir

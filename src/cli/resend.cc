@@ -1,0 +1,23 @@
+#include "cli/command.h"
+
+namespace weir {
+namespace {
+
+Action declare(Arguments& arguments) {
+  auto code = arguments.required<std::string>("code", "The code that the office shows for the gap");
+  auto target = arguments.target();
+  return [=]() -> Status {
+    const std::string url = target->url + "/resend?code=" + url_escape(*code);
+    WEIR_ASSIGN(const std::string body,
+                HttpClient(target->credentials).fetch({.method = "POST", .url = url}));
+    WEIR_ASSIGN(const boost::json::object range, parse_json_object(body));
+    fmt::print("Sending positions {} to {} again. The office resumes by itself.\n",
+               range.at("first").as_int64(), range.at("last").as_int64());
+    return ok();
+  };
+}
+
+const Command kResend("resend", "At a plant: send a gap again, by the office's code", declare);
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,130 @@
+// Outages in virtual time, with the real planner, sender, diode, reassembler and stores. Bytes and
+// link rates are scaled down alike; times, file counts and losses are true. Prints one JSON line
+// for each run, which bench/outage_virtual.py gathers.
+//
+//     link_catch_up SHAPE BYTES_PER_SAMPLE SCALE FIRST_SEED RUNS [KEY=VALUE]...
+#include <map>
+
+#include "link/test_link.h"
+
+namespace weir::test_link {
+namespace {
+
+constexpr double kSamplesPerS = 150'000;
+constexpr Duration kLimit = 3h;
+// A sender begins with an empty sky, and this is long enough for it to settle.
+constexpr Duration kSettling = 90s;
+
+struct Run {
+  Link& link;
+  const Budget& budget;
+  double scale;
+
+  // A full window of history, of which the office lacks the last `outage`. The sender has been
+  // running for the last minutes only, and the outage ends anywhere in its turn.
+  void lose(Duration outage) {
+    const Duration running = kSettling + link.scheduler.between(0s, budget.catch_up);
+    link.share_history(budget.outage + 3 * budget.catch_up - outage);
+    link.plant.build_history(outage - running - budget.seal_interval());
+    link.plant.start_sender();
+    link.suffer(DiodeMode::blackhole, running + budget.seal_interval() / 2);
+  }
+
+  void settle() {
+    link.share_history(budget.outage + 2 * budget.catch_up);
+    link.plant.start_sender();
+    link.scheduler.run_for(kSettling + link.scheduler.between(0s, 1min));
+  }
+
+  void blackhole() { lose(budget.outage); }
+
+  void failover() {
+    lose(budget.outage);
+    link.scheduler.at(link.scheduler.now() + link.scheduler.between(0s, budget.catch_up * 3 / 4),
+                      [&link = link] { link.plant.start_sender(); });
+  }
+
+  void reboot() {
+    settle();
+    link.suffer(DiodeMode::blackhole, 2min);
+  }
+
+  void stall() {
+    settle();
+    link.faults.mode = DiodeMode::stall;
+    link.scheduler.run_for(1min);
+    link.plant.write_unsent(budget.outage - 1min);
+    link.suffer(DiodeMode::stall, 1s);
+  }
+
+  // The queue fills in the outage's first half hour. That is run in full, and the rest skipped.
+  void queue() {
+    settle();
+    link.faults.queue_mb = 40'000 / scale;
+    link.faults.mode = DiodeMode::queue;
+    const Duration end = link.scheduler.now() + budget.outage;
+    while (link.diode.would_queue(budget.link_bytes_per_s())) link.scheduler.run_for(1s);
+    link.plant.sender.reset();
+    link.plant.build_history(end - link.scheduler.now() - kSettling - budget.seal_interval());
+    link.plant.start_sender();
+    link.suffer(DiodeMode::queue, kSettling);
+  }
+
+  void slow() {
+    link.faults.mbit = budget.link_mbit / 10;
+    lose(budget.outage);
+  }
+
+  void steady() { settle(); }
+};
+
+const std::map<std::string, void (Run::*)()> kShapes = {
+    {"blackhole", &Run::blackhole}, {"failover", &Run::failover}, {"reboot", &Run::reboot},
+    {"stall", &Run::stall},         {"queue", &Run::queue},       {"slow", &Run::slow},
+    {"steady", &Run::steady}};
+
+void measure(const std::string& shape, const Budget& budget, double bytes_per_s, double scale,
+             uint64_t seed) {
+  Link link(seed, budget, bytes_per_s);
+  (Run{link, budget, scale}.*kShapes.at(shape))();
+  const double backlog_s = link.plant.sender->stats().unsent_bytes / budget.link_bytes_per_s();
+  const Duration start = link.scheduler.now();
+  const uint64_t bytes = link.diode.stats().bytes_in;
+  const Duration catch_up = link.time_to_current(kLimit);
+  const std::vector<Duration> lags = link.sample_lag(shape == "steady" ? 20min : 30s);
+  const double share = (link.diode.stats().bytes_in - bytes) /
+                       to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
+  fmt::print(R"({{"seed": {}, "catch_up_s": {}, "backlog_s": {}, "link_share": {}, )"
+             R"("promised_s": {}, "lag_p99_s": {}}})"
+             "\n",
+             seed, to_seconds(catch_up), backlog_s, share,
+             to_seconds(link.office.newest.budget.catch_up),
+             to_seconds(lags[lags.size() * 99 / 100]));
+}
+
+Status run(const std::vector<std::string>& arguments) {
+  if (arguments.size() < 5 || !kShapes.contains(arguments[0])) {
+    return invalid("usage: link_catch_up SHAPE BYTES_PER_SAMPLE SCALE FIRST_SEED RUNS [K=V]...");
+  }
+  WEIR_ASSIGN(const double bytes_per_sample, parse_setting<double>(arguments[1]));
+  WEIR_ASSIGN(const double scale, parse_setting<double>(arguments[2]));
+  WEIR_ASSIGN(const uint64_t first_seed, parse_setting<uint64_t>(arguments[3]));
+  WEIR_ASSIGN(const uint64_t runs, parse_setting<uint64_t>(arguments[4]));
+  WEIR_ASSIGN(const Settings settings,
+              Settings::load("", {arguments.begin() + 5, arguments.end()}));
+  WEIR_ASSIGN(Budget budget, Budget::from(settings));
+  budget.link_mbit /= scale;
+  for (uint64_t seed = first_seed; seed < first_seed + runs; ++seed) {
+    measure(arguments[0], budget, kSamplesPerS * bytes_per_sample / scale, scale, seed);
+  }
+  return ok();
+}
+
+}  // namespace
+}  // namespace weir::test_link
+
+int main(int argc, char** argv) {
+  const weir::Status status = weir::test_link::run({argv + 1, argv + argc});
+  if (!status.ok()) fmt::print(stderr, "{}\n", weir::message_of(status));
+  return status.ok() ? 0 : 1;
+}
