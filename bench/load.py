@@ -47,9 +47,16 @@ def write_files(folder: Path, samples: int) -> int:
             total += sum(levels)
             values = [str(level / 100) for level in levels]
             iso, time_ns = moment.isoformat(), int(moment.timestamp()) * 10**9
-            print(f"{moment:%d.%m.%Y %H:%M:%S}", ";".join(values).replace(".", ","), sep=";", file=wide)
+            print(
+                f"{moment:%d.%m.%Y %H:%M:%S}",
+                ";".join(values).replace(".", ","),
+                sep=";",
+                file=wide,
+            )
             long.writelines(f"{name},{iso},{value}\n" for name, value in zip(names, values))
-            lines.writelines(f"pi,tag={name} value={value} {time_ns}\n" for name, value in zip(names, values))
+            lines.writelines(
+                f"pi,tag={name} value={value} {time_ns}\n" for name, value in zip(names, values)
+            )
     return total
 
 
@@ -57,11 +64,15 @@ def run(cluster: Cluster, file: Path, db: str, samples: int, total: int) -> None
     node = cluster.substations[0].leader()
     command = [str(BINARY), "load", str(file), "--zone", "Europe/Stockholm", "--db", db]
     started = time.monotonic()
-    process = subprocess.Popen([*command, "--url", node.http, "--token", node.token], stdout=subprocess.DEVNULL)
+    process = subprocess.Popen(
+        [*command, "--url", node.http, "--token", node.token], stdout=subprocess.DEVNULL
+    )
     _, status, usage = os.wait4(process.pid, 0)
     seconds = time.monotonic() - started
     assert status == 0
-    query = f"SELECT count(*), sum(round(value * 100)::BIGINT)::BIGINT FROM samples WHERE db = '{db}'"
+    query = (
+        f"SELECT count(*), sum(round(value * 100)::BIGINT)::BIGINT FROM samples WHERE db = '{db}'"
+    )
     cluster.wait_current(cluster.substations[0])
     assert cluster.rows(query) == [[samples, total]]
     cpu_ns = (usage.ru_utime + usage.ru_stime) / samples * 1e9

@@ -36,34 +36,39 @@ TEST(Csv, EveryDialectOfOneTableGivesTheSameLines) {
       "m load\\ kW=1234.5,on=true 1710410400000000000\nm load\\ kW=-0.25 1710410401500000000\n";
   for (const char* text : {
            "time,load kW,on\n2024-03-14T10:00:00Z,1234.5,true\n2024-03-14T10:00:01.5Z,-0.25,\n",
-           "\xef\xbb\xbfTime;load kW;on\r\n14.03.2024 10:00;1.234,5;TRUE\r\n14.03.2024 10:00:01,5;-0,25;",
+           "\xef\xbb\xbfTime;load kW;on\r\n14.03.2024 10:00;1.234,5;TRUE\r\n14.03.2024 "
+           "10:00:01,5;-0,25;",
            "sep=\t\nBay 7\n\nDate\tload kW\ton\t\n\tkW\t-\n3/14/2024 10:00 AM\t1,234.5\tTrue\t\n\n"
            "3/14/2024 10:00:01.5 AM\t(0.25)\tNaN\t\n",
-           "Exported,2024-04-01\nload kW,ts,on\n1234.5,1710410400000,true\n\u22120.25,1710410401500,n/a\n",
+           "Exported,2024-04-01\nload "
+           "kW,ts,on\n1234.5,1710410400000,true\n\u22120.25,1710410401500,n/a\n",
            ",datetime,load kW,on\n0,14-Mar-2024 11:00+01:00,1234.5,true\n"
            "1,\"March 14, 2024 04:30:01.500 -0530\",-.25\n",
            "Date|Time|load kW|on\r---|---|---|---\r20240314|10:00:00| 1 234.5 |true\r# note\r"
            "Date|Time|load kW|on\r20240314|10:00:01.5|0.25-|\r",
-           "\"\",\"load\nkW\",\"on\"\n\"1710410400\",\"1234.5\",\"true\"\n\"1710410401.5\",\"-0.25\",\"\"\n",
+           "\"\",\"load\nkW\",\"on\"\n\"1710410400\",\"1234.5\",\"true\"\n\"1710410401.5\",\"-0."
+           "25\",\"\"\n",
        }) {
     EXPECT_EQ(read(text, kUtc), expected) << text;
   }
 }
 
 TEST(Csv, ALongFileKeepsEachSensorsOwnType) {
-  EXPECT_EQ(read("Tag,Time,Value,Quality\nbay 1,1700000000,1.5,Good\n"
-                 "door,1700000000,\"say \"\"a\\b\"\"\",Good\ndoor,1700000001,None,\n",
-                 {.measurement = "pi", .tags = {"site=a,b"}}),
-            "pi,Tag=bay\\ 1,site=a\\,b Value=1.5,Quality=\"Good\" 1700000000000000000\n"
-            "pi,Tag=door,site=a\\,b Value=\"say \\\"a\\\\b\\\"\",Quality=\"Good\" 1700000000000000000\n"
-            "pi,Tag=door,site=a\\,b Value=\"None\" 1700000001000000000\n");
+  EXPECT_EQ(
+      read("Tag,Time,Value,Quality\nbay 1,1700000000,1.5,Good\n"
+           "door,1700000000,\"say \"\"a\\b\"\"\",Good\ndoor,1700000001,None,\n",
+           {.measurement = "pi", .tags = {"site=a,b"}}),
+      "pi,Tag=bay\\ 1,site=a\\,b Value=1.5,Quality=\"Good\" 1700000000000000000\n"
+      "pi,Tag=door,site=a\\,b Value=\"say \\\"a\\\\b\\\"\",Quality=\"Good\" 1700000000000000000\n"
+      "pi,Tag=door,site=a\\,b Value=\"None\" 1700000001000000000\n");
 }
 
 TEST(Csv, WholeNumbersThatADoubleWouldRoundStayExact) {
   const std::string text = "time,a,b,c\n1700000000,9007199254740993,18446744073709551615,7.0\n";
   EXPECT_EQ(read(text, {.integer_columns = {"c"}}),
             "m a=9007199254740993i,b=18446744073709551615u,c=7i 1700000000000000000\n");
-  EXPECT_THAT(read("time,c\n1700000000,7.5\n", {.integer_columns = {"c"}}), HasSubstr("line 2: '7.5'"));
+  EXPECT_THAT(read("time,c\n1700000000,7.5\n", {.integer_columns = {"c"}}),
+              HasSubstr("line 2: '7.5'"));
 }
 
 TEST(Csv, ALateDateSettlesTheOrderOfEarlierOnes) {
@@ -94,15 +99,19 @@ TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
            {"time,a\n1700000000,\"x\ny\"\nTotal,z\n", {}, "line 4: 'Total'", "--skip-bad-rows"},
            {"time,a\n2024-02-30,1\n2024-03-01,1\n", kUtc, "line 2", "--skip-bad-rows"},
            {"time,a\n1700000000,1\n1700000001,1,5\n", {}, "line 3", "--skip-bad-rows"},
-           {"time,id,a\n1700000000,1,5\n1700000001,1,5\n1700000000,2,6\n", {}, "lines 2 and 4", "--tag-column"},
+           {"time,id,a\n1700000000,1,5\n1700000001,1,5\n1700000000,2,6\n",
+            {},
+            "lines 2 and 4",
+            "--tag-column"},
            {"from,to,a\n2024-03-14,2024-03-15,1\n", kUtc, "'from' and 'to'", "--time-column"},
            {"time,a\n45365.5,1\n", kUtc, "line 2", "--precision excel"},
            {"time,a,a\n1700000000,1,2\n", {}, "'a' is used twice", "--ignore-column 3"},
            {"time,a\n1700000000,1\n1700000001,\"2\n", {}, "line 3", "never closed"},
            {"time,tag,value\n1700000000,a\\,1\n", {}, "line 2", "backslash"},
        }) {
-    EXPECT_THAT(read(doubt.text, doubt.options),
-                AllOf(testing::StartsWith("error"), HasSubstr(doubt.place), HasSubstr(doubt.option)))
+    EXPECT_THAT(
+        read(doubt.text, doubt.options),
+        AllOf(testing::StartsWith("error"), HasSubstr(doubt.place), HasSubstr(doubt.option)))
         << doubt.text;
   }
 }
@@ -112,7 +121,8 @@ TEST(Csv, OptionsSettleTheDoubts) {
             "m a=1 2674800000000000\n");
   EXPECT_EQ(read("time;\xe4\n1700000000;1.234\n", {.encoding = "latin1", .decimal = "comma"}),
             "m ä=1234 1700000000000000000\n");
-  EXPECT_EQ(read("time,a\n45365.4166666667,1\nSum,1\n", {.precision = "excel", .zone = "UTC", .skip_bad_rows = true}),
+  EXPECT_EQ(read("time,a\n45365.4166666667,1\nSum,1\n",
+                 {.precision = "excel", .zone = "UTC", .skip_bad_rows = true}),
             "m a=1 1710410400000000000\n");
   const std::string mixed = "time,a\n1700000000,Bad\n1700000001,1\n";
   EXPECT_EQ(read(mixed, {.stray_text = "skip"}), "m a=1 1700000001000000000\n");
@@ -121,25 +131,30 @@ TEST(Csv, OptionsSettleTheDoubts) {
 }
 
 TEST(Csv, TheHourThatOccursTwiceIsToldApartForEachSensor) {
-  EXPECT_EQ(read("time,tag,value\n2024-10-27 02:30,a,1\n2024-10-27 02:30,b,2\n2024-10-27 02:00,a,3\n"
-                 "2024-10-27 02:30,a,4\n",
-                 {.zone = "Europe/Berlin", .repeated_hour = "in-order"}),
-            "m,tag=a value=1 1729989000000000000\nm,tag=b value=2 1729989000000000000\n"
-            "m,tag=a value=3 1729990800000000000\nm,tag=a value=4 1729992600000000000\n");
+  EXPECT_EQ(
+      read("time,tag,value\n2024-10-27 02:30,a,1\n2024-10-27 02:30,b,2\n2024-10-27 02:00,a,3\n"
+           "2024-10-27 02:30,a,4\n",
+           {.zone = "Europe/Berlin", .repeated_hour = "in-order"}),
+      "m,tag=a value=1 1729989000000000000\nm,tag=b value=2 1729989000000000000\n"
+      "m,tag=a value=3 1729990800000000000\nm,tag=a value=4 1729992600000000000\n");
 }
 
 TEST(Csv, NumbersThatEachShowTheirDecimalMarkMayMix) {
-  EXPECT_EQ(read("time;a;b\n1700000000;5.566E-11;13,5\n"), "m a=5.566e-11,b=13.5 1700000000000000000\n");
+  EXPECT_EQ(read("time;a;b\n1700000000;5.566E-11;13,5\n"),
+            "m a=5.566e-11,b=13.5 1700000000000000000\n");
 }
 
 TEST(Csv, AnyOneByteChangedGivesLinesOrAnError) {
-  const std::string text = "Bay\n,Time,Tag,Value\n0,14.03.2024 10:00,a,\"1,5\"\n1,14.03.2024 10:01,b,x\n";
+  const std::string text =
+      "Bay\n,Time,Tag,Value\n0,14.03.2024 10:00,a,\"1,5\"\n1,14.03.2024 10:01,b,x\n";
   for (size_t i = 0; i < text.size(); ++i) {
     for (const char letter : std::string_view("\0\n\",;-9e\\", 9)) {
       std::string changed = text;
       changed[i] = letter;
       const std::string lines = read(changed, kUtc);
-      if (!lines.starts_with("error")) { EXPECT_EQ(read(lines, {.precision = "ns"}, "m.lp"), lines); }
+      if (!lines.starts_with("error")) {
+        EXPECT_EQ(read(lines, {.precision = "ns"}, "m.lp"), lines);
+      }
     }
   }
 }

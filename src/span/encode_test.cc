@@ -32,17 +32,23 @@ double bytes_per_row(const Rows& rows, uint64_t ticks = 1) {
 TEST(Encode, EachKindOfValueCostsLittleMoreThanItsNoise) {
   std::mt19937_64 random(1);
   const auto floats = [](auto value_at) {
-    return bytes_per_row(one_series(ValueType::float64, [&](size_t i) { return bits_of(value_at(i)); }));
+    return bytes_per_row(
+        one_series(ValueType::float64, [&](size_t i) { return bits_of(value_at(i)); }));
   };
   const auto one_of_256 = [&] { return static_cast<double>(random() % 256); };
   EXPECT_LT(floats([](size_t) { return 0.1; }), 0.04);
   EXPECT_LT(floats([&](size_t) { return (23'000 + one_of_256()) / 100; }), 1.15);
-  EXPECT_LT(floats([&](size_t) { return static_cast<float>((23'000 + one_of_256()) / 100); }), 1.15);
+  EXPECT_LT(floats([&](size_t) { return static_cast<float>((23'000 + one_of_256()) / 100); }),
+            1.15);
   EXPECT_LT(floats([&](size_t) { return (23'000 + one_of_256()) * 0.01; }), 1.3);
   EXPECT_LT(floats([&](size_t) { return 256 + one_of_256() * 0x1p-15; }), 1.15);
-  EXPECT_LT(floats([&](size_t i) { return i % 500 == 0 ? NAN : (9000 + one_of_256()) / 10; }), 1.25);
+  EXPECT_LT(floats([&](size_t i) { return i % 500 == 0 ? NAN : (9000 + one_of_256()) / 10; }),
+            1.25);
   EXPECT_LT(floats([&](size_t) { return std::bit_cast<double>(random()); }), 8.15);
-  EXPECT_LT(bytes_per_row(one_series(ValueType::unsigned_integer, [&](size_t i) { return (1ULL << 63) + i * 9000 + random() % 256; })), 1.15);
+  EXPECT_LT(
+      bytes_per_row(one_series(ValueType::unsigned_integer,
+                               [&](size_t i) { return (1ULL << 63) + i * 9000 + random() % 256; })),
+      1.15);
 }
 
 TEST(Encode, RepeatedStringsCostAlmostNothing) {
@@ -59,8 +65,10 @@ TEST(Encode, PositionsThatFollowTimeCostAlmostNothing) {
 
 TEST(Encode, EveryDoubleKeepsItsBitsInAnyCompany) {
   std::mt19937_64 random(2);
-  const std::array<uint64_t, 8> odd = {bits_of(-0.0), 1, 0x7ff0000000000001, 0xfff8000020000000,
-                                       0x7ff4000000000000, bits_of(INFINITY), bits_of(1e-40F), bits_of(0x1p53)};
+  const std::array<uint64_t, 8> odd = {bits_of(-0.0),      1,
+                                       0x7ff0000000000001, 0xfff8000020000000,
+                                       0x7ff4000000000000, bits_of(INFINITY),
+                                       bits_of(1e-40F),    bits_of(0x1p53)};
   for (const double usual : {0.0, 0.1, double{0.1F}, 1e22, 1e-22}) {
     for (const size_t run : {1, 2, 9, 300}) {
       Rows rows;
@@ -77,7 +85,8 @@ TEST(Encode, EveryDoubleKeepsItsBitsInAnyCompany) {
 TEST(Encode, TheLongestStringsSpreadOverBlocks) {
   Rows rows;
   for (int i = 0; i < 6; ++i) {
-    append_text_row(rows, 0, i, std::string(kTextBytesMax, static_cast<char>('a' + i)), Position{3});
+    append_text_row(rows, 0, i, std::string(kTextBytesMax, static_cast<char>('a' + i)),
+                    Position{3});
   }
   EXPECT_LT(bytes_per_row(rows), 1000);
 }
@@ -131,7 +140,8 @@ TEST(Encode, RefusesContentsThatContradictTheRows) {
     append_row(rows, 1, 0, ValueType::boolean, 1, Position{3});
     ASSERT_TRUE(encode_span(span, rows).ok());
     fault(span, rows);
-    EXPECT_TRUE(absl::IsInvalidArgument(encode_span(span, rows).status())) << &fault - faults.data();
+    EXPECT_TRUE(absl::IsInvalidArgument(encode_span(span, rows).status()))
+        << &fault - faults.data();
   }
 }
 

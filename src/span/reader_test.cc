@@ -13,7 +13,9 @@ class CountingFile : public File {
     read_bytes += bytes_->copy(out, size, offset);
     return ok();
   }
-  Status write(uint64_t /*offset*/, std::string_view /*bytes*/) override { return refused("read-only"); }
+  Status write(uint64_t /*offset*/, std::string_view /*bytes*/) override {
+    return refused("read-only");
+  }
   Status truncate(uint64_t /*size*/) override { return refused("read-only"); }
   Status sync() override { return ok(); }
   Result<uint64_t> size() const override { return bytes_->size(); }
@@ -38,7 +40,8 @@ TEST(SpanReader, OneSeriesOverARangeTouchesOnePageAndOneBlock) {
       append_row(rows, series, time_ns, ValueType::integer, random() % 1000, Position{3});
     }
   }
-  const auto file = std::make_shared<CountingFile>(must(must(encode_span(contents(0, 1, 150), rows))->bytes()));
+  const auto file =
+      std::make_shared<CountingFile>(must(must(encode_span(contents(0, 1, 150), rows))->bytes()));
   SpanReader reader(must(Span::open(file)));
   const SeriesId wanted = 100;
   reader.seek({.series = {&wanted, 1}, .from_ns = 3000, .to_ns = 3001});
@@ -62,7 +65,10 @@ TEST(SpanReader, AFilterNeverMissesARow) {
     const auto count_in = [&](const Rows& rows) {
       size_t count = 0;
       for (size_t i = 0; i < rows.size(); ++i) {
-        count += rows.time_ns[i] == filter.from_ns && std::ranges::binary_search(series, rows.series[i]) ? 1 : 0;
+        count +=
+            rows.time_ns[i] == filter.from_ns && std::ranges::binary_search(series, rows.series[i])
+                ? 1
+                : 0;
       }
       return count;
     };
@@ -103,7 +109,8 @@ TEST(SpanReader, SummariesDescribeLongSeriesAndAdmitRewrites) {
   const std::vector<BlockInfo> blocks = blocks_of(reader);
   ASSERT_EQ(blocks.size(), 4);
   const auto minus_1000 = static_cast<uint64_t>(-1000);
-  EXPECT_EQ(blocks[0].summary, (BlockSummary{true, ValueType::integer, minus_1000, 1047, minus_1000, 1047, 48'128}));
+  EXPECT_EQ(blocks[0].summary,
+            (BlockSummary{true, ValueType::integer, minus_1000, 1047, minus_1000, 1047, 48'128}));
   EXPECT_TRUE(blocks[0].continues_time);
   EXPECT_FALSE(blocks[1].continues_time);
   EXPECT_FALSE(blocks[2].has_summary);

@@ -17,7 +17,8 @@ Status open_and_verify(std::string bytes) {
 SpanPtr small_span(SpanKind kind) {
   SpanContents span = contents(0, 3, 26);
   span.header.kind = kind;
-  span.notes = {{{Position{1}, 7}}, {{Position{6}, {1, 2}, -5, 5}}, {{Position{6}, 9, "ann", "delete", "x"}}};
+  span.notes = {
+      {{Position{1}, 7}}, {{Position{6}, {1, 2}, -5, 5}}, {{Position{6}, 9, "ann", "delete", "x"}}};
   History history(1, 26);
   Rows rows;
   for (uint64_t tick = 1; tick <= 3; ++tick) append_rows(rows, history.tick(tick, 60), 0, 60);
@@ -45,7 +46,8 @@ std::string with_checksums_mended(const SpanPtr& original, std::string bytes) {
   Extent block = codec::extent_of(must(codec::read_page(*original, layout.pages[0])).at(0));
   const std::string old_checksum = wire::encode(block.checksum);
   mend(block);
-  if (const std::string mended = wire::encode(block.checksum); mended.size() == old_checksum.size()) {
+  if (const std::string mended = wire::encode(block.checksum);
+      mended.size() == old_checksum.size()) {
     bytes.replace(page.offset + page.size - mended.size(), mended.size(), mended);
   }
   for (Extent* extent : {&page, &layout.ticks, &layout.boundaries, &layout.notes, &layout.names}) {
@@ -67,8 +69,12 @@ TEST(Span, ForgedBytesWithGoodChecksumsGiveAnErrorOrTheTrueRows) {
       const Status verified = verify(*spans[0]);
       const Result<SpanPtr> merged = merge_spans(spans, sealing());
       past_the_checksums += verify_bytes(*spans[0]).ok() && !verified.ok() ? 1 : 0;
-      if (verified.ok()) { ASSERT_TRUE(same_rows(must(read_all_rows(spans[0])), truth)); }
-      if (merged.ok()) { ASSERT_TRUE(same_rows(must(read_all_rows(*merged)), truth)); }
+      if (verified.ok()) {
+        ASSERT_TRUE(same_rows(must(read_all_rows(spans[0])), truth));
+      }
+      if (merged.ok()) {
+        ASSERT_TRUE(same_rows(must(read_all_rows(*merged)), truth));
+      }
     }
   }
   EXPECT_GT(past_the_checksums, 3000);
@@ -86,7 +92,8 @@ TEST(Span, ALaterVersionIsTooNewRatherThanDamaged) {
 }
 
 SpanPtr golden(const std::string& name) {
-  const SpanPtr span = must(Span::open(must(posix_file_system().open(WEIR_GOLDEN + name, OpenMode::read))));
+  const SpanPtr span =
+      must(Span::open(must(posix_file_system().open(WEIR_GOLDEN + name, OpenMode::read))));
   EXPECT_EQ(verify(*span), ok());
   return span;
 }

@@ -1,0 +1,112 @@
+"""Alarms reach people: Prometheus with the shipped rules, the webhook, the log and the runbook."""
+
+import contextlib
+import http.server
+import json
+import queue
+import re
+import subprocess
+import threading
+import urllib.parse
+
+from harness import ROOT, Connection, free_hosts, wait_until
+
+
+def promtool(*arguments, text=None):
+    done = subprocess.run(["promtool", *arguments], input=text, capture_output=True, text=True)
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@contextlib.contextmanager
+def webhook():
+    notices = queue.Queue()
+
+    class Handler(http.server.BaseHTTPRequestHandler):
+        def do_POST(self):
+            notices.put(json.loads(self.rfile.read(int(self.headers["Content-Length"]))))
+            self.send_response(204)
+            self.end_headers()
+
+    with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        yield f"http://127.0.0.1:{server.server_port}/hook", notices
+        server.shutdown()
+
+
+@contextlib.contextmanager
+def prometheus(cluster, folder):
+    """Gives a function from a query to its results' labels."""
+    targets = [urllib.parse.urlsplit(node.http).netloc for node in cluster.office]
+    job = {
+        "job_name": "weir",
+        "authorization": {"credentials": cluster.token},
+        "static_configs": [{"targets": targets}],
+    }
+    config = {
+        "global": {"scrape_interval": "2s", "evaluation_interval": "1s"},
+        "rule_files": [str(ROOT / "monitoring/alerts.yml")],
+        "scrape_configs": [job],
+    }
+    (folder / "prometheus.yml").write_text(json.dumps(config))
+    address = free_hosts(1)
+    flags = [f"--config.file={folder}/prometheus.yml", f"--storage.tsdb.path={folder}/tsdb"]
+    with subprocess.Popen(["prometheus", *flags, f"--web.listen-address={address}"]) as process:
+
+        def query(text):
+            path = "/api/v1/query?" + urllib.parse.urlencode({"query": text})
+            answer = Connection(f"http://{address}", None).request("GET", path).ok().json()
+            return [result["metric"] for result in answer["data"]["result"]]
+
+        try:
+            yield query
+        finally:
+            process.kill()
+
+
+def test_shipped_rules_do_what_they_say():
+    promtool("check", "config", "--syntax-only", ROOT / "monitoring/prometheus.yml")
+    promtool("test", "rules", ROOT / "tests/alerts_test.yml")
+
+
+def test_every_alarm_has_a_runbook_entry():
+    sources = [path for path in (ROOT / "src").rglob("*.cc") if "_test" not in path.name]
+    made = r'(?:Alarm\{|alarms\.push_back\(\s*\{+|_alarm\(|return \{+)\s*"([a-z_]+)",\s*(?:fmt|"|message|hearing)'
+    codes = {code for path in sources for code in re.findall(made, path.read_text())}
+    codes |= set(
+        re.findall(
+            r"alert: (Weir(?!Alarm|NodeAlarm)\w+)", (ROOT / "monitoring/alerts.yml").read_text()
+        )
+    )
+    headings = re.findall(r"^### (.*)", (ROOT / "docs/runbook.md").read_text(), re.MULTILINE)
+    assert {"silent", "log_no_leader", "WeirBehind"} <= codes
+    assert codes <= set(re.findall(r"\w+", " ".join(headings)))
+
+
+def test_dead_link_alerts_and_repaired_loss_does_not(start_cluster, tmp_path):
+    with webhook() as (url, notices):
+        cluster = start_cluster(rate=500, settings={"alarms.webhook": url, "budget.loss": 0.1})
+        plant = cluster.substations[0]
+        for node in (cluster.office[0], plant.leader(), plant.relay):
+            promtool("check", "metrics", text=node.get("/metrics").text)
+
+        with prometheus(cluster, tmp_path) as query:
+            plant.faults(drop=0.05)
+            wait_until(lambda: query("min(weir_chain_files_lost_total) > 3"), "lost files")
+            for panel in json.loads((ROOT / "monitoring/grafana.json").read_text())["panels"][2:]:
+                wait_until(lambda: query(panel["targets"][0]["expr"]), panel["title"])
+            assert query('ALERTS{alertstate="firing"}') == []
+            assert notices.empty(), notices.get()
+
+            plant.faults(mode="blackhole")
+            [alert] = wait_until(lambda: query('ALERTS{alertstate="firing"}'), "an alert")
+            assert (alert["alertname"], alert["subject"], alert["code"]) == (
+                "WeirAlarm",
+                "s01",
+                "silent",
+            )
+
+        notice = notices.get(timeout=60)
+        assert (notice["state"], notice["subject"], notice["code"]) == ("firing", "s01", "silent")
+        plant.faults(mode="pass")
+        wait_until(lambda: notices.get(timeout=60)["state"] == "resolved", "the alarm's end")
+        assert any("alarm silent on s01" in node.log.read_text() for node in cluster.office)

@@ -1,0 +1,124 @@
+"""Tokens, roles, ports and limits, on running nodes."""
+
+import concurrent.futures
+import contextlib
+import gzip
+import json
+import resource
+import socket
+import ssl
+import subprocess
+import urllib.parse
+
+import psycopg
+import pytest
+
+from harness import Cluster, free_hosts, site_nodes, wait_until, weir
+
+
+def admin(node, *arguments, check=True):
+    return weir(*arguments, "--url", node.http, "--token", node.token, check=check)
+
+
+def test_no_port_serves_a_stranger(shared_cluster):
+    plant = shared_cluster.substations[0]
+    for node in shared_cluster.nodes():
+        for path in ("/status", "/metrics", "/stats", "/admin/tokens"):
+            assert node.get(path, token="").status == 401
+    for node, path in [
+        (plant.nodes[0], "/write"),
+        (shared_cluster.office[0], "/sql"),
+        (plant.relay, "/faults"),
+    ]:
+        assert node.post(path, "x", token="guess").status == 401
+
+
+def test_token_works_on_every_node_until_revoked_and_both_acts_are_audited(cluster):
+    plant, office = cluster.substations[0], cluster.office
+    writer = admin(plant.nodes[0], "token", "add", "collector", "--role", "write").stdout.strip()
+    reader = admin(office[0], "token", "add", "billing", "--role", "read").stdout.strip()
+    for node in plant.nodes:
+        wait_until(lambda: node.post("/write", "a b=1 1", token=writer).status == 204, "a write")
+        assert node.post("/sql", "SELECT 1", token=writer).status == 403
+    for node in office:
+        wait_until(lambda: node.post("/sql", "SELECT 1", token=reader).status == 200, "a read")
+        assert node.request("PUT", "/files/x", "x", token=reader).status == 403
+        assert node.get("/admin/tokens", token=reader).status == 403
+    assert "billing" in admin(office[5], "token", "list").stdout
+
+    with contextlib.closing(
+        psycopg.connect(office[1].pg, user="billing", password=reader)
+    ) as session:
+        admin(plant.nodes[1], "token", "revoke", "collector")
+        admin(office[2], "token", "revoke", "billing")
+        for node, token in [*((n, writer) for n in plant.nodes), *((n, reader) for n in office)]:
+            wait_until(lambda: node.get("/status", token=token).status == 401, "the revocation")
+        with pytest.raises(psycopg.Error, match="revoked"):
+            session.execute("SELECT 1")
+
+    for node, token in ((plant.nodes[2], writer), (office[3], reader)):
+        node.restart()
+        assert node.get("/status", token=token).status == 401
+    cluster.wait_for_rows("SELECT count(*) FROM audit WHERE action LIKE '%token%'", [[4]])
+    logs = "".join(node.log.read_text() for node in cluster.nodes())
+    assert not any(secret in logs for secret in (writer, reader, cluster.token))
+
+
+def test_under_tls_peers_need_a_certificate_and_clients_cannot_go_plain(tmp_path):
+    site, cluster = tmp_path / "office", Cluster(tmp_path)
+    weir("init", "office", "--dir", site, "--hosts", free_hosts(3), "--data", tmp_path / "data")
+    cluster.office = site_nodes(site, "office")
+    with contextlib.ExitStack() as stack:
+        stack.callback(cluster.stop)
+        for node in cluster.office:
+            node.start()
+        node = cluster.office[0]
+        port = urllib.parse.urlsplit(node.http).port
+
+        tls = ssl.create_default_context(cafile=node.authority)
+        with tls.wrap_socket(
+            socket.create_connection(("127.0.0.1", port + 1)), server_hostname="127.0.0.1"
+        ) as peer:
+            with pytest.raises(ssl.SSLError, match="CERTIFICATE_REQUIRED"):
+                peer.recv(1)
+
+        login = {"host": "127.0.0.1", "port": port + 2, "user": "read"}
+        login["password"] = (site / "read.token").read_text().strip()
+        strict = {
+            "sslmode": "verify-full",
+            "sslrootcert": node.authority,
+            "channel_binding": "require",
+        }
+        with psycopg.connect(**login, **strict) as session:
+            assert session.execute("SELECT 1").fetchone() == (1,)
+        with pytest.raises(psycopg.OperationalError, match="needs TLS"):
+            psycopg.connect(**login, sslmode="disable")
+        with pytest.raises(psycopg.OperationalError, match="lacks the read role"):
+            psycopg.connect(
+                **login | {"user": "write", "password": (site / "write.token").read_text().strip()}
+            )
+        assert all(json.loads(line)["level"] for line in node.log.read_text().splitlines())
+
+
+def test_node_refuses_to_serve_plain_text_off_loopback(shared_cluster):
+    command = [*shared_cluster.office[0].command, "--set", "node.listen=0.0.0.0:1"]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=30)
+    assert done.returncode == 1 and "in the clear" in done.stderr
+
+
+def test_flood_of_large_requests_is_refused_within_a_memory_cap(cluster):
+    plant = cluster.substations[0]
+    node = plant.leader()
+    resource.prlimit(node.pid, resource.RLIMIT_DATA, (2 << 30, 2 << 30))
+    bomb = gzip.compress(b"a b=1\n" * 50_000_000, 1)
+    large = gzip.compress(b"".join(b"flood v=%d %d\n" % (i, i) for i in range(700_000)), 1)
+
+    def send(body):
+        return node.post("/write", body, headers={"Content-Encoding": "gzip"}, timeout=120).status
+
+    with concurrent.futures.ThreadPoolExecutor(48) as pool:
+        statuses = list(pool.map(send, [bomb, large] * 24))
+    assert set(statuses[::2]) <= {413, 503} and set(statuses[1::2]) <= {204, 503}
+    assert send(bomb) == 413
+    wait_until(lambda: send(large) == 204, "a large write")
+    cluster.wait_for_rows("SELECT count(*) FROM samples", [[700_000]], timeout=120)
