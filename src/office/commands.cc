@@ -167,6 +167,12 @@ class Planner {
     if (source.pending_break || open.size() < source.placement.majority()) {
       return unavailable("too few replicas of {} are open and up to date", argument("source"));
     }
+    // Otherwise it is not settled which history the ruling is about.
+    if (std::ranges::any_of(open, [&](const ReplicaReport* report) {
+          return !report->dissenters.empty() || report->position != open.front()->position;
+        }) && open.front()->chain.state > ChainState::silent) {
+      return unavailable("the replicas of {} do not agree yet", argument("source"));
+    }
     return open;
   }
 
@@ -174,8 +180,11 @@ class Planner {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
     const std::string name = argument("source");
+    // One that has just restarted may not have heard both histories.
     const std::optional<Successor>& successor =
-        (*std::ranges::max_element(open, {}, &ReplicaReport::position))->chain.successor;
+        (*std::ranges::max_element(open, {}, [](const ReplicaReport* report) {
+          return report->chain.successor ? report->chain.successor->retired_epochs.size() + 1 : 0;
+        }))->chain.successor;
     if (!successor) {
       return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
     }
@@ -197,7 +206,8 @@ class Planner {
                                          .new_after = successor->after,
                                          .wall_ns = wall_ns_,
                                          .actor = command_.actor,
-                                         .reason = argument("reason")}};
+                                         .reason = argument("reason")}, {}, successor->rival_epoch.has_value()};
+    if (successor->rival_epoch) source->retired_epochs.erase(*successor->rival_epoch);
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}: {}", name,
                        successor->lineage, successor->after, argument("reason"));

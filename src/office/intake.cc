@@ -44,15 +44,18 @@ struct Destination {
 std::vector<Destination> destinations(const std::string& source, const SourceRecord& record,
                                       const Roster& roster) {
   std::vector<Destination> found;
+  bool forked = false;
   for (const NodeName& node : record.placement.holders()) {
     if (roster.silent_for(node) >= Roster::kDownAfter) continue;
     Destination& destination = found.emplace_back(Destination{node});
     if (const ReplicaReport* report = roster.replica_on(node, source);
         report != nullptr && report->holdings.breaks == record.breaks.size()) {
       destination.holdings = report->holdings;
-      destination.stopped = report->fork && report->fork->rulings >= record.rulings;
+      forked = forked || (report->fork && report->fork->rulings >= record.rulings);
     }
   }
+  // A replica that lags may not see the fork itself.
+  for (Destination& destination : found) destination.stopped = forked;
   return found;
 }
 

@@ -1,5 +1,7 @@
 #include "office/mender.h"
 
+#include <algorithm>
+
 #include "base/log.h"
 
 namespace weir::office {
@@ -9,31 +11,56 @@ constexpr Duration kRetryAfter = 1s;
 
 }  // namespace
 
-void Mender::tick(const std::map<NodeName, Holdings>& peers, Duration patience) {
+// A peer that is not open may have strayed onto another history, so the open ones come first.
+std::vector<NodeName> Mender::due_peers(const std::map<NodeName, Peer>& peers,
+                                        Duration patience) const {
   const Duration now = runtime_.now();
+  const auto usable = [&](const NodeName& peer) {
+    const auto failed = failed_at_.find(peer);
+    return failed == failed_at_.end() || now - failed->second >= kRetryAfter;
+  };
+  const bool open_one_helps = std::ranges::any_of(
+      needs_, [&](const auto& need) { return peers.at(need.first).open && usable(need.first); });
+  std::vector<NodeName> due;
+  for (const auto& [peer, need] : needs_) {
+    if (usable(peer) && now - need.since >= patience && (peers.at(peer).open || !open_one_helps)) {
+      due.push_back(peer);
+    }
+  }
+  return due;
+}
+
+void Mender::tick(const std::map<NodeName, Peer>& peers, Duration patience) {
+  const auto lacks_from = [&](const NodeName& peer) {
+    return peers.contains(peer) && store_.lacks(peers.at(peer).holdings);
+  };
+  std::erase_if(contradicting_, [&](const NodeName& peer) { return !lacks_from(peer); });
   std::erase_if(needs_, [&](const auto& need) {
     return !peers.contains(need.first) || !store_.lacks(need.second.holdings);
   });
-  for (const auto& [peer, holdings] : peers) {
-    if (store_.lacks(holdings)) needs_.try_emplace(peer, Need{holdings, now});
+  for (const auto& [name, peer] : peers) {
+    if (lacks_from(name)) needs_.try_emplace(name, Need{peer.holdings, runtime_.now()});
   }
   if (exchange_.pulling(store_.source())) return;
-
-  std::vector<NodeName> due;
-  for (const auto& [peer, need] : needs_) {
-    const auto failed = failed_at_.find(peer);
-    if (failed != failed_at_.end() && now - failed->second < kRetryAfter) continue;
-    if (now - need.since >= patience) due.push_back(peer);
-  }
+  const std::vector<NodeName> due = due_peers(peers, patience);
   if (due.empty()) return;
-  const NodeName peer = due[runtime_.random() % due.size()];
-  needs_.erase(peer);
-  exchange_.pull(store_.source(), peer, std::nullopt,
-                 lifetime_.guard([this, peer](const Status& pulled) {
-                   if (pulled.ok()) return;
-                   failed_at_[peer] = runtime_.now();
-                   log::debug("copying {} from {}: {}", store_.source(), peer, message_of(pulled));
-                 }));
+  const NodeName& peer = due[runtime_.random() % due.size()];
+  pull(peer, peers.at(peer).holdings);
+}
+
+void Mender::pull(const NodeName& peer, const Holdings& holdings) {
+  auto pulled = [this, peer, theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
+    contradicting_.erase(peer);
+    if (status.ok()) return static_cast<void>(needs_.erase(peer));
+    failed_at_[peer] = runtime_.now();
+    log::debug("copying {} from {}: {}", store_.source(), peer, message_of(status));
+    const Holdings own = store_.holdings();
+    if (!absl::IsFailedPrecondition(status) || theirs <= std::pair(own.era, own.applied)) return;
+    // What a peer has applied outweighs what is only held here.
+    if (own.held.empty()) contradicting_.insert(peer);
+    store_.drop_held();
+  };
+  exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
 }
 
 }  // namespace weir::office

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "store/exchange.h"
 
@@ -9,12 +10,20 @@ namespace weir::office {
 
 class Mender {
  public:
-  Mender(Runtime& runtime, SpanExchange& exchange, const Store& store)
+  struct Peer {
+    Holdings holdings;
+    bool open = false;
+  };
+
+  Mender(Runtime& runtime, SpanExchange& exchange, Store& store)
       : runtime_(runtime), exchange_(exchange), store_(store) {}
 
   // Replicas get the same files at nearly the same time, so one that is a little behind is not in
   // need. Pulls from a peer whose holdings of `patience` ago the store still lacks.
-  void tick(const std::map<NodeName, Holdings>& peers, Duration patience);
+  void tick(const std::map<NodeName, Peer>& peers, Duration patience);
+
+  // Those whose spans did not continue this store's applied history, at the last try.
+  const std::set<NodeName>& contradicting() const { return contradicting_; }
 
  private:
   struct Need {
@@ -22,11 +31,15 @@ class Mender {
     Duration since{};
   };
 
+  std::vector<NodeName> due_peers(const std::map<NodeName, Peer>& peers, Duration patience) const;
+  void pull(const NodeName& peer, const Holdings& holdings);
+
   Runtime& runtime_;
   SpanExchange& exchange_;
-  const Store& store_;
+  Store& store_;
   std::map<NodeName, Need> needs_;
   std::map<NodeName, Duration> failed_at_;
+  std::set<NodeName> contradicting_;
   Lifetime lifetime_;
 };
 

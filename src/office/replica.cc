@@ -17,9 +17,6 @@ constexpr Duration kCompareEvery = 1s;
 // Time for the peers to compare with each other as well.
 constexpr Duration kStartOverAfter = 3 * kCompareEvery;
 constexpr Duration kRememberEvery = 5s;
-// Two histories that were both heard within this are both being sent.
-constexpr Duration kContestedWithin = 2s;
-constexpr size_t kRivalEpochsMax = 256;
 
 std::string memory_path(const std::string& folder) { return folder + "/replica"; }
 
@@ -56,16 +53,15 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       store_(std::move(disk.store)),
       installer_(node.environment, *store_, folder_ + "/spool", options.spool_bytes_max,
                  [this](Range range) {
-                   declare_fork(fmt::format("a span of positions {} to {} does not continue it",
-                                            range.after + 1, range.last));
+                   forks_.declare(fmt::format("a span of positions {} to {} does not continue it", range.after + 1, range.last));
+ heed_forks();
                  }),
       mender_(node.environment.runtime, node.exchange, *store_),
       gate_(node.calls, *store_),
       majority_(node.environment.runtime, node.calls, *this),
       hearing_(options.transit, std::move(disk.memory.hearing)),
-      diagnosis_(options.silence, now()),
-      gated_since_(now()),
-      fork_(std::move(disk.memory.fork)) {
+      forks_(node.environment.runtime, *store_, record_, hearing_, std::move(disk.memory.fork)),
+ diagnosis_(options.silence, now()), gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
   adopt(std::move(record));
@@ -79,14 +75,24 @@ std::vector<NodeName> Replica::others(std::vector<NodeName> nodes) const {
   return nodes;
 }
 
+std::set<NodeName> Replica::dissenters() const {
+  std::set<NodeName> found;
+  for (const NodeName& peer : peers()) {
+    if (majority_.dissenters().contains(peer) || mender_.contradicting().contains(peer)) {
+      found.insert(peer);
+    }
+  }
+  return found;
+}
+
 bool Replica::is_outvoted() const {
-  if (majority_.dissenters().size() < 2) return false;
-  const std::vector<NodeName> witnesses = peers();
-  return witnesses.size() == 2 && std::ranges::all_of(witnesses, [&](const NodeName& peer) {
-           return majority_.dissenters().contains(peer) &&
-                  node_.roster.is_open(peer, store_->source()) &&
-                  node_.roster.replica_on(peer, store_->source())->dissenters == 1;
-         });
+  const std::set<NodeName> against = dissenters();
+  const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
+    return node_.roster.is_open(peer, store_->source()) &&
+           std::ranges::none_of(node_.roster.replica_on(peer, store_->source())->dissenters,
+                                [&](const NodeName& other) { return against.contains(other); });
+  });
+  return votes >= record_.placement.majority();
 }
 
 bool Replica::must_start_over() const {
@@ -95,8 +101,8 @@ bool Replica::must_start_over() const {
 
 ReplicaState Replica::state() const {
   const Placement& placement = record_.placement;
-  if (!placement.is_replica(self())) return ReplicaState::joining;
   if (is_outvoted()) return ReplicaState::diverged;
+  if (!placement.is_replica(self())) return ReplicaState::joining;
   if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
     return ReplicaState::leaving;
   }
@@ -116,24 +122,23 @@ void Replica::adopt(SourceRecord record) {
     hearing_ = Hearing(options_.transit, {.clock_offset = hearing_.memory().clock_offset});
   }
   record_ = std::move(record);
-  if (fork_ && fork_->rulings < record_.rulings) {
-    fork_.reset();
-    rival_.reset();
-  }
+  forks_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, others(record_.placement.holders()));
-  update_pause();
+  heed_forks();
   start_next_lineage();
 }
 
 void Replica::update_pause() {
-  installer_.pause(fork_ || is_frozen() || state() == ReplicaState::leaving);
+  installer_.pause(forked_ || is_frozen() || state() == ReplicaState::leaving);
 }
 
 void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
   if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
+  // Spans that are held beyond the old history's end belong to it, unless only a gap is skipped.
+  if (record_.breaks[made].other_history) store_->drop_held();
   store_->start_lineage(
       made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
         starting_lineage_ = false;
@@ -153,56 +158,52 @@ void Replica::store_changed() {
 void Replica::tick(bool may_open) {
   if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
   store_changed();
-  watch_for_forks();
-  update_pause();
+  compare_histories();
+  heed_forks();
   start_next_lineage();
   installer_.tick();
   mend();
   const bool filling = installer_.filling() || node_.exchange.pulling(store_->source());
-  chain_report_ = diagnosis_.examine({*store_, hearing_, fork_, filling, now()});
+  chain_report_ = diagnosis_.examine({*store_, hearing_, forks_.fork(), filling, now()});
   chain_report_.successor = successor();
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }
 
 void Replica::mend() {
   if (state() == ReplicaState::leaving) return;
-  std::map<NodeName, Holdings> holdings;
+  std::map<NodeName, Mender::Peer> holdings;
   for (const NodeName& peer : others(record_.placement.holders())) {
     const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
     if (report == nullptr || report->state == ReplicaState::diverged ||
         report->state == ReplicaState::failed || majority_.dissenters().contains(peer)) {
       continue;
     }
-    holdings[peer] = report->holdings;
+    holdings[peer] = {report->holdings, report->state == ReplicaState::open};
   }
   mender_.tick(holdings, installer_.filling() && is_open() ? kCatchUpPatience : kLivePatience);
 }
 
-void Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
-  if (manifest.standing == Standing::no_quorum) return hearing_.overheard(manifest, now());
-  if (manifest.lineage != 0 &&
-      store_->contradicts(manifest.lineage, manifest.epochs, manifest.head)) {
-    declare_fork(manifest.lineage != store_->lineage()
-                     ? "its plant has begun again from nothing"
-                     : fmt::format("it is at position {}, by another way", manifest.head.position));
-    if (manifest.standing == Standing::exported) return;
-    if (!rival_ || manifest.session != rival_->session || manifest.counter > rival_->counter) {
-      rival_ = manifest;
-      rival_heard_at_ = now();
-    }
-    return hearing_.overheard(manifest, now());
+// Whether the file is of this chain's history.
+bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
+  const bool leaderless = manifest.standing == Standing::no_quorum;
+  const ForkWatch::Claim claim = leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest);
+  if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
+    hearing_.overheard(manifest, now());
   }
+  if (claim != ForkWatch::Claim::own) return false;
   for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
   if (manifest.standing == Standing::leading) {
     hearing_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
                    store_->applied());
   }
+  return true;
 }
 
 void Replica::take(LiveDelivery delivery) {
-  if (is_frozen() || record_.retired_epochs.contains(delivery.parcel.epoch)) return;
-  hear(delivery.manifest, delivery.file_bytes);
-  installer_.take_live(std::move(delivery.parcel.packets));
+  if (is_frozen()) return;
+  const bool own = hear(delivery.manifest, delivery.file_bytes);
+  heed_forks();
+  if (own) installer_.take_live(std::move(delivery.parcel.packets));
 }
 
 void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
@@ -210,30 +211,19 @@ void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
   installer_.take_bulk(std::move(delivery.parcel.packets), std::move(done));
 }
 
-void Replica::declare_fork(std::string evidence) {
-  if (fork_) return;
-  fork_ = Fork{record_.rulings, node_.environment.runtime.wall_ns(), std::move(evidence)};
+void Replica::heed_forks() {
+  for (const NodeName& peer : others(record_.placement.holders())) {
+    if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
+      forks_.adopt(report->fork);
+    }
+  }
+  if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
   update_pause();
-  remember();
 }
 
-void Replica::watch_for_forks() {
-  for (const NodeName& peer : others(record_.placement.holders())) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
-    if (fork_ || report == nullptr || !report->fork || report->fork->rulings < record_.rulings) {
-      continue;
-    }
-    fork_ = report->fork;
-    remember();
-  }
-  if (fork_ && rival_ && fork_->rival_epochs.size() < kRivalEpochsMax) {
-    for (const uint64_t epoch : foreign_epochs(*store_, *rival_)) {
-      if (std::ranges::count(fork_->rival_epochs, epoch) == 0) fork_->rival_epochs.push_back(epoch);
-    }
-  }
-  // Replicas compare hashes even when nobody reads, so that one that went astray finds out.
-  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) &&
-      !is_frozen()) {
+// Even when nobody reads, so that a replica that went astray finds out.
+void Replica::compare_histories() {
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) && !is_frozen()) {
     compared_at_ = now();
     majority_.compare_with_peers();
   }
@@ -242,21 +232,13 @@ void Replica::watch_for_forks() {
 
 std::optional<Successor> Replica::successor() const {
   const std::optional<Manifest>& newest = hearing_.newest();
-  if (chain_report_.state == ChainState::halted && newest)
-    return successor_of_gap(*store_, *newest);
-  if (!fork_) return std::nullopt;
-  // A rival whose epochs are all beyond a gap passes for the chain's own, until a span shows it.
-  if (!rival_)
-    return newest ? std::optional(successor_of_fork(*store_, *newest, {})) : std::nullopt;
-  Successor successor = successor_of_fork(*store_, *rival_, newest);
-  const std::optional<Duration> own_heard_at = hearing_.heard_at();
-  successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
-  return successor;
+  if (chain_report_.state != ChainState::halted || !newest) return forks_.successor();
+  return successor_of_gap(*store_, *newest);
 }
 
 void Replica::remember() {
   remembered_at_ = now();
-  ReplicaMemory memory{fork_, hearing_.memory()};
+  ReplicaMemory memory{forks_.fork(), hearing_.memory()};
   std::string bytes = wire::encode(memory);
   if (bytes == remembered_) return;
   remembered_ = std::move(bytes);
@@ -272,7 +254,7 @@ void Replica::remember() {
 
 PinnedSource Replica::pin_own() const {
   SourceStatus status{
-      .state = std::string(name_of(fork_ ? ChainState::forked : chain_report_.state)),
+      .state = std::string(name_of(forked_ ? ChainState::forked : chain_report_.state)),
       .newest = std::max(chain_report_.newest, store_->position()),
       .complete_through_ns = hearing_.complete_through_ns()};
   if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) status.lag_s = to_seconds(*lag);
@@ -334,11 +316,10 @@ ReplicaReport Replica::report() const {
       .position = store_->position(),
       .holdings = store_->holdings(),
       .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
-      .dissenters = static_cast<uint64_t>(std::ranges::count_if(
-          peers(), [&](const NodeName& peer) { return majority_.dissenters().contains(peer); })),
-      .lineage = store_->lineage(),
+      .dissenters = dissenters(),
+.lineage = store_->lineage(),
       .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
-      .fork = fork_,
+      .fork = forks_.fork(),
       .alarms = alarms(),
       .chain = chain_report_};
 }

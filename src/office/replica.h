@@ -4,6 +4,7 @@
 
 #include "office/diagnosis.h"
 #include "office/directory.h"
+#include "office/fork_watch.h"
 #include "office/gate.h"
 #include "office/installer.h"
 #include "office/majority.h"
@@ -76,6 +77,7 @@ class Replica final : Majority::Reader {
   const NodeName& self() const { return node_.environment.transport.self(); }
   Duration now() const { return node_.environment.runtime.now(); }
   std::vector<NodeName> others(std::vector<NodeName> nodes) const;
+  std::set<NodeName> dissenters() const;
   bool is_outvoted() const;
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
@@ -84,9 +86,9 @@ class Replica final : Majority::Reader {
   void update_pause();
   void start_next_lineage();
   void mend();
-  void hear(const Manifest& manifest, uint64_t file_bytes);
-  void declare_fork(std::string evidence);
-  void watch_for_forks();
+  bool hear(const Manifest& manifest, uint64_t file_bytes);
+  void heed_forks();
+  void compare_histories();
   std::optional<Successor> successor() const;
   void remember();
   std::vector<Alarm> alarms() const;
@@ -101,15 +103,14 @@ class Replica final : Majority::Reader {
   Gate gate_;
   Majority majority_;
   Hearing hearing_;
+  ForkWatch forks_;
   Diagnosis diagnosis_;
   ChainReport chain_report_;
 
   Position position_;
   Duration gated_since_;
   bool starting_lineage_ = false;
-  std::optional<Fork> fork_;
-  std::optional<Manifest> rival_;  // the newest manifest of another history
-  Duration rival_heard_at_{};
+  bool forked_ = false;
   Duration compared_at_{};
   std::optional<Duration> outvoted_since_;
   Duration remembered_at_{};

@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,7 @@ struct Fork {
 struct Successor {
   uint64_t lineage = 0;
   Position after;                        // a plant position
+  std::optional<uint64_t> rival_epoch;   // its newest, if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
   bool plant_has_gap = false;            // so that a resend would make the break needless
   bool contested = false;                // the old history is still being sent as well
@@ -102,7 +104,7 @@ struct ReplicaReport {
   Position position;  // shown
   Holdings holdings;
   bool at_rest = false;     // no span is on its way into the store
-  uint64_t dissenters = 0;  // how many peers hold another history
+  std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
   std::optional<Fork> fork;

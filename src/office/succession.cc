@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "office/requests.h"
+
 namespace weir::office {
 namespace {
 
@@ -46,6 +48,7 @@ Successor successor_of_fork(const Store& store, const Manifest& rival,
   Successor successor{.lineage = rival.lineage,
                       .after = std::max(seal_at_or_before(store, shared_through(store, rival)),
                                         rival.kept_after.position)};
+  successor.rival_epoch = newest_epoch(rival);
   std::vector<Epoch> left_behind = store.epochs();
   if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
