@@ -30,7 +30,10 @@ def run_seed(build: Path, simulation: str, seed: int) -> str | None:
         command = [program, "--seed", str(seed)]
     environment = os.environ | {"WEIR_SEEDS": f"{seed}:1"}
     result = subprocess.run(command, env=environment, capture_output=True, text=True)
-    return " ".join((result.stderr + result.stdout).split())[:160] if result.returncode else None
+    if result.returncode == 0:
+        return None
+    lines = (result.stderr + result.stdout).splitlines()
+    return (lines[0] if simulation == "system" else f"seed {seed}: " + " ".join(lines[1:]))[:200]
 
 
 def failures(tree: Path, simulation: str, options: argparse.Namespace) -> dict[int, str]:

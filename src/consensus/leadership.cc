@@ -89,7 +89,7 @@ void Leadership::on(const NodeName& from, const Reject& reject) {
   if (std::exchange(follower.sent, retry) != retry) send_append(from, follower, {});
 }
 
-void Leadership::on(const NodeName& from, Forward forward) {
+void Leadership::on(const NodeName& from, const Forward& forward) {
   uint64_t& newest = newest_serial_[forward.id.proposer];
   const bool next_in_order =
       forward.id.serial == newest + 1 || (forward.oldest && forward.id.serial > newest);

@@ -36,7 +36,7 @@ class Leadership {
   void tick(bool disk_well);
   void on(const NodeName& from, const Ack& ack);
   void on(const NodeName& from, const Reject& reject);
-  void on(const NodeName& from, Forward forward);
+  void on(const NodeName& from, const Forward& forward);
   void add_learner(const NodeName& name);
   Status hand_over(const NodeName& successor);
   // Acts on all that came in since the last call.

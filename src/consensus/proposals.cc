@@ -6,7 +6,7 @@ namespace weir::raft {
 namespace {
 
 // Repeats come after 4, 8, 16... ticks without progress, as a large payload may just be slow.
-constexpr int kRepeatTicksMin = 4;
+constexpr unsigned kRepeatTicksMin = 4;
 
 }  // namespace
 
@@ -33,12 +33,8 @@ void Proposals::tick(Duration now, ProposalId taken) {
     taken_ = taken.serial;
     stalled_ticks_ = 0;
   }
-  if (waiting_.empty() || taken_ >= sent_) {
-    stalled_ticks_ = 0;
-  } else if (++stalled_ticks_ >= kRepeatTicksMin &&
-             std::has_single_bit(static_cast<unsigned>(stalled_ticks_))) {
-    resume_ = taken_;
-  }
+  stalled_ticks_ = waiting_.empty() || taken_ >= sent_ ? 0 : stalled_ticks_ + 1;
+  if (stalled_ticks_ >= kRepeatTicksMin && std::has_single_bit(stalled_ticks_)) resume_ = taken_;
 }
 
 void Proposals::applied(const EntryHead& head) {

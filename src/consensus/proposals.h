@@ -45,7 +45,7 @@ class Proposals {
   uint64_t sent_ = 0;    // the newest serial that this leader was ever sent
   uint64_t resume_ = 0;  // sending continues after this serial
   uint64_t taken_ = 0;
-  int stalled_ticks_ = 0;
+  unsigned stalled_ticks_ = 0;
 };
 
 }  // namespace weir::raft

@@ -21,6 +21,7 @@ class StorageTest : public ::testing::Test {
   std::vector<std::string> reopened_payloads() {
     const Storage::Opened opened = storage.open(false).value();
     std::vector<Entry> entries;
+    entries.reserve(opened.stored.heads.size());
     for (const EntryHead& head : opened.stored.heads) entries.push_back({head, nullptr});
     EXPECT_EQ(storage.fill(entries), ok());
     std::vector<std::string> payloads;

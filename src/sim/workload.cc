@@ -60,7 +60,8 @@ Effects random_write(Run& run, RequestId id) {
   Effects effects;
   if (run.chance(0.0006)) {
     run.mark("large request");
-    for (uint64_t time = 1 + run.below(16); time > 0; --time) effects[{"long", time}] = long_text(run);
+    for (uint64_t time = 1 + run.below(16); time > 0; --time)
+      effects[{"long", time}] = long_text(run);
   }
   for (uint64_t count = 1 + run.below(3); count > 0; --count) {
     const std::string key = run.chance(0.1) ? fmt::format("new,n={}", id) : hot_key(run);
