@@ -99,7 +99,8 @@ class Builder {
   Status start() {
     ReplicaOptions replica{.source = options_.source,
                            .folder = options_.folders.front(),
-                           .encode_lanes = options_.threads};
+                           .encode_lanes = options_.threads,
+                           .seal_lanes = options_.threads};
     replica.log.voters = {transport_.self()};
     replica.log.proposal_timeout = options_.length + kPatience;
     replica.log.proposed_bytes_max = 2 * kUnsavedBytesMax;

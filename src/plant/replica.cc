@@ -1,5 +1,6 @@
 #include "plant/replica.h"
 
+#include "base/hash.h"
 #include "base/log.h"
 
 namespace weir {
@@ -42,6 +43,7 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, checkpoint_path(options)));
   WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,
                                                     .folder = options.folder + "/store",
+                                                    .seal_lanes = options.seal_lanes,
                                                     .retention = options.retention,
                                                     .scrub_period = options.scrub_period}));
   return std::unique_ptr<Replica>(
@@ -111,7 +113,15 @@ bool Replica::seal_is_due() const {
   // The size is known only once the previous seal's last tick has been encoded.
   const bool full = store_->seal_count() + 1 == machine_->open_seal() &&
                     spans_.open_seal_bytes() >= options_.seal_bytes_max;
-  return full || log_.log_time() - *began >= options_.seal_interval;
+  return full || seal_period_at(log_.log_time()) > seal_period_at(*began);
+}
+
+// Each source has a phase of its own, or plants that start together would all seal, and make the
+// office seal, in the same second.
+int64_t Replica::seal_period_at(Duration log_time) const {
+  const Duration interval = std::max<Duration>(options_.seal_interval, 1ms);
+  const Duration phase(checksum(options_.source) % interval.count());
+  return (log_time + phase) / interval;
 }
 
 // Even with nothing open here, the entry must go through the log: this node may be behind.
@@ -180,7 +190,7 @@ void Replica::merge_registers(const Registers& theirs) {
 
 void Replica::regulate() {
   const bool pause = !failure().ok() || spans_.waiting_rows() > kWaitingRowsMax ||
-                     store_->stats().live_bytes > kLiveBytesMax;
+                     store_->live_bytes() > kLiveBytesMax;
   if (pause != std::exchange(paused_, pause)) log_.pause_applying(pause);
 }
 
@@ -192,7 +202,7 @@ void Replica::checkpoint_if_due() {
   const Position sealed = store_->sealed().position;
   if (checkpointing_ || sealed <= checkpointed_.position || registers_.through < sealed) return;
   checkpointing_ = true;
-  save_checkpoint([this](const Status& saved) {
+  save_checkpoint(mark_of(store_->sealed()), [this](const Status& saved) {
     if (saved.ok()) log_.trim(checkpointed_.position);
     environment_.runtime.after(saved.ok() ? 0s : 1s, lifetime_.guard([this] {
       checkpointing_ = false;
@@ -201,8 +211,7 @@ void Replica::checkpoint_if_due() {
   });
 }
 
-void Replica::save_checkpoint(Callback<Status> done) {
-  const LogMark sealed = mark_of(store_->sealed());
+void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
   environment_.runtime.offload(
       "checkpoint",
       [&fs = environment_.fs, path = checkpoint_path(options_),
@@ -217,7 +226,7 @@ void Replica::save_checkpoint(Callback<Status> done) {
 void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
                        Callback<Result<LogMark>> done) {
   spans_.abandon();
-  if (store_->sealed().position >= target.position) return finish_catch_up(std::move(done));
+  if (store_->sealed().position >= target.position) return finish_catch_up(target, std::move(done));
 
   std::vector<NodeName> able;
   for (const NodeName& peer : peers) {
@@ -228,20 +237,28 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   // In turn, since one of them may have a damaged file.
   const NodeName& peer = able[pulls_++ % able.size()];
   exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
-                 [this, done = std::move(done)](const Status& pulled) mutable {
-                   pulled.ok() ? finish_catch_up(std::move(done)) : done(pulled);
+                 [this, target, done = std::move(done)](const Status& pulled) mutable {
+                   pulled.ok() ? finish_catch_up(target, std::move(done)) : done(pulled);
                  });
 }
 
-void Replica::finish_catch_up(Callback<Result<LogMark>> done) {
-  const Boundary reached = store_->sealed();
-  if (store_->applied() != reached || registers_.through < reached.position) {
-    return done(unavailable("no peer has told of its registers at {}", reached.position));
+// If the registers are behind the spans, the log resumes early, and its entries fill them in.
+void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
+  const Boundary sealed = store_->sealed();
+  if (store_->applied() != sealed) return done(unavailable("a seal is still being written"));
+  if (registers_.through < target.position) {
+    if (!std::ranges::all_of(reports_.peers(), std::bind_front(&PeerReports::fresh, &reports_))) {
+      return done(unavailable("no peer has told of its registers at {}", target.position));
+    }
+    log::error("no node has its checkpoint: check for tokens that were revoked before position {}",
+               target.position);
+    registers_.through = target.position;
   }
   restart_machine();
   regulate();
-  save_checkpoint([reached, done = std::move(done)](const Status& saved) mutable {
-    saved.ok() ? done(mark_of(reached)) : done(saved);
+  const LogMark reached = registers_.through >= sealed.position ? mark_of(sealed) : target;
+  save_checkpoint(reached, [reached, done = std::move(done)](const Status& saved) mutable {
+    saved.ok() ? done(reached) : done(saved);
   });
 }
 

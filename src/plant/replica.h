@@ -21,6 +21,7 @@ struct ReplicaOptions {
   Duration seal_interval = 60s;
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
+  size_t seal_lanes = 1;
 };
 
 class Replica final : private ReplicatedLog::Application {
@@ -69,11 +70,12 @@ class Replica final : private ReplicatedLog::Application {
   void apply_to_registers(Position position, const PlantEntry& decoded);
   void merge_registers(const Registers& theirs);
   void restart_machine();
-  void finish_catch_up(Callback<Result<LogMark>> done);
+  void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);
   bool seal_is_due() const;
+  int64_t seal_period_at(Duration log_time) const;
   void regulate();
   void checkpoint_if_due();
-  void save_checkpoint(Callback<Status> done);
+  void save_checkpoint(LogMark sealed, Callback<Status> done);
   Status failure() const;
 
   Environment environment_;

@@ -1,0 +1,127 @@
+"""What an operator does at a substation, and what its nodes do by themselves."""
+
+import json
+
+import pytest
+
+from harness import free_hosts, wait_until, weir
+from harness.lone_plant import LonePlant
+
+SMALL_BUDGET = {"budget.outage": "10s", "budget.catch_up": "4s"}
+VALUES = "SELECT value FROM samples WHERE db = '' ORDER BY key, time_ns"
+AUDIT = "SELECT action FROM audit ORDER BY time"
+
+
+@pytest.fixture
+def plant(tmp_path):
+    with LonePlant(tmp_path, SMALL_BUDGET) as lone:
+        yield lone
+
+
+def command(node, *arguments, check=True):
+    return weir(*arguments, "--url", node.http, "--token", node.token, check=check)
+
+
+def rows(node, query):
+    return wait_until(lambda: node.sql(query), query)["rows"]
+
+
+def test_without_a_quorum_writes_get_503_and_health_fails(plant):
+    plant.start()
+    survivor = plant.leader()
+    for node in plant.followers():
+        node.kill()
+    response = survivor.post("/write", "m v=1 1\nbad")
+    assert response.status == 503
+    # Telegraf would drop the batch for either phrase.
+    assert "partial write" not in response.text and "unable to parse" not in response.text
+    wait_until(lambda: survivor.get("/health").status == 503)
+
+
+def test_a_dead_node_is_replaced_at_a_new_address(plant):
+    plant.start()
+    plant.write("m v=1 1")
+    leader = plant.leader()
+    dead, other = plant.followers()
+    new_port = free_hosts(1)
+    assert (
+        "running" in command(leader, "replace", dead.name, f"http://{new_port}", check=False).stderr
+    )
+
+    dead.wipe()
+    plant.write("m v=2 2")
+    replace = ("replace", dead.name, f"http://{new_port}")
+    wait_until(lambda: command(leader, *replace))
+    dead.command += ["--set", f"node.peer_listen={new_port}"]
+    dead.command += ["--set", f"peers.{dead.name}.url=http://{new_port}"]
+    dead.start()
+    wait_until(lambda: dead.status()["role"] == "follower")
+
+    # The new address outlives a restart, and the new node makes a quorum.
+    other.restart()
+    wait_until(lambda: other.status()["role"] == "follower")
+    leader.kill()
+    plant.write("m v=3 3")
+    assert rows(dead, VALUES) == [[1], [2], [3]]
+    assert rows(dead, AUDIT) == [["replace"]]
+
+
+def test_a_gated_node_says_whom_it_waits_for_and_can_be_overridden(plant):
+    plant.start()
+    plant.write("m v=1 1")
+    dead, *survivors = plant.nodes
+    for node in plant.nodes:
+        node.kill()
+    for node in survivors:
+        node.start()
+    for node in survivors:
+        wait_until(lambda: any(dead.name in alarm["message"] for alarm in node.status()["alarms"]))
+        assert command(node, "override", check=False).returncode == 1
+        assert node.status()["role"] == "gated"
+    for node in survivors:
+        command(node, "override", "--confirm")
+    plant.write("m v=2 2")
+    assert rows(survivors[0], VALUES) == [[1], [2]]
+    wait_until(lambda: rows(survivors[0], AUDIT) == [["override"]] * 2)
+
+
+def test_a_revoked_token_stays_revoked_on_an_emptied_node(plant):
+    plant.start()
+    node = plant.followers()[0]
+    kept, revoked = (
+        command(node, "token", "add", name, "--role", "write").stdout.strip() for name in "ab"
+    )
+    command(node, "token", "revoke", "b")
+    node.wipe()
+    node.start()
+    wait_until(lambda: node.post("/write", "m v=1", token=kept).status == 204)
+    assert node.post("/write", "m v=1", token=revoked).status == 401
+
+
+def test_nodes_start_on_a_built_history_and_an_emptied_one_copies_its_spans(plant):
+    settings = [f"--set={key}={value}" for key, value in SMALL_BUDGET.items()]
+    folders = [node.data for node in plant.nodes[:2]]
+    options = ["--source", "s01", "--length", "1m", "--rate", 50_000, *settings]
+    built = json.loads(weir("history", *folders, *options).stdout)
+    assert built["rows"] == pytest.approx(60 * 50_000, rel=0.02)
+    plant.start()
+    empty = plant.nodes[2]
+    wait_until(lambda: empty.status()["rows"] == built["rows"])
+    assert empty.status()["log_first"] > built["last"] / 2
+    query = "SELECT count(*), bit_xor(hash(key, field, time_ns, value, text_value)) FROM samples"
+    assert rows(empty, query) == rows(plant.nodes[0], query)
+
+
+def test_a_delete_is_a_dry_run_until_confirmed_and_then_crosses_in_order(cluster):
+    plant = cluster.substations[0]
+    node = plant.followers()[0]
+    plant.write("m,bay=7 v=1 1\nm,bay=7 v=2 2\nm,bay=7 v=3 3\nm,bay=8 v=4 2")
+    delete = ("delete", "m,bay=7", "--from", "1", "--until", "1970-01-01T00:00:00.000000003Z")
+    assert "Would delete 2 samples of 1 series" in command(node, *delete).stdout
+    assert node.post("/delete?key=m&feild=x&from=0&until=9&confirm=true").status == 400
+    assert rows(node, VALUES) == [[1], [2], [3], [4]]
+
+    assert "Deleted 2 samples" in command(node, *delete, "--confirm").stdout
+    plant.write("m,bay=7 v=5 2")
+    cluster.wait_for_rows(VALUES, [[5], [3], [4]])
+    assert cluster.rows(AUDIT + " DESC LIMIT 1") == [["delete"]]
