@@ -36,7 +36,9 @@ TEST_F(LineageTest, ARebuiltPlantIsReadTogetherWithTheOldOne) {
   const Rows newest = must(snapshot->newest(snapshot->everything()));
   for (size_t row = 0; row < newest.size(); ++row) {
     const Write write = write_at(*snapshot, newest, row);
-    EXPECT_EQ(write, std::prev(expected.upper_bound({write.key, INT64_MAX}))->second);
+    Write last = std::prev(expected.upper_bound({write.key, INT64_MAX}))->second;
+    last.position = {};
+    EXPECT_EQ(write, last);
   }
 
   EXPECT_TRUE(b.store->lacks(a.store->holdings()));

@@ -33,6 +33,11 @@ struct Seeker {
   bool found_now = false;  // in this search, and so later in write order than all that is left
   Sample sample;
 
+  void take(Sample later) {
+    found_now = true;
+    sample = std::move(later);
+  }
+
   bool beaten_by(int64_t time_ns) const {
     return !sample.found || time_ns > sample.time_ns || (!found_now && time_ns == sample.time_ns);
   }
@@ -46,7 +51,7 @@ class Search {
         deletions_(deletions_of(parts, &selection)),
         slice_{.from_ns = selection.from_ns,
                .to_ns = selection.to_ns,
-               .positions = true,
+
                .deletions = deletions_} {}
 
   Status run(std::span<Seeker* const> seekers) {
@@ -123,7 +128,15 @@ class Search {
     const Position last = parts_.eras[piece.era].shown(piece.stored.range().last);
     for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
       if (!may_improve(*block, reader.first_choice(block->first_series), last)) continue;
-      WEIR_TRY(reader.decode(*block, rows_));
+      const bool doubtful = counted_ == Counted::plausible &&
+                            block->max_time_ns > surely_plausible_until(piece.stored.header());
+      if (block->has_summary && !doubtful && block->max_time_ns <= slice_.to_ns &&
+          !reader.may_hide(*block)) {
+        open_[reader.first_choice(block->first_series)]->take(
+            {true, block->summary.type, block->max_time_ns, block->summary.last_bits});
+        continue;
+      }
+      WEIR_TRY(reader.decode(*block, doubtful, rows_));
       for (auto run = reader.find_run(rows_, 0, 0); run;
            run = reader.find_run(rows_, run->choice + 1, run->end)) {
         if (open_[run->choice]->known_through < last) WEIR_TRY(consider(piece, *run));
@@ -146,9 +159,7 @@ class Search {
     for (size_t row = run.end; row-- > run.begin && seeker.beaten_by(rows_.time_ns[row]);) {
       WEIR_ASSIGN(const bool counts, plausible(piece, row));
       if (!counts) continue;
-      seeker.found_now = true;
-      seeker.sample = {true, rows_.type[row], rows_.time_ns[row], rows_.bits[row],
-                       rows_.position[row]};
+      seeker.take({true, rows_.type[row], rows_.time_ns[row], rows_.bits[row]});
       if (rows_.type[row] == ValueType::string) seeker.sample.text = rows_.texts[rows_.bits[row]];
     }
     return ok();
@@ -206,11 +217,12 @@ Rows rows_of(const std::vector<Seeker>& seekers) {
     const Sample& sample = seeker.sample;
     if (!sample.found) continue;
     if (sample.type == ValueType::string) {
-      append_text_row(rows, seeker.series, sample.time_ns, sample.text, sample.position);
+      append_text_row(rows, seeker.series, sample.time_ns, sample.text, Position{});
     } else {
-      append_row(rows, seeker.series, sample.time_ns, sample.type, sample.bits, sample.position);
+      append_row(rows, seeker.series, sample.time_ns, sample.type, sample.bits, Position{});
     }
   }
+  rows.position.clear();
   return rows;
 }
 

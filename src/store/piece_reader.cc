@@ -43,26 +43,39 @@ bool PieceReader::may_hide(const BlockInfo& block) const {
                              [&](const Deletion& deletion) { return touches(deletion, block); });
 }
 
-Status PieceReader::decode(const BlockInfo& block, Rows& rows) {
-  const bool hides = may_hide(block);
-  const Status decoded = reader_.decode(block, {.positions = slice_.positions || hides}, rows);
+// A deletion later than the whole span needs no positions to tell which rows it hides.
+bool PieceReader::hides_by_position(const BlockInfo& block) const {
+  const Position last = stored_.range().last;
+  return last > era_.limit || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
+           return deletion.position < era_.shown(last) && touches(deletion, block);
+         });
+}
+
+Status PieceReader::decode(const BlockInfo& block, bool positions, Rows& rows) {
+  const bool with_ticks = positions || hides_by_position(block);
+  if (with_ticks && !tick_reader_) tick_reader_.emplace(stored_.span);
+  SpanReader& reader = with_ticks ? *tick_reader_ : reader_;
+  const Status decoded = reader.decode(block, {.positions = with_ticks}, rows);
   if (!decoded.ok()) return stored_.blame(decoded);
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);
   }
-  if (hides) hide(block, rows);
-  if (!slice_.positions) rows.position.clear();
+  if (may_hide(block)) hide(block, rows);
+  if (!positions) rows.position.clear();
   return ok();
 }
 
 void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
+  const auto after = [&](size_t row, Position position) {
+    return !rows.position.empty() && rows.position[row] > position;
+  };
   std::vector<bool> hidden(rows.size());
   for (const Deletion& deletion : slice_.deletions) {
     if (!touches(deletion, block)) continue;
     for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
       if (!std::ranges::binary_search(deletion.series, slice_.store_ids[run->choice])) continue;
       for (size_t row = run->begin; row < run->end; ++row) {
-        if (rows.position[row] <= deletion.position && rows.time_ns[row] >= deletion.from_ns &&
+        if (!after(row, deletion.position) && rows.time_ns[row] >= deletion.from_ns &&
             rows.time_ns[row] <= deletion.to_ns) {
           hidden[row] = true;
         }
@@ -70,7 +83,7 @@ void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
     }
   }
   const Position limit = era_.shown(era_.limit);
-  drop_rows(rows, [&](size_t row) { return hidden[row] || rows.position[row] > limit; });
+  drop_rows(rows, [&](size_t row) { return hidden[row] || after(row, limit); });
 }
 
 std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t row) const {

@@ -11,7 +11,6 @@ struct Slice {
   std::vector<SeriesId> store_ids;    // of the same series
   int64_t from_ns = 0;
   int64_t to_ns = 0;
-  bool positions = false;
   std::span<const Deletion> deletions;
 };
 
@@ -36,19 +35,24 @@ class PieceReader {
   // Whether a deletion or the snapshot's end may hide some of the block's rows.
   bool may_hide(const BlockInfo& block) const;
 
-  // The rows that are not hidden, with lineage ids and (if the slice asks) shown positions.
-  Status decode(const BlockInfo& block, Rows& rows);
+  // The rows that are not hidden, with lineage ids and (if asked) shown positions.
+  Status decode(const BlockInfo& block, bool positions, Rows& rows);
+  // Decoding positions loads a table of the span's ticks, which stays until `forget_ticks`.
+  bool holds_ticks() const { return tick_reader_.has_value(); }
+  void forget_ticks() { tick_reader_.reset(); }
   // The first run of a series from `choice` on, in the rows from `row` on.
   std::optional<Run> find_run(const Rows& rows, size_t choice, size_t row) const;
 
  private:
   bool touches(const Deletion& deletion, const BlockInfo& block) const;
+  bool hides_by_position(const BlockInfo& block) const;
   void hide(const BlockInfo& block, Rows& rows) const;
 
   const Stored& stored_;
   const EraView& era_;
   const Slice& slice_;
   SpanReader reader_;
+  std::optional<SpanReader> tick_reader_;
 };
 
 // Removes the rows for which `drop(index)` is true; their texts stay. `drop` may look at that row

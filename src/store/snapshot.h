@@ -101,8 +101,8 @@ class Snapshot {
   std::unique_ptr<CorrectionScan> corrections(const Selection& selection) const;
 
   // For each selected series that has any, its latest row in the time range: the value in force at
-  // `to_ns`. By series, with positions. If `to_ns` is left open, a row that leads its write by more
-  // than kClockLeadMax counts only in a series that has no other.
+  // `to_ns`. By series, without positions. If `to_ns` is left open, a row that leads its write by
+  // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
 
   // In order of position.

@@ -30,7 +30,6 @@ struct Sample {
   ValueType type = ValueType::float64;
   int64_t time_ns = 0;
   uint64_t bits = 0;
-  Position position;
   std::string text;
 };
 

@@ -24,7 +24,7 @@ Table selected(Table table, const Snapshot& snapshot, const Selection& selection
 
 std::map<std::string, Write> last_of_each(const Table& table) {
   std::map<std::string, Write> last;
-  for (const auto& [place, write] : table) last[write.key] = write;
+  for (const auto& [place, write] : table) (last[write.key] = write).position = {};
   return last;
 }
 
@@ -84,6 +84,8 @@ void check_reads(const Snapshot& whole, const Chain& chain, fake::Scheduler& dic
       found.merge(must(read_table(*snapshot, part)));
     }
     ASSERT_EQ(found, expected);
+    for (auto& [place, write] : found) write.position = {};
+    ASSERT_EQ(must(read_table(*snapshot, selection, false)), found);
     ASSERT_EQ(newest(*snapshot, selection), last_of_each(expected));
   }
 }
@@ -156,6 +158,11 @@ TEST_F(SnapshotTest, SummariesStandOnlyForUntouchedBlocks) {
   EXPECT_EQ(sum, 0);
   EXPECT_EQ(count + summarized, expected.size());
   EXPECT_GT(summarized, count);
+  for (const int64_t to_ns : {9'000, 30'005, 45'000, 70'000}) {
+    const Selection before{.series = {0}, .to_ns = to_ns};
+    EXPECT_EQ(newest(*snapshot, before),
+              last_of_each(selected(table_of(snapshot), *snapshot, before)));
+  }
 }
 
 TEST_F(SnapshotTest, ATimestampRewrittenAcrossManyBlocksGivesOneRow) {

@@ -188,16 +188,17 @@ inline Write write_at(const Snapshot& snapshot, const Rows& rows, size_t row) {
               rows.type[row],
               rows.bits[row],
               "",
-              rows.position[row]};
+              rows.position.empty() ? Position{} : rows.position[row]};
   if (write.type == ValueType::string) write.text = rows.texts[std::exchange(write.bits, 0)];
   return write;
 }
 
 // Also checks the order of the rows.
-inline Result<Table> read_table(const Snapshot& snapshot, const Selection& selection) {
+inline Result<Table> read_table(const Snapshot& snapshot, const Selection& selection,
+                                bool positions = true) {
   Table table;
   std::optional<std::pair<SeriesId, int64_t>> previous;
-  const auto scan = snapshot.scan(selection, {.positions = true});
+  const auto scan = snapshot.scan(selection, {.positions = positions});
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, scan->next(rows));
     if (!more) return table;

@@ -14,6 +14,8 @@ constexpr size_t kSummaryCost = 8;
 // Beyond this many files, a cursor lets go of its block between series and decodes it again later.
 // 768 blocks of 4,096 rows at 21 bytes are 66 MB.
 constexpr size_t kDecodedFilesMax = 768;
+// Likewise for tables of ticks. A tick has at least two positions and takes 32 bytes: 128 MB.
+constexpr uint64_t kPositionsHeldMax = 8'000'000;
 
 size_t row_cost(const Rows& rows) {
   size_t longest = 0;
@@ -27,6 +29,7 @@ struct Versions::Cursor {
   std::optional<PieceReader> reader;  // empty at the end
   const Slice* slice = nullptr;
   bool in_file = false;
+  uint64_t positions = 0;
   BlockInfo block;
   bool continues = false;  // the block begins by rewriting the last row of the one before
   bool decoded = false;
@@ -83,7 +86,7 @@ void Versions::choose_group() {
   const std::vector<EraView>& eras = parts_->eras;
   slices_.assign(eras.size(), {.from_ns = selection_.from_ns,
                                .to_ns = selection_.to_ns,
-                               .positions = options_.positions,
+
                                .deletions = deletions_});
   for (; next_series_ < selection_.series.size(); ++next_series_) {
     const SeriesId series = selection_.series[next_series_];
@@ -110,6 +113,7 @@ Status Versions::begin_group() {
     Cursor& cursor = cursors_.emplace_back();
     cursor.reader.emplace(piece, parts_->eras[piece.era], slice);
     cursor.slice = &slice;
+    cursor.positions = piece.stored.range().last - piece.stored.range().after;
     cursor.in_file = piece.stored.file != nullptr;
     WEIR_TRY(next_block(cursor));
     if (cursor.reader) heap_.push_back(cursor.key(cursors_.size() - 1));
@@ -162,7 +166,15 @@ Status Versions::decode(Cursor& cursor) {
   }
   cursor.decoded = true;
   decoded_files_ += cursor.in_file;
-  WEIR_TRY(cursor.reader->decode(cursor.block, cursor.rows));
+  const bool held_ticks = cursor.reader->holds_ticks();
+  WEIR_TRY(cursor.reader->decode(cursor.block, options_.positions, cursor.rows));
+  if (!held_ticks && cursor.reader->holds_ticks()) {
+    if (positions_held_ + cursor.positions > kPositionsHeldMax && positions_held_ > 0) {
+      cursor.reader->forget_ticks();
+    } else {
+      positions_held_ += cursor.positions;
+    }
+  }
   cursor.row_cost = row_cost(cursor.rows);
   const std::optional<Run> run = cursor.reader->find_run(cursor.rows, cursor.run.choice, 0);
   if (!run) return next_block(cursor);
@@ -184,6 +196,7 @@ Status Versions::next_block(Cursor& cursor) {
   do {
     WEIR_ASSIGN(const BlockInfo* block, cursor.reader->next_block());
     if (!block) {
+      if (cursor.reader->holds_ticks()) positions_held_ -= cursor.positions;
       cursor.reader.reset();
       return ok();
     }

@@ -56,6 +56,7 @@ class Versions {
   std::vector<Key> heap_;
   std::vector<Rows> spare_rows_;
   size_t decoded_files_ = 0;
+  uint64_t positions_held_ = 0;  // of the spans whose ticks are loaded
 };
 
 }  // namespace weir::storage
