@@ -77,8 +77,6 @@ void configure(DBConfig& config, const WorkerSetup& setup) {
   config.options.use_temporary_directory = false;
   config.options.autoload_known_extensions = false;
   config.options.autoinstall_known_extensions = false;
-  add_plan_checks(config);
-  add_planning(config);
 }
 
 }  // namespace
@@ -192,6 +190,9 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     DBConfig config;
     configure(config, setup);
     state->database = make_uniq<DuckDB>(nullptr, &config);
+    // The constructor would drop optimizer extensions from `config`.
+    add_plan_checks(state->database->instance->config);
+    add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);
     run_script(connection, fmt::format("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = "

@@ -25,6 +25,14 @@ struct Call {
   ClientContext& context;
   TableFunctionBindInput& input;
 
+  // DuckDB would not read a quoted literal as a time here by itself.
+  Value time(size_t index) const {
+    return input.inputs[index].CastAs(context, LogicalType::TIMESTAMP_TZ);
+  }
+  interval_t interval(size_t index) const {
+    return input.inputs[index].CastAs(context, LogicalType::INTERVAL).GetValue<interval_t>();
+  }
+
   template <class T>
   std::optional<T> named(const char* name) const {
     const auto found = input.named_parameters.find(name);
@@ -65,9 +73,9 @@ Result<Value> add_steps(ClientContext& context, const Value& start, interval_t s
 
 // From the first two arguments. The last bucket may be short.
 Result<std::vector<int64_t>> edges_of(const Call& call, interval_t step) {
-  const Value& start = call.input.inputs[0];
+  const Value start = call.time(0);
   WEIR_ASSIGN(const int64_t start_ns, nanoseconds_of(start));
-  WEIR_ASSIGN(const int64_t stop_ns, nanoseconds_of(call.input.inputs[1]));
+  WEIR_ASSIGN(const int64_t stop_ns, nanoseconds_of(call.time(1)));
   if (stop_ns <= start_ns) return invalid("the period must end after it starts");
   std::vector<int64_t> edges_ns{start_ns};
   while (edges_ns.back() < stop_ns) {
@@ -80,16 +88,18 @@ Result<std::vector<int64_t>> edges_of(const Call& call, interval_t step) {
   return edges_ns;
 }
 
-// What mark() gives: SOURCE:POSITION:COMPLETE_THROUGH_NS for each source, with commas between.
+// What mark() gives: SOURCE:POSITION:SERIES:COMPLETE_THROUGH_NS for each source, with commas
+// between.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   std::map<std::string, Delivered> mark;
   for (const absl::string_view entry : absl::StrSplit(text, ',')) {
     const std::vector<std::string> parts = absl::StrSplit(entry, ':');
     Delivered& delivered = mark[parts[0]];
-    if (parts.size() < 2 || parts.size() > 3 ||
+    if (parts.size() < 3 || parts.size() > 4 ||
+        !absl::SimpleAtoi(parts[2], &delivered.series_count) ||
         !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
-        (parts.size() == 3 &&
-         !absl::SimpleAtoi(parts[2], &delivered.complete_through_ns.emplace()))) {
+        (parts.size() == 4 &&
+         !absl::SimpleAtoi(parts[3], &delivered.complete_through_ns.emplace()))) {
       return invalid("as_of takes a text that mark() gave");
     }
   }
@@ -120,7 +130,7 @@ Status read_latest(const Call&, ScanUse& use) {
 }
 
 Status values_at(const Call& call, ScanUse& use) {
-  WEIR_ASSIGN(const int64_t instant_ns, nanoseconds_of(call.input.inputs[0]));
+  WEIR_ASSIGN(const int64_t instant_ns, nanoseconds_of(call.time(0)));
   use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
     kind = NewestScan{.instant_ns = instant_ns,
                       .delivered = delivered.complete_through_ns >= instant_ns};
@@ -132,7 +142,7 @@ Status values_at(const Call& call, ScanUse& use) {
 
 Status trend(const Call& call, ScanUse& use) {
   TrendScan scan;
-  WEIR_ASSIGN(scan.edges_ns, edges_of(call, call.input.inputs[2].GetValue<interval_t>()));
+  WEIR_ASSIGN(scan.edges_ns, edges_of(call, call.interval(2)));
   WEIR_ASSIGN(scan.quality, quality_of(call));
   use.kind = std::move(scan);
   use.fit = [](const Delivered& delivered, ScanKind& kind, Selection&) {
@@ -270,7 +280,7 @@ void register_scan_tables(ExtensionLoader& loader) {
     function.function_info = std::move(table);
     loader.RegisterFunction(std::move(function));
   };
-  const LogicalType time = LogicalType::TIMESTAMP_TZ;
+  const LogicalType any = LogicalType::ANY;
   const LogicalType length = LogicalType::INTERVAL;
   const LogicalType count = LogicalType::UBIGINT;
   const named_parameter_type_map_t quality{{"quality", LogicalType::VARCHAR},
@@ -282,9 +292,9 @@ void register_scan_tables(ExtensionLoader& loader) {
   add("read_series", {}, {}, {}, nullptr, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
   add("read_latest", {}, {}, NewestScan{}, newest_columns, read_latest);
-  add("values_at", {time}, {}, NewestScan{}, newest_columns, values_at);
-  add("trend", {time, time, length}, quality, TrendScan{}, trend_columns, trend);
-  add("energy", {time, time}, meter, EnergyScan{}, energy_columns, energy);
+  add("values_at", {any}, {}, NewestScan{}, newest_columns, values_at);
+  add("trend", {any, any, any}, quality, TrendScan{}, trend_columns, trend);
+  add("energy", {any, any}, meter, EnergyScan{}, energy_columns, energy);
   add("read_corrections", {}, {}, CorrectionsScan{}, correction_columns, nullptr);
   add("read_deletions", {}, {}, DeletionsScan{}, deletion_columns, nullptr);
 }

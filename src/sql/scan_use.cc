@@ -48,14 +48,16 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 SourceView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
-                                       : Delivered{{}, facts.status.complete_through_ns};
+  const Delivered delivered =
+      use.mark ? use.mark->at(view.snapshot->source())
+               : Delivered{{}, facts.series_count, facts.status.complete_through_ns};
   if (delivered.as_of > facts.position) {
     return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
   }
+  const SeriesId series_count = std::min(delivered.series_count, facts.series_count);
   ScanRequest request{.as_of = delivered.as_of,
-                      .selection = filters.select(context, *view.names, facts.series_count),
+                      .selection = filters.select(context, *view.names, series_count),
                       .kind = use.kind.value_or(SampleScan{})};
   if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
   return request;

@@ -28,7 +28,7 @@ CREATE VIEW lineage_breaks AS FROM read_lineage_breaks();
 CREATE VIEW audit AS FROM read_audit();
 
 CREATE MACRO mark() AS (
-  SELECT string_agg(concat_ws(':', source, position, complete_through_ns), ',' ORDER BY source)
+  SELECT string_agg(concat_ws(':', source, position, series, complete_through_ns), ',' ORDER BY source)
   FROM chains);
 )sql";
 

@@ -1,0 +1,56 @@
+#include "query/page.h"
+
+#include <gtest/gtest.h>
+
+namespace weir {
+namespace {
+
+struct Pages final : PageSink {
+  Status send(const Page& page) override {
+    all.push_back(page);
+    return ok();
+  }
+  Status pulse() override { return ok(); }
+
+  std::vector<Page> all;
+};
+
+TEST(Page, RowsOfOneSeriesAndTimeStayTogether) {
+  Pages pages;
+  PageBuilder out(pages);
+  for (int64_t row = 0; row < 30'000; ++row) ASSERT_EQ(out.add_row(1, row / 7, {}), ok());
+  ASSERT_EQ(out.flush(), ok());
+  ASSERT_GT(pages.all.size(), 2);
+  for (size_t next = 1; next < pages.all.size(); ++next) {
+    EXPECT_LT(pages.all[next - 1].time_ns.back(), pages.all[next].time_ns.front());
+  }
+}
+
+TEST(Page, CarriesTheWantedCellsAndRefusesAnyPrefix) {
+  const Page page{.series = {4, 4},
+                  .time_ns = {-1, 9},
+                  .cells = {{}, {{ValueType::string, kNullType}, {0, 0}}},
+                  .texts = {"x"}};
+  std::string bytes;
+  encode_page(page, 0b10, bytes);
+  Page copy;
+  ASSERT_EQ(decode_page(bytes, 0b10, copy), ok());
+  EXPECT_EQ(copy.series, page.series);
+  EXPECT_EQ(copy.time_ns, page.time_ns);
+  EXPECT_EQ(copy.cells[1].type, page.cells[1].type);
+  EXPECT_EQ(copy.texts, page.texts);
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    Page cut;
+    EXPECT_FALSE(decode_page(bytes.substr(0, size), 0b10, cut).ok()) << size;
+  }
+}
+
+TEST(Page, RefusesATextThatIsNotThere) {
+  std::string bytes;
+  encode_page({{1}, {1}, {{{ValueType::string}, {1}}}, {"x"}}, 1, bytes);
+  Page page;
+  EXPECT_TRUE(absl::IsDataLoss(decode_page(bytes, 1, page)));
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,73 @@
+// For tests: a snapshot of given samples, and a replica that serves it on a loopback port.
+#pragma once
+
+#include "base/thread_runtime.h"
+#include "query/scan_service.h"
+#include "store/test_node.h"
+
+namespace weir::test_query {
+
+using test_spans::must;
+using test_store::Chain;
+using test_store::Write;
+
+inline Write real(const std::string& key, int64_t time_ns, double value) {
+  return {key, time_ns, ValueType::float64, std::bit_cast<uint64_t>(value)};
+}
+inline Write whole(const std::string& key, int64_t time_ns, int64_t value) {
+  return {key, time_ns, ValueType::integer, static_cast<uint64_t>(value)};
+}
+
+// A store that has applied the first `ticks` of a chain.
+class Holding {
+ public:
+  explicit Holding(const Chain& chain, size_t ticks = SIZE_MAX) {
+    node_.offer(std::span(chain.live).first(std::min(ticks, chain.live.size())));
+    world_.scheduler.run_for(1s);
+  }
+
+  SnapshotPtr snapshot() const { return node_.store->snapshot(); }
+
+ private:
+  test_store::World world_;
+  test_store::Node node_{world_, "a"};
+};
+
+// Answers for any source with the one snapshot.
+class Replica final : public Sources {
+ public:
+  static constexpr const char* kSecret = "secret";
+
+  explicit Replica(SnapshotPtr snapshot) : snapshot_(std::move(snapshot)) {
+    url_ = fmt::format("http://127.0.0.1:{}", must(http_->serve({.address = "127.0.0.1:0"})));
+    runtime_.start();
+  }
+  ~Replica() override {
+    crash();
+    runtime_.stop();
+  }
+
+  ReplicaAddress address() const { return {url_, url_}; }
+  void crash() { http_.reset(); }
+
+  std::vector<SourceLocation> locate() const override { return {}; }
+  void pin(const std::string&, Callback<Result<PinnedSource>> done) override {
+    ++pin_count;
+    if (gated) return done(unavailable("gated"));
+    done(PinnedSource{{.complete_through_ns = snapshot_->last().wall_ns}, snapshot_});
+  }
+
+  std::atomic<bool> gated = false;
+  std::atomic<int> pin_count = 0;
+
+ private:
+  SnapshotPtr snapshot_;
+  ThreadRuntime runtime_;
+  std::unique_ptr<HttpServer> http_ = std::make_unique<HttpServer>([](const std::string& token) {
+    return token == kSecret ? std::optional(Principal{"peer", Role::admin}) : std::nullopt;
+  });
+  ScanService service_{runtime_, *this, *http_};
+  std::string url_;
+};
+
+}  // namespace weir::test_query

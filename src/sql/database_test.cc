@@ -1,0 +1,233 @@
+#include "sql/database.h"
+
+#include <gmock/gmock.h>
+
+#include <boost/json.hpp>
+
+#include "query/test_replica.h"
+#include "sql/formats.h"
+
+namespace weir::test_query {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
+
+// Small whole values, so that sums are exact in any order. One series is long enough for summaries.
+Chain make_chain() {
+  Chain chain(3);
+  chain.add_random(60);
+  for (int64_t tick = 0; tick < 3; ++tick) {
+    test_store::Tick writes{.closes_seal = tick < 2};
+    for (int64_t row = tick * 9000; row < tick * 9000 + 9100; ++row) {
+      // From 26 October 2024, across the end of summer time.
+      const int64_t time_ns = 1'729'900'000'000'000'000 + row * 7'000'000'500;
+      writes.writes.push_back(
+          real("long,bay=1", time_ns, static_cast<double>(chain.random() % 99)));
+    }
+    for (int row = 0; row < 300; ++row) {
+      const int64_t time_ns = (static_cast<int64_t>(chain.random() % 400) - 200) * 450'000'000'000;
+      writes.writes.push_back(whole(fmt::format("old,bay={}", row % 30), time_ns, row));
+    }
+    chain.add(std::move(writes));
+  }
+  return chain;
+}
+
+// Two sources, which hold the same samples.
+class DatabaseTest : public testing::Test {
+ protected:
+  Result<std::string> try_run(const std::string& statement,
+                              std::vector<Parameter> parameters = {}) {
+    const auto format = json_format();
+    std::string json;
+    std::vector<ColumnInfo> columns;
+    const auto send = [&](FrameKind kind, std::string_view body) {
+      if (kind == FrameKind::head) {
+        format->begin(columns = must(wire::decode<std::vector<ColumnInfo>>(body)), json);
+        return ok();
+      }
+      Batch batch;
+      WEIR_TRY(decode_batch(body, columns, batch));
+      format->add(batch, json);
+      return ok();
+    };
+    WEIR_ASSIGN(
+        const std::string outcome,
+        database->answer({.statement = statement,
+                          .parameters = std::move(parameters),
+                          .time_zone = time_zone,
+                          .sources = {{"s01", {replica.address()}}, {"s02", {replica.address()}}}},
+                         send));
+    seen = must(wire::decode<QueryOutcome>(outcome));
+    return json.substr(json.find(R"("rows":[)") + 8);
+  }
+
+  std::string run(const std::string& statement, std::vector<Parameter> parameters = {}) {
+    const Result<std::string> rows = try_run(statement, std::move(parameters));
+    EXPECT_EQ(rows.status(), ok()) << statement;
+    return rows.value_or("");
+  }
+
+  // Compares with the same statement over a copy of every sample, where nothing can be pushed down.
+  void expect_same_as_plain(const std::string& statement) {
+    const std::string copy =
+        "(SELECT unnest(s) FROM (SELECT unnest(list(s)) AS s FROM read_samples() s))";
+    const std::string rows = run("FROM (" + statement + ") ORDER BY ALL");
+    const std::string plain =
+        run("WITH samples AS " + copy + " FROM (" + statement + ") ORDER BY ALL");
+    EXPECT_TRUE(rows == plain) << statement << "\n"
+                               << rows.substr(0, 300) << "\n"
+                               << plain.substr(0, 300);
+  }
+
+  Description describe(const std::string& statement, std::vector<Parameter> declared = {}) {
+    return must(
+        wire::decode<Description>(must(database->answer({.verb = WorkerRequest::Verb::describe,
+                                                         .statement = statement,
+                                                         .parameters = std::move(declared)},
+                                                        {}))));
+  }
+
+  Holding holding{make_chain()};
+  Replica replica{holding.snapshot()};
+  std::unique_ptr<Database> database =
+      must(Database::open({.credentials = {.token = Replica::kSecret},
+                           .memory_bytes = 1U << 30,
+                           .threads = 4,
+                           .time_limit = 10min}));
+  std::string time_zone = "UTC";
+  QueryOutcome seen;
+};
+
+TEST_F(DatabaseTest, PushedFiltersChangeNoAnswer) {
+  for (const char* condition : {"key = 'm1'",
+                                "key IN ('m1', 'nothing', 'old,bay=3') AND field = 'v'",
+                                "key IN ('m1', NULL)",
+                                "key NOT IN ('m1', 'long,bay=1')",
+                                "key COLLATE NOCASE = 'M2'",
+                                "tags['bay'] IN ('2', '3')",
+                                "tags['bay'] IS NULL AND source > 's01'",
+                                "measurement = 'old' AND tags['bay']::INT % 7 = 0",
+                                "source = 's02' AND key = 'm0' OR key LIKE '%=29'",
+                                "key = 'm0' OR value = 98",
+                                "len(list_filter(map_values(tags), v -> v LIKE '2_')) > 0",
+                                "db <> ''",
+                                "time_ns BETWEEN -450000000000 AND 450000000000",
+                                "time_ns > 0 AND time_ns < 1",
+                                "time = '2024-10-25 23:46:47Z'",
+                                "time > '2024-10-25 23:46:47Z' AND '2024-10-25 23:47:30Z' >= time",
+                                "time < '1970-01-01'",
+                                "time <= '-infinity'",
+                                "time > '9999-01-01'",
+                                "time < '9999-01-01' AND value = 5",
+                                "time <> '1970-01-01' AND measurement = 'old'",
+                                "time::DATE = '1969-12-31'",
+                                "time_ns IN (0, 450000000000)",
+                                "time_ns < 4.5e11"}) {
+    expect_same_as_plain(fmt::format("FROM samples WHERE {}", condition));
+  }
+}
+
+TEST_F(DatabaseTest, JoinsAndSharedScansChangeNoAnswer) {
+  for (const char* statement :
+       {"SELECT s.* FROM samples s JOIN series USING (source, key) WHERE series.tags['bay'] = '4'",
+        "FROM samples WHERE time_ns IN (SELECT range * 450000000000 FROM range(-2, 3))",
+        "FROM samples WHERE key NOT IN (SELECT key FROM series WHERE key > 'l') ",
+        "FROM (FROM samples ORDER BY time_ns, key, source LIMIT 50) SEMI JOIN (SELECT 'old,bay=3' "
+        "AS key) USING (key)",
+        "WITH c AS NOT MATERIALIZED (FROM samples WHERE key = 'm1') SELECT a.time_ns FROM c a JOIN "
+        "c b USING (time_ns)",
+        "WITH c AS (FROM samples WHERE key = 'm1') (FROM c ORDER BY ALL LIMIT 2) UNION ALL (FROM c "
+        "ORDER BY ALL LIMIT 3)",
+        "SELECT key, (SELECT count(*) FROM samples s WHERE s.key = series.key) FROM series"}) {
+    expect_same_as_plain(statement);
+  }
+}
+
+TEST_F(DatabaseTest, AggregatesAtTheReplicasChangeNoAnswer) {
+  const std::string aggregates =
+      "count(*), count(value), sum(value), avg(value), min(value), max(value), min(time), "
+      "max(time_ns), max(time), count(DISTINCT key), count(*) FILTER (source = 's01')";
+  for (const char* zone : {"UTC", "Europe/Stockholm", "Asia/Kathmandu", "Africa/Monrovia"}) {
+    time_zone = zone;
+    for (const char* group :
+         {"1", "source, tags['bay']", "key, time_bucket(INTERVAL 7 MINUTE, time)",
+          "time_bucket(INTERVAL 1 DAY, time)", "time_bucket(INTERVAL 5 HOUR, time)",
+          "time_bucket(INTERVAL 1 DAY, time, 'Australia/Lord_Howe')", "date_trunc('hour', time)",
+          "time::DATE", "hour(time)", "time_ns // 900000000000"}) {
+      const std::string statement =
+          fmt::format("SELECT {}, {} FROM samples GROUP BY ALL", group, aggregates);
+      EXPECT_THAT(run("EXPLAIN " + statement), HasSubstr("at replicas")) << group;
+      expect_same_as_plain(statement);
+    }
+  }
+  expect_same_as_plain("SELECT " + aggregates + " FROM samples WHERE key = 'nothing'");
+  expect_same_as_plain(
+      "SELECT key, arg_max(value, time_ns) FROM samples GROUP BY ROLLUP (key) HAVING key > ''");
+}
+
+TEST_F(DatabaseTest, OtherAggregatesSeeEverySample) {
+  for (const char* statement :
+       {"SELECT count(*) FROM samples WHERE value > 50", "SELECT sum(int_value) FROM samples",
+        "SELECT type, count(*) FROM samples GROUP BY ALL",
+        "SELECT count(DISTINCT value) FROM samples",
+        "SELECT count(*) FILTER (value > 3) FROM samples", "SELECT sum(length(key)) FROM samples",
+        "SELECT time_bucket(INTERVAL 1 HOUR, time, INTERVAL 7 MINUTE), count(*) FROM samples GROUP "
+        "BY ALL"}) {
+    EXPECT_THAT(run(fmt::format("EXPLAIN {}", statement)), Not(HasSubstr("at replicas")))
+        << statement;
+    expect_same_as_plain(statement);
+  }
+}
+
+TEST_F(DatabaseTest, AStatementPinsEachSourceThatItReadsOnce) {
+  run("SELECT count(*) FROM samples a JOIN latest b USING (source, key) JOIN chains USING (source) "
+      "WHERE source = 's02'");
+  EXPECT_EQ(replica.pin_count, 1);
+  EXPECT_EQ(seen.sources.size(), 1);
+  EXPECT_EQ(seen.sources["s02"].position, holding.snapshot()->position());
+}
+
+TEST_F(DatabaseTest, ValuesAreSpelledExactly) {
+  EXPECT_EQ(run("SELECT -170141183460469231731687303715884105728::HUGEINT, -0.05, 1e22, 3::DOUBLE, "
+                "0.1::FLOAT, 'nan'::DOUBLE"),
+            R"([-170141183460469231731687303715884105728,-0.05,1e+22,3.0,0.1,"NaN"])");
+  EXPECT_EQ(
+      run(R"(SELECT DATE '0001-02-03', TIME '01:02:03.04', 'infinity'::TIMESTAMP, INTERVAL '1 year 2 days -1.5 seconds', '\xff'::BLOB, e'"\n')"),
+      R"(["0001-02-03","01:02:03.040000","infinity","P12M2DT-1.500000S","ff","\"\u000a"])");
+  EXPECT_EQ(run("SELECT ['-inf'::DOUBLE, NULL], {'N': 18446744073709551617::HUGEINT}, MAP {'a': "
+                "NULL::TEXT}, NULL"),
+            R"([["-Infinity",null],{"N":18446744073709551617},{"a":null},null])");
+}
+
+TEST_F(DatabaseTest, ParametersAreReadAsLiterals) {
+  EXPECT_EQ(run("SELECT count(*), $3, $4 FROM samples WHERE key = $1 AND time < $2",
+                {{"long,bay=1"}, {"2024-10-25 23:46:50Z"}, {"-1.50", SqlType::numeric}, {}}),
+            "[4,-1.50,null]");
+}
+
+TEST_F(DatabaseTest, DescribingFindsTypesAndPinsNothing) {
+  const Description plain =
+      describe("SELECT value FROM samples WHERE time > $1 AND key = $2 LIMIT $3",
+               {{}, {}, {.type = SqlType::int32}});
+  EXPECT_THAT(plain.parameters, ElementsAre(SqlType::timestamptz, SqlType::text, SqlType::int32));
+  EXPECT_THAT(plain.columns, ElementsAre(ColumnInfo{"value", SqlType::float64}));
+  const Description open = describe("SELECT energy FROM energy($1, $2, as_of := $3)");
+  EXPECT_EQ(open.parameters.size(), 3);
+  EXPECT_THAT(open.columns, ElementsAre(ColumnInfo{"energy", SqlType::int64}));
+  EXPECT_EQ(replica.pin_count, 0);
+}
+
+TEST_F(DatabaseTest, TrendStepsInDaysFollowTheTimeZone) {
+  time_zone = "Europe/Stockholm";
+  EXPECT_EQ(run("SELECT time FROM trend('2024-10-26', '2024-10-29', '1 day') WHERE source = 's01' "
+                "AND key = 'm0'"),
+            R"(["2024-10-25T22:00:00Z"],["2024-10-26T22:00:00Z"],["2024-10-27T23:00:00Z"])");
+  time_zone = "Nowhere/Land";
+  EXPECT_FALSE(try_run("SELECT 1").ok());
+}
+
+}  // namespace
+}  // namespace weir::test_query

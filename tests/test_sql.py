@@ -1,0 +1,204 @@
+"""POST /sql and `weir query`: exact answers, containment, and losing a replica."""
+
+import csv
+import http.client
+import json
+import struct
+import urllib.parse
+from pathlib import Path
+
+import pytest
+
+from harness import wait_until, weir
+
+ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
+
+
+def workers(node):
+    tasks = Path(f"/proc/{node.pid}/task").glob("*/children")
+    return [int(pid) for task in tasks for pid in task.read_text().split()]
+
+
+def cpu_ticks(pid):
+    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11])
+
+
+def ended(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
+    except (FileNotFoundError, ProcessLookupError):
+        return True
+
+
+def send(node, statement):
+    connection = http.client.HTTPConnection(urllib.parse.urlsplit(node.http).netloc, timeout=60)
+    connection.request("POST", "/sql", statement, {"Authorization": f"Token {node.token}"})
+    return connection
+
+
+def busy_worker(node):
+    return wait_until(lambda: next((p for p in workers(node) if cpu_ticks(p) > 50), None), "work")
+
+
+def query(node, statement, *options, check=True):
+    return weir(
+        "query", statement, "--url", node.http, "--token", node.token, *options, check=check
+    )
+
+
+def test_every_type_arrives_exactly(shared_cluster):
+    plant = shared_cluster.substations[0]
+    fields = r'b=t,f=-0.0,g=5e-324,i=-9223372036854775808i,s="é \"q\" \\",u=18446744073709551615u'
+    plant.write(rf"a\ b,z=1,k\,=v\=w {fields} -1", db="types")
+    shared_cluster.wait_current(plant)
+    answer = shared_cluster.sql("SELECT * FROM samples WHERE db = 'types' ORDER BY field")
+    columns = "source db key measurement tags field time time_ns type value int_value text_value"
+    assert answer["columns"] == columns.split()
+    assert set(answer["sources"]) == {"s01", "s02"}
+    names = ["s01", "types", r"a\ b,k\,=v\=w,z=1", "a b", {"k,": "v=w", "z": "1"}]
+    times = ["1969-12-31T23:59:59.999999Z", -1]
+    assert answer["rows"] == [
+        [*names, "b", *times, "boolean", 1.0, 1, None],
+        [*names, "f", *times, "float", -0.0, None, None],
+        [*names, "g", *times, "float", 5e-324, None, None],
+        [*names, "i", *times, "integer", -(2.0**63), -(2**63), None],
+        [*names, "s", *times, "string", None, None, 'é "q" \\'],
+        [*names, "u", *times, "unsigned", 2.0**64, 2**64 - 1, None],
+    ]
+    assert struct.pack("d", answer["rows"][1][9]) == struct.pack("d", -0.0)
+    assert list(shared_cluster.sql("FROM samples WHERE source = 's02'")["sources"]) == ["s02"]
+
+
+def test_a_plant_node_reads_its_own_writes(shared_cluster):
+    plant = shared_cluster.substations[1]
+    for number, node in enumerate(plant.nodes * 3):
+        plant.write(f"counter n={number}i 1", db="own")
+        answer = node.sql("SELECT source, int_value FROM samples WHERE db = 'own'")
+        assert answer["rows"] == [["s02", number]]
+
+
+@pytest.mark.parametrize(
+    "statement, status",
+    [
+        ("", 400),
+        ("SELEC 1", 400),
+        ("SELECT 1; SELECT 2", 400),
+        ("SELECT $1", 400),
+        (b"SELECT '\xff'", 400),
+        ("FROM trend(now(), now() - INTERVAL 1 DAY, '1 hour')", 400),
+        ("FROM energy('2024-01-01', '2024-02-01', as_of := 'yesterday')", 400),
+        ("FROM nowhere", 404),
+        ("SELECT error('no')", 409),
+        ("FROM read_samples(as_of := 's01:999999999999:1')", 409),
+        ("FROM trend('2000-01-01', '2024-01-01', '1 second')", 413),
+        ("DROP VIEW samples", 403),
+        ("SELECT 1; CREATE TABLE t (n INT)", 403),
+        ("EXPLAIN ANALYZE CREATE TABLE t (n INT)", 403),
+        ("ATTACH ':memory:' AS other", 403),
+        ("SET threads = 1", 403),
+        ("PRAGMA enable_profiling", 403),
+        ("LOAD httpfs", 403),
+        ("FROM enable_logging()", 403),
+        ("FROM query('FROM checkpoint()')", 403),
+    ],
+)
+def test_a_bad_statement_is_refused(shared_cluster, statement, status):
+    response = shared_cluster.office[0].post("/sql", statement)
+    assert (response.status, bool(response.json()["error"])) == (status, True), response.text
+
+
+def test_files_are_out_of_reach(shared_cluster, tmp_path):
+    (tmp_path / "in.csv").write_text("n\n1\n")
+    for statement in (
+        f"FROM read_csv('{tmp_path}/in.csv')",
+        f"FROM '{tmp_path}/in.csv'",
+        f"FROM read_text('{tmp_path}/in.csv')",
+        f"FROM glob('{tmp_path}/*')",
+        f"COPY (SELECT 1) TO '{tmp_path}/out.csv'",
+    ):
+        assert shared_cluster.office[0].post("/sql", statement).status == 403, statement
+    assert [file.name for file in tmp_path.iterdir()] == ["in.csv"]
+
+
+def test_a_runaway_is_killed_and_replication_goes_on(start_cluster):
+    cluster = start_cluster(settings={"sql.memory": "200MiB", "sql.time_limit": "4s"})
+    node = cluster.replicas()[0]
+    for statement, limit in (
+        ("SELECT length(repeat('x', 2000000000))", "sql.memory"),
+        ("SELECT count(DISTINCT range) FROM range(10000000000)", "sql.memory"),
+        (ENDLESS, "sql.time_limit"),
+    ):
+        connection = send(node, statement)
+        cluster.wait_current(cluster.substations[0])
+        response = connection.getresponse()
+        assert response.status == 413 and limit in json.load(response)["error"]
+        assert node.sql("SELECT 1")["rows"] == [[1]]
+
+
+def test_a_worker_ends_with_its_client_and_with_its_node(cluster):
+    node = cluster.office[0]
+    connection = send(node, ENDLESS)
+    worker = busy_worker(node)
+    connection.close()
+    wait_until(lambda: ended(worker), "the abandoned worker's end")
+
+    connection = send(node, ENDLESS)
+    busy_worker(node)
+    all_workers = workers(node)
+    node.kill()
+    wait_until(lambda: all(map(ended, all_workers)), "the orphans' end")
+
+
+def test_a_late_error_cuts_the_stream(shared_cluster, tmp_path):
+    node = shared_cluster.office[0]
+    late = "SELECT if(range < 3000000, range, error('late')) FROM range(4000000)"
+    with pytest.raises(ConnectionError):
+        node.post("/sql", late)
+    run = query(node, late, "--output", tmp_path / "a.csv", check=False)
+    assert run.returncode == 1 and "late" in run.stderr
+    assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_scan_outlives_any_one_replica(cluster, fault):
+    plant, series, times = cluster.substations[0], 4, 250_000
+    for n in range(series):
+        plant.write("\n".join(f"m,n={n} v={t}i {t}" for t in range(times)))
+    cluster.wait_current(plant)
+    replicas = cluster.replicas()
+    asked = next(node for node in cluster.office if node not in replicas)
+    for victim in replicas:
+        # The client reads nothing yet, so the scan waits in the middle.
+        response = send(asked, "SELECT key, int_value FROM samples WHERE field = 'v'").getresponse()
+        getattr(victim, fault)()
+        plant.write(f"m,n={series - 1} v=-1i {times}")
+        rows = json.load(response)["rows"]
+        assert rows == [[f"m,n={n}", t] for n in range(series) for t in range(times)]
+        assert asked.sql("SELECT count(*) > 0 FROM samples")["rows"] == [[True]]
+
+        victim.resume() if fault == "pause" else victim.start()
+        span = [f"--from={times}", f"--until={times + 1}", "--confirm"]
+        weir("delete", "m", *span, "--url", plant.leader().http, "--token", cluster.token)
+        cluster.wait_current(plant)
+        wait_until(lambda: victim.sql("FROM chains"), "the replica's return")
+
+
+def test_weir_query_writes_each_format(shared_cluster, tmp_path):
+    node = shared_cluster.office[0]
+    statement = (
+        "FROM (VALUES (1.5::DOUBLE, '=1+1', ''), (NULL, 'a,\"b', e'\\n')) t(number, text, e)"
+    )
+    assert query(node, statement).stdout.splitlines() == [
+        "number  text  e",
+        "------  ----  ----",
+        "   1.5  =1+1  ",
+        '        a,"b  \\x0a',
+        "(2 rows)",
+    ]
+    query(node, statement, "--output", tmp_path / "a.csv")
+    with (tmp_path / "a.csv").open(newline="") as file:
+        assert list(csv.reader(file))[1:] == [["1.5", "'=1+1", ""], ["", 'a,"b', "\n"]]
+    assert json.loads(query(node, statement, "--format=json").stdout) == node.sql(statement)
+    query(node, statement, "--output", tmp_path / "a.parquet")
+    written = (tmp_path / "a.parquet").read_bytes()
+    assert written[:4] == written[-4:] == b"PAR1"
