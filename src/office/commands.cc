@@ -168,9 +168,12 @@ class Planner {
       return unavailable("too few replicas of {} are open and up to date", argument("source"));
     }
     // Otherwise it is not settled which history the ruling is about.
-    if (std::ranges::any_of(open, [&](const ReplicaReport* report) {
-          return !report->dissenters.empty() || report->position != open.front()->position;
-        }) && open.front()->chain.state > ChainState::silent) {
+    if (std::ranges::any_of(open,
+                            [&](const ReplicaReport* report) {
+                              return !report->dissenters.empty() ||
+                                     report->position != open.front()->position;
+                            }) &&
+        open.front()->chain.state > ChainState::silent) {
       return unavailable("the replicas of {} do not agree yet", argument("source"));
     }
     return open;
@@ -206,7 +209,9 @@ class Planner {
                                          .new_after = successor->after,
                                          .wall_ns = wall_ns_,
                                          .actor = command_.actor,
-                                         .reason = argument("reason")}, {}, successor->rival_epoch.has_value()};
+                                         .reason = argument("reason")},
+                                        {},
+                                        successor->rival_epoch.has_value()};
     if (successor->rival_epoch) source->retired_epochs.erase(*successor->rival_epoch);
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}: {}", name,

@@ -47,7 +47,7 @@ struct Placement {
 
 struct BreakRecord {
   LineageBreak facts;
-  Position ended_at;  // `facts.old_last` as a shown position
+  Position ended_at;           // `facts.old_last` as a shown position
   bool other_history = false;  // and not the same one, past a gap
 };
 

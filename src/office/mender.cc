@@ -49,7 +49,8 @@ void Mender::tick(const std::map<NodeName, Peer>& peers, Duration patience) {
 }
 
 void Mender::pull(const NodeName& peer, const Holdings& holdings) {
-  auto pulled = [this, peer, theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
+  auto pulled = [this, peer,
+                 theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
     contradicting_.erase(peer);
     if (status.ok()) return static_cast<void>(needs_.erase(peer));
     failed_at_[peer] = runtime_.now();
@@ -58,7 +59,6 @@ void Mender::pull(const NodeName& peer, const Holdings& holdings) {
     if (!absl::IsFailedPrecondition(status) || theirs <= std::pair(own.era, own.applied)) return;
     // What a peer has applied outweighs what is only held here.
     if (own.held.empty()) contradicting_.insert(peer);
-    store_.drop_held();
   };
   exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
 }

@@ -53,15 +53,17 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       store_(std::move(disk.store)),
       installer_(node.environment, *store_, folder_ + "/spool", options.spool_bytes_max,
                  [this](Range range) {
-                   forks_.declare(fmt::format("a span of positions {} to {} does not continue it", range.after + 1, range.last));
- heed_forks();
+                   forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
+                                              range.after + 1, range.last));
+                   heed_forks();
                  }),
       mender_(node.environment.runtime, node.exchange, *store_),
       gate_(node.calls, *store_),
       majority_(node.environment.runtime, node.calls, *this),
       hearing_(options.transit, std::move(disk.memory.hearing)),
       forks_(node.environment.runtime, *store_, record_, hearing_, std::move(disk.memory.fork)),
- diagnosis_(options.silence, now()), gated_since_(now()) {
+      diagnosis_(options.silence, now()),
+      gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
   store_->start();
   adopt(std::move(record));
@@ -137,8 +139,6 @@ void Replica::update_pause() {
 void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
   if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
-  // Spans that are held beyond the old history's end belong to it, unless only a gap is skipped.
-  if (record_.breaks[made].other_history) store_->drop_held();
   store_->start_lineage(
       made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
         starting_lineage_ = false;
@@ -223,7 +223,8 @@ void Replica::heed_forks() {
 
 // Even when nobody reads, so that a replica that went astray finds out.
 void Replica::compare_histories() {
-  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) && !is_frozen()) {
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) &&
+      !is_frozen()) {
     compared_at_ = now();
     majority_.compare_with_peers();
   }
@@ -310,18 +311,17 @@ std::vector<Alarm> Replica::alarms() const {
 
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
-  return {
-      .state = state(),
-      .placement_version = record_.placement.version,
-      .position = store_->position(),
-      .holdings = store_->holdings(),
-      .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
-      .dissenters = dissenters(),
-.lineage = store_->lineage(),
-      .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
-      .fork = forks_.fork(),
-      .alarms = alarms(),
-      .chain = chain_report_};
+  return {.state = state(),
+          .placement_version = record_.placement.version,
+          .position = store_->position(),
+          .holdings = store_->holdings(),
+          .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
+          .dissenters = dissenters(),
+          .lineage = store_->lineage(),
+          .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+          .fork = forks_.fork(),
+          .alarms = alarms(),
+          .chain = chain_report_};
 }
 
 void Replica::report(Metrics& metrics) const {

@@ -103,7 +103,7 @@ struct ReplicaReport {
   uint64_t placement_version = 0;
   Position position;  // shown
   Holdings holdings;
-  bool at_rest = false;     // no span is on its way into the store
+  bool at_rest = false;           // no span is on its way into the store
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
