@@ -97,8 +97,9 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
   breaking_ = true;
   std::vector<LineageBreak> breaks = breaks_;
   breaks.push_back(facts);
+  // On this lane it comes after any removal of held spans, which it would otherwise hand down.
   context_.runtime.offload(
-      context_.lanes.files,
+      context_.lanes.live,
       [&fs = context_.fs, options = context_.options, breaks]() -> Result<OpenedEra> {
         WEIR_TRY(publish_file(fs, options.folder + "/" + kBreaksFileName, encode_breaks(breaks)));
         WEIR_TRY(hand_down(fs, options, breaks, breaks.size()));

@@ -72,6 +72,17 @@ TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   EXPECT_EQ(b.table(), expected);
 }
 
+TEST_F(LineageTest, DroppedSpansAreNotHandedDown) {
+  old.add_seals(4);
+  a.offer(part(old.sealed, 2, 4));
+  a.store->drop_held();
+  EXPECT_EQ(a.store->lineage(), 0);
+  ASSERT_EQ(a.start_lineage({Position{}, old.lineage(), end_of(old.sealed[1])}), ok());
+  a.power_cycle();
+  EXPECT_EQ(a.store->position(), end_of(old.sealed[1]));
+  EXPECT_TRUE(a.span_files().empty());
+}
+
 TEST_F(LineageTest, AReplicaShowsNothingNewUntilItHasAllOfTheOld) {
   old.add_seals(3);
   Chain rebuilt(2);

@@ -110,15 +110,15 @@ Callback<Result<Keeper::Candidate>> Keeper::then_admit(Position vouched, Done do
         era_.conflicts_with_applied(header, examined->inner)) {
       return admit(*std::move(examined), std::move(done));
     }
-    drop_rivals([this, candidate = *std::move(examined),
-                 done = std::move(done)](const Status& status) mutable {
+    drop_held([this, candidate = *std::move(examined),
+               done = std::move(done)](const Status& status) mutable {
       status.ok() ? admit(std::move(candidate), std::move(done)) : done(status);
     });
   });
 }
 
 // The files go at once and durably, ahead of any journal write, or recovery might prefer them.
-void Keeper::drop_rivals(Callback<Status> done) {
+void Keeper::drop_held(Callback<Status> done) {
   settle();
   era_.drop_all_held();
   std::vector<std::string> paths;
@@ -310,7 +310,7 @@ void Keeper::adopt_ledger(std::string bytes, Callback<Status> done) {
           write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
                        std::move(done));
         };
-        rival ? drop_rivals(std::move(write)) : write(ok());
+        rival ? drop_held(std::move(write)) : write(ok());
       }));
 }
 

@@ -74,6 +74,7 @@ class Keeper {
   void offer(Draft draft, Position vouched, Done done);
   void append(const SpanPtr& span);
 
+  void drop_held(Callback<Status> done);
   void close(Position end) { era_.close(end); }
 
   // Changes the era, then catches up with the consequences.
@@ -103,7 +104,7 @@ class Keeper {
   std::shared_ptr<const IdMap> known_ids() const;
   const std::string& next_install_lane();
   Callback<Result<Candidate>> then_admit(Position vouched, Done done);
-  void drop_rivals(Callback<Status> done);
+
   void admit(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);

@@ -118,6 +118,14 @@ std::optional<Position> Store::first_held_seal() const {
   return std::nullopt;
 }
 
+void Store::drop_held() {
+  for (const auto& keeper : state_->history->keepers()) {
+    keeper->drop_held([this](const Status& status) {
+      if (!status.ok()) state_->history->context().disk_failure = status;
+    });
+  }
+}
+
 std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
   const auto found = state_->era().entries().find(range.last);
   if (found == state_->era().entries().end()) return std::nullopt;

@@ -109,6 +109,9 @@ class Store {
   // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
   std::optional<Position> first_held_seal() const;
 
+  // Forgets and removes all held spans, as when they may be from a history that was ruled out.
+  void drop_held();
+
   // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
   // none to compare (yet, or any more). A mismatch raises an alarm, and marks the file as damaged.
   std::optional<bool> check_seal(Range range, uint64_t row_checksum);
