@@ -26,7 +26,8 @@ bool equals_word(std::string_view cell, std::string_view word) {
 }
 
 bool take(std::string_view& rest, std::string_view prefix) {
-  if (!rest.starts_with(prefix)) return false;
+  if (rest.empty() || rest[0] != prefix[0] || (prefix.size() > 1 && !rest.starts_with(prefix)))
+    return false;
   rest.remove_prefix(prefix.size());
   return true;
 }

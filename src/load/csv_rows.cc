@@ -1,9 +1,12 @@
 #include "load/csv_rows.h"
 
+#include <absl/strings/ascii.h>
 #include <csv.h>
 
 #include <algorithm>
 #include <vector>
+
+#include "load/stage.h"
 
 namespace weir::load {
 namespace {
@@ -13,6 +16,8 @@ constexpr size_t kCellsMax = 100'000;
 
 std::string_view trimmed(std::string_view cell) {
   constexpr std::string_view kNoBreakSpace = "\xc2\xa0";
+  if (cell.empty() || (absl::ascii_isgraph(cell.front()) && absl::ascii_isgraph(cell.back())))
+    return cell;
   while (true) {
     const size_t size = cell.size();
     if (cell.starts_with(' ') || cell.starts_with('\t')) cell.remove_prefix(1);
@@ -23,9 +28,41 @@ std::string_view trimmed(std::string_view cell) {
   }
 }
 
+// The rows of one piece of the file.
+struct RowBatch {
+  struct End {
+    uint64_t line = 0;
+    size_t cell = 0;
+  };
+  std::string bytes;              // the cells, joined
+  std::vector<size_t> cell_ends;  // in `bytes`
+  std::vector<End> row_ends;
+
+  size_t whole_cells() const { return row_ends.empty() ? 0 : row_ends.back().cell; }
+  size_t whole_bytes() const { return whole_cells() == 0 ? 0 : cell_ends[whole_cells() - 1]; }
+};
+
+Result<bool> visit_batch(const RowBatch& batch,
+                         const std::function<Result<bool>(const Row&)>& visit) {
+  std::vector<std::string_view> cells;
+  size_t cell = 0;
+  size_t begin = 0;
+  for (const RowBatch::End& row : batch.row_ends) {
+    cells.clear();
+    for (; cell < row.cell; begin = batch.cell_ends[cell++]) {
+      cells.push_back(trimmed({batch.bytes.data() + begin, batch.cell_ends[cell] - begin}));
+    }
+    while (!cells.empty() && cells.back().empty()) cells.pop_back();
+    if (cells.empty()) continue;
+    WEIR_ASSIGN(const bool wants_more, visit({row.line, cells}));
+    if (!wants_more) return false;
+  }
+  return true;
+}
+
 class RowParser {
  public:
-  RowParser(char delimiter, const std::function<Result<bool>(const Row&)>& visit) : visit_(visit) {
+  RowParser(char delimiter, Stage<RowBatch>& visitor) : visitor_(visitor) {
     WEIR_CHECK(csv_init(&parser_, CSV_REPALL_NL) == 0);
     csv_set_delim(&parser_, delimiter);
     csv_set_blk_size(&parser_, 64 << 10);
@@ -35,30 +72,36 @@ class RowParser {
 
   Result<bool> take(std::string_view text) {
     const size_t taken = csv_parse(&parser_, text.data(), text.size(), on_cell, on_row_end, this);
-    if (wants_more() && (taken != text.size() || ends_.size() > kCellsMax ||
-                         bytes_.size() + csv_get_buffer_size(&parser_) > kRowBytesMax)) {
+    ended_a_row_ = !batch_.row_ends.empty();
+    // The row that the piece's end has cut goes on in the next batch.
+    const std::string cut_bytes = batch_.bytes.substr(batch_.whole_bytes());
+    std::vector<size_t> cut_ends(batch_.cell_ends.begin() + batch_.whole_cells(),
+                                 batch_.cell_ends.end());
+    for (size_t& end : cut_ends) end -= batch_.whole_bytes();
+    WEIR_ASSIGN(const bool wants_more, visitor_.hand_over(batch_));
+    batch_.bytes = cut_bytes;
+    batch_.cell_ends = cut_ends;
+    batch_.row_ends.clear();
+    if (taken != text.size() || cut_ends.size() > kCellsMax ||
+        cut_bytes.size() + csv_get_buffer_size(&parser_) > kRowBytesMax) {
       return invalid("line {} starts a row of more than 8 MiB or {} cells; is a quote left open?",
                      line_, kCellsMax);
     }
-    return verdict_;
+    return wants_more;
   }
 
   // libcsv's own check for an open quote needs its strict mode, which would refuse `5" pipe`. But
   // a newline ends any row unless a quote is open.
   Status finish() {
-    if (!wants_more()) return verdict_.status();
-    row_ended_ = false;
     WEIR_TRY(take("\n").status());
-    return row_ended_ ? ok() : invalid("line {} opens a quote that is never closed", line_);
+    return ended_a_row_ ? ok() : invalid("line {} opens a quote that is never closed", line_);
   }
 
  private:
-  bool wants_more() const { return verdict_.ok() && *verdict_; }
-
   static void on_cell(void* bytes, size_t size, void* self) {
-    auto& parser = *static_cast<RowParser*>(self);
-    if (size > 0) parser.bytes_.append(static_cast<const char*>(bytes), size);
-    parser.ends_.push_back(parser.bytes_.size());
+    RowBatch& batch = static_cast<RowParser*>(self)->batch_;
+    if (size > 0) batch.bytes.append(static_cast<const char*>(bytes), size);
+    batch.cell_ends.push_back(batch.bytes.size());
   }
 
   static void on_row_end(int terminator, void* self) {
@@ -66,41 +109,33 @@ class RowParser {
   }
 
   void end_row(int terminator) {
-    const bool completes_crlf = after_return_ && terminator == '\n' && ends_.empty();
-    cells_.clear();
-    size_t begin = 0;
-    for (const size_t end : ends_) {
-      cells_.push_back(trimmed({bytes_.data() + begin, end - begin}));
-      begin = end;
-    }
-    while (!cells_.empty() && cells_.back().empty()) cells_.pop_back();
-    if (!cells_.empty() && wants_more()) verdict_ = visit_({line_, cells_});
-    if (bytes_.find('\n') != std::string::npos) line_ += std::ranges::count(bytes_, '\n');
-    line_ += completes_crlf ? 0 : 1;
+    const std::string_view bytes = std::string_view(batch_.bytes).substr(batch_.whole_bytes());
+    const bool completes_crlf =
+        after_return_ && terminator == '\n' && batch_.whole_cells() == batch_.cell_ends.size();
+    batch_.row_ends.push_back({line_, batch_.cell_ends.size()});
+    line_ += count_newlines(bytes) + (completes_crlf ? 0 : 1);
     after_return_ = terminator == '\r';
-    row_ended_ = true;
-    bytes_.clear();
-    ends_.clear();
   }
 
-  const std::function<Result<bool>(const Row&)>& visit_;
+  Stage<RowBatch>& visitor_;
   csv_parser parser_{};
-  Result<bool> verdict_ = true;
-  std::string bytes_;         // the row's cells, joined
-  std::vector<size_t> ends_;  // of each in `bytes_`
-  std::vector<std::string_view> cells_;
+  RowBatch batch_;
   uint64_t line_ = 1;
   bool after_return_ = false;
-  bool row_ended_ = false;
+  bool ended_a_row_ = false;
 };
 
 }  // namespace
 
 Status read_rows(const TextFile& file, char delimiter,
                  const std::function<Result<bool>(const Row&)>& visit) {
-  RowParser parser(delimiter, visit);
-  WEIR_TRY(file.read([&](std::string_view text) { return parser.take(text); }));
-  return parser.finish();
+  Stage<RowBatch> visitor([&](const RowBatch& batch) { return visit_batch(batch, visit); });
+  RowParser parser(delimiter, visitor);
+  Status parsed = file.read([&](std::string_view text) { return parser.take(text); });
+  if (parsed.ok()) parsed = parser.finish();
+  // A fault further on does not concern a visitor that has had enough.
+  WEIR_ASSIGN(const bool wants_more, visitor.wait());
+  return wants_more ? parsed : ok();
 }
 
 }  // namespace weir::load

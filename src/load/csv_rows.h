@@ -16,7 +16,8 @@ struct Row {
   std::string_view cell(size_t column) const { return column < cells.size() ? cells[column] : ""; }
 };
 
-// Skips blank rows. `visit` returns false to stop; its row is valid during the call.
+// Skips blank rows. `visit` is called on another thread, and returns false to stop; its row is
+// valid during the call.
 Status read_rows(const TextFile& file, char delimiter,
                  const std::function<Result<bool>(const Row&)>& visit);
 

@@ -164,8 +164,13 @@ bool scan_clock_and_offset(Scanner& in, DateText& date) {
 
 std::optional<int> parse_offset(std::string_view text) {
   Scanner in(text);
-  for (const auto& [name, hours] : kZoneHours) {
-    if (!in.take_word(name)) continue;
+  const std::string_view word = in.peek_word();
+  in.drop_word();
+  if (!word.empty()) {
+    const auto* zone = std::ranges::find_if(
+        kZoneHours, [&](const auto& known) { return same_word(known.first, word); });
+    if (zone == kZoneHours.end()) return std::nullopt;
+    const int hours = zone->second;
     if (in.done()) return hours * 3600;
     if (hours != 0) return std::nullopt;
   }

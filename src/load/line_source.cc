@@ -14,7 +14,8 @@ constexpr int64_t kNoTimeNs = int64_t{-2'562'047} * 3'600'000'000'000;
 // Times that all lie before March 1973 are more likely in a coarser unit.
 constexpr int64_t kLikelyNsMin = 100'000'000'000'000'000;
 
-constexpr size_t kWindowBytes = 8 * kLineBytesMax;
+constexpr size_t kUntrustedBytes = kLineBytesMax + 1024;
+constexpr size_t kWindowBytes = kUntrustedBytes + (256 << 10);
 constexpr size_t kKnownKeysMax = 2'000'000;
 
 // A string may hold newlines, so only the parser knows where a line ends. It is given a window of
@@ -24,7 +25,7 @@ Status read_lines(const TextFile& file, int64_t unit_ns,
   std::string window;
   uint64_t lines_before = 0;
   const auto drain = [&](bool at_end) {
-    const char* trusted_end = window.data() + window.size() - (at_end ? 0 : 2 * kLineBytesMax);
+    const char* trusted_end = window.data() + window.size() - (at_end ? 0 : kUntrustedBytes);
     size_t done = window.rfind('\n') + 1;
     LineReader reader(window, unit_ns, kNoTimeNs);
     for (Line line; reader.next(line);) {
@@ -36,7 +37,7 @@ Status read_lines(const TextFile& file, int64_t unit_ns,
       WEIR_TRY(visit(line));
     }
     if (done == 0 && !at_end) return invalid("line {}: it is longer than 1 MiB", lines_before + 1);
-    lines_before += std::count(window.data(), window.data() + done, '\n');
+    lines_before += count_newlines({window.data(), done});
     window.erase(0, done);
     return ok();
   };

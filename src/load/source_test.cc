@@ -159,6 +159,18 @@ TEST(Csv, AnyOneByteChangedGivesLinesOrAnError) {
   }
 }
 
+TEST(Csv, RowsSurviveBeingCutByTheReadingWindow) {
+  std::string text = "time,a,b\r\n";
+  std::string expected;
+  for (int i = 0; i < 60'000; ++i) {
+    text += fmt::format("{},\"å,\n\",{}\r\n", 1'700'000'000 + i, i);
+    expected += fmt::format("m a=\"å,\n\",b={} {}000000000\n", i, 1'700'000'000 + i);
+  }
+  EXPECT_TRUE(read(text) == expected);
+  EXPECT_THAT(read(text + "Total,x,1"), HasSubstr("line 120002"));
+  EXPECT_THAT(read(text + "1,\"" + std::string(9 << 20, 'x')), HasSubstr("more than 8 MiB"));
+}
+
 TEST(LineFile, StringsWithNewlinesSurviveTheReadingWindow) {
   std::string text;
   const std::string value = std::string(3000, 'x') + "\nå\n";

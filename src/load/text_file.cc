@@ -6,13 +6,22 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "load/stage.h"
+
 namespace weir::load {
 namespace {
 
-constexpr size_t kPieceBytes = 256 << 10;
+constexpr size_t kPieceBytes = 512 << 10;
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 }  // namespace
+
+size_t count_newlines(std::string_view text) {
+  size_t count = 0;
+  for (size_t at = text.find('\n'); at != std::string_view::npos; at = text.find('\n', at + 1))
+    ++count;
+  return count;
+}
 
 Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::string encoding) {
   TextFile text;
@@ -26,6 +35,13 @@ Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::st
 }
 
 Status TextFile::read(const Visit& visit) const {
+  Stage<std::string> visitor([&](const std::string& piece) { return visit(piece); });
+  Status converted = convert([&](std::string& piece) { return visitor.hand_over(piece); });
+  WEIR_ASSIGN(const bool wants_more, visitor.wait());
+  return wants_more ? converted : ok();
+}
+
+Status TextFile::convert(const std::function<Result<bool>(std::string&)>& hand_over) const {
   iconv_t converter = iconv_open("UTF-8", encoding_.c_str());
   if (reinterpret_cast<intptr_t>(converter) == -1) {
     return invalid("--encoding '{}' is not known; `iconv -l` lists those that are", encoding_);
@@ -34,6 +50,7 @@ Status TextFile::read(const Visit& visit) const {
   WEIR_ASSIGN(const auto file, fs_->open(path_, OpenMode::read));
   std::string raw(std::min<uint64_t>(kPieceBytes, size_bytes_), '\0');
   std::string converted(4 * raw.size(), '\0');
+  std::string piece;
   uint64_t line = 1;
   for (uint64_t offset = 0; offset < size_bytes_;) {
     const size_t size = std::min<uint64_t>(kPieceBytes, size_bytes_ - offset);
@@ -46,7 +63,7 @@ Status TextFile::read(const Visit& visit) const {
     const bool failed = iconv(converter, &in, &in_left, &out, &out_left) == SIZE_MAX &&
                         (errno == EILSEQ || in_left == size);
     std::string_view text(converted.data(), out);
-    line += std::ranges::count(text, '\n');
+    line += count_newlines(text);
     if (failed) {
       return invalid(
           "line {} is not {} (byte 0x{:02x}). Name the file's encoding with --encoding, such as "
@@ -55,7 +72,7 @@ Status TextFile::read(const Visit& visit) const {
     }
     if (offset == 0 && text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
     offset += size - in_left;
-    WEIR_ASSIGN(const bool wants_more, visit(text));
+    WEIR_ASSIGN(const bool wants_more, hand_over(piece.assign(text)));
     if (!wants_more) break;
     if (tell_) tell_(offset);
   }

@@ -7,9 +7,12 @@
 
 namespace weir::load {
 
+size_t count_newlines(std::string_view text);
+
 class TextFile {
  public:
   // Takes a piece, which may end inside a line but not inside a character. False ends the reading.
+  // Is called on another thread.
   using Visit = std::function<Result<bool>(std::string_view text)>;
 
   // `encoding` is a name that iconv knows. What is appended to the file later is never read.
@@ -26,6 +29,8 @@ class TextFile {
   void on_progress(std::function<void(uint64_t)> tell) { tell_ = std::move(tell); }
 
  private:
+  Status convert(const std::function<Result<bool>(std::string& piece)>& hand_over) const;
+
   FileSystem* fs_ = nullptr;
   std::string path_;
   std::string encoding_;

@@ -2,10 +2,10 @@
 #pragma once
 
 #include <functional>
-#include <future>
 
 #include "base/status.h"
 #include "base/time.h"
+#include "load/stage.h"
 
 namespace weir::load {
 
@@ -18,23 +18,19 @@ class Uploader {
   // Gives up on a batch after `patience`. `on_wait` hears why a batch is about to be tried again.
   // Both functions are called on another thread.
   Uploader(Post post, Duration patience, std::function<void(const Status&)> on_wait);
-  Uploader(const Uploader&) = delete;
 
   Status add(std::string_view line);
   // Returns once all that was added is saved.
   Status flush();
 
  private:
-  Status start_sending();
-  Status wait();
-  Status send() const;
+  Result<bool> send(std::string_view batch) const;
 
   Post post_;
   Duration patience_;
   std::function<void(const Status&)> on_wait_;
   std::string filling_;
-  std::string sending_;
-  std::future<Status> sent_;  // last, so that its destructor waits while the rest still exists
+  Stage<std::string> sender_;
 };
 
 }  // namespace weir::load

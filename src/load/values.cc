@@ -34,6 +34,11 @@ bool make_integer(std::string& out, size_t start) {
   return true;
 }
 
+bool has_fraction(std::string_view cell, CellReading reading) {
+  return reading.with_point != reading.with_comma &&
+         cell.find(reading.with_point ? '.' : ',') != std::string_view::npos;
+}
+
 bool is_huge(std::string_view cell) {
   std::string number;
   if (!append_number(number, cell, '.') && !append_number(number, cell, ',')) return false;
@@ -115,9 +120,7 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
 void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,
                                 uint64_t line, Tally& tally, Doubts& doubts) {
   ++tally.numbers;
-  const bool has_fraction = reading.with_point != reading.with_comma &&
-                            cell.find_first_of(".,") == cell.find_last_of(".,");
-  if (cell.size() >= kHugeDigitsMin && !tally.has_huge && !has_fraction)
+  if (cell.size() >= kHugeDigitsMin && !tally.has_huge && !has_fraction(cell, reading))
     tally.has_huge = is_huge(cell);
   if (reading.has_mark) {
     std::string* first = reading.with_point ? &needs_point_ : &needs_comma_;
