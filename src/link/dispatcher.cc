@@ -16,7 +16,8 @@ constexpr Duration kStallAlarmAfter = 30s;
 
 // Fresh, short and plain. Names sort by age only for the sake of diodes that go by name.
 std::string file_name(const Manifest& manifest, uint64_t random) {
-  return fmt::format("{:011x}-{:010x}{}", manifest.log_time / 1ms, random >> 24, kDiodeFileSuffix);
+  return fmt::format("{:011x}{:03x}-{:08x}{}", manifest.log_time / 1ms, manifest.counter % 0x1000,
+                     random >> 32, kDiodeFileSuffix);
 }
 
 }  // namespace

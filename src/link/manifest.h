@@ -100,7 +100,9 @@ struct Manifest {
   // A node draws a new session whenever its standing changes, and counts its files from 1.
   uint64_t session = 0;
   uint64_t counter = 0;
-  Duration log_time{};  // when the file was made; within a session it runs with the monotonic clock
+  // All that was saved before this moment lies at or before `head`. It is when the file's tick
+  // began to close, so it stands still while a leader cannot commit.
+  Duration log_time{};
   int64_t wall_ns = 0;
 
   Boundary head;  // the end of the newest span

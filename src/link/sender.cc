@@ -20,6 +20,11 @@ constexpr Duration kStretchAlarmAfter = 30s;
 constexpr size_t kHealthItemsMax = 12;
 constexpr size_t kHealthTextBytesMax = 400;
 
+struct Moment {
+  Duration log_time{};
+  int64_t wall_ns = 0;
+};
+
 void shorten(std::string& text) {
   size_t size = std::min(text.size(), kHealthTextBytesMax);
   while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;  // whole UTF-8
@@ -58,6 +63,7 @@ struct Sender::State {
   std::vector<SealSum> seals;
   uint64_t session = 0;
   uint64_t files_before_session = 0;
+  std::optional<Moment> complete_at;  // while leading: all saved before this is in the store
   bool file_owed = false;
   bool span_awaited = false;
   Duration next_tick{};
@@ -92,12 +98,15 @@ void Sender::State::tick_leading() {
   } else if (!stretched_since) {
     stretched_since = now;
   }
-  if (dispatcher.wants_probe()) send({});
+  if (complete_at && dispatcher.wants_probe()) send({});
 
   // The host may answer at once, and may even end the leadership.
   if (now >= next_note) note();
   file_owed = span_awaited = true;
-  host.close_tick(lifetime.guard([this] {
+  const Moment asked{host.log_time(), runtime.wall_ns()};
+  host.close_tick(lifetime.guard([this, asked, asked_in = session] {
+    if (asked_in != session) return;
+    if (!complete_at || asked.log_time >= complete_at->log_time) complete_at = asked;
     span_awaited = false;
     send_owed_file();
   }));
@@ -108,7 +117,7 @@ void Sender::State::tick_leading() {
 }
 
 void Sender::State::send_owed_file() {
-  if (!loader || !file_owed || span_awaited || !dispatcher.ready()) return;
+  if (!loader || !complete_at || !file_owed || span_awaited || !dispatcher.ready()) return;
   file_owed = false;
   std::optional<Cargo> returned = dispatcher.take_returned();
   send(returned ? *std::move(returned) : loader->load(dispatcher.gauge()));
@@ -120,8 +129,9 @@ void Sender::State::send(Cargo cargo) {
   manifest.session = session;
   // A file that could not be written is no loss of the diode's, so its number is used again.
   manifest.counter = dispatcher.files() - files_before_session + 1;
-  manifest.log_time = host.log_time();
-  manifest.wall_ns = runtime.wall_ns();
+  const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
+  manifest.log_time = moment.log_time;
+  manifest.wall_ns = moment.wall_ns;
   const Cursors now = cursors();
   manifest.sending_after = std::max(now.window_after, store.floor().position);
   manifest.resending = now.resends;
@@ -154,6 +164,7 @@ void Sender::State::new_session() {
   session = runtime.random();
   files_before_session = dispatcher.files();
   stretched_since.reset();
+  complete_at.reset();
 }
 
 KeptBudget Sender::State::kept_budget() const {

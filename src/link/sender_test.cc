@@ -276,6 +276,18 @@ TEST(Sender, UnwritableOutboxAsksForAHandOverButABusyDiodeDoesNot) {
   EXPECT_LT(link.time_to_current(30s), 3s);
 }
 
+TEST(Sender, LeaderThatCannotCommitVouchesForNoLaterMoment) {
+  Link link(20, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.commits = false;
+  const Duration stuck_at = link.scheduler.now();
+  const uint64_t counter = link.office.newest.counter;
+  link.scheduler.run_for(10s);
+  EXPECT_GT(link.office.newest.counter, counter + 100);
+  EXPECT_LE(link.office.newest.log_time, stuck_at);
+}
+
 TEST(Sender, NodeWithoutAQuorumSendsOnlyItsHealth) {
   Link link(19, kTiny, 20'000);
   link.plant.start_sender();

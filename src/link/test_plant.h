@@ -74,6 +74,7 @@ class Plant final : public SenderHost {
   }
 
   void close_tick(Task done) override {
+    if (!commits) return;
     const Duration elapsed = log_time() - std::exchange(written_until_, log_time());
     const auto bytes = static_cast<uint64_t>(bytes_per_s * to_seconds(elapsed));
     if (bytes > 0 && !seal_opened_) seal_opened_ = log_time();
@@ -99,6 +100,7 @@ class Plant final : public SenderHost {
   }
 
   double bytes_per_s = 0;
+  bool commits = true;
   bool quorum = true;
   uint64_t notes = 0;
   uint64_t hand_overs = 0;

@@ -1,0 +1,163 @@
+#!/usr/bin/python3
+"""The end of a blind outage, on real processes, at true volume and true ages.
+
+Builds each plant's history through the real log and store under a virtual clock, and starts the
+plants on it with live load, while the links still lose everything. Then the links come back, with
+their usual loss. Prints the time until every chain is current, and fails unless the office then
+equals the plants. Eight hours of one substation need about 45 GB of disk.
+"""
+
+import argparse
+import contextlib
+import json
+import tempfile
+import time
+from pathlib import Path
+from typing import Any
+
+from main_job import Meter, link_total
+
+from harness import Cluster, Load, Substation, wait_until, weir  # isort: skip
+
+# Every row, in a form that the order of reading does not change.
+DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
+            FROM samples WHERE source = '{}' AND db = ''"""
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--substations", type=int, default=1)
+    parser.add_argument("--rate", type=int, default=150_000, help="samples a second at each")
+    parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
+    parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the outage")
+    parser.add_argument("--shape", choices=["blackhole", "stall"], default="blackhole")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--incompressible", action="store_true")
+    parser.add_argument("--drop", type=float, default=0.002, help="the share of files lost")
+    parser.add_argument("--burst", type=float, default=5, help="the mean run of lost files")
+    parser.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
+    parser.add_argument("--kill", action="store_true", help="a sender and a replica, half way")
+    parser.add_argument("--threads", type=int, default=8, help="for building the history")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
+    options = parser.parse_args()
+    options.catch_up = options.catch_up or options.outage // 48
+    # The outage's last part passes in real time, so that the senders are in full swing.
+    options.running = min(90, options.outage // 4)
+    options.set += [f"budget.outage={options.outage}s", f"budget.catch_up={options.catch_up}s"]
+    return options
+
+
+def build_history(options: argparse.Namespace, plant: Substation, seed: int) -> Any:
+    arguments = ["--source", plant.name, "--length", f"{options.outage - options.running}s"]
+    arguments += ["--rate", options.rate, "--seed", seed, "--threads", options.threads]
+    arguments += ["--incompressible"] * options.incompressible
+    arguments += ["--unsent"] * (options.shape == "stall")
+    for assignment in options.set:
+        arguments += ["--set", assignment]
+    folders = [node.data for node in plant.nodes]
+    return json.loads(weir("history", *folders, *arguments, timeout=7200).stdout)
+
+
+def prepare(options: argparse.Namespace, cluster: Cluster) -> None:
+    """Leaves an empty office, and plants that have been sending into the void."""
+    stores = cluster.office + [node for plant in cluster.substations for node in plant.nodes]
+    for seed, plant in enumerate(cluster.substations, options.seed * 1000):
+        plant.faults(mode=options.shape, drop=options.drop, burst=options.burst, seed=seed)
+        plant.faults(mbit=options.mbit)
+    for node in stores:
+        node.wipe()
+        for file in node.folder.glob("outbox/*.weir"):
+            file.unlink(missing_ok=True)
+    for seed, plant in enumerate(cluster.substations, options.seed * 1000):
+        began = time.monotonic()
+        history = build_history(options, plant, seed)
+        print(
+            f"{plant.name}: {history['rows']:,} samples, {history['bytes'] / 1e9:.2f} GB "
+            f"({history['bytes'] / history['rows']:.2f} B a sample, "
+            f"{history['bytes'] * 8e-6 / options.mbit:.0f} s at link rate), "
+            f"built in {time.monotonic() - began:.0f} s",
+            flush=True,
+        )
+    for node in stores:
+        node.start()
+    for plant in cluster.substations:
+        plant.leader()
+
+
+def is_current(cluster: Cluster, source: str, mark: int) -> bool:
+    """Whether a query sees the mark, and the chain is within a second of its plant."""
+    chain = cluster.chain(source)
+    if chain["gaps"] or chain["lag_s"] is None or chain["lag_s"] > 1:
+        return False
+    where = f"source = '{source}' AND db = 'outage' AND time_ns = {mark}"
+    return bool(cluster.rows(f"SELECT count(*) FROM samples WHERE {where}") == [[1]])
+
+
+def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dict[str, float]:
+    """Ends the outage, and returns each chain's seconds until it is current."""
+    mark = time.time_ns()
+    for plant in cluster.substations:
+        plant.write(f"mark value=1 {mark}", db="outage")
+        plant.faults(mode="pass")
+    began, told, kill = time.monotonic(), 0.0, options.kill
+    took: dict[str, float] = {}
+    while len(took) < len(cluster.substations):
+        time.sleep(0.25)
+        meter.look()
+        assert not cluster.crashed(), [node.log_tail() for node in cluster.crashed()]
+        for plant in cluster.substations:
+            if plant.name not in took and is_current(cluster, plant.name, mark):
+                took[plant.name] = time.monotonic() - began
+        elapsed = time.monotonic() - began
+        assert elapsed < 10 * options.catch_up, cluster.chain()
+        if kill and elapsed > options.catch_up / 2:
+            kill = False
+            for node in (cluster.substations[0].leader(), cluster.replicas()[0]):
+                node.restart()
+        if elapsed > told + options.catch_up / 10:
+            told, chain = elapsed, cluster.chain()
+            print(f"{elapsed:5.0f} s: s01 {chain['state']}, {chain['catch_up']}", flush=True)
+    return took
+
+
+def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
+    prepare(options, cluster)
+    plants = cluster.substations
+    shape = {"rate": options.rate, "duration": "24h"}
+    shape |= {"incompressible": True} if options.incompressible else {}
+    loads = [stack.enter_context(Load(plant, seed=options.seed, **shape)) for plant in plants]
+    time.sleep(options.running)
+
+    meter, sent = Meter(cluster.nodes()), link_total(cluster, "bytes_in")
+    took = catch_up(options, cluster, meter)
+    seconds = max(took.values())
+    mbit = (link_total(cluster, "bytes_in") - sent) * 8e-6 / seconds / len(plants)
+    print(f"current after {seconds:.0f} s (first chain {min(took.values()):.0f} s)")
+    print(f"link: {mbit:.0f} Mbit/s each, {link_total(cluster, 'files_lost')} files lost in all")
+    print("the plant promised", cluster.chain()["budget"]["catch_up_s"], "s")
+    live = int(options.rate * seconds * len(plants))
+    print("plant:", meter.describe([n for plant in plants for n in plant.nodes], live, seconds))
+    print("office:", meter.describe(cluster.office, live, seconds), flush=True)
+
+    for load in loads:
+        load.stop()
+    for plant, load in zip(plants, loads):
+        load.check(cluster, timeout=600)
+        query = DIGEST.format(plant.name)
+        written = wait_until(lambda: plant.leader().sql(query, timeout=900), timeout=900)["rows"]
+        assert cluster.rows(query, timeout=900) == written, f"{plant.name} differs"
+        print(f"checked: {plant.name} has the same {written[0][0]:,} rows on both sides")
+
+
+def main() -> None:
+    options = parse_arguments()
+    settings = dict(assignment.split("=", 1) for assignment in options.set)
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
+        cluster = Cluster(Path(folder), options.substations, settings=settings)
+        run(options, stack.enter_context(cluster), stack)
+
+
+if __name__ == "__main__":
+    main()
