@@ -40,7 +40,8 @@ class Replica final : private ReplicatedLog::Application {
   // `done` gets ok once a quorum has synced `entry` and this node has applied it. After
   // `unavailable` it may still be saved, whole.
   void submit(SharedBytes entry, Callback<Status> done);
-  // Proposes a boundary if anything waits for one. `done` runs once the store has it.
+  // On the leader: proposes a boundary if anything waits for one. `done` runs, if at all, once the
+  // store has all that was saved before this call.
   void close_tick(Task done);
   // `done` gets all that was saved, through any node, before this call.
   void read(Callback<Result<SnapshotPtr>> done);
