@@ -176,7 +176,10 @@ void Site::fill_disk(Server& server) {
   server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
 }
 
-void Site::topple_leaders(Server& /*server*/) { topple_next_leader(0, run_.now() + 6s); }
+void Site::topple_leaders(Server& /*server*/) {
+  if (run_.chance(0.5)) network_.faults.loss = 0.15;
+  topple_next_leader(0, run_.now() + 8s);
+}
 
 // Cuts each new leader off within moments, which leaves logs of many terms side by side.
 void Site::topple_next_leader(uint64_t toppled_term, Duration until) {
