@@ -1,0 +1,194 @@
+#!/usr/bin/python3
+"""The main job and a blind outage on many machines, under TLS.
+
+    fleet.py DIR init --data PATH --office O1,O2,O3 --plant P1,P2,P3@R1 --plant P4@P4 ...
+    fleet.py DIR start HOST [--history 8h]     on every machine, each with a copy of DIR
+    fleet.py DIR drive HOST --at UNIX_TIME     on every relay's machine; prints JSON lines
+    fleet.py DIR report FILE...                on those lines
+
+The links lose everything until --at, while the plants take writes. `drive` times each chain until it
+is current, then measures lag, and checks the office against what was acknowledged. DIR holds every
+secret of every site, so this is for trials only.
+"""
+
+import argparse
+import concurrent.futures
+import json
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
+from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
+
+PATIENCE_S = 3600
+# Of the history, which no client acknowledged: every row of one series in 500, as both sides have it.
+HISTORY_SAMPLE = """SELECT count(*), sum(hash(key, field, time_ns, value, text_value)) FROM samples
+    WHERE source = '{}' AND db NOT IN ('load', 'probe', 'harness') AND hash(key, field) % 500 = 0"""
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    parser.add_argument("dir", type=lambda text: Path(text).resolve())
+    steps = parser.add_subparsers(dest="step", required=True)
+    init, start, drive, report = map(steps.add_parser, ("init", "start", "drive", "report"))
+    init.add_argument("--data", required=True)
+    init.add_argument("--office", required=True)
+    init.add_argument("--plant", action="append", required=True)
+    init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    for step in (start, drive):
+        step.add_argument("host")
+        step.add_argument("--rate", type=int, default=150_000)
+    start.add_argument("--history", help="how much each plant has sent in vain before it starts")
+    start.add_argument("--logs", type=Path, required=True)
+    drive.add_argument("--at", type=float, required=True)
+    drive.add_argument("--seconds", type=int, default=120, help="of measuring lag")
+    drive.add_argument(
+        "--after", type=int, default=0, help="seconds from --at until that, at least"
+    )
+    drive.add_argument("--burst", type=float, default=1)
+    report.add_argument("files", nargs="+", type=Path)
+    return parser.parse_args()
+
+
+def launch(node: Node, logs: Path) -> None:
+    with (logs / f"{node.folder.parent.name}-{node.name}.log").open("ab") as log:
+        subprocess.Popen(node.command, stdout=log, stderr=log)
+
+
+def start(options: argparse.Namespace, fleet: Cluster) -> None:
+    def here(nodes: list[Node]) -> list[Node]:
+        return [node for node in nodes if host_of(node) == options.host]
+
+    for node in here(fleet.office):
+        launch(node, options.logs)
+    for relay in here([plant.relay for plant in fleet.substations]):
+        launch(relay, options.logs)
+        wait_until(lambda: relay.post("/faults", '{"mode": "blackhole"}').ok(), "the relay")
+    for seed, plant in enumerate(fleet.substations, 1):
+        for node in here(plant.nodes):
+            # The other two nodes fetch the history from the first.
+            if options.history and node is plant.nodes[0]:
+                built = weir(
+                    *("history", node.data, "--source", plant.name, "--length", options.history),
+                    *(
+                        "--rate",
+                        options.rate,
+                        "--seed",
+                        seed,
+                        "--config",
+                        node.folder / "weir.toml",
+                    ),
+                    timeout=PATIENCE_S,
+                )
+                print(plant.name, built.stdout, end="", flush=True)
+            wait_until(
+                lambda: plant.relay.get("/faults").json()["mode"] == "blackhole", "the outage"
+            )
+            launch(node, options.logs)
+
+
+def usage(nodes: list[Node]) -> list[tuple[float, float]]:
+    """Each one's CPU seconds and resident bytes, without its SQL workers."""
+    readings = [node.metrics() for node in nodes]
+    return [(m["process_cpu_seconds_total"], m["process_resident_memory_bytes"]) for m in readings]
+
+
+def wait_until_current(fleet: Cluster, plant: Substation, node: Node) -> None:
+    while True:
+        [chain] = node.get(f"/status?source={plant.name}").ok().json()["chains"]
+        if chain["state"] == "live" and chain["lag_s"] is not None and chain["lag_s"] < 2:
+            return fleet.wait_current(plant)
+        time.sleep(1)
+
+
+def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
+    fleet = read_fleet(options.dir)
+    plant = fleet.substations[index]
+    turn = index % len(fleet.office)
+    fleet.office = fleet.office[turn:] + fleet.office[:turn]
+    groups = {"plant": plant.nodes, "office": fleet.office if index == 0 else []}
+    with Load(plant, seed=index + 1, rate=options.rate, duration="0") as load:
+        time.sleep(options.at - time.time())
+        plant.faults(mode="pass", drop=0.002, burst=options.burst, mbit=1000)
+        wait_until_current(fleet, plant, fleet.office[0])
+        result: dict[str, Any] = {"source": plant.name, "catch_up_s": time.time() - options.at}
+        print(result, file=sys.stderr, flush=True)
+        time.sleep(max(0, options.at + options.after - time.time()))
+
+        before, sent = {name: usage(nodes) for name, nodes in groups.items()}, plant.stats()[
+            "bytes_in"
+        ]
+        with Probe(fleet, plant) as probe:
+            time.sleep(options.seconds)
+            for name, nodes in groups.items():
+                result[name] = [
+                    ((now[0] - then[0]) / options.seconds, now[1])
+                    for now, then in zip(usage(nodes), before[name])
+                ]
+            result["mbit"] = (plant.stats()["bytes_in"] - sent) * 8e-6 / options.seconds
+            lag = probe.finish()
+        result["lag_s"] = [lag.quantile_s(share) for share in (0.5, 0.99, 1)]
+        result["failed_reads"] = lag.failed_reads
+        time.sleep(5)  # the checks would slow the other chains' last marks
+        report = load.stop()
+        result |= {"rate": report["samples"] / report["seconds"], "ack_ms": report["ack_ms"]}
+        print(result, file=sys.stderr, flush=True)
+        load.check(fleet, PATIENCE_S)
+
+    query = HISTORY_SAMPLE.format(plant.name)
+    [sampled] = plant.nodes[0].sql(query, PATIENCE_S)["rows"]
+    assert fleet.rows(query, PATIENCE_S) == [sampled], f"{plant.name}: the history differs"
+    return result | {"checked": report["samples"] + sampled[0]}
+
+
+def drive(options: argparse.Namespace, fleet: Cluster) -> None:
+    here = [i for i, plant in enumerate(fleet.substations) if host_of(plant.relay) == options.host]
+    with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
+        for result in pool.map(drive_one, [options] * len(here), here):
+            print(json.dumps(result), flush=True)
+
+
+def report(options: argparse.Namespace, fleet: Cluster) -> None:
+    chains = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
+    assert len(chains) == len(fleet.substations), f"only {len(chains)} chains finished"
+
+    def spread(label: str, values: list[float]) -> None:
+        print(
+            f"{label:<28} least {min(values):8.2f}  median {statistics.median(values):8.2f}  most {max(values):8.2f}"
+        )
+
+    spread("current after, s", [chain["catch_up_s"] for chain in chains])
+    spread("link, Mbit/s", [chain["mbit"] for chain in chains])
+    for i, label in enumerate(("p50", "p99", "max")):
+        spread(f"lag {label}, ms", [chain["lag_s"][i] * 1e3 for chain in chains])
+    spread("acknowledgement p99, ms", [chain["ack_ms"]["p99"] for chain in chains])
+    for side in ("plant", "office"):
+        spread(f"{side} node, cores", [node[0] for chain in chains for node in chain[side]])
+        spread(f"{side} node, MB", [node[1] / 1e6 for chain in chains for node in chain[side]])
+    rate = sum(chain["rate"] for chain in chains)
+    cores = sum(node[0] for chain in chains for node in chain["office"])
+    print(f"{rate:,.0f} samples/s, {rate / cores:,.0f} for each office core in use")
+    print(f"{sum(chain['failed_reads'] for chain in chains)} queries failed")
+    print(f"checked: {sum(chain['checked'] for chain in chains):,} samples equal bit for bit")
+
+
+def main() -> None:
+    options = parse_arguments()
+    if options.step == "init":
+        write_sites(options.dir, options.data, options.office, options.plant, options.set)
+    else:
+        {"start": start, "drive": drive, "report": report}[options.step](
+            options, read_fleet(options.dir)
+        )
+
+
+if __name__ == "__main__":
+    main()

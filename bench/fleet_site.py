@@ -1,0 +1,85 @@
+"""A fleet's configs in one folder, which every machine gets a copy of."""
+
+import collections
+import urllib.parse
+from pathlib import Path
+
+from harness import Cluster, Node, Substation, site_nodes, weir
+
+FIRST_PORT = 8086
+
+
+def write_sites(
+    folder: Path, data: str, office: str, plants: list[str], settings: list[str]
+) -> None:
+    """Each of `plants` is HOST[,HOST,HOST]@RELAY_HOST. A host may be named any number of times."""
+    used: collections.Counter[str] = collections.Counter()
+
+    def with_ports(hosts: str) -> list[str]:
+        addresses = []
+        for host in hosts.split(","):
+            addresses.append(f"{host}:{FIRST_PORT + 3 * used[host]}")
+            used[host] += 1
+        return addresses
+
+    def init(
+        role: str, site: str, addresses: list[str], *options: object, **values: object
+    ) -> None:
+        assignments = settings + [f"{key.replace('_', '.', 1)}={v}" for key, v in values.items()]
+        weir(
+            *("init", role, "--dir", folder / site, "--hosts", ",".join(addresses)),
+            *("--data", f"{data}/{site}", *options),
+            *(part for assignment in assignments for part in ("--set", assignment)),
+        )
+        (folder / site / "addresses").write_text(" ".join(addresses))
+
+    office_addresses, sources = with_ports(office), []
+    for number, plant in enumerate(plants, 1):
+        name, (hosts, relay_host) = f"s{number:02}", plant.split("@")
+        [relay] = with_ports(relay_host)
+        init(
+            *("relay", f"{name}-relay", [relay]),
+            relay_deliver=",".join(
+                f"https://{office_addresses[(number + i) % len(office_addresses)]}"
+                for i in range(3)
+            ),
+            relay_deliver_token_file=folder / "office/write.token",
+            relay_deliver_authority=folder / "office/authority.crt",
+        )
+        init(
+            *(
+                "plant",
+                name,
+                with_ports(hosts),
+                "--source",
+                name,
+                "--outbox",
+                f"https://{relay}/files/",
+            ),
+            link_outbox_token_file=folder / f"{name}-relay/write.token",
+            link_outbox_authority=folder / f"{name}-relay/authority.crt",
+        )
+        sources += ["--source", str(folder / name / f"{name}.pub")]
+    init("office", "office", office_addresses, *sources)
+
+
+def host_of(node: Node) -> str:
+    return str(urllib.parse.urlsplit(node.http).hostname)
+
+
+def nodes_of(site: Path, role: str) -> list[Node]:
+    """Each counts as up, wherever it runs."""
+    nodes = sorted(site_nodes(site, role), key=lambda node: (len(node.name), node.name))
+    for node, address in zip(nodes, (site / "addresses").read_text().split(), strict=True):
+        node.http, node.pid = f"https://{address}", 0
+    return nodes
+
+
+def read_fleet(folder: Path) -> Cluster:
+    cluster = Cluster(folder)
+    cluster.office = nodes_of(folder / "office", "office")
+    for relay_site in sorted(folder.glob("*-relay")):
+        name = relay_site.name.removesuffix("-relay")
+        [relay] = nodes_of(relay_site, "relay")
+        cluster.substations.append(Substation(name, nodes_of(folder / name, "plant"), relay))
+    return cluster
