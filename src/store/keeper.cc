@@ -10,12 +10,16 @@ struct Keeper::Candidate {
   std::optional<Draft> draft;
 
   static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
-                                   const IdMap* known) {
-    WEIR_ASSIGN(const SpanPtr span, opened);
+                                   const IdMap* known, Position applied) {
+ WEIR_ASSIGN(const SpanPtr span, opened);
     if (span->header().source != source) {
       return invalid("a span of {} was offered to {}", span->header().source, source);
     }
-    WEIR_TRY(verify(*span));
+    // Catching up must not decode every row. Whoever sealed the span checked them, compaction will
+    // again, and a repair is checked here, since the copy that it replaces may have failed that.
+    const SpanHeader& header = span->header();
+    const bool bulk = header.kind == SpanKind::sealed && header.last.position > applied;
+    WEIR_TRY(bulk ? verify_bytes(*span) : verify(*span));
     Candidate candidate;
     WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known));
     WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
@@ -76,8 +80,8 @@ void Keeper::offer(SharedBytes bytes, Position vouched, Done done) {
   const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
   context_.runtime.offload(
       sealed ? next_install_lane() : context_.lanes.live,
-      [span, source = context_.options.source, known = known_ids()] {
-        return Candidate::examine(span, source, known.get());
+      [span, source = context_.options.source, known = known_ids(), applied = era_.applied().position()] {
+        return Candidate::examine(span, source, known.get(), applied);
       },
       then_admit(vouched, std::move(done)));
 }
@@ -86,8 +90,8 @@ void Keeper::offer(Draft draft, Position vouched, Done done) {
   context_.runtime.offload(
       next_install_lane(),
       [draft = std::move(draft), shelf = shelf_, source = context_.options.source,
-       known = known_ids()] {
-        auto candidate = Candidate::examine(Span::open(draft.file), source, known.get());
+       known = known_ids(), applied = era_.applied().position()] {
+        auto candidate = Candidate::examine(Span::open(draft.file), source, known.get(), applied);
         if (candidate.ok() && candidate->arrival.stored.header().kind != SpanKind::sealed) {
           candidate = invalid("a live span was offered as a file");
         }
@@ -219,8 +223,8 @@ void Keeper::settle() {
   write_journal();
   if (journal_ && era_.sealed().position() > trimmed_) {
     trimmed_ = era_.sealed().position();
-    context_.runtime.on_lane(context_.lanes.live, [journal = journal_, position = trimmed_] {
-      journal->trim(position).IgnoreError();  // the next seal tries again
+    context_.runtime.on_lane(context_.lanes.live, [journal = journal_, shelf = shelf_, position = trimmed_] {
+ if (!shelf->abandoned) journal->trim(position).IgnoreError();  // the next seal tries again
     });
   }
   if (std::exchange(announced_version_, era_.version()) != era_.version()) context_.changed();

@@ -237,7 +237,9 @@ void Upkeep::scrub() {
   for (size_t era = 0; era < history_.keepers().size(); ++era) {
     for (const auto& [last, entry] : history_.keepers()[era]->era().entries()) {
       if (!entry.stored.file || entry.damaged) continue;
-      if (entry.stored.file->take_suspicion()) check(*history_.keepers()[era], entry.stored);
+      if (entry.stored.file->take_suspicion()) {
+ check(*history_.keepers()[era], entry.stored, verify);
+}
       files.emplace_back(era, &entry);
       total_bytes += static_cast<double>(entry.stored.span->size_bytes());
     }
@@ -258,14 +260,14 @@ void Upkeep::scrub() {
     if (bytes > scrub_credit_bytes_) return;
     scrub_credit_bytes_ -= bytes;
     scrubbed_ = place_of(file);
-    check(*history_.keepers()[file.first], file.second->stored);
+    check(*history_.keepers()[file.first], file.second->stored, verify_bytes);
   }
 }
 
-void Upkeep::check(Keeper& keeper, const Stored& stored) {
+void Upkeep::check(Keeper& keeper, const Stored& stored, Status (*verifier)(const Span&)) {
   scrubbing_.busy = true;
   context_.runtime.offload(
-      context_.lanes.tidy, [stored] { return verify_bytes(*stored.span); },
+      context_.lanes.tidy, [stored, verifier] { return verifier(*stored.span); },
       lifetime_.guard([this, &keeper, stored](const Status& status) {
         scrubbing_.busy = false;
         scrubbed_bytes_ += stored.span->size_bytes();

@@ -41,7 +41,7 @@ class Upkeep {
   void keep_reserve();
   Duration age_of(size_t era, const SpanHeader& header) const;
   void scrub();
-  void check(Keeper& keeper, const Stored& stored);
+  void check(Keeper& keeper, const Stored& stored, Status (*verifier)(const Span&));
   void measure_disk();
 
   History& history_;
