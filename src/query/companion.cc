@@ -81,7 +81,8 @@ Result<Companions> read_companions(const Snapshot& snapshot, const Selection& se
   std::ranges::sort(wanted.series);
   wanted.series.erase(std::ranges::unique(wanted.series).begin(), wanted.series.end());
   ChangeFold fold(companions, state_of);
-  WEIR_TRY(fold_series(snapshot, wanted, look_until_ns, fold, out));
+  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, wanted, look_until_ns, out));
+  WEIR_TRY(fold_series(snapshot, wanted, std::move(neighbours), fold, out));
   return companions;
 }
 

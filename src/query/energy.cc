@@ -6,14 +6,13 @@
 
 #include "query/companion.h"
 #include "query/fold.h"
+#include "span/rows.h"
 
 namespace weir {
 namespace {
 
 using Wide = __int128;
 
-// A zero shows as stray only by the readings around it, so the scan reaches past the period.
-constexpr Duration kMargin = 1h;
 // Without a stated limit, an interval is suspect if it takes this many times the median.
 constexpr uint64_t kSuspectRatio = 100;
 
@@ -261,23 +260,28 @@ class EnergyFold final : public SeriesFold {
   std::vector<int64_t> rises_;
 };
 
-// The reading in force before the scan may itself be a stray zero, which would book a whole
-// register as one rise. So the scan starts early enough to include a reading that is not zero.
-Result<int64_t> start_before_zeros(const Snapshot& snapshot, Selection unsure, PageBuilder& out) {
-  int64_t from_ns = unsure.from_ns;
-  for (int64_t step_ns = kMargin.count();; step_ns = add_saturating(step_ns, step_ns)) {
-    if (from_ns == std::numeric_limits<int64_t>::min()) return from_ns;
-    WEIR_ASSIGN(const Rows rows, snapshot.newest({.series = unsure.series, .to_ns = from_ns - 1}));
-    unsure.series.clear();
-    for (size_t row = 0; row < rows.size(); ++row) {
-      if (rows.type[row] != ValueType::string && rows.bits[row] == 0) {
-        unsure.series.push_back(rows.series[row]);
-      }
+// A zero shows as stray only by the readings around it, however far those are. Without them, a
+// zero before the period would book a whole register as one rise.
+Result<Neighbours> neighbours_past_zeros(const Snapshot& snapshot, const Selection& selection,
+                                         const EnergyScan& kind, PageBuilder& out) {
+  const auto counts = [&](const Rows& rows, size_t row) {
+    return whole_reading(rows.type[row], rows.bits[row], kind.scale).value_or(0) != 0;
+  };
+  const auto search_past = [&](const Rows& last_rows, int64_t until_ns) {
+    Selection unsure{.from_ns = selection.from_ns, .to_ns = selection.to_ns};
+    for (size_t row = 0; row < last_rows.size(); ++row) {
+      if (!counts(last_rows, row)) unsure.series.push_back(last_rows.series[row]);
     }
-    if (unsure.series.empty()) return from_ns;
-    from_ns = add_saturating(from_ns, -step_ns);
-    WEIR_TRY(out.pulse());
-  }
+    return nearest_outside(snapshot, std::move(unsure), until_ns, counts, out);
+  };
+  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, {}, out));
+  WEIR_ASSIGN(const Rows earlier, search_past(neighbours.before, INT64_MIN));
+  append_rows(neighbours.before, earlier, 0, earlier.size());
+  sort_rows(neighbours.before);
+  WEIR_ASSIGN(const Rows last,
+              snapshot.newest({.series = selection.series, .to_ns = selection.to_ns}));
+  WEIR_ASSIGN(neighbours.after, search_past(last, std::max(kind.horizon_ns, selection.to_ns)));
+  return neighbours;
 }
 
 }  // namespace
@@ -285,15 +289,15 @@ Result<int64_t> start_before_zeros(const Snapshot& snapshot, Selection unsure, P
 Status scan(const Snapshot& snapshot, Selection selection, const EnergyScan& kind,
             PageBuilder& out) {
   WEIR_TRY(check_edges(kind.edges_ns));
-  selection.from_ns = add_saturating(kind.edges_ns.front(), -kMargin.count());
-  selection.to_ns = add_saturating(kind.edges_ns.back(), kMargin.count());
-  WEIR_ASSIGN(selection.from_ns, start_before_zeros(snapshot, selection, out));
+  selection.from_ns = kind.edges_ns.front();
+  selection.to_ns = add_saturating(kind.edges_ns.back(), std::max<int64_t>(kind.tolerance_ns, 0));
+  WEIR_ASSIGN(Neighbours neighbours, neighbours_past_zeros(snapshot, selection, kind, out));
   Companions serials;
   if (!kind.serial_field.empty()) {
     WEIR_ASSIGN(serials, read_identity(snapshot, selection, kind.serial_field, out));
   }
   EnergyFold fold(kind, serials, out);
-  return fold_series(snapshot, selection, {}, fold, out);
+  return fold_series(snapshot, selection, std::move(neighbours), fold, out);
 }
 
 }  // namespace weir

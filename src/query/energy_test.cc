@@ -28,6 +28,7 @@ struct Intervals final : PageSink {
 };
 
 Intervals bill(const Snapshot& snapshot, int first_quarter, int last_quarter, EnergyScan scan) {
+  scan.horizon_ns = 100'000 * kMinuteNs;
   scan.tolerance_ns = kMinuteNs;
   for (int quarter = first_quarter; quarter <= last_quarter; ++quarter) {
     scan.edges_ns.push_back(quarter * 15 * kMinuteNs);
@@ -64,11 +65,16 @@ TEST(Energy, WithoutAReadingAtAnEdgeBothSidesAreFlagged) {
 }
 
 TEST(Energy, ARolloverNeedsItsModulus) {
-  const std::vector<std::pair<double, int64_t>> readings{{0, 980}, {15, 995}, {30, 0}, {45, 20}};
-  EXPECT_THAT(bill(readings), ElementsAre("15 ok", "? reset", "20 ok"));
-  EXPECT_THAT(bill(readings, {.modulus = 1000}), ElementsAre("15 ok", "5 rollover", "20 ok"));
+  const std::vector<std::pair<double, int64_t>> readings{{0, 980}, {15, 995}, {30, 2}, {45, 20}};
+  EXPECT_THAT(bill(readings), ElementsAre("15 ok", "? reset", "18 ok"));
+  EXPECT_THAT(bill(readings, {.modulus = 1000}), ElementsAre("15 ok", "7 rollover", "18 ok"));
   EXPECT_THAT(bill({{0, 500}, {15, 520}, {30, 5}, {45, 20}}, {.modulus = 1000}),
               ElementsAre("20 ok", "? reset", "15 ok"));
+}
+
+TEST(Energy, AZeroAtARolloverMayBeStraySoOnlyTheSumIsSure) {
+  EXPECT_THAT(bill({{0, 980}, {15, 995}, {30, 0}, {45, 20}}, {.modulus = 1000}),
+              ElementsAre("15 ok", "? missing,stray_zero", "25 gap,rollover"));
 }
 
 TEST(Energy, AStrayZeroIsIgnoredAndAResetIsNot) {

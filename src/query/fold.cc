@@ -8,32 +8,25 @@
 namespace weir {
 namespace {
 
-// The store reads ranges, so the search widens its range eightfold until every series has a row.
-Result<Rows> first_after(const Snapshot& snapshot, Selection lacking, int64_t until_ns,
-                         PageBuilder& out) {
-  Rows found;
-  for (int64_t width_ns = Duration(2s).count(); !lacking.series.empty() && lacking.to_ns < until_ns;
-       width_ns = std::min(width_ns, std::numeric_limits<int64_t>::max() / 8) * 8) {
-    lacking.from_ns = lacking.to_ns + 1;
-    lacking.to_ns = std::min(until_ns, add_saturating(lacking.to_ns, width_ns));
-    const auto samples = snapshot.scan(lacking);
-    const size_t known = found.size();
-    for (Rows rows;;) {
-      WEIR_ASSIGN(const bool more, samples->next(rows));
-      if (!more) break;
-      for (size_t row = 0; row < rows.size(); ++row) {
-        const bool seen = found.size() > known && found.series.back() == rows.series[row];
-        if (!seen) append_rows(found, rows, row, row + 1);
-      }
-      WEIR_TRY(out.pulse());
+using Wanted = absl::FunctionRef<bool(const Rows&, size_t)>;
+
+// Appends each series' first wanted row, or its last.
+Status pick_rows(Scan& samples, bool first, Wanted wanted, Rows& picked, PageBuilder& out) {
+  Rows candidate;
+  for (Rows rows;;) {
+    WEIR_ASSIGN(const bool more, samples.next(rows));
+    if (!more) break;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const bool same = candidate.size() > 0 && candidate.series[0] == rows.series[row];
+      if ((same && first) || !wanted(rows, row)) continue;
+      if (!same) append_rows(picked, candidate, 0, candidate.size());
+      clear_rows(candidate);
+      append_rows(candidate, rows, row, row + 1);
     }
-    std::erase_if(lacking.series, [&](SeriesId series) {
-      return std::binary_search(found.series.begin() + known, found.series.end(), series);
-    });
+    WEIR_TRY(out.pulse());
   }
-  found.position.resize(found.size());
-  sort_rows(found);
-  return found;
+  append_rows(picked, candidate, 0, candidate.size());
+  return ok();
 }
 
 // Rows in order of series, given out a series at a time.
@@ -53,18 +46,51 @@ struct Runs {
 
 }  // namespace
 
-Status fold_series(const Snapshot& snapshot, const Selection& selection,
-                   std::optional<int64_t> look_until_ns, SeriesFold& fold, PageBuilder& out) {
-  Runs before;
-  Runs within;
-  Runs after;
+// The store reads ranges, so the search widens eightfold until every series has a row.
+Result<Rows> nearest_outside(const Snapshot& snapshot, Selection range, int64_t until_ns,
+                             Wanted wanted, PageBuilder& out) {
+  const bool forward = until_ns >= range.from_ns;
+  Rows found;
+  for (int64_t width_ns = Duration(2s).count();
+       !range.series.empty() && (forward ? range.to_ns < until_ns : range.from_ns > until_ns);
+       width_ns = std::min(width_ns, std::numeric_limits<int64_t>::max() / 8) * 8) {
+    if (forward) {
+      range.from_ns = range.to_ns + 1;
+      range.to_ns = std::min(until_ns, add_saturating(range.to_ns, width_ns));
+    } else {
+      range.to_ns = range.from_ns - 1;
+      range.from_ns = std::max(until_ns, add_saturating(range.from_ns, -width_ns));
+    }
+    const size_t known = found.size();
+    WEIR_TRY(pick_rows(*snapshot.scan(range), forward, wanted, found, out));
+    std::erase_if(range.series, [&](SeriesId series) {
+      return std::binary_search(found.series.begin() + known, found.series.end(), series);
+    });
+  }
+  found.position.resize(found.size());
+  sort_rows(found);
+  return found;
+}
+
+Result<Neighbours> neighbours_of(const Snapshot& snapshot, const Selection& selection,
+                                 std::optional<int64_t> look_until_ns, PageBuilder& out) {
+  Neighbours neighbours;
   if (selection.from_ns > std::numeric_limits<int64_t>::min()) {
-    WEIR_ASSIGN(before.rows,
+    WEIR_ASSIGN(neighbours.before,
                 snapshot.newest({.series = selection.series, .to_ns = selection.from_ns - 1}));
   }
-  if (look_until_ns) {
-    WEIR_ASSIGN(after.rows, first_after(snapshot, selection, *look_until_ns, out));
+  if (look_until_ns > selection.to_ns) {
+    const auto any = [](const Rows&, size_t) { return true; };
+    WEIR_ASSIGN(neighbours.after, nearest_outside(snapshot, selection, *look_until_ns, any, out));
   }
+  return neighbours;
+}
+
+Status fold_series(const Snapshot& snapshot, const Selection& selection, Neighbours neighbours,
+                   SeriesFold& fold, PageBuilder& out) {
+  Runs before{std::move(neighbours.before)};
+  Runs within;
+  Runs after{std::move(neighbours.after)};
   const auto samples = snapshot.scan(selection);
   bool more = true;
   for (const SeriesId series : selection.series) {

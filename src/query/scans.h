@@ -53,6 +53,7 @@ struct TrendScan {
 struct EnergyScan {
   enum Cells : uint8_t { energy, exact, flags, readings, start_register, end_register };
   std::vector<int64_t> edges_ns;
+  int64_t horizon_ns = 0;    // no reading after this decides anything
   int64_t tolerance_ns = 0;  // a reading this close to an edge counts as taken on it
   uint64_t scale = 1;        // readings are multiplied by this, and must then be whole
   uint64_t modulus = 0;      // where the scaled register rolls over, if known

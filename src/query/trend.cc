@@ -173,7 +173,8 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
     WEIR_ASSIGN(qualities, read_quality(snapshot, selection, *kind.quality, kind.horizon_ns, out));
   }
   TrendFold fold(kind, qualities ? &*qualities : nullptr, out);
-  return fold_series(snapshot, selection, kind.horizon_ns, fold, out);
+  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, kind.horizon_ns, out));
+  return fold_series(snapshot, selection, std::move(neighbours), fold, out);
 }
 
 }  // namespace weir

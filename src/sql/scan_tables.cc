@@ -168,7 +168,8 @@ Status energy(const Call& call, ScanUse& use) {
   if (scan.scale == 0) return invalid("scale must be at least 1");
   const int64_t needed_ns = add_saturating(scan.edges_ns.back(), scan.tolerance_ns);
   use.kind = std::move(scan);
-  use.fit = [=](const Delivered& delivered, ScanKind&, Selection&) {
+  use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection&) {
+    std::get<EnergyScan>(kind).horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
     if (delivered.complete_through_ns >= needed_ns) return ok();
     return refused("this period needs readings through {}, and the source has delivered {}",
                    format_wall(needed_ns), describe_delivery(delivered.complete_through_ns));

@@ -1,0 +1,286 @@
+#!/usr/bin/python3
+"""Queries at the office.
+
+`peers` gives Weir, VictoriaMetrics and InfluxDB the same samples, and asks them in turn. Each has
+the same four cores, which Weir's whole demo cluster shares. Weir's answers must equal InfluxDB's.
+`tasks` times billing, a trend and an export, and checks them against what was written.
+Needs the packages in tools/packages-bench.txt.
+"""
+
+import argparse
+import concurrent.futures
+import contextlib
+import datetime
+import itertools
+import json
+import math
+import os
+import random
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.parse
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+import peers  # noqa: E402
+
+from harness import BINARY, Cluster, Connection, weir  # noqa: E402
+
+CORES = sorted(os.sched_getaffinity(0))
+SECOND = 10**9
+
+
+@contextlib.contextmanager
+def cluster_on_four_cores(folder: Path) -> Iterator[Cluster]:
+    os.sched_setaffinity(0, CORES[-4:])
+    with Cluster(folder / "demo", settings={"sql.threads": 4}, binary=ARGUMENTS.binary) as cluster:
+        os.sched_setaffinity(0, CORES[:-4] or CORES)
+        yield cluster
+
+
+def send(bodies: Iterable[bytes], targets: list[tuple[str, str | None]]) -> None:
+    """Each target gets every body, in order."""
+    connections = [Connection(url, token, timeout=600) for url, token in targets]
+    with concurrent.futures.ThreadPoolExecutor(len(targets)) as pool:
+        for body in bodies:
+            list(pool.map(lambda c: c.request("POST", "/write?db=load", body).ok(), connections))
+
+
+def settle(cluster: Cluster) -> Connection:
+    """A connection to a node that holds no replica, once merges have had time to finish."""
+    cluster.wait_current(cluster.substations[0], timeout=600)
+    time.sleep(ARGUMENTS.settle)
+    return next(node for node in cluster.office if node not in cluster.replicas()).connect(600)
+
+
+def race(title: str, contestants: dict[str, Callable[[], Any]], repeats: int) -> dict[str, Any]:
+    """Runs each in turn, after one run that is reported apart. Returns their last answers."""
+    times_ms: dict[str, list[float]] = {name: [] for name in contestants}
+    answers = {}
+    for _, (name, run) in itertools.product(range(repeats + 1), contestants.items()):
+        began = time.perf_counter()
+        answers[name] = run()
+        times_ms[name].append((time.perf_counter() - began) * 1000)
+    for name, (first, *rest) in times_ms.items():
+        spread = f"({min(rest):.2f} to {max(rest):.2f}; first {first:.1f})"
+        print(f"{title:34}{name:17}{statistics.median(rest):9.2f} ms {spread}", flush=True)
+    return answers
+
+
+def asking(http: Connection, path: str, body: str | None = None) -> Callable[[], bytes]:
+    return lambda: http.request("GET" if body is None else "POST", path, body).ok().body
+
+
+def generated(start_s: int) -> Iterator[bytes]:
+    """InfluxDB 1.6 has no unsigned type, so those become integers."""
+    start = f"{datetime.datetime.fromtimestamp(start_s, datetime.UTC):%FT%TZ}"
+    options = f"--start {start} --duration 1h --rate {ARGUMENTS.rate} --series 40000"
+    script = f"{BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
+    with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
+        lines = process.stdout
+        assert lines
+        yield from iter(lambda: lines.read(4_000_000) + lines.readline(), b"")
+
+
+class Contest:
+    def __init__(
+        self, weir_http: Connection, victoria: Connection, influx: Connection, start_s: int
+    ):
+        self.weir, self.victoria, self.influx = weir_http, victoria, influx
+        self.start_s, self.stop_s = start_s, start_s + 3600
+        self.hour = f"time >= to_timestamp({start_s}) AND time < to_timestamp({self.stop_s})"
+        self.influx_hour = f"time >= {start_s}s AND time < {self.stop_s}s"
+
+    def run(self, title: str, sql: str, influxql: str, api: str, **promql: object) -> Any:
+        """Weir's rows, InfluxDB's series and the answer of VictoriaMetrics, whose cache is off."""
+        path = f"/api/v1/{api}?" + urllib.parse.urlencode({**promql, "nocache": 1})
+        contestants = {
+            "Weir": asking(self.weir, "/sql", sql),
+            "VictoriaMetrics": asking(self.victoria, path),
+            "InfluxDB": asking(self.influx, peers.influx_path(influxql)),
+        }
+        ours, victoria, influx = map(
+            json.loads, race(title, contestants, ARGUMENTS.repeats).values()
+        )
+        return ours["rows"], influx["results"][0]["series"], victoria
+
+    def one_series(self, measurement: str, field: str) -> None:
+        key = f"{measurement},bay=b01,device=d00001"
+        rows, influx, victoria = self.run(
+            f"one {measurement} series, an hour",
+            f"SELECT time_ns, value FROM samples WHERE key = '{key}' AND field = '{field}'"
+            f" AND {self.hour}",
+            f"SELECT {field} FROM {measurement} WHERE device = 'd00001' AND {self.influx_hour}",
+            "export",
+            **{"match[]": f'{measurement}_{field}{{device="d00001"}}'},
+            start=self.start_s,
+            end=self.stop_s - 0.001,
+        )
+        assert rows == influx[0]["values"] and len(victoria["values"]) >= len(rows)
+        print(f"{'':34}{len(rows)} rows")
+
+    def newest(self) -> None:
+        rows, influx, victoria = self.run(
+            "newest value of all",
+            "SELECT key, field, time_ns, value, text_value FROM latest WHERE db = 'load'",
+            "SELECT last(*) FROM /.*/ GROUP BY *",
+            "query",
+            query='last_over_time({db="load"}[1h])',
+            time=self.stop_s,
+        )
+        expected = {
+            ("{name},bay={tags[bay]},device={tags[device]}".format(**series), column[5:]): value
+            for series in influx
+            for column, value in zip(series["columns"][1:], series["values"][0][1:])
+            if value is not None
+        }
+        assert {(k, f): v if text is None else text for k, f, _, v, text in rows} == expected
+        print(f"{'':34}{len(rows)} rows; VictoriaMetrics {len(victoria['data']['result'])}")
+
+    def means(self) -> None:
+        rows, influx, victoria = self.run(
+            "15-min means of 1,000 series",
+            "SELECT key, time_bucket('15 minutes', time), avg(value) FROM samples"
+            " WHERE measurement = 'analog' AND field = 'value' AND tags['device'] LIKE 'd00%'"
+            f" AND {self.hour} GROUP BY ALL",
+            f"SELECT mean(value) FROM analog WHERE device =~ /^d00/ AND {self.influx_hour}"
+            " GROUP BY time(15m), device",
+            "query_range",
+            query='avg_over_time(analog_value{device=~"d00.*"}[15m])',
+            start=self.start_s + 900,
+            end=self.stop_s,
+            step="15m",
+        )
+        assert len(rows) == 4 * len(influx) == 4 * len(victoria["data"]["result"]) == 4000
+        rows.sort(key=lambda row: (row[0][-6:], row[1]))
+        expected = [mean for series in influx for _, mean in series["values"]]
+        assert all(math.isclose(row[2], mean, abs_tol=1e-9) for row, mean in zip(rows, expected))
+
+
+def against_peers(folder: Path) -> None:
+    start_s = int(time.time()) // 3600 * 3600 - 7200
+    with (
+        cluster_on_four_cores(folder) as cluster,
+        peers.victoria(folder, CORES[-4:]) as victoria,
+        peers.influx(folder, CORES[-4:]) as influx,
+    ):
+        plant = (cluster.substations[0].leader().http, cluster.token)
+        send(generated(start_s), [plant, (victoria.url, None), (influx.url, None)])
+        victoria.http.request("GET", "/internal/force_flush").ok()
+        http = settle(cluster)
+        for peer in (victoria, influx):
+            peer.http.close()  # idle for too long by now
+        contest = Contest(http, victoria.http, influx.http, start_s)
+        contest.one_series("analog", "value")
+        contest.one_series("phasor", "frequency")
+        contest.newest()
+        contest.means()
+        everything = asking(http, "/sql", "SELECT count(*), max(value) FROM samples")
+        [[count, _]] = json.loads(race("count of all", {"Weir": everything}, 3)["Weir"])["rows"]
+        print(f"{'':34}{count} samples", flush=True)
+        time.sleep(ARGUMENTS.linger)
+
+
+class Month:
+    """1,000 meters read every five minutes, and one sensor every second, through January 2024."""
+
+    START_S, HOURS = 1704067200, 31 * 24
+    PERIOD = "'2024-01-01', '2024-02-01'"
+
+    def __init__(self) -> None:
+        self.rng = random.Random(ARGUMENTS.seed)
+        self.first = [self.rng.randrange(2**40) for _ in range(1000)]
+        self.last = list(self.first)
+        self.sensor: list[float] = []
+
+    def readings(self, time_s: int) -> str:
+        time_ns, jitter = time_s * SECOND, self.rng.getrandbits
+        return "".join(
+            f"meter,id={i} wh={wh}i {time_ns + jitter(30)}\n" for i, wh in enumerate(self.last)
+        )
+
+    def bodies(self) -> Iterator[bytes]:
+        yield self.readings(self.START_S).encode()
+        for hour_s in range(self.START_S, self.START_S + self.HOURS * 3600, 3600):
+            parts = []
+            for time_s in range(hour_s, hour_s + 3600):
+                self.sensor.append(round(50 + math.sin(time_s / 9000) + self.rng.random() / 9, 3))
+                parts.append(f"grid hz={self.sensor[-1]} {time_s * SECOND}\n")
+            for time_s in range(hour_s + 300, hour_s + 3601, 300):
+                self.last = [wh + self.rng.getrandbits(9) for wh in self.last]
+                parts.append(self.readings(time_s))
+            yield "".join(parts).encode()
+
+
+def tasks(folder: Path) -> None:
+    month = Month()
+    with cluster_on_four_cores(folder) as cluster:
+        send(month.bodies(), [(cluster.substations[0].leader().http, cluster.token)])
+        http = settle(cluster)
+
+        def rows(title: str, sql: str, repeats: int = ARGUMENTS.repeats) -> Any:
+            return json.loads(race(title, {"JSON": asking(http, "/sql", sql)}, repeats)["JSON"])[
+                "rows"
+            ]
+
+        assert rows("SELECT 1", "SELECT 1", 500) == [[1]]
+        one = f"SELECT value FROM samples WHERE key = 'grid' AND time_ns = {month.START_S * SECOND}"
+        assert rows("one sample", one, 500) == [month.sensor[:1]]
+
+        used = {f"meter,id={i}": b - a for i, (a, b) in enumerate(zip(month.first, month.last))}
+        meters = f"FROM energy({month.PERIOD}) WHERE field = 'wh'"
+        assert (
+            dict(rows("a month's invoices", f"SELECT key, sum(energy) {meters} GROUP BY key"))
+            == used
+        )
+        quarters = rows("a month's quarter hours", f"SELECT key, time, energy, flags {meters}", 3)
+        assert (len(quarters), sum(q[2] for q in quarters)) == (2_976_000, sum(used.values()))
+
+        trend = f"SELECT mean, min, max FROM trend({month.PERIOD}, '1 hour') WHERE key = 'grid'"
+        for hour, (mean, low, high) in enumerate(rows("a month's trend at 1 Hz", trend)):
+            values = month.sensor[hour * 3600 : hour * 3600 + 3600]
+            assert (low, high) == (min(values), max(values)) and math.isclose(
+                mean, sum(values) / 3600
+            )
+        export(cluster, http, folder, len(month.sensor) + 1000 * (month.HOURS * 12 + 1))
+        time.sleep(ARGUMENTS.linger)
+
+
+def export(cluster: Cluster, http: Connection, folder: Path, count: int) -> None:
+    sql = "SELECT key, time_ns, value FROM samples WHERE db = 'load'"
+    target = ["--url", cluster.office[0].http, "--token", cluster.token]
+
+    def to_file(name: str) -> Callable[[], Any]:
+        return lambda: weir("query", sql, *target, "--output", folder / name)
+
+    contestants = {"JSON": asking(http, "/sql", sql), "CSV file": to_file("a.csv")}
+    answers = race(
+        f"export of {count} rows", {**contestants, "Parquet file": to_file("a.parquet")}, 3
+    )
+    assert (
+        answers["JSON"].count(b'["') - 1
+        == (folder / "a.csv").read_bytes().count(b"\n") - 1
+        == count
+    )
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--cases", default="peers,tasks")
+    parser.add_argument("--rate", type=int, default=20_000, help="samples a second, for an hour")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--repeats", type=int, default=9)
+    parser.add_argument("--settle", type=float, default=70, help="seconds to wait after writing")
+    parser.add_argument("--linger", type=float, default=0, help="seconds to stay up, for profiling")
+    parser.add_argument("--dir", help="a folder on the disk to measure")
+    parser.add_argument("--binary", type=Path, default=BINARY, help="for Weir's nodes")
+    ARGUMENTS = parser.parse_args()
+    for case in ARGUMENTS.cases.split(","):
+        with tempfile.TemporaryDirectory(dir=ARGUMENTS.dir) as scratch:
+            {"peers": against_peers, "tasks": tasks}[case](Path(scratch))
