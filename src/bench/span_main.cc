@@ -144,7 +144,7 @@ Status time_reads(const SpanPtr& span) {
   }
   constexpr SeriesId kLookups = 1000;
   for (SeriesId i = 0; i < kLookups; ++i) {
-    const SeriesId series = i * (span->header().series_after / kLookups);
+    const auto series = static_cast<SeriesId>(uint64_t{i} * span->header().series_after / kLookups);
     WEIR_TRY(scan(span, {.series = {&series, 1}}, {.positions = false}, one_ns));
   }
   fmt::print(
@@ -226,6 +226,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): CLI11_P
   std::vector<std::string> files;
   app.add_option("--seed", shape.seed);
   app.add_option("--rate", shape.rate, "Samples a second");
+  app.add_option("--series", shape.series);
   app.add_option("--seals", seal_count, "Minutes of history")->check(CLI::PositiveNumber);
   app.add_flag("--incompressible", shape.incompressible);
   app.add_option("files", files, "Line protocol to weigh instead");

@@ -12,24 +12,31 @@ namespace {
 
 // A round aims at this many rows, which with their sorted copy stay in the processor's cache.
 constexpr size_t kRoundRows = 16384;
-// But it must take enough from an input to be worth the visit.
+// But it must take this many rows an input, on average, to be worth the visits.
+constexpr size_t kTakenMin = 16;
 constexpr size_t kQuotaMin = 48;
-constexpr size_t kQuotaMax = 4096;
+// For 830 inputs, 18 MB on top of their blocks.
+constexpr size_t kQuotaMax = 1024;
+// An input that holds this much text reads no further ahead.
+constexpr size_t kTextBytesAheadMax = 1 << 20;
 
-template <class T>
-void erase_front(std::vector<T>& column, size_t count) {
-  column.erase(column.begin(), column.begin() + std::min(count, column.size()));
+size_t text_bytes(const Rows& rows) {
+  size_t bytes = 0;
+  for (const std::string& text : rows.texts) bytes += text.size();
+  return bytes;
 }
 
 }  // namespace
 
 void drop_front(Rows& rows, size_t count) {
   if (count == 0) return;
-  erase_front(rows.series, count);
-  erase_front(rows.time_ns, count);
-  erase_front(rows.type, count);
-  erase_front(rows.bits, count);
-  erase_front(rows.position, count);
+  for_each_column(rows, [&](auto& column) {
+    column.erase(column.begin(), column.begin() + std::min(count, column.size()));
+  });
+  drop_unused_texts(rows);
+}
+
+void drop_unused_texts(Rows& rows) {
   if (rows.texts.empty()) return;
   constexpr size_t kUnused = std::numeric_limits<size_t>::max();
   std::vector<size_t> new_index(rows.texts.size(), kUnused);
@@ -50,9 +57,10 @@ void Interleaver::add_input(SpanReader reader, uint64_t first_tick) {
   inputs_.push_back({.reader = std::move(reader), .first_tick = first_tick});
 }
 
-// Decodes until more than `quota` rows are ready, so that block ends do not cut rounds short.
-Status Interleaver::top_up(Input& input, size_t quota) {
-  while (!input.drained && input.left() <= quota) {
+// Decodes until more than a quota of rows are ready, so that block ends do not cut rounds short.
+Status Interleaver::top_up(Input& input) {
+  while (!input.drained && input.left() <= quota_) {
+    if (input.left() > 0 && text_bytes(input.rows) > kTextBytesAheadMax) break;
     WEIR_ASSIGN(const BlockInfo* block, input.reader.next_block());
     input.drained = block == nullptr;
     if (input.drained) break;
@@ -93,20 +101,36 @@ void Interleaver::take(Input& input, size_t count, Rows& to) {
   }
 }
 
-Result<bool> Interleaver::append_round(Rows& to) {
-  const size_t quota = std::clamp(kRoundRows / inputs_.size(), kQuotaMin, kQuotaMax);
-  // The cut is the earliest of the inputs' quota-th rows, so no input has more before it.
+// The earliest of the inputs' last rows within the quota, so that no input has more before it.
+// Nothing if all that is left fits in this round.
+Result<std::optional<Interleaver::Key>> Interleaver::find_cut() {
   std::optional<Key> cut;
   for (size_t i = 0; i < inputs_.size(); ++i) {
-    WEIR_TRY(top_up(inputs_[i], quota));
-    if (inputs_[i].left() <= quota) continue;
-    const Key key = key_of(i, inputs_[i].next + quota - 1);
+    Input& input = inputs_[i];
+    if (input.left() <= quota_) WEIR_TRY(top_up(input));
+    if (input.drained && input.left() <= quota_) continue;
+    const Key key = key_of(i, input.next + std::min(input.left(), quota_) - 1);
     if (!cut || key < *cut) cut = key;
   }
+  return cut;
+}
+
+// Where a series has more than a quota of rows in each input, a round takes from one input only.
+void Interleaver::adapt_quota(size_t taken) {
+  if (taken < std::max(kRoundRows / 2, kTakenMin * inputs_.size())) {
+    quota_ = std::min(2 * quota_, kQuotaMax);
+  } else if (taken > std::max(4 * kRoundRows, 8 * kTakenMin * inputs_.size())) {
+    quota_ = std::max(quota_ / 2, kQuotaMin);
+  }
+}
+
+Result<bool> Interleaver::append_round(Rows& to) {
+  quota_ = std::max(quota_, kQuotaMin);
+  WEIR_ASSIGN(const std::optional<Key> cut, find_cut());
   round_.clear();
   for (size_t i = 0; i < inputs_.size(); ++i) {
     Input& input = inputs_[i];
-    size_t count = std::min(input.left(), quota);
+    size_t count = std::min(input.left(), quota_);
     if (cut && std::get<2>(*cut) != i) {
       if (count == 0 || key_of(i, input.next) > *cut) continue;
       const auto rows = std::views::iota(input.next, input.next + count);
@@ -116,7 +140,9 @@ Result<bool> Interleaver::append_round(Rows& to) {
     }
     take(input, count, to);
   }
+  const size_t before = to.size();
   sorter_.append_sorted(round_, to);
+  adapt_quota(to.size() - before);
   return cut.has_value();
 }
 

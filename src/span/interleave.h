@@ -5,6 +5,7 @@
 // cut, and radix-sorts them together.
 #pragma once
 
+#include <optional>
 #include <tuple>
 
 #include "span/order.h"
@@ -33,17 +34,30 @@ class Interleaver {
   // A row's place in the merger, up to its order within its input.
   using Key = std::tuple<SeriesId, int64_t, size_t>;
 
-  Status top_up(Input& input, size_t quota);
+  Status top_up(Input& input);
+  Result<std::optional<Key>> find_cut();
+  void adapt_quota(size_t taken);
   Key key_of(size_t input, size_t row) const;
   void take(Input& input, size_t count, Rows& to);
 
   std::vector<Input> inputs_;
+  size_t quota_ = 0;  // the most rows that a round takes from one input
   Rows block_;
   std::vector<Piece> round_;
   std::vector<size_t> copies_;
   RowSorter sorter_{true};
 };
 
+template <class Visit>
+void for_each_column(Rows& rows, const Visit& visit) {
+  visit(rows.series);
+  visit(rows.time_ns);
+  visit(rows.type);
+  visit(rows.bits);
+  visit(rows.position);
+}
+
+void drop_unused_texts(Rows& rows);
 // Removes the first `count` rows, and the texts that only they used.
 void drop_front(Rows& rows, size_t count);
 

@@ -87,8 +87,9 @@ class Merger {
     Rows rows;
     for (bool more = true; more;) {
       WEIR_TRY(check_cancelled());
+      const size_t waiting = rows.size();
       WEIR_ASSIGN(more, interleaver_.append_round(rows));
-      if (options_.expired) WEIR_TRY(remove_expired(rows, expired));
+      if (options_.expired) WEIR_TRY(remove_expired(rows, waiting, expired));
       WEIR_ASSIGN(const size_t written, writer.write(rows, !more));
       codec::drop_front(rows, written);
     }
@@ -96,17 +97,26 @@ class Merger {
     return ok();
   }
 
-  Status remove_expired(Rows& rows, codec::RowAudit& expired) const {
-    Rows kept;
-    for (size_t begin = 0, end = 1; begin < rows.size(); begin = end++) {
+  // From row `first` on.
+  Status remove_expired(Rows& rows, size_t first, codec::RowAudit& expired) const {
+    size_t kept = first;
+    for (size_t begin = first, end = first + 1; begin < rows.size(); begin = end++) {
       while (end < rows.size() && rows.series[end] == rows.series[begin]) ++end;
       if (options_.expired(rows.series[begin])) {
         WEIR_TRY(expired.add({rows, begin, end}));
-      } else {
-        append_rows(kept, rows, begin, end);
+        continue;
       }
+      if (kept < begin) {
+        codec::for_each_column(rows, [&](auto& column) {
+          std::copy(column.data() + begin, column.data() + end, column.data() + kept);
+        });
+      }
+      kept += end - begin;
     }
-    rows = std::move(kept);
+    if (kept < rows.size()) {
+      codec::for_each_column(rows, [&](auto& column) { column.resize(kept); });
+      codec::drop_unused_texts(rows);
+    }
     return ok();
   }
 

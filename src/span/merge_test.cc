@@ -60,6 +60,23 @@ TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
   EXPECT_EQ(must(must(merge_spans(inputs, {.kind = SpanKind::live}))->names()), second.names);
 }
 
+TEST(Merge, CarriesMoreLongStringsThanABlockHolds) {
+  std::vector<SpanPtr> inputs;
+  Rows all;
+  for (uint64_t tick = 1; tick <= 2; ++tick) {
+    Rows rows;
+    for (int i = 0; i < 90; ++i) {
+      append_text_row(rows, i % 2, i / 20, fmt::format("{:65000}{}", i, tick),
+                      boundary(tick).position);
+    }
+    inputs.push_back(must(encode_span(contents(tick - 1, tick, 2), rows)));
+    append_rows(all, rows, 0, rows.size());
+  }
+  const SpanPtr merged = must(merge_spans(inputs, {}));
+  EXPECT_EQ(verify(*merged), ok());
+  EXPECT_TRUE(same_rows(must(read_all_rows(merged)), stably_sorted(all)));
+}
+
 TEST(Merge, ExpiredSeriesGoButTheRowChecksumStays) {
   const Chain chain = make_chain(2, 20, 30, 4000);
   const SpanPtr whole = must(merge_spans(chain.spans, {}));

@@ -17,10 +17,13 @@ constexpr size_t kDrainBytes = 1 << 20;
 
 // Where the rows from `begin` must end for their distinct strings to fit in a block.
 size_t end_within_text_limit(const Rows& rows, size_t begin, size_t end) {
-  if (rows.texts.empty()) return end;
   size_t bytes = 0;
-  for (size_t i = begin; i < end; ++i) {
-    if (rows.type[i] == ValueType::string) bytes += rows.texts[rows.bits[i]].size();
+  if (rows.texts.size() < end - begin) {
+    for (const std::string& text : rows.texts) bytes += text.size();
+  } else {
+    for (size_t i = begin; i < end; ++i) {
+      if (rows.type[i] == ValueType::string) bytes += rows.texts[rows.bits[i]].size();
+    }
   }
   if (bytes <= kBlockTextBytesMax) return end;
   absl::flat_hash_set<std::string_view> seen;
@@ -50,8 +53,11 @@ SpanWriter::SpanWriter(const SpanHeader& header, const TickTable& table, File* f
 Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
   const size_t lookahead = last ? 0 : block_rows_ + kLongSeriesRows;
   size_t begin = 0;
-  while (begin + lookahead < rows.size()) {
-    const size_t end = end_within_text_limit(rows, begin, block_end(rows, begin));
+  while (begin < rows.size()) {
+    const size_t uncut_end = block_end(rows, begin);
+    const size_t end = end_within_text_limit(rows, begin, uncut_end);
+    // Long strings cannot wait for the lookahead to fill.
+    if (begin + lookahead >= rows.size() && end == uncut_end) break;
     WEIR_TRY(write_block({rows, begin, end}));
     begin = end;
   }

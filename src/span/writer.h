@@ -12,7 +12,7 @@ class SpanWriter {
 
   // `rows` are sorted, and hold tick numbers. Returns how many it has written. Unless they are the
   // span's last, it leaves those whose block could depend on what follows, to be offered again: so
-  // the bytes do not depend on how the rows were batched.
+  // the bytes do not depend on how the rows were batched, unless their strings run to megabytes.
   Result<size_t> write(const Rows& rows, bool last);
 
   const RowAudit& audit() const { return audit_; }
