@@ -1,4 +1,5 @@
 // The store under every disk fault, against the plain model.
+#include "store/history.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -32,6 +33,8 @@ class Ordeal {
 
   void check() {
     confirm();
+    const storage::HeldBytes held = node.store->history().newest().era().held_bytes();
+    ASSERT_EQ(held.in_files + held.in_memory, node.store->stats().held_bytes);
     ASSERT_EQ(node.table(), chain.table_at(confirmed_));
   }
 

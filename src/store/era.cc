@@ -120,7 +120,11 @@ void Era::put(Entry entry) {
   erase_inside(patches_, range);
   std::erase_if(bundles_,
                 [&](const auto& bundle) { return bundle.second.range().overlaps(range); });
-  if (range.last <= applied_.position()) entry = {{.stored = entry.stored}, true};
+  if (range.last <= applied_.position()) {
+    entry = {{.stored = entry.stored}, true};
+  } else {
+    held_bytes_.like(entry.stored) += entry.stored.span->size_bytes();
+  }
   if (!entry.stored.file) live_bytes_ += entry.stored.span->size_bytes();
   entries_.emplace(range.last, std::move(entry));
 }
@@ -150,6 +154,7 @@ void Era::erase_inside(Entries& entries, Range range) {
   for (auto next = entries.upper_bound(range.after);
        next != entries.end() && next->first <= range.last; next = entries.erase(next)) {
     const Stored& stored = next->second.stored;
+    if (next->first > applied_.position()) held_bytes_.like(stored) -= stored.span->size_bytes();
     if (!stored.file) live_bytes_ -= stored.span->size_bytes();
     retire(stored);
   }
@@ -225,6 +230,7 @@ void Era::advance() {
     if (!entry.durable || !entry.unnamed.empty()) break;
     learn_names(std::exchange(entry.names, {}));
     learn_notes(std::exchange(entry.notes, {}));
+    held_bytes_.like(entry.stored) -= entry.stored.span->size_bytes();
     applied_ = end_of(entry.stored.header());
   }
   for (auto next = entries_.upper_bound(sealed_.position());

@@ -12,6 +12,13 @@
 
 namespace weir::storage {
 
+struct HeldBytes {
+  uint64_t in_files = 0;
+  uint64_t in_memory = 0;
+
+  uint64_t& like(const Stored& stored) { return stored.file ? in_files : in_memory; }
+};
+
 class Era {
  public:
   struct Entry : Arrival {
@@ -34,6 +41,8 @@ class Era {
   const Mark& sealed() const { return sealed_; }
   const Mark& applied() const { return applied_; }
   const Entries& entries() const { return entries_; }
+  // Of the entries that end after `applied`.
+  const HeldBytes& held_bytes() const { return held_bytes_; }
   // Of the entries that are in memory.
   uint64_t live_bytes() const { return live_bytes_; }
   // The applied spans that end after `position`, with bundles in place of their parts.
@@ -118,6 +127,7 @@ class Era {
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
+  HeldBytes held_bytes_;
   uint64_t live_bytes_ = 0;
   uint64_t version_ = 0;
   uint64_t rewrites_ = 0;

@@ -11,7 +11,7 @@ struct Keeper::Candidate {
 
   static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
                                    const IdMap* known, Position applied) {
- WEIR_ASSIGN(const SpanPtr span, opened);
+    WEIR_ASSIGN(const SpanPtr span, opened);
     if (span->header().source != source) {
       return invalid("a span of {} was offered to {}", span->header().source, source);
     }
@@ -56,16 +56,6 @@ Keeper::Keeper(StoreContext& context, uint64_t lineage, Position origin, OpenedE
 
 Keeper::~Keeper() { shelf_->abandoned = true; }
 
-HeldBytes Keeper::held_bytes() const {
-  HeldBytes held;
-  const Era::Entries& entries = era_.entries();
-  for (auto next = entries.upper_bound(era_.reach()); next != entries.end(); ++next) {
-    const Stored& stored = next->second.stored;
-    (stored.file ? held.in_files : held.in_memory) += stored.span->size_bytes();
-  }
-  return held;
-}
-
 std::shared_ptr<const IdMap> Keeper::known_ids() const {
   return era_.origin().value > 0 ? era_.ids() : nullptr;
 }
@@ -80,7 +70,8 @@ void Keeper::offer(SharedBytes bytes, Position vouched, Done done) {
   const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
   context_.runtime.offload(
       sealed ? next_install_lane() : context_.lanes.live,
-      [span, source = context_.options.source, known = known_ids(), applied = era_.applied().position()] {
+      [span, source = context_.options.source, known = known_ids(),
+       applied = era_.applied().position()] {
         return Candidate::examine(span, source, known.get(), applied);
       },
       then_admit(vouched, std::move(done)));
@@ -180,7 +171,7 @@ void Keeper::install(Candidate candidate, Done done) {
           era_.insert(std::move(shared->arrival), true);
         } else if (absl::IsResourceExhausted(file.status())) {
           // Spans further on give way, so that the next copy of this one lands.
-          const uint64_t held = held_bytes().in_files;
+          const uint64_t held = era_.held_bytes().in_files;
           make_room(true, offered.range().last, std::min(held, offered.span->size_bytes()), held);
         }
         settle();
@@ -192,7 +183,7 @@ void Keeper::install(Candidate candidate, Done done) {
 // Evicts held spans that end after `last`, the furthest first, until `bytes` more would fit. It
 // evicts no more than `bytes`, since what a lost file has cut off may far exceed the limit.
 bool Keeper::make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes) {
-  const HeldBytes held = held_bytes();
+  const HeldBytes held = era_.held_bytes();
   const uint64_t total = bytes + (for_file ? held.in_files : held.in_memory);
   const uint64_t excess = std::min(bytes, total - std::min(total, limit_bytes));
   const Position kept = std::max(last, era_.reach());
@@ -223,9 +214,11 @@ void Keeper::settle() {
   write_journal();
   if (journal_ && era_.sealed().position() > trimmed_) {
     trimmed_ = era_.sealed().position();
-    context_.runtime.on_lane(context_.lanes.live, [journal = journal_, shelf = shelf_, position = trimmed_] {
- if (!shelf->abandoned) journal->trim(position).IgnoreError();  // the next seal tries again
-    });
+    context_.runtime.on_lane(
+        context_.lanes.live, [journal = journal_, shelf = shelf_, position = trimmed_] {
+          if (!shelf->abandoned)
+            journal->trim(position).IgnoreError();  // the next seal tries again
+        });
   }
   if (std::exchange(announced_version_, era_.version()) != era_.version()) context_.changed();
   while (!waiting_.empty()) {

@@ -49,11 +49,6 @@ struct OpenedEra {
   Recovered recovered;
 };
 
-struct HeldBytes {
-  uint64_t in_files = 0;
-  uint64_t in_memory = 0;
-};
-
 class Keeper {
  public:
   using Done = Callback<Result<Verdict>>;
@@ -65,7 +60,6 @@ class Keeper {
   const Era& era() const { return era_; }
   const std::shared_ptr<Shelf>& shelf() const { return shelf_; }
   const std::vector<LostFile>& lost() const { return lost_; }
-  HeldBytes held_bytes() const;
 
   // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
   // rival history: those were never shown, and would keep this replica from ever catching up.

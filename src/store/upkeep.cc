@@ -116,7 +116,7 @@ void Upkeep::compact() {
   if (!context_.options.compact || !is_free(tidying_)) return;
   for (const auto& keeper : history_.keepers()) {
     // While a chain catches up, the disk has better things to do.
-    if (keeper->held_bytes().in_files > 0) continue;
+    if (keeper->era().held_bytes().in_files > 0) continue;
     std::vector<Stored> spans = plan_compaction(keeper->era(), context_.options);
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
     return run(tidying_, context_.lanes.tidy, *keeper, {std::move(spans)});
@@ -238,8 +238,8 @@ void Upkeep::scrub() {
     for (const auto& [last, entry] : history_.keepers()[era]->era().entries()) {
       if (!entry.stored.file || entry.damaged) continue;
       if (entry.stored.file->take_suspicion()) {
- check(*history_.keepers()[era], entry.stored, verify);
-}
+        check(*history_.keepers()[era], entry.stored, verify);
+      }
       files.emplace_back(era, &entry);
       total_bytes += static_cast<double>(entry.stored.span->size_bytes());
     }
