@@ -2,7 +2,7 @@
 """The main job on one machine: substations under load, bad links, and clients at the office.
 
 Prints lag, CPU per sample, memory, link use and bytes per sample. Fails unless the office ends
-with exactly what was acknowledged. The full size needs about 20 cores and 30 GB of disk.
+with exactly what was acknowledged. The full size needs about 8 cores and 25 GB of disk.
 """
 
 import argparse
@@ -46,6 +46,7 @@ class Meter:
     def __init__(self, nodes: list[Node]):
         self.nodes = nodes
         self.peak_bytes = dict.fromkeys(nodes, 0)
+        self.own_peak_bytes = dict.fromkeys(nodes, 0)
         self.cpu_s = dict.fromkeys(nodes, 0.0)
         self.look()
         self._cpu_before_s = dict(self.cpu_s)
@@ -64,16 +65,21 @@ class Meter:
         for pid, stat in self._processes():
             if node := by_pid.get(pid) or by_pid.get(int(stat[1])):
                 self.cpu_s[node] += sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
-                resident[node] += int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
+                size = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
+                resident[node] += size
+                if pid == node.pid:
+                    self.own_peak_bytes[node] = max(self.own_peak_bytes[node], size)
         for node, size in resident.items():
             self.peak_bytes[node] = max(self.peak_bytes[node], size)
 
     def describe(self, nodes: list[Node], samples: int, seconds: float) -> str:
         used_s = [self.cpu_s[node] - self._cpu_before_s[node] for node in nodes]
         peak_mb = max(self.peak_bytes[node] for node in nodes) / 1e6
+        own_mb = max(self.own_peak_bytes[node] for node in nodes) / 1e6
+        workers = f" ({peak_mb:.0f} MB with its workers)" if peak_mb > own_mb else ""
         return (
             f"{sum(used_s) / samples * 1e9:.0f} CPU ns a sample; "
-            f"busiest node {max(used_s) / seconds:.2f} cores, largest {peak_mb:.0f} MB"
+            f"busiest node {max(used_s) / seconds:.2f} cores, largest {own_mb:.0f} MB{workers}"
         )
 
 
