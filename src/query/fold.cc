@@ -67,7 +67,6 @@ Result<Rows> nearest_outside(const Snapshot& snapshot, Selection range, int64_t 
       return std::binary_search(found.series.begin() + known, found.series.end(), series);
     });
   }
-  found.position.resize(found.size());
   sort_rows(found);
   return found;
 }

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "base/hash.h"
+
 namespace weir {
 namespace {
 
@@ -33,6 +35,9 @@ TEST(Page, CarriesTheWantedCellsAndRefusesAnyPrefix) {
                   .texts = {"x"}};
   std::string bytes;
   encode_page(page, 0b10, bytes);
+  // The example of docs/formats/scan.md, which nodes of other releases must go on reading.
+  EXPECT_EQ(to_hex(bytes),
+            "02010400000000ffffffffffffffff09000000000000000004ff010000000000000000010178");
   Page copy;
   ASSERT_EQ(decode_page(bytes, 0b10, copy), ok());
   EXPECT_EQ(copy.series, page.series);

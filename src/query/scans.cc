@@ -4,6 +4,7 @@
 #include <tuple>
 
 #include "query/companion.h"
+#include "span/rows.h"
 
 namespace weir {
 namespace {
@@ -52,11 +53,28 @@ Status scan(const Snapshot& snapshot, Selection selection, const SampleScan& kin
   }
 }
 
+// The store remembers each series' very newest row, which is nearly always the one wanted now.
+Result<Rows> newest_of_present(const Snapshot& snapshot, const Selection& selection) {
+  WEIR_ASSIGN(Rows newest, snapshot.newest({.series = selection.series}));
+  Selection ahead{.to_ns = selection.to_ns};
+  for (size_t row = 0; row < newest.size(); ++row) {
+    if (newest.time_ns[row] > selection.to_ns) ahead.series.push_back(newest.series[row]);
+  }
+  if (ahead.series.empty()) return newest;
+  WEIR_ASSIGN(Rows rows, snapshot.newest(ahead));
+  for (size_t row = 0; row < newest.size(); ++row) {
+    if (newest.time_ns[row] <= selection.to_ns) append_rows(rows, newest, row, row + 1);
+  }
+  sort_rows(rows);
+  return rows;
+}
+
 Status scan(const Snapshot& snapshot, const Selection& selection, const NewestScan& kind,
             PageBuilder& out) {
   for (const Selection& part :
        split(selection, selection.series.size() / kNewestSeriesAtOnce + 1)) {
-    WEIR_ASSIGN(const Rows rows, snapshot.newest(part));
+    WEIR_ASSIGN(const Rows rows,
+                kind.present ? newest_of_present(snapshot, part) : snapshot.newest(part));
     for (size_t row = 0; row < rows.size(); ++row) {
       int64_t age_ns = 0;
       const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);

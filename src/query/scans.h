@@ -38,6 +38,7 @@ struct NewestScan {
   enum Cells : uint8_t { value, age_ns };
   int64_t instant_ns = 0;  // what ages count from
   bool delivered = true;   // if not, values are null
+  bool present = false;    // if so, a sample stamped far ahead of its write never counts
 };
 
 // A row for each series and bucket [edges_ns[i], edges_ns[i + 1]), with the time of its start.

@@ -122,7 +122,7 @@ Status read_samples(const Call& call, ScanUse& use) {
 Status read_latest(const Call&, ScanUse& use) {
   use.fit = [](const Delivered& delivered, ScanKind& kind, Selection& selection) {
     const int64_t now_ns = delivered.complete_through_ns.value_or(0);
-    kind = NewestScan{.instant_ns = now_ns};
+    kind = NewestScan{.instant_ns = now_ns, .present = true};
     selection.to_ns = add_saturating(now_ns, kClockLead.count());
     return ok();
   };
