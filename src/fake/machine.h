@@ -20,6 +20,9 @@ namespace weir::fake {
 
 class Machine;
 
+// What a right wall clock shows when the scheduler starts.
+inline constexpr int64_t kWallOriginNs = 1'800'000'000'000'000'000;
+
 class Network {
  public:
   struct Faults {
@@ -78,8 +81,8 @@ class Machine final : public Runtime, public Transport {
   void locate(const NodeName& /*peer*/, const std::string& /*url*/) override {}
 
   Disk disk;
-  int64_t wall_origin_ns = 1'800'000'000'000'000'000;  // change it to step the wall clock
-  Duration lane_delay_max = 1ms;                       // how long one piece of work may take
+  int64_t wall_origin_ns = kWallOriginNs;  // change it to step the wall clock
+  Duration lane_delay_max = 1ms;           // how long one piece of work may take
 
  private:
   friend class Network;

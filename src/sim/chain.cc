@@ -79,7 +79,7 @@ void Chain::read_at_office() {
   office_.read(source_, [this, floor = shown_through_, began = run_.now()](
                             const Server& node, const PinnedSource& pinned) {
     if (const std::optional<View> view = judge(node, pinned, floor)) {
-      judge_lag(*view, pinned.status, began);
+      judge_status(*view, pinned.status, began);
     }
   });
 }
@@ -121,8 +121,15 @@ Status Chain::judge_history(const View& view) const {
   return verdict;
 }
 
-void Chain::judge_lag(const View& view, const SourceStatus& status, Duration began) {
-  if (has_rival() || !status.lag_s) return;
+void Chain::judge_status(const View& view, const SourceStatus& status, Duration began) {
+  if (has_rival() || break_allowed_) return;
+  if (status.complete_through_ns && !plant().site().has_wrong_clock()) {
+    const Duration through(*status.complete_through_ns - fake::kWallOriginNs);
+    run_.require(
+        at(fmt::format("{}: is called complete through {} s", source_, to_seconds(through)),
+           plant().ledger().covers(view, through)));
+  }
+  if (!status.lag_s) return;
   const Status kept =
       plant().ledger().covers(view, began - from_seconds(*status.lag_s) - kLagSlack);
   run_.require(at(fmt::format("{}: P3: the lag is shown as {} s", source_, *status.lag_s), kept));

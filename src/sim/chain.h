@@ -35,7 +35,7 @@ class Chain {
   // Judges a read that began when `floor` had been shown, and returns what it saw.
   std::optional<View> judge(const Server& node, const PinnedSource& pinned, Position floor);
   Status judge_history(const View& view) const;
-  void judge_lag(const View& view, const SourceStatus& status, Duration began);
+  void judge_status(const View& view, const SourceStatus& status, Duration began);
 
   std::optional<View> settle_plant();
   void require_convergence();

@@ -166,6 +166,7 @@ void Site::cut_one_way(Server& server) {
 }
 
 void Site::step_clock(Server& server) {
+  clock_stepped_ = true;
   const Duration reach = run_.chance(0.5) ? 10s : 1000h;
   server.machine.wall_origin_ns += run_.between(-reach, reach).count();
 }

@@ -59,6 +59,7 @@ class Site {
   Images images() const;
   void restore_all(const Images& images);
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
+  bool has_wrong_clock() const { return clock_stepped_; }
   bool has_rot(const Server& server) const { return rotten_ && amnesiac_ == &server; }
   std::string describe() const;
 
@@ -97,6 +98,7 @@ class Site {
   std::vector<Fault> faults_;
   std::map<const Server*, fake::Disk::Image> backups_;
   bool raging_ = false;
+  bool clock_stepped_ = false;
   bool losing_disks_ = false;
   Server* amnesiac_ = nullptr;
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet
