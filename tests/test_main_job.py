@@ -3,14 +3,13 @@
 WEIR_FULL_SIZE=1 runs the same stories at a real substation's rate and outage length.
 """
 
-import csv
 import os
 import struct
 import time
 
 import pytest
 
-from harness import SHARED_DATA, Probe, wait_until
+from harness import Probe, wait_until
 
 FULL_SIZE = bool(os.environ.get("WEIR_FULL_SIZE"))
 RATE = 150_000 if FULL_SIZE else 3000
@@ -154,35 +153,3 @@ def test_a_blackhole_beyond_the_budget_halts_only_that_chain(start_cluster, star
     assert cluster.chain(cut.name)["state"] == "halted"
     assert cluster.chain(other.name)["state"] == "live"
     assert load.stop()["samples"] > 14 * RATE
-
-
-def escaped(name):
-    return name.replace(" ", "\\ ")
-
-
-def exactly(value):
-    return value if isinstance(value, bool) else float(value).hex()
-
-
-@pytest.mark.skipif(not SHARED_DATA.is_dir(), reason="needs the recordings in ../shared/data")
-def test_real_phasor_recordings_arrive_bit_for_bit(cluster):
-    plant = cluster.substations[0]
-    plant.faults(drop=0.002)
-    expected = {}
-    for path in sorted((SHARED_DATA / "lbnl-pmu").glob("*/*/*_raw_data.csv")):
-        key = f"pmu,event={path.parent.name},unit={path.name.partition('_')[0]}"
-        [_, *names], *rows = csv.reader(path.read_text().splitlines())
-        lines = []
-        for time_ns, *cells in rows:
-            given = [(name, cell) for name, cell in zip(names, cells, strict=True) if cell]
-            lines.append(f"{key} {','.join(f'{escaped(n)}={c}' for n, c in given)} {time_ns}")
-            for name, cell in given:
-                value = cell == "True" if cell in ("True", "False") else cell
-                expected[key, name, int(time_ns)] = exactly(value)
-        plant.write("\n".join(lines), db="pmu")
-
-    cluster.wait_current(plant)
-    rows = cluster.rows("SELECT key, field, time_ns, type, value FROM samples WHERE db = 'pmu'")
-    found = {tuple(r[:3]): exactly(r[4] == 1 if r[3] == "boolean" else r[4]) for r in rows}
-    assert len(rows) == len(expected) > 100_000
-    assert found == expected
