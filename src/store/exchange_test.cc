@@ -159,7 +159,7 @@ TEST_F(ExchangeTest, AnyFlippedBitIsRepairedAfterARestartAndNeverRead) {
   world.scheduler.run_for(5s);
   b.stop();
   fake::Disk::Image image = b.machine.disk.image();
-  image.erase("data/era-0/reserve");
+  image.erase("data/reserve");
   b.start();
   for (const auto& [path, bytes] : image) {
     for (size_t at = 0; at < bytes.size() && !HasFailure(); at += 1 + bytes.size() / 23) {

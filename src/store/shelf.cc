@@ -157,12 +157,12 @@ Status Shelf::write_ledger(std::string_view bytes) {
   if (abandoned) return unavailable("the store is closed");
   Status status = publish_file(fs_, folder_ + kLedgerName, bytes);
   if (!absl::IsResourceExhausted(status)) return status;
-  WEIR_TRY(fs_.remove(folder_ + kReserveName));
+  WEIR_TRY(fs_.remove(folder_of(folder_) + kReserveName));
   return publish_file(fs_, folder_ + kLedgerName, bytes);
 }
 
 Status Shelf::reserve(uint64_t bytes) {
-  WEIR_ASSIGN(const auto file, fs_.open(folder_ + kReserveName, OpenMode::update));
+  WEIR_ASSIGN(const auto file, fs_.open(folder_of(folder_) + kReserveName, OpenMode::update));
   WEIR_ASSIGN(const uint64_t size, file->size());
   return size >= bytes ? ok() : file->write(size, std::string(bytes - size, '\0'));
 }

@@ -73,6 +73,7 @@ SpanFile::SpanFile(FileSystem& fs, const std::string& folder, const SpanFileName
 SpanFile::~SpanFile() { OpenFiles::of_process().close(this); }
 
 Status SpanFile::read_into(uint64_t offset, char* out, size_t size) const {
+  if (condemned_) return corrupt("its rows differ from the plant's");
   WEIR_ASSIGN(const auto file, opened());
   return file->read_into(offset, out, size);
 }

@@ -41,6 +41,9 @@ class SpanFile final : public File {
   void suspect() const { suspected_ = true; }
   bool take_suspicion() const { return suspected_.exchange(false); }
 
+  // For a file that passes its own checksums but is known to be wrong: every read now fails.
+  void condemn() const { condemned_ = true; }
+
  private:
   Result<std::shared_ptr<File>> opened() const;
 
@@ -48,6 +51,7 @@ class SpanFile final : public File {
   SpanFileName name_;
   std::string path_;
   mutable std::atomic<bool> suspected_ = false;
+  mutable std::atomic<bool> condemned_ = false;
 };
 
 }  // namespace weir::storage

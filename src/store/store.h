@@ -113,7 +113,7 @@ class Store {
   void drop_held();
 
   // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
-  // none to compare (yet, or any more). A mismatch raises an alarm, and marks the file as damaged.
+  // none to compare (yet, or any more). A mismatch raises an alarm, and the file is not read again.
   std::optional<bool> check_seal(Range range, uint64_t row_checksum);
 
   // Durably ends the newest lineage at `facts.old_last`, the highest `applied` of any replica, and

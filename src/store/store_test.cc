@@ -63,8 +63,10 @@ TEST_F(StoreTest, ASealThatDiffersAlarmsAndIsWantedAgain) {
   world.scheduler.run_for(2s);
   EXPECT_EQ(node.store->check_seal(range_of(chain.sealed[2]), 1), false);
   EXPECT_TRUE(node.alarmed("seal_mismatch"));
+  EXPECT_FALSE(read_table(*node.store->snapshot(), {{0}}).ok());
   EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::apply);
   EXPECT_EQ(node.store->stats().damaged_spans, 0);
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
 TEST_F(StoreTest, ARebuiltPlantIsAFork) {
