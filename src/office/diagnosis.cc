@@ -16,8 +16,12 @@ constexpr Duration kRateWindow = 30s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
+std::string to_the_second(int64_t wall_ns) {
+  return format_wall(wall_ns - wall_ns % 1'000'000'000);
+}
+
 std::string plant_time(const Boundary& boundary) {
-  return boundary.wall_ns == 0 ? "the start" : format_wall(boundary.wall_ns);
+  return boundary.wall_ns == 0 ? "the start" : to_the_second(boundary.wall_ns);
 }
 
 std::string describe(const Store& store, const Gap& gap) {
@@ -41,7 +45,7 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
           "At the plant, run `weir resend {0}`, or `weir export {0}` and bring the disk. {1}",
           result.resend_code,
           result.resend_until_ns
-              ? fmt::format("It has the data until {}.", format_wall(*result.resend_until_ns))
+              ? fmt::format("It has the data until {}.", to_the_second(*result.resend_until_ns))
               : "It keeps the data for as long as its disk allows.")};
   return result;
 }
@@ -57,7 +61,7 @@ ChainAlarm lost_alarm(const Store& store, const Gap& gap) {
 ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
   return {{"forked",
            fmt::format("another history has claimed {} since {}: {}", source,
-                       format_wall(fork.found_ns), fork.evidence),
+                       to_the_second(fork.found_ns), fork.evidence),
            fmt::format("Find out whether the plant was rebuilt, restored or cloned, and leave one "
                        "running. Then follow the new history with `weir source new-lineage {0}`, "
                        "or keep the old one with `weir source dismiss-fork {0}`.",
@@ -72,7 +76,7 @@ ChainAlarm silence_alarm(const std::string& source, const Hearing& hearing) {
   }
   return {{"silent",
            hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
-                                          format_wall(hearing.newest()->wall_ns))
+                                          to_the_second(hearing.newest()->wall_ns))
                             : fmt::format("nothing has been heard from {}", source),
            "Check the diode, the plant's outbox, and this office's counts of rejected files."}};
 }

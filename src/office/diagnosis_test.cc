@@ -94,7 +94,8 @@ TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
   const ChainAlarm& halt = chain.report.alarms.at(0);
   EXPECT_EQ(halt.alarm.code, "gap_unsent");
   EXPECT_THAT(halt.alarm.message, HasSubstr(fmt::format("positions {} to", chain.applied + 1)));
-  EXPECT_THAT(halt.alarm.message, HasSubstr(format_wall(chain.report.gaps.at(0).from_ns)));
+  EXPECT_THAT(halt.alarm.message,
+              HasSubstr(format_wall(chain.report.gaps.at(0).from_ns).substr(0, 19) + "Z"));
   EXPECT_EQ(chain.report.plant.value().node_count, 1);
   EXPECT_NEAR(to_seconds(chain.report.lag.value()), 71, 3);
   EXPECT_EQ(world.read().value().snapshot->position(), chain.applied);

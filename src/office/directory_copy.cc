@@ -15,8 +15,11 @@ std::string path_in(const std::string& folder) { return folder + "/directory"; }
 
 Result<Directory> DirectoryCopy::load(FileSystem& fs, const std::string& folder,
                                       const Directory& seed) {
-  WEIR_TRY(fs.make_folder(folder));
   return load_state(fs, path_in(folder), seed);
+}
+
+Status DirectoryCopy::save(FileSystem& fs, const std::string& folder, const Directory& directory) {
+  return save_state(fs, path_in(folder), directory);
 }
 
 DirectoryCopy::DirectoryCopy(Environment environment, std::string folder, Directory directory,
@@ -46,8 +49,7 @@ void DirectoryCopy::save_next() {
       [this, directory = *std::exchange(next_, std::nullopt)]() mutable {
         // A revoked token must stop working even on a full disk. After a restart the copy is then
         // old, which the boot allows for.
-        if (const Status saved = save_state(environment_.fs, path_in(folder_), directory);
-            !saved.ok()) {
+        if (const Status saved = save(environment_.fs, folder_, directory); !saved.ok()) {
           log::error("saving the directory: {}", message_of(saved));
         }
         return std::move(directory);

@@ -12,6 +12,7 @@ class DirectoryCopy {
  public:
   // Blocks on the disk. Gives `seed` if there is no copy yet.
   static Result<Directory> load(FileSystem& fs, const std::string& folder, const Directory& seed);
+  static Status save(FileSystem& fs, const std::string& folder, const Directory& directory);
 
   // `changed` runs after each adoption.
   DirectoryCopy(Environment environment, std::string folder, Directory directory,

@@ -19,6 +19,7 @@ constexpr Duration kAuditRetryAfter = 1s;
 }  // namespace
 
 Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOptions options) {
+  WEIR_TRY(environment.fs.make_folder(options.data_folder));
   WEIR_ASSIGN(Directory directory,
               DirectoryCopy::load(environment.fs, options.data_folder, options.seed));
   std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(directory)));

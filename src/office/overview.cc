@@ -183,6 +183,10 @@ void LagHistory::observe(const Overview& overview, Duration now) {
   const bool next_step = !step_began_ || now - *step_began_ >= kStep;
   if (next_step) step_began_ = now - (now - step_began_.value_or(now)) % kStep;
   for (const ChainView& chain : overview.chains) {
+    // A node that has just started has yet to hear how the chain stands.
+    if (!steps_.contains(chain.source) && !chain.report.silent_for && chain.report.alarms.empty()) {
+      continue;
+    }
     std::deque<Step>& steps = steps_[chain.source];
     if (next_step || steps.empty()) steps.emplace_back();
     if (steps.size() > kStepsMax) steps.pop_front();

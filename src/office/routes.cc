@@ -1,7 +1,10 @@
 #include "office/routes.h"
 
+#include <mutex>
+
 #include "base/await.h"
 #include "node/token_routes.h"
+#include "office/backup.h"
 #include "office/status_json.h"
 
 namespace weir::office {
@@ -63,6 +66,23 @@ HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& reques
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
 }
 
+Result<std::string> back_up(Environment environment, const Office& office,
+                            const HttpRequest& request) {
+  static std::mutex writing;
+  const std::unique_lock lock(writing, std::try_to_lock);
+  if (!lock) return refused("this node is still writing an earlier backup");
+  const std::string folder = request.parameter("folder");
+  const std::string source = request.parameter("source");
+  WEIR_TRY(check_backup_folder(environment.fs, folder, request.parameter("word")));
+  WEIR_ASSIGN(ChainBackup backup,
+              await<Result<ChainBackup>>(
+                  environment.runtime, kCommandTimeout,
+                  [&office, source](auto reply) { reply(ChainBackup::prepare(office, source)); }));
+  WEIR_ASSIGN(const BackupReport report, backup.write(environment.fs, folder));
+  return fmt::format("{}: through position {}; {} files kept, {} files and {} bytes copied", source,
+                     report.position, report.files_kept, report.files_copied, report.bytes_copied);
+}
+
 HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& request) {
   return say(await<Result<std::string>>(
       runtime, kCommandTimeout,
@@ -83,6 +103,9 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status", Role::read, bound(status));
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", "/admin/override", Role::admin, bound(override_gate));
+  host.http().route("POST", "/admin/backup", Role::admin, [&](const HttpRequest& request) {
+    return say(back_up(host.environment(), office, request));
+  });
   mount_token_routes(host, [&runtime, &office](const std::string& actor, const std::string& name,
                                                const std::optional<TokenRecord>& record) {
     return run(runtime, office, {"token", {{"name", name}}, record, actor}).status();
