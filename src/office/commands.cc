@@ -183,11 +183,7 @@ class Planner {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
     const std::string name = argument("source");
-    // One that has just restarted may not have heard both histories.
-    const std::optional<Successor>& successor =
-        (*std::ranges::max_element(open, {}, [](const ReplicaReport* report) {
-          return report->chain.successor ? report->chain.successor->retired_epochs.size() + 1 : 0;
-        }))->chain.successor;
+    const std::optional<Successor> successor = successor_among(open);
     if (!successor) {
       return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
     }

@@ -115,14 +115,16 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
     return;
   }
+  Duration missing{};
+  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
+  // Later gaps open and close all the time, so only a new low counts as progress.
   const Range first = range_of(gaps.front());
-  const bool shrank = first.after != first_gap_.after || first.last < first_gap_.last;
+  const bool shrank =
+      first.after != first_gap_.after || first.last < first_gap_.last || missing < missing_min_;
+  if (shrank) missing_min_ = missing;
   first_gap_ = first;
   stood_for_ = shrank ? 0s : stood_for_ + passed;
   open_for_ += passed;
-
-  Duration missing{};
-  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
   missing_max_ = std::max(missing_max_, missing);
   samples_.push_back({facts.now, missing});
   while (samples_.front().time < facts.now - kRateWindow) samples_.pop_front();
@@ -131,7 +133,10 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
 std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
                                                 const Facts& facts) const {
   const std::optional<Manifest>& manifest = facts.hearing.newest();
-  if (gaps.empty() || !manifest || facts.filling || stood_for_ < kUnsentGrace) return std::nullopt;
+  if (gaps.empty() || !manifest) return std::nullopt;
+  // One turn of the carousel may fail, and that is within the budget.
+  const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
+  if (!overdue && (facts.filling || stood_for_ < kUnsentGrace)) return std::nullopt;
 
   // One code covers every gap that is not being sent.
   std::optional<Gap> unsent;
@@ -145,8 +150,7 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
     return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts.store,
                         *manifest, *unsent);
   }
-  // One turn of the carousel may fail, and that is within the budget.
-  if (stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s) {
+  if (overdue) {
     return resend_alarm("gap_overdue", "which should have arrived by now", facts.store, *manifest,
                         gaps.front());
   }

@@ -39,10 +39,11 @@ class Diagnosis {
   Duration silence_;
   Duration started_;
   Duration last_seen_;
-  // The first gap, and for how long files have come without it shrinking.
+  // The first gap, and for how long files have come without any progress.
   Range first_gap_;
   Duration stood_for_{};
   Duration open_for_{};
+  Duration missing_min_{};
   Duration missing_max_{};
   std::deque<Sample> samples_;
   uint64_t files_rebuilt_ = 0;

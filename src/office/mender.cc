@@ -59,6 +59,7 @@ void Mender::pull(const NodeName& peer, const Holdings& holdings) {
     if (!absl::IsFailedPrecondition(status) || theirs <= std::pair(own.era, own.applied)) return;
     // What a peer has applied outweighs what is only held here.
     if (own.held.empty()) contradicting_.insert(peer);
+    store_.drop_held();
   };
   exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
 }

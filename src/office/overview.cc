@@ -17,6 +17,7 @@ auto standing_of(const ReplicaReport* report) {
 // A replica that has just restarted has the data, but not yet the figures.
 ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best) {
   ChainReport chain = best.chain;
+  chain.successor = successor_among(reports);
   for (const ReplicaReport* report : reports) {
     const bool alike = report->state == ReplicaState::open && report->chain.state == chain.state;
     if (report->chain.state == ChainState::forked && chain.state != ChainState::forked) {

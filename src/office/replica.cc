@@ -139,6 +139,8 @@ void Replica::update_pause() {
 void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
   if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
+  // What is held beyond the old history's end belongs to it, unless only a gap is skipped.
+  if (record_.breaks[made].other_history) store_->drop_held();
   store_->start_lineage(
       made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
         starting_lineage_ = false;

@@ -25,4 +25,17 @@ std::string_view name_of(ReplicaState state) {
                  state);
 }
 
+std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
+  const auto knowledge = [](const Successor& successor) {
+    return std::pair(successor.contested, successor.retired_epochs.size());
+  };
+  std::optional<Successor> best;
+  for (const ReplicaReport* report : reports) {
+    const std::optional<Successor>& successor = report->chain.successor;
+    if (report->state != ReplicaState::open || !successor) continue;
+    if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
+  }
+  return best;
+}
+
 }  // namespace weir::office

@@ -112,6 +112,10 @@ struct ReplicaReport {
   ChainReport chain;
 };
 
+// A replica that has just restarted may not have heard both histories, so this is the best
+// informed of theirs.
+std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
+
 struct NodeReport {
   uint64_t boot = 0;  // random
   uint64_t sequence = 0;

@@ -100,6 +100,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
     run_.require(violation("{}: P2: shows {} after {} was shown", where, view->position, floor));
   }
   if (pinned.status.state == "forked" && !has_rival()) fail("a false alarm of a fork");
+  if (view->position > shown_through_) shown_last_ = pinned.snapshot->last();
   shown_through_ = std::max(shown_through_, view->position);
   if (pinned.snapshot->breaks().empty()) {
     run_.require(at(where, judge_history(*view)));
@@ -220,9 +221,10 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
 
 // As the runbook says.
 void Chain::answer_alarms(const office::ChainView& chain) {
-  for (const office::ReplicaView& replica : chain.replicas) {
-    if (replica.state != office::ReplicaState::diverged || !break_allowed_) continue;
-    office_.remove_copy(replica.node, source_);
+  if (break_allowed_ && std::ranges::any_of(chain.report.alarms, [](const auto& alarm) {
+        return alarm.alarm.code == "replicas_disagree";
+      })) {
+    office_.remove_unshown_copy(source_, shown_last_);
   }
   const office::ChainState state = chain.report.state;
   if (state != office::ChainState::halted && state != office::ChainState::forked) return;

@@ -57,6 +57,7 @@ class Chain {
   Duration link_dead_until_{};
   Views shown_;  // by the office
   Position shown_through_;
+  Boundary shown_last_;
   bool break_allowed_ = false;
 };
 

@@ -141,9 +141,25 @@ void Headquarters::command(office::OfficeCommand command) {
   });
 }
 
-void Headquarters::remove_copy(const NodeName& name, const std::string& source) {
-  Node& node = **std::ranges::find(nodes_, name, &Node::name);
-  run_.note("{}: the operator removes its copy of {}", name, source);
+void Headquarters::remove_unshown_copy(const std::string& source, const Boundary& shown) {
+  std::map<NodeName, const Store*> stores;
+  for (const auto& node : nodes_) {
+    office::Replica* replica = node->process ? node->process->replica(source) : nullptr;
+    if (replica != nullptr) stores[node->name()] = &replica->store();
+  }
+  const auto kept = std::ranges::find_if(stores, [&](const auto& copy) {
+    const Result<SnapshotPtr> then = copy.second->snapshot()->as_of(shown.position);
+    return shown.position == Position{} || (then.ok() && (*then)->last() == shown);
+  });
+  if (kept == stores.end()) return;
+  const auto other = std::ranges::find_if(stores, [&](const auto& copy) {
+    return kept->second->contradicts(copy.second->lineage(), copy.second->epochs(),
+                                     copy.second->applied());
+  });
+  if (other == stores.end()) return;
+
+  Node& node = **std::ranges::find(nodes_, other->first, &Node::name);
+  run_.note("{}: the operator removes its copy of {}", node.name(), source);
   run_.mark("diverged copy removed");
   site_.crash(node, false);
   WEIR_CHECK(node.machine.disk.remove("/data/chains/" + source).ok());
