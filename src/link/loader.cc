@@ -14,9 +14,7 @@ Loader::Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors
       store_(store),
       plan_(plan),
       schedule_(store, plan, std::move(cursors), log_time),
-      loaded_at_(runtime.now()) {
-  store.on_change(lifetime_.guard([this] { schedule_.take_new_spans(); }));
-}
+      loaded_at_(runtime.now()) {}
 
 void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {
   schedule_.take_new_spans();

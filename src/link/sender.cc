@@ -226,6 +226,9 @@ void Sender::start() {
   State& state = *state_;
   state.next_tick = state.next_note = state.next_health = state.next_hand_over =
       state.runtime.now();
+  state.store.on_change(state.lifetime.guard([&state] {
+    if (state.loader) state.loader->schedule().take_new_spans();
+  }));
   state.runtime.post(state.lifetime.guard([&state] { state.tick(); }));
 }
 

@@ -1,0 +1,70 @@
+#!/usr/bin/python3
+"""Each shape of outage in virtual time, with the real planner, sender, reassembler and stores.
+
+Chains are independent, so the fleet's p95 is read from many runs of one chain: the slowest of 14
+is within a time as often as one chain is, to the 14th power. A run takes about 3 GB of memory.
+"""
+
+import argparse
+import concurrent.futures
+import json
+import math
+import statistics
+import subprocess
+from pathlib import Path
+from typing import Any
+
+PROGRAM = Path(__file__).resolve().parents[1] / "build/release/link_catch_up"
+CHAINS = 14
+
+# The shape, bytes a sample, the divisor of bytes and link rate, and settings.
+CASES = {
+    "vanish": ("blackhole", 2.5, 64, []),
+    "vanish-independent-loss": ("blackhole", 2.5, 64, ["budget.burst=1"]),
+    "vanish-failover": ("failover", 2.5, 64, []),
+    "vanish-9.3B-half": ("blackhole", 9.3, 128, []),
+    "vanish-9.3B-95%": ("blackhole", 9.3, 64, ["link.share=0.95"]),
+    "two-minutes": ("reboot", 2.5, 64, []),
+    "stall": ("stall", 2.5, 32, []),
+    "stall-9.3B": ("stall", 9.3, 64, []),
+    "queue-40GB": ("queue", 2.5, 64, []),
+    "100Mbit": ("slow", 2.5, 32, []),
+}
+
+
+def run(program: Path, case: str, seed: int) -> Any:
+    shape, size, scale, settings = CASES[case]
+    command = [str(program), shape, str(size), str(scale), str(seed), "1", *settings]
+    return json.loads(subprocess.run(command, check=True, capture_output=True).stdout)
+
+
+def describe(case: str, runs: list[Any]) -> str:
+    times = sorted(result["catch_up_s"] for result in runs)
+    text = f"{case:24} {len(runs):3} runs: median {statistics.median(times):.0f} s"
+    rank = math.ceil(0.95 ** (1 / CHAINS) * len(times))
+    if rank < len(times):
+        text += f", p95 of the slowest of {CHAINS} {times[rank - 1]:.0f} s"
+    text += f", worst {times[-1]:.0f} s"
+    for key in ("backlog_s", "link_share", "promised_s", "lag_p99_s"):
+        text += f"; {key} {max(result[key] for result in runs):.3f}"
+    return text
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "cases", nargs="*", default=list(CASES), help=", ".join(CASES).replace("%", "%%")
+    )
+    parser.add_argument("--runs", type=int, default=14, help="of each case; 280 give the p95")
+    parser.add_argument("--jobs", type=int, default=4)
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    options = parser.parse_args()
+    with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
+        for case in options.cases:
+            seeds = range(1, options.runs + 1)
+            runs = [pool.submit(run, options.program, case, seed) for seed in seeds]
+            print(describe(case, [started.result() for started in runs]), flush=True)
+
+
+if __name__ == "__main__":
+    main()

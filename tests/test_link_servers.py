@@ -1,0 +1,107 @@
+"""Outboxes on servers: Debian's OpenSSH and vsftpd on loopback, and the relay's upload port.
+
+Each server shows a folder that the relay empties. `tools/install servers` installs the two.
+"""
+
+import contextlib
+import getpass
+import shutil
+import socket
+import subprocess
+from pathlib import Path
+
+import pytest
+
+from harness import free_hosts, wait_until
+
+SSHD = Path("/usr/sbin/sshd")
+VSFTPD = Path("/usr/sbin/vsftpd")
+SMALL = {"budget.outage": "20s", "budget.catch_up": "5s"}
+
+
+def free_port():
+    return int(free_hosts(1).rpartition(":")[2])
+
+
+@contextlib.contextmanager
+def serving(command, port):
+    with subprocess.Popen(command) as server:
+        try:
+            wait_until(lambda: not socket.create_connection(("127.0.0.1", port)).close(), "server")
+            yield
+        finally:
+            server.terminate()
+
+
+def point_at(plant, **settings):
+    for node in plant.nodes:
+        node.restart(*(f"--set=link.{key}={value}" for key, value in settings.items()))
+
+
+def carries_load_through_a_stall(cluster, start_load):
+    plant = cluster.substations[0]
+    plant.faults(drop=0.01)
+    cluster.wait_current(plant)
+    load = start_load(plant, rate=20_000, duration="4s")
+    plant.faults(mode="stall")
+    leader = plant.leader()
+    load.wait()
+    assert leader.metrics()["weir_sender_stalled"] == 1
+    assert len(list(plant.nodes[0].folder.glob("outbox/*.weir"))) < 30
+    plant.faults(mode="pass")
+    load.check(cluster)
+
+
+def ssh_key(path):
+    subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", path], check=True)
+    return path.with_suffix(".pub").read_text()
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    host_key, _, other_key = (ssh_key(tmp_path / name) for name in ("host", "user", "other"))
+    (tmp_path / "sshd_config").write_text(
+        f"ListenAddress 127.0.0.1:{port}\nHostKey {tmp_path}/host\nPidFile none\n"
+        f"AuthorizedKeysFile {tmp_path}/user.pub\nStrictModes no\nPasswordAuthentication no\n"
+        "KbdInteractiveAuthentication no\nUsePAM no\nSubsystem sftp internal-sftp\n"
+        "ForceCommand internal-sftp\nDisableForwarding yes\n"
+    )
+    with contextlib.suppress(PermissionError):
+        Path("/run/sshd").mkdir(exist_ok=True)  # only a server that runs as root needs it
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {other_key}")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+
+    with serving([SSHD, "-D", "-f", tmp_path / "sshd_config"], port):
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
+        wait_until(lambda: "outbox_unwritable" in str(plant.leader().status()["alarms"]), "alarm")
+        assert all(node.metrics()["weir_sender_files_total"] == 0 for node in plant.nodes)
+
+        known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
+        carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftp_carries_files(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    (tmp_path / "vsftpd.conf").write_text(
+        f"listen=YES\nlisten_address=127.0.0.1\nlisten_port={port}\nrun_as_launching_user=YES\n"
+        f"anonymous_enable=YES\nanon_root={plant.nodes[0].folder}\nwrite_enable=YES\n"
+        "anon_upload_enable=YES\nanon_other_write_enable=YES\nanon_world_readable_only=NO\n"
+    )
+    with serving([VSFTPD, tmp_path / "vsftpd.conf"], port):
+        point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
+        carries_load_through_a_stall(cluster, start_load)
+
+
+def test_http_carries_files(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant = cluster.substations[0]
+    (tmp_path / "token").write_text(cluster.token)
+    point_at(plant, outbox=f"{plant.relay.http}/files", outbox_token_file=tmp_path / "token")
+    for node in plant.nodes:
+        shutil.rmtree(node.folder / "outbox")
+    carries_load_through_a_stall(cluster, start_load)
