@@ -19,23 +19,19 @@ import subprocess
 import sys
 import tempfile
 import time
-import urllib.parse
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import BINARY, Connection, free_hosts, wait_until, weir  # noqa: E402
+from harness import BINARY, Connection, wait_until, weir  # noqa: E402
 from harness.lone_plant import LonePlant  # noqa: E402
+from peers import influx, influx_path, pinned, victoria  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))[-16:]
 CLIENT_CORES = CORES[12:]
 Figures = dict[str, float]
-
-
-def pinned(cores: list[int]) -> list[str]:
-    return ["/usr/bin/taskset", "-c", ",".join(map(str, cores))]
 
 
 def cpu_seconds(pid: int | None) -> float:
@@ -68,8 +64,8 @@ class Recording:
             split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
             script += f" | awk '/\"/ {{ print; next }} {{ {split} }}'"
         with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
+            assert process.stdout
             lines = process.stdout
-            assert lines
             self.bodies = list(iter(lambda: lines.read(300_000) + lines.readline(), b""))
 
     def send(self, urls: list[str], token: str | None) -> Any:
@@ -130,8 +126,8 @@ def measure_plant(plant: LonePlant, write: Callable[[list[str], str], Any]) -> A
     def settle() -> int:
         leader.sql("SELECT count(*) FROM chains")
         last = leader.status()["applied"]
-        for node in plant.nodes:
-            wait_until(lambda: time.sleep(1) or node.status()["sealed"] >= last, "seal", 120)
+        while any(node.status()["sealed"] < last for node in plant.nodes):
+            time.sleep(1)
         (rows,) = {node.status()["rows"] for node in plant.nodes}
         return int(rows - rows_before)
 
@@ -148,56 +144,24 @@ def run_generator(folder: Path, history: str = "", **load: object) -> Figures:
         return dict(report["figures"])
 
 
-@contextlib.contextmanager
-def server(command: list[str], url: str, env: dict[str, str]) -> Iterator[tuple[int, Connection]]:
-    quiet = subprocess.DEVNULL
-    process = subprocess.Popen([*pinned(CORES[:4]), *command], env=env, stdout=quiet, stderr=quiet)
-    try:
-        connection = Connection(url, None, timeout=600)
-        wait_until(lambda: connection.request("GET", "/ping"), command[0])
-        yield process.pid, connection
-    finally:
-        process.kill()
-        process.wait()
-
-
 def run_victoria(folder: Path, recording: Recording, samples: int) -> Figures:
-    address = free_hosts(1)
-    url = f"http://{address}"
-    command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
-    with server([*command, f"-httpListenAddr={address}"], url, {"GOMAXPROCS": "4"}) as (pid, http):
+    with victoria(folder, CORES[:4]) as peer:
 
         def has_all() -> bool:
-            http.request("GET", "/internal/force_flush").ok()
-            lines = http.request("GET", "/metrics").text.splitlines()
+            peer.http.request("GET", "/internal/force_flush").ok()
+            lines = peer.http.request("GET", "/metrics").text.splitlines()
             stored = [line for line in lines if line.startswith('vm_rows{type="storage')]
             return sum(int(line.split()[1]) for line in stored) == samples
 
-        report = measure(
-            [pid], lambda: recording.send([url], None), lambda: wait_until(has_all) and samples
-        )
-        return dict(report["figures"])
+        write = functools.partial(recording.send, [peer.url], None)
+        return dict(measure([peer.pid], write, lambda: wait_until(has_all) and samples)["figures"])
 
 
 def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) -> Figures:
-    address, backup_address = free_hosts(2).split(",")
-    url = f"http://{address}"
-    config = folder / "influxdb.conf"
-    config.write_text(
-        f'reporting-enabled = false\nbind-address = "{backup_address}"\n'
-        f'[meta]\ndir = "{folder}/meta"\n[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\n'
-        f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
-        "log-enabled = false\n"
-    )
-    with server(["/usr/bin/influxd", "-config", str(config)], url, {}) as (pid, http):
-
-        def query(text: str) -> Any:
-            path = "/query?" + urllib.parse.urlencode({"db": "load", "q": text})
-            return http.request("POST", path).ok().json()["results"][0]
-
-        query("CREATE DATABASE load")
-        report = measure([pid], lambda: recording.send([url], None), lambda: samples)
-        tables = query("SELECT count(*) FROM /.*/")["series"]
+    with influx(folder, CORES[:4]) as peer:
+        report = measure([peer.pid], lambda: recording.send([peer.url], None), lambda: samples)
+        answer = peer.http.request("POST", influx_path("SELECT count(*) FROM /.*/")).ok().json()
+        tables = answer["results"][0]["series"]
         count = sum(cell or 0 for table in tables for cell in table["values"][0][1:])
         assert count == distinct, f"InfluxDB has {count} samples, and Weir {distinct}"
         return dict(report["figures"])

@@ -12,7 +12,7 @@ Status print_outcome(const std::string& body) {
   const boost::json::array& examples = answer.at("examples").as_array();
   for (const auto& name : examples) fmt::print("  {}\n", std::string_view(name.as_string()));
   if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
-  if (!deleted && samples > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
+  if (!deleted && series > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
   return ok();
 }
 

@@ -48,7 +48,7 @@ Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequ
               await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout,
                                          [&plant](auto reply) { plant.read(std::move(reply)); }));
   WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
-  const bool deletes = http.parameter("confirm") == "true" && plan.sample_count > 0;
+  const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {
     WEIR_TRY(save_act(runtime, plant,
                       {http.principal, "delete", describe(request, plan), plan.deletion}));

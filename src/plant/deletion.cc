@@ -19,21 +19,16 @@ bool matches(const SeriesView& name, const DeleteRequest& request) {
 
 Result<DeletePlan> plan_deletion(const Snapshot& snapshot, const DeleteRequest& request) {
   if (request.from_ns >= request.until_ns) return invalid("the range must end after it begins");
-  Selection selection{.from_ns = request.from_ns, .to_ns = request.until_ns - 1};
-  DeletePlan plan{.deletion = {.from_ns = selection.from_ns, .to_ns = selection.to_ns}};
+  DeletePlan plan{.deletion = {.from_ns = request.from_ns, .to_ns = request.until_ns - 1}};
+  std::vector<SeriesId>& series = plan.deletion.series;
   for (SeriesId id = 0; id < snapshot.series_count(); ++id) {
-    if (matches(snapshot.catalog().name(id), request)) selection.series.push_back(id);
+    if (matches(snapshot.catalog().name(id), request)) series.push_back(id);
   }
 
-  const std::unique_ptr<Scan> scan = snapshot.scan(std::move(selection));
-  std::vector<SeriesId>& series = plan.deletion.series;
-  for (Rows rows;;) {
+  const auto scan = snapshot.scan({series, plan.deletion.from_ns, plan.deletion.to_ns});
+  for (Rows rows;; plan.sample_count += rows.size()) {
     WEIR_ASSIGN(const bool more, scan->next(rows));
     if (!more) return plan;
-    plan.sample_count += rows.size();
-    for (const SeriesId id : rows.series) {
-      if (series.empty() || series.back() != id) series.push_back(id);
-    }
   }
 }
 

@@ -18,8 +18,8 @@ struct DeleteRequest {
 };
 
 struct DeletePlan {
-  Deletion deletion;  // of the matching series that have samples in the range; there may be none
-  uint64_t sample_count = 0;
+  Deletion deletion;          // of all matching series; there may be none
+  uint64_t sample_count = 0;  // that the plant still holds; the office may have older ones
 };
 
 // Reads the disk.

@@ -30,6 +30,7 @@ void SpanMaker::encoded(Position last, uint64_t row_count, Result<SpanPtr> span)
   while (!in_progress_.empty() && in_progress_.begin()->second) {
     const SpanPtr next = std::move(in_progress_.extract(in_progress_.begin()).mapped());
     open_seal_bytes_ = next->header().closes_seal() ? 0 : open_seal_bytes_ + next->size_bytes();
+    if (next->header().closes_seal()) last_seal_ = next->header().last.position;
     store_.append(next);
   }
   release_waiters();

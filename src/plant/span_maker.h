@@ -24,6 +24,7 @@ class SpanMaker {
 
   uint64_t waiting_rows() const { return waiting_rows_; }
   uint64_t open_seal_bytes() const { return open_seal_bytes_; }
+  Position last_seal() const { return last_seal_; }
   // Once this is set, nothing more is appended.
   const Status& failure() const { return failure_; }
 
@@ -39,6 +40,7 @@ class SpanMaker {
   uint64_t ticks_added_ = 0;
   uint64_t waiting_rows_ = 0;
   uint64_t open_seal_bytes_ = 0;
+  Position last_seal_;
   Status failure_;
   Lifetime lifetime_;
 };
