@@ -8,6 +8,3 @@ endif()
 
 add_executable(link_catch_up catch_up_main.cc)
 target_link_libraries(link_catch_up weir_link weir_relay weir_fake)
-
-add_executable(link_alternatives alternatives_main.cc)
-target_link_libraries(link_alternatives weir_link weir_relay)
