@@ -2,7 +2,7 @@
 """Each shape of outage in virtual time, with the real planner, sender, reassembler and stores.
 
 Chains are independent, so the fleet's p95 is read from many runs of one chain: the slowest of 14
-is within a time as often as one chain is, to the 14th power. A run takes about 3 GB of memory.
+is within a time as often as one chain is, to the 14th power. A run takes up to 8 GB of memory.
 """
 
 import argparse
@@ -22,14 +22,16 @@ CASES = {
     "vanish": ("blackhole", 2.5, 64, []),
     "vanish-independent-loss": ("blackhole", 2.5, 64, ["budget.burst=1"]),
     "vanish-failover": ("failover", 2.5, 64, []),
-    "vanish-9.3B-half": ("blackhole", 9.3, 128, []),
-    "vanish-9.3B-95%": ("blackhole", 9.3, 64, ["link.share=0.95"]),
+    "vanish-9.3B-half": ("blackhole", 9.3, 32, []),
+    "vanish-9.3B-95%": ("blackhole", 9.3, 32, ["link.share=0.95"]),
     "two-minutes": ("reboot", 2.5, 64, []),
     "stall": ("stall", 2.5, 32, []),
     "stall-9.3B": ("stall", 9.3, 64, []),
     "queue-40GB": ("queue", 2.5, 64, []),
+    "steady": ("steady", 2.5, 16, []),
     "100Mbit": ("slow", 2.5, 32, []),
 }
+LAG_CASES = {"steady", "100Mbit"}  # which go on for 20 minutes after they are current
 
 
 def run(program: Path, case: str, seed: int) -> Any:
@@ -45,7 +47,7 @@ def describe(case: str, runs: list[Any]) -> str:
     if rank < len(times):
         text += f", p95 of the slowest of {CHAINS} {times[rank - 1]:.0f} s"
     text += f", worst {times[-1]:.0f} s"
-    for key in ("backlog_s", "link_share", "promised_s", "lag_p99_s"):
+    for key in ("backlog_s", "link_share", "promised_s", *["lag_p99_s"] * (case in LAG_CASES)):
         text += f"; {key} {max(result[key] for result in runs):.3f}"
     return text
 

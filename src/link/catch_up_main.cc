@@ -91,7 +91,8 @@ void measure(const std::string& shape, const Budget& budget, double bytes_per_s,
   const Duration start = link.scheduler.now();
   const uint64_t bytes = link.diode.stats().bytes_in;
   const Duration catch_up = link.time_to_current(kLimit);
-  const std::vector<Duration> lags = link.sample_lag(shape == "steady" ? 20min : 30s);
+  const std::vector<Duration> lags =
+      link.sample_lag(shape == "steady" || shape == "slow" ? 20min : 1s);
   const double share = (link.diode.stats().bytes_in - bytes) /
                        to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
   fmt::print(R"({{"seed": {}, "catch_up_s": {}, "backlog_s": {}, "link_share": {}, )"

@@ -51,9 +51,7 @@ double stripe_failure(const Plan& plan, const SpanLabel& cut, int turns) {
 Duration catch_up_p95(const Plan& plan, const Forecast& made, double stripes) {
   int turns = 1;
   while (turns < kTurnsMax && stripes * stripe_failure(plan, made.cut, turns) > 0.05) ++turns;
-  // A span that joins the carousel last, at the end of a turn, is in flight a while longer.
-  const Duration flight = plan.reboot.window > Duration{} ? plan.spread : Duration{};
-  return from_seconds(to_seconds(plan.outage.turn) * made.shares.stretch * turns) + flight;
+  return from_seconds(to_seconds(plan.outage.turn) * made.shares.stretch * turns);
 }
 
 double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast& made,
@@ -102,7 +100,7 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   made.spool_bytes =
       (made.shares.outage + made.shares.reboot) * to_seconds(plan.spread) + 2 * stream.span_bytes;
   made.office_bytes_per_day = stream.bytes_per_s * 86'400;
-  made.met = made.keeps_up && made.catch_up_p95 <= plan.budget.catch_up &&
+  made.met = made.shares.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
              made.gaps_per_year <= kGapsPerYearMax;
   return made;
 }

@@ -54,7 +54,7 @@ Plan::Plan(const Budget& asked)
   sealed_shard_bytes_max = std::clamp<uint64_t>(tick_bytes / 32, 1 << 10, 256 << 10);
   file_bytes_max = std::min(room, 2 * (tick_bytes + live_shard_bytes_max));
 
-  // The rest of the catch-up time is for the last flights, for installing and for a failover. Even
+  // The rest of the catch-up time is for installing and for a failover. Even
   // the oldest span of the longest outage gets two turns.
   const Duration catch_up = budget.catch_up;
   outage.window = outage_window(1);
@@ -92,7 +92,8 @@ Duration Plan::outage_window(double stretch) const {
 }
 
 Duration Plan::outage_window_start(double stretch) const {
-  return std::max(reboot.window - scaled(reboot.turn, stretch), Duration{});
+  // A spread early, so that a span's first flight there ends within a turn of its last one here.
+  return std::max(reboot.window - scaled(reboot.turn, stretch) - spread, Duration{});
 }
 
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
