@@ -26,6 +26,9 @@ ours. Those trials were not repeated here.
   is certainly lost and can be sent again. Clients see a slow write and not a 503.
 - **Timeouts count ticks.** A starved process ticks slowly, so it does not take its own stall for the
   leader's. With all three nodes and 16 busy loops on two cores for 30 s, there was no election.
+- **No learners.** They were built, for office nodes outside the directory's three voters. The office
+  spreads its directory through its own reports instead, which also works with no leader, so they
+  were removed. They are last in 1e5f612.
 - **Sync marks** in the record log. "An intact record follows the broken one" does not prove damage,
   since unsynced writes land in any order; each frame instead says how much had been synced.
 - **Rewrite the unattested tail on opening.** After a failed sync, Linux keeps serving pages that it
@@ -55,6 +58,7 @@ appending, a tenth of an acknowledgement, and would hold on to disk space when i
 | Simulation | While an append waited for the disk, each tick's empty probe queued behind it on the disk's lane. On a slow disk that queue grew without end, and the leader stopped applying. | Appends queue on the loop |
 | Simulation | One disk task for each append to a lagging follower starved the leader's own writes. | One task a round |
 | The override story | A node that returned with a different history, all of it trimmed, was never noticed: the leader kept probing below its base. | A rejection can say "this is committed", and the leader must then name that entry |
+| The whole-system simulator | A leader whose only follower had a full disk heard a quorum, committed nothing, and stayed leader for good. | It steps down after 3 s |
 | Simulation | The test's own application reported a snapshot that was visible but not durable. | It syncs the folder at start, as a real one must |
 
 Voting out ran in the simulation from its first commit. The first 112,000 seeds, with 463,000 lost

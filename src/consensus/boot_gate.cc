@@ -2,14 +2,6 @@
 
 namespace weir::raft {
 
-BootGate::BootGate(const Group& group, uint64_t nonce) : group_(group), nonce_(nonce) {
-  if (group_.is_voter(group_.self)) return;
-  // A learner confirms nothing, so it has nothing to forget.
-  floor_.emplace();
-  asking_ = false;
-  open_ = true;
-}
-
 std::vector<NodeName> BootGate::waiting_for() const {
   if (!asking_ || open_) return {};
   std::vector<NodeName> silent = group_.other_voters();
@@ -18,7 +10,7 @@ std::vector<NodeName> BootGate::waiting_for() const {
 }
 
 void BootGate::hear(const NodeName& peer, uint64_t nonce, Term term, const Point& last) {
-  if (!asking_ || nonce != nonce_ || !group_.is_voter(peer)) return;
+  if (!asking_ || nonce != nonce_) return;
   answers_[peer] = last;
   highest_term_ = std::max(highest_term_, term);
 }

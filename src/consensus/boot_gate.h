@@ -12,7 +12,7 @@ namespace weir::raft {
 // follow a leader and vote for one at or above the floor, but it may not stand.
 class BootGate {
  public:
-  BootGate(const Group& group, uint64_t nonce);
+  BootGate(const Group& group, uint64_t nonce) : group_(group), nonce_(nonce) {}
 
   bool heard() const { return floor_.has_value(); }
   bool is_open() const { return open_; }

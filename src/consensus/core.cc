@@ -43,18 +43,13 @@ void Core::tick() {
 }
 
 void Core::probe() {
-  const bool lost_learner = !group_.is_voter(group_.self) && leader_.empty();
-  for (const NodeName& peer : lost_learner ? group_.voters : gate_.waiting_for()) {
-    send(peer, Probe{gate_.nonce()});
-  }
+  for (const NodeName& peer : gate_.waiting_for()) send(peer, Probe{gate_.nonce()});
 }
 
 void Core::receive(const NodeName& from, Message message) {
-  if (std::holds_alternative<Probe>(message.body)) {
-    const uint64_t nonce = std::get<Probe>(message.body).nonce;
-    if (group_.is_voter(from)) send(from, ProbeReply{nonce, log_.last()});
-    if (!group_.is_voter(from) && leads()) leadership_->add_learner(from);
-    return;
+  if (!group_.is_voter(from)) return;
+  if (const auto* probe = std::get_if<Probe>(&message.body)) {
+    return send(from, ProbeReply{probe->nonce, log_.last()});
   }
   if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
     gate_.hear(from, reply->nonce, message.term, reply->last);
@@ -78,7 +73,7 @@ void Core::receive(const NodeName& from, Message message) {
         } else if constexpr (requires { leadership_->on(from, body); }) {
           if (leads()) leadership_->on(from, body);
         } else if constexpr (requires { this->on(from, body); }) {
-          if (!leads() && group_.is_voter(from)) on(from, body);
+          if (!leads()) on(from, body);
         }
       },
       message.body);
@@ -168,7 +163,7 @@ Status Core::hand_over(const NodeName& successor) {
 
 Status Core::override_gate() {
   const bool pair_waits = leader_.empty() && log_.last().membership.stage != Stage::all;
-  if (!group_.is_voter(group_.self) || (gate_.is_open() && !pair_waits)) {
+  if (gate_.is_open() && !pair_waits) {
     return refused("this node waits for no peer");
   }
   if (!std::exchange(overridden_, true) && gate_.heard()) enter_term(term_ + kOverrideTermJump);

@@ -64,7 +64,6 @@ void Core::count_votes() {
 }
 
 void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
-  if (!group_.is_voter(from) || !group_.is_voter(group_.self)) return;
   const bool worthy = term == term_ && request.last.rank() >= log_.last().rank() &&
                       (gate_.is_open() || request.last.rank() >= gate_.floor().rank());
   if (request.trial) {

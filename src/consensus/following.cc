@@ -1,4 +1,4 @@
-// The core's part as a follower or learner. Every message here is from the leader of this term.
+// The core's part as a follower. Every message here is from the leader of this term.
 #include "consensus/core.h"
 
 namespace weir::raft {

@@ -16,9 +16,9 @@ struct Group {
   uint8_t index_of(const NodeName& voter) const {
     return static_cast<uint8_t>(std::ranges::find(voters, voter) - voters.begin());
   }
-  // Whether this node's vote and disk count towards a quorum.
+  // Whether this voter's vote and disk count towards a quorum.
   bool decides(const NodeName& name, Membership membership) const {
-    return is_voter(name) && (membership.stage == Stage::all || membership.out != index_of(name));
+    return membership.stage == Stage::all || membership.out != index_of(name);
   }
   // The same under every membership, so that any two quorums share a node.
   size_t quorum() const { return voters.size() / 2 + 1; }

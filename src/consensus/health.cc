@@ -37,7 +37,6 @@ Alarm waiting_alarm(const raft::Core& core) {
 
 LogRole ReplicatedLog::Node::role() const {
   if (stopped_) return LogRole::stopped;
-  if (!group_.is_voter(group_.self)) return LogRole::learner;
   if (!core_ || !core_->gate().is_open()) return LogRole::gated;
   if (core_->leads() && in_leaders_epoch()) return LogRole::leader;
   return core_->leads() || core_->stands() ? LogRole::candidate : LogRole::follower;

@@ -6,7 +6,6 @@ namespace weir::raft {
 namespace {
 
 constexpr int kUnreachableTicks = 20;
-constexpr int kForgetLearnerTicks = 200;
 constexpr int kStuckTicksMax = 60;
 constexpr int kHandOverTicks = 20;
 
@@ -31,15 +30,8 @@ Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, Entry
   }
 }
 
-void Leadership::add_learner(const NodeName& name) {
-  followers_.try_emplace(name, Follower{.sent = log_.committed()});
-}
-
 void Leadership::tick(bool disk_well) {
   disk_well_ = disk_well;
-  std::erase_if(followers_, [&](const auto& named) {
-    return !group_.is_voter(named.first) && named.second.silent_ticks > kForgetLearnerTicks;
-  });
   const std::vector<VoterHealth> health = voters();
   for (auto& [name, follower] : followers_) {
     ++follower.silent_ticks;

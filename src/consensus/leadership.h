@@ -37,7 +37,6 @@ class Leadership {
   void on(const NodeName& from, const Ack& ack);
   void on(const NodeName& from, const Reject& reject);
   void on(const NodeName& from, const Forward& forward);
-  void add_learner(const NodeName& name);
   Status hand_over(const NodeName& successor);
   // Acts on all that came in since the last call.
   void advance(Clocks clocks);

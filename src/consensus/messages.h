@@ -8,7 +8,7 @@
 
 namespace weir::raft {
 
-// From a booting voter; or from a learner that looks for the leader.
+// From a node at its boot gate.
 struct Probe {
   uint64_t nonce = 0;
 };

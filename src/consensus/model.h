@@ -38,8 +38,7 @@ enum class LogRole : uint8_t {
   gated,  // starting, and not yet sure that its disk holds all that it once confirmed
   follower,
   candidate,
-  leader,  // and has applied the opening of its epoch, and so all earlier history
-  learner,
+  leader,   // and has applied the opening of its epoch, and so all earlier history
   stopped,  // needs a person; see the alarms
 };
 

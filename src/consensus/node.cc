@@ -13,6 +13,7 @@ constexpr int kRepairDelayTicks = 40;
 
 raft::Group group_of(const NodeName& self, std::vector<NodeName> voters) {
   WEIR_CHECK(voters.size() == 1 || voters.size() == 3);
+  WEIR_CHECK(std::ranges::count(voters, self) == 1);
   std::ranges::sort(voters);
   return {self, std::move(voters)};
 }

@@ -44,7 +44,7 @@ class ReplicatedLog::Node {
   // Reads the payloads that are on disk only. After an error `done` gets no entries.
   void load(Entries entries, Callback<Entries> done);
   void transmit(const raft::Outgoing& outgoing);
-  bool has_peers() const { return group_.voters.size() > 1 || !group_.is_voter(group_.self); }
+  bool has_peers() const { return group_.voters.size() > 1; }
 
   // applying.cc
   void feed_application();

@@ -16,8 +16,8 @@ class ReplicatedLog {
 
   struct Options {
     std::string folder;  // the log's own
-    // One name or three, the same on every node. A node that is not named is a learner: it gets
-    // committed entries and may propose. A dead voter is replaced by an empty node of its name.
+    // One name or three, the same on every node and with this node among them. A dead voter is
+    // replaced by an empty node of its name.
     std::vector<NodeName> voters;
     std::string channel = "log";  // this, and this with "-data" added
     // The heartbeat. An election starts after 8 to 12 silent ticks.

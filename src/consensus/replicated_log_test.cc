@@ -67,18 +67,6 @@ TEST(OneVoter, StopsOnDamageUntilTheOperatorAcceptsTheLoss) {
   EXPECT_TRUE(cluster.write(only));
 }
 
-TEST(Learner, ProposesAndLearnsButMakesNoQuorum) {
-  Cluster cluster(1, 3, 2);
-  cluster.start();
-  ASSERT_TRUE(cluster.write(cluster.named("d")));
-  ASSERT_TRUE(cluster.converges());
-  Member* leader = cluster.await_leader();
-  for (const NodeName& voter : cluster.options.voters) {
-    if (voter != leader->machine.self()) cluster.named(voter).kill();
-  }
-  EXPECT_FALSE(cluster.write(*leader));
-}
-
 TEST(Failover, AWriteInFlightIsSavedWithinASecondOfLosingTheLeader) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Cluster cluster(seed);

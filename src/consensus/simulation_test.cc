@@ -15,8 +15,7 @@ struct Coverage {
 
 class Storm {
  public:
-  Storm(uint64_t seed, Coverage& coverage)
-      : cluster_(seed, 3, static_cast<int>(seed % 4 == 0)), coverage_(coverage) {
+  Storm(uint64_t seed, Coverage& coverage) : cluster_(seed), coverage_(coverage) {
     cluster_.options.vote_out_after = dice_.chance(0.7) ? 1200ms : 60s;
     cluster_.options.cache_bytes_max = dice_.chance(0.5) ? 300 : 1 << 20;
     cluster_.options.append_bytes_max = dice_.chance(0.5) ? 1 : 1 << 20;
@@ -235,7 +234,7 @@ class Storm {
       ASSERT_FALSE(member.is(LogRole::stopped)) << member.log->status().alarms.at(0).message;
     }
     if (amnesiac_ == nullptr || !amnesiac_->log || amnesiac_->is(LogRole::gated)) return;
-    if (long_dead_ != nullptr && !long_dead_->is(LogRole::learner)) ++coverage_.boots_as_a_pair;
+    if (long_dead_ != nullptr) ++coverage_.boots_as_a_pair;
     amnesiac_ = nullptr;
   }
 

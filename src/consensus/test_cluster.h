@@ -86,11 +86,11 @@ class Member final : public ReplicatedLog::Application {
 
 class Cluster {
  public:
-  explicit Cluster(uint64_t seed = 1, int voters = 3, int learners = 0) : scheduler(seed) {
-    for (int i = 0; i < voters + learners; ++i) {
+  explicit Cluster(uint64_t seed = 1, int voters = 3) : scheduler(seed) {
+    for (int i = 0; i < voters; ++i) {
       const NodeName name(1, static_cast<char>('a' + i));
       members.emplace_back(*this, name);
-      if (i < voters) options.voters.push_back(name);
+      options.voters.push_back(name);
     }
   }
 
