@@ -172,10 +172,11 @@ def against_peers(folder: Path) -> None:
     ):
         plant = (cluster.substations[0].leader().http, cluster.token)
         send(generated(start_s), [plant, (victoria.url, None), (influx.url, None)])
-        victoria.http.request("GET", "/internal/force_flush").ok()
-        http = settle(cluster)
         for peer in (victoria, influx):
             peer.http.close()  # idle for too long by now
+        victoria.http.request("GET", "/internal/force_flush").ok()
+        victoria.http.close()
+        http = settle(cluster)
         contest = Contest(http, victoria.http, influx.http, start_s)
         contest.one_series("analog", "value")
         contest.one_series("phasor", "frequency")

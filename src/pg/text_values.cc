@@ -91,10 +91,13 @@ void TextValues::append(std::string& out, const Column& column, size_t row) {
     case SqlType::interval:
       return append_interval(out, column.at<SqlInterval>(row));
     case SqlType::blob:
-      return speller_.append_text(column, row, out += "\\x");
+      out += "\\x";
+      break;
     default:
-      speller_.append_text(column, row, out);
+      break;
   }
+  TextOut text(out);
+  speller_.append_text(column, row, text);
 }
 
 void TextValues::append_timestamp(std::string& out, int64_t micros, bool zoned) {

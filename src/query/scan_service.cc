@@ -69,7 +69,7 @@ ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_ht
 }
 
 void ScanService::serve(Socket& socket) {
-  setpriority(PRIO_PROCESS, gettid(), kNiceness);
+  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceness);
   // A worker reads as slowly as its client does, and is killed at its time limit.
   socket.set_timeout(0s);
   FrameWriter writer(socket);

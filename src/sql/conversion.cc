@@ -58,7 +58,7 @@ LogicalType numeric_type(const std::string& text) {
 std::string_view view_of(const string_t& text) { return {text.GetData(), text.GetSize()}; }
 
 // DuckDB writes NaN and the infinities bare, which no JSON parser need accept.
-void append_strict_json(std::string_view json, std::string& out) {
+void append_strict_json(std::string_view json, TextOut& out) {
   bool in_string = false;
   for (size_t at = 0; at < json.size(); ++at) {
     const std::string_view rest = json.substr(at);
@@ -123,11 +123,12 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   const ValidityMask& validity = FlatVector::Validity(vector);
   nulls_.resize(validity.CheckAllValid(rows) ? 0 : rows);
   for (size_t row = 0; row < nulls_.size(); ++row) nulls_[row] = validity.RowIsValid(row) ? 0 : 1;
-  ends_.clear();
+  ends_.resize(rows);
+  const std::string_view ends(reinterpret_cast<const char*>(ends_.data()), rows * sizeof(uint32_t));
   heap_.clear();
   if (vector.GetType() == tags_type()) {
     gather_tags(vector, rows);
-    return append_column({nulls_, ends_, heap_}, bytes_);
+    return append_column({nulls_, ends, heap_}, bytes_);
   }
 
   const LogicalType type = native_type(info);
@@ -140,22 +141,21 @@ void ChunkEncoder::add_column(Vector& vector, size_t rows) {
   }
   if (is_textual(info.type)) {
     gather_texts(native, rows, info.type == SqlType::json);
-    return append_column({nulls_, ends_, heap_}, bytes_);
+    return append_column({nulls_, ends, heap_}, bytes_);
   }
   const auto* values = reinterpret_cast<const char*>(FlatVector::GetData(native));
   append_column({nulls_, {values, rows * value_width(info.type)}, {}}, bytes_);
 }
 
-void ChunkEncoder::end_text() { ByteWriter(ends_).fixed(static_cast<uint32_t>(heap_.size())); }
-
 void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
   const auto* texts = FlatVector::GetData<string_t>(vector);
-  for (size_t row = 0; row < rows; ++row, end_text()) {
-    if (FlatVector::IsNull(vector, row)) continue;
+  TextOut heap(heap_);
+  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
+    if (!nulls_.empty() && nulls_[row] != 0) continue;
     if (json) {
-      append_strict_json(view_of(texts[row]), heap_);
+      append_strict_json(view_of(texts[row]), heap);
     } else {
-      heap_ += view_of(texts[row]);
+      heap += view_of(texts[row]);
     }
   }
 }
@@ -166,20 +166,21 @@ void ChunkEncoder::gather_tags(Vector& vector, size_t rows) {
   Vector& values = MapVector::GetValues(vector);
   ListVector::GetEntry(vector).Flatten(ListVector::GetListSize(vector));
   const auto* entries = FlatVector::GetData<list_entry_t>(vector);
-  for (size_t row = 0; row < rows; ++row, end_text()) {
+  TextOut heap(heap_);
+  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
     if (FlatVector::IsNull(vector, row)) continue;
-    heap_ += '{';
+    heap += '{';
     for (idx_t tag = entries[row].offset; tag < entries[row].offset + entries[row].length; ++tag) {
-      if (tag > entries[row].offset) heap_ += ',';
-      append_json_string(view_of(FlatVector::GetData<string_t>(names)[tag]), heap_);
-      heap_ += ':';
+      if (tag > entries[row].offset) heap += ',';
+      append_json_string(view_of(FlatVector::GetData<string_t>(names)[tag]), heap);
+      heap += ':';
       if (FlatVector::IsNull(values, tag)) {
-        heap_ += "null";
+        heap += "null";
       } else {
-        append_json_string(view_of(FlatVector::GetData<string_t>(values)[tag]), heap_);
+        append_json_string(view_of(FlatVector::GetData<string_t>(values)[tag]), heap);
       }
     }
-    heap_ += '}';
+    heap += '}';
   }
 }
 

@@ -27,12 +27,11 @@ class ChunkEncoder {
   void add_column(duckdb::Vector& vector, size_t rows);
   void gather_texts(duckdb::Vector& vector, size_t rows, bool json);
   void gather_tags(duckdb::Vector& vector, size_t rows);
-  void end_text();
 
   duckdb::ClientContext& context_;
   std::string bytes_;
   std::string nulls_;
-  std::string ends_;
+  std::vector<uint32_t> ends_;
   std::string heap_;
 };
 

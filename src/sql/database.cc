@@ -28,8 +28,7 @@ class Backoff {
  public:
   void wait() {
     const Duration waited = Clock::now() - began_;
-    if (waited < 500us) return std::this_thread::yield();
-    std::this_thread::sleep_for(std::min<Duration>(waited / 32, 2ms));
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 32, 10us, 2ms));
   }
 
  private:

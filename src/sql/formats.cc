@@ -17,12 +17,13 @@ class JsonFormat final : public ResultFormat {
     boost::json::array names;
     for (const ColumnInfo& column : columns) {
       names.emplace_back(column.name);
-      spellers_.emplace_back(column);
+      spellers_.emplace_back(column, append_json_string);
     }
     out += R"({"columns":)" + serialize(names) + R"(,"rows":[)";
   }
 
-  void add(const Batch& batch, std::string& out) override {
+  void add(const Batch& batch, std::string& text) override {
+    TextOut out(text);
     for (size_t row = 0; row < batch.rows; ++row) {
       if (std::exchange(has_rows_, true)) out += ',';
       for (size_t column = 0; column < spellers_.size(); ++column) {
@@ -72,7 +73,7 @@ class BatchesFormat final : public ResultFormat {
   std::string body_;
 };
 
-void append_csv_text(std::string_view text, std::string& out) {
+void append_csv_text(std::string_view text, TextOut& out) {
   const bool formula = !text.empty() && std::string_view("=+-@\t\r").find(text[0]) != text.npos;
   const auto special = [](char c) { return c == '"' || c == ',' || c == '\n' || c == '\r'; };
   if (!formula && !text.empty() && std::ranges::none_of(text, special)) {
@@ -88,27 +89,23 @@ void append_csv_text(std::string_view text, std::string& out) {
 
 class CsvFormat final : public ResultFormat {
  public:
-  void begin(const std::vector<ColumnInfo>& columns, std::string& out) override {
+  void begin(const std::vector<ColumnInfo>& columns, std::string& text) override {
+    TextOut out(text);
     for (const ColumnInfo& column : columns) {
       if (!spellers_.empty()) out += ',';
       append_csv_text(column.name, out);
-      spellers_.emplace_back(column);
+      spellers_.emplace_back(column, append_csv_text);
     }
     out += '\n';
   }
 
-  void add(const Batch& batch, std::string& out) override {
+  void add(const Batch& batch, std::string& text) override {
+    TextOut out(text);
     for (size_t row = 0; row < batch.rows; ++row) {
       for (size_t index = 0; index < spellers_.size(); ++index) {
         const Column& column = batch.columns[index];
         if (index > 0) out += ',';
-        if (column.is_null(row)) continue;
-        const SqlType type = spellers_[index].type();
-        if (type == SqlType::text || type == SqlType::json) {
-          append_csv_text(column.text(row), out);
-        } else {
-          spellers_[index].append_text(column, row, out);
-        }
+        if (!column.is_null(row)) spellers_[index].append_text(column, row, out);
       }
       out += '\n';
     }
@@ -121,19 +118,17 @@ class CsvFormat final : public ResultFormat {
 };
 
 // Control characters, ASCII's and Latin-1's, would steer the terminal.
-std::string printable(std::string_view text) {
-  std::string shown;
+void append_printable(std::string_view text, TextOut& out) {
   for (size_t at = 0; at < text.size(); ++at) {
     auto byte = static_cast<uint8_t>(text[at]);
     const bool latin = byte == 0xc2 && at + 1 < text.size() && uint8_t(text[at + 1]) < 0xa0;
     if (latin) byte = text[++at];
     if (latin || byte < 0x20 || byte == 0x7f) {
-      shown += fmt::format("\\x{:02x}", byte);
+      out += fmt::format("\\x{:02x}", byte);
     } else {
-      shown += text[at];
+      out += text[at];
     }
   }
-  return shown;
 }
 
 class TableFormat final : public ResultFormat {
@@ -141,8 +136,9 @@ class TableFormat final : public ResultFormat {
   void begin(const std::vector<ColumnInfo>& columns, std::string&) override {
     waiting_.emplace_back();
     for (const ColumnInfo& column : columns) {
-      spellers_.emplace_back(column);
-      waiting_.back().push_back(printable(column.name));
+      spellers_.emplace_back(column, append_printable);
+      TextOut name(waiting_.back().emplace_back());
+      append_printable(column.name, name);
     }
     widths_.resize(columns.size());
   }
@@ -151,10 +147,9 @@ class TableFormat final : public ResultFormat {
     for (size_t row = 0; row < batch.rows; ++row) {
       Line& line = waiting_.emplace_back();
       for (size_t index = 0; index < spellers_.size(); ++index) {
-        std::string text;
+        TextOut text(line.emplace_back());
         const Column& column = batch.columns[index];
         if (!column.is_null(row)) spellers_[index].append_text(column, row, text);
-        line.push_back(printable(text));
       }
     }
     row_count_ += batch.rows;

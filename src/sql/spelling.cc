@@ -1,6 +1,7 @@
 #include "sql/spelling.h"
 
 #include <absl/time/civil_time.h>
+#include <fmt/compile.h>
 
 #include <array>
 #include <charconv>
@@ -14,53 +15,82 @@ namespace {
 constexpr int64_t kMicrosPerSecond = 1'000'000;
 constexpr int64_t kMicrosPerDay = 86'400 * kMicrosPerSecond;
 
-void append_integer(int64_t value, std::string& out) {
-  const fmt::format_int digits(value);
-  out.append(digits.data(), digits.size());
+constexpr size_t kNumberBytesMax = 32;
+
+// With leading zeros. The four pairs do not wait for each other, as they would in a loop.
+char* put_eight_digits(uint32_t number, char* at) {
+  static constexpr auto kPairs = [] {
+    std::array<std::array<char, 2>, 100> pairs{};
+    for (int pair = 0; pair < 100; ++pair)
+      pairs[pair] = {char('0' + pair / 10), char('0' + pair % 10)};
+    return pairs;
+  }();
+  const uint32_t high = number / 10'000;
+  const uint32_t low = number % 10'000;
+  const std::array digits{kPairs[high / 100], kPairs[high % 100], kPairs[low / 100],
+                          kPairs[low % 100]};
+  std::memcpy(at, digits.data(), sizeof digits);
+  return at + sizeof digits;
+}
+
+char* put_digits(uint64_t number, char* at) {
+  constexpr uint32_t kEightDigits = 100'000'000;
+  if (number < kEightDigits) return fmt::format_to(at, FMT_COMPILE("{}"), uint32_t(number));
+  return put_eight_digits(number % kEightDigits, put_digits(number / kEightDigits, at));
+}
+
+void append_integer(int64_t value, TextOut& out) {
+  if (value < 0) out += '-';
+  const auto bits = static_cast<uint64_t>(value);
+  out.wrote(put_digits(value < 0 ? -bits : bits, out.room(kNumberBytesMax)));
 }
 
 // A whole number keeps its ".0", so that a reader still takes it for a double.
 template <class Float>
-void append_float(Float value, std::string& out) {
-  if (!std::isfinite(value)) {
+void append_float(Float value, TextOut& out) {
+  constexpr auto kExactBelow = Float(uint64_t{1} << std::numeric_limits<Float>::digits);
+  const Float size = std::abs(value);
+  if (size < kExactBelow && size == static_cast<Float>(static_cast<int64_t>(size))) {
+    if (std::signbit(value)) out += '-';
+    append_integer(static_cast<int64_t>(size), out);
+    out += ".0";
+  } else if (size < kExactBelow) {
+    out.wrote(fmt::format_to(out.room(kNumberBytesMax), FMT_COMPILE("{}"), value));
+  } else if (std::isfinite(value)) {
+    char* at = out.room(kNumberBytesMax);
+    out.wrote(std::to_chars(at, at + kNumberBytesMax, value, std::chars_format::scientific).ptr);
+  } else {
     out += std::isnan(value) ? "NaN" : value < 0 ? "-Infinity" : "Infinity";
-    return;
   }
-  std::array<char, 32> buffer{};
-  const std::string_view text(buffer.data(),
-                              std::to_chars(buffer.begin(), buffer.end(), value).ptr);
-  out += text;
-  if (value == std::trunc(value) && text.find('e') == std::string_view::npos) out += ".0";
 }
 
-void append_numeric(__int128 value, uint8_t scale, std::string& out) {
+void append_numeric(__int128 value, uint8_t scale, TextOut& out) {
   if (scale == 0 && value == static_cast<int64_t>(value)) {
     return append_integer(static_cast<int64_t>(value), out);
   }
   const auto bits = static_cast<unsigned __int128>(value);
-  if (value < 0) out += '-';
-  out += fmt::format("{:0{}}", value < 0 ? -bits : bits, scale + 1);
-  if (scale > 0) out.insert(out.size() - scale, 1, '.');
+  std::string digits = fmt::format("{:0{}}", value < 0 ? -bits : bits, scale + 1);
+  if (scale > 0) digits.insert(digits.size() - scale, 1, '.');
+  (out += value < 0 ? "-" : "") += digits;
 }
 
-void append_time(int64_t micros, std::string& out) {
-  std::array<char, 16> text{"00:00:00.000000"};
-  const auto put = [&](size_t end, int64_t number) {
-    for (; number > 0; number /= 10) text[--end] = static_cast<char>('0' + number % 10);
-  };
-  const int64_t seconds = micros / kMicrosPerSecond;
-  put(2, seconds / 3600 % 100);
-  put(5, seconds / 60 % 60);
-  put(8, seconds % 60);
-  put(15, micros % kMicrosPerSecond);
-  out.append(text.data(), micros % kMicrosPerSecond == 0 ? 8 : 15);
+void append_time(int64_t micros, TextOut& out) {
+  const auto seconds = static_cast<uint32_t>(micros / kMicrosPerSecond % 360'000);
+  const auto fraction = static_cast<uint32_t>(micros % kMicrosPerSecond);
+  // HH0MM0SS and 00FFFFFF, with marks over the spare digits.
+  char* at = out.room(kNumberBytesMax);
+  put_eight_digits(fraction % kMicrosPerSecond, at + 7);
+  put_eight_digits(seconds / 3600 * 1'000'000 + seconds / 60 % 60 * 1000 + seconds % 60, at);
+  at[2] = at[5] = ':';
+  at[8] = '.';
+  out.wrote(at + (fraction == 0 ? 8 : 15));
 }
 
-void append_interval(const SqlInterval& interval, std::string& out) {
+void append_interval(const SqlInterval& interval, TextOut& out) {
   out += 'P';
   if (interval.months != 0) out += fmt::format("{}M", interval.months);
   if (interval.days != 0) out += fmt::format("{}D", interval.days);
-  if (interval.micros == 0 && out.back() != 'P') return;
+  if (interval.micros == 0 && (interval.months != 0 || interval.days != 0)) return;
   out += 'T';
   const bool whole = interval.micros % kMicrosPerSecond == 0;
   append_numeric(whole ? interval.micros / kMicrosPerSecond : interval.micros, whole ? 0 : 6, out);
@@ -69,7 +99,7 @@ void append_interval(const SqlInterval& interval, std::string& out) {
 
 }  // namespace
 
-void append_json_string(std::string_view text, std::string& out) {
+void append_json_string(std::string_view text, TextOut& out) {
   out += '"';
   size_t plain = 0;
   for (size_t at = 0; at < text.size(); ++at) {
@@ -82,7 +112,21 @@ void append_json_string(std::string_view text, std::string& out) {
   (out += text.substr(plain)) += '"';
 }
 
-void Speller::append_date(int64_t days, std::string& out) {
+void Speller::append_quoted(std::string_view text, TextOut& out) {
+  if (quote_ == nullptr) {
+    out += text;
+    return;
+  }
+  if (text_ != text) {
+    text_ = text;
+    quoted_.clear();
+    TextOut quoted(quoted_);
+    quote_(text, quoted);
+  }
+  out += quoted_;
+}
+
+void Speller::append_date(int64_t days, TextOut& out) {
   if (std::exchange(days_, days) != days) {
     const absl::CivilDay day = absl::CivilDay(1970) + days;
     date_ = fmt::format("{:0{}}-{:02}-{:02}", day.year(), day.year() < 0 ? 5 : 4, day.month(),
@@ -91,7 +135,7 @@ void Speller::append_date(int64_t days, std::string& out) {
   out += date_;
 }
 
-void Speller::append_timestamp(int64_t micros, std::string& out) {
+void Speller::append_timestamp(int64_t micros, TextOut& out) {
   if (micros == INT64_MAX || micros <= -INT64_MAX) {
     out += micros < 0 ? "-infinity" : "infinity";
     return;
@@ -103,7 +147,7 @@ void Speller::append_timestamp(int64_t micros, std::string& out) {
   if (type_ == SqlType::timestamptz) out += 'Z';
 }
 
-void Speller::append_text(const Column& column, size_t row, std::string& out) {
+void Speller::append_text(const Column& column, size_t row, TextOut& out) {
   switch (type_) {
     case SqlType::boolean:
       out += column.at<uint8_t>(row) != 0 ? "true" : "false";
@@ -137,25 +181,20 @@ void Speller::append_text(const Column& column, size_t row, std::string& out) {
       out += to_hex(column.text(row));
       return;
     default:
-      out += column.text(row);
+      return append_quoted(column.text(row), out);
   }
 }
 
-void Speller::append_json(const Column& column, size_t row, std::string& out) {
+void Speller::append_json(const Column& column, size_t row, TextOut& out) {
   if (column.is_null(row)) {
     out += "null";
     return;
   }
-  if (type_ == SqlType::text) {
-    if (const std::string_view text = column.text(row); text != text_) {
-      text_ = text;
-      json_.clear();
-      append_json_string(text, json_);
-    }
-    out += json_;
+  if (type_ == SqlType::json) {
+    out += column.text(row);
     return;
   }
-  bool bare = type_ == SqlType::boolean || type_ == SqlType::json || is_number();
+  bool bare = type_ == SqlType::boolean || type_ == SqlType::text || is_number();
   if (type_ == SqlType::float32) bare = std::isfinite(column.at<float>(row));
   if (type_ == SqlType::float64) bare = std::isfinite(column.at<double>(row));
   if (!bare) out += '"';

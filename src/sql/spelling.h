@@ -2,37 +2,46 @@
 // intervals follow ISO 8601, with time stamps in UTC.
 #pragma once
 
+#include <optional>
+
 #include "sql/batch.h"
+#include "sql/text_out.h"
 
 namespace weir {
 
 // With its quotes. `text` must be UTF-8.
-void append_json_string(std::string_view text, std::string& out);
+void append_json_string(std::string_view text, TextOut& out);
 
 // For one column.
 class Speller {
  public:
-  explicit Speller(const ColumnInfo& column) : type_(column.type), scale_(column.scale) {}
+  using Quote = void (*)(std::string_view text, TextOut& out);
+
+  // Without `quote`, texts are left as they are.
+  explicit Speller(const ColumnInfo& column, Quote quote = nullptr)
+      : type_(column.type), scale_(column.scale), quote_(quote) {}
 
   SqlType type() const { return type_; }
   bool is_number() const { return type_ >= SqlType::int16 && type_ <= SqlType::float64; }
 
   // The row must not be null. A blob is spelled in hexadecimal.
-  void append_text(const Column& column, size_t row, std::string& out);
+  void append_text(const Column& column, size_t row, TextOut& out);
   // JSON has no NaN and no infinities, so those become strings.
-  void append_json(const Column& column, size_t row, std::string& out);
+  void append_json(const Column& column, size_t row, TextOut& out);
 
  private:
-  void append_date(int64_t days, std::string& out);
-  void append_timestamp(int64_t micros, std::string& out);
+  void append_quoted(std::string_view text, TextOut& out);
+  void append_date(int64_t days, TextOut& out);
+  void append_timestamp(int64_t micros, TextOut& out);
 
   SqlType type_;
   uint8_t scale_;
+  Quote quote_;
   // Neighbouring rows mostly share their date and their text.
   int64_t days_ = 0;
   std::string date_ = "1970-01-01";
-  std::string text_;
-  std::string json_ = "\"\"";
+  std::optional<std::string> text_;
+  std::string quoted_;
 };
 
 }  // namespace weir

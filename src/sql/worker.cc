@@ -18,7 +18,8 @@ constexpr int kNiceness = 10;
 // Replication comes first, for the processor and when the machine runs out of memory.
 void yield_to_node() {
   prctl(PR_SET_NAME, "weir-sql");
-  setpriority(PRIO_PROCESS, 0, kNiceness);
+  prctl(PR_SET_TIMERSLACK, 1000);  // nanoseconds; a small query polls for its end
+  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
 
