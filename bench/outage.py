@@ -17,7 +17,7 @@ from typing import Any
 
 from main_job import Meter, link_total
 
-from harness import Cluster, Load, Substation, wait_until, weir  # isort: skip
+from harness import Cluster, Load, Substation, weir  # isort: skip
 
 # Every row, in a form that the order of reading does not change.
 DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
@@ -49,7 +49,12 @@ def parse_arguments() -> argparse.Namespace:
 
 
 def build_history(options: argparse.Namespace, plant: Substation, seed: int) -> Any:
-    arguments = ["--source", plant.name, "--length", f"{options.outage - options.running}s"]
+    arguments: list[object] = [
+        "--source",
+        plant.name,
+        "--length",
+        f"{options.outage - options.running}s",
+    ]
     arguments += ["--rate", options.rate, "--seed", seed, "--threads", options.threads]
     arguments += ["--incompressible"] * options.incompressible
     arguments += ["--unsent"] * (options.shape == "stall")
@@ -145,7 +150,7 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     for plant, load in zip(plants, loads):
         load.check(cluster, timeout=600)
         query = DIGEST.format(plant.name)
-        written = wait_until(lambda: plant.leader().sql(query, timeout=900), timeout=900)["rows"]
+        written = plant.leader().sql(query, timeout=900)["rows"]
         assert cluster.rows(query, timeout=900) == written, f"{plant.name} differs"
         print(f"checked: {plant.name} has the same {written[0][0]:,} rows on both sides")
 

@@ -18,7 +18,7 @@ PROGRAM = Path(__file__).resolve().parents[1] / "build/release/link_catch_up"
 CHAINS = 14
 
 # The shape, bytes a sample, the divisor of bytes and link rate, and settings.
-CASES = {
+CASES: dict[str, tuple[str, float, int, list[str]]] = {
     "vanish": ("blackhole", 2.5, 64, []),
     "vanish-independent-loss": ("blackhole", 2.5, 64, ["budget.burst=1"]),
     "vanish-failover": ("failover", 2.5, 64, []),

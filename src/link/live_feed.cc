@@ -33,10 +33,10 @@ void LiveFeed::expire(Position sealed, Duration log_time) {
   }
 }
 
-void LiveFeed::earn(double echo_bytes_per_s, double carousel_bytes_per_s, Duration elapsed) {
-  echo_credit_.earn(echo_bytes_per_s, elapsed, 4 * plan_.tick);
-  carousel_credit_.earn(carousel_bytes_per_s, elapsed,
-                        std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
+void LiveFeed::earn(const Shares& shares, Duration elapsed) {
+  echoes_ = shares.echoes;
+  echo_credit_.earn(shares.echo, elapsed, 4 * plan_.tick);
+  carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
 }
 
 std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
@@ -56,7 +56,7 @@ std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
   }
   earlier_files_.push_front(orders);
 
-  for (const uint32_t age : kEchoes) {
+  for (const uint32_t age : std::span(kEchoes).first(echoes_)) {
     // Few files an hour and a tiny budget may make the last echoes too old to send.
     if (age >= earlier_files_.size() || age * plan_.tick > plan_.outage.window) continue;
     for (const ShardOrder& order : earlier_files_[age]) repeat(order, echo_credit_);

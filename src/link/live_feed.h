@@ -40,7 +40,7 @@ class LiveFeed {
   // hold.
   void expire(Position sealed, Duration log_time);
 
-  void earn(double echo_bytes_per_s, double carousel_bytes_per_s, Duration elapsed);
+  void earn(const Shares& shares, Duration elapsed);
   // The packets for the next file. All use up `link` credit, but only the carousel waits for it.
   std::vector<ShardOrder> fill(FileRoom& room, Credit& link);
 
@@ -55,6 +55,7 @@ class LiveFeed {
   std::deque<std::vector<ShardOrder>> earlier_files_;  // their first sendings, newest first
   std::deque<ShardOrder> carousel_;
   size_t cursor_ = 0;
+  size_t echoes_ = kEchoes.size();
   uint64_t unsent_bytes_ = 0;
   uint64_t carousel_bytes_ = 0;
   Credit echo_credit_;

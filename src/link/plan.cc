@@ -104,8 +104,9 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
                 .hiccup = rate(demand.hiccup_bytes, plan.hiccup.turn),
                 .reboot = rate(demand.reboot_bytes, plan.reboot.turn),
                 .outage = rate(demand.outage_bytes, plan.outage.turn)};
-  double urgent =
-      demand.live_bytes_per_s + std::min(demand.live_bytes_per_s * kEchoes.size(), shares.echo);
+  const double live = std::max(demand.live_bytes_per_s, 1.0);
+  shares.echoes = static_cast<size_t>(std::clamp<double>(shares.echo / live, 1, kEchoes.size()));
+  double urgent = live + std::min(live * shares.echoes, shares.echo);
   const auto left = [&] {
     return std::max(capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin);
   };

@@ -62,7 +62,8 @@ struct Demand {
 
 // In bytes a second.
 struct Shares {
-  double echo = 0;  // a limit, seldom reached
+  size_t echoes = 0;  // how many of kEchoes fit
+  double echo = 0;    // a limit on them, for a sudden storm
   double hiccup = 0;
   double reboot = 0;
   double outage = 0;

@@ -8,6 +8,9 @@ namespace {
 // Beyond this, unsent live spans are left in the store, to leave later as sealed ones.
 constexpr uint64_t kUnsentLiveBytesMax = 16 << 20;
 
+// A backlog has the link almost to itself: the carousels stand still, and echoes are fewer.
+constexpr size_t kEchoesInBacklog = 2;
+
 // No carousel stands behind a resend, so it is made twice, and slowly enough for a small one to
 // spread over many files.
 constexpr size_t kResendPasses = 2;
@@ -69,7 +72,8 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
   if (now_ - replanned_at_ >= plan_.replan_interval) replan(capacity_bytes_per_s);
-  live_.earn(shares_.echo, backlog_ ? 0 : shares_.hiccup, now_ - before);
+  live_.earn(backlog_ ? Shares{.echoes = kEchoesInBacklog, .echo = shares_.echo} : shares_,
+             now_ - before);
   for (Carousel* carousel : turning()) carousel->earn(now_ - before);
 }
 
