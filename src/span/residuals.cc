@@ -49,7 +49,9 @@ void put_residuals(ResidualStreams<NumberWriter>& out, std::span<const uint64_t>
     out.narrow.put_all(residuals, 0);
   } else {
     const auto mean_width = static_cast<unsigned>(widths / residuals.size());
-    const unsigned shift = std::max(mean_width + 1, kShiftedWidth) - kShiftedWidth;
+    // A shift would make each zero pay for bits that it does not have.
+    const bool many_zeros = 8 * nonzero < 7 * residuals.size();
+    const unsigned shift = many_zeros ? 0 : std::max(mean_width + 1, kShiftedWidth) - kShiftedWidth;
     out.shapes.put(kWide + shift);
     out.wide.put_all(residuals, shift);
   }

@@ -1,0 +1,99 @@
+#!/usr/bin/python3
+"""Bytes a sample on the real data sets: a sealed span against InfluxDB and VictoriaMetrics.
+
+Each figure is all that the system keeps for the samples, names included, but for the peers'
+separate indexes. All get the same numeric samples, since VictoriaMetrics drops strings.
+"""
+
+import argparse
+import re
+import subprocess
+import tempfile
+import urllib.parse
+from pathlib import Path
+
+from ingest import BINARY, Connection, free_hosts, server, wait_until, weir
+
+from harness import SHARED_DATA
+
+OPTIONS = {
+    "indsl-process": "--zone UTC",
+    "lbnl-pmu": "",
+    "nrel-pv": "--zone UTC",
+    "openstef-substations": "",
+    "solar-thermal": "--zone +01:00 --encoding latin1 --date-order dmy --measurement solar",
+    "telegraf-lp": "",
+}
+
+
+def numeric_lines(name: str) -> list[str]:
+    files = [file for file in sorted((SHARED_DATA / name).rglob("*")) if file.suffix in (".csv", ".lp")]
+    text = weir("preview", *files, "--lines", *OPTIONS[name].split()).stdout
+    lines = (re.sub(r',\w+="[^"]*"', "", line) for line in text.splitlines(keepends=True))
+    return [line for line in lines if '="' not in line]
+
+
+def post(http: Connection, lines: list[str]) -> None:
+    for start in range(0, len(lines), 5000):
+        http.request("POST", "/write?db=load", "".join(lines[start : start + 5000]).encode()).ok()
+
+
+def weigh_weir(folder: Path, lines: list[str]) -> tuple[int, float]:
+    (folder / "lines").write_text("".join(lines))
+    command = [BINARY.with_name("span_bench"), folder / "lines"]
+    words = subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
+    return int(words[1]), float(words[3])
+
+
+def weigh_influx(folder: Path, lines: list[str]) -> int:
+    address, backup_address = free_hosts(2).split(",")
+    (folder / "influxdb.conf").write_text(
+        f'reporting-enabled = false\nbind-address = "{backup_address}"\n[meta]\ndir = "{folder}/meta"\n'
+        f'[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\ncache-snapshot-write-cold-duration = "3s"\n'
+        f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
+    )
+    command = ["/usr/bin/influxd", "-config", str(folder / "influxdb.conf")]
+    with server(command, f"http://{address}", {}) as (_, http):
+        create = urllib.parse.quote("CREATE DATABASE load WITH SHARD DURATION 5200w")
+        http.request("POST", f"/query?q={create}").ok()
+        post(http, lines)
+        wait_until(lambda: not any(log.stat().st_size for log in folder.rglob("*.wal")), "flush")
+        return sum(file.stat().st_size for file in folder.rglob("*.tsm"))
+
+
+def weigh_victoria(folder: Path, lines: list[str], samples: int) -> int:
+    address = free_hosts(1)
+    command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
+    command += ["-retentionPeriod=99y", f"-httpListenAddr={address}"]
+    with server(command, f"http://{address}", {"GOMAXPROCS": "4"}) as (_, http):
+
+        def total(metric: str) -> int:
+            text = http.request("GET", "/metrics").text
+            return sum(map(int, re.findall(metric + r'\{type="storage.* (\d+)', text)))
+
+        def is_merged() -> bool:
+            http.request("GET", "/internal/force_flush").ok()
+            http.request("GET", "/internal/force_merge").ok()
+            partitions = len(list((folder / "victoria/data/small").glob("20*")))
+            return total("vm_rows") == samples and total("vm_parts") <= partitions
+
+        post(http, lines)
+        wait_until(is_merged, "merge")
+        return total("vm_data_size_bytes")
+
+
+def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
+    print("| Data set | Samples | Weir | InfluxDB | VictoriaMetrics |\n|---|---|---|---|---|")
+    for name in OPTIONS:
+        lines = numeric_lines(name)
+        with tempfile.TemporaryDirectory() as temporary:
+            folder = Path(temporary)
+            samples, own = weigh_weir(folder, lines)
+            peers = (weigh_influx(folder, lines), weigh_victoria(folder, lines, samples))
+        figures = " | ".join(f"{size / samples:.3f}" for size in peers)
+        print(f"| {name} | {samples:,} | {own:.3f} | {figures} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
