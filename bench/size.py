@@ -27,7 +27,9 @@ OPTIONS = {
 
 
 def numeric_lines(name: str) -> list[str]:
-    files = [file for file in sorted((SHARED_DATA / name).rglob("*")) if file.suffix in (".csv", ".lp")]
+    files = [
+        file for file in sorted((SHARED_DATA / name).rglob("*")) if file.suffix in (".csv", ".lp")
+    ]
     text = weir("preview", *files, "--lines", *OPTIONS[name].split()).stdout
     lines = (re.sub(r',\w+="[^"]*"', "", line) for line in text.splitlines(keepends=True))
     return [line for line in lines if '="' not in line]
@@ -48,8 +50,9 @@ def weigh_weir(folder: Path, lines: list[str]) -> tuple[int, float]:
 def weigh_influx(folder: Path, lines: list[str]) -> int:
     address, backup_address = free_hosts(2).split(",")
     (folder / "influxdb.conf").write_text(
-        f'reporting-enabled = false\nbind-address = "{backup_address}"\n[meta]\ndir = "{folder}/meta"\n'
-        f'[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\ncache-snapshot-write-cold-duration = "3s"\n'
+        f'reporting-enabled = false\nbind-address = "{backup_address}"\n'
+        f'[meta]\ndir = "{folder}/meta"\n[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\n'
+        'cache-snapshot-write-cold-duration = "3s"\n'
         f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
     )
     command = ["/usr/bin/influxd", "-config", str(folder / "influxdb.conf")]

@@ -1,4 +1,4 @@
-"""`weir load` against a running plant, with Python's own CSV, float and date parsers as the judge."""
+"""`weir load` against a running plant, judged by Python's own CSV, float and date parsers."""
 
 import csv
 import datetime
@@ -104,9 +104,8 @@ def test_real_line_protocol_loads_as_if_it_were_posted(shared_cluster):
 
 def test_the_documented_long_export_loads_twice_to_the_same_samples(shared_cluster, tmp_path):
     file = tmp_path / "meters.csv"
-    file.write_text(
-        "Meter;Time;Value;Status\nM1;27.10.2024 02:45;1.204,5;Good\nM1;27.10.2024 02:00;1.207,0;Good\n"
-    )
+    rows = ["M1;27.10.2024 02:45;1.204,5;Good", "M1;27.10.2024 02:00;1.207,0;Good"]
+    file.write_text("\n".join(["Meter;Time;Value;Status", *rows]))
     for _ in range(2):
         done = load(
             shared_cluster,

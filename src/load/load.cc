@@ -8,6 +8,7 @@
 namespace weir::load {
 namespace {
 
+constexpr size_t kLanes = 4;
 constexpr size_t kPreviewLines = 2;
 constexpr size_t kPreviewLineBytes = 160;
 
@@ -59,11 +60,12 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
   return inputs;
 }
 
-Status upload(const std::vector<Input>& inputs, Uploader::Post post, Duration patience) {
+Status upload(const std::vector<Input>& inputs, const std::vector<Uploader::Post>& posts,
+              Duration patience) {
   uint64_t total_bytes = 0;
   for (const Input& input : inputs) total_bytes += input.file->size_bytes();
   Progress progress("loading", total_bytes);
-  Uploader uploader(std::move(post), patience,
+  Uploader uploader(posts, patience,
                     [&](const Status& cause) { progress.show_wait(message_of(cause)); });
   uint64_t done_bytes = 0;
   for (const Input& input : inputs) {
@@ -87,9 +89,9 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
                   const Destination& destination) {
   const auto started = std::chrono::steady_clock::now();
   HttpClient client(destination.credentials);
-  HttpCall write{.method = "POST",
-                 .url = destination.url + "/write?db=" + url_escape(destination.db),
-                 .timeout = 60s};
+  const HttpCall write{.method = "POST",
+                       .url = destination.url + "/write?db=" + url_escape(destination.db),
+                       .timeout = 60s};
   // An empty write shows a wrong address or token at once, not after a long survey and many tries.
   const Result<HttpResponse> probe = client.call(write);
   WEIR_TRY(at(destination.url, probe.status()));
@@ -98,11 +100,15 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
   }
 
   WEIR_ASSIGN(const std::vector<Input> inputs, survey_files(paths, options, true));
-  const auto post = [&](std::string_view batch) {
-    write.body = batch;
-    return client.fetch(write).status();
-  };
-  WEIR_TRY(upload(inputs, post, destination.patience));
+  std::vector<Uploader::Post> posts(kLanes);
+  for (Uploader::Post& post : posts) {
+    post = [call = write, lane = std::make_shared<HttpClient>(destination.credentials)](
+               std::string_view batch) mutable {
+      call.body = batch;
+      return lane->fetch(call).status();
+    };
+  }
+  WEIR_TRY(upload(inputs, posts, destination.patience));
   uint64_t samples = 0;
   for (const Input& input : inputs) samples += input.source.preview.samples;
   fmt::print("Saved {} samples in {:.1f} s.\n", samples,
@@ -117,7 +123,7 @@ Status preview_files(const std::vector<std::string>& paths, const Options& optio
     const bool written = std::fwrite(batch.data(), 1, batch.size(), stdout) == batch.size();
     return written && std::fflush(stdout) == 0 ? ok() : io_error("cannot write the output");
   };
-  return upload(inputs, print, 0s);
+  return upload(inputs, {print}, 0s);
 }
 
 }  // namespace weir::load

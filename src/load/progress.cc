@@ -7,7 +7,7 @@
 namespace weir::load {
 namespace {
 
-constexpr std::string_view kEraseLine = "\r\x1b[K";
+constexpr const char* kEraseLine = "\r\x1b[K";
 constexpr uint64_t kBarWidth = 24;
 
 }  // namespace
@@ -18,7 +18,7 @@ Progress::Progress(std::string label, uint64_t total_bytes)
       on_terminal_(isatty(STDERR_FILENO) == 1) {}
 
 Progress::~Progress() {
-  if (drawn_ && on_terminal_) std::fputs(kEraseLine.data(), stderr);
+  if (drawn_ && on_terminal_) std::fputs(kEraseLine, stderr);
 }
 
 void Progress::show(uint64_t done_bytes) {

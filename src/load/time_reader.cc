@@ -75,11 +75,16 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cu
   if (unit_ns_ != 0) return read_count(place, doubts);
   const std::optional<DateText> date = parse_date_text(text);
   if (!date) return std::nullopt;
-  const std::optional<absl::CivilDay> day = settle_day(*date, place);
-  if (!day) return std::nullopt;
-  const absl::CivilSecond local = absl::CivilSecond(*day) + date->second_of_day;
-  if (date->offset_s) return to_ns(local - k1970 - *date->offset_s, date->nanosecond);
-  return local_to_ns(local, date->nanosecond, place, doubts);
+  if (!last_midnight_s_ || date->parts != last_date_.parts || date->order != last_date_.order ||
+      date->short_year != last_date_.short_year) {
+    const std::optional<absl::CivilDay> day = settle_day(*date, place);
+    if (!day) return std::nullopt;
+    last_date_ = *date;
+    last_midnight_s_ = absl::CivilSecond(*day) - k1970;
+  }
+  const int64_t local_s = *last_midnight_s_ + date->second_of_day;
+  if (date->offset_s) return to_ns(local_s - *date->offset_s, date->nanosecond);
+  return local_to_ns(local_s, date->nanosecond, place, doubts);
 }
 
 std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const Place& place) {
@@ -106,12 +111,12 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
   const std::optional<int64_t> since_1900_ns = if_in_range(*count_ns + 500'000);
   if (!since_1900_ns || *since_1900_ns < 0) return std::nullopt;
   const int64_t ms = *since_1900_ns / 1'000'000;
-  return local_to_ns(absl::CivilSecond(1899, 12, 30, 0, 0, 0) + ms / 1000,
+  return local_to_ns((absl::CivilSecond(1899, 12, 30, 0, 0, 0) - k1970) + ms / 1000,
                      static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
 }
 
-std::optional<int64_t> TimeReader::local_to_ns(absl::CivilSecond local, int nanosecond,
-                                               const Place& place, Doubts& doubts) {
+std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, const Place& place,
+                                               Doubts& doubts) {
   used_zone_ = true;
   if (!zone_) {
     if (!doubts.has(Doubt::zone)) {
@@ -120,9 +125,9 @@ std::optional<int64_t> TimeReader::local_to_ns(absl::CivilSecond local, int nano
                    "Europe/Stockholm, --zone UTC or --zone +01:00.",
                    place.line, shown(place.text));
     }
-    return to_ns(local - k1970, nanosecond);
+    return to_ns(local_s, nanosecond);
   }
-  const absl::TimeZone::TimeInfo info = zone_->At(local);
+  const absl::TimeZone::TimeInfo info = zone_->At(k1970 + local_s);
   const std::optional<int64_t> first_ns = to_ns(absl::ToUnixSeconds(info.pre), nanosecond);
   if (info.kind == absl::TimeZone::TimeInfo::UNIQUE) return first_ns;
   if (info.kind == absl::TimeZone::TimeInfo::SKIPPED) {

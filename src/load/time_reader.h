@@ -48,7 +48,7 @@ class TimeReader {
 
   std::optional<absl::CivilDay> settle_day(const DateText& date, const Place& place);
   std::optional<int64_t> read_count(const Place& place, Doubts& doubts);
-  std::optional<int64_t> local_to_ns(absl::CivilSecond local, int nanosecond, const Place& place,
+  std::optional<int64_t> local_to_ns(int64_t local_s, int nanosecond, const Place& place,
                                      Doubts& doubts);
 
   const Options* options_ = nullptr;
@@ -61,6 +61,9 @@ class TimeReader {
   bool used_zone_ = false;
   std::string unsure_date_;  // the first that another order reads differently, and its line
   std::string short_year_date_;
+  // Rows come thousands to a day, and checking a date against the calendar is slow.
+  DateText last_date_;
+  std::optional<int64_t> last_midnight_s_;
 };
 
 }  // namespace weir::load

@@ -1,7 +1,10 @@
-// Sends lines in batches, one at a time so that later rows still win, while the next is being made.
+// Sends lines in batches, while the next are being made. Each key keeps to one lane, and a lane
+// sends one batch at a time, so that of two rows for one series and time the later still wins.
 #pragma once
 
+#include <deque>
 #include <functional>
+#include <vector>
 
 #include "base/status.h"
 #include "base/time.h"
@@ -15,22 +18,29 @@ class Uploader {
   // the batch was saved after all.
   using Post = std::function<Status(std::string_view batch)>;
 
-  // Gives up on a batch after `patience`. `on_wait` hears why a batch is about to be tried again.
-  // Both functions are called on another thread.
-  Uploader(Post post, Duration patience, std::function<void(const Status&)> on_wait);
+  // One lane for each of `posts`. Gives up on a batch after `patience`. `on_wait` hears why a batch
+  // is about to be tried again. The functions are called on other threads.
+  Uploader(const std::vector<Post>& posts, Duration patience,
+           std::function<void(const Status&)> on_wait);
 
   Status add(std::string_view line);
   // Returns once all that was added is saved.
   Status flush();
 
  private:
-  Result<bool> send(std::string_view batch) const;
+  struct Lane {
+    explicit Lane(std::function<Result<bool>(const std::string&)> send) : sender(std::move(send)) {}
+    Status hand_over();
 
-  Post post_;
+    Stage<std::string> sender;
+    std::string filling;
+  };
+
+  Result<bool> send(const Post& post, std::string_view batch) const;
+
   Duration patience_;
   std::function<void(const Status&)> on_wait_;
-  std::string filling_;
-  Stage<std::string> sender_;
+  std::deque<Lane> lanes_;
 };
 
 }  // namespace weir::load

@@ -14,10 +14,10 @@ TEST(Uploader, TriesAgainWhileThePlantIsBusyAndKeepsTheOrder) {
     saved += batch;
     return ok();
   };
-  Uploader uploader(post, 1min, [&](const Status&) { ++waits; });
+  Uploader uploader({post}, 1min, [&](const Status&) { ++waits; });
   std::string sent;
   for (int i = 0; i < 5000; ++i) {
-    const std::string line = fmt::format("{:1000}", i);
+    const std::string line = fmt::format("m {:998}", i);
     sent += line + "\n";
     ASSERT_EQ(uploader.add(line), ok());
   }
@@ -26,15 +26,32 @@ TEST(Uploader, TriesAgainWhileThePlantIsBusyAndKeepsTheOrder) {
   EXPECT_EQ(waits, 3);
 }
 
+TEST(Uploader, AKeyKeepsToOneLaneHoweverItsTagsAreOrdered) {
+  std::array<std::string, 2> saved;
+  const auto lane = [&](size_t index) {
+    return [&saved, index](std::string_view batch) {
+      saved.at(index) += batch;
+      return ok();
+    };
+  };
+  Uploader uploader({lane(0), lane(1)}, 1min, [](const Status&) {});
+  for (const char* line : {R"(m,a=x\ 1,b=2 v=1 5)", "m,a=x,b=2 v=1 5", R"(m,b=2,a=x\ 1 v=2 5)"}) {
+    ASSERT_EQ(uploader.add(line), ok());
+  }
+  ASSERT_EQ(uploader.flush(), ok());
+  std::ranges::sort(saved);
+  EXPECT_EQ(saved[0], "m,a=x,b=2 v=1 5\n");
+  EXPECT_EQ(saved[1], "m,a=x\\ 1,b=2 v=1 5\nm,b=2,a=x\\ 1 v=2 5\n");
+}
+
 TEST(Uploader, GivesUpAtOnceOnARefusalAndInTimeOnSilence) {
   for (const Status& answer : {invalid("bad line"), unavailable("no leader")}) {
     int tries = 0;
-    Uploader uploader(
-        [&](std::string_view) {
-          ++tries;
-          return answer;
-        },
-        absl::IsUnavailable(answer) ? 10ms : 1h, [](const Status&) {});
+    Uploader uploader({[&](std::string_view) {
+                        ++tries;
+                        return answer;
+                      }},
+                      absl::IsUnavailable(answer) ? 10ms : 1h, [](const Status&) {});
     ASSERT_EQ(uploader.add("m a=1 1"), ok());
     EXPECT_EQ(uploader.flush(), answer);
     EXPECT_LE(tries, absl::IsUnavailable(answer) ? 2 : 1);

@@ -28,6 +28,7 @@ Status check_columns(const Rows& rows) {
 
 Result<std::vector<Tick>> list_ticks(const SpanContents& contents) {
   std::vector<Tick> ticks;
+  ticks.reserve(contents.inner_boundaries.size() + 1);
   for (const Boundary& boundary : contents.inner_boundaries) ticks.push_back({boundary.position});
   ticks.push_back({contents.header.last.position});
   if (ticks[0].position <= contents.header.after.position ||

@@ -10,7 +10,7 @@ Span::Span() = default;
 Span::~Span() = default;
 
 Result<SpanPtr> Span::open(SharedBytes bytes) {
-  const std::shared_ptr<Span> span(new Span);
+  std::shared_ptr<Span> span(new Span);
   span->size_bytes_ = bytes->size();
   span->bytes_ = std::move(bytes);
   WEIR_TRY(span->load_trailer());
@@ -18,7 +18,7 @@ Result<SpanPtr> Span::open(SharedBytes bytes) {
 }
 
 Result<SpanPtr> Span::open(std::shared_ptr<const File> file) {
-  const std::shared_ptr<Span> span(new Span);
+  std::shared_ptr<Span> span(new Span);
   WEIR_ASSIGN(span->size_bytes_, file->size());
   span->file_ = std::move(file);
   WEIR_TRY(span->load_trailer());
