@@ -1,0 +1,84 @@
+# The span codec
+
+## The problem
+
+Each sample is encoded twice and decoded once on each of three plant nodes and three office replicas,
+and its sealed form crosses the link about 54 times. So both bytes and nanoseconds multiply. The two
+kinds of span are opposites: a live one has 11,000 rows in runs of one to four, a sealed one nine
+million in runs of up to 3,000. The aim for all three plant nodes together was under 300 ns a sample.
+
+Sizes below are bytes a sample. Times are thread CPU time on a shared machine, and vary by half from
+run to run, so variants ran side by side. The generator changed on the way; its figures compare only within a table.
+
+## What each part earns
+
+Each row switches one thing off, at 3b90328.
+
+| Without | Generator | indsl | pmu | nrel | openstef | solar | telegraf |
+|---|---|---|---|---|---|---|---|
+| nothing | 2.366 | 0.200 | 3.539 | 2.357 | 0.828 | 0.089 | 1.387 |
+| predictors other than plain delta | 2.446 | 2.367 | 6.261 | 2.330 | 1.078 | 0.105 | 1.393 |
+| decimal forms | 3.183 | 0.200 | 3.539 | 6.452 | 2.183 | 0.397 | 1.416 |
+| decimals through float32 | 2.366 | 0.200 | 3.539 | 2.357 | 0.828 | 0.089 | 1.387 |
+| gaps and spikes | 2.359 | 0.206 | 3.546 | 2.389 | 0.839 | 0.095 | 1.430 |
+| the shift of wide runs | 2.375 | 0.199 | 3.539 | 2.376 | 0.690 | 0.089 | 1.245 |
+
+- The shift was meant to let runs of different sizes share one Huffman table, and was guessed to be worth
+  two bits. It is worth under 1%, and cost 20% where zeros are common. It now applies only if under an eighth
+  of a run is zero, which keeps the better figure of each column, within 0.003.
+- Decimals through float32 earn nothing on these sets. They stay for controllers that round to two
+  places and send a float32, for which there is only a synthetic test.
+- zstd's tokens with a minimum match of 7 and a small hash table: 1.996 against 2.003 at plain level 1.
+- VictoriaMetrics is smaller on openstef and solar. The likely cause, not tested: it gives zstd whole
+  deltas, and so finds values that recur, while our low bits are never matched. A dictionary of values is the next thing to try.
+
+## Live spans: a model a run, or none
+
+The first version (770e64a) chose a form and a predictor for every run. For runs of three that is most
+of the work. f8ec70e codes the values of live spans row by row, each against the last of its form, and
+sorts by scattering all columns at once rather than through a permutation.
+
+| | Live bytes | Encode, ns | Seal, ns |
+|---|---|---|---|
+| a model a run | 3.106 | 132 to 146 | 88 to 125 |
+| row by row | 2.724 | 48 to 55 | 69 to 97 |
+| row by row, blocks of 4,096 | 2.616 | 45 to 47 | 71 to 81 |
+
+Smaller was a surprise: the models' own description had cost more than they saved. Blocks stay at 2,048
+rows, since 4,096 add 35 MB to a seal. `-O3`, with or without `-march=x86-64-v3`, did not rescue the first version.
+
+The aim is missed: about 135 to 175 ns a node, so 400 to 520 for three. The profile is flat: zstd 15%, and then
+sorting, the row checksum, ticks and each layer of the codec at 4 to 9% each. A further step would have to
+remove a pass, for example by having one node seal and the others fetch the result.
+
+## Positions
+
+Every row keeps its tick, for reads as of a mark and for corrections. Stored plainly that is 10 bits. Wall
+times would predict it badly when a device's clock is off, so each tick records its *frontier*, the newest
+plausible time among its own rows.
+
+| Guide | A span sealed by a running plant | The benchmark's clockwork collectors |
+|---|---|---|
+| the neighbouring series | 0.142 | |
+| the row before | 0.025 | 0.075 |
+| time against frontiers | 0.014 | 0.104 |
+| the best of these for each run | 0.009 | 0.115 |
+
+The benchmark alone would have chosen the simplest guide, probably because its batches and ticks beat in a
+fixed pattern that zstd finds. The running plant's span decided it.
+
+## Merging
+
+A heap over 830 inputs would pay ten comparisons a row, so it was not built. The merge takes up to a quota of
+rows from every input, as far as one cut, and radix-sorts them. A fixed quota of 48 was fine for the usual
+mix, but with 100 fast series each round took rows from one input and visited all: 286 ns a sample. The quota
+now doubles when rounds are thin (3b90328): 53 ns.
+
+The row checksum is a sum, so a merge can check the rows that it read against its inputs' headers at no extra
+cost: every seal proves the live codec on that minute's data. A sum ignores order, so rewrites within one tick
+are told apart by their seed.
+
+## Known weak spot
+
+A long series has its own blocks, so the fields of one line each pay for their times. With jittered 50 Hz
+times that is 1.24 bytes sealed against 0.53 live.
