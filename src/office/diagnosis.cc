@@ -12,6 +12,7 @@ constexpr size_t kGapsReportedMax = 32;
 constexpr Duration kArrivalGrace = 1s;
 // Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
 constexpr Duration kUnsentGrace = 1s;
+constexpr Duration kPickUpMax = 20s;
 constexpr Duration kRateWindow = 30s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
@@ -189,7 +190,9 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   const Store& store = facts.store;
   const Hearing& hearing = facts.hearing;
   const std::optional<Manifest>& manifest = hearing.newest();
-  const bool long_silent = facts.now - hearing.heard_at().value_or(started_) >= silence_;
+  // A diode that polls is quiet between its rounds.
+  const Duration pick_up = manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s;
+  const bool long_silent = facts.now - hearing.heard_at().value_or(started_) >= silence_ + pick_up;
   const std::vector<Gap> gaps = gaps_of(facts);
   track(gaps, facts, long_silent || !manifest);
 

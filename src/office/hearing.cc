@@ -55,7 +55,7 @@ void Hearing::heard(const Manifest& manifest, uint64_t file_bytes, Instant arriv
   health_ = manifest.health;
   plant_has_quorum_ = true;
   const Instant sent{manifest.log_time, manifest.wall_ns};
-  estimator_.heard(manifest.session, sent, arrived);
+  estimator_.heard(manifest.session, sent, arrived, manifest.budget.pick_up);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
   this->applied(applied);

@@ -32,6 +32,7 @@ class Hearing {
   // Of a plant that has no quorum, or another history: only its health counts.
   void overheard(const Manifest& manifest, Duration now);
   void applied(const Boundary& boundary);
+  void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
 
   // The newest manifest of the sending plant node, and when it came.
   const std::optional<Manifest>& newest() const { return newest_; }

@@ -37,7 +37,8 @@ void LagEstimator::begin_session(uint64_t session, Instant sent, Instant arrived
 }
 
 // This file's delay beyond the configured transit, if there are grounds to believe it.
-std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrived) const {
+std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrived,
+                                                    Duration pick_up) const {
   const Duration difference = arrived.monotonic - sent.monotonic;
   const Duration above_least = difference - least_difference_;
   const Duration by_wall = wall_delay(sent, arrived);
@@ -53,6 +54,8 @@ std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrive
     // The diode is slow, and the monotonic clocks bear that out.
     if (expected > above_least && abs(at_most - expected) <= 2 * kTolerance) return expected;
   }
+  // The diode is slow to take files, and the plant bears that out.
+  if (expected > above_least && expected - above_least <= pick_up + kTolerance) return expected;
   // Files that seem late may be late. Files that seem early, or hours late from the very first at
   // a steady rate, show a wrong clock.
   const bool clock_is_wrong = expected < above_least || (!offset_ && expected > kSteadyDelayMax);
@@ -60,7 +63,7 @@ std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrive
   return std::nullopt;
 }
 
-void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived) {
+void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up) {
   if (session != session_) begin_session(session, sent, arrived);
   const Duration difference = arrived.monotonic - sent.monotonic;
   if (difference < least_difference_ - kTolerance / 4) steady_since_ = arrived.monotonic;
@@ -69,7 +72,7 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived) {
   if (baseline_) {
     const Duration drift = (arrived.monotonic - last_arrived_.monotonic) / kDriftDivisor;
     baseline_ = std::min(*baseline_ + drift, difference);
-  } else if (const std::optional<Duration> delay = vouched_delay(sent, arrived)) {
+  } else if (const std::optional<Duration> delay = vouched_delay(sent, arrived, pick_up)) {
     baseline_ = difference - *delay;
   }
   if (baseline_) offset_ = wall_delay(sent, arrived) - (difference - *baseline_);

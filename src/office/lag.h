@@ -26,8 +26,11 @@ class LagEstimator {
   LagEstimator(Duration transit, std::optional<Duration> offset)
       : transit_(transit), offset_(offset) {}
 
-  // A file that is newer than all before it.
-  void heard(uint64_t session, Instant sent, Instant arrived);
+  // A file that is newer than all before it. `pick_up` is how long the plant sees files wait for
+  // the diode.
+  void heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up = {});
+  // Another replica's `clock_offset`, for one that has lost its own.
+  void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
 
   // The office's monotonic time at a plant moment no later than the last file, or why it is not
   // known.
@@ -38,7 +41,7 @@ class LagEstimator {
 
  private:
   void begin_session(uint64_t session, Instant sent, Instant arrived);
-  std::optional<Duration> vouched_delay(Instant sent, Instant arrived) const;
+  std::optional<Duration> vouched_delay(Instant sent, Instant arrived, Duration pick_up) const;
   Duration wall_delay(Instant sent, Instant arrived) const;
 
   Duration transit_;

@@ -11,6 +11,7 @@ struct Rig {
   Duration log_origin = 990h;
   Duration plant_ahead{};
   Duration office_ahead{};
+  Duration pick_up{};
   uint64_t session = 1;
   LagEstimator estimator{0s, std::nullopt};
   Instant last_sent;
@@ -20,7 +21,7 @@ struct Rig {
     for (const Duration end = now + length; now < end; delay += growth / 10) {
       now += 100ms;
       last_sent = {now - delay - log_origin, (now - delay + plant_ahead).count()};
-      estimator.heard(session, last_sent, {now, (now + office_ahead).count()});
+      estimator.heard(session, last_sent, {now, (now + office_ahead).count()}, pick_up);
     }
   }
   void change_leader(Duration pause) {
@@ -89,6 +90,19 @@ TEST(Lag, ASlowDiodeAtFirstContactIsUnknownUnlessItIsConfigured) {
   rig.estimator = LagEstimator(20s, std::nullopt);
   rig.send_for(1s, 20s);
   EXPECT_NEAR(rig.lag(), 20, 0.01);
+}
+
+TEST(Lag, ADiodeThatThePlantSeesToBeSlowNeedsNoSetting) {
+  Rig rig{.pick_up = 20s};
+  rig.send_for(1s, 10s);
+  EXPECT_NEAR(rig.lag(), 10, 0.01);
+}
+
+TEST(Lag, AnEmptiedNodeTakesNoLongQueueForAWrongClock) {
+  Rig rig;
+  rig.estimator.suggest_offset(0s);
+  rig.send_for(60s, 8h);
+  EXPECT_EQ(rig.lag(), -1);
 }
 
 TEST(Lag, ADrainingQueueAtFirstContactIsNotTakenForAWrongClock) {

@@ -1,5 +1,7 @@
 #include "office/majority.h"
 
+#include <algorithm>
+
 namespace weir::office {
 namespace {
 
@@ -66,6 +68,12 @@ void Majority::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned
   };
   calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
               lifetime_.guard(std::move(answered)));
+}
+
+bool Majority::is_awaited() const {
+  return !questions_.empty() || std::ranges::any_of(reads_, [](const auto& read) {
+    return read.second.floor.has_value();
+  });
 }
 
 void Majority::compare_with_peers() {

@@ -41,6 +41,8 @@ class Majority {
   // Call it when the store has advanced, and every tick.
   void advance();
 
+  // Whether a read, here or on a peer, waits for this replica to advance.
+  bool is_awaited() const;
   // Asks as a read would, only to bring `dissenters` up to date.
   void compare_with_peers();
   // Those whose hash differed from this replica's at the last comparison.

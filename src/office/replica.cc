@@ -11,6 +11,7 @@ namespace {
 
 // How long to wait for the diode to bring what a peer already has.
 constexpr Duration kLivePatience = 100ms;
+constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kGateAlarmAfter = 5s;
 constexpr Duration kCompareEvery = 1s;
@@ -55,7 +56,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
                  [this](Range range) {
                    forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
                                               range.after + 1, range.last));
-                   heed_forks();
+                   heed_peers();
                  }),
       mender_(node.environment.runtime, node.exchange, *store_),
       gate_(node.calls, *store_),
@@ -128,7 +129,7 @@ void Replica::adopt(SourceRecord record) {
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
   node_.exchange.attach(*store_, others(record_.placement.holders()));
-  heed_forks();
+  heed_peers();
   start_next_lineage();
 }
 
@@ -161,7 +162,7 @@ void Replica::tick(bool may_open) {
   if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
   store_changed();
   compare_histories();
-  heed_forks();
+  heed_peers();
   start_next_lineage();
   installer_.tick();
   mend();
@@ -182,7 +183,8 @@ void Replica::mend() {
     }
     holdings[peer] = {report->holdings, report->state == ReplicaState::open};
   }
-  mender_.tick(holdings, installer_.filling() && is_open() ? kCatchUpPatience : kLivePatience);
+  const Duration while_filling = majority_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
+  mender_.tick(holdings, installer_.filling() && is_open() ? while_filling : kLivePatience);
 }
 
 // Whether the file is of this chain's history.
@@ -204,7 +206,7 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
 void Replica::take(LiveDelivery delivery) {
   if (is_frozen()) return;
   const bool own = hear(delivery.manifest, delivery.file_bytes);
-  heed_forks();
+  heed_peers();
   if (own) installer_.take_live(std::move(delivery.parcel.packets));
 }
 
@@ -213,10 +215,12 @@ void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
   installer_.take_bulk(std::move(delivery.parcel.packets), std::move(done));
 }
 
-void Replica::heed_forks() {
+// And acts on a fork, whoever found it.
+void Replica::heed_peers() {
   for (const NodeName& peer : others(record_.placement.holders())) {
     if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
       forks_.adopt(report->fork);
+      hearing_.suggest_offset(report->chain.clock_offset);
     }
   }
   if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();

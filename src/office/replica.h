@@ -87,7 +87,7 @@ class Replica final : Majority::Reader {
   void start_next_lineage();
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);
-  void heed_forks();
+  void heed_peers();
   void compare_histories();
   std::optional<Successor> successor() const;
   void remember();

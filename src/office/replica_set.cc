@@ -124,7 +124,7 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
 // An old copy stays until the chain has its full number of open replicas elsewhere.
 void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
   const Duration now = node_.environment.runtime.now();
-  slot.failure = ok();
+
   slot.unneeded_since = slot.unneeded_since.value_or(now);
   const auto is_open = [&](const NodeName& node) { return node_.roster.is_open(node, source); };
   if (slot.removed || directory_.version == 0 || now - *slot.unneeded_since < kRemoveAfter ||

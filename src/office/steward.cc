@@ -48,6 +48,21 @@ class Steward {
     return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_;
   }
 
+  bool has_failed(const NodeName& node, const std::string& name) const {
+    const ReplicaReport* replica = roster_.replica_on(node, name);
+    return replica != nullptr && replica->state == ReplicaState::failed;
+  }
+
+  // A move that waits for a lost replica would keep that one from being replaced.
+  bool is_hopeless(const std::string& name, const Placement& placement, const Move& move) const {
+    const auto is_lost = [&](const NodeName& node) {
+      return has_failed(node, name) || (!roster_.is_up(node) && must_go(node));
+    };
+    if (!roster_.is_up(move.joining) || must_go(move.joining) || is_lost(move.joining)) return true;
+    return !move.stopped && !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
+           std::ranges::any_of(placement.replicas, is_lost);
+  }
+
   // Whether the node has a sound copy that it can hand over.
   bool can_hand_over(const NodeName& node, const std::string& name) const {
     const ReplicaReport* replica = roster_.replica_on(node, name);
@@ -106,7 +121,7 @@ class Steward {
     if (!source.placement.move || source.pending_break) return std::nullopt;
     const Move& move = *source.placement.move;
     SourceRecord next = source;
-    if (!roster_.is_up(move.joining) || directory_.nodes.at(move.joining).draining) {
+    if (is_hopeless(name, source.placement, move)) {
       next.placement.move.reset();
       return change(name, std::move(next));
     }
@@ -137,9 +152,11 @@ class Steward {
                        planned ? "" : ", without the old copy");
   }
 
-  std::optional<NodeName> destination(const Placement& placement) const {
+  std::optional<NodeName> destination(const std::string& name, const Placement& placement) const {
     std::vector<NodeName> nodes = available_nodes(directory_, roster_);
-    std::erase_if(nodes, [&](const NodeName& node) { return placement.is_replica(node); });
+    std::erase_if(nodes, [&](const NodeName& node) {
+      return placement.is_replica(node) || has_failed(node, name);
+    });
     nodes = least_loaded(directory_, std::move(nodes), 1);
     if (nodes.empty()) return std::nullopt;
     const size_t joins = std::ranges::count_if(directory_.sources, [&](const auto& source) {
@@ -153,7 +170,7 @@ class Steward {
   std::optional<Patch> begin_move(const std::string& name, SourceRecord source,
                                   const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
-    const std::optional<NodeName> joining = destination(source.placement);
+    const std::optional<NodeName> joining = destination(name, source.placement);
     if (!joining) return std::nullopt;
     source.placement.move = Move{*joining, leaving};
     return change(name, std::move(source));
@@ -162,9 +179,7 @@ class Steward {
   std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {
     if (source.placement.move || source.pending_break) return std::nullopt;
     for (const NodeName& node : source.placement.replicas) {
-      const ReplicaReport* replica = roster_.replica_on(node, name);
-      const bool failed = replica != nullptr && replica->state == ReplicaState::failed;
-      if (!must_go(node) && !failed) continue;
+      if (!must_go(node) && !has_failed(node, name)) continue;
       if (std::optional<Patch> patch = begin_move(name, source, node)) return patch;
     }
     if (source.placement.replicas.size() < kReplicasPerChain) return begin_move(name, source, {});
@@ -175,7 +190,7 @@ class Steward {
     const Placement& placement = source.placement;
     if (placement.move || source.pending_break || source.pinned) return std::nullopt;
     if (!others_open(name, placement, {})) return std::nullopt;
-    const std::optional<NodeName> joining = destination(placement);
+    const std::optional<NodeName> joining = destination(name, placement);
     if (!joining) return std::nullopt;
     const NodeName busiest =
         least_loaded(directory_, placement.replicas, placement.replicas.size()).back();

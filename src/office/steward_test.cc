@@ -89,6 +89,17 @@ TEST(Steward, ALongDeadNodesChainsAreCopiedElsewhere) {
       world, [&] { return world.any().directory().load_of("o2") == 2 && settled(world); }));
 }
 
+TEST(Steward, ADrainThatWaitsForADeadReplicaGivesWayToItsReplacement) {
+  World world({.sources = {"s01", "s02"}, .office = {.replace_after = 8s}});
+  world.run_for(3s);
+  ASSERT_EQ(world.run("drain-node", {{"node", "o4"}}).status(), ok());
+  ASSERT_TRUE(world.scheduler.run_until(
+      [&] { return world.any().directory().sources.at("s02").placement.move.has_value(); }, 5s));
+  world.crash("o5");
+  ASSERT_TRUE(world.eventually(
+      [&] { return world.any().directory().is_retired("o4") && settled(world); }, 60s));
+}
+
 TEST(Steward, ADeadReplicaIsNotReplacedWhileASecondIsGated) {
   World world({.sources = {"s01", "s02"}, .office = {.replace_after = 5s}});
   world.run_for(3s);

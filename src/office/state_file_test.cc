@@ -1,0 +1,50 @@
+// What earlier releases wrote must stay readable.
+#include "office/state_file.h"
+
+#include <gtest/gtest.h>
+
+#include "fake/disk.h"
+#include "office/replica.h"
+
+namespace weir::office {
+namespace {
+
+const std::string kGolden = WEIR_GOLDEN;
+
+TEST(StateFile, ADirectoryOfVersion1Opens) {
+  const auto directory =
+      load_state<Directory>(posix_file_system(), kGolden + "office-directory-1.bin").value();
+  EXPECT_EQ(directory.version, 9);
+  EXPECT_EQ(directory.nodes.at("o1").http, "http://o1");
+  EXPECT_EQ(directory.seat_of("o1"), "o0");
+  const SourceRecord& source = directory.sources.at("s01");
+  EXPECT_EQ(source.placement.holders(), (std::vector<NodeName>{"o1", "o2"}));
+  EXPECT_EQ(source.breaks.at(0).facts.reason, "rebuilt");
+  EXPECT_TRUE(source.retired_epochs.contains(7));
+  EXPECT_EQ(directory.tokens.at("ada")->role, Role::read);
+  EXPECT_EQ(directory.audit.at(0).action, "enrol");
+}
+
+TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
+  const auto memory =
+      load_state<ReplicaMemory>(posix_file_system(), kGolden + "office-replica-1.bin").value();
+  EXPECT_EQ(memory.fork, (Fork{1, 2, "x", {3}}));
+  EXPECT_EQ(memory.hearing.clock_offset, -1ns);
+  EXPECT_EQ(memory.hearing.sessions.at(0).counter, 300);
+}
+
+TEST(StateFile, AnyDamageCountsAsMissing) {
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  ASSERT_EQ(disk.make_folder("/data"), ok());
+  const std::string bytes =
+      read_file(posix_file_system(), kGolden + "office-replica-1.bin").value();
+  for (uint64_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    ASSERT_EQ(publish_file(disk, "/data/replica", bytes), ok());
+    disk.flip_bit("/data/replica", bit);
+    EXPECT_EQ(load_state<ReplicaMemory>(disk, "/data/replica").value().fork, std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace weir::office
