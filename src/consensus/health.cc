@@ -103,6 +103,8 @@ void ReplicatedLog::Node::report(Metrics& metrics) const {
   counter("weir_log_repairs_total", "Damaged logs that were cut and refetched", repairs_);
   counter("weir_log_catch_ups_total", "Snapshots fetched from peers", catch_ups_);
   counter("weir_log_bad_messages_total", "Unreadable messages from peers", bad_messages_);
+  gauge("weir_log_voted_out", "1 while a long-dead voter is voted out",
+        std::ranges::any_of(now.voters, &VoterHealth::voted_out));
   for (const VoterHealth& voter : now.voters) {
     metrics.gauge("weir_log_voter_fit", "1 if the voter answers, is current and has a working disk",
                   voter.fit ? 1 : 0, {{"voter", voter.name}});
