@@ -10,6 +10,7 @@ struct Coverage {
   uint64_t lost_disks = 0;
   uint64_t boots_as_a_pair = 0;
   uint64_t catch_ups = 0;
+  uint64_t overrides = 0;
   uint64_t entries = 0;
 };
 
@@ -81,6 +82,7 @@ class Storm {
     if (dice_.chance(0.05)) member.snapshot_and_trim();
     if (dice_.chance(0.05)) backups_[&member] = member.machine.disk.image();
     if (dice_.chance(0.02)) member.log->hand_over().IgnoreError();
+    if (overriding_ && dice_.chance(0.1) && member.log->override_gate().ok()) ++coverage_.overrides;
     member.log->pause_applying(dice_.chance(0.05));
   }
 
@@ -216,6 +218,7 @@ class Storm {
 
   // The fault model allows one such node at a time, until it is through its gate.
   void lose_disk(Member& member) {
+    if (overriding_) return crash(member, true);
     if (amnesiac_ != nullptr && amnesiac_ != &member) return;
     amnesiac_ = &member;
     ++coverage_.lost_disks;
@@ -242,6 +245,8 @@ class Storm {
   Cluster cluster_;
   fake::Scheduler& dice_ = cluster_.scheduler;
   Coverage& coverage_;
+  // An override may lose nothing as long as no disk has.
+  bool overriding_ = dice_.chance(0.15);
   std::map<Member*, Image> backups_;
   Member* amnesiac_ = nullptr;
   Member* long_dead_ = nullptr;
@@ -267,6 +272,7 @@ TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
   if (count < 200) return;
   EXPECT_GT(coverage.boots_as_a_pair, 0);
   EXPECT_GT(coverage.catch_ups, 0);
+  EXPECT_GT(coverage.overrides, 0);
 }
 
 }  // namespace
