@@ -168,10 +168,11 @@ CatchUp Diagnosis::catch_up(const Facts& facts, bool moving) const {
   if (const Duration gained = peak.missing - result.missing; gained > 0s) {
     result.left = from_seconds(std::min(
         to_seconds(facts.now - peak.time) * to_seconds(result.missing) / to_seconds(gained), 1e9));
-  } else if (const auto& newest = facts.hearing.newest();
-             newest && newest->budget.catch_up > open_for_) {
-    // The carousel is elsewhere in its turn, which ends no later than this.
-    result.left = newest->budget.catch_up - open_for_;
+  }
+  // Spans count only once they are whole, and the carousel may be elsewhere in its turn.
+  if (const auto& newest = facts.hearing.newest(); newest && newest->budget.catch_up > open_for_) {
+    const Duration promised = newest->budget.catch_up - open_for_;
+    result.left = std::min(result.left.value_or(promised), promised);
   }
   return result;
 }

@@ -37,6 +37,11 @@ std::optional<NodeName> Directory::seat_of(const NodeName& node) const {
   return std::nullopt;
 }
 
+uint64_t Directory::tenure_of(const NodeName& seat) const {
+  const auto moved = seated_at.find(seat);
+  return moved == seated_at.end() ? 0 : moved->second;
+}
+
 bool Directory::is_retired(const NodeName& node) const {
   return nodes.at(node).draining && !seat_of(node) &&
          std::ranges::none_of(
@@ -56,6 +61,7 @@ bool apply(const Patch& patch, Directory& directory) {
   ++directory.version;
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
+  for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   overwrite(patch.tokens, directory.tokens);
   if (patch.event) {

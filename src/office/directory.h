@@ -70,6 +70,7 @@ struct Directory {
   std::map<NodeName, NodeRecord> nodes;
   // The directory's log has one voter or three, each named for the node that first had its seat.
   std::map<NodeName, NodeName> seats;
+  std::map<NodeName, uint64_t> seated_at;  // by seat: the version at which it last moved
   std::map<std::string, SourceRecord> sources;
   TokenChanges tokens;
   std::vector<AuditEvent> audit;
@@ -77,6 +78,8 @@ struct Directory {
   // How many chains the node holds or is about to.
   size_t load_of(const NodeName& node) const;
   std::optional<NodeName> seat_of(const NodeName& node) const;
+  // Changes whenever the seat changes hands.
+  uint64_t tenure_of(const NodeName& seat) const;
   // Drained: it may be switched off for good.
   bool is_retired(const NodeName& node) const;
   // All nodes but the retired.

@@ -29,11 +29,11 @@ void SeatTransport::send(const NodeName& to, std::string_view channel, std::stri
 }
 
 void SeatTransport::listen(std::string_view channel, Handler handler) {
-  nodes_.listen(channel,
-                [this, handler = std::move(handler)](const NodeName& from, std::string message) {
-                  const std::optional<NodeName> seat = directory_.seat_of(from);
-                  if (seated() && seat) handler(*seat, std::move(message));
-                });
+  nodes_.listen(channel, lifetime_.guard([this, handler = std::move(handler)](const NodeName& from,
+                                                                              std::string message) {
+    const std::optional<NodeName> seat = directory_.seat_of(from);
+    if (seated() && seat) handler(*seat, std::move(message));
+  }));
 }
 
 DirectoryLog::DirectoryLog(Environment environment, const OfficeOptions& options,
@@ -66,9 +66,9 @@ void DirectoryLog::apply(const CommittedEntry& entry) {
 
 void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*peers*/,
                             Callback<Result<LogMark>> done) {
-  runtime_.after(1s, [done = std::move(done)]() mutable {
+  runtime_.after(1s, lifetime_.guard([done = std::move(done)]() mutable {
     done(corrupt("the directory's log is never trimmed"));
-  });
+  }));
 }
 
 void DirectoryLog::propose(const Entry& entry, Callback<Status> done) {

@@ -16,7 +16,10 @@ namespace weir::office {
 class SeatTransport final : public Transport {
  public:
   SeatTransport(Transport& nodes, NodeName seat, const Directory& directory)
-      : nodes_(nodes), seat_(std::move(seat)), directory_(directory) {}
+      : nodes_(nodes),
+        seat_(std::move(seat)),
+        tenure_(directory.tenure_of(seat_)),
+        directory_(directory) {}
 
   const NodeName& self() const override { return seat_; }
   // On the loop only.
@@ -24,15 +27,20 @@ class SeatTransport final : public Transport {
   void listen(std::string_view channel, Handler handler) override;
   void locate(const NodeName& /*peer*/, const std::string& /*url*/) override {}
 
- private:
-  bool seated() const { return directory_.seat_of(nodes_.self()) == seat_; }
+  // Whether this node has held the seat ever since this object was made.
+  bool seated() const {
+    return directory_.seat_of(nodes_.self()) == seat_ && directory_.tenure_of(seat_) == tenure_;
+  }
 
+ private:
   Transport& nodes_;
   NodeName seat_;
+  uint64_t tenure_;
   const Directory& directory_;
+  Lifetime lifetime_;
 };
 
-// Once made, it lives as long as the node. If it loses its seat it falls silent.
+// Lasts for one tenure of a seat, so that a node that regains one passes the boot gate again.
 class DirectoryLog final : ReplicatedLog::Application {
  public:
   // `adopted` is the node's own copy, which `committed` is to bring up to date.
@@ -44,7 +52,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   Status override_gate() { return log_.override_gate(); }
 
-  const NodeName& seat() const { return transport_.self(); }
+  bool seated() const { return transport_.seated(); }
   bool votes() const;
   bool leads() const { return log_.role() == LogRole::leader; }
   std::vector<Alarm> alarms() const;
@@ -78,6 +86,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   Position last_change_;  // of the last entry that took effect
   std::deque<Waiting> commands_;
   bool proposing_ = false;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::office

@@ -90,15 +90,13 @@ void Office::directory_changed() {
   if (directory_listener_) directory_listener_(directory());
 }
 
-DirectoryLog* Office::seated_log() const {
-  const auto log = logs_.find(directory().seat_of(self()).value_or(""));
-  return log == logs_.end() ? nullptr : log->second.get();
-}
+DirectoryLog* Office::seated_log() const { return log_ && log_->seated() ? log_.get() : nullptr; }
 
 void Office::take_seat() {
+  if (log_ && !log_->seated()) return log_.reset();
   const std::optional<NodeName> seat = directory().seat_of(self());
-  if (!seat || !directory_.is_current() || logs_.contains(*seat)) return;
-  logs_[*seat] = std::make_unique<DirectoryLog>(
+  if (log_ || !seat || !directory_.is_current()) return;
+  log_ = std::make_unique<DirectoryLog>(
       environment_, options_, *seat, directory(), roster_,
       [this](const Directory& committed) { directory_.offer(committed); });
 }

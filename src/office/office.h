@@ -75,7 +75,7 @@ class Office final : public Sources {
   DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
   std::function<void(const Directory&)> directory_listener_;
-  std::map<NodeName, std::unique_ptr<DirectoryLog>> logs_;  // by seat
+  std::unique_ptr<DirectoryLog> log_;
   ReplicaSet replicas_;
   Intake intake_;
   Shelf shelf_;

@@ -49,6 +49,16 @@ TEST(Steward, ADrainedNodeGivesUpItsChainsAndItsSeat) {
   EXPECT_TRUE(absl::IsFailedPrecondition(world.run("drain-node", {{"node", "o3"}}).status()));
 }
 
+TEST(Steward, SeatsGoOnWorkingAsTheyPassRoundTheNodes) {
+  World world({.nodes = 4});
+  world.run_for(3s);
+  for (const char* node : {"o1", "o2", "o4", "o1", "o3", "o2"}) {
+    ASSERT_TRUE(world.eventually([&] { return world.run("drain-node", {{"node", node}}).ok(); }));
+    ASSERT_TRUE(reads_until(world, [&] { return world.any().directory().is_retired(node); }));
+    ASSERT_TRUE(world.eventually([&] { return world.run("add-node", new_node(node)).ok(); }));
+  }
+}
+
 TEST(Steward, ANewNodeTakesItsShare) {
   World world({.nodes = 3, .sources = kFourSources});
   world.run_for(5s);
