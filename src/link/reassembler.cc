@@ -11,6 +11,9 @@ namespace {
 // Above the spans that a sender has in flight: 256 in each of its carousels, and as many again
 // that the end of an outage cut in two.
 constexpr size_t kPartialSpansMax = 2048;
+// Spans in memory on their way to the store, whose syncs should overlap. One may be of any size.
+constexpr size_t kLeavingSpansMax = 8;
+constexpr uint64_t kLeavingBytesMax = 48 << 20;
 constexpr uint64_t kLanes = 8;  // shared by all chains
 
 // A span's shards, back to back in the order that they came. Only the lane touches it, and it
@@ -165,28 +168,36 @@ void Reassembler::spool(const PartialPtr& partial, Packet packet) {
         ++stats_.dropped_shards;
         if (!partial->leaving) drop(partial->label);
       }));
-  if (partial->complete()) assemble_next();
+  if (partial->complete()) assemble_ready();
 }
 
-void Reassembler::assemble_next() {
-  if (assembling_) return;
-  const auto next = std::ranges::find_if(partials_, [](const auto& entry) {
-    return entry.second->complete() && !entry.second->leaving;
-  });
-  if (next == partials_.end()) return;
-  assembling_ = next->second->leaving = true;
+void Reassembler::assemble_ready() {
+  for (const auto& [label, partial] : partials_) {
+    if (!partial->complete() || partial->leaving) continue;
+    const bool fits =
+        leaving_spans_ < kLeavingSpansMax && leaving_bytes_ + label.size_bytes <= kLeavingBytesMax;
+    if (leaving_spans_ > 0 && !fits) return;
+    assemble(*partial);
+  }
+}
+
+void Reassembler::assemble(Partial& partial) {
+  partial.leaving = true;
+  ++leaving_spans_;
+  leaving_bytes_ += partial.label.size_bytes;
   runtime_.offload(
       lane_,
-      [spool = next->second->spool] {
+      [spool = partial.spool] {
         uint64_t rebuilt = 0;
         Result<SharedBytes> bytes = spool->assemble(rebuilt);
         return std::pair(std::move(bytes), rebuilt);
       },
-      lifetime_.guard([this, label = next->first](std::pair<Result<SharedBytes>, uint64_t> made) {
+      lifetime_.guard([this, label = partial.label](std::pair<Result<SharedBytes>, uint64_t> made) {
         auto finish = lifetime_.guard([this, label] {
           drop(label);
-          assembling_ = false;
-          assemble_next();
+          --leaving_spans_;
+          leaving_bytes_ -= label.size_bytes;
+          assemble_ready();
         });
         if (!made.first.ok()) {
           ++stats_.failed_spans;

@@ -34,8 +34,8 @@ struct ReassemblerStats {
 class Reassembler {
  public:
   // Takes a whole span, as yet unverified beyond its content hash, and calls `done` when it has
-  // been stored or refused. Until then its packets are unwanted, and no other span leaves the
-  // spool, so memory holds one. A span of one packet does not wait for that.
+  // been stored or refused. Until then its packets are unwanted, and it counts against the 48 MiB
+  // that may be out of the spool at once. A span of one packet counts against the queue instead.
   using Deliver = std::function<void(const SpanLabel& label, SharedBytes bytes, Task done)>;
 
   Reassembler(Runtime& runtime, FileSystem& fs, ReassemblerOptions options, Deliver deliver);
@@ -57,7 +57,8 @@ class Reassembler {
 
   bool make_room(const SpanLabel& label);
   void spool(const PartialPtr& partial, Packet packet);
-  void assemble_next();
+  void assemble_ready();
+  void assemble(Partial& partial);
   void drop(const SpanLabel& label);
 
   Runtime& runtime_;
@@ -68,7 +69,8 @@ class Reassembler {
   std::map<SpanLabel, PartialPtr> partials_;  // nearest first
   uint64_t files_made_ = 0;
   size_t spools_ = 0;
-  bool assembling_ = false;
+  size_t leaving_spans_ = 0;
+  uint64_t leaving_bytes_ = 0;
   ReassemblerStats stats_;
   Lifetime lifetime_;
 };
