@@ -18,6 +18,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -88,7 +89,7 @@ class Recording:
 
 
 def measure(pids: list[int | None], write: Callable[[], Any], settle: Callable[[], int]) -> Any:
-    """`settle` waits until all that was written is in its final files, and counts the samples."""
+    """`settle` waits until all that was written is stored, and counts the samples."""
     before = [cpu_seconds(pid) for pid in pids]
     began = time.monotonic()
     report = write()
@@ -119,14 +120,14 @@ def running_plant(folder: Path, cores_each: bool, history: str = "") -> Iterator
         yield plant
 
 
-def measure_plant(plant: LonePlant, write: Callable[[list[str], str], Any]) -> Any:
+def measure_plant(plant: LonePlant, write: Callable[[list[str], str], Any], seal: bool) -> Any:
     leader = plant.leader()
     rows_before = leader.status()["rows"]
 
     def settle() -> int:
         leader.sql("SELECT count(*) FROM chains")
         last = leader.status()["applied"]
-        while any(node.status()["sealed"] < last for node in plant.nodes):
+        while any(node.status()["sealed" if seal else "applied"] < last for node in plant.nodes):
             time.sleep(1)
         (rows,) = {node.status()["rows"] for node in plant.nodes}
         return int(rows - rows_before)
@@ -135,9 +136,33 @@ def measure_plant(plant: LonePlant, write: Callable[[list[str], str], Any]) -> A
     return measure([node.pid for node in plant.nodes], lambda: write(urls, leader.token), settle)
 
 
+@contextlib.contextmanager
+def sync_times(path: Path) -> Iterator[list[float]]:
+    """What the disk alone takes for a small append meanwhile: no acknowledgement can beat it."""
+    times_ms: list[float] = []
+    done = threading.Event()
+
+    def probe() -> None:
+        with path.open("wb", buffering=0) as file:
+            while not done.wait(0.05):
+                began = time.monotonic()
+                file.write(bytes(4096))
+                os.fdatasync(file)
+                times_ms.append((time.monotonic() - began) * 1000)
+
+    with concurrent.futures.ThreadPoolExecutor(1) as pool:
+        pool.submit(probe)
+        try:
+            yield times_ms
+        finally:
+            done.set()
+
+
 def run_generator(folder: Path, history: str = "", **load: object) -> Figures:
     with running_plant(folder, True, history) as plant:
-        report = measure_plant(plant, lambda urls, token: generate(urls, token, **load))
+        with sync_times(folder / "probe") as syncs_ms:
+            report = measure_plant(plant, functools.partial(generate, **load), False)
+        report["figures"]["bare sync p99 ms"] = statistics.quantiles(syncs_ms, n=100)[98]
         query = report["query"].replace("{where}", "db = 'load'")
         found = plant.followers()[0].sql(query, timeout=600)["rows"]
         assert sorted(found) == sorted(report["series"]), "Weir's samples differ"
@@ -171,7 +196,7 @@ def compare(folder: Path, narrow: bool) -> Iterator[tuple[str, Figures]]:
     """The peers check Weir's counts: VictoriaMetrics that of writes, InfluxDB that of samples."""
     recording = recorded(narrow)
     with running_plant(folder, False) as plant:
-        report = measure_plant(plant, recording.send)
+        report = measure_plant(plant, recording.send, True)
         distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
     yield "Weir x 3", report["figures"]
     yield "VictoriaMetrics", run_victoria(folder, recording, report["stored"])
@@ -188,7 +213,7 @@ def run_case(name: str, folder: Path) -> Iterator[tuple[str, Figures]]:
         return
     duration = f"{ARGUMENTS.seconds}s"
     loads: dict[str, dict[str, Any]] = {
-        "peak": dict(start="2020-01-01T00:00:00Z", duration="20m", batch="1s", collectors=8),
+        "peak": dict(start="2020-01-01T00:00:00Z", duration="40m", batch="1s", collectors=8),
         "steady": dict(history="30m", duration=duration, collectors=4),
         "single": dict(duration=duration, batch="20ms"),  # about 1,000 lines a request
         "wide": dict(duration=duration, rate=1_500_000, series=400_000, collectors=8),
@@ -210,7 +235,7 @@ if __name__ == "__main__":
     parser.add_argument("--cases", default="mixed,narrow,peak,steady,single,wide")
     parser.add_argument("--no-influx", action="store_true", help="leave out the slowest system")
     parser.add_argument("--repeats", type=int, default=3)
-    parser.add_argument("--seconds", type=int, default=130, help="the length of a paced case")
+    parser.add_argument("--seconds", type=int, default=70, help="the length of a paced case")
     parser.add_argument("--dir", help="a folder on the disk to measure")
     parser.add_argument("--binary", type=Path, default=BINARY, help="for Weir's nodes")
     ARGUMENTS = parser.parse_args()

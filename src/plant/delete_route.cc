@@ -18,7 +18,7 @@ Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
   int64_t time_ns = 0;
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), time_ns);
   if (error == std::errc() && end == text.data() + text.size()) return time_ns;
-  const Result<int64_t> parsed = parse_wall(text);
+  Result<int64_t> parsed = parse_wall(text);
   if (parsed.ok()) return parsed;
   return invalid("`{}` must be a time such as 2027-01-05T12:00:00Z, or nanoseconds", name);
 }
