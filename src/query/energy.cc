@@ -68,16 +68,10 @@ std::optional<Wide> whole_reading(ValueType type, uint64_t bits, uint64_t scale)
     return value;
   }
   if (type != ValueType::integer && type != ValueType::unsigned_integer) return {};
-  value = type == ValueType::integer ? Wide{static_cast<int64_t>(bits)} : Wide{bits};
+  value = value_as_integer(type, bits);
   if (__builtin_mul_overflow(value, Wide{scale}, &value)) return {};
   if (value < INT64_MIN || value > UINT64_MAX) return {};
   return value;
-}
-
-Cell cell_of(const std::optional<Wide>& value) {
-  if (!value) return {};
-  return *value < 0 ? Cell::of(static_cast<int64_t>(*value))
-                    : Cell::of(static_cast<uint64_t>(*value));
 }
 
 class EnergyFold final : public SeriesFold {
@@ -240,7 +234,7 @@ class EnergyFold final : public SeriesFold {
       WEIR_TRY(out_.begin_row(series_, edges_[index - 1]));
       out_.end_row({Cell::when((slot.flags & kUnknownEnergy) == 0, int64_t(slot.energy)),
                     Cell::of((slot.flags & ~kHandled) == 0), out_.text(spell_flags(slot.flags)),
-                    Cell::of(uint64_t{slot.readings}), cell_of(start), cell_of(end)});
+                    Cell::of(uint64_t{slot.readings}), Cell::of(start), Cell::of(end)});
       start = end;
     }
     return ok();

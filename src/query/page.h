@@ -25,6 +25,10 @@ struct Cell {
   static Cell of(int64_t value) { return {ValueType::integer, static_cast<uint64_t>(value)}; }
   static Cell of(uint64_t value) { return {ValueType::unsigned_integer, value}; }
   static Cell of(bool value) { return {ValueType::boolean, value ? 1U : 0U}; }
+  // It must fit 64 bits, with or without a sign.
+  static Cell of(__int128 value) {
+    return value < 0 ? of(static_cast<int64_t>(value)) : of(static_cast<uint64_t>(value));
+  }
   template <class T>
   static Cell of(const std::optional<T>& value) {
     return value ? of(*value) : Cell{};
@@ -34,6 +38,11 @@ struct Cell {
     return known ? of(value) : Cell{};
   }
 };
+
+// Of an integer, an unsigned integer or a boolean.
+inline __int128 value_as_integer(ValueType type, uint64_t bits) {
+  return type == ValueType::integer ? __int128{static_cast<int64_t>(bits)} : __int128{bits};
+}
 
 struct CellColumn {
   std::vector<ValueType> type;
@@ -62,7 +71,7 @@ class PageSink {
   virtual ~PageSink() = default;
 
   virtual Status send(const Page& page) = 0;
-  // Called now and then during work that gives no rows. An error ends the scan.
+  // Says that work goes on, though it gives no rows. An error ends the scan.
   virtual Status pulse() = 0;
 };
 

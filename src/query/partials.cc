@@ -24,6 +24,24 @@ struct Partial {
   int64_t newest_ns = 0;
 };
 
+struct IntegerPartial {
+  uint64_t count = 0;
+  __int128 sum = 0;
+  __int128 min = std::numeric_limits<uint64_t>::max();
+  __int128 max = std::numeric_limits<int64_t>::min();
+
+  void add(const Rows& rows, size_t row, size_t end) {
+    for (; row < end; ++row) {
+      if (rows.type[row] == ValueType::float64 || rows.type[row] == ValueType::string) continue;
+      const __int128 value = value_as_integer(rows.type[row], rows.bits[row]);
+      ++count;
+      sum += value;
+      min = std::min(min, value);
+      max = std::max(max, value);
+    }
+  }
+};
+
 // The last instant of the grain that holds `time_ns`.
 int64_t grain_last(const PartialScan& kind, int64_t time_ns) {
   if (time_ns < kind.merge_from_ns) return time_ns;
@@ -68,6 +86,7 @@ class Summer {
       partial.rows += row - begin;
       partial.last_ns = rows.time_ns[row - 1];
       partial_ = partial;
+      if (kind_.of_integers) integers_.add(rows, begin, row);
     }
     return ok();
   }
@@ -76,11 +95,16 @@ class Summer {
     const Partial& done = partial_;
     if (done.rows == 0) return ok();
     const bool any = done.numbers > 0;
+    const IntegerPartial integers = std::exchange(integers_, {});
+    const bool whole = integers.count > 0;
     return out_.add_row(
         done.series, done.first_ns,
         {Cell::of(done.rows), Cell::of(done.numbers), Cell::when(any, done.sum),
          Cell::when(any, done.min), Cell::when(any, done.max), Cell::of(done.last_ns),
-         Cell::when(any, done.newest), Cell::when(any, done.newest_ns)});
+         Cell::when(any, done.newest), Cell::when(any, done.newest_ns), Cell::of(integers.count),
+         Cell::when(whole, integers.min), Cell::when(whole, integers.max),
+         Cell::when(whole, static_cast<uint64_t>(integers.sum)),
+         Cell::of(static_cast<int64_t>(integers.sum >> 64))});
   }
 
  private:
@@ -96,6 +120,7 @@ class Summer {
   const PartialScan& kind_;
   PageBuilder& out_;
   Partial partial_;
+  IntegerPartial integers_;
 };
 
 // The first row from `row` on that comes after `run`.
@@ -112,7 +137,7 @@ size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
 Status scan(const Snapshot& snapshot, Selection selection, const PartialScan& kind,
             PageBuilder& out) {
   const auto in_one_grain = [&](int64_t first_ns, int64_t last_ns) {
-    return last_ns <= grain_last(kind, first_ns);
+    return !kind.of_integers && last_ns <= grain_last(kind, first_ns);
   };
   const auto samples = snapshot.scan(std::move(selection), {.summarizes = in_one_grain});
   Summer summer(kind, out);

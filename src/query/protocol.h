@@ -58,7 +58,4 @@ struct ReleaseRequest {
 
 using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest>;
 
-// A replica that is working says so this often.
-inline constexpr Duration kPulseInterval = 200ms;
-
 }  // namespace weir

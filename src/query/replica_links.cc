@@ -6,6 +6,7 @@ namespace weir {
 namespace {
 
 constexpr size_t kIdlePerNodeMax = 8;
+constexpr Duration kReleasePatience = 250ms;
 constexpr Duration kSuspicion = 10s;
 
 }  // namespace
@@ -42,10 +43,9 @@ Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const Repl
 }
 
 void ReplicaLinks::release(const std::string& url, LeaseId lease) {
-  std::unique_ptr<Socket> socket = take_idle(url);
-  if (socket && FrameWriter(*socket).request(ReplicaRequest(ReleaseRequest{lease})).ok()) {
-    keep(url, std::move(socket));
-  }
+  if (failed_lately(url)) return;
+  Result<Call> sent = call(url, ReleaseRequest{lease}, kReleasePatience);
+  if (sent.ok()) keep(url, std::move(sent->socket_));
 }
 
 bool ReplicaLinks::failed_lately(const std::string& url) {

@@ -24,6 +24,8 @@ class ReplicaLinks {
     Status next(Frame& frame);
 
    private:
+    friend class ReplicaLinks;
+
     ReplicaLinks* links_;
     std::string url_;
     std::unique_ptr<Socket> socket_;
@@ -43,7 +45,7 @@ class ReplicaLinks {
     return wire::decode<Reply>(frame.body);
   }
 
-  // Never waits: without an open connection, the lease is left to run out.
+  // On a node that has failed lately, the lease is left to run out.
   void release(const std::string& url, LeaseId lease);
 
   bool failed_lately(const std::string& url);

@@ -7,39 +7,13 @@
 
 #include "base/await.h"
 #include "base/hash.h"
-#include "query/frames.h"
+#include "query/answer_writer.h"
 
 namespace weir {
 namespace {
 
 constexpr int kNiceness = 10;
 constexpr Duration kPinWaitMax = 3s;
-
-class SocketSink final : public PageSink {
- public:
-  SocketSink(Runtime& runtime, FrameWriter& writer, uint32_t wanted_cells)
-      : runtime_(runtime), writer_(writer), wanted_cells_(wanted_cells), pulsed_(runtime.now()) {}
-
-  Status send(const Page& page) override {
-    encode_page(page, wanted_cells_, bytes_);
-    WEIR_TRY(writer_.write(FrameKind::data, bytes_));
-    return pulse();
-  }
-
-  Status pulse() override {
-    const Duration now = runtime_.now();
-    if (now - pulsed_ < kPulseInterval) return ok();
-    pulsed_ = now;
-    return writer_.write(FrameKind::pulse);
-  }
-
- private:
-  Runtime& runtime_;
-  FrameWriter& writer_;
-  uint32_t wanted_cells_;
-  Duration pulsed_;
-  std::string bytes_;
-};
 
 std::string encode_names(const Snapshot& snapshot, SeriesId first) {
   std::string bytes;
@@ -69,10 +43,10 @@ ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_ht
 }
 
 void ScanService::serve(Socket& socket) {
+  AnswerWriter writer(socket);  // its pulses keep the node's priority
   setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceness);
   // A worker reads as slowly as its client does, and is killed at its time limit.
   socket.set_timeout(0s);
-  FrameWriter writer(socket);
   for (Frame frame; read_frame(socket, frame).ok();) {
     Result<ReplicaRequest> request = wire::decode<ReplicaRequest>(frame.body);
     if (!request.ok()) return;
@@ -81,6 +55,7 @@ void ScanService::serve(Socket& socket) {
         release(message.lease);
         return ok();
       } else {
+        writer.begin();
         return writer.finish(answer(message, writer));
       }
     };
@@ -95,7 +70,7 @@ Result<PinnedSource> ScanService::pin(const std::string& source) {
                                      });
 }
 
-Result<std::string> ScanService::answer(const PinRequest& request, FrameWriter&) {
+Result<std::string> ScanService::answer(const PinRequest& request, AnswerWriter&) {
   WEIR_ASSIGN(PinnedSource pinned, pin(request.source));
   if (request.as_of && *request.as_of != pinned.snapshot->position()) {
     WEIR_ASSIGN(pinned.snapshot, pinned.snapshot->as_of(*request.as_of));
@@ -112,7 +87,7 @@ Result<std::string> ScanService::answer(const PinRequest& request, FrameWriter&)
   return wire::encode(reply);
 }
 
-Result<std::string> ScanService::answer(ScanRequest& request, FrameWriter& writer) {
+Result<std::string> ScanService::answer(ScanRequest& request, AnswerWriter& writer) {
   WEIR_ASSIGN(SnapshotPtr snapshot, leased(request.lease));
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
@@ -122,12 +97,12 @@ Result<std::string> ScanService::answer(ScanRequest& request, FrameWriter& write
     return invalid("a scan's series must be sorted");
   }
   series.erase(std::ranges::lower_bound(series, snapshot->series_count()), series.end());
-  SocketSink sink(runtime_, writer, request.wanted_cells);
-  WEIR_TRY(run_scan(*snapshot, std::move(request.selection), request.kind, sink));
+  writer.want_cells(request.wanted_cells);
+  WEIR_TRY(run_scan(*snapshot, std::move(request.selection), request.kind, writer));
   return "";
 }
 
-Result<std::string> ScanService::answer(const AuditRequest& request, FrameWriter&) {
+Result<std::string> ScanService::answer(const AuditRequest& request, AnswerWriter&) {
   if (request.lease) {
     WEIR_ASSIGN(const SnapshotPtr snapshot, leased(*request.lease));
     return wire::encode(snapshot->audit());

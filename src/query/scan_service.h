@@ -9,7 +9,7 @@
 
 namespace weir {
 
-class FrameWriter;
+class AnswerWriter;
 
 // Each connection is served on its own thread, at a low priority and never on the loop.
 class ScanService {
@@ -26,9 +26,9 @@ class ScanService {
   };
 
   void serve(Socket& socket);
-  Result<std::string> answer(const PinRequest& request, FrameWriter& writer);
-  Result<std::string> answer(ScanRequest& request, FrameWriter& writer);
-  Result<std::string> answer(const AuditRequest& request, FrameWriter& writer);
+  Result<std::string> answer(const PinRequest& request, AnswerWriter& writer);
+  Result<std::string> answer(ScanRequest& request, AnswerWriter& writer);
+  Result<std::string> answer(const AuditRequest& request, AnswerWriter& writer);
   Result<PinnedSource> pin(const std::string& source);
 
   Result<LeaseId> grant(SnapshotPtr snapshot, Duration length);

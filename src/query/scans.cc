@@ -9,7 +9,7 @@
 namespace weir {
 namespace {
 
-// `newest` holds all its rows at once, and cannot pulse.
+// `newest` holds all its rows at once.
 constexpr size_t kNewestSeriesAtOnce = 8192;
 
 // The store's columns are sent as they are.

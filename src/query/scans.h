@@ -27,8 +27,23 @@ struct SampleScan {
 // A row sums up one series' samples in [k * grain_ns, (k + 1) * grain_ns), and has the time of the
 // first. `numbers` counts those that are not strings; the other cells but `last_ns` are of those.
 struct PartialScan {
-  enum Cells : uint8_t { rows, numbers, sum, min, max, last_ns, newest, newest_ns };
-  int64_t grain_ns = 0;  // zero: all time is one grain
+  enum Cells : uint8_t {
+    rows,
+    numbers,
+    sum,
+    min,
+    max,
+    last_ns,
+    newest,
+    newest_ns,
+    integers,
+    int_min,
+    int_max,
+    int_sum,
+    int_sum_high
+  };
+  bool of_integers = false;  // fill in the cells from `integers` on, which no summary can
+  int64_t grain_ns = 0;      // zero: all time is one grain
   // Each sample before this has a row of its own.
   int64_t merge_from_ns = std::numeric_limits<int64_t>::min();
 };

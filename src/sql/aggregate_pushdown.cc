@@ -15,6 +15,7 @@ namespace {
 using namespace duckdb;
 
 constexpr size_t kValueColumn = kTimeNsColumn + 2;
+constexpr size_t kIntValueColumn = kValueColumn + 1;
 
 struct Totals {
   double sum;
@@ -160,6 +161,7 @@ class Pushdown {
     const bool of_time = column == kTimeColumn || column == kTimeNsColumn;
     if (arguments.size() == 1 && !call.IsDistinct()) {
       if (column == kValueColumn) return rewrite_of_values(call);
+      if (column == kIntValueColumn) return rewrite_of_integers(call);
       if (name == "count" && column <= kTimeNsColumn) return count(call, PartialScan::rows);
       if (name == "min" && of_time) return true;
       if (name == "max" && of_time) {
@@ -199,6 +201,16 @@ class Pushdown {
       call.function.name = "mean_of_sums";
     }
     return true;
+  }
+
+  bool rewrite_of_integers(BoundAggregateExpression& call) {
+    const std::string& name = call.function.name;
+    scan_.of_integers = true;
+    if (name == "count") return count(call, PartialScan::integers);
+    if (name == "sum") call.children[0] = cell("int_sum", Shape::wide, PartialScan::int_sum);
+    if (name == "min") call.children[0] = cell("int_min", Shape::hugeint, PartialScan::int_min);
+    if (name == "max") call.children[0] = cell("int_max", Shape::hugeint, PartialScan::int_max);
+    return name == "sum" || name == "min" || name == "max";
   }
 
   bool count(BoundAggregateExpression& call, PartialScan::Cells counts) {

@@ -80,6 +80,14 @@ void show_cells(const Page& page, size_t begin, size_t count, const ScanColumn& 
       return cells.show<hugeint_t>(out, whole, [](ValueType type, uint64_t bits) {
         return hugeint_t(type == ValueType::integer ? static_cast<int64_t>(bits) >> 63 : 0, bits);
       });
+    case Shape::wide:
+      cells.show<hugeint_t>(out, whole,
+                            [](ValueType, uint64_t bits) { return hugeint_t(0, bits); });
+      for (size_t row = 0; row < count; ++row) {
+        const uint64_t upper = page.cells[column.cell + 1].bits[begin + row];
+        FlatVector::GetData<hugeint_t>(out)[row].upper = static_cast<int64_t>(upper);
+      }
+      return;
     case Shape::real:
       return cells.show<double>(
           out, number, [](ValueType type, uint64_t bits) { return value_as_double(type, bits); });

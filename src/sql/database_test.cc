@@ -53,13 +53,12 @@ class DatabaseTest : public testing::Test {
       format->add(batch, json);
       return ok();
     };
-    WEIR_ASSIGN(
-        const std::string outcome,
-        database->answer({.statement = statement,
-                          .parameters = std::move(parameters),
-                          .time_zone = time_zone,
-                          .sources = {{"s01", {replica.address()}}, {"s02", {replica.address()}}}},
-                         send));
+    WEIR_ASSIGN(const std::string outcome,
+                database->answer({.statement = statement,
+                                  .parameters = std::move(parameters),
+                                  .time_zone = time_zone,
+                                  .sources = {{"s01", {address}}, {"s02", {address}}}},
+                                 send));
     seen = must(wire::decode<QueryOutcome>(outcome));
     return json.substr(json.find(R"("rows":[)") + 8);
   }
@@ -92,6 +91,7 @@ class DatabaseTest : public testing::Test {
 
   Holding holding{make_chain()};
   Replica replica{holding.snapshot()};
+  ReplicaAddress address = replica.address();
   std::unique_ptr<Database> database =
       must(Database::open({.credentials = {.token = Replica::kSecret},
                            .memory_bytes = 1U << 30,
@@ -156,7 +156,8 @@ TEST_F(DatabaseTest, AggregatesAtTheReplicasChangeNoAnswer) {
          {"1", "source, tags['bay']", "key, time_bucket(INTERVAL 7 MINUTE, time)",
           "time_bucket(INTERVAL 1 DAY, time)", "time_bucket(INTERVAL 5 HOUR, time)",
           "time_bucket(INTERVAL 1 DAY, time, 'Australia/Lord_Howe')", "date_trunc('hour', time)",
-          "time::DATE", "hour(time)", "time_ns // 900000000000"}) {
+          "time::DATE", "hour(time)", "time_ns // 900000000000",
+          "floor(extract(epoch FROM time) / 600) * 600"}) {
       const std::string statement =
           fmt::format("SELECT {}, {} FROM samples GROUP BY ALL", group, aggregates);
       EXPECT_THAT(run("EXPLAIN " + statement), HasSubstr("at replicas")) << group;
@@ -168,9 +169,31 @@ TEST_F(DatabaseTest, AggregatesAtTheReplicasChangeNoAnswer) {
       "SELECT key, arg_max(value, time_ns) FROM samples GROUP BY ROLLUP (key) HAVING key > ''");
 }
 
+TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
+  Chain chain = make_chain();
+  chain.add({.writes = {whole("low", 1, INT64_MIN),
+                        whole("low", 2, INT64_MIN),
+                        whole("low", 3, -7),
+                        {"high", 1, ValueType::unsigned_integer, UINT64_MAX},
+                        {"high", 2, ValueType::unsigned_integer, UINT64_MAX}}});
+  const Holding extremes(chain);
+  const Replica other(extremes.snapshot());
+  address = other.address();
+  const std::string statement =
+      "SELECT key, count(int_value), sum(int_value), min(int_value), max(int_value) "
+      "FROM samples GROUP BY ROLLUP (key)";
+  EXPECT_THAT(run("EXPLAIN " + statement), HasSubstr("at replicas"));
+  expect_same_as_plain(statement);
+}
+
+TEST_F(DatabaseTest, ARecentRangeIsPushedDown) {
+  EXPECT_THAT(run("EXPLAIN FROM samples WHERE time > now() - INTERVAL 1 HOUR"),
+              HasSubstr("time_ns >="));
+}
+
 TEST_F(DatabaseTest, OtherAggregatesSeeEverySample) {
   for (const char* statement :
-       {"SELECT count(*) FROM samples WHERE value > 50", "SELECT sum(int_value) FROM samples",
+       {"SELECT count(*) FROM samples WHERE value > 50", "SELECT median(int_value) FROM samples",
         "SELECT type, count(*) FROM samples GROUP BY ALL",
         "SELECT count(DISTINCT value) FROM samples",
         "SELECT count(*) FILTER (value > 3) FROM samples", "SELECT sum(length(key)) FROM samples",

@@ -1,5 +1,6 @@
 #include "sql/grain.h"
 
+#include <cmath>
 #include <duckdb/common/enums/date_part_specifier.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -16,6 +17,13 @@ constexpr Duration kBucketOrigin = 10959 * 24h;
 // Since 2012, every time zone's offset and every change of it has been on a quarter hour.
 constexpr Duration kZoneGrain = 15min;
 constexpr Duration kZonesRegularSince = 15340 * 24h;
+
+// Null unless `expression` calls this function.
+const vector<ExpressionPtr>* arguments_of(const Expression& expression, std::string_view name) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
+  const auto& call = expression.Cast<BoundFunctionExpression>();
+  return call.function.name == name ? &call.children : nullptr;
+}
 
 class Refiner {
  public:
@@ -44,6 +52,7 @@ class Refiner {
   bool cut_by(const BoundFunctionExpression& call) {
     const std::string& name = call.function.name;
     const auto& arguments = call.children;
+    if (name == "floor") return cut_epoch(*arguments[0]);
     if (arguments.size() == 1) return is_time(*arguments[0]) && cut_part(name);
     if (arguments.size() < 2) return false;
     if (name == "//")
@@ -82,6 +91,21 @@ class Refiner {
     const Value* value = constant_of(divisor);
     if (value == nullptr || value->GetValue<int64_t>() <= 0) return false;
     return cut(Duration(value->GetValue<int64_t>()), 0s);
+  }
+
+  // Grafana groups by floor(extract(epoch FROM time) / seconds).
+  bool cut_epoch(const Expression& quotient) {
+    const auto* division = arguments_of(quotient, "/");
+    if (division == nullptr) return false;
+    const auto* epoch = arguments_of(*division->front(), "epoch");
+    const auto* part = arguments_of(*division->front(), "date_part");
+    const Value* part_name = part != nullptr ? constant_of(*part->front()) : nullptr;
+    if (part_name != nullptr && part_name->ToString() == "epoch") epoch = part;
+    const Value* divisor = constant_of(*division->back());
+    if (epoch == nullptr || !is_time(*epoch->back()) || divisor == nullptr) return false;
+    const auto seconds = divisor->GetValue<double>();
+    return seconds >= 1 && seconds < 1e9 && seconds == std::floor(seconds) &&
+           cut(std::chrono::seconds(std::llround(seconds)));
   }
 
   bool cut_calendar(Duration unit, bool in_utc) {

@@ -39,7 +39,9 @@ struct ThreadScan final : LocalTableFunctionState {
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
   uint32_t wanted = 0;
   for (const column_t id : column_ids) {
-    if (use.columns[id].cell != ScanColumn::kRowTime) wanted |= 1U << use.columns[id].cell;
+    const ScanColumn& column = use.columns[id];
+    if (column.cell == ScanColumn::kRowTime) continue;
+    wanted |= (column.shape == Shape::wide ? 0b11U : 0b1U) << column.cell;
   }
   return wanted;
 }
@@ -167,6 +169,7 @@ LogicalType type_of(const ScanColumn& column) {
     case Shape::bigint:
       return LogicalType::BIGINT;
     case Shape::hugeint:
+    case Shape::wide:
       return LogicalType::HUGEINT;
     case Shape::real:
       return LogicalType::DOUBLE;

@@ -13,6 +13,7 @@ enum class Shape : uint8_t {
   interval,   // from nanoseconds
   bigint,
   hugeint,  // from an integer or a boolean
+  wide,     // a hugeint whose upper half is in the next cell
   real,     // from any number or a boolean
   boolean,
   text,

@@ -1,0 +1,61 @@
+#include "query/answer_writer.h"
+
+#include "base/time.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kPulseInterval = 200ms;
+constexpr int kPulsesWithoutProgressMax = 20s / kPulseInterval;
+
+}  // namespace
+
+AnswerWriter::~AnswerWriter() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  changed_.notify_one();
+  pulser_.join();
+}
+
+void AnswerWriter::begin() {
+  const std::scoped_lock lock(mutex_);
+  answering_ = true;
+  pulses_without_progress_ = 0;
+  if (std::exchange(asleep_, false)) changed_.notify_one();
+}
+
+Status AnswerWriter::send(const Page& page) {
+  encode_page(page, wanted_cells_, page_bytes_);
+  const std::scoped_lock lock(mutex_);
+  pulses_without_progress_ = 0;
+  return writer_.write(FrameKind::data, page_bytes_);
+}
+
+Status AnswerWriter::pulse() {
+  const std::scoped_lock lock(mutex_);
+  pulses_without_progress_ = 0;
+  return connection_;
+}
+
+Status AnswerWriter::finish(const Result<std::string>& outcome) {
+  const std::scoped_lock lock(mutex_);
+  answering_ = false;
+  return writer_.finish(outcome);
+}
+
+void AnswerWriter::send_pulses() {
+  std::unique_lock lock(mutex_);
+  while (!changed_.wait_for(lock, kPulseInterval, [&] { return stopping_; })) {
+    if (!answering_) {
+      asleep_ = true;
+      changed_.wait(lock, [&] { return stopping_ || !asleep_; });
+    } else if (pulses_without_progress_ < kPulsesWithoutProgressMax) {
+      ++pulses_without_progress_;
+      connection_.Update(writer_.write(FrameKind::pulse));
+    }
+  }
+}
+
+}  // namespace weir
