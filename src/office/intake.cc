@@ -36,8 +36,9 @@ struct Destination {
     // A replica that is still completing an earlier lineage counts in that one's positions.
     if (!holdings || holdings->era != holdings->breaks) return true;
     return range.last > holdings->applied &&
-           std::ranges::none_of(holdings->held,
-                                [&](const Range& run) { return run.covers(range); });
+           std::ranges::none_of(
+               packet.span.kind == SpanKind::live ? holdings->held : holdings->held_files,
+               [&](const Range& run) { return run.covers(range); });
   }
 };
 

@@ -55,10 +55,11 @@ struct LineageBreak {
 
 // Of the first lineage that is not complete, which is nearly always the newest.
 struct Holdings {
-  uint64_t breaks = 0;      // how many the store knows of
-  uint64_t era = 0;         // how many of them come before this lineage
-  Position applied;         // plant position; all before it is here, or has expired
-  std::vector<Range> held;  // the first few runs beyond `applied`, in order
+  uint64_t breaks = 0;            // how many the store knows of
+  uint64_t era = 0;               // how many of them come before this lineage
+  Position applied;               // plant position; all before it is here, or has expired
+  std::vector<Range> held;        // the first few runs beyond `applied`, in order
+  std::vector<Range> held_files;  // the same, of sealed spans alone
 
   bool operator==(const Holdings&) const = default;
 };

@@ -10,6 +10,23 @@ bool may_hold(const SpanHeader& header, const Slice& slice) {
          slice.lineage_ids.front() < header.series_after;
 }
 
+void drop_rows(Rows& rows, std::span<const size_t> dropped) {
+  const auto close_up = [&](auto& column) {
+    if (column.empty() || dropped.empty()) return;
+    auto end = column.begin() + dropped.front();
+    for (size_t i = 0; i < dropped.size(); ++i) {
+      const size_t next = i + 1 < dropped.size() ? dropped[i + 1] : column.size();
+      end = std::copy(column.begin() + dropped[i] + 1, column.begin() + next, end);
+    }
+    column.erase(end, column.end());
+  };
+  close_up(rows.series);
+  close_up(rows.time_ns);
+  close_up(rows.type);
+  close_up(rows.bits);
+  close_up(rows.position);
+}
+
 PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
     : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {
   reader_.seek({slice.lineage_ids, slice.from_ns, slice.to_ns});
@@ -83,7 +100,11 @@ void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
     }
   }
   const Position limit = era_.shown(era_.limit);
-  drop_rows(rows, [&](size_t row) { return hidden[row] || after(row, limit); });
+  std::vector<size_t> dropped;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (hidden[row] || after(row, limit)) dropped.push_back(row);
+  }
+  drop_rows(rows, dropped);
 }
 
 std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t row) const {

@@ -55,27 +55,8 @@ class PieceReader {
   std::optional<SpanReader> tick_reader_;
 };
 
-// Removes the rows for which `drop(index)` is true; their texts stay. `drop` may look at that row
-// and at later ones.
-template <class Drop>
-void drop_rows(Rows& rows, Drop drop) {
-  const bool positions = !rows.position.empty();
-  size_t kept = 0;
-  for (size_t row = 0; row < rows.size(); ++row) {
-    if (drop(row)) continue;
-    rows.series[kept] = rows.series[row];
-    rows.time_ns[kept] = rows.time_ns[row];
-    rows.type[kept] = rows.type[row];
-    rows.bits[kept] = rows.bits[row];
-    if (positions) rows.position[kept] = rows.position[row];
-    ++kept;
-  }
-  rows.series.resize(kept);
-  rows.time_ns.resize(kept);
-  rows.type.resize(kept);
-  rows.bits.resize(kept);
-  if (positions) rows.position.resize(kept);
-}
+// Removes the rows at these rising indexes; their texts stay.
+void drop_rows(Rows& rows, std::span<const size_t> dropped);
 
 // The first index from `from` on whose value is not below `bound`. Quick when it is near.
 template <class T>

@@ -1,4 +1,6 @@
 // The two ways to read a stream of versions: keeping the last of each sample, or the changes.
+#include <algorithm>
+
 #include "span/rows.h"
 #include "store/versions.h"
 
@@ -8,9 +10,16 @@ using namespace storage;
 
 namespace {
 
-bool rewritten(const Rows& rows, size_t row) {
-  return row + 1 < rows.size() && rows.time_ns[row] == rows.time_ns[row + 1] &&
-         rows.series[row] == rows.series[row + 1];
+// The rows whose next row is a later write of the same sample.
+std::vector<size_t> rewritten_rows(const Rows& rows) {
+  std::vector<size_t> found;
+  const auto& times = rows.time_ns;
+  for (auto same = std::adjacent_find(times.begin(), times.end()); same != times.end();
+       same = std::adjacent_find(same + 1, times.end())) {
+    const size_t row = same - times.begin();
+    if (rows.series[row] == rows.series[row + 1]) found.push_back(row);
+  }
+  return found;
 }
 
 bool same_value(const Rows& rows, size_t a, size_t b) {
@@ -59,10 +68,9 @@ class FinalScan final : public Scan {
     while (rows.size() == 0 && summaries_.empty()) {
       if (batches_.finished()) return false;
       WEIR_TRY(batches_.next(rows, summaries_));
-      const size_t final_rows = rows.size() - (batches_.carries() ? 1 : 0);
-      if (final_rows < rows.size() || has_rewrites(rows)) {
-        drop_rows(rows, [&](size_t row) { return row >= final_rows || rewritten(rows, row); });
-      }
+      std::vector<size_t> dropped = rewritten_rows(rows);
+      if (batches_.carries()) dropped.push_back(rows.size() - 1);
+      drop_rows(rows, dropped);
     }
     return true;
   }
@@ -70,15 +78,6 @@ class FinalScan final : public Scan {
   const std::vector<RunSummary>& summaries() const override { return summaries_; }
 
  private:
-  static bool has_rewrites(const Rows& rows) {
-    const auto& times = rows.time_ns;
-    for (auto same = std::adjacent_find(times.begin(), times.end()); same != times.end();
-         same = std::adjacent_find(same + 1, times.end())) {
-      if (rewritten(rows, same - times.begin())) return true;
-    }
-    return false;
-  }
-
   Batches batches_;
   std::vector<RunSummary> summaries_;
 };
@@ -99,8 +98,8 @@ class ChangeScan final : public CorrectionScan {
       if (batches_.finished()) return false;
       std::vector<RunSummary> skipped;
       WEIR_TRY(batches_.next(rows_, skipped));
-      for (size_t row = 0; row < rows_.size(); ++row) {
-        if (!rewritten(rows_, row) || same_value(rows_, row, row + 1)) continue;
+      for (const size_t row : rewritten_rows(rows_)) {
+        if (same_value(rows_, row, row + 1)) continue;
         append_rows(corrections.before, rows_, row, row + 1);
         append_rows(corrections.after, rows_, row + 1, row + 2);
       }

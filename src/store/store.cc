@@ -10,14 +10,15 @@ using namespace storage;
 
 namespace {
 
-constexpr size_t kHeldRunsMax = 32;
+constexpr size_t kHeldRunsMax = 64;
 constexpr double kDiskDaysMin = 7;
 constexpr uint64_t kDiskFreeBytesMin = uint64_t{1} << 30;
 
-std::vector<Range> held_runs(const Era& era) {
+std::vector<Range> held_runs(const Era& era, bool files_only) {
   std::vector<Range> runs;
   const Era::Entries& entries = era.entries();
   for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
+    if (files_only && !next->second.stored.file) continue;
     const Range range = next->second.stored.range();
     if (!runs.empty() && runs.back().last == range.after) {
       runs.back().last = range.last;
@@ -145,7 +146,8 @@ void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<S
 Holdings Store::holdings() const {
   const size_t working = state_->history->working_era();
   const Era& era = state_->history->keepers()[working]->era();
-  return {breaks().size(), working, era.applied().position(), held_runs(era)};
+  return {breaks().size(), working, era.applied().position(), held_runs(era, false),
+          held_runs(era, true)};
 }
 
 bool Store::lacks(const Holdings& peer) const {

@@ -20,6 +20,7 @@ TEST_F(StoreTest, HoldsSpansBeyondAGapAndShowsNoneOfThem) {
   EXPECT_EQ(node.store->gaps(chain.last()),
             (std::vector<Gap>{{last(0), last(1)}, {last(2), last(5)}, {last(7), last(11)}}));
   EXPECT_EQ(node.table(), chain.table_at(end_of(chain.live[0])));
+  EXPECT_EQ(node.store->holdings().held_files, std::vector{range_of(chain.sealed[3])});
 
   EXPECT_EQ(node.offer(chain.live[1]), Verdict::apply);
   EXPECT_EQ(node.store->applied(), last(2));

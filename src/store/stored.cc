@@ -30,9 +30,13 @@ Result<std::vector<NamedSeries>> read_new_names(const Span& span, const IdMap* k
   return names;
 }
 
-Result<std::vector<SeriesId>> read_unnamed(const SpanPtr& span, const IdMap& known) {
+Result<std::vector<SeriesId>> read_unnamed(const SpanPtr& span, const SpanNotes& notes,
+                                           const IdMap& known) {
   WEIR_ASSIGN(Rows rows, read_all_rows(span));
   std::vector<SeriesId> ids = std::move(rows.series);
+  for (const Deletion& deletion : notes.deletions) {
+    ids.insert(ids.end(), deletion.series.begin(), deletion.series.end());
+  }
   ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
   std::erase_if(ids, [&](SeriesId id) {
     return id >= span->header().series_before || known.to_store(id).has_value();
@@ -55,7 +59,7 @@ Result<Arrival> read_arrival(Stored stored, const IdMap* known) {
   WEIR_ASSIGN(arrival.notes, span->notes());
   WEIR_ASSIGN(arrival.names, read_new_names(*span, known));
   if (known && span->header().kind == SpanKind::live) {
-    WEIR_ASSIGN(arrival.unnamed, read_unnamed(span, *known));
+    WEIR_ASSIGN(arrival.unnamed, read_unnamed(span, arrival.notes, *known));
   }
   return arrival;
 }

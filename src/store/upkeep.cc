@@ -192,10 +192,12 @@ void Upkeep::expire() {
   if (!keep || !is_free(expiring_) || (!context_.options.journal && !pinned_after_)) return;
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     Keeper& keeper = *history_.keepers()[era];
+    const bool damaged = !keeper.era().damage().empty();
     std::optional<Mark> floor;
     for (const auto& [last, entry] : keeper.era().entries()) {
-      // Each expiry rewrites the ledger with all names, so the first file waits for company.
-      const Duration age_min = floor ? *keep : *keep + *keep / 64;
+      // Each expiry rewrites the ledger with all names, so the first file waits for company,
+      // unless there is damage: peers that have expired a file can no longer repair it.
+      const Duration age_min = floor || damaged ? *keep : *keep + *keep / 64;
       if (last > keeper.era().sealed().position() || last > pinned_after_.value_or(last) ||
           age_of(era, entry.stored.header()) < age_min) {
         break;

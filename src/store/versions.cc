@@ -30,6 +30,7 @@ struct Versions::Cursor {
   const Slice* slice = nullptr;
   bool in_file = false;
   uint64_t positions = 0;
+  bool within_budget = false;  // for its table of ticks
   BlockInfo block;
   bool continues = false;  // the block begins by rewriting the last row of the one before
   bool decoded = false;
@@ -106,6 +107,7 @@ void Versions::choose_group() {
 
 Status Versions::begin_group() {
   cursors_.clear();
+  over_budget_ = {};
   choose_group();
   for (const Piece& piece : parts_->pieces) {
     const Slice& slice = slices_[piece.era];
@@ -168,18 +170,23 @@ Status Versions::decode(Cursor& cursor) {
   decoded_files_ += cursor.in_file;
   const bool held_ticks = cursor.reader->holds_ticks();
   WEIR_TRY(cursor.reader->decode(cursor.block, options_.positions, cursor.rows));
-  if (!held_ticks && cursor.reader->holds_ticks()) {
-    if (positions_held_ + cursor.positions > kPositionsHeldMax && positions_held_ > 0) {
-      cursor.reader->forget_ticks();
-    } else {
-      positions_held_ += cursor.positions;
-    }
-  }
+  if (!held_ticks && cursor.reader->holds_ticks()) account_for_ticks(cursor);
   cursor.row_cost = row_cost(cursor.rows);
   const std::optional<Run> run = cursor.reader->find_run(cursor.rows, cursor.run.choice, 0);
   if (!run) return next_block(cursor);
   cursor.run = *run;
   return ok();
+}
+
+// The first cursors keep their tables. Once those fill the budget, the others take turns.
+void Versions::account_for_ticks(Cursor& cursor) {
+  if (positions_held_ + cursor.positions <= kPositionsHeldMax) {
+    positions_held_ += cursor.positions;
+    cursor.within_budget = true;
+    return;
+  }
+  Cursor* const oldest = std::exchange(over_budget_[turns_++ % over_budget_.size()], &cursor);
+  if (oldest && oldest->reader) oldest->reader->forget_ticks();
 }
 
 Status Versions::finish_run(Cursor& cursor) {
@@ -196,7 +203,7 @@ Status Versions::next_block(Cursor& cursor) {
   do {
     WEIR_ASSIGN(const BlockInfo* block, cursor.reader->next_block());
     if (!block) {
-      if (cursor.reader->holds_ticks()) positions_held_ -= cursor.positions;
+      if (cursor.within_budget) positions_held_ -= cursor.positions;
       cursor.reader.reset();
       return ok();
     }

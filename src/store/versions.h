@@ -1,5 +1,7 @@
 #pragma once
 
+#include <array>
+
 #include "store/piece_reader.h"
 
 namespace weir::storage {
@@ -41,6 +43,7 @@ class Versions {
   bool summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const;
   size_t take_rows(Cursor& cursor, Rows& rows);
   Status decode(Cursor& cursor);
+  void account_for_ticks(Cursor& cursor);
   Status finish_run(Cursor& cursor);
   Status next_block(Cursor& cursor);
   void release_rows(Cursor& cursor);
@@ -56,7 +59,9 @@ class Versions {
   std::vector<Key> heap_;
   std::vector<Rows> spare_rows_;
   size_t decoded_files_ = 0;
-  uint64_t positions_held_ = 0;  // of the spans whose ticks are loaded
+  uint64_t positions_held_ = 0;  // of the spans whose ticks stay loaded
+  std::array<Cursor*, 4> over_budget_{};
+  size_t turns_ = 0;
 };
 
 }  // namespace weir::storage
