@@ -120,7 +120,13 @@ class Merger {
     return ok();
   }
 
-  Status collect_names(const SpanHeader& header, const std::vector<SeriesId>& used) {
+  Status collect_names(const SpanHeader& header, std::vector<SeriesId> used) {
+    // An office that has skipped a gap knows a series only from the sealed spans that name it.
+    for (const Deletion& deletion : sections_.notes.deletions) {
+      used.insert(used.end(), deletion.series.begin(), deletion.series.end());
+    }
+    std::ranges::sort(used);
+    used.erase(std::ranges::unique(used).begin(), used.end());
     for (const SeriesId id : used) {
       if (header.kind == SpanKind::live || id >= header.series_before) break;
       if (const auto known = known_names_.find(id); known != known_names_.end()) {

@@ -11,8 +11,8 @@ namespace weir {
 
 struct MergeOptions {
   SpanKind kind = SpanKind::sealed;
-  // Names a series that the rows use and no input names; sealing live spans needs it. Called on
-  // the merging thread, in rising order of id.
+  // Names a series of a row or a deletion that no input names; sealing live spans needs it. Called
+  // on the merging thread, in rising order of id.
   std::function<Result<SeriesName>(SeriesId)> name_of;
   // Retention: the rows of a series for which this is true are left out.
   std::function<bool(SeriesId)> expired;

@@ -41,7 +41,7 @@ TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
   second.header.series_after = 10;
   second.header.seals_after = 1;
   second.names = {{9, {"", "new", "v"}}};
-  second.notes.deletions = {{Position{18}, {2}, 0, 9}};
+  second.notes.deletions = {{Position{18}, {1, 2, 9}, 0, 9}};
   Rows rows;
   append_row(rows, 2, 0, ValueType::integer, 1, Position{15});
   const std::vector inputs = {must(encode_span(first, rows)), must(encode_span(second, {}))};
@@ -56,7 +56,8 @@ TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
   EXPECT_TRUE(header.closes_seal());
   EXPECT_EQ(must(sealed->inner_boundaries()), (std::vector{boundary(5), boundary(6)}));
   EXPECT_EQ(must(sealed->notes()), (SpanNotes{first.notes.epochs, second.notes.deletions}));
-  EXPECT_EQ(must(sealed->names()), (std::vector<NamedSeries>{{2, name_of(2)}, second.names[0]}));
+  EXPECT_EQ(must(sealed->names()),
+            (std::vector<NamedSeries>{{1, name_of(1)}, {2, name_of(2)}, second.names[0]}));
   EXPECT_EQ(must(must(merge_spans(inputs, {.kind = SpanKind::live}))->names()), second.names);
 }
 

@@ -32,7 +32,7 @@ class Span {
   // Those strictly between `after` and `last`, in order.
   Result<std::vector<Boundary>> inner_boundaries() const;
   // Sorted by id. A live span names the series that it registers; a sealed span also those that
-  // its rows use.
+  // its rows use and, if a merge made it, those that its deletions list.
   Result<std::vector<NamedSeries>> names() const;
 
   // The encoded form, for shipping.

@@ -36,24 +36,24 @@ TEST(Span, NoticesEveryDamagedByteAndEveryTruncation) {
   }
 }
 
-// Replaces the checksum of each extent that the change has broken, from the block outward.
-std::string with_checksums_mended(const SpanPtr& original, std::string bytes) {
+// Lays the changed parts of a span of one block out again, with checksums that hold.
+std::string with_checksums_mended(const SpanPtr& original, const std::string& changed) {
   SpanLayout layout = original->layout();
-  const auto mend = [&](Extent& extent) {
-    if (extent.size > 0) extent.checksum = checksum(bytes.substr(extent.offset, extent.size));
+  std::string bytes = codec::span_prefix();
+  const auto append = [&](std::string_view part) {
+    bytes += part;
+    return Extent{bytes.size() - part.size(), part.size(), checksum(part)};
   };
+  const auto part_at = [&](Extent extent) { return changed.substr(extent.offset, extent.size); };
   Extent& page = layout.pages.at(0).extent;
-  Extent block = codec::extent_of(must(codec::read_page(*original, layout.pages[0])).at(0));
-  const std::string old_checksum = wire::encode(block.checksum);
-  mend(block);
-  if (const std::string mended = wire::encode(block.checksum);
-      mended.size() == old_checksum.size()) {
-    bytes.replace(page.offset + page.size - mended.size(), mended.size(), mended);
+  std::vector<BlockInfo> blocks = must(codec::read_page(*original, layout.pages[0]));
+  const uint64_t old_checksum = blocks.at(0).checksum;
+  blocks[0].checksum = append(part_at(codec::extent_of(blocks[0]))).checksum;
+  page = append(blocks[0].checksum == old_checksum ? part_at(page) : wire::encode(blocks));
+  for (Extent* extent : {&layout.ticks, &layout.boundaries, &layout.notes, &layout.names}) {
+    *extent = append(part_at(*extent));
   }
-  for (Extent* extent : {&page, &layout.ticks, &layout.boundaries, &layout.notes, &layout.names}) {
-    mend(*extent);
-  }
-  return bytes.substr(0, layout.names.offset + layout.names.size) + codec::encode_trailer(layout);
+  return bytes + codec::encode_trailer(layout);
 }
 
 TEST(Span, ForgedBytesWithGoodChecksumsGiveAnErrorOrTheTrueRows) {
@@ -64,7 +64,8 @@ TEST(Span, ForgedBytesWithGoodChecksumsGiveAnErrorOrTheTrueRows) {
     const Rows truth = must(read_all_rows(original));
     for (int round = 0; round < 4000; ++round) {
       std::string bytes = *must(original->bytes());
-      bytes[8 + random() % (bytes.size() - 8)] = static_cast<char>(random());
+      const size_t offset = 8 + random() % (bytes.size() - 8);
+      bytes[offset] = static_cast<char>(random());
       const std::vector spans = {must(Span::open(share(with_checksums_mended(original, bytes))))};
       const Status verified = verify(*spans[0]);
       const Result<SpanPtr> merged = merge_spans(spans, sealing());

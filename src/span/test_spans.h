@@ -70,7 +70,8 @@ class History {
   Rows tick(uint64_t number, size_t row_count) {
     Rows rows;
     for (size_t i = 0; i < row_count; ++i) {
-      const auto series = static_cast<SeriesId>(random_() % (1 + random_() % counts_.size()));
+      const uint64_t highest = random_() % counts_.size();
+      const auto series = static_cast<SeriesId>(random_() % (highest + 1));
       add_value(rows, series, time_of(series, number), boundary(number).position);
       ++counts_[series];
     }
