@@ -34,3 +34,7 @@ the first hung. Flat out it carried 2.5 Gbit/s, with the Python on either side s
 **Ports in the demo.** Asking the kernel for port 0 gives an ephemeral port, which any outgoing
 connection may take while its node is down for a test. The demo takes blocks of 40 ports below that
 range, and listens on each block's first port so that parallel demos keep off each other.
+
+**A leak that was found.** The far end walked its whole line of undelivered files for each new one,
+under the lock that the near end also takes. With the office hung and a large replay, the relay stopped
+answering uploads: the office's state, visible to the sender. It now looks only at the oldest 64.

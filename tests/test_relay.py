@@ -134,3 +134,16 @@ def test_a_replay_repeats_delivered_files(start_relay):
     assert office.files[:20] == [(f"f{number}", b"%d" % number) for number in range(20)]
     assert office.files[20:] != office.files[:20]
     assert sorted(office.files[20:]) == sorted(office.files[:20])
+
+
+def test_a_flood_at_the_far_end_does_not_hold_up_the_near_end(start_relay):
+    office = MockOffice()
+    relay = start_relay(office.url)
+    relay.request("PUT", "/files/first", b"x").ok()
+    wait_until(lambda: office.files)
+    office.awake.clear()
+    for _ in range(5):
+        faults(relay, replay=100_000)
+    relay.request("PUT", "/files/second", b"x").ok()
+    wait_until(lambda: stats(relay)["files_out"] == 500_002)
+    office.awake.set()

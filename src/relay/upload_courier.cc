@@ -3,7 +3,7 @@
 // duplicates, so a second copy is cheaper than waiting to learn whether a node is dead.
 #include <algorithm>
 #include <condition_variable>
-#include <list>
+#include <deque>
 #include <mutex>
 #include <thread>
 
@@ -20,6 +20,8 @@ constexpr Duration kAnswerPatience = 75ms;  // for a node's answer, plus the byt
 constexpr Duration kPatiencePerByte = 20ns;
 constexpr Duration kRestAfterFailure = 500ms;
 constexpr Duration kUploadTimeout = 5s;  // also how long a file waits for any node
+constexpr size_t kHeadParcels = 64;
+constexpr uint64_t kParcelOverheadBytes = 256;
 
 class UploadCourier final : public Courier {
  public:
@@ -35,9 +37,9 @@ class UploadCourier final : public Courier {
 
   void deliver(DiodeFile file, const DiodeFaults& /*faults*/) override {
     const std::lock_guard lock(mutex_);
-    forget_finished();
+    if (backlog_bytes_ + file.size > kBacklogBytesMax) forget_finished();
     if (backlog_bytes_ + file.size > kBacklogBytesMax) return;
-    backlog_bytes_ += file.size;
+    backlog_bytes_ += file.size + kParcelOverheadBytes;
     parcels_.push_back(
         std::make_shared<Parcel>(Parcel{.file = std::move(file),
                                         .arrived = Clock::now(),
@@ -60,6 +62,8 @@ class UploadCourier final : public Courier {
     Clock::time_point next_offer;
     bool delivered = false;
   };
+
+  using Parcels = std::deque<std::shared_ptr<Parcel>>;
 
   void work(size_t index, const Credentials& credentials, const std::stop_token& stop) {
     HttpClient client(credentials);
@@ -98,10 +102,10 @@ class UploadCourier final : public Courier {
   std::shared_ptr<Parcel> claim(size_t index) {
     forget_finished();
     const Clock::time_point now = Clock::now();
-    const auto mine = std::ranges::find_if(parcels_, [&](const auto& parcel) {
+    const auto mine = std::ranges::find_if(head(), [&](const auto& parcel) {
       return now >= parcel->next_offer && next_node(*parcel, now) == index;
     });
-    if (mine == parcels_.end()) return nullptr;
+    if (mine == head().end()) return nullptr;
     Parcel& parcel = **mine;
     Node& node = nodes_[index];
     parcel.offered[index] = true;
@@ -133,20 +137,29 @@ class UploadCourier final : public Courier {
     return resting;
   }
 
+  // The oldest parcels: the only ones that are offered, so that a long line costs nothing.
+  std::ranges::subrange<Parcels::iterator> head() {
+    return {parcels_.begin(), parcels_.begin() + std::min(parcels_.size(), kHeadParcels)};
+  }
+
   void forget_finished() {
     const Clock::time_point now = Clock::now();
-    parcels_.remove_if([&](const auto& parcel) {
-      const bool finished = parcel->delivered || now > parcel->arrived + kUploadTimeout ||
-                            std::ranges::count(parcel->offered, false) == 0;
-      if (finished) backlog_bytes_ -= parcel->file.size;
-      return finished;
-    });
+    for (size_t i = 0; i < head().size();) {
+      const Parcel& parcel = *parcels_[i];
+      if (parcel.delivered || now > parcel.arrived + kUploadTimeout ||
+          std::ranges::count(parcel.offered, false) == 0) {
+        backlog_bytes_ -= parcel.file.size + kParcelOverheadBytes;
+        parcels_.erase(parcels_.begin() + i);
+      } else {
+        ++i;
+      }
+    }
   }
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::vector<Node> nodes_;
-  std::list<std::shared_ptr<Parcel>> parcels_;
+  Parcels parcels_;
   uint64_t backlog_bytes_ = 0;
   std::vector<std::jthread> threads_;
 };
