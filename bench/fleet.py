@@ -6,9 +6,9 @@
     fleet.py DIR drive HOST --at UNIX_TIME     on every relay's machine; prints JSON lines
     fleet.py DIR report FILE...                on those lines
 
-The links lose everything until --at, while the plants take writes. `drive` times each chain until it
-is current, then measures lag, and checks the office against what was acknowledged. DIR holds every
-secret of every site, so this is for trials only.
+The links lose everything until --at, while the plants take writes. `drive` times each chain until
+it is current, then measures lag, and checks the office against what was acknowledged. DIR holds
+every secret of every site, so this is for trials only.
 """
 
 import argparse
@@ -27,7 +27,7 @@ from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
 
 PATIENCE_S = 3600
-# Of the history, which no client acknowledged: every row of one series in 500, as both sides have it.
+# No client acknowledged the history, so both sides are asked for every row of one series in 500.
 HISTORY_SAMPLE = """SELECT count(*), sum(hash(key, field, time_ns, value, text_value)) FROM samples
     WHERE source = '{}' AND db NOT IN ('load', 'probe', 'harness') AND hash(key, field) % 500 = 0"""
 
@@ -162,7 +162,8 @@ def report(options: argparse.Namespace, fleet: Cluster) -> None:
 
     def spread(label: str, values: list[float]) -> None:
         print(
-            f"{label:<28} least {min(values):8.2f}  median {statistics.median(values):8.2f}  most {max(values):8.2f}"
+            f"{label:<28} least {min(values):8.2f}  median {statistics.median(values):8.2f}"
+            f"  most {max(values):8.2f}"
         )
 
     spread("current after, s", [chain["catch_up_s"] for chain in chains])

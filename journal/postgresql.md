@@ -1,0 +1,35 @@
+# PostgreSQL's protocol in front of DuckDB
+
+## The problem
+
+The wire protocol is small. What breaks clients is what they ask before the first real query: psql's
+`\d` sends half a dozen catalog queries in PostgreSQL's own dialect, with `OPERATOR(pg_catalog.~)`,
+`::regtype` and `COLLATE default`; Grafana puts a scalar function in `FROM`.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| DuckDB's own `pg_catalog` | it does not help with the syntax, and describes DuckDB's types, not those that are sent |
+| Recognise each client's queries and answer from a table | breaks with every client release, and a wrong guess is a wrong answer |
+| Views and macros in each worker | still needs the syntax rewritten, and every worker pays for them at start |
+| **Rewrite tokens in the front end, and prepend the catalogs as common table expressions** | chosen |
+
+Only the last was built. About thirty rules of the form `format_type(_, _)` → a subquery cover psql,
+psqlODBC, SQLAlchemy and Grafana's editor. The catalogs are queries over DuckDB's list of views, so a
+new table shows up by itself, and they share one table of types with the encoder. The catalog rules
+apply only to statements that name a catalog table, so a user's query on samples is not touched by them.
+
+## Refuse what would not be honoured
+
+Accepting every `SET` is the usual way to please drivers. But `SET DateStyle = German` or
+`BEGIN ISOLATION LEVEL REPEATABLE READ`, accepted and ignored, gives wrong answers later and
+silently. Both are refused, with the reason.
+
+## Wrong guesses
+
+- A list parameter was to be passed as the text of a list, for DuckDB to cast. `x = ANY($1)` does not
+  bind while `$1` is text, and the obvious rewrite to `x IN $1` would bind, as a substring test. Each
+  use of an array parameter is now wrapped in a cast.
+- `~` is a whole-string match in DuckDB. psql's patterns are anchored at both ends and did not notice,
+  but its `!~ '^pg_'` did: `\dn` listed `pg_catalog`.
