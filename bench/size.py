@@ -6,16 +6,20 @@ separate indexes. All get the same numeric samples, since VictoriaMetrics drops 
 """
 
 import argparse
+import os
 import re
 import subprocess
+import sys
 import tempfile
-import urllib.parse
 from pathlib import Path
 
-from ingest import BINARY, Connection, free_hosts, server, wait_until, weir
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import SHARED_DATA
+import peers  # noqa: E402
 
+from harness import BINARY, SHARED_DATA, Connection, free_hosts, wait_until, weir  # noqa: E402
+
+CORES = sorted(os.sched_getaffinity(0))[-4:]
 OPTIONS = {
     "indsl-process": "--zone UTC",
     "lbnl-pmu": "",
@@ -56,10 +60,10 @@ def weigh_influx(folder: Path, lines: list[str]) -> int:
         f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
     )
     command = ["/usr/bin/influxd", "-config", str(folder / "influxdb.conf")]
-    with server(command, f"http://{address}", {}) as (_, http):
-        create = urllib.parse.quote("CREATE DATABASE load WITH SHARD DURATION 5200w")
-        http.request("POST", f"/query?q={create}").ok()
-        post(http, lines)
+    with peers._server(command, address, CORES) as peer:
+        create = peers.influx_path("CREATE DATABASE load WITH SHARD DURATION 5200w")
+        peer.http.request("POST", create).ok()
+        post(peer.http, lines)
         wait_until(lambda: not any(log.stat().st_size for log in folder.rglob("*.wal")), "flush")
         return sum(file.stat().st_size for file in folder.rglob("*.tsm"))
 
@@ -68,7 +72,8 @@ def weigh_victoria(folder: Path, lines: list[str], samples: int) -> int:
     address = free_hosts(1)
     command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
     command += ["-retentionPeriod=99y", f"-httpListenAddr={address}"]
-    with server(command, f"http://{address}", {"GOMAXPROCS": "4"}) as (_, http):
+    with peers._server(command, address, CORES) as peer:
+        http = peer.http
 
         def total(metric: str) -> int:
             text = http.request("GET", "/metrics").text
@@ -93,8 +98,8 @@ def main() -> None:
         with tempfile.TemporaryDirectory() as temporary:
             folder = Path(temporary)
             samples, own = weigh_weir(folder, lines)
-            peers = (weigh_influx(folder, lines), weigh_victoria(folder, lines, samples))
-        figures = " | ".join(f"{size / samples:.3f}" for size in peers)
+            sizes = (weigh_influx(folder, lines), weigh_victoria(folder, lines, samples))
+        figures = " | ".join(f"{size / samples:.3f}" for size in sizes)
         print(f"| {name} | {samples:,} | {own:.3f} | {figures} |", flush=True)
 
 
