@@ -212,7 +212,7 @@ Tally tally_of(const Snapshot& snapshot, const Selection& selection, ScanOptions
   const auto scan = snapshot.scan(selection, std::move(options));
   for (Rows rows; scan->next(rows).value();) {
     tally.count += rows.size();
-    tally.time_sum = std::accumulate(rows.time_ns.begin(), rows.time_ns.end(), tally.time_sum);
+    for (const int64_t time_ns : rows.time_ns) tally.time_sum += time_ns;
     for (const RunSummary& run : scan->summaries()) tally.count += run.row_count;
   }
   return tally;
@@ -239,7 +239,7 @@ std::vector<SeriesId> series_near(const Built& built, double hertz, size_t count
     return std::round(
         20 * std::abs(std::log((built.tallies[id].count + 1) / (hertz * 60 * built.minutes))));
   });
-  ids.resize(std::min(count, ids.size()));
+  ids.resize(std::min(count, 1 + ids.size() / 16));
   std::ranges::sort(ids);
   return ids;
 }
@@ -289,7 +289,7 @@ void query(const std::string& folder, const Built& built) {
   report("all series, 15 min, one thread", 1, [&](size_t run) {
     return tally_of(*snapshot, quarter(run, snapshot->everything().series)).count;
   });
-  report("corrections of 100 series, all of them", 1, [&](size_t) {
+  report("corrections of up to 100 slow series", 1, [&](size_t) {
     uint64_t count = 0;
     const auto scan = snapshot->corrections({series_near(built, 1, 100)});
     for (Corrections found; scan->next(found).value();) count += found.after.size();

@@ -64,12 +64,11 @@ void Era::insert(Arrival arrival, bool durable) {
       (cover && !cover->damaged && (cover->stored.file || cover->stored.range() != range));
   if (needless) return retire(arrival.stored);
   lineage_ = header.lineage;
-  Entry entry{std::move(arrival), durable};
   if (cover && cover->stored.range() != range) {
-    patch(std::move(entry));
+    patch(arrival.stored);
   } else {
     if (range.last <= applied_.position()) ++rewrites_;
-    put(std::move(entry));
+    put({std::move(arrival), durable});
   }
   advance();
 }
@@ -130,16 +129,15 @@ void Era::put(Entry entry) {
 }
 
 // A peer that has compacted less, or the plant, can only offer a damaged file's parts.
-void Era::patch(Entry entry) {
-  const Range range = entry.stored.range();
+void Era::patch(const Stored& part) {
+  const Range range = part.range();
   const Range whole = covering(range)->stored.range();
   const auto earlier = patches_.lower_bound(range.last);
-  if (!entry.stored.file ||
-      (earlier != patches_.end() && earlier->second.stored.range().covers(range))) {
-    return retire(entry.stored);
+  if (!part.file || (earlier != patches_.end() && earlier->second.stored.range().covers(range))) {
+    return retire(part);
   }
   erase_inside(patches_, range);
-  patches_.emplace(range.last, Entry{{.stored = entry.stored}, true});
+  patches_.emplace(range.last, Entry{{.stored = part}, true});
   if (std::ranges::any_of(damage(), [&](Range hole) { return hole.overlaps(whole); })) return;
 
   erase_inside(entries_, whole);

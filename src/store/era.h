@@ -104,7 +104,7 @@ class Era {
   const Entry* covering(Range range) const;
   bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
   void put(Entry entry);
-  void patch(Entry entry);
+  void patch(const Stored& part);
   void erase_inside(Entries& entries, Range range);
   void retire(const Stored& stored);
   void advance();

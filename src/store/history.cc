@@ -55,7 +55,8 @@ History::History(Environment environment, StoreOptions options)
   context_.changed = [this] { announce_change(); };
 }
 
-Result<std::unique_ptr<History>> History::open(Environment environment, StoreOptions options) {
+Result<std::unique_ptr<History>> History::open(Environment environment,
+                                               const StoreOptions& options) {
   FileSystem& fs = environment.fs;
   WEIR_TRY(fs.make_folder(options.folder));
   WEIR_TRY(fs.sync_folder(options.folder));

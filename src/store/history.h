@@ -10,7 +10,8 @@ namespace weir::storage {
 class History {
  public:
   // Blocks on the disk.
-  static Result<std::unique_ptr<History>> open(Environment environment, StoreOptions options);
+  static Result<std::unique_ptr<History>> open(Environment environment,
+                                               const StoreOptions& options);
   History(Environment environment, StoreOptions options);
   History(const History&) = delete;
 

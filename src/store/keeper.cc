@@ -162,12 +162,12 @@ void Keeper::install(Candidate candidate, Done done) {
   const auto shared = std::make_shared<Candidate>(std::move(candidate));
   context_.runtime.offload(
       next_install_lane(), [shared, shelf = shelf_] { return shared->publish(*shelf); },
-      lifetime_.guard([this, shared, done = std::move(done)](Result<Stored> file) mutable {
+      lifetime_.guard([this, shared, done = std::move(done)](const Result<Stored>& file) mutable {
         const Stored offered = shared->arrival.stored;
         era_.stop_expecting(offered.header());
         context_.disk_failure = file.status();
         if (file.ok()) {
-          shared->arrival.stored = *std::move(file);
+          shared->arrival.stored = *file;
           era_.insert(std::move(shared->arrival), true);
         } else if (absl::IsResourceExhausted(file.status())) {
           // Spans further on give way, so that the next copy of this one lands.

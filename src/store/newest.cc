@@ -61,7 +61,8 @@ class Search {
       latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
                                    std::min(pieces[i].stored.header().max_time_ns, slice_.to_ns));
     }
-    for (size_t i = pieces.size(); i-- > 0 && latest_through[i] >= slice_.from_ns;) {
+    for (size_t i = pieces.size(); i-- > 0;) {
+      if (latest_through[i] < slice_.from_ns) break;
       const Piece& piece = pieces[i];
       if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) open_era(piece.era, seekers);
       const SpanHeader& header = piece.stored.header();
@@ -156,7 +157,8 @@ class Search {
 
   Status consider(const Piece& piece, const Run& run) {
     Seeker& seeker = *open_[run.choice];
-    for (size_t row = run.end; row-- > run.begin && seeker.beaten_by(rows_.time_ns[row]);) {
+    for (size_t row = run.end; row-- > run.begin;) {
+      if (!seeker.beaten_by(rows_.time_ns[row])) break;
       WEIR_ASSIGN(const bool counts, plausible(piece, row));
       if (!counts) continue;
       seeker.take({true, rows_.type[row], rows_.time_ns[row], rows_.bits[row]});

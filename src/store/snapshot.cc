@@ -134,6 +134,7 @@ std::vector<Selection> split(const Selection& selection, size_t count) {
   const std::vector<SeriesId>& series = selection.series;
   count = std::min(std::max<size_t>(count, 1), series.size());
   std::vector<Selection> parts;
+  parts.reserve(count);
   for (size_t part = 0; part < count; ++part) {
     parts.push_back({{series.begin() + series.size() * part / count,
                       series.begin() + series.size() * (part + 1) / count},

@@ -51,8 +51,8 @@ struct Store::State {
   std::optional<Range> mismatch;  // the latest seal that differed from the plant's
 };
 
-Result<std::unique_ptr<Store>> Store::open(Environment environment, StoreOptions options) {
-  WEIR_ASSIGN(auto history, History::open(environment, std::move(options)));
+Result<std::unique_ptr<Store>> Store::open(Environment environment, const StoreOptions& options) {
+  WEIR_ASSIGN(auto history, History::open(environment, options));
   return std::unique_ptr<Store>(new Store(std::make_unique<State>(std::move(history))));
 }
 

@@ -40,7 +40,7 @@ class Store {
   // Recovers from whatever a crash left. Blocks on the disk, so call it before the loop starts or
   // on a lane, and then call `start` on the loop (or before it starts). A lost or unreadable file
   // becomes a gap, so `applied` may be lower than it once was.
-  static Result<std::unique_ptr<Store>> open(Environment environment, StoreOptions options);
+  static Result<std::unique_ptr<Store>> open(Environment environment, const StoreOptions& options);
   ~Store();
   void start();
 
