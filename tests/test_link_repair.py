@@ -1,6 +1,7 @@
 """Beyond the budget: the ways out of a halt, and the tools around the link."""
 
 import shutil
+import time
 
 from harness import ROOT, wait_until, weir
 
@@ -59,6 +60,24 @@ def test_a_disk_ends_a_halt(start_cluster, start_load, tmp_path):
 
     for _ in range(2):
         weir("import", tmp_path / "disk", *at(stranger))
+    load.check(cluster)
+
+
+def test_a_stall_far_beyond_the_budget_heals_across_a_restart_of_the_whole_plant(
+    start_cluster, start_load
+):
+    cluster = start_cluster(settings=TINY | {"budget.loss": 0.1})
+    plant = cluster.substations[0]
+    plant.faults(mode="stall", drop=0.1)
+    load = start_load(plant, rate=5000, duration="16s")
+    time.sleep(8)
+    for node in plant.nodes:
+        node.kill()
+    for node in plant.nodes:
+        node.start()
+    load.wait()
+    assert all(len(list(node.folder.glob("outbox/*.weir"))) < 40 for node in plant.nodes)
+    plant.faults(mode="pass")
     load.check(cluster)
 
 

@@ -9,6 +9,18 @@ constexpr size_t kFlyingSpansMax = 256;
 
 }  // namespace
 
+Carousel::Carousel(const Store& store, const Plan& plan, const Round& round, Position cursor)
+    : store_(store),
+      plan_(plan),
+      endless_(true),
+      spread_(std::min(plan.spread, round.turn)),
+      cursor_(cursor) {
+  if (round.hurries) hurried_ = store.sealed().position;
+}
+
+Carousel::Carousel(const Store& store, const Plan& plan, Range range)
+    : store_(store), plan_(plan), spread_(plan.spread), cursor_(range.after), window_(range) {}
+
 void Carousel::set_window(Range window) {
   window_ = window;
   std::erase_if(flights_, [&](const Flight& flight) {
@@ -26,11 +38,11 @@ void Carousel::set_window(Range window) {
 
 void Carousel::earn(Duration elapsed) {
   // What a slow disk or a busy outbox has held back is made up for, so that the turn holds.
-  credit_.earn(bytes_per_s_, elapsed, std::max(plan_.spread / 4, 2 * plan_.tick));
+  credit_.earn(bytes_per_s_, elapsed, std::max(spread_ / 4, 2 * plan_.tick));
 }
 
 std::optional<ShardOrder> Carousel::next() {
-  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 2;
+  const double reach_bytes = bytes_per_s_ * to_seconds(spread_) / 2;
   while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
   }
   if (flights_.empty()) {
@@ -39,7 +51,7 @@ std::optional<ShardOrder> Carousel::next() {
   }
   Flight flight = std::move(flights_.front());
   flights_.pop_front();
-  const ShardOrder order{flight.span, flight.stripe, flight.next_shard};
+  ShardOrder order{flight.span, flight.stripe, flight.next_shard};
   credit_.spend(order.cost_bytes());
   bytes_to_go_ -= order.cost_bytes();
   flight.next_shard = (flight.next_shard + 1) % flight.span->shards_per_stripe();
@@ -62,7 +74,7 @@ SpanPtr Carousel::span_after(Position position) const {
 bool Carousel::admit_in_turn() {
   if (flying_.size() >= kFlyingSpansMax) return false;
   SpanPtr span = span_after(cursor_);
-  if (!span && turns_ == Turns::endless) span = span_after({});
+  if (!span && endless_) span = span_after({});
   if (!span) return false;
   cursor_ = span->header().after.position;
   admit(span);

@@ -16,17 +16,14 @@ namespace weir {
 
 class Carousel {
  public:
-  enum class Turns : uint8_t { one, endless };
-
-  // Begins with the span that follows `cursor`.
-  Carousel(const Store& store, const Plan& plan, Turns turns, Position cursor = {})
-      : store_(store), plan_(plan), turns_(turns), cursor_(cursor) {}
+  // Endless, with the turn of `round`. Begins with the span that follows `cursor`.
+  Carousel(const Store& store, const Plan& plan, const Round& round, Position cursor);
+  // One pass over the spans that end in `range`.
+  Carousel(const Store& store, const Plan& plan, Range range);
 
   // The spans that end in `window`. Those that it has left behind are abandoned in mid-flight.
   void set_window(Range window);
-  // From `position` on, the newest span joins as soon as it is in the window, as well as in turn.
-  // Otherwise a new one could take a turn and a spread to arrive.
-  void hurry_after(Position position) { hurried_ = position; }
+  Range window() const { return window_; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed);
 
@@ -60,9 +57,10 @@ class Carousel {
 
   const Store& store_;
   const Plan& plan_;
-  Turns turns_;
+  bool endless_ = false;
+  Duration spread_;
   Position cursor_;
-  std::optional<Position> hurried_;
+  std::optional<Position> hurried_;  // the newest span that needs no flight out of turn
   Range window_;
   double bytes_per_s_ = 0;
   Credit credit_;

@@ -134,6 +134,7 @@ void Dispatcher::sent(std::string name, const Result<uint64_t>& size, Cargo carg
   bytes_ += *size;
   failing_since_.reset();
   broken_at_.reset();
+  check_at_ = runtime_.now() + kCheckInterval;
   gauge_.wrote(std::move(name), *size, began, runtime_.now());
 }
 

@@ -52,17 +52,11 @@ class FileServerOutbox final : public Outbox {
         folder_(std::move(folder)),
         staged_(fmt::format(".{}.part", options_.node)) {}
 
-  Status prepare() override {
-    if (std::exchange(wrote_, false)) return ok();
-    return upload({}, {removal(staged_)});
-  }
+  Status prepare() override { return upload({}, {removal(staged_)}); }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    const Status status =
-        sftp_ ? upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))})
-              : upload(pieces, {"RNFR " + staged_, "RNTO " + name});
-    wrote_ = status.ok();
-    return status;
+    if (!sftp_) return upload(pieces, {"RNFR " + staged_, "RNTO " + name});
+    return upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))});
   }
 
   Result<std::vector<std::string>> waiting() override {
@@ -153,7 +147,6 @@ class FileServerOutbox final : public Outbox {
   bool sftp_;
   std::string folder_;
   std::string staged_;
-  bool wrote_ = false;  // since the last `prepare`
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
 };
 

@@ -15,7 +15,7 @@ class FolderOutbox final : public Outbox {
   Status prepare() override {
     WEIR_TRY(fs_.make_folder(folder_));
     WEIR_TRY(fs_.make_folder(staging_));
-    const Status written = stage({share("probe")});
+    Status written = stage({share("probe")});
     WEIR_TRY(fs_.remove(staged_));
     return written;
   }

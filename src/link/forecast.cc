@@ -33,8 +33,8 @@ Shares shares_at(const Plan& plan, const Stream& stream, double stretch) {
   const double live = stream.live_bytes_per_s;
   Demand demand{live, live * to_seconds(plan.hiccup.window), coded(plan.reboot.window),
                 coded(plan.outage_window(stretch) - plan.outage_window_start(stretch))};
-  (demand.reboot_bytes > 0 ? demand.reboot_bytes : demand.outage_bytes) +=
-      coded(plan.quickest().turn);
+  if (plan.reboot.hurries) demand.reboot_bytes += coded(plan.reboot.turn);
+  if (plan.outage.hurries) demand.outage_bytes += coded(plan.outage.turn);
   return share_out(plan, demand, plan.budget.link_bytes_per_s() * plan.budget.link_share);
 }
 

@@ -67,7 +67,7 @@ class Inspector {
     line("diode file", "version {}, {} bytes, of which {} in its head", head.version, size,
          head.head_bytes);
     line("source", "{:?}", head.source);
-    const Status signature = check_signature(head, start);
+    Status signature = check_signature(head, start);
     manifest(head.manifest);
     health(head.manifest.health);
     WEIR_TRY(packets(head, file));

@@ -141,7 +141,7 @@ void OutboxGauge::grant(Credit& credit, Duration elapsed) const {
 }
 
 bool OutboxGauge::full() const {
-  uint64_t bytes = plan_.budget.file_bytes_max;
+  uint64_t bytes = plan_.file_bytes_max;
   for (const Entry& entry : entries_) bytes += entry.bytes;
   return overdue_ > patience() || (bytes > bytes_max_ && !entries_.empty());
 }

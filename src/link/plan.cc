@@ -61,12 +61,13 @@ Plan::Plan(const Budget& asked)
   outage.turn = std::min({catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2),
                           (outage.window - budget.outage) / 2});
   if (outage.turn > 2 * kReboot.turn) {
-    reboot = {std::min(kReboot.window, outage.window), kReboot.turn};
+    reboot = {std::min(kReboot.window, outage.window), kReboot.turn, true};
   }
   hiccup.turn = std::min(kHiccupTurn, outage.turn / 2);
   hiccup.window = budget.seal_interval() + 2 * hiccup.turn;
 
   spread = std::min(scaled(tick, losses().forgetting_files() * kTypicalStripeShards), outage.turn);
+  outage.hurries = outage_window_start(1) == Duration{};
   for (uint32_t data_shards = 1; data_shards <= kDataShardsMax; ++data_shards) {
     parity_shards[data_shards] = least_parity(*this, data_shards);
   }

@@ -17,6 +17,11 @@ inline constexpr std::array<uint32_t, 5> kEchoes = {1, 31, 7, 3, 15};
 struct Round {
   Duration window{};
   Duration turn{};
+  // A new span also leaves at once. Otherwise it could take a turn and a spread to arrive.
+  bool hurries = false;
+
+  // How often a span of this age has been sent in the last turn.
+  double sendings(Duration age) const { return hurries && age < turn ? 2 : 1; }
 };
 
 // The part that does not depend on the data.
@@ -38,7 +43,6 @@ struct Plan {
   Duration spread;
   std::array<uint32_t, kDataShardsMax + 1> parity_shards{};  // by the count of data shards
 
-  const Round& quickest() const { return reboot.window > Duration{} ? reboot : outage; }
   LossModel losses() const { return {budget.loss, budget.burst}; }
   // How many files apart the `shards` of a stripe travel.
   double spacing_files(uint32_t shards) const;

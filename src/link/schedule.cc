@@ -20,17 +20,12 @@ constexpr double kResendLinkShare = 0.9;
 
 }  // namespace
 
-Schedule::Pass::Pass(const Store& store, const Plan& plan, Range spans)
-    : range(spans), carousel(store, plan, Carousel::Turns::one, spans.after) {
-  carousel.set_window(range);
-}
-
 Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time)
     : store_(store),
       plan_(plan),
       live_(plan),
-      reboot_(store, plan, Carousel::Turns::endless, cursors.reboot),
-      outage_(store, plan, Carousel::Turns::endless, cursors.outage),
+      reboot_(store, plan, plan.reboot, cursors.reboot),
+      outage_(store, plan, plan.outage, cursors.outage),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       window_after_(std::min(cursors.window_after, taken_)),
@@ -41,7 +36,6 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
   }
-  (plan.reboot.window > Duration{} ? reboot_ : outage_).hurry_after(store.sealed().position);
   take_new_spans();
   new_live_bytes_ = 0;
   replan(plan.budget.link_bytes_per_s());
@@ -56,18 +50,17 @@ void Schedule::take_new_spans() {
       new_live_bytes_ += span->size_bytes() + kLabelBytes;
       live_.add(std::move(span), false);
     } else if (backlog_) {
-      backlog_->range.last = range.last;
+      backlog_->set_window({backlog_->window().after, range.last});
     } else {
       backlog_.emplace(store_, plan_, range);
-      backlog_->carousel.set_rate(plan_.budget.link_bytes_per_s());
+      backlog_->set_rate(plan_.budget.link_bytes_per_s());
     }
   }
-  if (backlog_) backlog_->carousel.set_window(backlog_->range);
 }
 
 void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_per_s) {
   const Duration before = std::exchange(now_, std::max(now_, log_time));
-  if (backlog_ && backlog_->carousel.finished()) backlog_.reset();
+  if (backlog_ && backlog_->finished()) backlog_.reset();
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
@@ -99,15 +92,14 @@ void Schedule::replan(double capacity_bytes_per_s) {
       reboot.after = window_after_ = last.position;
       continue;
     }
-    auto cost = static_cast<double>(plan_.coded_bytes(span->size_bytes()));
+    const auto cost = static_cast<double>(plan_.coded_bytes(span->size_bytes()));
     const Duration age = now_ - last.log_time;
-    if (age < plan_.quickest().turn) cost *= 2;  // it also went out of turn when it was new
     if (last.log_time <= outage_to) {
       outage_last = last.position;
-      demand.outage_bytes += cost;
+      demand.outage_bytes += cost * plan_.outage.sendings(age);
     }
     if (age < plan_.reboot.window) {
-      demand.reboot_bytes += cost;
+      demand.reboot_bytes += cost * plan_.reboot.sendings(age);
     } else {
       reboot.after = last.position;
     }
@@ -123,25 +115,25 @@ void Schedule::replan(double capacity_bytes_per_s) {
 }
 
 void Schedule::plan_resend(double capacity_bytes_per_s) {
-  if (resend_ && resend_->carousel.finished()) {
+  if (resend_ && resend_->finished()) {
     resend_.reset();
     resends_.erase(resends_.begin());
   }
   if (resends_.empty()) return;
   if (!resend_) resend_.emplace(store_, plan_, resends_.front());
   double bytes = 0;
-  for (const SpanPtr& span : store_.spans_after(resend_->range.after)) {
-    if (span->header().last.position > resend_->range.last) break;
+  for (const SpanPtr& span : store_.spans_after(resend_->window().after)) {
+    if (span->header().last.position > resend_->window().last) break;
     bytes += plan_.coded_bytes(span->size_bytes());
   }
   const double spare = std::max(capacity_bytes_per_s * kResendLinkShare - shares_.total,
                                 capacity_bytes_per_s * (1 - kResendLinkShare));
-  resend_->carousel.set_rate(std::min(spare, bytes / to_seconds(kResendPassMin)));
+  resend_->set_rate(std::min(spare, bytes / to_seconds(kResendPassMin)));
 }
 
 std::vector<Carousel*> Schedule::turning() {
-  if (backlog_) return {&backlog_->carousel};
-  if (resend_) return {&reboot_, &outage_, &resend_->carousel};
+  if (backlog_) return {&*backlog_};
+  if (resend_) return {&reboot_, &outage_, &*resend_};
   return {&reboot_, &outage_};
 }
 
@@ -170,14 +162,14 @@ Status Schedule::resend(Range range) {
 
 Position Schedule::sent() const {
   const Position live = live_.unsent_after().value_or(taken_);
-  return backlog_ ? std::min(live, backlog_->carousel.resume_after()) : live;
+  return backlog_ ? std::min(live, backlog_->resume_after()) : live;
 }
 
 uint64_t Schedule::unsent_bytes() const {
   uint64_t bytes = live_.unsent_bytes();
   for (const SpanPtr& span : store_.spans_after(backlog_ ? sent() : taken_)) {
     const Position last = span->header().last.position;
-    if (last > taken_ || (backlog_ && last <= backlog_->range.last)) bytes += span->size_bytes();
+    if (last > taken_ || (backlog_ && last <= backlog_->window().last)) bytes += span->size_bytes();
   }
   return bytes;
 }
@@ -190,7 +182,7 @@ Cursors Schedule::cursors() const {
                   .outage = outage_.resume_after(),
                   .clock = clock_,
                   .resends = resends_};
-  if (resend_) cursors.resends.front().after = resend_->carousel.resume_after();
+  if (resend_) cursors.resends.front().after = resend_->resume_after();
   return cursors;
 }
 

@@ -34,13 +34,6 @@ class Schedule {
   Cursors cursors() const;
 
  private:
-  struct Pass {
-    Pass(const Store& store, const Plan& plan, Range spans);
-
-    Range range;
-    Carousel carousel;
-  };
-
   void replan(double capacity_bytes_per_s);
   void plan_resend(double capacity_bytes_per_s);
   Position sent() const;
@@ -51,8 +44,8 @@ class Schedule {
   LiveFeed live_;
   Carousel reboot_;
   Carousel outage_;
-  std::optional<Pass> backlog_;
-  std::optional<Pass> resend_;  // the first of `resends_`
+  std::optional<Carousel> backlog_;
+  std::optional<Carousel> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
   Position taken_;  // all up to here has been sent or queued
   Position window_after_;

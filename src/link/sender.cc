@@ -215,8 +215,8 @@ std::vector<Alarm> Sender::State::alarms() const {
   return alarms;
 }
 
-Sender::Sender(Runtime& runtime, Store& store, SenderHost& host, SenderOptions options)
-    : state_(std::make_unique<State>(runtime, store, host, std::move(options))) {
+Sender::Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options)
+    : state_(std::make_unique<State>(runtime, store, host, options)) {
   state_->new_session();
 }
 

@@ -3,7 +3,7 @@
 // Nothing here ever delays a write.
 //
 //     WEIR_ASSIGN(SenderOptions options, SenderOptions::from(settings, fs, node_name));
-//     Sender sender(runtime, store, host, std::move(options));
+//     Sender sender(runtime, store, host, options);
 //     sender.start();
 #pragma once
 
@@ -71,7 +71,7 @@ struct SenderStats {
 class Sender {
  public:
   // Pins what the link still needs in `store`, on every node.
-  Sender(Runtime& runtime, Store& store, SenderHost& host, SenderOptions options);
+  Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options);
   ~Sender();
   void start();
 

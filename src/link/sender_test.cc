@@ -28,7 +28,7 @@ TEST(Sender, LiveSpansArriveWithTheirTickDespiteBursts) {
   const std::vector<Duration> lags = link.sample_lag(20min);
   EXPECT_GT(link.diode.stats().files_lost, 0);
   EXPECT_LT(percentile(lags, 0.99), 100ms);
-  EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 3, 3);
+  EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 3.0, 3);
 }
 
 TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {
@@ -51,6 +51,15 @@ TEST(Sender, FailoversInAnOutageAndItsCatchUpCostLittle) {
   link.scheduler.run_for(20s);
   link.plant.start_sender();
   EXPECT_LT(20s + link.time_to_current(5min), kSmall.catch_up * 3 / 2);
+}
+
+TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
+  Link link(21, Budget{.link_mbit = 4, .files_per_hour = 3600}, 1500);
+  link.share_history(1h);
+  link.plant.start_sender();
+  link.scheduler.run_for(10min);
+  link.suffer(DiodeMode::blackhole, 2min);
+  EXPECT_LT(link.time_to_current(20min, 2s), 75s);
 }
 
 TEST(Sender, TinyBudgetHealsAgainAndAgainAtTenPercentLoss) {
