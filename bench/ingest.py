@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Line-protocol ingest: a Weir plant against Debian's VictoriaMetrics and InfluxDB.
 
-In the cases `mixed` and `narrow`, each system gets the same requests from the same client on the
+In the cases `mixed`, `narrow` and `gzip`, each system gets the same requests from the same client on the
 same four cores, which Weir's three nodes share. In the others, they have four cores each, and what
 they hold at the end is checked bit for bit.
 Needs 16 cores, and the packages in tools/packages-bench.txt.
@@ -12,6 +12,7 @@ import concurrent.futures
 import contextlib
 import datetime
 import functools
+import gzip
 import json
 import os
 import statistics
@@ -54,20 +55,24 @@ def generate(urls: list[str], token: str, **options: object) -> Any:
 class Recording:
     """The generator's samples as ready requests, which eight connections send at full speed.
 
-    InfluxDB 1.6 has no unsigned type, so those become integers. `narrow` gives each numeric field
-    a line of its own, as many collectors do.
+    InfluxDB 1.6 has no unsigned type, so those become integers. The shape `narrow` gives each
+    numeric field a line of its own, as many collectors do, and `gzip` also compresses that.
     """
 
-    def __init__(self, narrow: bool):
+    def __init__(self, shape: str):
         start = f"{datetime.datetime.now(datetime.UTC) - datetime.timedelta(hours=1):%FT%TZ}"
         script = f"{BINARY} generate --url - --start {start} --duration 240s | sed 's/u,/i,/'"
-        if narrow:
+        if shape != "mixed":
             split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
             script += f" | awk '/\"/ {{ print; next }} {{ {split} }}'"
         with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
             assert process.stdout
             lines = process.stdout
             self.bodies = list(iter(lambda: lines.read(300_000) + lines.readline(), b""))
+        self.headers = {"Content-Encoding": "gzip"} if shape == "gzip" else {}
+        if self.headers:
+            with concurrent.futures.ThreadPoolExecutor(8) as pool:
+                self.bodies = list(pool.map(lambda body: gzip.compress(body, 6), self.bodies))
 
     def send(self, urls: list[str], token: str | None) -> Any:
         bodies = iter(self.bodies)
@@ -78,7 +83,7 @@ class Recording:
             connection = Connection(urls[index % len(urls)], token)
             for body in bodies:
                 sent = time.monotonic()
-                connection.request("POST", "/write?db=load", body).ok()
+                connection.request("POST", "/write?db=load", body, self.headers).ok()
                 waits_ms.append((time.monotonic() - sent) * 1000)
 
         began = time.monotonic()
@@ -192,9 +197,9 @@ def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) 
         return dict(report["figures"])
 
 
-def compare(folder: Path, narrow: bool) -> Iterator[tuple[str, Figures]]:
+def compare(folder: Path, shape: str) -> Iterator[tuple[str, Figures]]:
     """The peers check Weir's counts: VictoriaMetrics that of writes, InfluxDB that of samples."""
-    recording = recorded(narrow)
+    recording = recorded(shape)
     with running_plant(folder, False) as plant:
         report = measure_plant(plant, recording.send, True)
         distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
@@ -208,8 +213,8 @@ recorded = functools.cache(Recording)
 
 
 def run_case(name: str, folder: Path) -> Iterator[tuple[str, Figures]]:
-    if name in ("mixed", "narrow"):
-        yield from compare(folder, name == "narrow")
+    if name in ("mixed", "narrow", "gzip"):
+        yield from compare(folder, name)
         return
     duration = f"{ARGUMENTS.seconds}s"
     loads: dict[str, dict[str, Any]] = {
@@ -232,7 +237,7 @@ def main() -> None:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--cases", default="mixed,narrow,peak,steady,single,wide")
+    parser.add_argument("--cases", default="mixed,narrow,gzip,peak,steady,single,wide")
     parser.add_argument("--no-influx", action="store_true", help="leave out the slowest system")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=70, help="the length of a paced case")
