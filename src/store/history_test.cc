@@ -72,6 +72,17 @@ TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   EXPECT_EQ(b.table(), expected);
 }
 
+TEST_F(LineageTest, ADeletionPastASkippedGapHidesRowsFromBeforeIt) {
+  old.add({.writes = {{"quiet", 1}}});
+  old.add_seals(2);
+  a.offer(old.live[0]);
+  ASSERT_EQ(a.start_lineage({Position{3}, old.lineage(), old.last().position}), ok());
+  EXPECT_EQ(a.offer(old.add({.erasure = Erasure{{"quiet"}, 0, 9}, .closes_seal = true})),
+            Verdict::hold);
+  EXPECT_EQ(a.offer(old.sealed.back()), Verdict::apply);
+  EXPECT_EQ(a.table(), Table());
+}
+
 TEST_F(LineageTest, DroppedSpansAreNotHandedDown) {
   old.add_seals(4);
   a.offer(part(old.sealed, 2, 4));
