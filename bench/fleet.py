@@ -89,9 +89,7 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
                     timeout=PATIENCE_S,
                 )
                 print(plant.name, built.stdout, end="", flush=True)
-            wait_until(
-                lambda: plant.relay.get("/faults").json()["mode"] == "blackhole", "the outage"
-            )
+            wait_until(lambda: "blackhole" in plant.relay.get("/faults").text, "the outage")
             launch(node, options.logs)
 
 

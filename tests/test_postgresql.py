@@ -233,7 +233,8 @@ def test_odbc_browses_and_queries(url, options):
     assert "samples" in [table.table_name for table in cursor.tables()]
     assert [column.column_name for column in cursor.columns("samples")] == COLUMNS
     assert cursor.primaryKeys("samples").fetchall() == []
-    query = 'SELECT value, int_value, text_value FROM "public"."samples" WHERE db = ? AND time_ns = ? ORDER BY field'
+    query = """SELECT value, int_value, text_value FROM "public"."samples"
+        WHERE db = ? AND time_ns = ? ORDER BY field"""
     assert [tuple(row) for row in cursor.execute(query, "pg", NOON_NS)] == [
         (None, None, AWKWARD),
         (0.1 + 0.2, None, None),

@@ -11,8 +11,9 @@ Result<Duration> parse_duration(std::string_view text) {
   if (days) spelled.back() = 'h';
   absl::Duration length;
   constexpr int64_t kHoursMax = int64_t{24} * 365 * 200;
-  if (!absl::ParseDuration(spelled, &length) || length < absl::ZeroDuration() ||
-      (length *= days ? 24 : 1) > absl::Hours(kHoursMax)) {
+  const bool parsed = absl::ParseDuration(spelled, &length);
+  if (days) length *= 24;
+  if (!parsed || length < absl::ZeroDuration() || length > absl::Hours(kHoursMax)) {
     return invalid("'{}' is not a length of time such as 250ms, 10s, 5m, 8h or 30d", text);
   }
   return absl::ToChronoNanoseconds(length);

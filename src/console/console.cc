@@ -6,7 +6,7 @@ void mount_console(HttpServer& server) {
   for (const auto& [name, contents] : console_files()) {
     const std::string kind =
         name.ends_with(".js") ? "javascript" : name.substr(name.rfind('.') + 1);
-    const HttpResponse file{
+    HttpResponse file{
         .content_type = "text/" + kind + "; charset=utf-8",
         .body = std::string(contents),
         .headers = {
@@ -14,7 +14,7 @@ void mount_console(HttpServer& server) {
             {"Content-Security-Policy",
              "default-src 'self'; img-src data:; frame-ancestors 'none'; form-action 'none'"}}};
     server.route("GET", name == "index.html" ? "/" : "/console/" + name, Role::anyone,
-                 [file](const HttpRequest&) { return file; });
+                 [file = std::move(file)](const HttpRequest&) { return file; });
   }
 }
 

@@ -92,7 +92,9 @@ size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& cap
         at = words[at].is("(") ? std::min(closing_bracket(words, at) + 1, words.size()) : at + 1;
       }
       captured.at(captures++) = text_of(words.subspan(start, at - start));
-    } else if (at == words.size() || !words[at++].is(rule.words[i].text)) {
+    } else if (at < words.size() && words[at].is(rule.words[i].text)) {
+      ++at;
+    } else {
       return 0;
     }
   }
@@ -108,7 +110,7 @@ std::string rewrite(const std::string& query, Replace replace) {
   for (Words rest = words; !rest.empty();) {
     const auto [count, replacement] = replace(rest);
     if (count > 0) {
-      out.append(copied_to, rest[0].text.data()).append(replacement);
+      out.append(copied_to, rest[0].text.begin()).append(replacement);
       copied_to = text_of(rest.first(count)).end();
     }
     rest = rest.subspan(std::max<size_t>(count, 1));

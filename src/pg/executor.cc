@@ -67,6 +67,7 @@ Status Executor::infer_types(Prepared& prepared) {
   if (query == nullptr && declare == nullptr) return ok();
 
   std::vector<SqlType> declared;
+  declared.reserve(prepared.parameter_oids.size());
   for (const int32_t oid : prepared.parameter_oids) {
     declared.push_back(type_with_oid(oid) != nullptr ? type_with_oid(oid)->type : SqlType::unknown);
   }

@@ -37,9 +37,11 @@ class Parser {
  private:
   template <class... Keywords>
   bool take(Keywords... keywords) {
-    size_t i = 0;
-    if (!((i < rest_.size() && rest_[i++].is(keywords)) && ...)) return false;
-    rest_ = rest_.subspan(i);
+    const std::array wanted = {keywords...};
+    if (rest_.size() < wanted.size() ||
+        !std::ranges::equal(rest_.first(wanted.size()), wanted, &Word::is))
+      return false;
+    rest_ = rest_.subspan(wanted.size());
     return true;
   }
 

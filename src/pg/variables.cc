@@ -16,8 +16,7 @@ using Check = Result<std::string> (*)(const std::string& value);
 Result<std::string> anything(const std::string& value) { return value; }
 
 Result<std::string> check_encoding(const std::string& value) {
-  const std::string name =
-      absl::StrReplaceAll(absl::AsciiStrToUpper(value), {{"-", ""}, {"'", ""}});
+  std::string name = absl::StrReplaceAll(absl::AsciiStrToUpper(value), {{"-", ""}, {"'", ""}});
   if (name == "UTF8" || name == "UNICODE") return "UTF8";
   if (name == "SQL_ASCII") return name;  // bytes pass unconverted
   return refused("only UTF8 is spoken; with ODBC, choose the Unicode driver");
