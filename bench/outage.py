@@ -120,9 +120,10 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
             kill = False
             for node in (cluster.substations[0].leader(), cluster.replicas()[0]):
                 node.restart()
-        if elapsed > told + options.catch_up / 10:
+        if elapsed > told + options.catch_up / (10 if elapsed < 0.85 * options.catch_up else 100):
             told, chain = elapsed, cluster.chain()
-            print(f"{elapsed:5.0f} s: s01 {chain['state']}, {chain['catch_up']}", flush=True)
+            progress = {key: chain[key] for key in ("state", "applied", "lag_s", "catch_up")}
+            print(f"{elapsed:5.0f} s: s01 {progress}", flush=True)
     return took
 
 
