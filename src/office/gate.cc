@@ -30,11 +30,12 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
   for (const NodeName& peer : peers) {
     PeerState& state = (*peers_)[peer];
     if (std::exchange(state.asking, true)) continue;
-    auto answered = [&state](Result<Probe::Reply> reply) {
+    auto answered = [this, &state](Result<Probe::Reply> reply) {
       state.asking = false;
       // Any answer since the boot will do. A later one is lower only if the peer has lost its
-      // disk, and then the earlier one might never be reached.
-      if (reply.ok() && (!state.answer || reply->position < state.answer->position)) {
+      // disk, and then the earlier one might never be reached. A dissenter may come round.
+      if (reply.ok() &&
+          (!state.answer || reply->position < state.answer->position || dissents(state))) {
         state.answer = *std::move(reply);
       }
     };

@@ -305,12 +305,13 @@ std::vector<Alarm> Replica::alarms() const {
   if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
   if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
   if (const std::vector<NodeName> peers = gate_.dissenting_peers(); !peers.empty()) {
-    alarms.push_back({"replicas_disagree",
-                      fmt::format("{} holds another history of {} than {}, and does not answer",
-                                  self(), source, fmt::join(peers, " and ")),
-                      fmt::format("Keep the history that queries have shown. Stop each node that "
-                                  "has the other, remove chains/{} from its data, and start it.",
-                                  source)});
+    alarms.push_back(
+        {"replicas_disagree",
+         fmt::format("{} holds another history of {} than {}, and does not answer", self(), source,
+                     fmt::join(peers, " and ")),
+         fmt::format("Keep the history that queries have shown. Stop all nodes that "
+                     "have the other, remove chains/{} from their data, then start them.",
+                     source)});
   }
   return alarms;
 }

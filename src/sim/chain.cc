@@ -224,7 +224,7 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   if (break_allowed_ && std::ranges::any_of(chain.report.alarms, [](const auto& alarm) {
         return alarm.alarm.code == "replicas_disagree";
       })) {
-    office_.remove_unshown_copy(source_, shown_last_);
+    office_.remove_unshown_copies(source_, shown_last_);
   }
   const office::ChainState state = chain.report.state;
   if (state != office::ChainState::halted && state != office::ChainState::forked) return;

@@ -141,7 +141,7 @@ void Headquarters::command(office::OfficeCommand command) {
   });
 }
 
-void Headquarters::remove_unshown_copy(const std::string& source, const Boundary& shown) {
+void Headquarters::remove_unshown_copies(const std::string& source, const Boundary& shown) {
   std::map<NodeName, const Store*> stores;
   for (const auto& node : nodes_) {
     office::Replica* replica = node->process ? node->process->replica(source) : nullptr;
@@ -152,17 +152,17 @@ void Headquarters::remove_unshown_copy(const std::string& source, const Boundary
     return shown.position == Position{} || (then.ok() && (*then)->last() == shown);
   });
   if (kept == stores.end()) return;
-  const auto other = std::ranges::find_if(stores, [&](const auto& copy) {
-    return kept->second->contradicts(copy.second->lineage(), copy.second->epochs(),
-                                     copy.second->applied());
-  });
-  if (other == stores.end()) return;
-
-  Node& node = **std::ranges::find(nodes_, other->first, &Node::name);
-  run_.note("{}: the operator removes its copy of {}", node.name(), source);
-  run_.mark("diverged copy removed");
-  site_.crash(node, false);
-  WEIR_CHECK(node.machine.disk.remove("/data/chains/" + source).ok());
+  const auto differs = [&](const auto& node) {
+    if (!stores.contains(node->name())) return false;
+    const Store& copy = *stores.at(node->name());
+    return kept->second->contradicts(copy.lineage(), copy.epochs(), copy.applied());
+  };
+  for (const auto& node : nodes_ | std::views::filter(differs)) {
+    run_.note("{}: the operator removes its copy of {}", node->name(), source);
+    run_.mark("diverged copy removed");
+    site_.crash(*node, false);
+    WEIR_CHECK(node->machine.disk.remove("/data/chains/" + source).ok());
+  }
   site_.start_all();
   run_.run_for(1s);  // for its old reports to give way
 }

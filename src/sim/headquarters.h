@@ -25,9 +25,9 @@ class Headquarters {
                Callback<const Server&, const PinnedSource&> done);
   // Through any node that runs.
   void command(office::OfficeCommand command);
-  // Stops one node whose copy of `source` differs from one that has `shown`, removes that copy, and
-  // starts the node again.
-  void remove_unshown_copy(const std::string& source, const Boundary& shown);
+  // Stops the nodes whose copy of `source` differs from one that has `shown`, removes those copies,
+  // and starts the nodes again.
+  void remove_unshown_copies(const std::string& source, const Boundary& shown);
   void drain_or_restore_a_node();
   // As any node that runs shows it.
   std::optional<office::ChainView> chain(const std::string& source);
