@@ -82,24 +82,26 @@ class FinalScan final : public Scan {
   std::vector<RunSummary> summaries_;
 };
 
+// Positions are dear to decode and most series have no corrections, so each group of series is
+// first read without them, and then only the series and times that changed are read again.
 class ChangeScan final : public CorrectionScan {
  public:
-  // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
-  ChangeScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection)
-      : batches_(
-            parts, selection,
-            ScanOptions{.positions = true, .summarizes = [](int64_t, int64_t) { return true; }},
-            std::vector<Deletion>()) {}
+  ChangeScan(std::shared_ptr<const SnapshotParts> parts, const Selection& selection)
+      : parts_(std::move(parts)),
+        groups_(split(selection, 1 + selection.series.size() / kGroupSeries)) {}
 
   Result<bool> next(Corrections& corrections) override {
     clear_rows(corrections.before);
     clear_rows(corrections.after);
     while (corrections.before.size() == 0) {
-      if (batches_.finished()) return false;
-      std::vector<RunSummary> skipped;
-      WEIR_TRY(batches_.next(rows_, skipped));
-      for (const size_t row : rewritten_rows(rows_)) {
-        if (same_value(rows_, row, row + 1)) continue;
+      if (!batches_ || batches_->finished()) {
+        if (next_group_ == groups_.size()) return false;
+        WEIR_ASSIGN(const Selection changed, find_changed(groups_[next_group_]));
+        ++next_group_;
+        begin(changed, true);
+      }
+      WEIR_ASSIGN(const std::vector<size_t> changes, next_changes());
+      for (const size_t row : changes) {
         append_rows(corrections.before, rows_, row, row + 1);
         append_rows(corrections.after, rows_, row + 1, row + 2);
       }
@@ -108,7 +110,42 @@ class ChangeScan final : public CorrectionScan {
   }
 
  private:
-  Batches batches_;
+  static constexpr size_t kGroupSeries = 1024;
+
+  // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
+  void begin(const Selection& selection, bool positions) {
+    const ScanOptions options{positions, [](int64_t, int64_t) { return true; }};
+    batches_.emplace(parts_, selection, options, std::vector<Deletion>());
+  }
+
+  // The rows of the next batch that a different value replaces.
+  Result<std::vector<size_t>> next_changes() {
+    std::vector<RunSummary> skipped;
+    WEIR_TRY(batches_->next(rows_, skipped));
+    std::vector<size_t> changes = rewritten_rows(rows_);
+    std::erase_if(changes, [this](size_t row) { return same_value(rows_, row, row + 1); });
+    return changes;
+  }
+
+  Result<Selection> find_changed(const Selection& group) {
+    Selection changed{.from_ns = group.to_ns, .to_ns = group.from_ns};
+    for (begin(group, false); !batches_->finished();) {
+      WEIR_ASSIGN(const std::vector<size_t> changes, next_changes());
+      for (const size_t row : changes) {
+        if (changed.series.empty() || changed.series.back() != rows_.series[row]) {
+          changed.series.push_back(rows_.series[row]);
+        }
+        changed.from_ns = std::min(changed.from_ns, rows_.time_ns[row]);
+        changed.to_ns = std::max(changed.to_ns, rows_.time_ns[row]);
+      }
+    }
+    return changed;
+  }
+
+  std::shared_ptr<const SnapshotParts> parts_;
+  std::vector<Selection> groups_;
+  size_t next_group_ = 0;
+  std::optional<Batches> batches_;
   Rows rows_;
 };
 

@@ -1,0 +1,51 @@
+"""Stored files on running processes: rot is repaired from peers, and retention frees only its own."""
+
+from pathlib import Path
+
+from harness import wait_until
+
+SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
+
+
+def span_files(node):
+    return sorted(Path(node.data).glob("**/era-0/*.span"))
+
+
+def test_rot_on_both_sides_is_repaired_from_peers(start_cluster, start_load):
+    scrub = {"plant.scrub_period": "2s", "office.scrub_period": "2s"}
+    cluster = start_cluster(settings=SMALL_BUDGET | scrub)
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=2000, duration="4s")
+    load.wait()
+    cluster.wait_current(plant)
+
+    for node in (plant.followers()[0], cluster.replicas()[0]):
+        wait_until(lambda: span_files(node), f"a sealed file on {node}")
+        node.pause()
+        rotten = max(span_files(node), key=lambda path: path.stat().st_size)
+        with rotten.open("r+b") as file:
+            file.seek(20)
+            file.write(b"rot!")
+        node.resume()
+        wait_until(lambda: not rotten.exists(), f"the replacement of {rotten}")
+    load.check(cluster)
+
+
+def test_a_plants_expiry_deletes_nothing_at_the_office(start_cluster):
+    retention = {"plant.retention": "1s", "office.retention": "brief *=3s"}
+    cluster = start_cluster(settings=SMALL_BUDGET | retention)
+    plant = cluster.substations[0]
+    plant.write("brief v=1 1\nkept v=2 1")
+    query = "SELECT measurement FROM samples WHERE time_ns = 1 ORDER BY 1"
+
+    def expired_on_both_sides():
+        plant.write("clock v=1")
+        return plant.leader().sql(query)["rows"] == [] and cluster.rows(query) == [["kept"]]
+
+    cluster.wait_current(plant)
+    wait_until(expired_on_both_sides, "expiry")
+    plant.faults(replay=100)
+    plant.write("clock v=2")
+    cluster.wait_current(plant)
+    for node in cluster.replicas():
+        wait_until(lambda: node.sql(query)["rows"] == [["kept"]], f"only 'kept' on {node}")
