@@ -72,6 +72,20 @@ TEST_F(ExchangeTest, AnEmptyPlantNodeCatchesUpEvenAfterExpiry) {
   EXPECT_FALSE(b.pull("a", chain.last().position + 1).ok());
 }
 
+TEST_F(ExchangeTest, APeersThinnedFileDoesNotBringBackAReplacedValue) {
+  a.options.retention_rules = b.options.retention_rules = {{"brief *", 5s}};
+  a.start();
+  b.start();
+  b.offer(chain.add({.writes = {{"brief", 1, ValueType::integer, 1}}, .closes_seal = true}));
+  chain.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .closes_seal = true});
+  chain.add_seals(4);
+  a.offer(chain.live);
+  world.scheduler.run_for(3s);
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_FALSE(b.table().contains({"brief", 1}));
+  EXPECT_EQ(b.table(), a.table());
+}
+
 TEST_F(ExchangeTest, ASilentOrForkedPeerEndsThePull) {
   Chain other(2);
   chain.add_seals(1);

@@ -1,6 +1,7 @@
 #include "store/history.h"
 
 #include "base/log.h"
+#include "store/plan.h"
 
 namespace weir::storage {
 namespace {
@@ -130,6 +131,24 @@ size_t History::working_era() const {
   return era;
 }
 
+size_t History::first_kept_era() const {
+  size_t era = working_era();
+  while (era > 0 && keepers_[era]->era().floor().position() == keepers_[era]->era().origin()) --era;
+  return era;
+}
+
+// Each lineage has a log time of its own, so an age adds up the eras since.
+Duration History::age_of(size_t era, const SpanHeader& header) const {
+  Duration age = keepers_[era]->era().applied().boundary.log_time - header.last.log_time;
+  for (size_t later = era + 1; later <= working_era(); ++later) {
+    const Era& spans = keepers_[later]->era();
+    if (spans.applied().position() == spans.floor().position()) continue;
+    age += spans.applied().boundary.log_time -
+           spans.entries().begin()->second.stored.header().after.log_time;
+  }
+  return age;
+}
+
 Position History::shown(size_t era, Position plant_position) const {
   return plant_position + offsets_[era];
 }
@@ -149,7 +168,30 @@ EraView History::view_of(size_t era) const {
   if (era > 0 && view.floor.position == spans.origin()) {
     view.floor.wall_ns = breaks_[era - 1].wall_ns;
   }
+  if (era < first_kept_era()) view.floor = {.position = view.limit};
   return view;
+}
+
+// Files are thinned oldest first, but a peer may supply a later one that is thinned already.
+std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
+  if (context_.options.retention_rules.empty()) return {};
+  const Retention retention(context_.options);
+  std::vector<Lapse> lapses;
+  uint64_t stage = 0;
+  bool overdue = false;
+  for (const Piece& piece : parts.pieces) {
+    const Duration age = age_of(piece.era, piece.stored.header());
+    const uint64_t earlier_stage = std::exchange(stage, retention.stage(age));
+    if (stage == 0) break;
+    if (stage != earlier_stage) {
+      lapses.push_back({.expired = [retention, age](const SeriesView& name) {
+        return retention.expired(name, age);
+      }});
+    }
+    lapses.back().through = shown(piece.era, piece.stored.range().last);
+    overdue |= !piece.stored.file || piece.stored.file->name().thinned != stage;
+  }
+  return overdue ? lapses : std::vector<Lapse>();
 }
 
 SnapshotPtr History::snapshot() const {
@@ -162,7 +204,7 @@ SnapshotPtr History::snapshot() const {
     const EraView& view = parts->eras.emplace_back(view_of(era));
     if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
     for (Era::Readable& readable : spans.readable_after(Position{})) {
-      if (readable.stored.range().after >= view.limit) break;
+      if (readable.stored.range().after >= view.limit || view.floor.position == view.limit) break;
       parts->pieces.push_back({std::move(readable.stored), era});
     }
     rewrites += spans.rewrites();
@@ -179,7 +221,8 @@ SnapshotPtr History::snapshot() const {
   parts->catalog = context_.catalog;
   // At a plant the catalog runs ahead of the applied spans.
   parts->series_count = breaks_.empty() ? spans.applied().series : context_.catalog->size();
-  parts->memo = memo_;
+  parts->lapses = lapses_of(*parts);
+  if (parts->lapses.empty()) parts->memo = memo_;
   parts->was_read = was_read_;
   return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
 }

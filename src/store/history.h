@@ -24,6 +24,11 @@ class History {
   Keeper& newest() const { return *keepers_.back(); }
   // The first era that is not complete. Reads end in it.
   size_t working_era() const;
+  // A peer's ledger may show that part of an era has expired. So have all before it, then, even if
+  // their files are still here: reading them would bring back values that were since replaced.
+  size_t first_kept_era() const;
+  // How long ago, in log time, the span's last write was.
+  Duration age_of(size_t era, const SpanHeader& header) const;
 
   Position shown(size_t era, Position plant_position) const;
   Position position() const;
@@ -40,6 +45,7 @@ class History {
   void begin_era(OpenedEra opened, const LineageBreak* facts);
   void announce_change();
   EraView view_of(size_t era) const;
+  std::vector<Lapse> lapses_of(const SnapshotParts& parts) const;
 
   StoreContext context_;
   std::vector<LineageBreak> breaks_;

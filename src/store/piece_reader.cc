@@ -27,9 +27,9 @@ void drop_rows(Rows& rows, std::span<const size_t> dropped) {
   close_up(rows.position);
 }
 
-PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
+PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice, size_t choice)
     : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {
-  reader_.seek({slice.lineage_ids, slice.from_ns, slice.to_ns});
+  reader_.seek({std::span(slice.lineage_ids).subspan(choice), slice.from_ns, slice.to_ns});
 }
 
 Result<const BlockInfo*> PieceReader::next_block() {

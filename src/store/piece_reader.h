@@ -26,7 +26,8 @@ bool may_hold(const SpanHeader& header, const Slice& slice);
 // Reads one span as its snapshot sees it. The piece, the era and the slice must outlive it.
 class PieceReader {
  public:
-  PieceReader(const Piece& piece, const EraView& era, const Slice& slice);
+  // The blocks begin with those of the slice's series number `choice`.
+  PieceReader(const Piece& piece, const EraView& era, const Slice& slice, size_t choice = 0);
 
   // Null at the end. Valid until the next call.
   Result<const BlockInfo*> next_block();

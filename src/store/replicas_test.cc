@@ -106,6 +106,8 @@ class Replicas {
     Table expected;
     for (size_t index = 0; index <= history.working_era(); ++index) {
       const storage::Era& era = history.keepers()[index]->era();
+      // Expiry goes oldest first, across lineages too.
+      if (era.floor().position() > era.origin()) expected.clear();
       Range kept{era.floor().position(), era.applied().position()};
       if (!era.entries().empty() && kept.last > kept.after) {
         kept.after = std::min(kept.after, era.entries().begin()->second.stored.range().after);

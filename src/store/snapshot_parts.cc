@@ -32,6 +32,15 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* 
       if (!selection || !kept.series.empty()) found.push_back(std::move(kept));
     }
   }
+  if (!selection) return found;
+  for (const Lapse& lapse : parts.lapses) {
+    Deletion& lapsed =
+        found.emplace_back(Deletion{lapse.through, {}, selection->from_ns, selection->to_ns});
+    for (const SeriesId id : selection->series) {
+      if (id < parts.series_count && lapse.expired(parts.catalog->name(id)))
+        lapsed.series.push_back(id);
+    }
+  }
   return found;
 }
 

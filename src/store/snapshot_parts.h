@@ -24,6 +24,12 @@ struct Piece {
   size_t era = 0;
 };
 
+// Series that a retention rule has expired up to a shown position, and that files may still hold.
+struct Lapse {
+  Position through;
+  std::function<bool(const SeriesView&)> expired;
+};
+
 // One sample, or none.
 struct Sample {
   bool found = false;
@@ -52,13 +58,15 @@ struct SnapshotParts {
   std::shared_ptr<const Catalog> catalog;
   SeriesId series_count = 0;
   std::vector<EraView> eras;
-  std::vector<ShownBreak> breaks;               // one before each era but the first
-  std::vector<Piece> pieces;                    // in write order
+  std::vector<ShownBreak> breaks;  // one before each era but the first
+  std::vector<Piece> pieces;       // in write order
+  std::vector<Lapse> lapses;
   std::shared_ptr<NewestMemo> memo;             // may be null
   std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making
 };
 
-// In shown positions and store ids, and cut down to `selection` if one is given.
+// In shown positions and store ids, and cut down to `selection` if one is given. For a
+// selection, lapses count as deletions too.
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection);
 
 // The span's boundaries from `after` to `last`, in plant positions.

@@ -206,7 +206,12 @@ TEST_F(SnapshotTest, ListsDeletionsAuditEventsAndWriteTimes) {
 TEST_F(SnapshotTest, ReadsMoreFilesThanMayBeOpenOrDecoded) {
   node.options.compact = false;
   node.start();
-  chain.add_seals(2 * storage::SpanFile::kOpenMax);
+  for (size_t seal = 0; seal < 2 * storage::SpanFile::kOpenMax; ++seal) {
+    if (seal % 8 == 0) chain.add_random(1);
+    chain.add({.writes = {integer("a", seal % 5, seal), integer("a", chain.now_ns(), 1),
+                          integer("b", 3, seal)},
+               .closes_seal = true});
+  }
   node.offer(chain.sealed);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }

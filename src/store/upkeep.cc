@@ -131,7 +131,7 @@ void Upkeep::thin() {
     Keeper& keeper = *history_.keepers()[era];
     for (const auto& [last, entry] : keeper.era().entries()) {
       if (last > keeper.era().sealed().position() || entry.damaged) return;
-      const Duration age = age_of(era, entry.stored.header());
+      const Duration age = history_.age_of(era, entry.stored.header());
       const uint64_t stage = retention_.stage(age);
       if (stage == 0 || (longest && age >= *longest && expiring_.busy)) return;
       if (stage == entry.stored.file->name().thinned) continue;
@@ -174,19 +174,6 @@ void Upkeep::run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merg
       }));
 }
 
-// Each lineage has a log time of its own, so an age adds up the eras since.
-Duration Upkeep::age_of(size_t era, const SpanHeader& header) const {
-  const auto& keepers = history_.keepers();
-  Duration age = keepers[era]->era().applied().boundary.log_time - header.last.log_time;
-  for (size_t later = era + 1; later <= history_.working_era(); ++later) {
-    const Era& spans = keepers[later]->era();
-    if (spans.applied().position() == spans.floor().position()) continue;
-    age += spans.applied().boundary.log_time -
-           spans.entries().begin()->second.stored.header().after.log_time;
-  }
-  return age;
-}
-
 void Upkeep::expire() {
   const std::optional<Duration> keep = retention_.longest();
   if (!keep || !is_free(expiring_) || (!context_.options.journal && !pinned_after_)) return;
@@ -197,9 +184,10 @@ void Upkeep::expire() {
     for (const auto& [last, entry] : keeper.era().entries()) {
       // Each expiry rewrites the ledger with all names, so the first file waits for company,
       // unless there is damage: peers that have expired a file can no longer repair it.
-      const Duration age_min = floor || damaged ? *keep : *keep + *keep / 64;
+      Duration age_min = floor || damaged ? *keep : *keep + *keep / 64;
+      if (era < history_.first_kept_era()) age_min = 0ns;
       if (last > keeper.era().sealed().position() || last > pinned_after_.value_or(last) ||
-          age_of(era, entry.stored.header()) < age_min) {
+          history_.age_of(era, entry.stored.header()) < age_min) {
         break;
       }
       floor = end_of(entry.stored.header());

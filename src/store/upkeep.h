@@ -39,7 +39,7 @@ class Upkeep {
   void run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merge);
   void expire();
   void keep_reserve();
-  Duration age_of(size_t era, const SpanHeader& header) const;
+
   void scrub();
   void check(Keeper& keeper, const Stored& stored, Status (*verifier)(const Span&));
   void measure_disk();

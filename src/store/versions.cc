@@ -11,9 +11,9 @@ namespace {
 constexpr size_t kBatchCost = 8192;
 constexpr size_t kTextBytesPerCost = 512;
 constexpr size_t kSummaryCost = 8;
-// Beyond this many files, a cursor lets go of its block between series and decodes it again later.
-// 768 blocks of 4,096 rows at 21 bytes are 66 MB.
-constexpr size_t kDecodedFilesMax = 768;
+// Beyond this many files, a cursor that must wait is parked: it lets go of its index page and its
+// block, and reads them again when its turn comes. 768 of them at about 150 kB are 115 MB.
+constexpr size_t kOpenFilesMax = 768;
 // Likewise for tables of ticks. A tick has at least two positions and takes 32 bytes: 128 MB.
 constexpr uint64_t kPositionsHeldMax = 8'000'000;
 
@@ -26,9 +26,10 @@ size_t row_cost(const Rows& rows) {
 }  // namespace
 
 struct Versions::Cursor {
-  std::optional<PieceReader> reader;  // empty at the end
+  std::optional<PieceReader> reader;  // empty while parked, and at the end
+  const Piece* piece = nullptr;
   const Slice* slice = nullptr;
-  bool in_file = false;
+  bool ended = false;
   uint64_t positions = 0;
   bool within_budget = false;  // for its table of ticks
   BlockInfo block;
@@ -63,9 +64,12 @@ Status Versions::fill(Rows& rows, std::vector<RunSummary>& summaries) {
       continue;
     }
     Cursor& cursor = cursors_[heap_.front().cursor];
+    if (!cursor.reader) WEIR_TRY(resume(cursor));
     if (cursor.decoded) {
       cost += take_rows(cursor, rows) * cursor.row_cost;
-      if (cursor.run.begin == cursor.run.end) WEIR_TRY(finish_run(cursor));
+      if (cursor.run.begin == cursor.run.end) {
+        WEIR_TRY(begin_run(cursor, cursor.run.choice + 1, cursor.run.end));
+      }
     } else if (summarize(cursor, summaries)) {
       cost += kSummaryCost;
       WEIR_TRY(next_block(cursor));
@@ -73,6 +77,7 @@ Status Versions::fill(Rows& rows, std::vector<RunSummary>& summaries) {
       WEIR_TRY(decode(cursor));
     }
     reorder_top();
+    if (!heap_.empty() && &cursors_[heap_.front().cursor] != &cursor) park_if_crowded(cursor);
   }
   return ok();
 }
@@ -113,12 +118,13 @@ Status Versions::begin_group() {
     const Slice& slice = slices_[piece.era];
     if (!may_hold(piece.stored.header(), slice)) continue;
     Cursor& cursor = cursors_.emplace_back();
-    cursor.reader.emplace(piece, parts_->eras[piece.era], slice);
+    cursor.piece = &piece;
     cursor.slice = &slice;
     cursor.positions = piece.stored.range().last - piece.stored.range().after;
-    cursor.in_file = piece.stored.file != nullptr;
+    open(cursor);
     WEIR_TRY(next_block(cursor));
-    if (cursor.reader) heap_.push_back(cursor.key(cursors_.size() - 1));
+    if (!cursor.ended) heap_.push_back(cursor.key(cursors_.size() - 1));
+    park_if_crowded(cursor);
   }
   std::sort(heap_.begin(), heap_.end());
   return ok();
@@ -161,21 +167,49 @@ size_t Versions::take_rows(Cursor& cursor, Rows& rows) {
   return count;
 }
 
-Status Versions::decode(Cursor& cursor) {
+void Versions::open(Cursor& cursor) {
+  cursor.reader.emplace(*cursor.piece, parts_->eras[cursor.piece->era], *cursor.slice,
+                        cursor.run.choice);
+  if (cursor.piece->stored.file) ++open_files_;
+}
+
+void Versions::close(Cursor& cursor) {
+  if (std::exchange(cursor.within_budget, false)) positions_held_ -= cursor.positions;
+  if (cursor.piece->stored.file) --open_files_;
+  cursor.reader.reset();
+}
+
+void Versions::park_if_crowded(Cursor& cursor) {
+  if (!cursor.reader || !cursor.piece->stored.file || open_files_ <= kOpenFilesMax) return;
+  if (cursor.decoded) spare_rows_.push_back(std::move(cursor.rows));
+  close(cursor);
+}
+
+Status Versions::resume(Cursor& cursor) {
+  open(cursor);
+  for (;;) {
+    WEIR_ASSIGN(const BlockInfo* block, cursor.reader->next_block());
+    if (!block) return cursor.piece->stored.blame(corrupt("its index is out of order"));
+    if (block->offset == cursor.block.offset) return cursor.decoded ? load_rows(cursor) : ok();
+  }
+}
+
+Status Versions::load_rows(Cursor& cursor) {
   if (!spare_rows_.empty()) {
     cursor.rows = std::move(spare_rows_.back());
     spare_rows_.pop_back();
   }
-  cursor.decoded = true;
-  decoded_files_ += cursor.in_file;
   const bool held_ticks = cursor.reader->holds_ticks();
   WEIR_TRY(cursor.reader->decode(cursor.block, options_.positions, cursor.rows));
   if (!held_ticks && cursor.reader->holds_ticks()) account_for_ticks(cursor);
-  cursor.row_cost = row_cost(cursor.rows);
-  const std::optional<Run> run = cursor.reader->find_run(cursor.rows, cursor.run.choice, 0);
-  if (!run) return next_block(cursor);
-  cursor.run = *run;
   return ok();
+}
+
+Status Versions::decode(Cursor& cursor) {
+  WEIR_TRY(load_rows(cursor));
+  cursor.decoded = true;
+  cursor.row_cost = row_cost(cursor.rows);
+  return begin_run(cursor, cursor.run.choice, 0);
 }
 
 // The first cursors keep their tables. Once those fill the budget, the others take turns.
@@ -189,22 +223,21 @@ void Versions::account_for_ticks(Cursor& cursor) {
   if (oldest && oldest->reader) oldest->reader->forget_ticks();
 }
 
-Status Versions::finish_run(Cursor& cursor) {
-  const auto run = cursor.reader->find_run(cursor.rows, cursor.run.choice + 1, cursor.run.end);
+Status Versions::begin_run(Cursor& cursor, size_t choice, size_t row) {
+  const std::optional<Run> run = cursor.reader->find_run(cursor.rows, choice, row);
   if (!run) return next_block(cursor);
   cursor.run = *run;
-  if (cursor.in_file && decoded_files_ > kDecodedFilesMax) release_rows(cursor);
   return ok();
 }
 
 Status Versions::next_block(Cursor& cursor) {
-  release_rows(cursor);
+  if (std::exchange(cursor.decoded, false)) spare_rows_.push_back(std::move(cursor.rows));
   const std::vector<SeriesId>& ids = cursor.slice->lineage_ids;
   do {
     WEIR_ASSIGN(const BlockInfo* block, cursor.reader->next_block());
     if (!block) {
-      if (cursor.within_budget) positions_held_ -= cursor.positions;
-      cursor.reader.reset();
+      cursor.ended = true;
+      close(cursor);
       return ok();
     }
     cursor.continues = cursor.block.continues_time;
@@ -214,17 +247,10 @@ Status Versions::next_block(Cursor& cursor) {
   return ok();
 }
 
-void Versions::release_rows(Cursor& cursor) {
-  if (!cursor.decoded) return;
-  cursor.decoded = false;
-  decoded_files_ -= cursor.in_file;
-  spare_rows_.push_back(std::move(cursor.rows));
-}
-
 void Versions::reorder_top() {
   const uint32_t index = heap_.front().cursor;
-  const Key key = cursors_[index].reader ? cursors_[index].key(index) : heap_.back();
-  if (!cursors_[index].reader) heap_.pop_back();
+  const Key key = cursors_[index].ended ? heap_.back() : cursors_[index].key(index);
+  if (cursors_[index].ended) heap_.pop_back();
   size_t place = 0;
   for (size_t child = 1; child < heap_.size(); child = 2 * place + 1) {
     if (child + 1 < heap_.size() && heap_[child + 1] < heap_[child]) ++child;

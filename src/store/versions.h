@@ -42,11 +42,16 @@ class Versions {
   const Key* runner_up() const;
   bool summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const;
   size_t take_rows(Cursor& cursor, Rows& rows);
+  void open(Cursor& cursor);
+  void close(Cursor& cursor);
+  void park_if_crowded(Cursor& cursor);
+  Status resume(Cursor& cursor);
+  Status load_rows(Cursor& cursor);
   Status decode(Cursor& cursor);
   void account_for_ticks(Cursor& cursor);
-  Status finish_run(Cursor& cursor);
+  Status begin_run(Cursor& cursor, size_t choice, size_t row);
   Status next_block(Cursor& cursor);
-  void release_rows(Cursor& cursor);
+
   void reorder_top();
 
   std::shared_ptr<const SnapshotParts> parts_;
@@ -58,7 +63,7 @@ class Versions {
   std::vector<Cursor> cursors_;
   std::vector<Key> heap_;
   std::vector<Rows> spare_rows_;
-  size_t decoded_files_ = 0;
+  size_t open_files_ = 0;
   uint64_t positions_held_ = 0;  // of the spans whose ticks stay loaded
   std::array<Cursor*, 4> over_budget_{};
   size_t turns_ = 0;
