@@ -1,0 +1,109 @@
+"""Records a history of real processes under faults, or checks one.
+
+    python3 tests/checker record DIR --seed 7       starts a system in DIR, and breaks it
+    python3 tests/checker watch FLEET_DIR FILE      a running fleet, whose machines you break
+    python3 tests/checker check DIR/history.jsonl   exits with 1 if a promise was broken
+"""
+
+import argparse
+import collections
+import contextlib
+import shutil
+import sys
+import time
+from pathlib import Path
+
+sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests", "bench")]
+
+from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
+from checker.history import Recorder, read_history  # noqa: E402
+from checker.machines import Machines, isolate  # noqa: E402
+from checker.promises import check, summary  # noqa: E402
+from checker.run import CALM_S, Plan, record_run  # noqa: E402
+from fleet_site import read_fleet  # noqa: E402
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(
+        description=__doc__, formatter_class=argparse.RawTextHelpFormatter
+    )
+    steps = parser.add_subparsers(dest="step", required=True)
+    record, watch, checking = map(steps.add_parser, ("record", "watch", "check"))
+    for step in (record, watch):
+        step.add_argument("dir", type=lambda text: Path(text).resolve())
+        step.add_argument("--seed", type=int, default=1)
+        step.add_argument("--seconds", type=float, default=120, help="of faults")
+        step.add_argument("--longest", type=float, default=8, help="seconds that one fault lasts")
+        step.add_argument("--patience", type=float, default=660, help="seconds to heal in")
+        step.add_argument("--rate", type=int, default=150_000, help="of each substation's load")
+        step.add_argument("--writers", type=int, default=8, help="at each substation")
+        step.add_argument("--readers", type=int, default=6, help="of each, at the office")
+        step.add_argument(
+            "--spare", action="append", default=[], help="'office', 's01' or 's01 link': no faults"
+        )
+    record.add_argument("--substations", type=int, default=1)
+    record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    for step in (watch, checking):
+        step.add_argument("history", type=Path)
+    return parser.parse_args()
+
+
+def plan_of(o: argparse.Namespace) -> Plan:
+    return Plan(o.seed, o.seconds, o.rate, o.writers, o.readers, o.patience)
+
+
+def link_storms(plants: list, options: argparse.Namespace) -> list[Storm]:
+    chance = plan_of(options).chance
+    storms = [LinkStorm(plant, chance(f"{plant.name} link"), options.longest) for plant in plants]
+    return [storm for storm in storms if storm.where not in options.spare]
+
+
+def record(options: argparse.Namespace) -> None:
+    isolated, plan = isolate(), plan_of(options)
+    if not isolated:
+        print("This system allows no network namespaces, so the run has no partitions.")
+    options.dir.mkdir(parents=True)
+    with (
+        contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder,
+        Machines(options.dir, options.substations, options.set, isolated) as machines,
+    ):
+        cluster = machines.cluster
+        groups = {"office": cluster.office} | {p.name: p.nodes for p in cluster.substations}
+        storms = link_storms(cluster.substations, options) + [
+            ClusterStorm(name, nodes, machines, plan.chance(name), options.longest)
+            for name, nodes in groups.items()
+            if name not in options.spare
+        ]
+        try:
+            record_run(cluster, storms, plan, recorder)
+        finally:
+            for node in cluster.crashed():
+                recorder.add("crash", node=repr(node), log=node.log_tail())
+    shutil.rmtree(options.dir / "data")
+    for copy in options.dir.glob("*/*/old-disk"):
+        shutil.rmtree(copy)
+
+
+def watch(options: argparse.Namespace) -> None:
+    cluster, start = read_fleet(options.dir), time.monotonic()
+    with contextlib.closing(Recorder(options.history)) as recorder:
+        for where in {"office", *(plant.name for plant in cluster.substations)} - {*options.spare}:
+            end = start + CALM_S + options.seconds
+            recorder.add("fault", where=where, what=[], start=start, end=end)
+        record_run(cluster, link_storms(cluster.substations, options), plan_of(options), recorder)
+
+
+def report(options: argparse.Namespace) -> None:
+    events = read_history(options.history)
+    print(summary(events))
+    by_rule = collections.defaultdict(list)
+    for rule, evidence in check(events):
+        by_rule[rule].append(evidence)
+    for rule, cases in by_rule.items():
+        print(f"BROKEN: {rule}, {len(cases)} times", *cases[:3], sep="\n    ")
+    sys.exit(1 if by_rule else 0)
+
+
+if __name__ == "__main__":
+    arguments = parse_arguments()
+    {"record": record, "watch": watch, "check": report}[arguments.step](arguments)

@@ -1,0 +1,112 @@
+"""Writers and readers that record all that they send and get, and judge nothing."""
+
+import itertools
+import random
+import time
+from collections.abc import Callable
+from threading import Event as Flag
+
+from checker.history import Event, Recorder, value_of
+from harness import Node, Response, Substation
+
+HOT_KEYS, HOT_TIMES = 3, 2
+TIMEOUT_S = 6
+SHUN_S = 1
+
+QUERY = """
+SELECT 'receipt', key, count(*), max(time_ns), sum(int_value), NULL::DOUBLE FROM samples
+WHERE source = '{0}' AND db = 'check' AND measurement = 'receipt' GROUP BY key
+UNION ALL SELECT 'cell', key, time_ns, int_value, NULL, NULL FROM samples
+WHERE source = '{0}' AND db = 'check' AND measurement = 'hot'
+UNION ALL SELECT 'chain', state, NULL, NULL, NULL, lag_s FROM chains WHERE source = '{0}'"""
+
+_sessions = itertools.count(1)
+
+
+class Roamer:
+    """Asks a node at random, avoiding for a moment any that has just failed it."""
+
+    def __init__(self, nodes: list[Node], chance: random.Random):
+        self._connections = {node: node.connect(TIMEOUT_S) for node in nodes}
+        self._shunned_until = dict.fromkeys(nodes, 0.0)
+        self._chance = chance
+
+    def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
+        """Tries until a node lets it connect; a refused connection has carried nothing."""
+        while True:
+            time.sleep(max(min(self._shunned_until.values()) - time.monotonic(), 0))
+            start = time.monotonic()
+            node = self._chance.choice([n for n, t in self._shunned_until.items() if t <= start])
+            response, refused = None, False
+            try:
+                response = self._connections[node].request(method, path, body)
+            except OSError as error:
+                refused = isinstance(error.__cause__, ConnectionRefusedError)
+            end, status = time.monotonic(), response.status if response else None
+            event = {"node": repr(node), "start": start, "end": end, "status": status}
+            if not response or response.status >= 300:
+                self._shunned_until[node] = end + SHUN_S
+                event["error"] = response.text[:300] if response else None
+                response = None
+            if not refused or all(until > end for until in self._shunned_until.values()):
+                return event, response
+
+
+def request_lines(session: str, number: int, cells: list[str], chance: random.Random) -> str:
+    """Each cell first gets a decoy, which the later line must replace."""
+
+    def lines(value: int) -> list[str]:
+        return ["hot,key={} v={value}i {}".format(*c.split("@"), value=value) for c in cells]
+
+    value = value_of(session, number)
+    body = lines(-value) + lines(value)
+    body.insert(chance.randint(0, len(body)), f"receipt,session={session} n={number}i {number}")
+    return "\n".join(body)
+
+
+def write(plant: Substation, record: Recorder, stop: Flag, chance: random.Random) -> None:
+    roamer = Roamer(plant.nodes, chance)
+    hot = [f"{key}@{at}" for key in range(HOT_KEYS) for at in range(HOT_TIMES)]
+    session, number = str(next(_sessions)), 1
+    while not stop.wait(chance.expovariate(20)):
+        cells = chance.sample(hot, chance.randint(1, 3))
+        lines = request_lines(session, number, cells, chance)
+        event, saved = roamer.ask("POST", "/write?db=check", lines)
+        record.add("write", source=plant.name, session=session, number=number, cells=cells, **event)
+        session, number = (session, number + 1) if saved else (str(next(_sessions)), 1)
+
+
+def read_once(roamer: Roamer, source: str, side: str, record: Recorder) -> bool:
+    event, response = roamer.ask("POST", "/sql", QUERY.format(source))
+    if response:
+        answer = response.json()
+        event.update(position=answer["sources"][source]["position"], receipts={}, cells=[])
+        for kind, key, *numbers, lag_s in answer["rows"]:
+            name = key.partition("=")[2]
+            if kind == "receipt":
+                event["receipts"][name] = numbers
+            elif kind == "cell":
+                event["cells"].append([f"{name}@{numbers[0]}", numbers[1]])
+            else:
+                event.update(state=key, lag_s=lag_s)
+    record.add("read", source=source, side=side, **event)
+    return response is not None
+
+
+def reader(nodes: list[Node], side: str) -> Callable[..., None]:
+    def read(plant: Substation, record: Recorder, stop: Flag, chance: random.Random) -> None:
+        roamer = Roamer(nodes, chance)
+        while not stop.wait(chance.expovariate(20)):
+            read_once(roamer, plant.name, side, record)
+
+    return read
+
+
+def watch_status(office: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
+    roamer = Roamer(office, chance)
+    while not stop.wait(0.2):
+        event, response = roamer.ask("GET", "/status")
+        if response:
+            kept = ("source", "state", "lag_s", "lag_unknown", "applied", "gaps", "alarms")
+            chains = [{key: chain[key] for key in kept} for chain in response.json()["chains"]]
+            record.add("status", chains=chains, **event)

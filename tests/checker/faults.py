@@ -1,0 +1,198 @@
+"""Seeded faults. Each is a context manager that yields its description and heals on exit."""
+
+import contextlib
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from threading import Event as Flag
+
+from checker.history import Recorder
+from checker.machines import Machines
+from harness import Node, Substation
+
+Fault = Iterator[str]
+
+CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
+CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
+LINK_FAULTS = [
+    {"drop": 0.1, "burst": 5},
+    {"drop": 0.5},
+    {"truncate": 0.2, "corrupt": 0.2},
+    {"duplicate": 0.3, "reorder": 0.3, "delay_ms": 200},
+    {"replay": 100},
+    {"mode": "blackhole"},
+    {"mode": "stall"},
+    {"mode": "queue", "queue_mb": 20},
+]
+
+
+class Storm:
+    """Breaks one part of the system again and again, for up to `longest_s` each time."""
+
+    def __init__(self, where: str, chance: random.Random, longest_s: float):
+        self.where = where
+        self.chance = chance
+        self.longest_s = longest_s
+
+    def draw(self) -> list[contextlib.AbstractContextManager[str]]:
+        raise NotImplementedError
+
+    def run(self, record: Recorder, stop: Flag) -> None:
+        while not stop.wait(self.chance.uniform(0, self.longest_s * 0.7)):
+            start = time.monotonic()
+            with contextlib.ExitStack() as healing:
+                what = [healing.enter_context(fault) for fault in self.draw()]
+                stop.wait(self.chance.uniform(0, self.longest_s))
+            record.add("fault", where=self.where, what=what, start=start, end=time.monotonic())
+
+
+class LinkStorm(Storm):
+    def __init__(self, plant: Substation, chance: random.Random, longest_s: float):
+        super().__init__(f"{plant.name} link", chance, longest_s)
+        self.plant = plant
+
+    def draw(self) -> list[contextlib.AbstractContextManager[str]]:
+        return [self.spoil(self.chance.choice(LINK_FAULTS))]
+
+    @contextlib.contextmanager
+    def spoil(self, changes: dict[str, object]) -> Fault:
+        self.plant.faults(**changes)
+        yield "link " + " ".join(f"{key}={value}" for key, value in changes.items())
+        self.plant.faults(**CLEAN_LINK)
+
+
+class ClusterStorm(Storm):
+    """One or two faults at once, mostly on the nodes that matter. One disk at a time is lost."""
+
+    def __init__(
+        self,
+        where: str,
+        nodes: list[Node],
+        machines: Machines,
+        chance: random.Random,
+        longest_s: float,
+    ):
+        super().__init__(where, chance, longest_s)
+        self.nodes = nodes
+        self.machines = machines
+        self.lost: Node | None = None
+        self.deck: list[str] = []
+
+    def draw(self) -> list[contextlib.AbstractContextManager[str]]:
+        if not self.deck:
+            self.deck = ["kill", "pause", "wipe", "restore", "clock", "blackout"]
+            self.deck += ["cut", "cut_one_way", "cut_pair"] if self.machines.isolated else []
+            self.chance.shuffle(self.deck)
+        kinds = [self.deck.pop()]
+        if kinds != ["blackout"] and self.chance.random() < 0.3:
+            kinds.append(self.chance.choice(["kill", "pause", "cut"][: 2 + self.machines.isolated]))
+        victims = self.chance.sample(self.nodes, len(self.nodes))
+        if self.chance.random() < 0.7:
+            victims.sort(key=lambda node: not self.matters(node))
+        return [getattr(self, kind)(node) for kind, node in zip(kinds, victims)]
+
+    def own_states(self, node: Node) -> list[str]:
+        """Its role at a plant, or the states of its replicas, in its own words."""
+        try:
+            status = node.get("/status", timeout=1).ok().json()
+        except (OSError, AssertionError):
+            return ["down"]
+        if "role" in status:
+            return [status["role"]]
+        details = [replica for chain in status["chains"] for replica in chain["replica_details"]]
+        return [r["state"] for r in details if r["node"] == node.name] if details else ["down"]
+
+    def matters(self, node: Node) -> bool:
+        return bool({"leader", "open"} & set(self.own_states(node)))
+
+    def may_lose_disk(self, node: Node) -> bool:
+        recovered = {"leader", "follower", "open"}
+        if self.lost in (None, node) or set(self.own_states(self.lost)) <= recovered:
+            self.lost = node
+        return self.lost is node
+
+    def others(self, node: Node) -> list[Node]:
+        return [other for other in self.nodes if other is not node]
+
+    @contextlib.contextmanager
+    def down(self, nodes: list[Node]) -> Iterator[None]:
+        for node in nodes:
+            assert node.running(), f"{node} ended by itself"
+            node.kill()
+        yield
+        for node in nodes:
+            self.machines.start(node)
+
+    @contextlib.contextmanager
+    def kill(self, node: Node) -> Fault:
+        with self.down([node]):
+            yield f"kill {node}"
+
+    @contextlib.contextmanager
+    def blackout(self, _: Node) -> Fault:
+        with self.down(self.nodes):
+            yield "blackout"
+
+    @contextlib.contextmanager
+    def pause(self, node: Node) -> Fault:
+        node.pause()
+        yield f"pause {node}"
+        node.resume()
+
+    @contextlib.contextmanager
+    def wipe(self, node: Node) -> Fault:
+        allowed = self.may_lose_disk(node)
+        with self.down([node]):
+            if allowed:
+                node.wipe()
+        yield f"{'wipe' if allowed else 'restart'} {node}"
+
+    @contextlib.contextmanager
+    def restore(self, node: Node) -> Fault:
+        """Ends by putting back its disk as it was when this began, or at an earlier time."""
+        copy = node.folder / "old-disk"
+        if not copy.exists() or self.chance.random() < 0.5:
+            shutil.rmtree(copy, ignore_errors=True)
+            with self.down([node]):
+                node.back_up(copy)
+        yield f"restore {node}"
+        if self.may_lose_disk(node):
+            with self.down([node]):
+                node.restore(copy)
+
+    @contextlib.contextmanager
+    def clock(self, node: Node) -> Fault:
+        offset_s = self.chance.choice([-1, 1]) * self.chance.choice([3, 90, 7200, 400 * 86400])
+        assert node.running(), f"{node} ended by itself"
+        self.machines.set_clock(node, offset_s)
+        yield f"clock {node} {offset_s:+} s"
+
+    @contextlib.contextmanager
+    def losing(self, *directions: tuple[list[Node], list[Node]]) -> Iterator[None]:
+        for senders, receivers in directions:
+            self.machines.rules("add", senders, receivers)
+        yield
+        for senders, receivers in directions:
+            self.machines.rules("delete", senders, receivers)
+
+    @contextlib.contextmanager
+    def cut(self, node: Node) -> Fault:
+        """In a large cluster, it may take some others with it."""
+        side = [node, *self.chance.sample(self.others(node), self.chance.randrange(3))]
+        side = side[: len(self.nodes) // 2]
+        rest = [other for other in self.nodes if other not in side]
+        with self.losing((side, rest), (rest, side)):
+            yield f"cut {side}"
+
+    @contextlib.contextmanager
+    def cut_one_way(self, node: Node) -> Fault:
+        senders, receivers = self.chance.sample([[node], self.others(node)], 2)
+        with self.losing((senders, receivers)):
+            yield f"cut_one_way {senders} to {receivers}"
+
+    @contextlib.contextmanager
+    def cut_pair(self, node: Node) -> Fault:
+        other = self.chance.choice(self.others(node))
+        with self.losing(([node], [other]), ([other], [node])):
+            yield f"cut_pair {node} {other}"

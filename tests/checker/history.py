@@ -1,0 +1,50 @@
+"""The record of a run: one JSON object a line. Times are seconds on one monotonic clock.
+
+| kind   | keys                                                                               |
+|--------|------------------------------------------------------------------------------------|
+| write  | source, node, start, end, status (null: no answer), session, number, cells         |
+| read   | source, node, start, end, status, side, and for a 200: position, receipts, cells,  |
+|        | state, lag_s. receipts is {session: [count, highest, sum]}; cells, [[cell, value]] |
+| status | node, start, end, chains                                                           |
+| fault  | where ("s01", "s01 link" or "office"), what, start, end                            |
+| crash  | node, log                                                                          |
+| load   | source, acknowledged, found: a count and a checksum for each series                |
+| mark   | name, at. "settled": the faults are over and the office has caught up.             |
+|        | "stopped": so have the writers, and later reads are final.                         |
+
+A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any
+other outcome ends the session. A request leaves its number as a receipt, so every read tells
+exactly which requests it includes. It also writes `value_of` itself to some of the hot cells.
+"""
+
+import json
+import threading
+from pathlib import Path
+from typing import Any
+
+Event = dict[str, Any]
+
+
+def value_of(session: str, number: int) -> int:
+    return int(session) * 10**9 + number
+
+
+class Recorder:
+    """For any number of threads."""
+
+    def __init__(self, path: Path):
+        self._file = path.open("w", buffering=1)
+        self._lock = threading.Lock()
+
+    def add(self, kind: str, **keys: object) -> None:
+        line = json.dumps({"kind": kind, **keys}, separators=(",", ":"))
+        with self._lock:
+            self._file.write(line + "\n")
+
+    def close(self) -> None:
+        self._file.close()
+
+
+def read_history(path: Path) -> list[Event]:
+    with path.open() as lines:
+        return [json.loads(line) for line in lines]

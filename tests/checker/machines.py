@@ -1,0 +1,111 @@
+"""A machine for each node, on this one: an address, a network that can be cut, and a clock."""
+
+import glob
+import os
+import random
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from fleet_site import host_of, read_fleet, write_sites
+from harness import Cluster, Node, wait_until
+
+ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
+ISOLATED = "WEIR_CHECKER_ISOLATED"
+OFFICE_NODES = 6
+
+
+def isolate() -> bool:
+    """Starts this program over in namespaces of its own. False where the system forbids them."""
+    if ISOLATED in os.environ:
+        return True
+    trial = (
+        "ip link add type veth && ip rule add blackhole && echo 1 >/proc/sys/net/ipv4/ip_forward"
+    )
+    if subprocess.run([*ISOLATE, "sh", "-c", trial], capture_output=True).returncode:
+        return False
+    os.execvpe(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv], {**os.environ, ISOLATED: "1"})
+
+
+def _ip(commands: list[str], prefix: tuple[str, ...] = ()) -> None:
+    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
+class Machines:
+    """If `isolated`, each node has a network namespace, and this process's is the router between
+    them, which never passes a packet between a plant and the office. If not, each has a loopback
+    address, and nothing can be cut."""
+
+    def __init__(self, folder: Path, substations: int, settings: list[str], isolated: bool):
+        self.isolated = isolated
+        self._holders: list[subprocess.Popen[bytes]] = []
+        self._skewed: set[Node] = set()
+        network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
+        hosts = [f"{network}.{n}.2" for n in range(1, OFFICE_NODES + 4 * substations + 1)]
+        plants = [
+            f"{','.join(hosts[first : first + 3])}@{hosts[first + 3]}"
+            for first in range(OFFICE_NODES, len(hosts), 4)
+        ]
+        write_sites(folder, str(folder / "data"), ",".join(hosts[:OFFICE_NODES]), plants, settings)
+        self.cluster: Cluster = read_fleet(folder)
+        for node in self.cluster.nodes():
+            node.pid = None
+
+    def __enter__(self) -> "Machines":
+        if self.isolated:
+            self._wire()
+        for node in self.cluster.nodes():
+            self.start(node)
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.cluster.stop()
+        for holder in self._holders:
+            holder.communicate()
+
+    def _wire(self) -> None:
+        Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        _ip(["link set lo up"])
+        for index, node in enumerate(self.cluster.nodes()):
+            holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
+            self._holders.append(holder)
+            space = f"/proc/{holder.pid}/ns/net"
+            wait_until(lambda: os.readlink(space) != os.readlink("/proc/self/ns/net"))
+            enter = (str(shutil.which("nsenter")), f"--net={space}")
+            host, router, port = host_of(node), host_of(node)[:-1] + "1", f"port{index}"
+            _ip([f"link add {port} type veth peer name wire netns {holder.pid}"])
+            _ip([f"address add {router}/24 dev {port}", f"link set {port} up"])
+            inside = ["link set lo up", f"address add {host}/24 dev wire", "link set wire up"]
+            _ip([*inside, f"route add default via {router}"], enter)
+            node.command = [*enter, *node.command]
+        plant_nodes = [node for plant in self.cluster.substations for node in plant.nodes]
+        self.rules("add", plant_nodes, self.cluster.office)
+        self.rules("add", self.cluster.office, plant_nodes)
+
+    def rules(self, verb: str, senders: list[Node], receivers: list[Node]) -> None:
+        """Adds or deletes the silent loss of every packet in one direction."""
+        pairs = [(host_of(a), host_of(b)) for a in senders for b in receivers]
+        _ip([f"rule {verb} from {a} to {b} blackhole" for a, b in pairs])
+
+    def start(self, node: Node) -> None:
+        environment = {}
+        if node in self._skewed:
+            environment = {
+                "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
+                "FAKETIME_TIMESTAMP_FILE": str(node.folder / "clock"),
+                "FAKETIME_CACHE_DURATION": "1",
+                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
+                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
+                "FAKETIME_DISABLE_SHM": "1",
+            }
+        node.start(wait=False, env=environment)
+
+    def set_clock(self, node: Node, offset_s: int) -> None:
+        """Steps its wall clock, for good. The first time, that takes a restart."""
+        (node.folder / "clock.new").write_text(f"{offset_s:+}\n")
+        (node.folder / "clock.new").replace(node.folder / "clock")
+        if node not in self._skewed:
+            self._skewed.add(node)
+            node.kill()
+            self.start(node)

@@ -1,0 +1,140 @@
+"""The history checker: it passes the real system, and fails every doctored history."""
+
+import copy
+import random
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from checker.history import value_of
+from checker.promises import check
+
+CHECKER = [sys.executable, str(Path(__file__).parent / "checker")]
+
+
+def test_the_promises_hold_through_a_short_storm(tmp_path):
+    run = tmp_path / "run"
+    options = "--seed 1 --seconds 40 --longest 3 --rate 3000 --writers 4 --readers 2".split()
+    options += "--patience 120 --set budget.outage=120s --set budget.catch_up=5s".split()
+    subprocess.run([*CHECKER, "record", run, *options], check=True)
+    subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
+
+
+def write(session, number, cells, start, end, status=204):
+    keys = dict(session=session, number=number, cells=cells, start=start, end=end, status=status)
+    return dict(kind="write", source="s01", node="plant1", **keys)
+
+
+def read(side, start, position, writes):
+    """What a right system shows after those writes, in that order."""
+    counts = {w["session"]: w["number"] for w in writes}
+    cells = {cell: value_of(w["session"], w["number"]) for w in writes for cell in w["cells"]}
+    return {
+        **dict(kind="read", source="s01", side=side, node=side, start=start, end=start + 0.5),
+        **dict(status=200, position=position, state="live", lag_s=0.1),
+        "receipts": {session: [n, n, n * (n + 1) // 2] for session, n in counts.items()},
+        "cells": [list(pair) for pair in cells.items()],
+    }
+
+
+A1 = write("1", 1, ["x", "y"], 1, 2)
+B1 = write("2", 1, ["x", "y"], 1, 2)
+A2 = write("1", 2, ["x"], 3, 4)
+UNKNOWN = write("3", 1, ["z"], 3, 4, status=503)
+B2 = write("2", 2, ["x"], 5, 6)
+A3 = write("1", 3, ["y"], 41, 42)
+ORDER = [A1, B1, A2, B2, UNKNOWN, A3]
+
+
+def sound_history():
+    chain = dict(source="s01", state="live", lag_s=0.1, lag_unknown=None, gaps=[], alarms=[])
+    series = [["volts", "value", "float", 5, 77]]
+    events = {f"write {index}": event for index, event in enumerate(ORDER)} | {
+        "early": read("office", 2.5, 10, ORDER[:2]),
+        "middle": read("office", 7, 20, ORDER[:4]),
+        "plant": read("plant", 8, 20, ORDER[:4]),
+        "late": read("office", 60, 40, ORDER),
+        "final": read("office", 71, 50, ORDER),
+        "plant final": read("plant", 72, 50, ORDER),
+        "fault": dict(kind="fault", where="s01", what=["kill"], start=2, end=5),
+        "settled": dict(kind="mark", name="settled", at=40),
+        "stopped": dict(kind="mark", name="stopped", at=70),
+        "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain]),
+        "load": dict(kind="load", source="s01", acknowledged=series, found=list(series)),
+    }
+    return copy.deepcopy(events)
+
+
+def broken_rules(events):
+    return {rule for rule, _ in check(list(events))}
+
+
+def cells(x, y):
+    return {"cells": [["x", value_of(*x)], ["y", value_of(*y)]]}
+
+
+def chain_with(**changes):
+    return {"chains": [sound_history()["status"]["chains"][0] | changes]}
+
+
+DOCTORED = {
+    "half a request": ("value", "early", cells(("1", 1), ("2", 1))),
+    "an older value after a newer": ("value", "middle", cells(("1", 2), ("2", 1))),
+    "a value that changes back": ("value", "plant", cells(("2", 2), ("1", 1))),
+    "the earlier line of a request": ("value", "early", {"cells": [["x", -1], ["y", -1]]}),
+    "a value with no receipt": ("value", "early", cells(("1", 2), ("2", 1))),
+    "a cell that vanishes": ("value", "final", {"cells": []}),
+    "a row twice": ("duplicate", "early", {"cells": [["x", 1], ["x", 1]]}),
+    "a receipt twice": ("duplicate", "early", {"receipts": {"1": [2, 1, 2]}}),
+    "a hole in one writer's requests": ("skipped", "middle", {"receipts": {"1": [1, 2, 2]}}),
+    "a hole between writers": ("skipped", "middle", read("office", 7, 20, [A1, B1, B2])),
+    "a request never sent": ("invented", "middle", {"receipts": {"9": [1, 1, 1]}}),
+    "a request not yet sent": ("invented", "early", read("office", 2.1, 10, ORDER[:3])),
+    "two histories": ("diverged", "plant", read("plant", 4, 20, [A1, B1, A2, UNKNOWN])),
+    "two states at one position": ("position", "early", {"position": 20}),
+    "a shorter prefix": ("backward", "early", {"start": 7.6, "end": 7.7}),
+    "a lower position": ("backward", "final", {"position": 39}),
+    "a stale plant read": ("stale", "plant", read("plant", 6.5, 15, ORDER[:3])),
+    "a saved write lost": ("lost", "final", read("office", 71, 45, ORDER[:5])),
+    "lag understated": ("lag hidden", "late", read("office", 46, 30, ORDER[:5])),
+    "lag in calm": ("late", "late", read("office", 60, 30, ORDER[:5]) | {"lag_s": 18}),
+    "a write blocked by the link": ("blocked", "fault", {"where": "s01 link"}),
+    "a good request refused": ("refused", "write 4", {"status": 500}),
+    "a fork in an answer": ("forked", "late", {"state": "forked"}),
+    "a fork in the status": ("forked", "status", chain_with(state="forked")),
+    "a halt with no alarm": ("invisible", "status", chain_with(state="halted", gaps=[[1, 2]])),
+    "silence with no alarm": ("invisible", "status", chain_with(state="silent")),
+    "a gap not shown": ("invisible", "status", chain_with(state="repairing")),
+    "no lag shown": ("invisible", "status", chain_with(lag_s=None)),
+    "a chain left out": ("invisible", "status", {"chains": []}),
+    "one wrong bit": ("load", "load", {"found": [["volts", "value", "float", 5, 76]]}),
+    "a crash": ("crash", "status", {"kind": "crash", "log": ""}),
+    "no final read": ("unfinished", "final", {"status": 503}),
+    "no load": ("unfinished", "load", {"kind": "other"}),
+}
+
+
+def test_a_sound_history_passes_and_an_empty_one_does_not():
+    assert broken_rules(sound_history().values()) == set()
+    assert broken_rules([]) == {"unfinished"}
+
+
+@pytest.mark.parametrize("name", DOCTORED)
+def test_a_doctored_history_fails(name):
+    rule, event, changes = DOCTORED[name]
+    history = sound_history()
+    history[event].update(changes)
+    assert rule in broken_rules(history.values())
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_any_order_of_overlapping_requests_passes(seed):
+    chance, counts, order = random.Random(seed), dict.fromkeys("12345", 0), []
+    for _ in range(60):
+        session = chance.choice("12345")
+        counts[session] += 1
+        order.append(write(session, counts[session], chance.sample("wxyz", 2), 1, 2))
+    reads = [read("office", 2, n, order[:n]) for n in chance.sample(range(60), 8)]
+    assert broken_rules(order + reads) == {"unfinished"}
