@@ -111,7 +111,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
-    stood_for_ = open_for_ = missing_max_ = 0s;
+    stood_for_ = stopped_for_ = open_for_ = missing_max_ = 0s;
     samples_.clear();
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
     return;
@@ -123,6 +123,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   const bool shrank =
       first.after != first_gap_.after || first.last < first_gap_.last || missing < missing_min_;
   if (shrank) missing_min_ = missing;
+  stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
   first_gap_ = first;
   stood_for_ = shrank ? 0s : stood_for_ + passed;
   open_for_ += passed;
@@ -137,7 +138,8 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   if (gaps.empty() || !manifest) return std::nullopt;
   // One turn of the carousel may fail, and that is within the budget.
   const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
-  if (!overdue && (facts.filling || stood_for_ < kUnsentGrace)) return std::nullopt;
+  const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
+  if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
 
   // One code covers every gap that is not being sent.
   std::optional<Gap> unsent;

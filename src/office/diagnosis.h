@@ -15,7 +15,7 @@ class Diagnosis {
     const Store& store;
     const Hearing& hearing;
     const std::optional<Fork>& fork;
-    bool filling = false;  // sealed spans are on their way into the store
+    std::optional<Position> filling_after;  // as the installer says
     Duration now{};
   };
 
@@ -42,6 +42,7 @@ class Diagnosis {
   // The first gap, and for how long files have come without any progress.
   Range first_gap_;
   Duration stood_for_{};
+  Duration stopped_for_{};  // without its start moving
   Duration open_for_{};
   Duration missing_min_{};
   Duration missing_max_{};

@@ -89,7 +89,8 @@ TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
   world.run_for(3s);
   lose_all_for(world, 60s);
   ASSERT_TRUE(world.reaches(ChainState::halted));
-  world.run_for(10s);
+  EXPECT_FALSE(
+      world.eventually([&] { return world.chain().report.state != ChainState::halted; }, 10s));
   const ChainView chain = world.chain();
   const ChainAlarm& halt = chain.report.alarms.at(0);
   EXPECT_EQ(halt.alarm.code, "gap_unsent");

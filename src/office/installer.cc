@@ -30,7 +30,7 @@ void Installer::take(Reassembler& reassembler, std::vector<Packet> packets) {
         !store_.wants(span.range, span.kind) || !reassembler.wants(packet.label)) {
       continue;
     }
-    if (&reassembler == &bulk_) filled_at_ = runtime_.now();
+    if (&reassembler == &bulk_) filled_at_[span.range.after] = runtime_.now();
     reassembler.add(std::move(packet));
   }
 }
@@ -75,7 +75,6 @@ void Installer::note_outcome(const SpanLabel& label, const Result<Verdict>& verd
     forked_(label.range);
   } else if (*verdict != Verdict::discard) {
     installed_bytes_ += label.size_bytes;
-    if (label.kind == SpanKind::sealed) filled_at_ = runtime_.now();
   }
 }
 
@@ -83,9 +82,14 @@ void Installer::tick() {
   const auto wanted = [&](const SpanLabel& span) { return store_.wants(span.range, span.kind); };
   live_.retain(wanted);
   bulk_.retain(wanted);
+  std::erase_if(filled_at_,
+                [&](const auto& span) { return runtime_.now() - span.second >= kFillingFor; });
 }
 
-bool Installer::filling() const { return filled_at_ && runtime_.now() - *filled_at_ < kFillingFor; }
+std::optional<Position> Installer::filling_after() const {
+  if (filled_at_.empty()) return std::nullopt;
+  return filled_at_.begin()->first;
+}
 
 std::vector<Alarm> Installer::alarms() const {
   if (!last_refusal_ || runtime_.now() - last_refusal_->first >= kRefusalShownFor) return {};

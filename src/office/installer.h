@@ -25,8 +25,8 @@ class Installer {
   void tick();
 
   bool at_rest() const { return offers_ == 0; }
-  // Whether bulk packets that the store lacks have come in the last moments.
-  bool filling() const;
+  // Where the nearest span begins that has had wanted bulk packets in the last moments.
+  std::optional<Position> filling_after() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
@@ -44,7 +44,7 @@ class Installer {
   bool paused_ = false;
   uint64_t offers_ = 0;
   uint64_t small_offered_bytes_ = 0;
-  std::optional<Duration> filled_at_;
+  std::map<Position, Duration> filled_at_;  // by the position after which a span begins
   std::deque<Calls::Respond<BulkDelivery>> waiting_senders_;
   uint64_t installed_bytes_ = 0;
   uint64_t refused_spans_ = 0;

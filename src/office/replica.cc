@@ -166,8 +166,8 @@ void Replica::tick(bool may_open) {
   start_next_lineage();
   installer_.tick();
   mend();
-  const bool filling = installer_.filling() || node_.exchange.pulling(store_->source());
-  chain_report_ = diagnosis_.examine({*store_, hearing_, forks_.fork(), filling, now()});
+  chain_report_ =
+      diagnosis_.examine({*store_, hearing_, forks_.fork(), installer_.filling_after(), now()});
   chain_report_.successor = successor();
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }
@@ -184,7 +184,7 @@ void Replica::mend() {
     holdings[peer] = {report->holdings, report->state == ReplicaState::open};
   }
   const Duration while_filling = majority_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
-  mender_.tick(holdings, installer_.filling() && is_open() ? while_filling : kLivePatience);
+  mender_.tick(holdings, installer_.filling_after() && is_open() ? while_filling : kLivePatience);
 }
 
 // Whether the file is of this chain's history.
