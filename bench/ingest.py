@@ -114,8 +114,10 @@ def measure(pids: list[int | None], write: Callable[[], Any], settle: Callable[[
 
 
 @contextlib.contextmanager
-def running_plant(folder: Path, cores_each: bool, history: str = "") -> Iterator[LonePlant]:
-    with LonePlant(folder, binary=ARGUMENTS.binary) as plant:
+def running_plant(
+    folder: Path, cores_each: bool, history: str = "", binary: Path = BINARY
+) -> Iterator[LonePlant]:
+    with LonePlant(folder, binary=binary) as plant:
         if history:
             weir("history", *(n.data for n in plant.nodes), "--source=s01", f"--length={history}")
         for index, node in enumerate(plant.nodes):
@@ -200,6 +202,9 @@ def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) 
 def compare(folder: Path, shape: str) -> Iterator[tuple[str, Figures]]:
     """The peers check Weir's counts: VictoriaMetrics that of writes, InfluxDB that of samples."""
     recording = recorded(shape)
+    if ARGUMENTS.against:
+        with running_plant(folder / "other", False, binary=ARGUMENTS.against) as plant:
+            yield "other Weir x 3", measure_plant(plant, recording.send, True)["figures"]
     with running_plant(folder, False) as plant:
         report = measure_plant(plant, recording.send, True)
         distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
@@ -242,6 +247,6 @@ if __name__ == "__main__":
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=70, help="the length of a paced case")
     parser.add_argument("--dir", help="a folder on the disk to measure")
-    parser.add_argument("--binary", type=Path, default=BINARY, help="for Weir's nodes")
+    parser.add_argument("--against", type=Path, help="another build, to compare as a further peer")
     ARGUMENTS = parser.parse_args()
     main()

@@ -1,1 +1,4 @@
-weir_module(net weir_base OpenSSL::SSL CURL::libcurl ZLIB::ZLIB)
+weir_module(net weir_base OpenSSL::SSL CURL::libcurl PkgConfig::isal)
+if(TARGET net_test)
+  target_link_libraries(net_test ZLIB::ZLIB)
+endif()

@@ -1,36 +1,35 @@
 #include "net/gzip.h"
 
-#define ZLIB_CONST
-#include <absl/cleanup/cleanup.h>
-#include <zlib.h>
+#include <isa-l/igzip_lib.h>
+
+#include <memory>
 
 namespace weir {
 
 Result<std::string> gunzip(std::string_view compressed,
                            const std::function<Status(size_t)>& may_grow_to) {
-  constexpr int kGzipOnly = 16;
   constexpr size_t kStepBytes = size_t{256} << 10;
-  z_stream stream{.next_in = reinterpret_cast<const Bytef*>(compressed.data()),
-                  .avail_in = static_cast<uInt>(compressed.size())};
-  WEIR_CHECK(inflateInit2(&stream, MAX_WBITS + kGzipOnly) == Z_OK);
-  const absl::Cleanup end = [&] { inflateEnd(&stream); };
+  const auto stream = std::make_unique_for_overwrite<inflate_state>();
+  isal_inflate_init(stream.get());
+  stream->crc_flag = ISAL_GZIP;
+  // ISA-L only reads its input.
+  stream->next_in = reinterpret_cast<uint8_t*>(const_cast<char*>(compressed.data()));
+  stream->avail_in = compressed.size();
 
   std::string plain;
-  for (bool whole = compressed.empty(); !whole || stream.avail_in > 0;) {
-    const size_t filled = plain.size();
-    plain.resize(filled + kStepBytes);
-    stream.next_out = reinterpret_cast<Bytef*>(plain.data() + filled);
-    stream.avail_out = kStepBytes;
-    const int outcome = inflate(&stream, Z_NO_FLUSH);
-    if (outcome != Z_OK && outcome != Z_STREAM_END) {
-      return invalid("the body is not gzip: {}",
-                     stream.msg != nullptr ? stream.msg : "it ends early");
-    }
-    plain.resize(plain.size() - stream.avail_out);
-    WEIR_TRY(may_grow_to(plain.size()));
-    whole = outcome == Z_STREAM_END;
-    if (whole) inflateReset(&stream);
+  size_t filled = 0;
+  for (bool whole = compressed.empty(); !whole || stream->avail_in > 0;) {
+    if (filled == plain.size()) plain.resize(filled + kStepBytes);
+    stream->next_out = reinterpret_cast<uint8_t*>(plain.data() + filled);
+    stream->avail_out = plain.size() - filled;
+    if (isal_inflate(stream.get()) != ISAL_DECOMP_OK) return invalid("the body is not valid gzip");
+    filled = plain.size() - stream->avail_out;
+    WEIR_TRY(may_grow_to(filled));
+    whole = stream->block_state == ISAL_BLOCK_FINISH;
+    if (!whole && stream->avail_out > 0) return invalid("the body is not gzip: it ends early");
+    if (whole) isal_inflate_reset(stream.get());
   }
+  plain.resize(filled);
   return plain;
 }
 

@@ -1,31 +1,17 @@
 #include "net/http_server.h"
 
 #include <gmock/gmock.h>
-#include <zlib.h>
 
 #include <future>
 
 #include "net/http_client.h"
+#include "net/test_gzip.h"
 
 namespace weir {
 namespace {
 
 using testing::HasSubstr;
 using testing::StartsWith;
-
-std::string gzipped(std::string plain) {
-  z_stream stream{};
-  deflateInit2(&stream, 1, Z_DEFLATED, MAX_WBITS + 16, 8, Z_DEFAULT_STRATEGY);
-  std::string out(deflateBound(&stream, plain.size()), '\0');
-  stream.next_in = reinterpret_cast<Bytef*>(plain.data());
-  stream.avail_in = plain.size();
-  stream.next_out = reinterpret_cast<Bytef*>(out.data());
-  stream.avail_out = out.size();
-  deflate(&stream, Z_FINISH);
-  out.resize(stream.total_out);
-  deflateEnd(&stream);
-  return out;
-}
 
 class Http : public testing::Test {
  protected:

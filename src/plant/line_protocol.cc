@@ -185,8 +185,10 @@ const char* LineReader::read_string(Line::Field& field) {
 
 const char* LineReader::read_time(int64_t& time_ns) {
   skip_blanks();
-  if (at_line_end()) {
-    time_ns = default_time_ns_;
+  const std::string_view text(at_, line_end_);
+  if (text.empty() || text == last_time_text_) {
+    time_ns = text.empty() ? default_time_ns_ : last_time_ns_;
+    at_ = line_end_;
     return nullptr;
   }
   int64_t units = 0;
@@ -198,7 +200,10 @@ const char* LineReader::read_time(int64_t& time_ns) {
   // As in InfluxDB, the ends of the range are kept free to mean "no limit".
   const bool fits = error == std::errc() && !__builtin_mul_overflow(units, unit_ns_, &time_ns) &&
                     time_ns > INT64_MIN + 1 && time_ns < INT64_MAX;
-  return fits ? nullptr : "time outside the years 1677 to 2262 (check the precision)";
+  if (!fits) return "time outside the years 1677 to 2262 (check the precision)";
+  last_time_text_ = text;
+  last_time_ns_ = time_ns;
+  return nullptr;
 }
 
 // What a bad line's strings hold must not be read as further lines.

@@ -62,6 +62,9 @@ class LineReader {
   uint64_t number_ = 1;
   int64_t unit_ns_;
   int64_t default_time_ns_;
+  // The lines of one scan share their time.
+  std::string_view last_time_text_;
+  int64_t last_time_ns_ = 0;
 };
 
 // Checks a measurement with its tags, and sorts the tags by name.

@@ -8,7 +8,7 @@ namespace {
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
 constexpr uint64_t kWaitingRowsMax = 2'000'000;              // 21 bytes each
-constexpr uint64_t kUnmergedBytesMax = uint64_t{192} << 20;  // of closed seals, for each lane
+constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;  // of closed seals, for each lane
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
 constexpr size_t kSkippedRemembered = 1024;

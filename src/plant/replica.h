@@ -21,7 +21,7 @@ struct ReplicaOptions {
   Duration seal_interval = 60s;
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
-  size_t seal_lanes = 1;
+  size_t seal_lanes = 2;
 };
 
 class Replica final : private ReplicatedLog::Application {

@@ -3,6 +3,18 @@
 #include <algorithm>
 
 namespace weir {
+namespace {
+
+// Ticks resemble each other, and growing four columns by doubling copies each row again.
+void reserve_like(Rows& rows, const Rows& previous) {
+  const size_t size = std::min<size_t>(previous.size() * 5 / 4, 1 << 20);
+  rows.series.reserve(size);
+  rows.time_ns.reserve(size);
+  rows.type.reserve(size);
+  rows.bits.reserve(size);
+}
+
+}  // namespace
 
 StateMachine::StateMachine(const Start& start, Catalog& catalog) : catalog_(catalog) {
   open_.contents.header = {.source = start.source,
@@ -71,6 +83,7 @@ ClosedTick StateMachine::close(const CommittedEntry& entry) {
   }
 
   ClosedTick closed = std::exchange(open_, {});
+  reserve_like(open_.rows, closed.rows);
   SpanHeader& header = closed.contents.header;
   header.last = {entry.position, entry.hash, entry.log_time, entry.wall_ns};
   header.seals_after = header.seals_before + (seals ? 1 : 0);
