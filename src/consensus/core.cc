@@ -102,6 +102,7 @@ void Core::forget_leader() {
   voters_.clear();
   agreed_ = leader_committed_ = Position();
   taken_ = {};
+  heartbeat_.reset();
 }
 
 void Core::written(bool succeeded) {

@@ -61,6 +61,7 @@ class Core {
   Term term() const { return term_; }
   const NodeName& leader() const { return leader_; }
   bool leads() const { return leadership_.has_value(); }
+  bool led_since(Duration time) const { return leads() && leadership_->confirmed_since(time); }
   bool stands() const { return campaign_.has_value(); }
   bool disk_well() const;
   // The leader's history contradicts what this node knows to be committed.
@@ -125,6 +126,7 @@ class Core {
 
   Position agreed_;  // with the leader of `term_`
   Position leader_committed_;
+  std::optional<Duration> heartbeat_;
   bool ack_due_ = false;
   std::optional<Point> wanted_base_;
   ProposalId taken_;

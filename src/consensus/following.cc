@@ -59,6 +59,7 @@ void Core::reject(const Append& append) {
 void Core::on(const NodeName& from, Heartbeat& heartbeat) {
   on(from, Commit{heartbeat.committed});
   taken_ = heartbeat.taken;
+  heartbeat_ = heartbeat.sent_after;
   voters_ = std::move(heartbeat.voters);
   ack_due_ = true;
 }
@@ -76,7 +77,8 @@ void Core::on(const NodeName& /*from*/, const TakeOver& /*take_over*/) {
 void Core::acknowledge() {
   send(leader_, Ack{.agreed = agreed_,
                     .synced = std::min(agreed_, log_.synced()),
-                    .fit = gate_.is_open() && disk_well()});
+                    .fit = gate_.is_open() && disk_well(),
+                    .heartbeat = heartbeat_});
 }
 
 }  // namespace weir::raft

@@ -8,6 +8,8 @@ namespace {
 
 // An election or a restart is over well before this.
 constexpr Duration kAlarmAfter = 10s;
+// A follower refuses trial votes for six of its ticks, the first of which may come at once.
+constexpr int kLeaseTicks = 5;
 
 Alarm waiting_alarm(const raft::Core& core) {
   const std::vector<NodeName> silent = core.gate().waiting_for();
@@ -40,6 +42,11 @@ LogRole ReplicatedLog::Node::role() const {
   if (!core_ || !core_->gate().is_open()) return LogRole::gated;
   if (core_->leads() && in_leaders_epoch()) return LogRole::leader;
   return core_->leads() || core_->stands() ? LogRole::candidate : LogRole::follower;
+}
+
+bool ReplicatedLog::Node::holds_lease() const {
+  return role() == LogRole::leader &&
+         core_->led_since(environment_.runtime.now() - kLeaseTicks * options_.tick);
 }
 
 Duration ReplicatedLog::Node::log_time() const {

@@ -37,7 +37,7 @@ void Leadership::tick(bool disk_well) {
     ++follower.silent_ticks;
     follower.fit = follower.fit && follower.reachable();
     follower.caught_up = follower.fit && follower.synced >= committed_at_tick_;
-    send(name, Heartbeat{log_.committed(), taken_from(name), health});
+    send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_});
     // This queues behind the entries in flight, so it is rejected only if some were lost.
     if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
   }
@@ -60,6 +60,7 @@ void Leadership::on(const NodeName& from, const Ack& ack) {
   Follower& follower = found->second;
   follower.silent_ticks = 0;
   follower.fit = ack.fit;
+  follower.loyal_after = ack.heartbeat;
   follower.agreed = ack.agreed;
   follower.synced = ack.synced;
   if (ack.agreed >= follower.sent) {
@@ -106,6 +107,7 @@ Status Leadership::hand_over(const NodeName& successor) {
 }
 
 void Leadership::advance(Clocks clocks) {
+  advanced_at_ = clocks.now;
   advance_commit();
   append_pending(clocks);
   for (auto& [name, follower] : followers_) replicate(name, follower);
@@ -222,6 +224,13 @@ bool Leadership::has_quorum() const {
     return group_.decides(named.first, membership()) && named.second.reachable();
   });
   return 1 + heard >= group_.quorum() && stuck_ticks_ < kStuckTicksMax;
+}
+
+bool Leadership::confirmed_since(Duration time) const {
+  const size_t loyal = std::ranges::count_if(followers_, [&](const auto& named) {
+    return group_.decides(named.first, membership()) && named.second.loyal_after >= time;
+  });
+  return 1 + loyal >= group_.quorum() && !hand_over_;
 }
 
 ProposalId Leadership::taken_from(const NodeName& name) const {

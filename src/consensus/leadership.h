@@ -43,6 +43,8 @@ class Leadership {
 
   // False once too few voters answer, or have disks that work.
   bool has_quorum() const;
+  // Whether a quorum has answered a heartbeat that was sent after `time`.
+  bool confirmed_since(Duration time) const;
   ProposalId taken_from(const NodeName& name) const;
   std::vector<VoterHealth> voters() const;
   // How far the log can be trimmed, up to `wanted`, with no harm to a follower just behind.
@@ -58,6 +60,7 @@ class Leadership {
     bool streaming = false;  // it was known to hold `sent`, before what is in flight
     uint64_t round = 0;
     int64_t silent_ticks = 0;
+    std::optional<Duration> loyal_after;  // it was this leader's follower at some later time
     bool fit = false;
     bool caught_up = false;
 
@@ -87,6 +90,7 @@ class Leadership {
   EntryLog& log_;
   Outbox& outbox_;
   std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
+  Duration advanced_at_{};
   bool disk_well_ = true;
   Position committed_at_tick_;
   int stuck_ticks_ = 0;  // with no commit, and too few fit voters for one

@@ -48,6 +48,7 @@ struct Heartbeat {
   Position committed;
   ProposalId taken;  // the newest proposal taken from the receiver
   std::vector<VoterHealth> voters;
+  Duration sent_after{};  // on the leader's monotonic clock
 };
 
 struct Commit {
@@ -58,6 +59,7 @@ struct Ack {
   Position agreed;  // the follower's log equals the leader's up to here
   Position synced;  // and is on disk up to here
   bool fit = false;
+  std::optional<Duration> heartbeat;  // `sent_after` of the last one heard
 };
 
 struct Forward {

@@ -21,6 +21,7 @@ class ReplicatedLog::Node {
   Status override_gate();
 
   LogRole role() const;
+  bool holds_lease() const;
   Duration log_time() const;
   LogStatus status() const;
   void report(Metrics& metrics) const;

@@ -20,6 +20,7 @@ void ReplicatedLog::pause_applying(bool paused) { node_->pause_applying(paused);
 Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
 Status ReplicatedLog::override_gate() { return node_->override_gate(); }
 LogRole ReplicatedLog::role() const { return node_->role(); }
+bool ReplicatedLog::holds_lease() const { return node_->holds_lease(); }
 Duration ReplicatedLog::log_time() const { return node_->log_time(); }
 LogStatus ReplicatedLog::status() const { return node_->status(); }
 void ReplicatedLog::report(Metrics& metrics) const { node_->report(metrics); }

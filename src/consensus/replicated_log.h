@@ -73,6 +73,10 @@ class ReplicatedLog {
   Status override_gate();
 
   LogRole role() const;
+  // Whether this node leads, and a quorum said so too lately to have elected another. A paused or
+  // cut-off node may think that it leads for longer. Fit for saying how fresh something is; what
+  // must be exact goes through `propose`, since a peer that restarts forgets its promise.
+  bool holds_lease() const;
   // The newest applied entry's log time, plus the time since. Falls back when a leader changes.
   Duration log_time() const;
   LogStatus status() const;

@@ -125,6 +125,17 @@ TEST_F(Group, ALeaderWhoseOnlyFollowerHasAFullDiskStepsDown) {
   EXPECT_TRUE(cluster.write(*leader));
 }
 
+TEST_F(Group, ALeaderThatWasPausedHasNoLeaseThoughItStillThinksThatItLeads) {
+  wait(200ms);
+  EXPECT_TRUE(leader->log->holds_lease());
+  EXPECT_FALSE(second->log->holds_lease());
+  leader->machine.pause_for(2s);
+  cluster.network.isolate(leader->machine.self());
+  wait(2100ms);
+  EXPECT_TRUE(leader->is(LogRole::leader));
+  EXPECT_FALSE(leader->log->holds_lease());
+}
+
 TEST_F(Group, HandsOverWithoutFailingAWrite) {
   wait(200ms);
   ASSERT_TRUE(leader->log->hand_over(third->machine.self()).ok());

@@ -101,8 +101,9 @@ void Replica::submit(SharedBytes entry, Callback<Status> done) {
 
 void Replica::close_tick(Task done) {
   const Tick tick{.seal = seal_is_due() ? machine_->open_seal() : 0};
-  // While applying is paused, a follower may have acknowledged what this node has yet to see.
-  if (tick.seal == 0 && machine_->tick_is_empty() && !paused_) return when_stored(std::move(done));
+  // If applying is paused, or another node leads by now, there may be saved writes not seen here.
+  const bool sees_all = !paused_ && log_.holds_lease();
+  if (tick.seal == 0 && machine_->tick_is_empty() && sees_all) return when_stored(std::move(done));
   submit(encode_entry(tick), [this, done = std::move(done)](const Status& saved) mutable {
     if (saved.ok()) when_stored(std::move(done));
   });
