@@ -48,9 +48,12 @@ bool ReplicatedLog::Node::catch_up_if_behind() {
     wake();
   }
   const raft::Point& base = core_->log().base();
-  if (!core_->wanted_base() && base.position <= applied_.position) return false;
+  if (core_->wanted_base() || base.position > applied_.position) {
+    catch_up_target_ = core_->wanted_base().value_or(base).mark();
+  }
+  if (!catch_up_target_) return false;
 
-  const LogMark target = core_->wanted_base().value_or(base).mark();
+  const LogMark target = *catch_up_target_;
   std::vector<NodeName> peers = group_.other_voters();
   std::ranges::stable_partition(peers, [&](const auto& peer) { return peer == core_->leader(); });
   catching_up_ = true;
@@ -64,17 +67,17 @@ bool ReplicatedLog::Node::catch_up_if_behind() {
 
 void ReplicatedLog::Node::on_caught_up(LogMark target, const Result<LogMark>& reached) {
   catching_up_ = false;
-  if (reached.ok() && reached->position > applied_.position) {
-    applied_ = *reached;
-    applied_point_.reset();
-    proposals_.abandon_sent();
-  }
-  if (reached.ok()) snapshot_ = std::max(snapshot_, reached->position);
-  if (snapshot_ < target.position || applied_.position < target.position) {
+  if (!reached.ok() || reached->position < target.position) {
     log::debug("catching up to {}: {}", target.position, message_of(reached.status()));
     retry_at_ = environment_.runtime.now() + kRetryTicks * options_.tick;
     return;
   }
+  // This may be a step back: after a repair, a node may have applied more than its log now holds.
+  applied_ = *reached;
+  applied_point_.reset();
+  snapshot_ = std::max(snapshot_, applied_.position);
+  catch_up_target_.reset();
+  proposals_.abandon_sent();
   ++catch_ups_;
   log::info("{}: caught up to {} from a peer's snapshot", options_.channel, applied_.position);
   wake();

@@ -123,6 +123,7 @@ void ReplicatedLog::Node::tick() {
     if (!core_->leads() || now >= *repair_at_) return open(has_peers());
     core_->hand_over({}).IgnoreError();
   }
+  if (catch_up_target_ && core_->leads()) core_->hand_over({}).IgnoreError();
   core_->tick();
   if (core_->gate().is_open() && !core_->leader().empty()) served_at_ = now;
   advance();

@@ -80,6 +80,8 @@ class ReplicatedLog::Node {
   bool paused_ = false;
   bool loading_ = false;
   bool catching_up_ = false;
+  // Stays until the application has reached it, even if the entries turn up after all.
+  std::optional<LogMark> catch_up_target_;
   Duration retry_at_{};  // of a failed load or catch-up
 
   Status disk_error_;

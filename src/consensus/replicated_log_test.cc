@@ -218,6 +218,20 @@ TEST_F(Group, DamageFoundWhileRunningIsRefetched) {
   EXPECT_NE(metrics.prometheus_text().find("weir_log_repairs_total 1"), std::string::npos);
 }
 
+TEST_F(Group, EntriesResumeAfterASnapshotThatIsBehindWhatWasApplied) {
+  leader->snapshot_and_trim();
+  write_many(*leader, 3);
+  ASSERT_TRUE(cluster.converges());
+  // The failed write makes the node read its log again, and find it gone.
+  third->machine.disk.flip_bit("/data/log/entries/00000000000000000001.log", 500);
+  third->machine.disk.faults.sync_failure = 1;
+  write_many(*leader, 1);
+  third->machine.disk.faults = {};
+  wait(3s);
+  EXPECT_EQ(third->catch_ups, 1);
+  EXPECT_TRUE(cluster.write(*third));
+}
+
 TEST_F(Group, TwoNodesComeBackFromABlackoutOnceTheThirdIsVotedOut) {
   const fake::Disk::Image backup = second->machine.disk.image();
   vote_out_third();

@@ -82,6 +82,7 @@ class Member final : public ReplicatedLog::Application {
   }
 
   Cluster& cluster_;
+  bool owes_catch_up_ = false;
 };
 
 class Cluster {
@@ -154,11 +155,13 @@ inline void Member::start() {
   machine.disk.sync_folder("/data").IgnoreError();
   machine.disk.faults = faults;
   applied = stored();
+  owes_catch_up_ = false;
   log = std::make_unique<ReplicatedLog>(machine.environment(), cluster_.options, *this);
   log->start(applied);
 }
 
 inline void Member::apply(const CommittedEntry& entry) {
+  EXPECT_FALSE(owes_catch_up_);
   EXPECT_EQ(entry.position, applied.position + 1);
   applied = {entry.position, entry.hash};
   cluster_.history.applied(entry);
@@ -166,6 +169,8 @@ inline void Member::apply(const CommittedEntry& entry) {
 
 inline void Member::catch_up(LogMark target, const std::vector<NodeName>& peers,
                              Callback<Result<LogMark>> done) {
+  applied = stored();  // as a plant drops what it has not sealed
+  owes_catch_up_ = true;
   const Duration delay = cluster_.scheduler.between(1ms, 300ms);
   machine.after(delay, [this, target, peers, done = std::move(done)]() mutable {
     for (const NodeName& name : peers) {
@@ -174,6 +179,7 @@ inline void Member::catch_up(LogMark target, const std::vector<NodeName>& peers,
       const LogMark mark = std::ranges::max(peer.stored(), applied, {}, &LogMark::position);
       if (mark.position < target.position || !store(mark)) continue;
       ++catch_ups;
+      owes_catch_up_ = false;
       applied = mark;
       return done(mark);
     }
