@@ -41,6 +41,7 @@ class Machines:
         self.isolated = isolated
         self._holders: list[subprocess.Popen[bytes]] = []
         self._skewed: set[Node] = set()
+        self._litter: list[str] = []
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
         hosts = [f"{network}.{n}.2" for n in range(1, OFFICE_NODES + 4 * substations + 1)]
         plants = [
@@ -63,9 +64,12 @@ class Machines:
         self.cluster.stop()
         for holder in self._holders:
             holder.communicate()
+        for name in self._litter:
+            Path("/dev/shm", name).unlink(missing_ok=True)
 
     def _wire(self) -> None:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
+        subprocess.run("mount -t tmpfs none /dev/shm".split(), check=True)
         _ip(["link set lo up"])
         for index, node in enumerate(self.cluster.nodes()):
             holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
@@ -97,9 +101,10 @@ class Machines:
                 "FAKETIME_CACHE_DURATION": "1",
                 "FAKETIME_DONT_FAKE_MONOTONIC": "1",
                 "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-                "FAKETIME_DISABLE_SHM": "1",
             }
         node.start(wait=False, env=environment)
+        # libfaketime makes these in /dev/shm, and a killed process leaves them behind.
+        self._litter += [f"faketime_shm_{node.pid}", f"sem.faketime_sem_{node.pid}"]
 
     def set_clock(self, node: Node, offset_s: int) -> None:
         """Steps its wall clock, for good. The first time, that takes a restart."""
