@@ -1,0 +1,39 @@
+# Lag over a one-way link
+
+## The problem
+
+A file that seems 20 s late may have been 20 s in the diode, or may come from a clock that is 20 s
+slow. No exchange can settle it. A wrong small lag is the worst answer: it tells billing that all is
+well.
+
+## Options
+
+These were judged on the cases in `src/office/lag_test.cc`; only the last was built.
+
+| Option | Fails when |
+|---|---|
+| Wall clock less wall clock | either clock is wrong or steps; lag can be negative |
+| Least delay between the monotonic clocks, alone | the baseline begins while a queue drains: after a restart, files 8 h old would show no lag |
+| The same, stored | a monotonic clock breaks off at each restart and failover, so the stored number means nothing |
+| Least delay, with a new baseline believed only on evidence | files are steadily over 30 min late from the very first |
+
+## The choice
+
+What survives a restart is the offset between the wall clocks, learnt while the delay was known. A
+new baseline is believed if the wall clocks, with that offset or with none, agree with it; if the old
+baseline bounds it within a second; or if the plant itself sees files wait that long. Files that
+seem early can only mean a wrong clock. Otherwise lag is null, with the reason.
+
+The one guess is at first contact: a steady lateness of over 30 minutes is taken for a time zone or
+an unset clock. Without it such a plant would never show a lag. A replica with an empty disk takes
+its peers' offset, so that it does not make the guess a second time.
+
+The baseline may rise by 50 parts in a million, for quartz drift. A delay that grows more slowly
+shows in `clock_offset_s` instead.
+
+## A wrong guess
+
+A heartbeat with no newer position was taken to prove that nothing had been saved. The simulator
+found a leader that could not commit, with a saved write in a tick that it could not close: lag
+showed 0.06 s while the write was missing. A manifest's times are now those of the last tick that
+did close.

@@ -1,0 +1,56 @@
+# Office replicas without a leader
+
+## The problem
+
+Three nodes must hold each chain so that no read goes backward, with any one of them dead, paused or
+back on an old disk. The plant has already ordered the history, so a log among the replicas would
+order it a second time, and would put an election between a dead node and the next live span.
+
+## The choice
+
+Each replica applies what reaches it and pulls what it missed. All the agreement is in the read: pin
+your own synced position, then have a peer confirm it. The request goes to both peers at once and
+the answer says where the peer stood when asked, so the usual read is one round trip, and a paused
+peer costs nothing. Reports, ten a second, steer files and repairs, but no read rests on one.
+
+The intake sends shards to all three replicas, and each rebuilds the span. Sending them to one, for
+the others to pull, was not built: it moves the same bytes, and would lose a partly gathered span
+with that node, for a whole turn of the carousel. In a profile of a catch-up (4 chains, 250 Mbit/s
+each) the spool threads took 12% of a node's CPU, and compaction 41%.
+
+The directory has a three-seat log, but every node works from its own copy. A boot that had to read
+the log would have made its two live voters a point of failure for all chains. So a starting node
+hears half the office instead, and a move takes its next step only when every node that is up has
+the last. A seat that moves to another node looks to the log like a voter with an empty disk, a case
+that its gate already covers; the log needed no membership change.
+
+## What positions alone got wrong
+
+The quorum rules speak of positions, and assume one history. With a restored or cloned plant a
+lagging replica sees nothing wrong with the rival, and applies it. The first version compared hashes
+only in reads. The simulator passed 2,000 seeds without a fork, and failed 13 with one:
+
+| Found | Cause | Now |
+|---|---|---|
+| A read lacked rows that an earlier one showed | The stray replica was replaced by a new node, which copied the rival too; two strays made a majority | The gate compares histories with both peers, and no override passes a dissenter |
+| A new lineage skipped data, silently | Its start came from the stray replica, and its end from the others | A ruling waits until the open replicas agree |
+| Pulls failed for ever | Held spans of the rival contradicted the peer | What a peer has applied outweighs what is held |
+| A new lineage never applied | Held live spans with unnamed series made the intake drop the sealed span that names them | Reports list held files apart |
+| A gate stayed shut | It kept a peer's lowest answer, given while that peer was empty and held rival spans | A dissenter is asked again |
+
+A replica that two open peers outvote now empties itself. Moving its chain away was tried first, but
+balancing then chose the same node again, stray copy and all. If a restart comes while replicas
+differ, no rule tells which history was shown, so the chain waits under `replicas_disagree`.
+
+## Other bugs
+
+- A node that regained a seat went on with its old log object, past the boot gate (about one seed in
+  6,000). The log now lasts for one tenure.
+- A drain that was waiting for a dead replica kept that replica from being replaced. Found by
+  reading; such a move is now called off.
+- A chain with an unsendable gap showed `repairing` whenever any sealed span came, even far beyond
+  the gap. Only work at the gap's start counts now.
+- The first time left for a 9 s catch-up was 199 s, since a span counts only when whole. The
+  plant's promise now caps it.
+- Both sides had a class named `Replica` in one namespace, which links without a word. The office
+  has a namespace of its own.
