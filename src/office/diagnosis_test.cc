@@ -17,7 +17,9 @@ void lose_all_for(World& world, Duration length) {
 TEST(Diagnosis, AChainThatHasNeverSpokenIsListedAsSilent) {
   World world({});
   world.link().loss = 1;
-  world.run_for(11s);
+  world.run_for(1s);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("not_yet_heard"));
+  world.run_for(10s);
   EXPECT_EQ(world.chain().report.state, ChainState::silent);
   EXPECT_EQ(world.chain().report.lag, std::nullopt);
   EXPECT_THAT(world.alarm_codes(), ElementsAre("silent"));
@@ -106,6 +108,21 @@ TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
   ASSERT_TRUE(world.plant().sender().resend(halt.resend_code).ok());
   EXPECT_TRUE(world.catches_up());
   EXPECT_TRUE(world.reaches(ChainState::live));
+}
+
+TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
+  World world({});
+  world.run_for(3s);
+  world.network.isolate("o1");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(60s);
+  // Its reports reach o6, but no replica can fetch from it.
+  world.network.faults.cut.erase({"o1", "o6"});
+  world.link().divert = [&](const SharedBytes& file) {
+    for (const char* node : {"o1", "o2"}) world.deliver(file, node);
+  };
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  EXPECT_NE(world.chain().report.alarms.at(0).resend_code, "");
 }
 
 TEST(Diagnosis, ARangeThatThePlantHasLostNeedsANewLineage) {

@@ -259,8 +259,9 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
   }
   for (const ChainView& chain : all.chains) {
-    for (const ChainAlarm& alarm : chain.report.alarms)
-      alarms.emplace_back(chain.source, alarm.alarm);
+    for (const ChainAlarm& alarm : chain.report.alarms) {
+      if (alarm.alarm.code != kNotYetHeard) alarms.emplace_back(chain.source, alarm.alarm);
+    }
   }
   return alarms;
 }

@@ -42,9 +42,14 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
 }
 
 // Of replicas at one position, the one that has listened longest has seen a gap become overdue.
-const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports) {
-  return **std::ranges::max_element(reports, {}, [](const ReplicaReport* report) {
-    return std::tuple(standing_of(report), report->chain.link.files);
+// But one replica is no majority, so the chain is halted if the others are.
+const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, size_t majority) {
+  const auto is_halted = [](const ReplicaReport* report) {
+    return report->chain.state == ChainState::halted;
+  };
+  const bool halted = reports.size() - std::ranges::count_if(reports, is_halted) < majority;
+  return **std::ranges::max_element(reports, {}, [&](const ReplicaReport* report) {
+    return std::tuple(halted && is_halted(report), standing_of(report), report->chain.link.files);
   });
 }
 
@@ -80,7 +85,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   if (reports.empty()) {
     chain.report.lag_unknown = "no replica is up";
   } else {
-    const ReplicaReport& best = best_of(reports);
+    const ReplicaReport& best = best_of(reports, record.placement.majority());
     chain.applied = best.position;
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
@@ -88,6 +93,12 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   }
   if (std::optional<Alarm> alarm = majority_alarm(chain, record.placement, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
+  }
+  if (chain.report.state == ChainState::silent && chain.report.alarms.empty()) {
+    chain.report.alarms.push_back(
+        {{std::string(kNotYetHeard),
+          fmt::format("no replica has heard from {} since it started", source),
+          "Wait a few seconds. If this stays, the chain's office nodes keep restarting."}});
   }
   return chain;
 }
@@ -185,7 +196,8 @@ void LagHistory::observe(const Overview& overview, Duration now) {
   if (next_step) step_began_ = now - (now - step_began_.value_or(now)) % kStep;
   for (const ChainView& chain : overview.chains) {
     // A node that has just started has yet to hear how the chain stands.
-    if (!steps_.contains(chain.source) && !chain.report.silent_for && chain.report.alarms.empty()) {
+    if (!steps_.contains(chain.source) && !chain.report.alarms.empty() &&
+        chain.report.alarms.front().alarm.code == kNotYetHeard) {
       continue;
     }
     std::deque<Step>& steps = steps_[chain.source];

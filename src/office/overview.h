@@ -9,6 +9,9 @@
 
 namespace weir::office {
 
+// The alarm of a chain in the first seconds after its replicas start. It is shown, but not raised.
+inline constexpr std::string_view kNotYetHeard = "not_yet_heard";
+
 struct ReplicaView {
   NodeName node;
   std::string http;
