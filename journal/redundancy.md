@@ -86,6 +86,11 @@ link.
 - With a margin of two catch-ups less one seal, small budgets gave the oldest span one turn rather
   than two, and `weir plan` could meet no budget under 7 minutes at 10% loss. The turn is now at most
   half the margin.
+- A new leader first went on from the oldest span in flight. That repeated half a spread, and a
+  failover during a catch-up cost 21 s, in virtual time (556 s against 535 s) and on real processes
+  (96 s against 75 s). The note now lists each flight's progress, and it costs 2 s at most.
+- With one file a second the spread is nine minutes, and the reboot carousel's flights outlasted its
+  window. No spread is now longer than its carousel's turn.
 - The manifest's times were those of writing the file. The simulator found a leader that could not
   commit and kept announcing fresh times with an old head, so the office called itself complete. The
   times are now those of the last tick that closed.

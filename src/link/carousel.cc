@@ -9,12 +9,17 @@ constexpr size_t kFlyingSpansMax = 256;
 
 }  // namespace
 
-Carousel::Carousel(const Store& store, const Plan& plan, const Round& round, Position cursor)
+Carousel::Carousel(const Store& store, const Plan& plan, const Round& round,
+                   const CarouselCursor& cursor)
     : store_(store),
       plan_(plan),
       endless_(true),
       spread_(std::min(plan.spread, round.turn)),
-      cursor_(cursor) {
+      cursor_(cursor.next_after),
+      window_{{}, store.sealed().position} {
+  for (const auto& [last, shards_sent] : cursor.flying) {
+    if (SpanPtr span = span_after(last - 1)) admit(std::move(span), shards_sent);
+  }
   if (round.hurries) hurried_ = store.sealed().position;
 }
 
@@ -63,6 +68,20 @@ std::optional<ShardOrder> Carousel::next() {
   return order;
 }
 
+CarouselCursor Carousel::cursor() const {
+  std::map<const CutSpan*, uint32_t> shards_left;
+  for (const Flight& flight : flights_) {
+    uint32_t& most = shards_left[flight.span.get()];
+    most = std::max(most, flight.shards_left);
+  }
+  CarouselCursor cursor{.next_after = cursor_};
+  for (const Flying& flying : flying_) {
+    const uint32_t sent = flying.span->shards_per_stripe() - shards_left[flying.span];
+    cursor.flying.push_back({flying.span->shape().range.last, static_cast<uint8_t>(sent)});
+  }
+  return cursor;
+}
+
 SpanPtr Carousel::span_after(Position position) const {
   const std::vector<SpanPtr> spans = store_.spans_after(std::max(position, window_.after), 1);
   if (spans.empty()) return nullptr;
@@ -76,25 +95,26 @@ bool Carousel::admit_in_turn() {
   SpanPtr span = span_after(cursor_);
   if (!span && endless_) span = span_after({});
   if (!span) return false;
-  cursor_ = span->header().after.position;
-  admit(span);
   cursor_ = span->header().last.position;
+  admit(std::move(span));
   return true;
 }
 
-void Carousel::admit(SpanPtr span) {
+void Carousel::admit(SpanPtr span, uint32_t shards_sent) {
   const Range range = range_of(span->header());
   const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
-  bytes_to_go_ += plan_.coded_bytes(span->size_bytes());
   const auto cut_span = std::make_shared<CutSpan>(std::move(span), shard_bytes_max,
                                                   plan_.parity_shards[shape.data_shards]);
+  const uint32_t shards = cut_span->shards_per_stripe();
+  if (shards_sent >= shards) return;  // noted under a budget with more parity
   for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
     // Stripes begin at different shards, so that few at a time have their parity in memory.
     const uint32_t first = checksum(wire::encode(range), stripe) % shape.data_shards;
-    flights_.push_back({cut_span, stripe, first, cut_span->shards_per_stripe()});
+    flights_.push_back({cut_span, stripe, (first + shards_sent) % shards, shards - shards_sent});
+    bytes_to_go_ += (shards - shards_sent) * ShardOrder{cut_span}.cost_bytes();
   }
-  flying_.push_back({cut_span.get(), cursor_, shape.stripes()});
+  flying_.push_back({cut_span.get(), shape.stripes()});
 }
 
 void Carousel::land(const Flight& flight) {

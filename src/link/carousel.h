@@ -8,6 +8,7 @@
 #include <deque>
 
 #include "link/credit.h"
+#include "link/cursors.h"
 #include "link/cut_span.h"
 #include "link/plan.h"
 #include "store/store.h"
@@ -16,8 +17,8 @@ namespace weir {
 
 class Carousel {
  public:
-  // Endless, with the turn of `round`. Begins with the span that follows `cursor`.
-  Carousel(const Store& store, const Plan& plan, const Round& round, Position cursor);
+  // Endless, with the turn of `round`. Goes on from `cursor`, in mid-flight.
+  Carousel(const Store& store, const Plan& plan, const Round& round, const CarouselCursor& cursor);
   // One pass over the spans that end in `range`.
   Carousel(const Store& store, const Plan& plan, Range range);
 
@@ -32,9 +33,12 @@ class Carousel {
   // Empty if there is nothing to send, which forfeits the credit.
   std::optional<ShardOrder> next();
 
-  // Where another node would go on: before the span that has been in flight longest.
-  Position resume_after() const { return flying_.empty() ? cursor_ : flying_.front().resume_after; }
-  // Of one turn: whether all has left.
+  CarouselCursor cursor() const;
+  // Of one pass: all up to here has left.
+  Position resume_after() const {
+    return flying_.empty() ? cursor_ : flying_.front().span->shape().range.after;
+  }
+  // Of one pass: whether all has left.
   bool finished() const { return flights_.empty() && !span_after(cursor_); }
 
  private:
@@ -46,13 +50,12 @@ class Carousel {
   };
   struct Flying {
     const CutSpan* span = nullptr;
-    Position resume_after;
     uint64_t stripes = 0;
   };
 
   SpanPtr span_after(Position position) const;
   bool admit_in_turn();
-  void admit(SpanPtr span);
+  void admit(SpanPtr span, uint32_t shards_sent = 0);
   void land(const Flight& flight);
 
   const Store& store_;

@@ -24,12 +24,21 @@ struct SendingClock {
   Duration wind_back(Duration now, Duration window);
 };
 
+struct CarouselCursor {
+  struct Flying {
+    Position last;            // names the span
+    uint8_t shards_sent = 0;  // of each of its stripes, at least
+  };
+  Position next_after;  // the span that joins next
+  std::vector<Flying> flying;
+};
+
 struct Cursors {
   Duration noted_at{};    // log time
   Position sent;          // all up to here has left at least once
   Position window_after;  // all up to here has left the outage window
-  Position reboot;        // where each carousel goes on
-  Position outage;
+  CarouselCursor reboot;
+  CarouselCursor outage;
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
 

@@ -178,8 +178,8 @@ Cursors Schedule::cursors() const {
   Cursors cursors{.noted_at = now_,
                   .sent = sent(),
                   .window_after = window_after_,
-                  .reboot = reboot_.resume_after(),
-                  .outage = outage_.resume_after(),
+                  .reboot = reboot_.cursor(),
+                  .outage = outage_.cursor(),
                   .clock = clock_,
                   .resends = resends_};
   if (resend_) cursors.resends.front().after = resend_->resume_after();

@@ -50,7 +50,7 @@ TEST(Sender, FailoversInAnOutageAndItsCatchUpCostLittle) {
   }
   link.scheduler.run_for(20s);
   link.plant.start_sender();
-  EXPECT_LT(20s + link.time_to_current(5min), kSmall.catch_up * 3 / 2);
+  EXPECT_LT(20s + link.time_to_current(5min), kSmall.catch_up);
 }
 
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
