@@ -243,9 +243,8 @@ void push_down_aggregate(ClientContext& context, LogicalOperator& aggregate) {
   const auto* samples =
       use != nullptr && use->kind ? std::get_if<SampleScan>(&*use->kind) : nullptr;
   if (samples == nullptr || samples->quality) return;
-  Value zone;
-  context.TryGetCurrentSetting("TimeZone", zone);
-  Pushdown pushdown(std::move(projections), below->Cast<LogicalGet>(), zone.ToString() == "UTC");
+  Pushdown pushdown(std::move(projections), below->Cast<LogicalGet>(),
+                    time_zone_of(context) == "UTC");
   if (pushdown.translate(aggregate.Cast<LogicalAggregate>())) {
     pushdown.apply(aggregate.Cast<LogicalAggregate>());
   }

@@ -130,6 +130,21 @@ TEST_F(DatabaseTest, PushedFiltersChangeNoAnswer) {
   }
 }
 
+TEST_F(DatabaseTest, ARepeatedSearchFindsNewSeriesAndFollowsTheTimeZone) {
+  const std::string search =
+      "SELECT key FROM series WHERE source = 's01' AND tags['bay'] LIKE '2_' "
+      "AND epoch((tags['bay'][1] || '000-01-01')::TIMESTAMPTZ) % 86400 = 0 AND key > 'old,bay=28'";
+  EXPECT_EQ(run(search), R"(["old,bay=29"])");
+  Chain chain = make_chain();
+  chain.add({.writes = {whole("other,bay=2x", 1, 1)}});
+  const Holding grown(chain);
+  const Replica other(grown.snapshot());
+  address = other.address();
+  EXPECT_EQ(run(search), R"(["old,bay=29"],["other,bay=2x"])");
+  time_zone = "Europe/Stockholm";
+  EXPECT_EQ(run(search), "");
+}
+
 TEST_F(DatabaseTest, JoinsAndSharedScansChangeNoAnswer) {
   for (const char* statement :
        {"SELECT s.* FROM samples s JOIN series USING (source, key) WHERE series.tags['bay'] = '4'",

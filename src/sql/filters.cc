@@ -85,6 +85,7 @@ idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextM
 
 void keep_passing(ClientContext& context, const Expression& condition, NameTable& names,
                   std::vector<SeriesId>& series) {
+  if (series.empty()) return;
   std::optional<TextMatch> match = text_match(condition);
   if (match && match->texts.size() < 2) match.reset();
   ExpressionExecutor executor(context, match ? *match->subject : condition);
@@ -130,6 +131,10 @@ const Value* constant_of(const Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
   const Value& value = expression.Cast<BoundConstantExpression>().value;
   return value.IsNull() ? nullptr : &value;
+}
+
+std::string time_zone_of(const ClientContext& context) {
+  return StringValue::Get(context.config.set_variables.at("TimeZone"));
 }
 
 void Filters::absorb(const LogicalGet& get, vector<ExpressionPtr>& conditions) {
@@ -249,29 +254,41 @@ std::vector<std::string> Filters::select_sources(ClientContext& context,
   return selected;
 }
 
-Selection Filters::select(ClientContext& context, NameTable& names, SeriesId count) const {
-  if (from_ns_ > to_ns_) return {};
-  Selection selection{.from_ns = int64_t(from_ns_), .to_ns = int64_t(to_ns_)};
-  std::vector<SeriesId>& series = selection.series;
-  const Expression* indexed = nullptr;
+std::optional<std::vector<SeriesId>> Filters::look_up(ClientContext& context, NameTable& names,
+                                                      SeriesId count) const {
   for (const Condition& condition : on_series_) {
     const std::optional<TextMatch> match = text_match(*condition);
     if (!match || column_of(*match->subject) != static_cast<size_t>(NameColumn::key)) continue;
+    std::vector<SeriesId> series;
     for (const std::string_view key : match->texts) names.find_key(key, series);
     std::erase_if(series, [&](SeriesId id) { return id >= count; });
     std::ranges::sort(series);
-    indexed = condition.get();
-    break;
+    for (const Condition& other : on_series_) {
+      if (other != condition) keep_passing(context, *other, names, series);
+    }
+    return series;
   }
-  if (indexed == nullptr) {
-    series.resize(count);
-    std::iota(series.begin(), series.end(), 0);
-  }
-  for (const Condition& condition : on_series_) {
-    if (condition.get() != indexed && !series.empty())
-      keep_passing(context, *condition, names, series);
-  }
-  return selection;
+  return {};
+}
+
+std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
+                                      SeriesId count) const {
+  SeriesSearch search = names.resume({on_series_, time_zone_of(context)});
+  std::vector<SeriesId> series(count - std::min(count, search.checked));
+  std::iota(series.begin(), series.end(), search.checked);
+  for (const Condition& condition : on_series_) keep_passing(context, *condition, names, series);
+  search.checked = std::max(search.checked, count);
+  search.passed.insert(search.passed.end(), series.begin(), series.end());
+  series.assign(search.passed.begin(), std::ranges::lower_bound(search.passed, count));
+  names.remember(std::move(search));
+  return series;
+}
+
+Selection Filters::select(ClientContext& context, NameTable& names, SeriesId count) const {
+  if (from_ns_ > to_ns_) return {};
+  std::optional<std::vector<SeriesId>> series = look_up(context, names, count);
+  return {series ? *std::move(series) : search(context, names, count), int64_t(from_ns_),
+          int64_t(to_ns_)};
 }
 
 }  // namespace weir

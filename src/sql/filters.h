@@ -23,6 +23,9 @@ std::optional<size_t> column_of(const duckdb::Expression& expression);
 // Null unless `expression` is a constant other than NULL.
 const duckdb::Value* constant_of(const duckdb::Expression& expression);
 
+// Of a statement that a worker is running.
+std::string time_zone_of(const duckdb::ClientContext& context);
+
 class Filters {
  public:
   // The table's first `name_columns` are NameColumns. If `timed`, time and time_ns follow them.
@@ -42,7 +45,11 @@ class Filters {
   Selection select(duckdb::ClientContext& context, NameTable& names, SeriesId count) const;
 
  private:
-  using Condition = std::shared_ptr<const duckdb::Expression>;
+  // Empty unless a condition lists the keys.
+  std::optional<std::vector<SeriesId>> look_up(duckdb::ClientContext& context, NameTable& names,
+                                               SeriesId count) const;
+  std::vector<SeriesId> search(duckdb::ClientContext& context, NameTable& names,
+                               SeriesId count) const;
 
   bool add(ExpressionPtr condition);
   void add_hint(const duckdb::TableFilter& filter, const duckdb::Expression& column);

@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kStatementBytesMax = size_t{4} << 20;
 // An answer up to this size is sent whole, so that an error in it still gets its status. A larger
 // one streams, and an error then cuts the connection.
-constexpr size_t kWholeAnswerBytes = size_t{4} << 20;
+constexpr size_t kWholeAnswerBytes = size_t{1} << 20;
 constexpr size_t kPieceBytes = size_t{256} << 10;
 
 struct Answer {

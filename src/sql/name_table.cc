@@ -111,6 +111,31 @@ void NameTable::split_keys() {
   }
 }
 
+SeriesSearch NameTable::resume(SeriesSearch fresh) {
+  const auto same = [](const Condition& a, const Condition& b) {
+    return a->IsConsistent() && a->Equals(*b);
+  };
+  const std::scoped_lock lock(mutex_);
+  const auto found = std::ranges::find_if(searches_, [&](const SeriesSearch& search) {
+    return search.time_zone == fresh.time_zone &&
+           std::ranges::equal(search.conditions, fresh.conditions, same);
+  });
+  if (found != searches_.end()) {
+    fresh.checked = found->checked;
+    fresh.passed = std::move(found->passed);
+    searches_.erase(found);
+  }
+  return fresh;
+}
+
+void NameTable::remember(SeriesSearch search) {
+  constexpr size_t kSearchesMax = 16;
+  search.passed.shrink_to_fit();
+  const std::scoped_lock lock(mutex_);
+  searches_.push_front(std::move(search));
+  if (searches_.size() > kSearchesMax) searches_.pop_back();
+}
+
 void NameTable::index_keys() {
   const std::scoped_lock lock(mutex_);
   for (SeriesId id = previous_with_hash_.size(); id < size(); ++id) {

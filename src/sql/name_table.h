@@ -18,6 +18,16 @@ inline constexpr size_t kNameColumnCount = 6;
 
 duckdb::LogicalType tags_type();
 
+using Condition = std::shared_ptr<const duckdb::Expression>;
+
+// Which of the first `checked` series pass some conditions on their names.
+struct SeriesSearch {
+  std::vector<Condition> conditions;
+  std::string time_zone;
+  SeriesId checked = 0;
+  std::vector<SeriesId> passed;
+};
+
 // `extend` runs alone; the rest may then run on any threads.
 class NameTable {
  public:
@@ -35,6 +45,11 @@ class NameTable {
   // Appends the ids of the series with this key.
   void find_key(std::string_view key, std::vector<SeriesId>& series);
 
+  // Dashboards repeat their searches, so the last few are kept. `resume` gives the same search as
+  // far as it came, or `fresh` itself.
+  SeriesSearch resume(SeriesSearch fresh);
+  void remember(SeriesSearch search);
+
  private:
   using Texts = std::vector<duckdb::string_t>;
 
@@ -51,6 +66,7 @@ class NameTable {
   Texts fields_;
 
   std::mutex mutex_;
+  std::deque<SeriesSearch> searches_;
   Texts measurements_;
   duckdb::unique_ptr<duckdb::Vector> tags_;
   size_t tags_capacity_ = 0;

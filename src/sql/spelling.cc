@@ -45,6 +45,24 @@ void append_integer(int64_t value, TextOut& out) {
   out.wrote(put_digits(value < 0 ? -bits : bits, out.room(kNumberBytesMax)));
 }
 
+// Most measurements have a few decimals. If dividing the digits gives the value back, so does
+// parsing them, and under 16 digits no other spelling is as short.
+bool append_short_decimal(double value, TextOut& out) {
+  constexpr uint64_t kScale = 1'000'000;
+  const double size = std::abs(value);
+  if (!(size >= 1e-3 && size < 1e9)) return false;
+  const auto digits = static_cast<uint64_t>(static_cast<int64_t>(
+      size * kScale + 0.5));  // NOLINT(bugprone-incorrect-roundings): checked next
+  if (static_cast<double>(digits) / kScale != size) return false;
+  if (value < 0) out += '-';
+  char* point = put_digits(digits / kScale, out.room(kNumberBytesMax));
+  char* end = put_eight_digits(digits % kScale * 100, point + 1);
+  *point = '.';
+  while (end[-1] == '0' && end > point + 2) --end;
+  out.wrote(end);
+  return true;
+}
+
 // A whole number keeps its ".0", so that a reader still takes it for a double.
 template <class Float>
 void append_float(Float value, TextOut& out) {
@@ -55,6 +73,7 @@ void append_float(Float value, TextOut& out) {
     append_integer(static_cast<int64_t>(size), out);
     out += ".0";
   } else if (size < kExactBelow) {
+    if (std::is_same_v<Float, double> && append_short_decimal(value, out)) return;
     out.wrote(fmt::format_to(out.room(kNumberBytesMax), FMT_COMPILE("{}"), value));
   } else if (std::isfinite(value)) {
     char* at = out.room(kNumberBytesMax);

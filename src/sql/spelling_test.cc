@@ -1,0 +1,56 @@
+#include "sql/spelling.h"
+
+#include <gtest/gtest.h>
+
+#include <bit>
+#include <charconv>
+#include <cmath>
+#include <random>
+
+namespace weir {
+namespace {
+
+template <class T>
+std::string spell(SqlType type, T value) {
+  std::string text;
+  {
+    TextOut out(text);
+    const Column column{.values = {reinterpret_cast<const char*>(&value), sizeof value}};
+    Speller({.type = type}).append_text(column, 0, out);
+  }
+  return text;
+}
+
+TEST(Spelling, DoublesReadBackToTheSameBitsAndLookLikeDoubles) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200'000; ++round) {
+    const auto digits = static_cast<double>(static_cast<int64_t>(random()) >> (random() % 64));
+    const double decimal = digits / std::pow(10, random() % 10);
+    for (const double value :
+         {decimal, std::nextafter(decimal, 0), std::bit_cast<double>(random())}) {
+      if (!std::isfinite(value)) continue;
+      const std::string text = spell(SqlType::float64, value);
+      double back = 0;
+      std::from_chars(text.data(), text.data() + text.size(), back);
+      ASSERT_EQ(std::bit_cast<uint64_t>(back), std::bit_cast<uint64_t>(value)) << text;
+      ASSERT_NE(text.find_first_of(".e"), std::string::npos) << text;
+    }
+  }
+  EXPECT_EQ(spell(SqlType::float64, -230.05), "-230.05");
+}
+
+TEST(Spelling, IntegersOfEveryLengthAreExact) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 10'000; ++round) {
+    const int64_t value = round == 0 ? INT64_MIN : static_cast<int64_t>(random()) >> (round % 64);
+    ASSERT_EQ(spell(SqlType::int64, value), std::to_string(value));
+  }
+}
+
+TEST(Spelling, TimesBefore1970CountForwardFromTheirDay) {
+  EXPECT_EQ(spell(SqlType::timestamptz, int64_t{-1}), "1969-12-31T23:59:59.999999Z");
+  EXPECT_EQ(spell(SqlType::timestamp, int64_t{-86'400'000'000}), "1969-12-31T00:00:00");
+}
+
+}  // namespace
+}  // namespace weir
