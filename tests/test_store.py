@@ -1,4 +1,4 @@
-"""Stored files on running processes: rot is repaired from peers, and retention frees only its own."""
+"""Stored files on running processes: rot is repaired from peers, and each side expires alone."""
 
 from pathlib import Path
 

@@ -125,6 +125,15 @@ void Keeper::drop_held(Callback<Status> done) {
   settle();
 }
 
+void Keeper::condemn(const Stored& stored) {
+  stored.file->condemn();
+  era_.mark_damaged(stored);
+  context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, path = stored.file->path()] {
+    shelf->remove({path}).IgnoreError();  // tried again when its replacement comes
+  });
+  settle();
+}
+
 void Keeper::admit(Candidate candidate, Done done) {
   const SpanPtr span = candidate.arrival.stored.span;
   const SpanHeader& header = span->header();

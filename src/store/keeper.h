@@ -68,6 +68,8 @@ class Keeper {
   void offer(Draft draft, Position vouched, Done done);
   void append(const SpanPtr& span);
 
+  // For a file that is known to be wrong: it is never read again, even after a restart.
+  void condemn(const Stored& stored);
   void drop_held(Callback<Status> done);
   void close(Position end) { era_.close(end); }
 

@@ -134,8 +134,7 @@ std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
   if (!stored.file || stored.range() != range) return std::nullopt;
   if (stored.header().row_checksum == row_checksum) return true;
   state_->mismatch = range;
-  stored.file->condemn();
-  state_->history->newest().change([&](Era& era) { era.mark_damaged(stored); });
+  state_->history->newest().condemn(stored);
   return false;
 }
 

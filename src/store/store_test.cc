@@ -65,6 +65,8 @@ TEST_F(StoreTest, ASealThatDiffersAlarmsAndIsWantedAgain) {
   EXPECT_EQ(node.store->check_seal(range_of(chain.sealed[2]), 1), false);
   EXPECT_TRUE(node.alarmed("seal_mismatch"));
   EXPECT_FALSE(read_table(*node.store->snapshot(), {{0}}).ok());
+  world.scheduler.run_for(10ms);
+  EXPECT_EQ(node.span_files().size(), chain.sealed.size() - 1);
   EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::apply);
   EXPECT_EQ(node.store->stats().damaged_spans, 0);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
