@@ -14,7 +14,7 @@ import sys
 import tempfile
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 from pathlib import Path
@@ -26,7 +26,11 @@ from harness import Cluster, Load, Node, Probe, Substation, wait_until  # noqa: 
 BEFORE_S, DOWN_S = 2, 5
 QUERY = """SELECT count(*), avg(value) FROM samples
     WHERE db = 'load' AND measurement = 'vibration' AND time > now() - INTERVAL 5 SECOND"""
-FAULTS = {"killed": (Node.kill, Node.start), "paused": (Node.pause, Node.resume)}
+Action = Callable[[Node], None]
+FAULTS: dict[str, tuple[Action, Action]] = {
+    "killed": (Node.kill, Node.start),
+    "paused": (Node.pause, Node.resume),
+}
 
 
 @dataclass
@@ -73,7 +77,7 @@ def lose(
         begin(victim)
         time.sleep(DOWN_S)
         end(victim)
-        wait_until(lambda: victim.sql(QUERY), f"return of {victim}")
+        wait_until(lambda: victim.post("/sql", QUERY).ok(), f"return of {victim}")
         time.sleep(BEFORE_S)
         return tries, max(probe.finish().lags_s)
 

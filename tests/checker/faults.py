@@ -13,6 +13,7 @@ from harness import Node, Substation
 
 Fault = Iterator[str]
 
+FALLING_BEHIND_S = 2
 CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
 CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
 LINK_FAULTS = [
@@ -82,10 +83,11 @@ class ClusterStorm(Storm):
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
         if not self.deck:
             self.deck = ["kill", "pause", "wipe", "restore", "clock", "blackout"]
-            self.deck += ["cut", "cut_one_way", "cut_pair"] if self.machines.isolated else []
+            if self.machines.isolated:
+                self.deck += ["cut", "cut_one_way", "cut_pair", "amnesia"]
             self.chance.shuffle(self.deck)
         kinds = [self.deck.pop()]
-        if kinds != ["blackout"] and self.chance.random() < 0.3:
+        if kinds[0] not in ("blackout", "amnesia") and self.chance.random() < 0.3:
             kinds.append(self.chance.choice(["kill", "pause", "cut"][: 2 + self.machines.isolated]))
         victims = self.chance.sample(self.nodes, len(self.nodes))
         if self.chance.random() < 0.7:
@@ -196,3 +198,19 @@ class ClusterStorm(Storm):
         other = self.chance.choice(self.others(node))
         with self.losing(([node], [other]), ([other], [node])):
             yield f"cut_pair {node} {other}"
+
+    @contextlib.contextmanager
+    def amnesia(self, node: Node) -> Fault:
+        """Leaves a majority that has forgotten: one node that was cut off, and one just wiped."""
+        peers = self.chance.sample(self.others(node), len(self.nodes) - 1)
+        behind, witness, *_ = sorted(peers, key=lambda peer: not self.matters(peer))
+        with self.losing(([behind], self.others(behind)), (self.others(behind), [behind])):
+            time.sleep(FALLING_BEHIND_S)
+            allowed = self.may_lose_disk(node)
+            witness.pause()
+            with self.down([node]):
+                if allowed:
+                    node.wipe()
+        time.sleep(FALLING_BEHIND_S)
+        yield f"{'amnesia' if allowed else 'restart'} {node}, {behind} behind, {witness} paused"
+        witness.resume()
