@@ -11,7 +11,8 @@ const OfficeOptions kWithLanding{.landing = {.folder = "/landing", .settle = 3s}
 std::optional<Rejection> upload(World& world, std::string bytes) {
   const SharedBytes file = share(std::move(bytes));
   return world
-      .outcome_of<Result<Receipt>>([&](auto done) { world.office("o6").take_file(file, done); })
+      .outcome_of<Result<Receipt>>(
+          [&](const auto& done) { world.office("o6").take_file(file, done); })
       .value()
       .rejection;
 }

@@ -77,7 +77,7 @@ TEST(Gate, AGatedReplicaTakesFilesAndAnOverrideOpensIt) {
             world.plant().store().position());
 
   const auto opened = world.outcome_of<Result<std::string>>(
-      [&](auto done) { world.office("o6").open_gate("s01", "ada", done); });
+      [&](const auto& done) { world.office("o6").open_gate("s01", "ada", done); });
   EXPECT_EQ(opened.value(), "s01 no longer waits on o2");
   EXPECT_TRUE(world.catches_up());
 
@@ -109,8 +109,8 @@ TEST(Majority, SmallOfficesKeepWhatReplicasTheyCan) {
 void strike(World& world, std::map<NodeName, fake::Disk::Image>& backups) {
   fake::Scheduler& dice = world.scheduler;
   const std::vector<NodeName> up = world.up();
-  const NodeName victim = up[dice.below(up.size())];
-  const NodeName other = up[dice.below(up.size())];
+  const NodeName& victim = up[dice.below(up.size())];
+  const NodeName& other = up[dice.below(up.size())];
   switch (dice.below(6)) {
     case 0:
       return world.restart(victim);

@@ -43,7 +43,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
-  WEIR_ASSIGN(disk.store, Store::open(environment, std::move(store_options)));
+  WEIR_ASSIGN(disk.store, Store::open(environment, store_options));
   return disk;
 }
 
@@ -121,7 +121,8 @@ void Replica::adopt(SourceRecord record) {
     gate_.close();
     gated_since_ = now();
   }
-  if (record.breaks.size() != record_.breaks.size() && !record_.placement.replicas.empty()) {
+  // What was heard before a ruling may be of the history that it set aside.
+  if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     hearing_ = Hearing(options_.transit, {.clock_offset = hearing_.memory().clock_offset});
   }
   record_ = std::move(record);

@@ -43,6 +43,7 @@ class World {
     std::vector<Peer> peers = peers_;
     if (std::ranges::count(peers, name, &Peer::name) == 0) peers.push_back(peer(name));
     std::vector<SeedSource> sources;
+    sources.reserve(options_.sources.size());
     for (const std::string& source : options_.sources)
       sources.push_back({source, {key_of(source)}});
     OfficeOptions options = options_.office;
@@ -92,7 +93,8 @@ class World {
     });
   }
   Result<PinnedSource> read_on(const NodeName& name, const std::string& source = "s01") {
-    return outcome_of<Result<PinnedSource>>([&](auto done) { begin_read(name, source, done); });
+    return outcome_of<Result<PinnedSource>>(
+        [&](const auto& done) { begin_read(name, source, done); });
   }
   // As a query does: from the first replica that can answer.
   Result<PinnedSource> read(const std::string& source = "s01") {
@@ -103,7 +105,7 @@ class World {
     return pinned;
   }
   Result<std::string> run(const std::string& verb, std::map<std::string, std::string> arguments) {
-    return outcome_of<Result<std::string>>([&](auto done) {
+    return outcome_of<Result<std::string>>([&](const auto& done) {
       any().run({.verb = verb, .arguments = arguments, .actor = "ada"}, done);
     });
   }
