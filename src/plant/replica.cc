@@ -231,14 +231,16 @@ void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
 void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
                        Callback<Result<LogMark>> done) {
   spans_.abandon();
-  if (store_->sealed().position >= target.position) return finish_catch_up(target, std::move(done));
+  // The machine restarts only at a seal, so any live spans here must be covered by a file too.
+  const Position needed = std::max(target.position, store_->applied().position);
+  if (store_->sealed().position >= needed) return finish_catch_up(target, std::move(done));
 
   std::vector<NodeName> able;
   for (const NodeName& peer : peers) {
     const NodeReport* report = reports_.fresh(peer);
-    if (report != nullptr && report->sealed >= target.position) able.push_back(peer);
+    if (report != nullptr && report->sealed >= needed) able.push_back(peer);
   }
-  if (able.empty()) return done(unavailable("no peer has told of spans up to {}", target.position));
+  if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
   // In turn, since one of them may have a damaged file.
   const NodeName& peer = able[pulls_++ % able.size()];
   exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
