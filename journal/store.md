@@ -85,6 +85,8 @@ generator's do, that is slower: 57 s against 28 s on 6,000 minute files.
   whole cursors made it 234 MB.
 - Two modules each had a `Draft` and a `Ledger` in one namespace. That links, and corrupts memory.
 - Held spans of a forked plant made a replica refuse its peers' spans for ever (the simulator).
+- A break that arrived from a peer just after the operator's command was added twice, and the position
+  fell (the simulator). The answer now says which break it is.
 - Flipping a bit in each file in turn: with a damaged ledger, the journal brought expired rows back.
 - Two replicas under all faults, some thousands of seeds, found three more. After a skipped gap, a
   deletion missed series that had no name yet; sealed spans now name those too. A damaged file that the

@@ -50,6 +50,7 @@ struct Failure {
 };
 // The first that the puller does not know.
 struct Break {
+  uint64_t breaks_before = 0;  // since the puller may have learned of it meanwhile
   LineageBreak facts;
 };
 struct LedgerFile {

@@ -119,7 +119,7 @@ void Pull::take(const Failure& failure) {
 }
 
 void Pull::take(Break next) {
-  history_.add_break(history_.breaks().size(), std::move(next.facts), then_next());
+  history_.add_break(next.breaks_before, std::move(next.facts), then_next());
 }
 
 void Pull::take(LedgerFile ledger) { keeper().adopt_ledger(std::move(ledger.bytes), then_next()); }

@@ -65,7 +65,7 @@ const Stored* file_at(const Era& era, Range range) {
 Prepared prepare_answer(const History& history, const Request& request) {
   const Next* next = std::get_if<Next>(&request.body);
   if (next && next->breaks < history.breaks().size()) {
-    return ready(Break{history.breaks()[next->breaks]});
+    return ready(Break{next->breaks, history.breaks()[next->breaks]});
   }
   if (request.era >= history.keepers().size()) return ready(Nothing{});
   const Keeper& keeper = *history.keepers()[request.era];

@@ -83,6 +83,19 @@ TEST_F(LineageTest, ADeletionPastASkippedGapHidesRowsFromBeforeIt) {
   EXPECT_EQ(a.table(), Table());
 }
 
+TEST_F(LineageTest, ABreakLearnedTwiceAtOnceCountsOnce) {
+  old.add_seals(1);
+  a.offer(old.live);
+  b.offer(old.live);
+  const LineageBreak facts{old.last().position, 5};
+  ASSERT_EQ(a.start_lineage(facts), ok());
+  a.machine.pause_for(200ms);
+  b.exchange->pull("s01", "a", {}, [](const Status& status) { EXPECT_EQ(status, ok()); });
+  ASSERT_EQ(b.start_lineage(facts), ok());
+  world.scheduler.run_for(1s);
+  EXPECT_EQ(b.store->breaks(), a.store->breaks());
+}
+
 TEST_F(LineageTest, DroppedSpansAreNotHandedDown) {
   old.add_seals(4);
   a.offer(part(old.sealed, 2, 4));
@@ -131,8 +144,9 @@ TEST(Lineage, APowerCutAtAnyStepOfABreakLosesNoHeldSpan) {
     node.machine.disk.faults = {};
     node.power_cycle();
     EXPECT_TRUE(!done || node.store->breaks().size() == 1);
-    EXPECT_EQ(world.wait<Status>([&](auto end) { node.store->start_lineage(0, facts, end); }),
-              ok());
+    EXPECT_EQ(
+        world.wait<Status>([&](const auto& end) { node.store->start_lineage(0, facts, end); }),
+        ok());
     EXPECT_EQ(node.store->position(), chain.last().position) << step;
   }
 }

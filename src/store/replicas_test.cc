@@ -30,8 +30,8 @@ class Replicas {
       if (round == 15 && dice_.chance(0.7)) break_lineage();
       send(dice_.below(25));
       strike();
-      if (dice_.chance(0.4)) b_.exchange->pull("s01", "a", {}, [](auto) {});
-      if (dice_.chance(0.3)) a_.exchange->pull("s01", "b", {}, [](auto) {});
+      if (dice_.chance(0.4)) b_.exchange->pull("s01", "a", {}, [](const auto&) {});
+      if (dice_.chance(0.3)) a_.exchange->pull("s01", "b", {}, [](const auto&) {});
       dice_.run_for(dice_.between(0ms, dice_.chance(0.5) ? 10ms : 2s));
       check(a_);
       check(b_);

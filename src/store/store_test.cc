@@ -117,7 +117,8 @@ TEST_F(StoreTest, NoDamagedOrMisdeliveredSpanGetsIn) {
     bytes[at] ^= 4;
     for (const std::string& bad : {bytes, whole.substr(0, at)}) {
       EXPECT_FALSE(
-          world.wait<Result<Verdict>>([&](auto done) { node.store->offer(share(bad), done); })
+          world
+              .wait<Result<Verdict>>([&](const auto& done) { node.store->offer(share(bad), done); })
               .ok());
     }
   }
@@ -178,7 +179,7 @@ TEST_F(StoreTest, SealsSeveralAtOnceIfAsked) {
 }
 
 TEST_F(StoreTest, MayBeDestroyedWithWorkInFlight) {
-  for (const SpanPtr& span : chain.live) node.store->offer(*span->bytes(), [](auto) {});
+  for (const SpanPtr& span : chain.live) node.store->offer(*span->bytes(), [](const auto&) {});
   world.scheduler.run_for(8ms);
   node.exchange->detach("s01");
   node.store.reset();

@@ -57,7 +57,8 @@ class Node {
   }
 
   Result<Verdict> try_offer(const SpanPtr& span) {
-    return world_.wait<Result<Verdict>>([&](auto done) { store->offer(*span->bytes(), done); });
+    return world_.wait<Result<Verdict>>(
+        [&](const auto& done) { store->offer(*span->bytes(), done); });
   }
   Verdict offer(const SpanPtr& span) { return must(try_offer(span)); }
   void offer(std::span<const SpanPtr> spans) {
@@ -65,12 +66,13 @@ class Node {
   }
 
   Status pull(const NodeName& peer, std::optional<Position> through = {}) {
-    return world_.wait<Status>([&](auto done) { exchange->pull("s01", peer, through, done); });
+    return world_.wait<Status>(
+        [&](const auto& done) { exchange->pull("s01", peer, through, done); });
   }
 
   Status start_lineage(const LineageBreak& facts) {
     return world_.wait<Status>(
-        [&](auto done) { store->start_lineage(store->breaks().size(), facts, done); });
+        [&](const auto& done) { store->start_lineage(store->breaks().size(), facts, done); });
   }
 
   Table table() const { return table_of(store->snapshot()); }
