@@ -1,0 +1,45 @@
+# The history checker
+
+The simulator leaves out HTTP, SQL, TLS, threads and the kernel, and its model was written with the
+code in view. The checker was written from the promises and the manual alone.
+
+## Knowing what a read includes
+
+With unknown outcomes, checking registers for one order is a search. Instead each request leaves a
+receipt, and a writer starts a new session after any answer but 204. A read is then one count for
+each session, and reads must nest. Only the order between two neighbouring reads is left open, and
+that is found greedily from the end (`order.py`), exactly. A unique value for each request and a few
+hot cells, overlapping between requests, expose half-applied requests and values that change back.
+
+Listing every receipt in every read was rejected: the record grows with the square of the run.
+
+## Partitions
+
+TCP proxies in front of the peer ports were the first idea. The office replicates its nodes'
+addresses, so each node cannot be given its own, and a shared proxy cannot tell who is calling. A
+network namespace for each node, and `ip rule ... blackhole` in the router between them, needs no
+root, loses packets silently, and lets real machines and one machine share their configs. Its
+drawback: over TCP a one-way cut soon stalls both ways. The simulator cuts messages one way.
+
+libfaketime 0.9.10 ignores `FAKETIME_DISABLE_SHM` and leaves files in `/dev/shm`, named by process
+id, after a kill. The run mounts its own.
+
+## Does it find bugs?
+
+Doctored histories show that each rule can fail. To test the faults too, three bugs of
+`tests/planted_bugs.toml` were built into the real binary, for one 40-second run each.
+
+| Bug | Found as |
+|---|---|
+| `read-from-one-replica` | `backward`, 16 times |
+| `skip-a-gap` | `forked`, `unfinished` |
+| `no-boot-gate` | nothing at first; then `skipped`, `forked` and `blocked` |
+
+The miss was a wrong guess that random wipes and cuts would soon line up. The gate matters only when
+one node is behind, one is wiped and the third is away, so that became a fault of its own, `amnesia`.
+
+## Bugs found
+
+- **A silent chain with no alarm**, in the first run. After all of a chain's replicas restarted, its
+  state was `silent` at once, but the alarm waited 10 s. Replicas that kept crashing sooner would
+  never have raised it. The state now always carries an alarm, at first `not_yet_heard`.
