@@ -20,6 +20,7 @@ import statistics
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 import urllib.parse
 from collections.abc import Callable, Iterable, Iterator
@@ -30,7 +31,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import peers  # noqa: E402
 
-from harness import BINARY, Cluster, Connection, weir  # noqa: E402
+from harness import BINARY, Cluster, Connection, Node, weir  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))
 SECOND = 10**9
@@ -49,7 +50,10 @@ def send(bodies: Iterable[bytes], targets: list[tuple[str, str | None]]) -> None
     connections = [Connection(url, token, timeout=600) for url, token in targets]
     with concurrent.futures.ThreadPoolExecutor(len(targets)) as pool:
         for body in bodies:
-            list(pool.map(lambda c: c.request("POST", "/write?db=load", body).ok(), connections))
+            for sent in [
+                pool.submit(c.request, "POST", "/write?db=load", body) for c in connections
+            ]:
+                sent.result().ok()
 
 
 def settle(cluster: Cluster) -> Connection:
@@ -83,9 +87,9 @@ def generated(start_s: int) -> Iterator[bytes]:
     options = f"--start {start} --duration 1h --rate {ARGUMENTS.rate} --series 40000"
     script = f"{BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
     with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
-        lines = process.stdout
-        assert lines
-        yield from iter(lambda: lines.read(4_000_000) + lines.readline(), b"")
+        assert process.stdout
+        while body := process.stdout.read(4_000_000) + process.stdout.readline():
+            yield body
 
 
 class Contest:
@@ -249,8 +253,34 @@ def tasks(folder: Path) -> None:
             assert (low, high) == (min(values), max(values)) and math.isclose(
                 mean, sum(values) / 3600
             )
+        disturb(cluster)
         export(cluster, http, folder, len(month.sensor) + 1000 * (month.HOURS * 12 + 1))
         time.sleep(ARGUMENTS.linger)
+
+
+def disturb(cluster: Cluster) -> None:
+    """From a write to seeing it at the office, alone and while heavy queries fill the cores."""
+    leader, reader = cluster.substations[0].leader(), cluster.office[0]
+
+    def replicate() -> None:
+        now = time.time_ns()
+        leader.post("/write?db=probe", f"probe n=1i {now}").ok()
+        while not reader.sql(f"FROM samples WHERE key = 'probe' AND time_ns = {now}")["rows"]:
+            time.sleep(0.005)
+
+    race("write, until seen", {"no queries": replicate}, 50)
+    done = threading.Event()
+
+    def hog(node: Node) -> None:
+        while not done.is_set():
+            node.sql("SELECT approx_quantile(sin(value), 0.5) FROM samples", timeout=600)
+
+    with concurrent.futures.ThreadPoolExecutor(12) as pool:
+        hogs = [pool.submit(hog, node) for node in cluster.office * 2]
+        race("write, until seen", {"12 heavy queries": replicate}, 50)
+        done.set()
+        for finished in hogs:
+            finished.result()
 
 
 def export(cluster: Cluster, http: Connection, folder: Path, count: int) -> None:

@@ -134,12 +134,12 @@ size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
 
 }  // namespace
 
-Status scan(const Snapshot& snapshot, Selection selection, const PartialScan& kind,
+Status scan(const Snapshot& snapshot, const Selection& selection, const PartialScan& kind,
             PageBuilder& out) {
   const auto in_one_grain = [&](int64_t first_ns, int64_t last_ns) {
     return !kind.of_integers && last_ns <= grain_last(kind, first_ns);
   };
-  const auto samples = snapshot.scan(std::move(selection), {.summarizes = in_one_grain});
+  const auto samples = snapshot.scan(selection, {.summarizes = in_one_grain});
   Summer summer(kind, out);
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, samples->next(rows));

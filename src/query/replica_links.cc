@@ -18,7 +18,7 @@ Status ReplicaLinks::Call::next(Frame& frame) {
   WEIR_CHECK(socket_ != nullptr);
   do {
     if (Status read = read_frame(*socket_, frame); !read.ok()) {
-      return links_->note_failure(url_, std::move(read));
+      return links_->note_failure(url_, read);
     }
   } while (frame.kind == FrameKind::pulse);
   if (frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
@@ -37,7 +37,7 @@ Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const Repl
   }
   socket->set_timeout(patience);
   if (Status sent = FrameWriter(*socket).request(request); !sent.ok()) {
-    return note_failure(url, std::move(sent));
+    return note_failure(url, sent);
   }
   return Call(*this, url, std::move(socket));
 }
@@ -69,7 +69,7 @@ void ReplicaLinks::keep(const std::string& url, std::unique_ptr<Socket> socket) 
   if (node.idle.size() < kIdlePerNodeMax) node.idle.push_back(std::move(socket));
 }
 
-Status ReplicaLinks::note_failure(const std::string& url, Status error) {
+Status ReplicaLinks::note_failure(const std::string& url, const Status& error) {
   const std::scoped_lock lock(mutex_);
   Node& node = nodes_[url];
   node.idle.clear();

@@ -58,7 +58,7 @@ class ReplicaLinks {
 
   std::unique_ptr<Socket> take_idle(const std::string& url);
   void keep(const std::string& url, std::unique_ptr<Socket> socket);
-  Status note_failure(const std::string& url, Status error);
+  Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
   std::mutex mutex_;

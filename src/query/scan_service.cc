@@ -98,7 +98,7 @@ Result<std::string> ScanService::answer(ScanRequest& request, AnswerWriter& writ
   }
   series.erase(std::ranges::lower_bound(series, snapshot->series_count()), series.end());
   writer.want_cells(request.wanted_cells);
-  WEIR_TRY(run_scan(*snapshot, std::move(request.selection), request.kind, writer));
+  WEIR_TRY(run_scan(*snapshot, request.selection, request.kind, writer));
   return "";
 }
 

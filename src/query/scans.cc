@@ -13,8 +13,8 @@ namespace {
 constexpr size_t kNewestSeriesAtOnce = 8192;
 
 // The store's columns are sent as they are.
-Status send_samples(const Snapshot& snapshot, Selection selection, PageSink& sink) {
-  const auto samples = snapshot.scan(std::move(selection));
+Status send_samples(const Snapshot& snapshot, const Selection& selection, PageSink& sink) {
+  const auto samples = snapshot.scan(selection);
   Rows rows;
   Page page{.cells = {{}}};
   const auto trade = [&] {
@@ -33,11 +33,11 @@ Status send_samples(const Snapshot& snapshot, Selection selection, PageSink& sin
   }
 }
 
-Status scan(const Snapshot& snapshot, Selection selection, const SampleScan& kind,
+Status scan(const Snapshot& snapshot, const Selection& selection, const SampleScan& kind,
             PageBuilder& out) {
   WEIR_ASSIGN(const Companions qualities,
               read_quality(snapshot, selection, *kind.quality, {}, out));
-  const auto samples = snapshot.scan(std::move(selection));
+  const auto samples = snapshot.scan(selection);
   std::optional<SeriesId> series;
   CompanionCursor quality;
   for (Rows rows;;) {
@@ -87,9 +87,9 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const NewestSc
   return ok();
 }
 
-Status scan(const Snapshot& snapshot, Selection selection, const CorrectionsScan&,
+Status scan(const Snapshot& snapshot, const Selection& selection, const CorrectionsScan&,
             PageBuilder& out) {
-  const auto corrections = snapshot.corrections(std::move(selection));
+  const auto corrections = snapshot.corrections(selection);
   for (Corrections batch;;) {
     WEIR_ASSIGN(const bool more, corrections->next(batch));
     if (!more) return ok();
@@ -130,14 +130,13 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Deletion
 
 }  // namespace
 
-Status run_scan(const Snapshot& snapshot, Selection selection, const ScanKind& kind,
+Status run_scan(const Snapshot& snapshot, const Selection& selection, const ScanKind& kind,
                 PageSink& sink) {
   if (const auto* samples = std::get_if<SampleScan>(&kind); samples && !samples->quality) {
-    return send_samples(snapshot, std::move(selection), sink);
+    return send_samples(snapshot, selection, sink);
   }
   PageBuilder out(sink);
-  WEIR_TRY(std::visit(
-      [&](const auto& how) { return scan(snapshot, std::move(selection), how, out); }, kind));
+  WEIR_TRY(std::visit([&](const auto& how) { return scan(snapshot, selection, how, out); }, kind));
   return out.flush();
 }
 

@@ -90,11 +90,11 @@ using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, En
                               CorrectionsScan, DeletionsScan>;
 
 // Trends and energy take their time range from their edges, which must rise.
-Status run_scan(const Snapshot& snapshot, Selection selection, const ScanKind& kind,
+Status run_scan(const Snapshot& snapshot, const Selection& selection, const ScanKind& kind,
                 PageSink& sink);
 
 // The parts of `run_scan` that have files of their own.
-Status scan(const Snapshot&, Selection, const PartialScan&, PageBuilder&);
+Status scan(const Snapshot&, const Selection&, const PartialScan&, PageBuilder&);
 Status scan(const Snapshot&, Selection, const TrendScan&, PageBuilder&);
 Status scan(const Snapshot&, Selection, const EnergyScan&, PageBuilder&);
 

@@ -55,8 +55,6 @@ LogicalType numeric_type(const std::string& text) {
                               text.size() - point - 1);
 }
 
-std::string_view view_of(const string_t& text) { return {text.GetData(), text.GetSize()}; }
-
 // DuckDB writes NaN and the infinities bare, which no JSON parser need accept.
 void append_strict_json(std::string_view json, TextOut& out) {
   bool in_string = false;

@@ -212,8 +212,7 @@ TEST_F(DatabaseTest, OtherAggregatesSeeEverySample) {
         "SELECT type, count(*) FROM samples GROUP BY ALL",
         "SELECT count(DISTINCT value) FROM samples",
         "SELECT count(*) FILTER (value > 3) FROM samples", "SELECT sum(length(key)) FROM samples",
-        "SELECT time_bucket(INTERVAL 1 HOUR, time, INTERVAL 7 MINUTE), count(*) FROM samples GROUP "
-        "BY ALL"}) {
+        "SELECT time_bucket('1h', time, INTERVAL '7m'), count(*) FROM samples GROUP BY ALL"}) {
     EXPECT_THAT(run(fmt::format("EXPLAIN {}", statement)), Not(HasSubstr("at replicas")))
         << statement;
     expect_same_as_plain(statement);

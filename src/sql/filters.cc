@@ -75,8 +75,7 @@ idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextM
   for (idx_t row = 0; row < chunk.size(); ++row) {
     const idx_t at = format.sel->get_index(row);
     const string_t& text = UnifiedVectorFormat::GetData<string_t>(format)[at];
-    if (format.validity.RowIsValid(at) &&
-        match.texts.contains(std::string_view(text.GetData(), text.GetSize()))) {
+    if (format.validity.RowIsValid(at) && match.texts.contains(view_of(text))) {
       passed.set_index(count++, row);
     }
   }

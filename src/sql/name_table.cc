@@ -8,7 +8,6 @@ namespace {
 
 using namespace duckdb;
 
-std::string_view view_of(const string_t& text) { return {text.GetData(), text.GetSize()}; }
 string_t text_of(std::string_view text) {
   return {text.data(), static_cast<uint32_t>(text.size())};
 }

@@ -18,6 +18,10 @@ inline constexpr size_t kNameColumnCount = 6;
 
 duckdb::LogicalType tags_type();
 
+inline std::string_view view_of(const duckdb::string_t& text) {
+  return {text.GetData(), text.GetSize()};
+}
+
 using Condition = std::shared_ptr<const duckdb::Expression>;
 
 // Which of the first `checked` series pass some conditions on their names.

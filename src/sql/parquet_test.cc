@@ -1,0 +1,47 @@
+#include "sql/parquet.h"
+
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "sql/conversion.h"
+
+namespace weir {
+namespace {
+
+TEST(Parquet, EveryValueReadsBackExactly) {
+  const std::string path = fmt::format("{}it's {}.parquet", testing::TempDir(), getpid());
+  duckdb::DuckDB database(nullptr);
+  duckdb::Connection connection(database);
+  const auto written = connection.Query(R"(
+      SELECT 18446744073709551615::HUGEINT - range AS "a ""b", range / 7, 1.25, range % 2 = 0,
+             make_timestamptz(range * 1001), nullif(repeat('é', range % 30), '')
+      FROM range(5000))");
+  const std::vector<ColumnInfo> columns = describe_columns(written->names, written->types);
+
+  ParquetWriter writer(path);
+  ASSERT_EQ(writer.begin(columns), ok());
+  ChunkEncoder encoder(*connection.context);
+  for (duckdb::DataChunk& chunk : written->Collection().Chunks()) {
+    Batch batch;
+    ASSERT_EQ(decode_batch(encoder.encode(chunk), columns, batch), ok());
+    ASSERT_EQ(writer.add(batch), ok());
+  }
+  EXPECT_FALSE(std::filesystem::exists(path));
+  ASSERT_EQ(writer.finish(), ok());
+
+  const auto read = connection.ReadParquet(path, false)->Execute();
+  std::filesystem::remove(path);
+  EXPECT_EQ(read->names, written->names);
+  auto& rows = read->Cast<duckdb::MaterializedQueryResult>();
+  ASSERT_EQ(rows.RowCount(), written->RowCount());
+  for (size_t row = 0; row < rows.RowCount(); ++row) {
+    for (size_t column = 0; column < columns.size(); ++column) {
+      ASSERT_EQ(rows.GetValue(column, row).ToString(), written->GetValue(column, row).ToString());
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir
