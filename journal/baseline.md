@@ -1,0 +1,47 @@
+# The baseline
+
+**There is no `baseline` tag yet.** It belongs to the first commit that shows all five conditions below
+on running processes. At 3e3fb19, the first and the fourth failed.
+
+| | Condition | Command |
+|---|---|---|
+| 1 | 14 substations at 150,000 samples/s for 10 min through bad links: equal bit for bit, lag p99 at most 1 s, each node under 2 GB | `bench/main_job.py` |
+| 2 | the sender killed in mid-file, and office nodes killed: nothing lost, no read goes backward | `WEIR_FULL_SIZE=1 pytest -n 4 tests/test_main_job.py` |
+| 3 | a 5-minute blackhole, with a plant restart in it, heals by itself | the same |
+| 4 | a blackhole beyond the budget halts that chain alone | the same |
+| 5 | InfluxDB's clients write unmodified; phasor recordings arrive bit for bit | `pytest tests/test_plant_writes.py` |
+
+At 3e3fb19, conditions 2, 3 and 5 passed. The chain was current 419 s after the blackhole on an
+overloaded machine; an earlier development build, on a quieter one, took 119 s.
+
+Condition 4 passed on that earlier build and fails at 3e3fb19: the chain halted with its alarm and showed
+nothing past the gap, but a few seconds later, after a replay of 100 files, its state was `repairing`.
+The cause is not known.
+
+## Every run of condition 1
+
+All on one 32-core VM, shared with compilers and other benchmarks. Lag is the worst chain's, from the
+204 to the end of the first query that shows the sample.
+
+| Run | Load average | Lag p50 | Lag p99 | Largest office node, with workers | Equal |
+|---|---|---|---|---|---|
+| 75 s, first working build | 21 to 67 | 90 ms | 12.4 s | 1,717 MB | yes |
+| 90 s, sealing on two low-priority lanes a node | 29 to 114 | 534 ms | 15.7 s | 1,766 MB | yes |
+| 90 s, seals also staggered, run in a session of its own | 40 to 70 | 67 ms | 177 ms | 1,290 MB | yes |
+| 600 s at 3e3fb19, in a session of its own, with conditions 2 to 4 in that session | 46 to 292 | 443 ms | 63.7 s | 2,484 MB (2,194 MB alone) | yes |
+
+**Everyone sealed at once.** In the first run all 14 chains were slow only around second 60. Plants that
+start together seal together, and so do their replicas: 84 merges of about a CPU-second each, at the
+priority of the live path. The same would follow a regional blackout. Each source now has its own phase,
+and a node seals on two low-priority lanes.
+
+**The second run was worse, and the third changed two things**, so staggering cannot be credited alone.
+Queries and scans run at nice 10, so every compiler beside them outweighed them. Under `setsid`, Linux
+shares the processor by session first.
+
+**The long run failed on lag and on memory.** The job used about 6.4 cores. By the end, 16 busy sessions
+shared the machine with no idle time, and its own session, fault runs included, had averaged 6. Writes
+kept their rate with no retry (1.26 billion samples), while reads fell a minute behind. Lack of processor
+is the likely cause, but it is not proven: a cost that grows with history would also show late in a run,
+and only a quiet machine can tell them apart. Either way, an office that is short of processor starves its
+queries and its sealing together, and its memory then passes 2 GB.
