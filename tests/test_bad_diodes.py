@@ -10,7 +10,7 @@ from harness import wait_until
 
 
 def capture(plant):
-    """A genuine file with samples in it. The relay is left delivering to a folder, not the office."""
+    """A genuine file with samples. The relay is left delivering to a folder, not the office."""
     folder = plant.relay.folder / "captured"
     plant.relay.restart("--set", f"relay.deliver={folder}")
     plant.write("\n".join(f"bulk,n={n} value={random.Random(n).random()} 1" for n in range(2000)))
