@@ -1,9 +1,9 @@
 #!/usr/bin/python3
 """Line-protocol ingest: a Weir plant against Debian's VictoriaMetrics and InfluxDB.
 
-In the cases `mixed`, `narrow` and `gzip`, each system gets the same requests from the same client on the
-same four cores, which Weir's three nodes share. In the others, they have four cores each, and what
-they hold at the end is checked bit for bit.
+In the cases `mixed`, `narrow` and `gzip`, each system gets the same requests from the same client
+on the same four cores, which Weir's three nodes share. In the others, they have four cores each,
+and what they hold at the end is checked bit for bit.
 Needs 16 cores, and the packages in tools/packages-bench.txt.
 """
 
