@@ -21,8 +21,14 @@ network namespace for each node, and `ip rule ... blackhole` in the router betwe
 root, loses packets silently, and lets real machines and one machine share their configs. Its
 drawback: over TCP a one-way cut soon stalls both ways. The simulator cuts messages one way.
 
-libfaketime 0.9.10 ignores `FAKETIME_DISABLE_SHM` and leaves files in `/dev/shm`, named by process
-id, after a kill. The run mounts its own.
+## Wrong clocks
+
+libfaketime 0.9.10 came first. Seed 205 then ended with a plant leader that took writes and sent no
+file, which looked like a wedged sender. But all its timers had stopped: the loop's timerfd, on the
+monotonic clock, was 1,283 s from firing. Asio arms an overdue timer as the absolute time 1 ns, and
+libfaketime adds the wall clock's offset (2 hours here) to it, even with
+`FAKETIME_DONT_FAKE_MONOTONIC`. No real clock step does that. `wrong_clock.c` shifts only readings of
+the wall clock. It is cheap enough to load always, so now every step hits a running node.
 
 ## Does it find bugs?
 

@@ -166,7 +166,6 @@ class ClusterStorm(Storm):
     @contextlib.contextmanager
     def clock(self, node: Node) -> Fault:
         offset_s = self.chance.choice([-1, 1]) * self.chance.choice([3, 90, 7200, 400 * 86400])
-        assert node.running(), f"{node} ended by itself"
         self.machines.set_clock(node, offset_s)
         yield f"clock {node} {offset_s:+} s"
 

@@ -1,9 +1,9 @@
 """A machine for each node, on this one: an address, a network that can be cut, and a clock."""
 
-import glob
 import os
 import random
 import shutil
+import struct
 import subprocess
 import sys
 from pathlib import Path
@@ -40,8 +40,7 @@ class Machines:
     def __init__(self, folder: Path, substations: int, settings: list[str], isolated: bool):
         self.isolated = isolated
         self._holders: list[subprocess.Popen[bytes]] = []
-        self._skewed: set[Node] = set()
-        self._litter: list[str] = []
+        self._clock_library = folder / "wrong_clock.so"
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
         hosts = [f"{network}.{n}.2" for n in range(1, OFFICE_NODES + 4 * substations + 1)]
         plants = [
@@ -52,6 +51,9 @@ class Machines:
         self.cluster: Cluster = read_fleet(folder)
         for node in self.cluster.nodes():
             node.pid = None
+            (node.folder / "clock").write_bytes(bytes(8))
+        source = Path(__file__).with_name("wrong_clock.c")
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", self._clock_library, source], check=True)
 
     def __enter__(self) -> "Machines":
         if self.isolated:
@@ -64,12 +66,9 @@ class Machines:
         self.cluster.stop()
         for holder in self._holders:
             holder.communicate()
-        for name in self._litter:
-            Path("/dev/shm", name).unlink(missing_ok=True)
 
     def _wire(self) -> None:
         Path("/proc/sys/net/ipv4/ip_forward").write_text("1")
-        subprocess.run("mount -t tmpfs none /dev/shm".split(), check=True)
         _ip(["link set lo up"])
         for index, node in enumerate(self.cluster.nodes()):
             holder = subprocess.Popen(["unshare", "--net", "cat"], stdin=subprocess.PIPE)
@@ -93,24 +92,10 @@ class Machines:
         _ip([f"rule {verb} from {a} to {b} blackhole" for a, b in pairs])
 
     def start(self, node: Node) -> None:
-        environment = {}
-        if node in self._skewed:
-            environment = {
-                "LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0],
-                "FAKETIME_TIMESTAMP_FILE": str(node.folder / "clock"),
-                "FAKETIME_CACHE_DURATION": "1",
-                "FAKETIME_DONT_FAKE_MONOTONIC": "1",
-                "FAKETIME_FORCE_MONOTONIC_FIX": "0",
-            }
-        node.start(wait=False, env=environment)
-        # libfaketime makes these in /dev/shm, and a killed process leaves them behind.
-        self._litter += [f"faketime_shm_{node.pid}", f"sem.faketime_sem_{node.pid}"]
+        clock = {"LD_PRELOAD": str(self._clock_library), "WRONG_CLOCK": str(node.folder / "clock")}
+        node.start(wait=False, env=clock)
 
     def set_clock(self, node: Node, offset_s: int) -> None:
-        """Steps its wall clock, for good. The first time, that takes a restart."""
-        (node.folder / "clock.new").write_text(f"{offset_s:+}\n")
-        (node.folder / "clock.new").replace(node.folder / "clock")
-        if node not in self._skewed:
-            self._skewed.add(node)
-            node.kill()
-            self.start(node)
+        """Steps its wall clock, for good."""
+        with (node.folder / "clock").open("r+b") as clock:
+            clock.write(struct.pack("q", offset_s))
