@@ -121,9 +121,10 @@ void Replica::adopt(SourceRecord record) {
     gate_.close();
     gated_since_ = now();
   }
-  // What was heard before a ruling may be of the history that it set aside.
+  // What was heard or held before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     hearing_ = Hearing(options_.transit, {.clock_offset = hearing_.memory().clock_offset});
+    if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
   }
   record_ = std::move(record);
   forks_.heed_rulings();

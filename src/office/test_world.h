@@ -84,7 +84,7 @@ class World {
 
   // Starts a read, whose outcome must not be less than any that ended before now.
   void begin_read(const NodeName& name, const std::string& source,
-                  std::function<void(const Result<PinnedSource>&)> done) {
+                  const std::function<void(const Result<PinnedSource>&)>& done) {
     machine(name).post([=, this, floor = seen_[source]] {
       office(name).pin(source, [=, this](const Result<PinnedSource>& pinned) {
         if (pinned.ok()) note_read(source, floor, pinned->snapshot->last());
