@@ -1,5 +1,6 @@
 // Preloaded into a node, shifts its wall clock and nothing else. The file that WRONG_CLOCK names
 // holds the offset in seconds, as 8 bytes, and may be changed in place at any time.
+#define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <stdint.h>
@@ -31,7 +32,7 @@ int clock_gettime(clockid_t clock, struct timespec* now) {
 int gettimeofday(struct timeval* now, void* zone) {
   struct timespec exact;
   clock_gettime(CLOCK_REALTIME, &exact);
-  TIMESPEC_TO_TIMEVAL(now, &exact);
+  *now = (struct timeval){exact.tv_sec, exact.tv_nsec / 1000};
   return 0;
 }
 
