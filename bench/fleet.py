@@ -54,6 +54,7 @@ def parse_arguments() -> argparse.Namespace:
         "--after", type=int, default=0, help="seconds from --at until that, at least"
     )
     drive.add_argument("--burst", type=float, default=1)
+    drive.add_argument("--damage", type=float, default=0, help="as in main_job.py")
     report.add_argument("files", nargs="+", type=Path)
     return parser.parse_args()
 
@@ -115,7 +116,8 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
     groups = {"plant": plant.nodes, "office": fleet.office if index == 0 else []}
     with Load(plant, seed=index + 1, rate=options.rate, duration="0") as load:
         time.sleep(options.at - time.time())
-        plant.faults(mode="pass", drop=0.002, burst=options.burst, mbit=1000)
+        damage = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder"), options.damage)
+        plant.faults(mode="pass", drop=0.002, burst=options.burst, mbit=1000, **damage)
         wait_until_current(fleet, plant, fleet.office[0])
         result: dict[str, Any] = {"source": plant.name, "catch_up_s": time.time() - options.at}
         print(result, file=sys.stderr, flush=True)
@@ -133,7 +135,7 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
                 ]
             result["mbit"] = (plant.stats()["bytes_in"] - sent) * 8e-6 / options.seconds
             lag = probe.finish()
-        result["lag_s"] = [lag.quantile_s(share) for share in (0.5, 0.99, 1)]
+        result["lag_s"] = [lag.quantile_s(share) for share in (0.5, 0.99, 0.999, 1)]
         result["failed_reads"] = lag.failed_reads
         time.sleep(5)  # the checks would slow the other chains' last marks
         report = load.stop()
@@ -166,7 +168,7 @@ def report(options: argparse.Namespace, fleet: Cluster) -> None:
 
     spread("current after, s", [chain["catch_up_s"] for chain in chains])
     spread("link, Mbit/s", [chain["mbit"] for chain in chains])
-    for i, label in enumerate(("p50", "p99", "max")):
+    for i, label in enumerate(("p50", "p99", "p99.9", "max")):
         spread(f"lag {label}, ms", [chain["lag_s"][i] * 1e3 for chain in chains])
     spread("acknowledgement p99, ms", [chain["ack_ms"]["p99"] for chain in chains])
     for side in ("plant", "office"):
