@@ -55,3 +55,30 @@ full for someone else's reason, and a 503 loses nothing.
 6% in a store statistic that walked every span on each tick. With four seal lanes and a counter, 20
 minutes of history (180M samples) took 4.5 s instead of 23 s. Ticks are as short as a real plant's,
 since a sealed span records each row's tick and fewer would flatter its size.
+
+## Ingest speed
+
+A profile of all three nodes on the generator's lines: sealing 29%, encoding live spans 29%, HTTP and
+parsing 17%, the loop 11%, the log 8%, the outbox 4%. The guess had been that parsing would lead. It
+happens once, and the codec runs six times.
+
+| Change | Before | After |
+|---|---|---|
+| Inflate with ISA-L instead of zlib, alone | 394 to 412 MB/s | 1,081 to 1,107 MB/s |
+| The same, end to end (M samples a CPU-second, alternating) | 0.77, 0.77, 0.84 | 0.92, 0.76, 0.92 |
+| Reserve a tick's columns, reuse a repeated timestamp, two seal lanes: one field a line | 0.94, 0.84, 0.87 | 0.90, 0.91, 0.96 |
+| The same, several fields a line | 1.18, 1.07 | 1.03, 1.14 |
+
+The last two rows show no gain beyond the noise of a machine at load 100 to 290. At load 50, before
+these changes, one run gave 1.55 against VictoriaMetrics' 0.81, and took its 36M samples at 7.7M/s
+with all three nodes on four cores. `peak` never came near that under heavier load, and its nodes
+were mostly idle: eight collectors that each wait for a slow sync cannot fill them.
+
+Not built: followers that keep batches unencoded and copy each sealed span from the leader. By the
+profile that would save up to 39%, less the cost of verifying the copy. The price is that a new
+leader must first encode up to a minute of samples, and that one node's bad memory reaches all three
+copies. It is the next thing to try.
+
+With 48 writers sending 30 MB requests for 8 s (floats, dense booleans, long and short strings),
+nodes peaked at 1.0 to 1.3 GB, and every answer was 204 or 503. The long strings cost one election.
+That was before the bound on unmerged seals was lowered from 512 to 256 MiB.
