@@ -16,7 +16,8 @@ overloaded machine; an earlier development build, on a quieter one, took 119 s.
 
 Condition 4 passed on that earlier build and fails at 3e3fb19: the chain halted with its alarm and showed
 nothing past the gap, but a few seconds later, after a replay of 100 files, its state was `repairing`.
-The cause is not known.
+That build counted any sealed span beyond the gap as progress ([office-replicas.md](office-replicas.md)).
+At ff89bdd the same test passed in three runs of three.
 
 ## Every run of condition 1
 

@@ -46,6 +46,10 @@ differ, no rule tells which history was shown, so the chain waits under `replica
 
 - A node that regained a seat went on with its old log object, past the boot gate (about one seed in
   6,000). The log now lasts for one tenure.
+- A pull that raced with the start of a new lineage added the break a second time, and the position
+  fell on every replica. A pull now says how many breaks came before the one that it brings.
+- After a dismissed fork, the rival's last manifest or held spans left a gap that no plant had. Each
+  ruling now forgets them.
 - A drain that was waiting for a dead replica kept that replica from being replaced. Found by
   reading; such a move is now called off.
 - A chain with an unsendable gap showed `repairing` whenever any sealed span came, even far beyond
@@ -54,3 +58,9 @@ differ, no rule tells which history was shown, so the chain waits under `replica
   plant's promise now caps it.
 - Both sides had a class named `Replica` in one namespace, which links without a word. The office
   has a namespace of its own.
+
+## Still open
+
+On a forked chain, a span that only one replica has, and that rots there, keeps the replicas from
+agreeing, and so blocks the ruling until an operator removes that copy. The simulator's operator does
+not do so: two of 17,000 seeds stopped there.
