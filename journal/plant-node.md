@@ -67,7 +67,7 @@ happens once, and the codec runs six times.
 | Inflate with ISA-L instead of zlib, alone | 394 to 412 MB/s | 1,081 to 1,107 MB/s |
 | The same, end to end (M samples a CPU-second, alternating) | 0.77, 0.77, 0.84 | 0.92, 0.76, 0.92 |
 | Reserve a tick's columns, reuse a repeated timestamp, two seal lanes: one field a line | 0.94, 0.84, 0.87 | 0.90, 0.91, 0.96 |
-| The same, several fields a line | 1.18, 1.07 | 1.03, 1.14 |
+| The same, several fields a line | 1.18, 1.07, 1.29 | 1.03, 1.14, 1.29 |
 
 The last two rows show no gain beyond the noise of a machine at load 100 to 290. At load 50, before
 these changes, one run gave 1.55 against VictoriaMetrics' 0.81, and took its 36M samples at 7.7M/s
