@@ -108,6 +108,7 @@ DOCTORED = {
     "silence with no alarm": ("invisible", "status", chain_with(state="silent")),
     "a gap not shown": ("invisible", "status", chain_with(state="repairing")),
     "no lag shown": ("invisible", "status", chain_with(lag_s=None)),
+    "no lag at the end": ("invisible", "final", {"lag_s": None}),
     "a chain left out": ("invisible", "status", {"chains": []}),
     "one wrong bit": ("load", "load", {"found": [["volts", "value", "float", 5, 76]]}),
     "a crash": ("crash", "status", {"kind": "crash", "log": ""}),

@@ -39,6 +39,9 @@ class Storm:
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
         raise NotImplementedError
 
+    def set_clocks_right(self) -> None:
+        """Wrong clocks outlast the storm, since the system must heal without this."""
+
     def run(self, record: Recorder, stop: Flag) -> None:
         while not stop.wait(self.chance.uniform(0, self.longest_s * 0.7)):
             start = time.monotonic()
@@ -93,6 +96,10 @@ class ClusterStorm(Storm):
         if self.chance.random() < 0.7:
             victims.sort(key=lambda node: not self.matters(node))
         return [getattr(self, kind)(node) for kind, node in zip(kinds, victims)]
+
+    def set_clocks_right(self) -> None:
+        for node in self.nodes:
+            self.machines.set_clock(node, 0)
 
     def own_states(self, node: Node) -> list[str]:
         """Its role at a plant, or the states of its replicas, in its own words."""

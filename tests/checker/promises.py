@@ -48,12 +48,15 @@ def never_shorter(earlier: list[Event], later: list[Event]) -> Iterator[Violatio
 def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation]:
     if read.get("state") == "forked":
         yield "forked", f"{describe(read)} claims a fork"
+    final = read["start"] > record.marks.get("stopped", math.inf)
+    if final and read["side"] == "office" and read["lag_s"] is None:
+        yield "invisible", f"{describe(read)} has no lag, though the clocks are right again"
     missing = writes.first_missing(prefix_of(read))
     if not missing or saved_at(missing) >= read["start"]:
         return
     behind_s = read["start"] - saved_at(missing)
     evidence = f"{describe(read)} lacks {describe(missing)}"
-    if read["start"] > record.marks.get("stopped", math.inf):
+    if final:
         yield "lost", evidence
     elif read["side"] == "plant":
         yield "stale", evidence

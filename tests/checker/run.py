@@ -99,6 +99,9 @@ def record_run(cluster: Cluster, storms: list[Storm], plan: Plan, record: Record
             settle(cluster, plan.patience_s)
             record.add("mark", name="settled", at=time.monotonic())
             time.sleep(CALM_S)
+            for storm in storms:
+                storm.set_clocks_right()
+            time.sleep(CALM_S)
         for load in loads:
             load.stop()
         settle(cluster, plan.patience_s)
