@@ -51,8 +51,7 @@ bool append_short_decimal(double value, TextOut& out) {
   constexpr uint64_t kScale = 1'000'000;
   const double size = std::abs(value);
   if (!(size >= 1e-3 && size < 1e9)) return false;
-  const auto digits = static_cast<uint64_t>(static_cast<int64_t>(
-      size * kScale + 0.5));  // NOLINT(bugprone-incorrect-roundings): checked next
+  const auto digits = static_cast<uint64_t>(std::llrint(size * kScale));
   if (static_cast<double>(digits) / kScale != size) return false;
   if (value < 0) out += '-';
   char* point = put_digits(digits / kScale, out.room(kNumberBytesMax));

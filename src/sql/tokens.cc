@@ -36,8 +36,9 @@ size_t quoted_length(std::string_view text, size_t open) {
   for (size_t at = open + 1; at < text.size(); ++at) {
     if (open > 0 && text[at] == '\\') {
       ++at;
-    } else if (text[at] == text[open] && (++at == text.size() || text[at] != text[open])) {
-      return at;
+    } else if (text[at] == text[open]) {
+      ++at;  // a doubled quote stands for one
+      if (at == text.size() || text[at] != text[open]) return at;
     }
   }
   return kUnclosed;
