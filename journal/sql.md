@@ -29,7 +29,7 @@ The `GROUP BY` expressions stay as they are and run on that stamp, so time zones
 business; the rewrite only has to prove that a group never splits a grain (`grain.cc`). Outside UTC
 the grain is 15 minutes, and before 2012 it is a single sample, because older zone rules are not on
 quarter hours. `sum`, `min` and `max` get another input column; only `count` and `avg` need new
-functions. A count over 72M samples takes about 0.1 s on four cores.
+functions. A count over 72M samples took 0.11 to 0.33 s on four busy cores.
 
 Not done: merging across series at the replica. It would shrink `SELECT count(*)` from a row a
 series to one row, but rows would lose the order that resuming depends on.
@@ -70,6 +70,11 @@ Text formatting in the node is the slowest stage (55% of samples), then copying 
 A small query has a flat profile: 36% of the worker's time is DuckDB's binding and planning, and the
 rest of the delay is about twenty thread wake-ups across the worker, the replica and its majority
 read. That is why one short series is slower than in a single-process store.
+
+At a load near 50, an earlier build exported CSV at 5.8M rows/s and gave a month's quarter hours as
+JSON in 1.0 s; at 130 the figures are those in docs/performance.md. No run had a quiet machine. The
+next things to try: spelling batches on several threads, decoding only the wanted series of a shared
+block, and running the pin while DuckDB plans.
 
 ## Bugs and wrong guesses
 
