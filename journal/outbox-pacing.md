@@ -39,3 +39,13 @@ repeats, with an alarm. Lengthening the tick by itself would do better, and was 
 
 A file that the diode never takes, such as one over its size limit, would look like a stall for ever.
 So a stalled sender writes one bare heartbeat; if that goes, the files before it were passed over.
+
+## What real processes added
+
+An 8-hour backlog takes 1.17 times its time at link rate in virtual time, but took 129 s for
+78 s of link on real processes, with the machine at twice its core count in load. The relay took 94
+to 117 MB/s, and the allowance averaged 110: late pick-ups on a busy machine look like a slow link.
+Whether the relay or the allowance set the pace was not separated. Holding the allowance at the link
+rate during a backlog, where live lag does not matter yet, is the first thing to try. The last 9 s
+went on a gap in the newest live spans, which the hiccup carousel filled; why the office lacked them
+was not found.
