@@ -1,0 +1,101 @@
+# The simulator
+
+## The problem
+
+Weir's promises break, if they do, when several rare things meet: a disk is restored just as a
+leader is cut off, while the diode drops a burst. Real processes try a few such meetings a minute,
+and cannot repeat one. All logic was therefore written against `Environment`, and two seeded
+simulations run it: the replicated log alone (about 16 ms a seed) and the whole system (about 110 ms).
+`docs/simulator.md` says what they do.
+
+## Choices
+
+- **The model knows only what clients know.** An exact order could have been tapped from the log,
+  but the model would then trust the code that it judges. Instead each request leaves a trace, and
+  reads must nest, agree with real time, and show a possible last write of each cell.
+- **A few kinds of fault a world.** Each world draws about six of sixteen for each cluster. Even so,
+  one request in eleven ended with an unknown outcome.
+- **An operator is part of the world.** "Halts with an alarm" is easy to meet. Requiring that the
+  runbook then leads back to a live chain found most of the bugs that follow a fork.
+- **A process for each seed** in `weir_sim`, so that a failed assertion names its seed.
+- **Planted bugs are text replacements in a scratch copy**, so the product has no switches. The
+  script fails when the text is gone.
+- **No tuning for speed.** The profile is flat; its top entry is the planner's loss model, at 7%.
+
+## Planted bugs
+
+Seeds that fail, of those run. The rows were measured as the simulations grew, not on one commit.
+
+| Bug | Log alone | Whole system |
+|---|---|---|
+| Acknowledge before the sync | 634 of 1,000 | 123 of 400 |
+| Only followers do so | 27 of 1,000 | 4 of 400 |
+| No boot gate | 325 of 1,000 | 66 of 400 |
+| The gate asks one peer | 165 of 1,000 | |
+| A vote below the floor | 24 of 1,000 | |
+| The gate trusts its own membership | 262 of 3,000 | |
+| A voted-out node counts | 121 of 3,000 | |
+| Commit an old term by counting | 8 of 3,000 | not found in 400 |
+| Ship uncommitted entries | 646 of 1,000 | 119 of 400 |
+| Take a forward twice | 461 of 1,000 | |
+| Skip a gap | | 249 of 400 |
+| Read from one replica | | 173 of 400 |
+| No boot gate at the office | | 16 of 400 |
+| Age by the wall clock | | 7 of 400 |
+
+At the time, a few seeds in a thousand failed with no bug planted, from real bugs listed below; the
+rows out of 3,000 had none. The whole system's 4 and 7 include such failures, and each also has
+failures of the expected kind.
+
+Planting taught more about the simulations than about the product:
+
+- Uniform faults missed the gate that trusts its own membership in 2,000 seeds. Two aimed faults
+  (stay away until voted out; restore a disk while the one other witness is cut off) find it in 9%.
+- Committing an old term needs four leaders in a row and one lost message. Even with appends of one
+  entry and each new leader cut off in turn it is rare, so it also has a scripted test.
+- The first "skip a gap" changed the store's verdict and nothing failed: the verdict is only a
+  report, and the gap is enforced where spans are applied.
+
+## Bugs found
+
+`journal/replicated-log.md` has those that the log's own simulation found. No seed has lost a saved
+write from a plant as a whole. The wrong answers all lay between two modules.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| **One plant node lacked a saved write**, silently | Its log rotted while its disk was full. Told to fetch a snapshot at 80 when it had applied 81, the plant went back to 80 and the log resumed at 82. | Entries resume exactly where the application says. The log's test application now forgets as a plant does, which at once showed a second fault: entries could resume after a catch-up that had failed. |
+| **The office called a chain complete**, and its lag 1.7 s, with a write saved 11 s earlier missing | A leader that could commit nothing sent fresh heartbeats while saved writes sat in its open tick. | A manifest vouches only for the last tick that closed; such a leader steps down. |
+| The same, for a second or so | A paused leader woke and vouched for its old head. | An idle plant vouches only under a lease. |
+| **A read went back on an earlier one**; and a new lineage **skipped rows**, silently | After a plant was restored, a lagging or emptied replica took the rival history from the diode, passed its gate by position alone, and was then counted or copied. | A replica that its peers contradict does not answer, and starts over. |
+| A replica stayed gated for ever | Held spans of a rival history made it refuse its peers' spans. | A peer's applied spans outrank held ones. |
+| A plant took no writes, for ever | Two nodes had fetched spans up to a seal whose registers no node had any more. | The log may resume before the seal. |
+| A plant node applied nothing, for ever | After a log repair it held live spans, and its catch-up waited for their seal to close. | It fetches files that cover them. |
+| The office's directory had no leader, for ever | A node that regained a voter's seat reused its old log, deaf and without passing the gate. | A new log for each tenure. |
+
+Wrong guesses of the model's own: a plant with a full disk may drop history older than its budget,
+which first looked like lost writes; and an operator who dismisses a fork too soon retires the one
+plant that is left.
+
+## The long runs
+
+The log alone passed seeds 1,000,000 to 1,099,999 at 4b42c54, with 698,000 lost disks. That was
+before its test application learned to forget; 3,000 seeds were run after that.
+
+The whole system ran seeds 0 to 99,999, about three processor-hours. Bugs were fixed as they came, so
+the run spans three commits.
+
+| Seeds | Commit | Wrong answers | Stuck |
+|---|---|---|---|
+| 0 to 38,499 | 44c9a7a | 3 | 14 |
+| 38,500 to 50,999 | 4c371fd | 0 | 4 |
+| 51,000 to 99,999 | 5ada12b, with the fix of c5605a3 | 0 | 5 |
+
+The last stretch saved 4.5 million requests and judged 3.2 million office reads, through 49,000
+recoveries from a lost disk and 8,700 restored, rebuilt or cloned plants.
+
+**Still open.** The last five have one ending. After a plant was restored or cloned, the office says
+that its own history is still being sent, though only the rival is left. The operator therefore
+dismisses the fork, and the chain halts on a gap that nobody can fill. It shows a right prefix and
+an alarm, but the alarm's resend code does not help. In the one such seed that was traced, the office
+seemed to be taking the survivor's files for its own history's, while the dead plant's came late out
+of a diode's queue.
