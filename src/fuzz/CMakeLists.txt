@@ -5,7 +5,7 @@ endif()
 # Compiled everywhere, so that it is linted and cannot rot; linked only by the fuzz preset.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 add_library(weir_fuzz_targets OBJECT ${sources})
-target_link_libraries(weir_fuzz_targets PUBLIC weir_plant weir_link weir_fake GTest::gtest)
+target_link_libraries(weir_fuzz_targets PUBLIC weir_plant weir_office weir_pg weir_fake GTest::gtest)
 
 if(WEIR_FUZZ)
   add_executable(weir_fuzz)

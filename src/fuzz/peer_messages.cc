@@ -1,0 +1,92 @@
+// Messages to running plant and office nodes, in the name of a peer that has just died. An input is
+// a byte that picks the channel, then the message.
+
+#include "fake/machine.h"
+#include "fuzz/target.h"
+#include "office/office.h"
+#include "plant/plant.h"
+
+namespace weir::fuzz {
+namespace {
+
+constexpr std::array kChannels = {
+    "log",        "log-data",       "plant",       "spans",          "span-data",
+    "office",     "office-bulk",    "office-live", "office-reports", "office-directory",
+    "office-log", "office-log-data"};
+
+class Clusters {
+ public:
+  Clusters() {
+    const std::vector<Peer> peers{{"a", "a", "a"}, {"b", "b", "b"}, {"c", "c", "c"}};
+    const SigningKey key = SigningKey::derive("s");
+    for (const Peer& peer : peers) {
+      fake::Machine& plant = plant_machines_.emplace_back(plant_network_, peer.name);
+      plants_.push_back(
+          Plant::open(
+              plant.environment(),
+              {.replica = {.source = "s", .folder = "/data", .log = {.voters = {"a", "b", "c"}}},
+               .sender = {.keys = {key}, .outbox = folder_outbox(diode_, "/out", "/staging")}})
+              .value());
+      plants_.back()->start();
+      fake::Machine& office = office_machines_.emplace_back(office_network_, peer.name);
+      offices_.push_back(office::Office::open(office.environment(),
+                                              {.data_folder = "/data",
+                                               .seed = office::seed_directory(
+                                                   peers, {{"s", {key.public_key().hex()}}})})
+                             .value());
+    }
+    scheduler_.run_for(2s);
+    for (fake::Machine* impostor : impostors()) impostor->kill();
+  }
+
+  // What the others say to the dead peer.
+  std::vector<std::string> overhear() {
+    std::set<std::string> heard;
+    for (fake::Machine* impostor : impostors()) {
+      for (size_t i = 0; i < kChannels.size(); ++i) {
+        impostor->listen(kChannels[i], [&heard, i](const NodeName&, const std::string& message) {
+          heard.insert(static_cast<char>(i) + message);
+        });
+      }
+    }
+    scheduler_.run_for(2s);
+    return {heard.begin(), heard.end()};
+  }
+
+  void inject(std::string_view input) {
+    const char* channel = kChannels[static_cast<uint8_t>(input[0]) % kChannels.size()];
+    for (fake::Machine* impostor : impostors()) {
+      for (const char* to : {"a", "b"}) impostor->send(to, channel, std::string(input.substr(1)));
+    }
+    scheduler_.run_for(5ms);
+  }
+
+ private:
+  std::array<fake::Machine*, 2> impostors() {
+    return {&plant_machines_.back(), &office_machines_.back()};
+  }
+
+  fake::Scheduler scheduler_{1};
+  fake::Network plant_network_{scheduler_};
+  fake::Network office_network_{scheduler_};
+  fake::Disk diode_{scheduler_};
+  std::deque<fake::Machine> plant_machines_;
+  std::deque<fake::Machine> office_machines_;
+  std::vector<std::unique_ptr<Plant>> plants_;
+  std::vector<std::unique_ptr<office::Office>> offices_;
+};
+
+const Target kPeerMessage(
+    "peer_message", [] { return Clusters().overhear(); },
+    [](std::string_view input) {
+      // Starting takes far longer than a message, so the clusters serve for many.
+      constexpr int kMessagesPerLife = 200;
+      static std::optional<Clusters> clusters;
+      static int messages = 0;
+      if (input.empty()) return;
+      if (messages++ % kMessagesPerLife == 0) clusters.emplace();
+      clusters->inject(input);
+    });
+
+}  // namespace
+}  // namespace weir::fuzz
