@@ -96,6 +96,5 @@ recoveries from a lost disk and 8,700 restored, rebuilt or cloned plants.
 **Still open.** The last five have one ending. After a plant was restored or cloned, the office says
 that its own history is still being sent, though only the rival is left. The operator therefore
 dismisses the fork, and the chain halts on a gap that nobody can fill. It shows a right prefix and
-an alarm, but the alarm's resend code does not help. In the one such seed that was traced, the office
-seemed to be taking the survivor's files for its own history's, while the dead plant's came late out
-of a diode's queue.
+an alarm, but the alarm's resend code does not help. The cause has not been traced; `contested` in
+`Replica::successor` is where to start. Seeds 51492 and 54487 show it on the commit above.
