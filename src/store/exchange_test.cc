@@ -117,6 +117,17 @@ TEST_F(ExchangeTest, WhatAPeerHasAppliedOutranksHeldSpansOfARival) {
   }
 }
 
+TEST_F(ExchangeTest, ARivalThatBeginsAtTheForkIsAppliedAndThePullSaysSo) {
+  chain.add_seals(2);
+  Chain clone = chain;
+  clone.random.seed(7);
+  for (Chain* history : {&chain, &clone}) history->add_seals(3);
+  b.offer(chain.live);
+  a.offer(part(clone.sealed, 2, 4));
+  EXPECT_TRUE(absl::IsFailedPrecondition(a.pull("b")));
+  EXPECT_EQ(a.store->applied(), clone.sealed[3]->header().last);
+}
+
 TEST_F(ExchangeTest, TheScrubFindsRotAndAPeerRepairsIt) {
   a.options.scrub_period = 20s;
   a.start();

@@ -137,14 +137,22 @@ size_t History::first_kept_era() const {
   return era;
 }
 
-// Each lineage has a log time of its own, so an age adds up the eras since.
+// Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
+// may begin with times that an earlier one has counted already.
 Duration History::age_of(size_t era, const SpanHeader& header) const {
-  Duration age = keepers_[era]->era().applied().boundary.log_time - header.last.log_time;
+  const auto passed_since = [this](size_t index, Duration since) {
+    const Era& spans = keepers_[index]->era();
+    for (const auto& earlier : std::span(keepers_).first(index)) {
+      if (earlier->era().lineage() != spans.lineage()) continue;
+      since = std::max(since, earlier->era().applied().boundary.log_time);
+    }
+    return std::max(spans.applied().boundary.log_time - since, Duration{});
+  };
+  Duration age = passed_since(era, header.last.log_time);
   for (size_t later = era + 1; later <= working_era(); ++later) {
     const Era& spans = keepers_[later]->era();
     if (spans.applied().position() == spans.floor().position()) continue;
-    age += spans.applied().boundary.log_time -
-           spans.entries().begin()->second.stored.header().after.log_time;
+    age += passed_since(later, spans.entries().begin()->second.stored.header().after.log_time);
   }
   return age;
 }

@@ -79,6 +79,26 @@ TEST_F(UpkeepTest, AnOldLineageExpiresBeforeTheNewOne) {
   EXPECT_EQ(node.store->snapshot()->breaks().size(), 1);
 }
 
+TEST_F(UpkeepTest, HistoryThatAForkSendsAgainAgesNothing) {
+  node.options.retention = 10s;
+  node.start();
+  chain.add_seals(10);
+  Chain clone = chain;
+  clone.random.seed(7);
+  clone.add_seals(1);
+  chain.add({.writes = {{"young", 1}}, .closes_seal = true});
+  node.offer(chain.sealed);
+  ASSERT_EQ(node.start_lineage({chain.last().position, clone.lineage()}), ok());
+  node.offer(clone.sealed);
+  world.scheduler.run_for(5s);
+  EXPECT_TRUE(node.table().contains({"young", 1}));
+
+  clone.add_seals(5);
+  node.offer(clone.sealed);
+  world.scheduler.run_for(5s);
+  EXPECT_FALSE(node.table().contains({"young", 1}));
+}
+
 TEST_F(UpkeepTest, APlantExpiresNothingPinnedUnlessToldToEvict) {
   node.options = plant_options();
   node.options.retention = 2s;
