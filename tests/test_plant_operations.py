@@ -95,7 +95,25 @@ def test_a_revoked_token_stays_revoked_on_an_emptied_node(plant):
     node.wipe()
     node.start()
     wait_until(lambda: node.post("/write", "m v=1", token=kept).status == 204)
+    wait_until(lambda: node.post("/write", "m v=1", token=revoked).status != 503)
     assert node.post("/write", "m v=1", token=revoked).status == 401
+
+
+def test_a_node_that_has_yet_to_learn_a_token_does_not_make_telegraf_drop_its_batch(plant):
+    plant.start()
+    leader, (node, other) = plant.leader(), plant.followers()
+    token = command(node, "token", "add", "collector", "--role", "write").stdout.strip()
+    for stopped in (leader, other):
+        stopped.kill()
+    node.wipe()
+    node.start()
+    answers = {wait_until(lambda: node.post("/write", "m v=1", token=token).status)}
+    for stopped in (leader, other):
+        stopped.start()
+    wait_until(
+        lambda: answers.add(node.post("/write", "m v=1", token=token).status) or 204 in answers
+    )
+    assert answers == {503, 204}
 
 
 def test_nodes_start_on_a_built_history_and_an_emptied_one_copies_its_spans(plant):

@@ -66,6 +66,20 @@ def test_version_2_takes_a_bucket_gzip_and_a_precision(plant):
     assert node.post("/api/v2/write?precision=days", "m v=1 7").json()["code"] == "invalid"
 
 
+def test_retention_policies_keep_series_apart(plant):
+    targets = ["/write?db=rp", "/write?db=rp&rp=autogen", "/api/v2/write?bucket=rp/autogen"]
+    targets += [
+        "/api/v2/write?bucket=rp/",
+        "/write?db=rp&rp=means",
+        "/api/v2/write?bucket=rp/means",
+    ]
+    node = plant.nodes[0]
+    for value, target in enumerate(targets):
+        assert node.post(target, f"m v={value} 1").status == 204
+    rows = node.sql("SELECT db, value FROM samples WHERE db LIKE 'rp%' ORDER BY db")["rows"]
+    assert rows == [["rp", 3], ["rp/means", 5]]
+
+
 def test_telegrafs_requests(plant):
     node = plant.nodes[1]
     basic = base64.b64encode(f"telegraf:{node.token}".encode()).decode()

@@ -50,7 +50,7 @@ class FileSystem {
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // A file, or a folder with all that it holds. A missing path is fine.
   virtual Status remove(const std::string& path) = 0;
-  // Durably, with its parents. An existing folder is fine.
+  // Durably, with its parents. An existing folder is fine, but costs a sync too.
   virtual Status make_folder(const std::string& folder) = 0;
   virtual Status sync_folder(const std::string& folder) = 0;
   virtual Result<DiskSpace> space(const std::string& folder) = 0;

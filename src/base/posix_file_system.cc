@@ -98,8 +98,13 @@ class PosixFileSystem final : public FileSystem {
   }
 
   Status make_folder(const std::string& folder) override {
-    if (std::error_code ignored; stdfs::is_directory(folder, ignored)) return ok();
     const std::string parent = folder_of(folder);
+    if (std::error_code ignored; stdfs::is_directory(folder, ignored)) {
+      // A process may have made it and been killed before the sync. A failure is no news about the
+      // folder, since the parent may be one that is not ours to read.
+      sync_folder(parent).IgnoreError();
+      return ok();
+    }
     if (parent != folder) WEIR_TRY(make_folder(parent));
     if (::mkdir(folder.c_str(), 0777) != 0 && errno != EEXIST) return failure("create", folder);
     return sync_folder(parent);

@@ -1,3 +1,5 @@
+#include <unistd.h>
+
 #include <cstdio>
 #include <filesystem>
 #include <iostream>
@@ -50,7 +52,8 @@ Result<QueryOutcome> write_file(const RemoteStatement& statement, ResultFormat& 
   std::FILE* file = std::fopen(partial.c_str(), "wb");
   if (file == nullptr) return io_error("cannot create {}: {}", partial, strerror(errno));
   Result<QueryOutcome> outcome = write_text(statement, format, file);
-  const bool closed = std::fclose(file) == 0;
+  const bool synced = special || (std::fflush(file) == 0 && ::fdatasync(::fileno(file)) == 0);
+  const bool closed = std::fclose(file) == 0 && synced;
   if (special) return outcome;
   if (outcome.ok() && (!closed || std::rename(partial.c_str(), path.c_str()) != 0)) {
     outcome = io_error("cannot write {}: {}", path, strerror(errno));

@@ -107,6 +107,8 @@ class FileServerOutbox final : public Outbox {
     set(CURLOPT_USERNAME, url_part(options_.url, CURLUPART_USER).value_or(""));
     set(CURLOPT_PASSWORD, options_.secret);
     set(CURLOPT_CAINFO, options_.authority);
+    // Or libcurl would go on trusting the system's authorities too.
+    if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
     set(CURLOPT_SSH_KNOWNHOSTS, options_.known_hosts);
     set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
     curl_easy_setopt(

@@ -13,8 +13,10 @@ class FolderOutbox final : public Outbox {
         staged_(staging_ + "/next.part") {}
 
   Status prepare() override {
-    WEIR_TRY(fs_.make_folder(folder_));
-    WEIR_TRY(fs_.make_folder(staging_));
+    // This runs between live files, and making a folder syncs its parent even if it is there.
+    for (const std::string& folder : {folder_, staging_}) {
+      if (!fs_.list(folder).ok()) WEIR_TRY(fs_.make_folder(folder));
+    }
     Status written = stage({share("probe")});
     WEIR_TRY(fs_.remove(staged_));
     return written;

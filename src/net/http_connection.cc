@@ -137,7 +137,9 @@ bool HttpConnection::respond(HttpResponse response) {
     return false;
   }
 
-  const bool keep_alive = state_->body_consumed && state_->parser->keep_alive();
+  // An HTTP/1.0 client that is not told "keep-alive" waits for the connection to close.
+  const bool keep_alive = state_->body_consumed && state_->parser->keep_alive() &&
+                          state_->parser->get().version() >= 11;
   const bool with_body = response.status != 204 &&
                          !(state_->parser && state_->parser->get().method() == http::verb::head);
   std::string framing;

@@ -85,6 +85,7 @@ struct HttpServer::State {
   std::atomic<size_t> held_bytes;
   std::vector<Route> routes;
   std::function<void(const HttpRequest&)> observe_refusal;
+  std::function<bool()> knows_all_tokens;
   TlsContext tls;
   std::unique_ptr<Listener> listener;
 
@@ -95,7 +96,13 @@ struct HttpServer::State {
     });
     if (route != routes.end() && route->role == Role::anyone) return &*route;
 
-    const std::optional<Principal> caller = authenticator(token_of(request));
+    const std::string token = token_of(request);
+    std::optional<Principal> caller = authenticator(token);
+    const bool for_writers = route != routes.end() && route->role == Role::write;
+    if (!caller && for_writers && !token.empty() && knows_all_tokens) {
+      if (!knows_all_tokens()) return unavailable("this node may not know of that token yet");
+      caller = authenticator(token);  // it may have been learned just now
+    }
     if (!caller)
       return absl::UnauthenticatedError(
           "authorization failed: send `Authorization: Token ...` with a valid token");
@@ -165,6 +172,10 @@ void HttpServer::route(const std::string& method, const std::string& path, Role 
 
 void HttpServer::on_refusal(std::function<void(const HttpRequest&)> observe) {
   state_->observe_refusal = std::move(observe);
+}
+
+void HttpServer::doubt_writers_unless(std::function<bool()> knows_all_tokens) {
+  state_->knows_all_tokens = std::move(knows_all_tokens);
 }
 
 Result<uint16_t> HttpServer::serve(const ListenOptions& options) {

@@ -34,6 +34,10 @@ class HttpServer {
   // Before `serve`. `observe` hears of each request that gets a 4xx without reaching its handler.
   void on_refusal(std::function<void(const HttpRequest&)> observe);
 
+  // Before `serve`. While `knows_all_tokens` says no, an unknown token on a route for writers gets
+  // 503, not 401, on which Telegraf would drop its batch. It is called from many threads.
+  void doubt_writers_unless(std::function<bool()> knows_all_tokens);
+
   // Returns the port, once listening.
   Result<uint16_t> serve(const ListenOptions& options);
 

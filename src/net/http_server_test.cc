@@ -124,6 +124,11 @@ TEST_F(Http, PipelinedRequestsAreAnsweredInOrder) {
   EXPECT_THAT(answer, testing::MatchesRegex(".*one.*two"));
 }
 
+TEST_F(Http, AnOldClientIsNotLeftWaitingForTheConnectionToClose) {
+  EXPECT_THAT(exchange("POST /echo?p=w HTTP/1.0\r\nConnection: keep-alive\r\n\r\n"),
+              HasSubstr("Connection: close"));
+}
+
 TEST_F(Http, NonsenseGets400) {
   EXPECT_THAT(exchange("\x01\x02\r\n\r\n"), StartsWith("HTTP/1.1 400"));
 }

@@ -24,6 +24,17 @@ HttpResponse as_influx(HttpResponse response) {
   return response;
 }
 
+// In InfluxDB, a retention policy keeps series apart, and "DB/POLICY" is its name as a bucket.
+std::string database_of(const HttpRequest& request) {
+  std::string db = request.query.contains("bucket")
+                       ? request.parameter("bucket")
+                       : request.parameter("db") + "/" + request.parameter("rp");
+  for (const std::string_view default_policy : {"/autogen", "/"}) {
+    if (db.ends_with(default_policy)) return db.substr(0, db.size() - default_policy.size());
+  }
+  return db;
+}
+
 class WriteHandler {
  public:
   WriteHandler(Runtime& runtime, Plant& plant) : runtime_(runtime), plant_(plant) {}
@@ -73,7 +84,7 @@ class WriteHandler {
     };
 
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
-    const std::string db = request.parameter(request.query.contains("bucket") ? "bucket" : "db");
+    const std::string db = database_of(request);
     WEIR_ASSIGN(ParsedWrite parsed,
                 plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
     SharedBytes entry = encode_entry(parsed.batch);
@@ -119,6 +130,9 @@ void mount_influx_routes(Host& host, Plant& plant) {
         "POST", path, Role::write,
         [writes](HttpRequest& request) { return writes->handle(request); }, kBodyBytesMax);
   }
+  http.doubt_writers_unless([&runtime, &plant] {
+    return ask(runtime, [&plant] { return plant.knows_registers(); }).value_or(false);
+  });
   http.on_refusal([&plant](const HttpRequest& request) {
     if (request.path.ends_with("/write")) ++plant.counters().refused_writes;
   });

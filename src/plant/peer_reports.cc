@@ -35,6 +35,8 @@ const NodeReport* PeerReports::fresh(const NodeName& peer) const {
   return &*heard->second.report;
 }
 
+bool PeerReports::may_be_running(const NodeName& peer) const { return silence(peer) <= kFreshFor; }
+
 Duration PeerReports::silence(const NodeName& peer) const {
   return environment_.runtime.now() - heard_.at(peer).at;
 }

@@ -33,6 +33,8 @@ class PeerReports {
   void broadcast(const NodeReport& own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
+  // As `fresh`, but also while this node has listened for less than 3 s.
+  bool may_be_running(const NodeName& peer) const;
   // How long since `peer` was heard, or since this node started.
   Duration silence(const NodeName& peer) const;
 

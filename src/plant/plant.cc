@@ -68,6 +68,11 @@ bool Plant::takes_writes() const {
   return in_step && !replica_->log().status().leader.empty();
 }
 
+bool Plant::knows_registers() const {
+  const LogStatus log = replica_->log().status();
+  return takes_writes() && !log.catching_up && log.applied >= log.floor;
+}
+
 void Plant::count_name_bytes() {
   for (; names_counted_ < catalog_.size(); ++names_counted_) {
     const SeriesView name = catalog_.name(names_counted_);
@@ -109,8 +114,8 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
   if (std::ranges::find(voters, node) == voters.end()) {
     return done(not_found("this plant has no node of that name"));
   }
-  if (node == environment_.transport.self() || replica_->reports().fresh(node) != nullptr) {
-    return done(refused("{} is running; stop it first", node));
+  if (node == environment_.transport.self() || replica_->reports().may_be_running(node)) {
+    return done(refused("{} may be running; stop it, and try again in 3 s", node));
   }
   act({actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
        Note{std::string(kPeerPrefix) + node, url}},

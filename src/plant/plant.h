@@ -67,6 +67,8 @@ class Plant final : private SenderHost {
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
   bool takes_writes() const;
+  // Whether this node is in step, and has applied all that was saved before it started.
+  bool knows_registers() const;
   // Of the whole plant, as far as this node has heard. This is what the office sees.
   PlantHealth health() const override;
   // Of this node.

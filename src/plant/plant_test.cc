@@ -166,6 +166,28 @@ TEST_F(Substation, BlackoutsLoseNoWriteAndNoRegister) {
   }
 }
 
+TEST_F(Substation, ACheckpointThatAKilledNodeLeftUnsyncedOutlivesAPowerCut) {
+  for (int round = 0; round < 8; ++round) {
+    Node& node = follower();
+    fake::Disk& disk = node.machine.disk;
+    const std::string older = disk.image()["/data/checkpoint"];
+    write_for(3s);
+    stop(node);
+    const std::string newer = disk.image()["/data/checkpoint"];
+    ASSERT_NE(older, newer);
+    ASSERT_EQ(publish_file(disk, "/data/checkpoint", older), ok());
+    const std::shared_ptr<File> file = disk.open("/data/next", OpenMode::replace).value();
+    ASSERT_EQ(file->write(0, newer), ok());
+    ASSERT_EQ(file->sync(), ok());
+    ASSERT_EQ(disk.rename("/data/next", "/data/checkpoint"), ok());
+
+    start(node);  // which trims the log up to the checkpoint that it sees
+    stop(node);
+    EXPECT_EQ(disk.image()["/data/checkpoint"], newer);
+    start(node);
+  }
+}
+
 TEST_F(Substation, AnEmptiedNodeCatchesUpFromSpansAndCanLead) {
   Node& emptied = follower();
   write_for(3s);
@@ -236,6 +258,16 @@ TEST_F(Substation, ADeleteHidesItsRangeButNoLaterWrite) {
   ASSERT_EQ(write(leader(), "m,bay=7,phase=a", 3, 9), ok());
   EXPECT_EQ(read(leader()), saved);
   EXPECT_EQ(snapshot(leader())->audit().at(0).actor, "ann");
+}
+
+TEST_F(Substation, ANodeThatHasJustStartedDoesNotTakeItsPeersForDead) {
+  Node& node = follower();
+  stop(node);
+  start(node);
+  const Status replaced = outcome_of<Status>([&](auto done) {
+    node.plant->replace("admin", leader().machine.self(), "http://elsewhere", std::move(done));
+  });
+  EXPECT_THAT(message_of(replaced), testing::HasSubstr("running"));
 }
 
 TEST_F(Substation, AResendIsAudited) {

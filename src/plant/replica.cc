@@ -39,6 +39,9 @@ std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) 
 
 Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaOptions options) {
   WEIR_TRY(environment.fs.make_folder(options.folder));
+  // A process that was killed may have left a checkpoint that a power cut would still undo, and the
+  // log is about to be trimmed up to it.
+  WEIR_TRY(environment.fs.sync_folder(options.folder));
   options.log.folder = options.folder + "/log";
   WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, checkpoint_path(options)));
   WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,

@@ -96,7 +96,7 @@ class RequestParser {
   // Valid until the next call.
   std::string_view name_of(const Line::Field& field) {
     if (!field.name_has_escapes) return field.name;
-    unescaped_name_ = unescape_name(field.name);
+    unescaped_name_ = unescape_field(field.name);
     return unescaped_name_;
   }
 

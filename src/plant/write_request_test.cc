@@ -58,6 +58,12 @@ class Write : public testing::Test {
   std::string refusals;
 };
 
+TEST_F(Write, AQuoteInAFieldKeyMayBeEscapedAsTheGoClientDoes) {
+  options.db = "";
+  EXPECT_THAT(write("m,t=a\\\"b 2\\\"\\ pipe=1 1\nm 2\"\\ pipe=2 1"),
+              ElementsAre(R"(|m,t=a\"b|2" pipe 1 float 1)", R"(|m|2" pipe 1 float 2)"));
+}
+
 TEST_F(Write, KeepsAllFiveTypesExactly) {
   EXPECT_THAT(write(R"(m a=-0,b=-9223372036854775808i,c=18446744073709551615u,d=True,e="x" -5)"),
               ElementsAre("|m|a -5 float -0", "|m|b -5 integer -9223372036854775808",

@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::string_view kMeasurementSpecials = ", ";
 constexpr std::string_view kNameSpecials = ", =";
+constexpr std::string_view kFieldEscapes = ", =\"";
 
 bool is_one_of(char letter, std::string_view specials) {
   return specials.find(letter) != std::string_view::npos;
@@ -76,5 +77,7 @@ std::string unescape_measurement(std::string_view escaped) {
 }
 
 std::string unescape_name(std::string_view escaped) { return unescape(escaped, kNameSpecials); }
+
+std::string unescape_field(std::string_view escaped) { return unescape(escaped, kFieldEscapes); }
 
 }  // namespace weir

@@ -37,5 +37,7 @@ void append_escaped_measurement(std::string& out, std::string_view measurement);
 void append_escaped_name(std::string& out, std::string_view name);
 std::string unescape_measurement(std::string_view escaped);
 std::string unescape_name(std::string_view escaped);
+// In a field's name a quote may be escaped too, as InfluxDB's Go client does.
+std::string unescape_field(std::string_view escaped);
 
 }  // namespace weir
