@@ -4,6 +4,7 @@ import csv
 import datetime
 import decimal
 import io
+import json
 import socket
 import struct
 import subprocess
@@ -25,6 +26,8 @@ AWKWARD = 'a,"b"\tc\\d\né'
 COLUMNS = (
     "source db key measurement tags field time time_ns type value int_value text_value".split()
 )
+BYTEA_OID = 17
+TEXT_ARRAY_OID = 1009
 ENDLESS = "SELECT count(*) FROM range(1000000000000) t(i) WHERE hash(i) = 1"
 
 
@@ -121,6 +124,33 @@ def test_psycopg3_prepares_passes_lists_and_rolls_back(url):
             connection.execute("SELEKT 1")
         connection.rollback()
         assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+@pytest.mark.parametrize(
+    "array, elements",
+    [
+        ("{a, b c , null}", ["a", "b c", None]),
+        (
+            r""" { "a " , "NULL",it's,"",c\,d,e\ ,"\"\\"} """,
+            ["a ", "NULL", "it's", "", "c,d", "e ", '"\\'],
+        ),
+        ("{ }", []),
+        ("{{a},{b}}", None),
+        ("{a,,b}", None),
+        ('{"a}', None),
+        ('{"a"b}', None),
+    ],
+)
+def test_an_array_in_text_is_read_as_postgresql_reads_it(url, array, elements):
+    with psycopg.connect(url) as connection:
+        result = connection.pgconn.exec_params(b"SELECT $1", [array.encode()], [TEXT_ARRAY_OID])
+        assert (json.loads(result.get_value(0, 0)) if result.ntuples else None) == elements
+
+
+def test_a_bytea_in_the_old_escape_format_is_refused_and_not_misread(url):
+    with psycopg.connect(url) as connection:
+        result = connection.pgconn.exec_params(b"SELECT $1", [rb"a\001"], [BYTEA_OID])
+        assert b"hex format" in result.error_message
 
 
 def test_binary_copy(url):

@@ -1,5 +1,7 @@
 #include "pg/binary_values.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
 #include <fmt/ranges.h>
 
@@ -99,6 +101,11 @@ std::string take_as_text(SqlType type, ByteReader& in) {
   }
 }
 
+// An apostrophe or a bracket means something to a list, so every element is quoted.
+std::string list_element(const std::string& text) {
+  return '"' + absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}) + '"';
+}
+
 std::string take_list(SqlType element_type, ByteReader& in) {
   const auto dimensions = take<uint32_t>(in);
   in.raw(2 * sizeof(int32_t));  // whether it has nulls, and the elements' type
@@ -115,23 +122,55 @@ std::string take_list(SqlType element_type, ByteReader& in) {
     ByteReader element(in.raw(size));
     const std::string text = take_as_text(element_type, element);
     if (!element.finished()) in.fail();
-    elements.push_back('"' + absl::StrReplaceAll(text, {{"\\", "\\\\"}, {"\"", "\\\""}}) + '"');
+    elements.push_back(list_element(text));
   }
   return fmt::format("[{}]", fmt::join(elements, ","));
 }
 
-// {a,"b c"} as ["a","b c"]. An apostrophe or bracket means something to a list, so all are quoted.
-std::string list_from_array_text(std::string_view text) {
-  std::vector<std::string> elements;
-  for (size_t begin = 1, end = 1; begin + 1 < text.size(); begin = ++end) {
-    for (bool quoted = false; end + 1 < text.size() && (quoted || text[end] != ','); ++end) {
-      if (text[end] == '"') quoted = !quoted;
-      if (text[end] == '\\') ++end;
-    }
-    const std::string element(text.substr(begin, end - begin));
-    elements.push_back(element.starts_with('"') || element == "NULL" ? element
-                                                                     : '"' + element + '"');
+void skip_spaces(std::string_view& rest) {
+  while (!rest.empty() && absl::ascii_isspace(rest.front())) rest.remove_prefix(1);
+}
+
+bool take_mark(std::string_view& rest, char mark) {
+  skip_spaces(rest);
+  if (!rest.starts_with(mark)) return false;
+  rest.remove_prefix(1);
+  return true;
+}
+
+// One element of an array's text, as one of a list's. Spaces around it count only if escaped.
+std::optional<std::string> take_element(std::string_view& rest) {
+  const bool quoted = take_mark(rest, '"');
+  const std::string_view ends = quoted ? "\"" : "\",{}";
+  std::string text;
+  size_t size = 0;
+  bool literal = quoted;
+  for (; !rest.empty() && ends.find(rest.front()) == std::string_view::npos;
+       rest.remove_prefix(1)) {
+    const bool escaped = rest.front() == '\\' && rest.size() > 1;
+    if (escaped) rest.remove_prefix(1);
+    literal |= escaped;
+    text += rest.front();
+    if (quoted || escaped || !absl::ascii_isspace(text.back())) size = text.size();
   }
+  text.resize(size);
+  if (quoted ? !take_mark(rest, '"') : text.empty()) return {};
+  return !literal && absl::EqualsIgnoreCase(text, "null") ? "NULL" : list_element(text);
+}
+
+// {a,"b c"} as ["a","b c"].
+Result<std::string> list_from_array_text(std::string_view rest) {
+  const Status malformed = refused("an array has one dimension, and is written {{a,\"b c\"}}");
+  if (!take_mark(rest, '{')) return malformed;
+  std::vector<std::string> elements;
+  while (!take_mark(rest, '}')) {
+    if (!elements.empty() && !take_mark(rest, ',')) return malformed;
+    std::optional<std::string> element = take_element(rest);
+    if (!element) return malformed;
+    elements.push_back(*std::move(element));
+  }
+  skip_spaces(rest);
+  if (!rest.empty()) return malformed;
   return fmt::format("[{}]", fmt::join(elements, ","));
 }
 
@@ -185,11 +224,11 @@ Result<Parameter> read_parameter(int32_t oid, bool binary, std::optional<std::st
     if (!in.finished()) return refused("a binary parameter does not fit its type, oid {}", oid);
     text = std::move(read);
   } else if (element != nullptr) {
-    if (!text.starts_with('{') || !text.ends_with('}'))
-      return refused("an array is written {{a,b}}");
-    text = list_from_array_text(text);
+    WEIR_ASSIGN(text, list_from_array_text(text));
   } else if (parameter.type == SqlType::blob && text.starts_with("\\x")) {
     WEIR_ASSIGN(text, from_hex(text.substr(2)));
+  } else if (parameter.type == SqlType::blob && absl::StrContains(text, "\\")) {
+    return refused("send a bytea in binary, or in the hex format");
   }
   return parameter;
 }

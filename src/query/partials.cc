@@ -8,8 +8,6 @@
 namespace weir {
 namespace {
 
-constexpr int64_t kEndOfTime = std::numeric_limits<int64_t>::max();
-
 struct Partial {
   SeriesId series = 0;
   int64_t first_ns = 0;
@@ -44,10 +42,11 @@ struct IntegerPartial {
 
 // The last instant of the grain that holds `time_ns`.
 int64_t grain_last(const PartialScan& kind, int64_t time_ns) {
-  if (time_ns < kind.merge_from_ns) return time_ns;
-  if (kind.grain_ns <= 0) return kEndOfTime;
+  if (time_ns < kind.merge_from_ns || time_ns > kind.merge_to_ns) return time_ns;
+  if (kind.grain_ns <= 0) return kind.merge_to_ns;
   const int64_t into_ns = time_ns % kind.grain_ns;
-  return add_saturating(time_ns, into_ns < 0 ? -into_ns - 1 : kind.grain_ns - into_ns - 1);
+  const int64_t left_ns = into_ns < 0 ? -into_ns - 1 : kind.grain_ns - into_ns - 1;
+  return std::min(add_saturating(time_ns, left_ns), kind.merge_to_ns);
 }
 
 class Summer {

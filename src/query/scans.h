@@ -44,8 +44,9 @@ struct PartialScan {
   };
   bool of_integers = false;  // fill in the cells from `integers` on, which no summary can
   int64_t grain_ns = 0;      // zero: all time is one grain
-  // Each sample before this has a row of its own.
+  // Each sample outside this range has a row of its own.
   int64_t merge_from_ns = std::numeric_limits<int64_t>::min();
+  int64_t merge_to_ns = std::numeric_limits<int64_t>::max();
 };
 
 // The sample in force at the selection's end.

@@ -102,6 +102,10 @@ void Database::State::reconnect() {
 
 void Database::State::apply_session(const WorkerRequest& request) const {
   ClientContext& context = *connection->context;
+  // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
+  if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
+    throw NotImplementedException("a time zone is a name such as Europe/Stockholm, not an offset");
+  }
   Value zone(request.time_zone);
   if (request.time_zone != "UTC") {
     const auto& option = DBConfig::GetConfig(context).extension_parameters.at("TimeZone");

@@ -201,6 +201,31 @@ TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
   expect_same_as_plain(statement);
 }
 
+TEST_F(DatabaseTest, AnEpochTooLargeForItsMicrosecondsIsGroupedAsDuckDbRoundsIt) {
+  Chain chain(3);
+  for (const int64_t second : {-8'000'000'400, 1'800'000'000L, 8'000'000'400, 9'000'000'000}) {
+    for (const int64_t offset_ns : {-5000, -1000, 0}) {
+      chain.add({.writes = {whole("far", second * 1'000'000'000 + offset_ns, 1)}});
+    }
+  }
+  const Holding far(chain);
+  const Replica other(far.snapshot());
+  address = other.address();
+  for (const int seconds : {1, 3, 600}) {
+    expect_same_as_plain(
+        fmt::format("SELECT floor(epoch(time) / {}), count(*) FROM samples GROUP BY ALL", seconds));
+  }
+}
+
+TEST_F(DatabaseTest, AnOffsetThatDuckDbWouldMisreadIsNoTimeZone) {
+  for (const char* zone : {"UTC+10", "UTC-00:01"}) {
+    time_zone = zone;
+    EXPECT_FALSE(try_run("SELECT 1").ok()) << zone;
+  }
+  time_zone = "Etc/GMT-10";
+  EXPECT_EQ(run("SELECT TIMESTAMPTZ '2024-01-01 12:00'"), R"(["2024-01-01T02:00:00Z"])");
+}
+
 TEST_F(DatabaseTest, ARecentRangeIsPushedDown) {
   EXPECT_THAT(run("EXPLAIN FROM samples WHERE time > now() - INTERVAL 1 HOUR"),
               HasSubstr("time_ns >="));

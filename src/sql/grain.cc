@@ -17,6 +17,8 @@ constexpr Duration kBucketOrigin = 10959 * 24h;
 // Since 2012, every time zone's offset and every change of it has been on a quarter hour.
 constexpr Duration kZoneGrain = 15min;
 constexpr Duration kZonesRegularSince = 15340 * 24h;
+// Further from 1970, rounding can move a second's last microsecond into the next second.
+constexpr Duration kEpochExactWithin = 4'000'000'000s;
 
 // Null unless `expression` calls this function.
 const vector<ExpressionPtr>* arguments_of(const Expression& expression, std::string_view name) {
@@ -104,8 +106,10 @@ class Refiner {
     const Value* divisor = constant_of(*division->back());
     if (epoch == nullptr || !is_time(*epoch->back()) || divisor == nullptr) return false;
     const auto seconds = divisor->GetValue<double>();
-    return seconds >= 1 && seconds < 1e9 && seconds == std::floor(seconds) &&
-           cut(std::chrono::seconds(std::llround(seconds)));
+    const bool whole = seconds >= 1 && seconds < 1e9 && seconds == std::floor(seconds);
+    if (!whole) return false;
+    scan_.merge_to_ns = kEpochExactWithin.count();
+    return cut(std::chrono::seconds(std::llround(seconds)), -kEpochExactWithin);
   }
 
   bool cut_calendar(Duration unit, bool in_utc) {
