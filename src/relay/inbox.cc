@@ -52,7 +52,7 @@ void Inbox::watch(const std::stop_token& stop) {
     wait_for_arrival();
     if (runtime_.now() - last_scan < from_seconds(relay_.faults().scan_s)) continue;
     last_scan = runtime_.now();
-    if (relay_.wait_for_room(1s)) scan();
+    if (relay_.faults().mode != DiodeMode::stall) scan();
   }
 }
 
@@ -78,18 +78,17 @@ void Inbox::scan() {
   const auto cleared = [&](const std::string& path) { return deletes && fs_.remove(path).ok(); };
   std::erase_if(left_behind_, cleared);
   for (const auto& [written, path] : oldest_first) {
-    if (!relay_.wait_for_room(10s)) return;
-    take(path);
+    if (!offer(path)) return;
     if (!cleared(path)) left_behind_.insert(path);
   }
 }
 
-void Inbox::take(const std::string& path) {
+// The file is read while the one before it is on the wire, and stays in the folder until its turn.
+bool Inbox::offer(const std::string& path) {
   std::error_code gone;
-  if (stdfs::file_size(path, gone) > Relay::kFileBytesMax) return;
-  if (Result<std::string> contents = read_file(fs_, path); contents.ok()) {
-    relay_.take(stdfs::path(path).filename(), *std::move(contents));
-  }
+  if (stdfs::file_size(path, gone) > Relay::kFileBytesMax) return true;
+  Result<std::string> contents = read_file(fs_, path);
+  return !contents.ok() || relay_.take(stdfs::path(path).filename(), *std::move(contents), 10s);
 }
 
 }  // namespace weir

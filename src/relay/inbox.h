@@ -21,7 +21,8 @@ class Inbox {
   void watch(const std::stop_token& stop);
   void wait_for_arrival();
   void scan();
-  void take(const std::string& path);
+  // False if the file must wait for a later scan.
+  bool offer(const std::string& path);
 
   Runtime& runtime_;
   FileSystem& fs_;

@@ -32,22 +32,21 @@ Relay::Relay(Environment environment, std::string spool_folder, std::unique_ptr<
       diode_({.seed = runtime_.random() >> 32}),
       pump_([this](const std::stop_token& stop) { pump(stop); }) {}
 
-bool Relay::wait_for_room(Duration patience) {
+bool Relay::take(std::string name, std::string contents, Duration patience) {
+  DiodeFile file = DiodeFile::of(std::move(name), std::move(contents));
+  // The file follows the one before it without a pause, however late this thread wakes.
+  const Duration offered_at = runtime_.now();
   std::unique_lock lock(mutex_);
   changed_.wait_for(lock, patience,
                     [&] { return diode_.takes() || diode_.faults().mode == DiodeMode::stall; });
-  return diode_.takes();
-}
-
-void Relay::take(std::string name, std::string contents) {
-  DiodeFile file = DiodeFile::of(std::move(name), std::move(contents));
-  const std::lock_guard lock(mutex_);
+  if (!diode_.takes()) return false;
   if (diode_.would_queue(file.size)) {
     // With a full disk only the name gets through, which is one more way to lose a file.
     file = spool(file).value_or(DiodeFile::of(file.name, ""));
   }
-  diode_.take(std::move(file), runtime_.now());
+  diode_.take(std::move(file), offered_at);
   changed_.notify_all();
+  return true;
 }
 
 Result<DiodeFile> Relay::spool(const DiodeFile& file) {

@@ -18,9 +18,8 @@ class Relay {
   // A queue lies in nameless files in `spool_folder`, and does not survive a restart.
   Relay(Environment environment, std::string spool_folder, std::unique_ptr<Courier> courier);
 
-  // Waits while a cap keeps the diode from taking a file. False after `patience`, or in a stall.
-  bool wait_for_room(Duration patience);
-  void take(std::string name, std::string contents);
+  // Waits while a cap keeps the diode from taking the file. False after `patience`, or in a stall.
+  bool take(std::string name, std::string contents, Duration patience);
 
   // Changes the keys given, all or none, and acts on "replay".
   Status change(boost::json::object changes);

@@ -39,9 +39,8 @@ HttpResponse accept_upload(Relay& relay, HttpRequest& request) {
     return error_response(
         invalid("a file's name is 1 to 200 letters, digits, '.', '-' or '_', with no '.' first"));
   }
-  if (!relay.wait_for_room(2s)) return error_response(unavailable("the diode takes no files now"));
-  relay.take(std::move(name), std::move(request.body));
-  return {.status = 204};
+  if (relay.take(std::move(name), std::move(request.body), 2s)) return {.status = 204};
+  return error_response(unavailable("the diode takes no files now"));
 }
 
 void add_routes(HttpServer& http, Relay& relay) {
