@@ -2,11 +2,12 @@
 
 import ctypes
 import random
+import re
 import struct
 
 import pytest
 
-from harness import wait_until
+from harness import wait_until, weir
 
 
 def capture(plant):
@@ -38,16 +39,24 @@ def flipped(file, offset):
     return file[:offset] + bytes([file[offset] ^ 1]) + file[offset + 1 :]
 
 
-def from_a_later_release(file, key_file):
+def signed_again(file, key_file):
     sodium = ctypes.CDLL("libsodium.so.23")
     public, secret, signature = (ctypes.create_string_buffer(64) for _ in range(3))
     sodium.crypto_sign_seed_keypair(
         public, secret, bytes.fromhex(key_file.read_text().strip()[-64:])
     )
     size = signed_size(file)
-    signed = file[:8] + struct.pack("<H", 2) + file[10:size]
+    signed = file[:size]
     sodium.crypto_sign_detached(signature, None, signed, ctypes.c_uint64(size), secret)
     return with_head_checksum(signed + file[size : size + 8] + signature.raw + file[size + 72 :])
+
+
+def from_a_later_release(file, key_file):
+    return signed_again(file[:8] + struct.pack("<H", 2) + file[10:], key_file)
+
+
+def varint(number):
+    return bytes([number]) if number < 128 else bytes([number & 127 | 128]) + varint(number >> 7)
 
 
 def test_bad_files_are_counted_by_cause_and_change_nothing(start_cluster):
@@ -91,6 +100,38 @@ def test_bad_files_are_counted_by_cause_and_change_nothing(start_cluster):
     found = cluster.rows("SELECT key, value FROM samples WHERE measurement = 'bulk'")
     assert sorted(found) == sorted(expected)
     assert cluster.wait_for_state(plant.name, "live")["gaps"] == []
+
+
+def test_a_seal_that_differs_from_the_plants_alarms_and_is_replaced(start_cluster, start_load):
+    cluster = start_cluster(settings={"budget.outage": "5m", "budget.catch_up": "8s"})
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=2000, duration="3s")
+    load.check(cluster)
+
+    def total(metric):
+        return [node.metrics()[f'{metric}{{source="s01"}}'] for node in cluster.replicas()]
+
+    wait_until(lambda: total("weir_store_live_bytes") == [0, 0, 0], "seals")
+    installed = total("weir_office_installed_bytes_total")
+    plant.faults(mode="stall")
+    outbox = plant.leader().folder / "outbox"
+    path = wait_until(lambda: sorted(outbox.glob("*.weir"))[2:], "waiting files")[0]
+    file = path.read_bytes()
+    checksum = int(re.search(r"seal .*row checksum (\w+)", weir("inspect", path).stdout)[1], 16)
+    plant.faults(mode="pass")
+
+    # Every replica then differs from the plant, so that none can mend another.
+    wrong = flipped(file, file.index(varint(checksum)))
+    wrong = signed_again(wrong, plant.nodes[0].folder / "link.key")
+    cluster.office[0].request("PUT", "/files/wrong.weir", wrong).ok()
+    wait_until(lambda: "seal_mismatch" in cluster.office[0].get("/status").text, "alarm")
+
+    def replaced():
+        now = total("weir_office_installed_bytes_total")
+        return now != installed and total("weir_store_damaged_spans") == [0, 0, 0]
+
+    wait_until(replaced, "repair", timeout=30)
+    load.check(cluster)
 
 
 @pytest.mark.parametrize(

@@ -35,10 +35,13 @@ struct Destination {
     if (stopped) return false;
     // A replica that is still completing an earlier lineage counts in that one's positions.
     if (!holdings || holdings->era != holdings->breaks) return true;
-    return range.last > holdings->applied &&
-           std::ranges::none_of(
-               packet.span.kind == SpanKind::live ? holdings->held : holdings->held_files,
-               [&](const Range& run) { return run.covers(range); });
+    const bool live = packet.span.kind == SpanKind::live;
+    if (range.last <= holdings->applied) {
+      return !live && std::ranges::any_of(holdings->damaged,
+                                          [&](const Range& run) { return run.overlaps(range); });
+    }
+    return std::ranges::none_of(live ? holdings->held : holdings->held_files,
+                                [&](const Range& run) { return run.covers(range); });
   }
 };
 

@@ -60,6 +60,7 @@ struct Holdings {
   Position applied;               // plant position; all before it is here, or has expired
   std::vector<Range> held;        // the first few runs beyond `applied`, in order
   std::vector<Range> held_files;  // the same, of sealed spans alone
+  std::vector<Range> damaged;     // the first few applied ranges that wait for a sound copy
 
   bool operator==(const Holdings&) const = default;
 };

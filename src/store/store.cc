@@ -145,8 +145,10 @@ void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<S
 Holdings Store::holdings() const {
   const size_t working = state_->history->working_era();
   const Era& era = state_->history->keepers()[working]->era();
-  return {breaks().size(), working, era.applied().position(), held_runs(era, false),
-          held_runs(era, true)};
+  std::vector<Range> damaged = era.damage();
+  damaged.resize(std::min(damaged.size(), kHeldRunsMax));
+  return {breaks().size(),      working,           era.applied().position(), held_runs(era, false),
+          held_runs(era, true), std::move(damaged)};
 }
 
 bool Store::lacks(const Holdings& peer) const {
