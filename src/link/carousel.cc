@@ -33,11 +33,17 @@ void Carousel::set_window(Range window) {
     land(flight);
     return true;
   });
-  if (!hurried_) return;
   // Only the newest: after a stall, the others are the backlog's.
-  if (SpanPtr span = window.last > *hurried_ ? span_after(window.last - 1) : nullptr) {
-    if (flying_.size() < kFlyingSpansMax) admit(std::move(span));
+  if (hurried_ && window.last > std::max(*hurried_, window.after)) {
+    hurry(window.last);
     hurried_ = window.last;
+  }
+}
+
+void Carousel::hurry(Position last) {
+  for (SpanPtr& span : store_.spans_after(last - 1, 1)) {
+    const bool sealed = span->header().kind == SpanKind::sealed;
+    if (sealed && flying_.size() < kFlyingSpansMax) admit(std::move(span));
   }
 }
 

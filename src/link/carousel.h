@@ -24,6 +24,8 @@ class Carousel {
 
   // The spans that end in `window`. Those that it has left behind are abandoned in mid-flight.
   void set_window(Range window);
+  // Sends the sealed span that ends at `last` now, out of turn, whether or not it is in the window.
+  void hurry(Position last);
   Range window() const { return window_; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
   void earn(Duration elapsed);
@@ -36,7 +38,7 @@ class Carousel {
   CarouselCursor cursor() const;
   // Of one pass: all up to here has left.
   Position resume_after() const {
-    return flying_.empty() ? cursor_ : flying_.front().span->shape().range.after;
+    return flying_.empty() ? cursor_ : std::min(cursor_, flying_.front().span->shape().range.after);
   }
   // Of one pass: whether all has left.
   bool finished() const { return flights_.empty() && !span_after(cursor_); }

@@ -135,7 +135,7 @@ void Dispatcher::sent(std::string name, const Result<uint64_t>& size, Cargo carg
   failing_since_.reset();
   broken_at_.reset();
   check_at_ = runtime_.now() + kCheckInterval;
-  gauge_.wrote(std::move(name), *size, began, runtime_.now());
+  gauge_.wrote(std::move(name), *size, cargo.in_backlog, began, runtime_.now());
 }
 
 void Dispatcher::failed(const Status& error) {

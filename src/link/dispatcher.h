@@ -13,6 +13,7 @@ struct Cargo {
   Manifest manifest;             // without its packets
   std::vector<ShardOrder> live;  // cut as the file is written; no other lane has their spans
   std::vector<Packet> sealed;
+  bool in_backlog = false;
 };
 
 class Dispatcher {

@@ -30,7 +30,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   link_.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
 
   FileRoom room(plan_.file_bytes_max);
-  Cargo cargo{.live = schedule_.fill_live(room, link_)};
+  Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.has_backlog()};
   while (!ready_.empty() && link_.any() && room.take(cost_bytes(ready_.front()))) {
     link_.spend(cost_bytes(ready_.front()));
     ready_bytes_ -= cost_bytes(ready_.front());

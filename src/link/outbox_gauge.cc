@@ -32,10 +32,13 @@ OutboxGauge::OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Dur
       allowance_(plan.budget.link_bytes_per_s()),
       mean_allowance_(allowance_) {}
 
-void OutboxGauge::wrote(std::string name, uint64_t bytes, Duration began, Duration now) {
+void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began,
+                        Duration now) {
   entries_.push_back({std::move(name), bytes, now});
+  const Duration tolerated =
+      in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
-  adapt(std::max(overdue_, now - began));
+  adapt(std::max(overdue_, now - began) > tolerated);
 }
 
 std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,
@@ -121,9 +124,9 @@ void OutboxGauge::learn_pick_up(const Taken& taken, Duration wait, Duration now)
   pick_up_ = second;
 }
 
-void OutboxGauge::adapt(Duration delay) {
+void OutboxGauge::adapt(bool queueing) {
   const double link = plan_.budget.link_bytes_per_s();
-  if (delay > std::max<Duration>(plan_.tick * 3 / 2, 100ms)) {
+  if (queueing) {
     allowance_ = std::clamp(kFall * taken_bytes_per_s_, kFall * allowance_, allowance_);
   } else {
     allowance_ *= kClimb;

@@ -17,8 +17,9 @@ class OutboxGauge {
   // With `remove_after`, the diode never deletes, so waiting files say nothing about it.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
-  // A file that took from `began` to `now` to write.
-  void wrote(std::string name, uint64_t bytes, Duration began, Duration now);
+  // A file that took from `began` to `now` to write. Behind a backlog, live spans wait at the
+  // office anyway, so a short queue costs nothing and keeps the link full.
+  void wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began, Duration now);
   // Takes a listing, once a tick. Returns the files to remove: those that the diode passed over
   // long ago, or that one which never deletes has had its time to read.
   std::vector<std::string> observe(const std::vector<std::string>& waiting, Duration now);
@@ -58,7 +59,7 @@ class OutboxGauge {
   Duration longest_wait(Duration now) const;
   void learn_pick_up(const Taken& taken, Duration wait, Duration now);
   void measure(const Taken& taken, Duration now);
-  void adapt(Duration delay);
+  void adapt(bool queueing);
 
   const Plan& plan_;
   uint64_t bytes_max_;

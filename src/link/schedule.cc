@@ -29,6 +29,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       window_after_(std::min(cursors.window_after, taken_)),
+      sealed_(store.sealed().position),
       clock_(std::move(cursors.clock)),
       now_(log_time),
       replanned_at_(log_time) {
@@ -60,7 +61,7 @@ void Schedule::take_new_spans() {
 
 void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_per_s) {
   const Duration before = std::exchange(now_, std::max(now_, log_time));
-  if (backlog_ && backlog_->finished()) backlog_.reset();
+  tend_backlog();
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
@@ -68,6 +69,15 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   live_.earn(backlog_ ? Shares{.echoes = kEchoesInBacklog, .echo = shares_.echo} : shares_,
              now_ - before);
   for (Carousel* carousel : turning()) carousel->earn(now_ - before);
+}
+
+void Schedule::tend_backlog() {
+  const Position sealed_before = std::exchange(sealed_, store_.sealed().position);
+  if (backlog_ && backlog_->finished()) backlog_.reset();
+  // The office holds live spans in memory until their sealed span comes, and has only so much.
+  if (backlog_ && sealed_ > std::max(sealed_before, backlog_->window().last) && sealed_ <= taken_) {
+    backlog_->hurry(sealed_);
+  }
 }
 
 void Schedule::replan(double capacity_bytes_per_s) {

@@ -35,6 +35,7 @@ class Schedule {
 
  private:
   void replan(double capacity_bytes_per_s);
+  void tend_backlog();
   void plan_resend(double capacity_bytes_per_s);
   Position sent() const;
   std::vector<Carousel*> turning();
@@ -49,6 +50,7 @@ class Schedule {
   std::vector<Range> resends_;
   Position taken_;  // all up to here has been sent or queued
   Position window_after_;
+  Position sealed_;  // as of the last tick
   SendingClock clock_;
   Duration now_;
   Duration replanned_at_;

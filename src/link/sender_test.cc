@@ -175,15 +175,25 @@ TEST(Sender, StallInsideABlackholeDoesNotCountAgainstTheBudget) {
 }
 
 TEST(Sender, BacklogLeavesAtTheFullLinkRate) {
-  // Scaled down much further, labels and span headers would outweigh what is being measured.
-  constexpr Budget kBudget{.link_mbit = 20};
-  Link link(11, kBudget, 7500);
-  link.plant.write_unsent(4h);
+  constexpr Budget kBudget{.link_mbit = 8};
+  Link link(11, kBudget, 3000);
+  link.plant.write_unsent(8h);
   link.plant.start_sender();
   const double at_link_rate_s =
       link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();
-  EXPECT_GT(at_link_rate_s, 40);
+  EXPECT_GT(at_link_rate_s, 80);
   EXPECT_LT(to_seconds(link.time_to_current(20min)), 1.25 * at_link_rate_s);
+}
+
+TEST(Sender, SpansSealedDuringABacklogReplaceTheirLiveOnesBeforeItEnds) {
+  Link link(22, Budget{.link_mbit = 2}, 1500);
+  link.plant.write_unsent(8h);
+  link.plant.start_sender();
+  link.scheduler.run_for(170s);
+  ASSERT_GT(link.plant.sender->stats().unsent_bytes, 0);
+  const Holdings office = link.office.store->holdings();
+  ASSERT_FALSE(office.held_files.empty());
+  EXPECT_EQ(office.held_files.back().last, link.plant.store->sealed().position);
 }
 
 TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
