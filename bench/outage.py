@@ -1,23 +1,27 @@
 #!/usr/bin/python3
-"""The end of a blind outage, on real processes, at true volume and true ages.
+"""The end of an outage, on real processes, at true volume and true ages.
 
 Builds each plant's history through the real log and store under a virtual clock, and starts the
 plants on it with live load, while the links still lose everything. Then the links come back, with
 their usual loss. Prints the time until every chain is current, and fails unless the office then
 equals the plants. Eight hours of one substation need about 45 GB of disk.
+
+With --history the office first gets that much, and the whole outage then passes in real time. The
+shapes "queue" and "landing" need this, since what they keep is the outage's first part.
 """
 
 import argparse
 import contextlib
 import json
+import shutil
 import tempfile
 import time
 from pathlib import Path
 from typing import Any
 
-from main_job import Meter, link_total
+from main_job import Meter, link_total, print_lag
 
-from harness import Cluster, Load, Substation, weir  # isort: skip
+from harness import Cluster, Load, Probe, Substation, small_volume, wait_until, weir  # isort: skip
 
 # Every row, in a form that the order of reading does not change.
 DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
@@ -30,7 +34,12 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rate", type=int, default=150_000, help="samples a second at each")
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
     parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the outage")
-    parser.add_argument("--shape", choices=["blackhole", "stall"], default="blackhole")
+    parser.add_argument(
+        "--shape", choices=["blackhole", "stall", "queue", "landing"], default="blackhole"
+    )
+    parser.add_argument("--history", type=int, default=0, help="seconds before the outage")
+    parser.add_argument("--room-mb", type=int, default=1000, help="of the queue or landing folder")
+    parser.add_argument("--lag", type=int, default=0, help="seconds to measure it for, afterwards")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--incompressible", action="store_true")
     parser.add_argument("--drop", type=float, default=0.002, help="the share of files lost")
@@ -41,35 +50,39 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     options = parser.parse_args()
-    options.catch_up = options.catch_up or options.outage // 48
+    if options.shape in ("queue", "landing") and not options.history:
+        parser.error(f"--shape {options.shape} needs --history")
+    window = options.history + options.outage
+    options.catch_up = options.catch_up or window // 48
     # The outage's last part passes in real time, so that the senders are in full swing.
-    options.running = min(90, options.outage // 4)
-    options.set += [f"budget.outage={options.outage}s", f"budget.catch_up={options.catch_up}s"]
+    options.running = options.outage if options.history else min(90, options.outage // 4)
+    options.built = window - options.running
+    options.set += [f"budget.outage={window}s", f"budget.catch_up={options.catch_up}s"]
     return options
 
 
 def build_history(options: argparse.Namespace, plant: Substation, seed: int) -> Any:
-    arguments: list[object] = [
-        "--source",
-        plant.name,
-        "--length",
-        f"{options.outage - options.running}s",
-    ]
+    arguments: list[object] = ["--source", plant.name, "--length", f"{options.built}s"]
     arguments += ["--rate", options.rate, "--seed", seed, "--threads", options.threads]
     arguments += ["--incompressible"] * options.incompressible
-    arguments += ["--unsent"] * (options.shape == "stall")
+    arguments += ["--unsent"] * (options.shape == "stall" or options.history > 0)
     for assignment in options.set:
         arguments += ["--set", assignment]
     folders = [node.data for node in plant.nodes]
     return json.loads(weir("history", *folders, *arguments, timeout=7200).stdout)
 
 
+def set_link(options: argparse.Namespace, plant: Substation, seed: int) -> None:
+    plant.faults(drop=options.drop, burst=options.burst, seed=seed)
+    plant.faults(mbit=options.mbit, queue_mb=options.room_mb)
+
+
 def prepare(options: argparse.Namespace, cluster: Cluster) -> None:
-    """Leaves an empty office, and plants that have been sending into the void."""
+    """Leaves an empty office, and plants with a history, of which nothing has arrived."""
     stores = cluster.office + [node for plant in cluster.substations for node in plant.nodes]
     for seed, plant in enumerate(cluster.substations, options.seed * 1000):
-        plant.faults(mode=options.shape, drop=options.drop, burst=options.burst, seed=seed)
-        plant.faults(mbit=options.mbit)
+        plant.faults(mode="stall" if options.history else options.shape)
+        set_link(options, plant, seed)
     for node in stores:
         node.wipe()
         for file in node.folder.glob("outbox/*.weir"):
@@ -90,6 +103,39 @@ def prepare(options: argparse.Namespace, cluster: Cluster) -> None:
         plant.leader()
 
 
+def deliver_to(landing: Path, options: argparse.Namespace, cluster: Cluster) -> None:
+    cluster.office[-1].restart("--set", f"office.landing={landing}")
+    for seed, plant in enumerate(cluster.substations, options.seed * 1000):
+        plant.relay.restart("--set", f"relay.deliver={landing}")
+        set_link(options, plant, seed)
+
+
+def begin_outage(options: argparse.Namespace, cluster: Cluster) -> None:
+    """Once the office has the history."""
+    for plant in cluster.substations:
+        plant.faults(mode="pass")
+    for plant in cluster.substations:
+        cluster.wait_current(plant, timeout=10 * options.catch_up)
+    if options.shape == "landing":
+        for node in cluster.office:
+            node.kill()
+    else:
+        for plant in cluster.substations:
+            plant.faults(mode=options.shape)
+
+
+def end_outage(options: argparse.Namespace, cluster: Cluster) -> None:
+    for plant in cluster.substations:
+        plant.faults(mode="pass")
+    if options.shape == "landing":
+        landing = cluster.folder / "landing"
+        assert shutil.disk_usage(landing).free == 0, "the landing folder did not fill"
+        cluster.office[-1].start("--set", f"office.landing={landing}", wait=False)
+        for node in cluster.office[:-1]:
+            node.start(wait=False)
+        wait_until(lambda: all(node.status() for node in cluster.office), "office")
+
+
 def is_current(cluster: Cluster, source: str, mark: int) -> bool:
     """Whether a query sees the mark, and the chain is within a second of its plant."""
     chain = cluster.chain(source)
@@ -104,8 +150,8 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
     mark = time.time_ns()
     for plant in cluster.substations:
         plant.write(f"mark value=1 {mark}", db="outage")
-        plant.faults(mode="pass")
     began, told, kill = time.monotonic(), 0.0, options.kill
+    end_outage(options, cluster)
     took: dict[str, float] = {}
     while len(took) < len(cluster.substations):
         time.sleep(0.25)
@@ -129,10 +175,15 @@ def catch_up(options: argparse.Namespace, cluster: Cluster, meter: Meter) -> dic
 
 def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
     prepare(options, cluster)
+    if options.shape == "landing":
+        volume = small_volume(cluster.folder / "landing", options.room_mb * 10**6)
+        deliver_to(stack.enter_context(volume), options, cluster)
     plants = cluster.substations
     shape = {"rate": options.rate, "duration": "24h"}
     shape |= {"incompressible": True} if options.incompressible else {}
     loads = [stack.enter_context(Load(plant, seed=options.seed, **shape)) for plant in plants]
+    if options.history:
+        begin_outage(options, cluster)
     time.sleep(options.running)
 
     meter, sent = Meter(cluster.nodes()), link_total(cluster, "bytes_in")
@@ -146,6 +197,10 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     print("plant:", meter.describe([n for plant in plants for n in plant.nodes], live, seconds))
     print("office:", meter.describe(cluster.office, live, seconds), flush=True)
 
+    if options.lag:
+        probes = [stack.enter_context(Probe(cluster, plant, marks_per_s=10)) for plant in plants]
+        time.sleep(options.lag)
+        print_lag([probe.finish() for probe in probes])
     for load in loads:
         load.stop()
     for plant, load in zip(plants, loads):

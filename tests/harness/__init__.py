@@ -14,6 +14,7 @@ from harness.node import Connection, Node, Response
 from harness.probe import Probe
 from harness.program import BINARY, ROOT, SHARED_DATA, wait_until, weir
 from harness.site import free_hosts, site_nodes
+from harness.volume import small_volume
 
 __all__ = [
     "BINARY",
@@ -28,6 +29,7 @@ __all__ = [
     "Substation",
     "free_hosts",
     "site_nodes",
+    "small_volume",
     "wait_until",
     "weir",
 ]

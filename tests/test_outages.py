@@ -1,0 +1,70 @@
+"""The shapes of an outage, in small. A blackhole is in test_main_job.py, and a stalled outbox in
+test_link_repair.py; bench/outage.py times them all."""
+
+import contextlib
+import shutil
+import time
+
+import pytest
+
+from harness import Probe, small_volume, wait_until
+
+BUDGET = {"budget.outage": "60s", "budget.catch_up": "5s"}
+
+
+def test_a_diode_that_queues_loses_the_rest_and_drains(start_cluster, start_load):
+    cluster = start_cluster(settings={**BUDGET, "link.mbit": 20})
+    plant = cluster.substations[0]
+    plant.faults(mbit=20)
+    load = start_load(plant, rate=3000)
+    cluster.wait_current(plant)
+
+    plant.faults(mode="queue", queue_mb=0.5)
+    wait_until(lambda: plant.stats()["files_lost"] > 100, "overflow")
+    assert plant.stats()["bytes_waiting"] > 400_000
+    plant.faults(mode="pass", drop=0.002)
+    cluster.wait_current(plant)
+    load.stop()
+    load.check(cluster)
+    assert cluster.wait_for_state(plant.name, "live")["gaps"] == []
+
+
+def test_a_slow_link_keeps_live_lag_and_shows_a_longer_catch_up(start_cluster, start_load):
+    cluster = start_cluster(settings={**BUDGET, "link.mbit": 10})
+    plant = cluster.substations[0]
+    plant.faults(mbit=1)
+    load = start_load(plant, rate=3000, incompressible=True)
+    wait_until(lambda: cluster.chain()["budget"]["catch_up_s"] > 6, "longer catch-up", 120)
+
+    with Probe(cluster, plant) as probe:
+        time.sleep(5)
+        assert probe.finish().quantile_s(0.99) < 10
+    load.stop()
+    load.check(cluster)
+
+
+def test_a_full_landing_folder_empties_and_the_rest_comes_again(start_cluster, start_load):
+    cluster = start_cluster(settings=BUDGET)
+    plant, node = cluster.substations[0], cluster.office[5]
+    with contextlib.ExitStack() as stack:
+        try:
+            landing = stack.enter_context(small_volume(cluster.folder / "landing", 1 << 20))
+        except PermissionError as error:
+            pytest.skip(f"no volume to fill: {error}")
+        plant.relay.restart("--set", f"relay.deliver={landing}")
+        node.restart("--set", f"office.landing={landing}")
+        load = start_load(plant, rate=3000)
+        cluster.wait_current(plant)
+
+        node.kill()
+        wait_until(lambda: shutil.disk_usage(landing).free == 0, "full landing folder")
+        time.sleep(5)
+        assert "losing files" in plant.relay.log_tail()
+        assert cluster.rows("SELECT count(*) > 0 FROM samples") == [[True]]
+
+        node.start("--set", f"office.landing={landing}")
+        cluster.wait_current(plant)
+        load.stop()
+        load.check(cluster)
+        plant.faults(mode="stall")
+        wait_until(lambda: not list(landing.glob("[!.]*")), "empty landing folder")
