@@ -60,7 +60,7 @@ class ByteReader {
   T fixed() {
     T value{};
     if (const std::string_view bytes = raw(sizeof value); ok_) {
-      std::memcpy(&value, bytes.data(), bytes.size());
+      std::memcpy(&value, bytes.data(), sizeof value);
     }
     return value;
   }

@@ -128,7 +128,7 @@ const char* LineReader::read_key(Line& line) {
   return at_line_end() ? "missing fields" : nullptr;
 }
 
-const char* LineReader::read_field(Line::Field& field) {
+[[gnu::flatten]] const char* LineReader::read_field(Line::Field& field) {
   const char* name = at_;
   const char* cursor = at_;
   for (; cursor != line_end_ && *cursor != '='; ++cursor) {

@@ -63,6 +63,24 @@ TEST(Encode, PositionsThatFollowTimeCostAlmostNothing) {
   EXPECT_LT(bytes_per_row(rows, kCount / 500), 0.07);
 }
 
+TEST(Encode, LateRowsFindTheirPlaceAndRewritesKeepTheirOrder) {
+  std::mt19937_64 random(3);
+  for (const size_t batch : {1, 5, 40}) {
+    for (const uint64_t lateness : {2, 30, 300, 50'000}) {
+      Rows rows;
+      int64_t delay = 0;
+      for (size_t i = 0; i < 50'000; ++i) {
+        if (i % batch == 0) delay = static_cast<int64_t>(random() % lateness);
+        append_row(rows, random() % 2, kStartNs + static_cast<int64_t>(i / 2) - delay,
+                   ValueType::integer, i, boundary(1 + i / 25'000).position);
+      }
+      const SpanPtr span = must(encode_span(contents(0, 2, 2), rows));
+      EXPECT_EQ(verify(*span), ok());
+      EXPECT_TRUE(same_rows(must(read_all_rows(span)), stably_sorted(rows)));
+    }
+  }
+}
+
 TEST(Encode, EveryDoubleKeepsItsBitsInAnyCompany) {
   std::mt19937_64 random(2);
   const std::array<uint64_t, 8> odd = {bits_of(-0.0),      1,

@@ -1,6 +1,7 @@
 #include "span/order.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <limits>
 #include <numeric>
@@ -11,10 +12,50 @@ namespace {
 // A table of counters may be this many times longer than the rows before two short ones are faster.
 constexpr size_t kCountersPerRowMax = 16;
 
+// Beyond this many moves a row, sorting is faster than insertion.
+constexpr size_t kMovesPerRowMax = 8;
+constexpr size_t kMovedAtOnceMax = 16;
+
+// Puts elements [begin, end) before the one at `home`.
+template <class T>
+void move_back(std::vector<T>& column, size_t home, size_t begin, size_t end) {
+  std::array<T, kMovedAtOnceMax> moved;  // NOLINT(*-member-init): written before it is read
+  T* const data = column.data();
+  std::copy(data + begin, data + end, moved.begin());
+  std::copy_backward(data + home, data + begin, data + end);
+  std::copy_n(moved.begin(), end - begin, data + home);
+}
+
 template <class T>
 void reorder(std::vector<T>& column, size_t begin, const std::vector<uint32_t>& order) {
   const std::vector<T> before(column.data() + begin, column.data() + begin + order.size());
   for (size_t i = 0; i < order.size(); ++i) column[begin + i] = before[order[i]];
+}
+
+// For the rows of one series, of which `first_late` is the first out of order. Collectors that
+// overtake each other leave rows only a few places from home; otherwise this gives up.
+bool order_by_insertion(Rows& rows, size_t begin, size_t first_late, size_t end, bool positions) {
+  int64_t* const times_ns = rows.time_ns.data();
+  size_t moves = 0;
+  for (size_t late = first_late; late < end; ++late) {
+    if (times_ns[late] >= times_ns[late - 1]) continue;
+    size_t home = late - 1;
+    while (home > begin && times_ns[home - 1] > times_ns[late]) --home;
+    // The rows that follow it and belong in the same place move with it.
+    size_t stop = late + 1;
+    while (stop < end && stop - late < kMovedAtOnceMax && times_ns[stop] >= times_ns[stop - 1] &&
+           times_ns[stop] < times_ns[home]) {
+      ++stop;
+    }
+    moves += stop - home;
+    if (moves > kMovesPerRowMax * (end - begin)) return false;
+    move_back(rows.time_ns, home, late, stop);
+    move_back(rows.type, home, late, stop);
+    move_back(rows.bits, home, late, stop);
+    if (positions) move_back(rows.position, home, late, stop);
+    late = stop - 1;
+  }
+  return true;
 }
 
 }  // namespace
@@ -116,8 +157,10 @@ void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
     if (static_cast<int>(same_series) + static_cast<int>(times_ns[i] < times_ns[i - 1]) < 2)
       continue;
     const auto [first, last] = std::equal_range(series + base, series + end, series[i]);
+    if (!order_by_insertion(to, first - series, i, last - series, keeps_positions_)) {
+      order_by_time(to, first - series, last - series);
+    }
     i = last - series;
-    order_by_time(to, first - series, i);
   }
 }
 

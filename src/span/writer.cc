@@ -77,7 +77,16 @@ size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
     return std::upper_bound(series + begin, series + limit, series[begin]) - series;
   }
   size_t end = begin + 1;
-  while (end < limit && !is_long(end)) ++end;
+  while (end < limit && !is_long(end)) {
+    // No long series begins before the one that holds the last row just tested.
+    const size_t tested = end + kLongSeriesRows - 1;
+    if (tested >= rows.size()) {
+      end = limit;
+    } else {
+      end = std::min<size_t>(
+          std::lower_bound(series + end, series + tested, series[tested]) - series, limit);
+    }
+  }
   if (end == rows.size()) return end;
   return std::lower_bound(series + begin, series + end, series[end]) - series;
 }
