@@ -14,6 +14,8 @@
 namespace weir {
 namespace {
 
+constexpr uint64_t kReleaseMemoryEverySeconds = 20;
+
 Authenticator cluster_members_only(const std::string& secret) {
   return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
     if (sodium_memcmp(sha256(token).data(), expected.data(), expected.size()) != 0) return {};
@@ -126,7 +128,10 @@ Status Host::run() {
     log::error("{}", message_of(serving));
     std::_Exit(1);
   }
-  for (Status last; true; std::this_thread::sleep_for(1s)) {
+  Status last;
+  for (uint64_t seconds = 1; true; ++seconds) {
+    std::this_thread::sleep_for(1s);
+    if (seconds % kReleaseMemoryEverySeconds == 0) release_free_memory();
     const Status read = state_->read_tokens();
     if (!read.ok() && read != last) log::error("keeping the earlier tokens: {}", message_of(read));
     last = read;

@@ -1,6 +1,7 @@
 #include "node/process.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/file.h>
 #include <sys/resource.h>
 #include <unistd.h>
@@ -33,6 +34,8 @@ void prepare_process() {
   setrlimit(RLIMIT_NOFILE, &files);
   for (const int stop : {SIGINT, SIGTERM}) std::signal(stop, [](int) { std::_Exit(0); });
 }
+
+void release_free_memory() { malloc_trim(0); }
 
 void collect_process_metrics(Metrics& metrics) {
   timespec used{};

@@ -14,6 +14,9 @@ Status lock_folder(const std::string& folder);
 // Raises the limit on open files, and makes SIGINT and SIGTERM end the process at once, with 0.
 void prepare_process();
 
+// Each thread's allocator keeps what it once needed. At an office that was two thirds of a node.
+void release_free_memory();
+
 void collect_process_metrics(Metrics& metrics);
 
 }  // namespace weir
