@@ -42,3 +42,5 @@ There is no orderly shutdown. It would be a second path that production rarely t
 Checksums keep a fuzzer from everything behind them, so the fuzz program links a constant in place of
 XXH3; the product has no switch for it. The first run, seven minutes for each target, found nothing:
 0.4M inputs of line protocol, 15M log entries, 1.3M spans and 8.5M diode files.
+A minute each of peer messages (45,000, sent to running nodes in a dead peer's name) and of PostgreSQL's
+inputs (6,000) found nothing either.

@@ -93,8 +93,7 @@ the run spans three commits.
 The last stretch saved 4.5 million requests and judged 3.2 million office reads, through 49,000
 recoveries from a lost disk and 8,700 restored, rebuilt or cloned plants.
 
-**Still open.** The last five have one ending. After a plant was restored or cloned, the office says
-that its own history is still being sent, though only the rival is left. The operator therefore
-dismisses the fork, and the chain halts on a gap that nobody can fill. It shows a right prefix and
-an alarm, but the alarm's resend code does not help. The cause has not been traced; `contested` in
-`Replica::successor` is where to start. Seeds 51492 and 54487 show it on the commit above.
+**The last five** have one ending: after a fork was dismissed, the chain halted on a gap that nobody could
+fill. The first guess was that the office mistook which history was still being sent. It had not. Spans of the
+dead history were still held beyond the living one's end, and made a gap of their own. ff89bdd drops held spans
+at a dismissal; with that line added to the commit above, the two seeds that were kept (51492, 54487) pass.
