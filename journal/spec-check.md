@@ -26,7 +26,7 @@ otherwise, each fix has a test.
 
 - The record log, the Raft state, the store's journal, files and ledger, and backups: each syncs what
   it finds at start, and the log rewrites a tail whose sync may have failed. This was read, not run.
-- About 65 awkward lines went to InfluxDB 1.6 and to Weir. Six differed. One is fixed above, and one
+- 66 awkward lines went to InfluxDB 1.6 and to Weir. Six differed. One is fixed above, and one
   (a field whose name ends in `\\`) InfluxDB refuses and Weir keeps. The other four are listed in
   docs/writing.md: `time` as a name, and `\=` or `\"` in a measurement. InfluxDB's queries unescape
   those two, but its reference lists neither.
@@ -60,3 +60,10 @@ ledgers, so the shortest retention among a chain's nodes can also take effect on
 Spans that begin exactly at the fork are not outranked: nothing contradicts them until the shared part
 has arrived, and that applies them. The manual claimed more. It now says so, and
 `ARivalThatBeginsAtTheForkIsAppliedAndThePullSaysSo` pins the case, which the office's vote then mends.
+
+## A test that was wrong
+
+`test_a_scan_outlives_any_one_replica[kill]` failed once, on a busy machine. It took any answer from
+the restarted node as that replica's return, but a gated node answers through its peers. The logs show
+the next replica killed while the last was still gated: two faults at once, for which reads stop by
+design. It now waits until the restarted node itself calls all three replicas open.

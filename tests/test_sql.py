@@ -159,6 +159,10 @@ def test_a_late_error_cuts_the_stream(shared_cluster, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
+def replica_states(node):
+    return [replica["state"] for replica in node.status()["chains"][0]["replica_details"]]
+
+
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_scan_outlives_any_one_replica(cluster, fault):
     plant, series, times = cluster.substations[0], 4, 250_000
@@ -180,7 +184,8 @@ def test_a_scan_outlives_any_one_replica(cluster, fault):
         span = [f"--from={times}", f"--until={times + 1}", "--confirm"]
         weir("delete", "m", *span, "--url", plant.leader().http, "--token", cluster.token)
         cluster.wait_current(plant)
-        wait_until(lambda: victim.sql("FROM chains"), "the replica's return")
+        # Answering is no proof: a node that is still gated asks the other two.
+        wait_until(lambda: replica_states(victim) == ["open"] * 3, "the replica's return")
 
 
 def test_weir_query_writes_each_format(shared_cluster, tmp_path):

@@ -160,7 +160,7 @@ std::optional<std::string> take_element(std::string_view& rest) {
 
 // {a,"b c"} as ["a","b c"].
 Result<std::string> list_from_array_text(std::string_view rest) {
-  const Status malformed = refused("an array has one dimension, and is written {{a,\"b c\"}}");
+  Status malformed = refused("an array has one dimension, and is written {{a,\"b c\"}}");
   if (!take_mark(rest, '{')) return malformed;
   std::vector<std::string> elements;
   while (!take_mark(rest, '}')) {
