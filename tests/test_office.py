@@ -145,6 +145,52 @@ def test_a_rebuilt_plant_forks_its_chain_until_a_new_lineage(cluster):
     assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'new-lineage'") == [[1]]
 
 
+def test_a_restored_plant_undoes_no_correction_or_deletion(cluster, tmp_path):
+    plant = cluster.substations[0]
+    at_plant = ("--url", plant.nodes[0].http, "--token", cluster.token)
+
+    def delete(key):
+        period = ("--from", "1970-01-01T00:00:00Z", "--until", "1971-01-01T00:00:00Z")
+        weir("delete", key, *period, "--confirm", *at_plant)
+
+    def shown(what):
+        return [row[0] for row in cluster.rows(f"SELECT {what} WHERE db = '' ORDER BY key, time")]
+
+    def while_stopped(act):
+        for node in plant.nodes:
+            node.kill()
+        for index, node in enumerate(plant.nodes):
+            act(node.data, tmp_path / f"backup{index}")
+        for node in plant.nodes:
+            node.start()
+
+    def restore(data, backup):
+        shutil.rmtree(data)
+        shutil.copytree(backup, data)
+
+    plant.write("m,id=corrected value=100 1\nm,id=deleted value=7 1\nm,id=rewritten value=8 1")
+    delete("m,id=rewritten")
+    cluster.wait_current(plant)
+    while_stopped(shutil.copytree)
+    plant.write("m,id=corrected value=110 1\nm,id=rewritten value=9 1")
+    delete("m,id=deleted")
+    cluster.wait_current(plant)
+
+    expected = [110, 9]
+    for value in (2, 3):  # the same backup twice
+        while_stopped(restore)
+        plant.write(f"m,id=then value={value} {value}")
+        expected.append(value)
+        cluster.wait_for_state("s01", "forked")
+        ruling = ("source", "new-lineage", "s01", "--reason", "restored")
+        wait_until(lambda r=ruling: command(cluster, *r, check=False).returncode == 0, "a ruling")
+        wait_until(lambda v=value: v in values(cluster), "the new history")
+        assert shown("value FROM samples") == expected
+        assert shown("value FROM latest") == [110, 9, value]
+        assert shown("new_value FROM corrections") == [110, 9]
+        assert cluster.rows("SELECT count(*) FROM audit WHERE action = 'delete'") == [[2]]
+
+
 def new_office_node(cluster, name):
     """Set up as the first node is, at addresses of its own."""
     model = cluster.office[0]

@@ -11,19 +11,17 @@ bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
   return std::ranges::count(epochs, epoch) > 0;
 }
 
-// A position up to which both histories are certainly the same.
-Position shared_through(const Store& store, const Manifest& rival) {
-  const std::vector<Epoch>& own = store.epochs();
-  const auto theirs = std::ranges::mismatch(
-      std::ranges::subrange(
-          rival.epochs.empty() ? own.end() : std::ranges::find(own, rival.epochs.front()),
-          own.end()),
-      rival.epochs);
-  // With no epoch in common, or none of its own, the rival may have parted anywhere.
-  if (theirs.in2 == rival.epochs.begin() || theirs.in2 == rival.epochs.end()) return {};
-  const Position own_end =
-      theirs.in1 == own.end() ? store.applied().position : theirs.in1->first - 1;
-  return std::min(own_end, theirs.in2->first - 1);
+// A position up to which both histories are certainly the same: the end of the last epoch that
+// they have in common, in whichever of them it ends first.
+Position shared_through(const LineageExtent& own, const Manifest& rival) {
+  Position rival_end = rival.head.position;
+  for (auto epoch = rival.epochs.rbegin(); epoch != rival.epochs.rend(); ++epoch) {
+    if (auto next = std::ranges::find(own.epochs, *epoch); next != own.epochs.end()) {
+      return std::min({rival_end, own.last, ++next == own.epochs.end() ? own.last : next->first - 1});
+    }
+    rival_end = epoch->first - 1;
+  }
+  return {};
 }
 
 Position seal_at_or_before(const Store& store, Position position) {
@@ -45,9 +43,18 @@ std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifes
 
 Successor successor_of_fork(const Store& store, const Manifest& rival,
                             const std::optional<Manifest>& old) {
-  Successor successor{.lineage = rival.lineage,
-                      .after = std::max(seal_at_or_before(store, shared_through(store, rival)),
-                                        rival.kept_after.position)};
+  std::vector<LineageExtent> lineages = store.lineages();
+  // A rival that claims the chain's newest epoch may have parted from it anywhere.
+  if (!store.epochs().empty() && store.epochs().back().id == newest_epoch(rival)) {
+    lineages.back() = {};
+  }
+  Successor successor{
+      .lineage = rival.lineage,
+      .after = std::max(seal_at_or_before(store, shared_through(lineages.back(), rival)),
+                        rival.kept_after.position)};
+  for (const LineageExtent& lineage : lineages) {
+    successor.shared_through = std::max(successor.shared_through, shared_through(lineage, rival));
+  }
   successor.rival_epoch = newest_epoch(rival);
   std::vector<Epoch> left_behind = store.epochs();
   if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));

@@ -55,6 +55,7 @@ class Era {
   void close(Position end);
   std::optional<Position> end() const { return end_; }
   bool complete() const { return end_ && applied_.position() >= *end_; }
+  Position read_through() const { return complete() ? *end_ : applied_.position(); }
 
   // The end of the unbroken run from `applied`, durable or not.
   Position reach() const;

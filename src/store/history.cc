@@ -170,7 +170,8 @@ EraView History::view_of(size_t era) const {
   const Era& spans = keepers_[era]->era();
   EraView view{.offset = offsets_[era],
                .floor = spans.floor().boundary,
-               .limit = spans.complete() ? *spans.end() : spans.applied().position(),
+               .repeated = era > 0 ? breaks_[era - 1].shared_through : Position{},
+               .limit = spans.read_through(),
                .ids = spans.ids(),
                .notes = spans.notes()};
   if (era > 0 && view.floor.position == spans.origin()) {

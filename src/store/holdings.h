@@ -49,8 +49,17 @@ struct LineageBreak {
   int64_t wall_ns = 0;
   std::string actor;
   std::string reason;
+  // A restored plant repeats what earlier lineages hold, up to this plant position. That part is
+  // not read again, since it would undo their later corrections and deletions.
+  Position shared_through;
 
   bool operator==(const LineageBreak&) const = default;
+};
+
+// What is read of one lineage.
+struct LineageExtent {
+  std::vector<Epoch> epochs;  // that begin in it
+  Position last;              // a plant position
 };
 
 // Of the first lineage that is not complete, which is nearly always the newest.

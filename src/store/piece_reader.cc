@@ -33,6 +33,7 @@ PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& sl
 }
 
 Result<const BlockInfo*> PieceReader::next_block() {
+  if (stored_.range().last <= era_.repeated) return nullptr;
   Result<const BlockInfo*> block = reader_.next_block();
   return block.ok() ? block : stored_.blame(block.status());
 }
@@ -54,8 +55,12 @@ bool PieceReader::touches(const Deletion& deletion, const BlockInfo& block) cons
   return false;
 }
 
+bool PieceReader::is_cut() const {
+  return stored_.range().after < era_.repeated || stored_.range().last > era_.limit;
+}
+
 bool PieceReader::may_hide(const BlockInfo& block) const {
-  return stored_.range().last > era_.limit ||
+  return is_cut() ||
          std::ranges::any_of(slice_.deletions,
                              [&](const Deletion& deletion) { return touches(deletion, block); });
 }
@@ -63,7 +68,7 @@ bool PieceReader::may_hide(const BlockInfo& block) const {
 // A deletion later than the whole span needs no positions to tell which rows it hides.
 bool PieceReader::hides_by_position(const BlockInfo& block) const {
   const Position last = stored_.range().last;
-  return last > era_.limit || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
+  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
            return deletion.position < era_.shown(last) && touches(deletion, block);
          });
 }
@@ -100,9 +105,13 @@ void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
     }
   }
   const Position limit = era_.shown(era_.limit);
+  const Position repeated = era_.shown(era_.repeated);
+  const bool repeats = stored_.range().after < era_.repeated;
   std::vector<size_t> dropped;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (hidden[row] || after(row, limit)) dropped.push_back(row);
+    if (hidden[row] || after(row, limit) || (repeats && !after(row, repeated))) {
+      dropped.push_back(row);
+    }
   }
   drop_rows(rows, dropped);
 }

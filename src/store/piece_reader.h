@@ -33,7 +33,7 @@ class PieceReader {
   Result<const BlockInfo*> next_block();
   // The first of the slice's series, from `choice` on, that is not before `lineage_id`.
   size_t first_choice(SeriesId lineage_id, size_t choice = 0) const;
-  // Whether a deletion or the snapshot's end may hide some of the block's rows.
+  // Whether a deletion or either end of the era may hide some of the block's rows.
   bool may_hide(const BlockInfo& block) const;
 
   // The rows that are not hidden, with lineage ids and (if asked) shown positions.
@@ -45,6 +45,7 @@ class PieceReader {
   std::optional<Run> find_run(const Rows& rows, size_t choice, size_t row) const;
 
  private:
+  bool is_cut() const;
   bool touches(const Deletion& deletion, const BlockInfo& block) const;
   bool hides_by_position(const BlockInfo& block) const;
   void hide(const BlockInfo& block, Rows& rows) const;

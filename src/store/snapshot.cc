@@ -95,6 +95,7 @@ std::vector<AuditEvent> Snapshot::audit() const {
   for (const EraView& era : parts_->eras) {
     for (AuditEvent event : era.notes->audit) {
       if (event.position > era.limit) break;
+      if (event.position <= era.repeated) continue;
       event.position = era.shown(event.position);
       events.push_back(std::move(event));
     }

@@ -17,6 +17,7 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* 
   for (const EraView& era : parts.eras) {
     for (const Deletion& deletion : era.notes->deletions) {
       if (deletion.position > era.limit) break;
+      if (deletion.position <= era.repeated) continue;
       if (selection &&
           (deletion.to_ns < selection->from_ns || deletion.from_ns > selection->to_ns)) {
         continue;

@@ -12,6 +12,7 @@ namespace weir::storage {
 struct EraView {
   uint64_t offset = 0;  // from plant positions to shown ones
   Boundary floor;
+  Position repeated;  // rows and notes up to here are read from an earlier era instead
   Position limit;  // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const SpanNotes> notes;

@@ -138,6 +138,14 @@ std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
   return false;
 }
 
+std::vector<LineageExtent> Store::lineages() const {
+  std::vector<LineageExtent> extents;
+  for (const auto& keeper : state_->history->keepers()) {
+    extents.push_back({keeper->era().notes()->epochs, keeper->era().read_through()});
+  }
+  return extents;
+}
+
 void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
   state_->history->add_break(breaks_before, std::move(facts), std::move(done));
 }

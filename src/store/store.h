@@ -122,6 +122,8 @@ class Store {
   // through SpanExchange.
   void start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
   const std::vector<LineageBreak>& breaks() const;
+  // Oldest first; one more than there are breaks.
+  std::vector<LineageExtent> lineages() const;
 
   // ---- Health ----
 
