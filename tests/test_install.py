@@ -99,6 +99,36 @@ def test_secrets_are_private_and_survive_an_update(tmp_path):
     assert {path.name for path in files if path.read_bytes() != files[path]} == {"node.crt"}
 
 
+def test_an_update_drops_no_setting_and_moves_no_data(tmp_path):
+    site, budget = tmp_path / "site", ("--set", "budget.outage=24h")
+    init_plant(site, *budget)
+    config = (site / "plant1/weir.toml").read_text()
+    assert "budget.outage = 24h would be lost" in init_plant(site, "--update", check=False).stderr
+    moved = init_plant(site, "--update", *budget, "--set", "node.data=/other", check=False)
+    assert "node.data" in moved.stderr
+    assert (site / "plant1/weir.toml").read_text() == config
+    init_plant(site, "--update", "--set", "budget.outage=12h")
+    assert '"12h"' in (site / "plant1/weir.toml").read_text()
+
+
+def test_usual_mistakes_are_named(tmp_path):
+    def said(*arguments):
+        result = weir(*arguments, check=False)
+        assert result.returncode != 0
+        return result.stderr
+
+    site = tmp_path / "site"
+    init_plant(site)
+    assert "Subcommands" in said() and "new-lineage" in said("source")
+    assert "stauts" in said("stauts")
+    assert "https://" in said("status", "--url", free_hosts(1), "--token", "secret")
+    assert "weir plant" in said("office", "--config", site / "plant1/weir.toml")
+    enrol = ("source", "enrol", "s02", site / "s01.pub", "--url", "http://" + free_hosts(1))
+    assert "is the key of s01" in said(*enrol)
+    init = ("init", "plant", "--dir", tmp_path / "other", "--source", "s01", "--hosts", "a")
+    assert "full path" in said(*init, "--outbox", "out")
+
+
 @pytest.mark.parametrize(
     "hosts, options, cause",
     [

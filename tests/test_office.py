@@ -254,7 +254,7 @@ def test_keys_and_tokens_change_on_every_node_without_a_restart(cluster):
     cluster.wait_current(plant)
     assert values(cluster) == [1]
 
-    command(cluster, "source", "enrol", "s02", key)
+    command(cluster, "source", "enrol", "s02", f"s02={key}")
     cluster.wait_for_rows("SELECT source FROM chains ORDER BY 1", [["s01"], ["s02"]])
     assert "already" in command(cluster, "source", "enrol", "s02", key, check=False).stderr
 

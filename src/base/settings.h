@@ -71,6 +71,9 @@ class Settings {
   // A declared setting's value, as it was spelled.
   std::string text_of(const std::string& pattern, const std::string& name = {}) const;
 
+  // What is set, by key.
+  const std::map<std::string, std::string>& values() const { return values_; }
+
   // The names used under `section`, sorted: "a" and "b" for peers.a.url and peers.b.url.
   std::vector<std::string> names(const std::string& section) const;
 

@@ -24,7 +24,7 @@ CLI::App* add_subcommand(CLI::App& app, std::map<std::string, CLI::App*>& groups
   const size_t space = name.find(' ');
   if (space == std::string::npos) return app.add_subcommand(name, help);
   CLI::App*& group = groups[name.substr(0, space)];
-  if (group == nullptr) group = app.add_subcommand(name.substr(0, space))->require_subcommand(1);
+  if (group == nullptr) group = app.add_subcommand(name.substr(0, space))->require_subcommand(0, 1);
   const std::string verb = name.substr(space + 1);
   const std::string& verbs = group->get_description();
   group->description(verbs.empty() ? verb : verbs + " | " + verb);
@@ -76,6 +76,12 @@ std::shared_ptr<Target> Arguments::target() {
   auto target = std::make_shared<Target>();
   app_.add_option("--url", target->url, "A node, such as https://HOST:8086")
       ->envname("WEIR_URL")
+      // Left to libcurl, a bare host would get the token in clear.
+      ->check([](const std::string& url) {
+        return url.starts_with("https://") || url.starts_with("http://")
+                   ? ""
+                   : "it must begin with https:// or http://";
+      })
       ->transform(
           [](const std::string& url) { return url.substr(0, url.find_last_not_of('/') + 1); })
       ->required();
@@ -93,7 +99,7 @@ int run_command(int argc, char** argv) {
   CLI::App app("Weir carries time series from substations to an office through data diodes.",
                "weir");
   app.set_version_flag("--version", std::string(version()));
-  app.require_subcommand(1);
+  app.require_subcommand(0, 1);
 
   std::map<std::string, CLI::App*> groups;
   std::vector<std::pair<CLI::App*, Action>> actions;
@@ -107,12 +113,12 @@ int run_command(int argc, char** argv) {
 
   for (const auto& [subcommand, action] : actions) {
     if (!subcommand->parsed()) continue;
-    if (const Status status = action(); !status.ok()) {
-      fmt::print(stderr, "weir: {}\n", message_of(status));
-      return 1;
-    }
+    const Status status = action();
+    if (!status.ok()) fmt::print(stderr, "weir: {}\n", message_of(status));
+    return status.ok() ? 0 : 1;
   }
-  return 0;
+  fmt::print(stderr, "{}", app.help());
+  return 1;
 }
 
 }  // namespace weir

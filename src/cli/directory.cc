@@ -1,8 +1,17 @@
 // The commands that change the office's directory: its nodes and its sources.
 #include "cli/command.h"
+#include "site/init.h"
 
 namespace weir {
 namespace {
+
+// A key that is not in hex is the .pub file that the plant's `weir init` wrote, or its text.
+Result<std::string> key_in_hex(const std::string& key, const std::string& source) {
+  if (key.find_first_of(".=") == std::string::npos) return key;
+  WEIR_ASSIGN(const auto published, read_source(key));
+  if (published.first != source) return invalid("{} is the key of {}", key, published.first);
+  return published.second.hex();
+}
 
 // Collects a command's arguments, and posts them to the office under their names.
 class Request {
@@ -14,7 +23,7 @@ class Request {
     return *this;
   }
   Request& source() { return text("source", "source", "The substation, such as s01"); }
-  Request& key() { return text("key", "key", "The plant's public key, in hex"); }
+  Request& key() { return text("key", "key", "The plant's public key in hex, or its .pub file"); }
   Request& reason() { return text("reason", "--reason", "Why, for the audit trail"); }
   Request& new_node() {
     return text("node", "node", "The new node's node.name")
@@ -28,6 +37,9 @@ class Request {
 
   Action post(const std::string& verb) {
     return [verb, texts = texts_, force = force_, target = arguments_.target()]() -> Status {
+      if (const auto key = texts.find("key"); key != texts.end()) {
+        WEIR_ASSIGN(*key->second, key_in_hex(*key->second, *texts.at("source")));
+      }
       std::string url = fmt::format("{}/admin/office/{}?force={}", target->url, verb, *force);
       for (const auto& [name, value] : texts) url += "&" + name + "=" + url_escape(*value);
       WEIR_ASSIGN(const std::string answer,

@@ -29,14 +29,21 @@ std::string plant_summary(const json::value& plant) {
   return down.empty() ? text(plant.at("nodes")) + " up" : text(down.front()) + " down";
 }
 
+std::string gaps_summary(const json::array& gaps) {
+  if (gaps.empty()) return "none";
+  const json::value& oldest = gaps.front();
+  return fmt::format("{} to {}{}", text(oldest.at(0)), text(oldest.at(1)),
+                     gaps.size() > 1 ? fmt::format(" and {} more", gaps.size() - 1) : "");
+}
+
 void print_chains(const json::array& chains) {
   constexpr std::string_view kRow = "{:<12} {:<10} {:>9} {:>12} {:>7} {:>7}  {:<12} {}\n";
   fmt::print(kRow, "SOURCE", "STATE", "LAG", "APPLIED", "LOSS", "BUDGET", "PLANT", "GAPS");
   for (const json::value& chain : chains) {
-    std::string gaps = text(chain.at("gaps"));
+    std::string gaps = gaps_summary(chain.at("gaps").as_array());
     if (const json::value& up = chain.at("catch_up");
         chain.at("state") == "repairing" && !up.is_null()) {
-      gaps += fmt::format(" {} done, time left {}", percent(up.at("progress")),
+      gaps += fmt::format("; {} done, time left {}", percent(up.at("progress")),
                           length(up.at("left_s")));
     }
     const json::value& budget = chain.at("budget");

@@ -2,6 +2,8 @@
 
 #include <boost/json/value.hpp>
 
+#include "base/file_system.h"
+
 namespace weir {
 namespace {
 
@@ -45,11 +47,16 @@ Break the link of {source}, then mend it, and watch the gap close:
   curl -H 'Authorization: Token {token}' {relay}/faults -d '{{"mode": "blackhole"}}'
   curl -H 'Authorization: Token {token}' {relay}/faults -d '{{"mode": "pass"}}'
 
+For the manual's commands, such as `weir status` ({source} takes writes at {plant}):
+  export PATH={programs}:$PATH WEIR_URL={office} WEIR_TOKEN={token}
+
 )",
                      fmt::arg("count", layout.substations.size()), fmt::arg("folder", folder),
                      fmt::arg("token", layout.token), fmt::arg("office", layout.office[0].http),
                      fmt::arg("pg", layout.office[0].pg),
                      fmt::arg("source", layout.substations[0].name),
+                     fmt::arg("plant", layout.substations[0].nodes[0].http),
+                     fmt::arg("programs", folder_of(layout.office[0].command[0])),
                      fmt::arg("relay", layout.substations[0].relay.http));
 }
 

@@ -116,8 +116,11 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   curl_easy_reset(curl_);  // forgets this call's pointers, and keeps the connections
   WEIR_TRY(exchange.sink_error);
   if (outcome == CURLE_OK) return std::move(exchange.response);
-  return unavailable("{}: {}", call.url.substr(0, call.url.find('?')),
-                     reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome));
+  const bool untrusted =
+      outcome == CURLE_PEER_FAILED_VERIFICATION && credentials_.tls.authority.empty();
+  return unavailable("{}: {}{}", call.url.substr(0, call.url.find('?')),
+                     reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome),
+                     untrusted ? "; name the site's authority.crt (for a command, with --ca)" : "");
 }
 
 Result<std::string> HttpClient::fetch(const HttpCall& request) {

@@ -108,7 +108,8 @@ struct HttpServer::State {
           "authorization failed: send `Authorization: Token ...` with a valid token");
     request.principal = caller->name;
     if (route == routes.end())
-      return not_found("there is no {} {}", request.method, absl::CHexEscape(request.path));
+      return not_found("there is no {} {} on this kind of node", request.method,
+                       absl::CHexEscape(request.path));
     if (caller->role == Role::admin || caller->role == route->role) return &*route;
     return forbidden("the token '{}' lacks the role for {} {}", caller->name, method, route->path);
   }

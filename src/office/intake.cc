@@ -226,7 +226,7 @@ std::vector<Alarm> Intake::alarms() const {
   }
   return {{"files_not_enrolled",
            "files arrive that no enrolled key signed: " + last_stranger_->second,
-           "If the plant is yours, use `weir source enrol` or `weir office add-key`. If not, find "
+           "If the plant is yours, use `weir source enrol` or `weir source add-key`. If not, find "
            "out who can write to the diode."}};
 }
 

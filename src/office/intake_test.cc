@@ -108,6 +108,18 @@ TEST(Landing, AGrowingFileWaitsAndAShortOneIsTakenOnceItStops) {
   EXPECT_THAT(landed(world), ElementsAre(".hidden", "lost+found"));
 }
 
+TEST(Landing, OtherProgramsFilesAreLeftAlone) {
+  World world({.office = kWithLanding});
+  world.run_for(1s);
+  land(world, "report.csv", "meter,wh\n1,1200\n");
+  land(world, "short", "ok");
+  land(world, "damaged.weir", "all of it is wrong");
+  land(world, "cut", "WEI");
+  land(world, "flipped", "WEIRFXLE and so on");
+  world.run_for(10s);
+  EXPECT_THAT(landed(world), ElementsAre("report.csv", "short"));
+}
+
 TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
   World world({.office = kWithLanding});
   world.run_for(1s);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "link/outbox.h"
+
 namespace weir::office {
 namespace {
 
@@ -17,6 +19,16 @@ constexpr Duration kRetryAfter = 500ms;
 bool has_temporary_name(const std::string& name) {
   return std::ranges::any_of(std::array{".tmp", ".part", ".filepart"},
                              [&](const char* suffix) { return name.ends_with(suffix); });
+}
+
+// A diode may carry other programs' files too. Ours may be renamed, cut short or have a wrong byte.
+bool may_be_ours(const std::string& name, std::string_view start) {
+  if (name.ends_with(kDiodeFileSuffix)) return true;
+  if (start.size() < kDiodeFileMagic.size()) return kDiodeFileMagic.starts_with(start);
+  size_t wrong = 0;
+  for (size_t i = 0; i < kDiodeFileMagic.size(); ++i)
+    wrong += start[i] != kDiodeFileMagic[i] ? 1 : 0;
+  return wrong <= 1;
 }
 
 }  // namespace
@@ -47,7 +59,7 @@ class Landing::Scanner {
     size_t looks = 0;
     for (const std::string& name : *names) {
       Entry& entry = entries_.try_emplace(name, Entry{.backlog = pile}).first->second;
-      if (entry.passed_on || name.starts_with('.')) continue;
+      if (entry.passed_on || entry.foreign || name.starts_with('.')) continue;
       if (entry.backlog && ++looks > kLooksPerScanMax) continue;
       entry.passed_on = is_ready(name, entry);
       if (entry.passed_on) (entry.backlog ? scan.backlog : scan.fresh).push_back(name);
@@ -62,6 +74,7 @@ class Landing::Scanner {
   struct Entry {
     bool backlog = false;
     bool passed_on = false;
+    bool foreign = false;
     std::optional<uint64_t> size;
     Duration grew_at{};
   };
@@ -74,7 +87,10 @@ class Landing::Scanner {
     const Result<std::string> start = read_start(**file);
     if (!size.ok() || !start.ok()) return false;
     if (std::exchange(entry.size, *size) != *size) entry.grew_at = runtime_.now();
-    if (runtime_.now() - entry.grew_at >= options_.settle) return true;
+    if (runtime_.now() - entry.grew_at >= options_.settle) {
+      entry.foreign = !may_be_ours(name, *start);
+      return !entry.foreign;
+    }
     const FileHead head = read_head_unverified(*start);
     return !head.rejection && *size >= head.file_bytes && !has_temporary_name(name);
   }

@@ -1,4 +1,4 @@
-// Polls the folder that a diode writes to, passes its files to the intake, and removes them.
+// Polls the folder that a diode writes to, passes Weir's files to the intake, and removes those.
 //
 // A file that is shorter than its head says may still be growing, and waits until it has stopped.
 // When many files are found at once they are a backlog, which is worked off at the replicas' pace

@@ -18,8 +18,8 @@ const List kReplicas{"sources.*.replicas", "", "The nodes that hold it. By defau
 const List kSourceRetention{"sources.*.retention", "", "As office.retention, and tried first."};
 const Setting<Duration> kTransit{"sources.*.transit", "0",
                                  "The least time that a file takes to cross this diode."};
-const Setting<std::string> kLanding{"office.landing", "",
-                                    "A folder that the diode writes to. Weir empties it."};
+const Setting<std::string> kLanding{
+    "office.landing", "", "A folder that the diode writes to. Weir removes its own files."};
 const Setting<Duration> kLandingPoll{"office.landing_poll", "20ms", "How often to look there."};
 const Setting<Duration> kLandingSettle{
     "office.landing_settle", "10s", "A short file that has not grown for this long is truncated."};

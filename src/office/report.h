@@ -73,7 +73,7 @@ struct Fork {
 struct Successor {
   uint64_t lineage = 0;
   Position after;                        // a plant position
-  Position shared_through;  // as in LineageBreak
+  Position shared_through;               // as in LineageBreak
   std::optional<uint64_t> rival_epoch;   // its newest, if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
   bool plant_has_gap = false;            // so that a resend would make the break needless

@@ -17,7 +17,8 @@ Position shared_through(const LineageExtent& own, const Manifest& rival) {
   Position rival_end = rival.head.position;
   for (auto epoch = rival.epochs.rbegin(); epoch != rival.epochs.rend(); ++epoch) {
     if (auto next = std::ranges::find(own.epochs, *epoch); next != own.epochs.end()) {
-      return std::min({rival_end, own.last, ++next == own.epochs.end() ? own.last : next->first - 1});
+      return std::min(
+          {rival_end, own.last, ++next == own.epochs.end() ? own.last : next->first - 1});
     }
     rival_end = epoch->first - 1;
   }

@@ -57,6 +57,7 @@ Status check_ports_differ(const SitePlan& plan) {
 Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) {
   if (options.folder.empty()) return invalid("--dir must name a folder");
   if (options.hosts.empty()) return invalid("--hosts names no machine");
+  if (!options.data_folder.starts_with('/')) return invalid("--data must be a full path");
   const auto present = posix_file_system().list(options.folder);
   if (present.ok() && !present->empty() && !options.update) {
     return refused("{} is not empty. --update rewrites the site there and keeps its secrets",
@@ -85,6 +86,7 @@ Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) 
 
 Result<std::string> write_site(const InitOptions& options, SitePlan plan, const std::string& role) {
   const SiteFolder site(options.folder);
+  WEIR_TRY(site.check_keeps_settings(plan));
   for (const Role granted : {Role::admin, Role::write, Role::read}) {
     WEIR_TRY(site.add_token(std::string(name_of(granted)), granted).status());
   }
@@ -103,6 +105,8 @@ Result<std::string> write_site(const InitOptions& options, SitePlan plan, const 
   return text;
 }
 
+}  // namespace
+
 Result<std::pair<std::string, PublicKey>> read_source(const std::string& argument) {
   std::string text = argument;
   if (argument.find('=') == std::string::npos) {
@@ -111,16 +115,17 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
   // The text is not quoted in an error: it may be the wrong file, and a secret.
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
   const Result<PublicKey> key = PublicKey::parse(parts.second);
-  if (!key.ok()) return invalid("--source {}: expected SOURCE=KEY, as in a .pub file", argument);
+  if (!key.ok()) return invalid("{}: expected SOURCE=KEY, as in a .pub file", argument);
   WEIR_TRY(check_source_name(parts.first));
   return std::pair(parts.first, *key);
 }
 
-}  // namespace
-
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
                                const std::string& outbox) {
   WEIR_TRY(check_source_name(source));
+  if (!outbox.starts_with('/') && outbox.find("://") == std::string::npos) {
+    return invalid("--outbox must be a full path, or a URL");
+  }
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "plant"));
   if (plan.nodes.size() != 1 && plan.nodes.size() != 3) {
     return invalid("--hosts: a plant has three nodes, or one for a trial");

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "link/keys.h"
 
 namespace weir {
 
@@ -20,10 +21,13 @@ struct InitOptions {
   bool update = false;  // the folder may hold a site already
 };
 
+// From SOURCE=KEY, or from the path of the SOURCE.pub that a plant's init wrote.
+Result<std::pair<std::string, PublicKey>> read_source(const std::string& argument);
+
 // Each returns what to tell the technician. On a mistake in the options, nothing is written.
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
                                const std::string& outbox);
-// A source is SOURCE=KEY, or the path of the SOURCE.pub that a plant's init wrote.
+// Each source is as `read_source` takes it.
 Result<std::string> init_office(const InitOptions& options,
                                 const std::vector<std::string>& sources);
 Result<std::string> init_relay(const InitOptions& options);

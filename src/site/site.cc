@@ -103,6 +103,22 @@ Result<PublicKey> SiteFolder::add_signing_key(const std::string& source, SitePla
   return key.public_key();
 }
 
+Status SiteFolder::check_keeps_settings(const SitePlan& plan) const {
+  for (const NodePlan& node : plan.nodes) {
+    const std::string path = fmt::format("{}/{}/{}", path_, node.name, kConfigFile);
+    if (absl::IsNotFound(read_file(posix_file_system(), path).status())) continue;
+    WEIR_ASSIGN(const Settings earlier, Settings::load(path, {}));
+    const SettingValues next = settings_of(plan, node);
+    for (const auto& [key, value] : earlier.values()) {
+      if (next.contains(key) && (key != "node.data" || next.at(key).as_string() == value)) continue;
+      return refused(
+          "{} = {} would be lost. Repeat the options that made the site, or delete that line",
+          earlier.where(key), value);
+    }
+  }
+  return ok();
+}
+
 Status SiteFolder::write_nodes(SitePlan plan) const {
   if (plan.nodes.at(0).peer_port != 0) {
     WEIR_ASSIGN(plan.files["cluster.secret"],

@@ -60,9 +60,9 @@ bool PieceReader::is_cut() const {
 }
 
 bool PieceReader::may_hide(const BlockInfo& block) const {
-  return is_cut() ||
-         std::ranges::any_of(slice_.deletions,
-                             [&](const Deletion& deletion) { return touches(deletion, block); });
+  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
+           return touches(deletion, block);
+         });
 }
 
 // A deletion later than the whole span needs no positions to tell which rows it hides.

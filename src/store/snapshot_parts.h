@@ -13,7 +13,7 @@ struct EraView {
   uint64_t offset = 0;  // from plant positions to shown ones
   Boundary floor;
   Position repeated;  // rows and notes up to here are read from an earlier era instead
-  Position limit;  // later rows and notes are not part of the snapshot
+  Position limit;     // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const SpanNotes> notes;
 
