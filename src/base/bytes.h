@@ -60,6 +60,7 @@ class ByteReader {
   T fixed() {
     T value{};
     if (const std::string_view bytes = raw(sizeof value); ok_) {
+      // NOLINTNEXTLINE(bugprone-suspicious-stringview-data-usage): `raw` has checked the size
       std::memcpy(&value, bytes.data(), sizeof value);
     }
     return value;
