@@ -49,3 +49,20 @@ one node is behind, one is wiped and the third is away, so that became a fault o
 - **A silent chain with no alarm**, in the first run. After all of a chain's replicas restarted, its
   state was `silent` at once, but the alarm waited 10 s. Replicas that kept crashing sooner would
   never have raised it. The state now always carries an alarm, at first `not_yet_heard`.
+
+No run showed a lost write or a wrong answer. Two (seeds 104 and 205) did not converge, both through
+libfaketime, as above.
+
+## Real machines
+
+Power loss, partitions, slow disks and a destroyed plant node found nothing new. The replacement was
+a follower 2.4 s after it started. While the machine was gone, the record had pauses of 3 to 5 s
+with no saved write, which looked like the plant stalling. All 78 slow requests had gone to the dead
+address: the writers try it again after a second, and soon all wait out their 6 s timeout. So a
+silent node thins the checker's own load.
+
+## Not yet covered
+
+Runs last minutes, so retention and the 8-hour window are out of reach, and only one run voted a node
+out. Plants upload to the relay, and it uploads to the office: no outbox or landing folder is in the
+way. No office machine was destroyed, though office disks are wiped on one machine.
