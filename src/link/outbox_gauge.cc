@@ -16,6 +16,9 @@ constexpr Duration kPassedOverLife = 5min;
 // that, by this factor a file.
 constexpr double kFall = 0.75;
 constexpr double kClimb = 1.02;  // with each file, while none queue
+// Each climb past a slow link's rate delays live spans for a second, so climbs must be rare.
+constexpr double kCeilingShare = 0.95;
+constexpr Duration kCeilingLife = 2min;
 // A diode may be short of files a second rather than bytes; the carousels must not stop for that.
 constexpr double kAllowanceShareMin = 1.0 / 64;
 
@@ -38,7 +41,11 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
   const Duration tolerated =
       in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
-  adapt(std::max(overdue_, now - began) > tolerated);
+  const bool queueing = std::max(overdue_, now - began) > tolerated;
+  if (in_backlog || (ceiling_ && now >= ceiling_->until)) ceiling_.reset();
+  if (queueing && !queueing_ && !in_backlog) learn_ceiling(now);
+  queueing_ = queueing;
+  adapt(queueing);
 }
 
 std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,
@@ -91,7 +98,7 @@ void OutboxGauge::measure(const Taken& taken, Duration now) {
   } else if (!quiet_since_) {
     quiet_since_ = now;
   } else if (now - *quiet_since_ > kStallAfter) {
-    allowance_ = plan_.budget.link_bytes_per_s();  // a stall says nothing about the rate
+    forget_rate();  // a stall says nothing about the rate
   }
 }
 
@@ -119,9 +126,24 @@ void OutboxGauge::learn_pick_up(const Taken& taken, Duration wait, Duration now)
   }
   // What looked like a slow link until now was only the diode's rhythm.
   if (second > 2 * pick_up_ + 4 * plan_.tick) {
-    allowance_ = mean_allowance_ = plan_.budget.link_bytes_per_s();
+    forget_rate();
+    mean_allowance_ = allowance_;
   }
   pick_up_ = second;
+}
+
+// A queue has just begun. That shows the link's rate only if the allowance was climbing, well below
+// the configured rate, and was all in use. Otherwise the diode may only have been late once.
+void OutboxGauge::learn_ceiling(Duration now) {
+  const bool climbing = !ceiling_ && allowance_ < kFall * plan_.budget.link_bytes_per_s();
+  if (climbing && taken_bytes_per_s_ > allowance_ * 2 / 3) {
+    ceiling_ = {kCeilingShare * taken_bytes_per_s_, now + kCeilingLife};
+  }
+}
+
+void OutboxGauge::forget_rate() {
+  allowance_ = plan_.budget.link_bytes_per_s();
+  ceiling_.reset();
 }
 
 void OutboxGauge::adapt(bool queueing) {
@@ -129,7 +151,7 @@ void OutboxGauge::adapt(bool queueing) {
   if (queueing) {
     allowance_ = std::clamp(kFall * taken_bytes_per_s_, kFall * allowance_, allowance_);
   } else {
-    allowance_ *= kClimb;
+    allowance_ = std::min(allowance_ * kClimb, ceiling_ ? ceiling_->bytes_per_s : link);
   }
   allowance_ = std::clamp(allowance_, link * kAllowanceShareMin, link);
   mean_allowance_ = smooth(mean_allowance_, allowance_, plan_.tick, 20s);

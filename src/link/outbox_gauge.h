@@ -55,11 +55,19 @@ class OutboxGauge {
     Duration wait{};
   };
 
+  // A rate that a slow link was found to carry without a queue.
+  struct Ceiling {
+    double bytes_per_s = 0;
+    Duration until{};
+  };
+
   Taken forget_taken(const std::vector<std::string>& waiting, Duration now);
   Duration longest_wait(Duration now) const;
   void learn_pick_up(const Taken& taken, Duration wait, Duration now);
   void measure(const Taken& taken, Duration now);
+  void learn_ceiling(Duration now);
   void adapt(bool queueing);
+  void forget_rate();
 
   const Plan& plan_;
   uint64_t bytes_max_;
@@ -71,6 +79,8 @@ class OutboxGauge {
   Duration pick_up_{};
   Duration overdue_{};  // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
+  bool queueing_ = false;  // as of the last file
+  std::optional<Ceiling> ceiling_;
   double allowance_;
   double mean_allowance_;
 };
