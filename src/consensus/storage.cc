@@ -1,13 +1,12 @@
 #include "consensus/storage.h"
 
-#include "base/hash.h"
+#include "base/framing.h"
 #include "base/wire.h"
 
 namespace weir::raft {
 namespace {
 
-constexpr std::string_view kMagic = "WRFT";
-constexpr uint32_t kVersion = 1;
+constexpr Framing<uint32_t> kFraming{"WRFT", 1};
 
 // Splits a record into its head and payload.
 Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
@@ -109,23 +108,12 @@ Result<Storage::State> Storage::read_state() const {
   const Result<std::string> bytes = read_file(fs_, path);
   if (absl::IsNotFound(bytes.status())) return State();
   WEIR_TRY(bytes.status());
-  ByteReader in(*bytes);
-  const bool has_magic = in.raw(kMagic.size()) == kMagic;
-  const auto version = in.fixed<uint32_t>();
-  const auto sum = in.fixed<uint64_t>();
-  if (!has_magic || sum != checksum(in.rest(), version)) return corrupt("{} is damaged", path);
-  if (version != kVersion) return too_new("{} has format version {}", path, version);
-  return wire::decode<State>(in.rest());
+  WEIR_ASSIGN(const std::string_view body, kFraming.unwrap(*bytes, path));
+  return wire::decode<State>(body);
 }
 
 Status Storage::write_state(const State& state) {
-  const std::string body = wire::encode(state);
-  std::string bytes(kMagic);
-  ByteWriter out(bytes);
-  out.fixed(kVersion);
-  out.fixed(checksum(body, kVersion));
-  out.raw(body);
-  WEIR_TRY(publish_file(fs_, folder_ + "/state", bytes));
+  WEIR_TRY(publish_file(fs_, folder_ + "/state", kFraming.wrap(wire::encode(state))));
   state_ = state;
   return ok();
 }

@@ -1,13 +1,12 @@
 #include "plant/registers.h"
 
-#include "base/hash.h"
+#include "base/framing.h"
 #include "base/wire.h"
 
 namespace weir {
 namespace {
 
-constexpr std::string_view kMagic = "WEIRCKPT";
-constexpr uint16_t kVersion = 1;
+constexpr Framing<uint16_t> kFraming{"WEIRCKPT", 1};
 
 }  // namespace
 
@@ -28,26 +27,12 @@ std::vector<std::string> Registers::merge(const Registers& other) {
 }
 
 std::string encode_checkpoint(const Checkpoint& checkpoint) {
-  const std::string body = wire::encode(checkpoint);
-  std::string bytes;
-  ByteWriter out(bytes);
-  out.raw(kMagic);
-  out.fixed(kVersion);
-  out.fixed(checksum(body, kVersion));
-  out.raw(body);
-  return bytes;
+  return kFraming.wrap(wire::encode(checkpoint));
 }
 
 Result<Checkpoint> decode_checkpoint(std::string_view bytes) {
-  ByteReader in(bytes);
-  const std::string_view magic = in.raw(kMagic.size());
-  const auto version = in.fixed<uint16_t>();
-  const auto expected = in.fixed<uint64_t>();
-  if (magic != kMagic || expected != checksum(in.rest(), version)) {
-    return corrupt("the checkpoint fails its checksum");
-  }
-  if (version != kVersion) return too_new("the checkpoint is of version {}", version);
-  return wire::decode<Checkpoint>(in.rest());
+  WEIR_ASSIGN(const std::string_view body, kFraming.unwrap(bytes, "the checkpoint"));
+  return wire::decode<Checkpoint>(body);
 }
 
 }  // namespace weir
