@@ -3,3 +3,9 @@ target_link_libraries(span_bench weir_span weir_demo weir_plant)
 
 add_executable(store_bench store_main.cc)
 target_link_libraries(store_bench weir_store weir_demo)
+
+add_executable(weir_log_bench log_main.cc)
+target_link_libraries(weir_log_bench weir_consensus weir_net)
+
+add_executable(link_catch_up catch_up_main.cc)
+target_link_libraries(link_catch_up weir_link weir_relay weir_fake)

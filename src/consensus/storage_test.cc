@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/test_golden.h"
 #include "fake/machine.h"
 
 namespace weir::raft {
@@ -40,10 +41,9 @@ class StorageTest : public ::testing::Test {
 };
 
 TEST_F(StorageTest, OpensWhatVersionOneWrote) {
-  const std::string golden = WEIR_GOLDEN "/log-v1";
   fake::Disk::Image image;
   for (const std::string name : {"/state", "/entries/00000000000000000005.log"}) {
-    image["/log" + name] = read_file(posix_file_system(), golden + name).value();
+    image["/log" + name] = golden("log-v1" + name);
   }
   machine.disk.restore(image);
   EXPECT_EQ(reopened_payloads(), (std::vector<std::string>{"first", "second"}));

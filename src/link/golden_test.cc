@@ -1,6 +1,7 @@
 // What earlier releases wrote must stay readable: plant and office never upgrade together.
 #include <gtest/gtest.h>
 
+#include "base/test_golden.h"
 #include "link/cursors.h"
 #include "link/cut_span.h"
 #include "link/reed_solomon.h"
@@ -9,10 +10,6 @@
 
 namespace weir {
 namespace {
-
-std::string golden(const std::string& name) {
-  return read_file(posix_file_system(), WEIR_GOLDEN + name).value();
-}
 
 TEST(Golden, DiodeFileOfVersion1Opens) {
   const std::string file = golden("diode-file-1.weir");

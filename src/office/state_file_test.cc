@@ -3,17 +3,16 @@
 
 #include <gtest/gtest.h>
 
+#include "base/test_golden.h"
 #include "fake/disk.h"
 #include "office/replica.h"
 
 namespace weir::office {
 namespace {
 
-const std::string kGolden = WEIR_GOLDEN;
-
 TEST(StateFile, ADirectoryOfVersion1Opens) {
   const auto directory =
-      load_state<Directory>(posix_file_system(), kGolden + "office-directory-1.bin").value();
+      load_state<Directory>(posix_file_system(), golden_path("office-directory-1.bin")).value();
   EXPECT_EQ(directory.version, 9);
   EXPECT_EQ(directory.nodes.at("o1").http, "http://o1");
   EXPECT_EQ(directory.seat_of("o1"), "o0");
@@ -27,7 +26,7 @@ TEST(StateFile, ADirectoryOfVersion1Opens) {
 
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
-      load_state<ReplicaMemory>(posix_file_system(), kGolden + "office-replica-1.bin").value();
+      load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();
   EXPECT_EQ(memory.fork, (Fork{1, 2, "x", {3}}));
   EXPECT_EQ(memory.hearing.clock_offset, -1ns);
   EXPECT_EQ(memory.hearing.sessions.at(0).counter, 300);
@@ -37,8 +36,7 @@ TEST(StateFile, AnyDamageCountsAsMissing) {
   fake::Scheduler scheduler(1);
   fake::Disk disk(scheduler);
   ASSERT_EQ(disk.make_folder("/data"), ok());
-  const std::string bytes =
-      read_file(posix_file_system(), kGolden + "office-replica-1.bin").value();
+  const std::string bytes = golden("office-replica-1.bin");
   for (uint64_t bit = 0; bit < 8 * bytes.size(); ++bit) {
     ASSERT_EQ(publish_file(disk, "/data/replica", bytes), ok());
     disk.flip_bit("/data/replica", bit);

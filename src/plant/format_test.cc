@@ -2,16 +2,13 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "base/test_golden.h"
 #include "plant/entry.h"
 #include "plant/registers.h"
 #include "plant/write_request.h"
 
 namespace weir {
 namespace {
-
-std::string golden(const std::string& name) {
-  return read_file(posix_file_system(), WEIR_GOLDEN + name).value();
-}
 
 TEST(PlantFormat, TheDocumentedBatchIsWrittenAndRead) {
   Catalog catalog;

@@ -1,6 +1,7 @@
 #include "span/span.h"
 
 #include "base/hash.h"
+#include "base/test_golden.h"
 #include "base/wire.h"
 #include "span/layout.h"
 #include "span/test_spans.h"
@@ -92,9 +93,9 @@ TEST(Span, ALaterVersionIsTooNewRatherThanDamaged) {
   EXPECT_TRUE(absl::IsUnimplemented(open_and_verify(bytes)));
 }
 
-SpanPtr golden(const std::string& name) {
+SpanPtr golden_span(const std::string& name) {
   const SpanPtr span =
-      must(Span::open(must(posix_file_system().open(WEIR_GOLDEN + name, OpenMode::read))));
+      must(Span::open(must(posix_file_system().open(golden_path(name), OpenMode::read))));
   EXPECT_EQ(verify(*span), ok());
   return span;
 }
@@ -103,18 +104,19 @@ TEST(Span, TheDocumentedExampleOpens) {
   Rows rows;
   append_row(rows, 0, 1000, ValueType::float64, bits_of(230.1), Position{3});
   append_row(rows, 0, 3000, ValueType::float64, bits_of(230.4), Position{3});
-  const SpanPtr span = golden("span-1-example.bin");
+  const SpanPtr span = golden_span("span-1-example.bin");
   EXPECT_TRUE(same_rows(must(read_all_rows(span)), rows));
   EXPECT_EQ(must(span->names()), (std::vector<NamedSeries>{{0, {"", "m", "v"}}}));
 }
 
 // Verification proves the rows against the checksum that their writer computed.
 TEST(Span, LiveAndSealedSpansOfVersion1Open) {
-  EXPECT_EQ(golden("span-1-live.bin")->header().row_count, 180);
-  const SpanPtr sealed = golden("span-1-sealed.bin");
+  EXPECT_EQ(golden_span("span-1-live.bin")->header().row_count, 180);
+  const SpanPtr sealed = golden_span("span-1-sealed.bin");
   EXPECT_EQ(sealed->header().row_count, 3000);
   EXPECT_EQ(must(sealed->inner_boundaries()), contents(0, 30, 26).inner_boundaries);
-  EXPECT_EQ(must(golden("span-1-live.bin")->notes()), must(small_span(SpanKind::live)->notes()));
+  EXPECT_EQ(must(golden_span("span-1-live.bin")->notes()),
+            must(small_span(SpanKind::live)->notes()));
 }
 
 }  // namespace

@@ -4,13 +4,10 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "base/test_golden.h"
 
 namespace weir::storage {
 namespace {
-
-std::string golden(const std::string& name) {
-  return read_file(posix_file_system(), WEIR_GOLDEN + name).value();
-}
 
 TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
   const Ledger ledger{.lineage = 7,
