@@ -11,37 +11,35 @@ namespace {
 namespace json = boost::json;
 
 // From the first replica that can. Prints what it says.
-Status back_up_chain(HttpClient& client, const json::value& chain, const std::string& query) {
+Status back_up_chain(const Credentials& credentials, const json::value& chain,
+                     const std::string& folder, const std::string& word) {
   const std::string source(chain.at("source").as_string());
+  const Target::Call call{.method = "POST",
+                          .path = "/admin/backup",
+                          .parameters = {{"source", source}, {"folder", folder}, {"word", word}},
+                          .timeout = 0s};
   Status outcome = unavailable("it has no replicas");
-  for (const json::value& replica : chain.at("replicas").as_array()) {
-    const Result<std::string> answer = client.fetch(
-        {.method = "POST",
-         .url = fmt::format("{}/admin/backup?source={}&{}", std::string_view(replica.as_string()),
-                            url_escape(source), query),
-         .timeout = 0s});
-    outcome = answer.status();
+  for (const json::value& url : chain.at("replicas").as_array()) {
+    const Target replica{std::string(url.as_string()), credentials};
+    const Result<json::object> said = replica.fetch_json(call);
+    outcome = said.status();
     if (absl::IsUnavailable(outcome)) continue;
     WEIR_TRY(outcome);
-    WEIR_ASSIGN(json::object said, parse_json_object(*answer));
-    fmt::print("{}\n", std::string_view(said.at("done").as_string()));
+    fmt::print("{}\n", std::string_view(said->at("done").as_string()));
     break;
   }
   return outcome;
 }
 
 Status back_up(const Target& target, const std::string& relative_folder) {
-  HttpClient client(target.credentials);
-  WEIR_ASSIGN(const std::string answer, client.fetch({.url = target.url + "/status"}));
-  WEIR_ASSIGN(json::object status, parse_json_object(answer));
+  WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
 
   const std::string folder = std::filesystem::absolute(relative_folder).string();
   WEIR_ASSIGN(const std::string word, office::mark_backup_folder(posix_file_system(), folder));
-  const std::string query = fmt::format("folder={}&word={}", url_escape(folder), word);
   size_t failed = 0;
   for (const json::value& chain : status["chains"].get_array()) {
-    const Status saved = back_up_chain(client, chain, query);
+    const Status saved = back_up_chain(target.credentials, chain, folder, word);
     if (saved.ok()) continue;
     ++failed;
     fmt::print(stderr, "{}: {}\n", std::string_view(chain.at("source").as_string()),

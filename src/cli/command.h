@@ -13,7 +13,7 @@
 #include <vector>
 
 #include "base/settings.h"
-#include "net/http_client.h"
+#include "cli/target.h"
 
 namespace CLI {
 class App;
@@ -23,12 +23,6 @@ namespace weir {
 
 // Runs after the arguments are parsed. An error is printed, and the exit code is 1.
 using Action = std::function<Status()>;
-
-// A running node that a command talks to.
-struct Target {
-  std::string url;
-  Credentials credentials;
-};
 
 // Each method declares an argument, and returns where its value will be once the Action runs. A
 // name without dashes is positional.

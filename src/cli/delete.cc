@@ -3,8 +3,7 @@
 namespace weir {
 namespace {
 
-Status print_outcome(const std::string& body) {
-  WEIR_ASSIGN(const boost::json::object answer, parse_json_object(body));
+void print_outcome(const boost::json::object& answer) {
   const bool deleted = answer.at("deleted").as_bool();
   const int64_t samples = answer.at("samples").as_int64();
   const int64_t series = answer.at("series").as_int64();
@@ -13,7 +12,6 @@ Status print_outcome(const std::string& body) {
   for (const auto& name : examples) fmt::print("  {}\n", std::string_view(name.as_string()));
   if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
   if (!deleted && series > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
-  return ok();
 }
 
 Action declare(Arguments& arguments) {
@@ -26,13 +24,18 @@ Action declare(Arguments& arguments) {
   auto confirm = arguments.flag("--confirm", "Delete; without this it is a dry run");
   auto target = arguments.target();
   return [=]() -> Status {
-    const std::string url = fmt::format(
-        "{}/delete?db={}&key={}&field={}&from={}&until={}&confirm={}", target->url, url_escape(*db),
-        url_escape(*key), url_escape(*field), url_escape(*from), url_escape(*until), *confirm);
-    WEIR_ASSIGN(
-        const std::string body,
-        HttpClient(target->credentials).fetch({.method = "POST", .url = url, .timeout = 1h}));
-    return print_outcome(body);
+    const Target::Call call{.method = "POST",
+                            .path = "/delete",
+                            .parameters = {{"db", *db},
+                                           {"key", *key},
+                                           {"field", *field},
+                                           {"from", *from},
+                                           {"until", *until},
+                                           {"confirm", fmt::to_string(*confirm)}},
+                            .timeout = 1h};
+    WEIR_ASSIGN(const boost::json::object answer, target->fetch_json(call));
+    print_outcome(answer);
+    return ok();
   };
 }
 

@@ -40,11 +40,9 @@ class Request {
       if (const auto key = texts.find("key"); key != texts.end()) {
         WEIR_ASSIGN(*key->second, key_in_hex(*key->second, *texts.at("source")));
       }
-      std::string url = fmt::format("{}/admin/office/{}?force={}", target->url, verb, *force);
-      for (const auto& [name, value] : texts) url += "&" + name + "=" + url_escape(*value);
-      WEIR_ASSIGN(const std::string answer,
-                  HttpClient(target->credentials).fetch({.method = "POST", .url = url}));
-      WEIR_ASSIGN(boost::json::object outcome, parse_json_object(answer));
+      Target::Call call{"POST", "/admin/office/" + verb, {{"force", fmt::to_string(*force)}}};
+      for (const auto& [name, value] : texts) call.parameters.emplace_back(name, *value);
+      WEIR_ASSIGN(boost::json::object outcome, target->fetch_json(call));
       if (!outcome["done"].is_string()) return corrupt("{} is no office node", target->url);
       fmt::print("{}\n", std::string_view(outcome["done"].get_string()));
       return ok();

@@ -48,10 +48,11 @@ class FileSplitter {
 Status export_to(const Target& plant, const std::string& code, const std::string& folder) {
   WEIR_TRY(posix_file_system().make_folder(folder));
   FileSplitter splitter(folder);
-  const HttpCall call{.url = plant.url + "/export?code=" + url_escape(code),
-                      .timeout = 0s,
-                      .sink = [&](std::string_view piece) { return splitter.add(piece); }};
-  WEIR_TRY(HttpClient(plant.credentials).fetch(call).status());
+  const Target::Call call{.path = "/export",
+                          .parameters = {{"code", code}},
+                          .timeout = 0s,
+                          .sink = [&](std::string_view piece) { return splitter.add(piece); }};
+  WEIR_TRY(plant.fetch(call).status());
   fmt::print("Saved {} files, {:.1f} MB. At the office, run: weir import {}\n", splitter.files,
              splitter.bytes / 1e6, folder);
   return ok();

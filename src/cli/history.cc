@@ -3,6 +3,7 @@
 #include <boost/json/serialize.hpp>
 
 #include "cli/command.h"
+#include "demo/driver.h"
 #include "demo/generator.h"
 
 namespace weir {
@@ -10,9 +11,9 @@ namespace {
 
 Status build(HistoryOptions options, LoadShape shape) {
   if (!(shape.rate >= 1 && shape.rate <= 1e7)) return invalid("--rate must be from 1 to 10000000");
-  const auto now = std::chrono::system_clock::now().time_since_epoch();
+  const Duration now(wall_now_ns());
   if (options.length > now) return invalid("--length reaches back before 1970");
-  if (shape.start_ns <= 0) shape.start_ns = Duration(now - options.length).count();
+  if (shape.start_ns <= 0) shape.start_ns = (now - options.length).count();
   const Generator generator(shape);
   options.start_ns = shape.start_ns;
   options.series = generator.series();

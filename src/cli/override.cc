@@ -16,8 +16,7 @@ Action declare(Arguments& arguments) {
   return [=] {
     fmt::print("{}", kRisk);
     if (!*confirm) return refused("nothing was changed; add --confirm to accept this");
-    const std::string url = target->url + "/admin/override?source=" + url_escape(*source);
-    return HttpClient(target->credentials).fetch({.method = "POST", .url = url}).status();
+    return target->fetch({"POST", "/admin/override", {{"source", *source}}}).status();
   };
 }
 

@@ -8,9 +8,8 @@ Action declare(Arguments& arguments) {
   auto peer_url = arguments.required<std::string>("peer-url", "The new machine's peer port");
   auto target = arguments.target();
   return [=] {
-    const std::string url = fmt::format("{}/admin/replace?node={}&url={}", target->url,
-                                        url_escape(*node), url_escape(*peer_url));
-    WEIR_TRY(HttpClient(target->credentials).fetch({.method = "POST", .url = url}).status());
+    WEIR_TRY(
+        target->fetch({"POST", "/admin/replace", {{"node", *node}, {"url", *peer_url}}}).status());
     fmt::print("The plant now looks for {} at {}. Started there, it catches up by itself.\n", *node,
                *peer_url);
     return ok();

@@ -7,10 +7,8 @@ Action declare(Arguments& arguments) {
   auto code = arguments.required<std::string>("code", "The code that the office shows for the gap");
   auto target = arguments.target();
   return [=]() -> Status {
-    const std::string url = target->url + "/resend?code=" + url_escape(*code);
-    WEIR_ASSIGN(const std::string body,
-                HttpClient(target->credentials).fetch({.method = "POST", .url = url}));
-    WEIR_ASSIGN(const boost::json::object range, parse_json_object(body));
+    WEIR_ASSIGN(const boost::json::object range,
+                target->fetch_json({"POST", "/resend", {{"code", *code}}}));
     fmt::print("Sending positions {} to {} again. The office resumes by itself.\n",
                range.at("first").as_int64(), range.at("last").as_int64());
     return ok();

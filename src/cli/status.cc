@@ -92,9 +92,7 @@ void print_status(const json::object& status) {
 }
 
 Result<Health> report(const Target& target, bool as_json) {
-  WEIR_ASSIGN(
-      const std::string body,
-      HttpClient(target.credentials).fetch({.url = target.url + "/status", .timeout = 10s}));
+  WEIR_ASSIGN(const std::string body, target.fetch({.path = "/status", .timeout = 10s}));
   WEIR_ASSIGN(const json::object status, parse_json_object(body));
   if (!status.contains("alarms")) return invalid("{} is not a plant or office node", target.url);
   if (as_json) {

@@ -1,0 +1,27 @@
+// A running node that a command talks to.
+#pragma once
+
+#include <vector>
+
+#include "net/http_client.h"
+
+namespace weir {
+
+struct Target {
+  struct Call {
+    std::string method = "GET";
+    std::string path;
+    std::vector<std::pair<std::string, std::string>> parameters;  // values not yet escaped
+    Duration timeout = 30s;                                       // zero for none
+    BodySink sink;                                                // as in HttpCall
+  };
+
+  // The body of a 2xx response; any other status is an error.
+  Result<std::string> fetch(const Call& call) const;
+  Result<boost::json::object> fetch_json(const Call& call) const;
+
+  std::string url;
+  Credentials credentials;
+};
+
+}  // namespace weir
