@@ -10,11 +10,11 @@ namespace {
 constexpr size_t kUnpostedMax = 1000;
 constexpr Duration kRetryPause = 5s;
 
+}  // namespace
+
 boost::json::object alarm_json(const Alarm& alarm) {
   return {{"code", alarm.code}, {"message", alarm.message}, {"action", alarm.action}};
 }
-
-}  // namespace
 
 boost::json::array alarms_json(const std::vector<Alarm>& alarms) {
   boost::json::array list;

@@ -12,6 +12,7 @@
 namespace weir {
 
 // As GET /status lists them.
+boost::json::object alarm_json(const Alarm& alarm);
 boost::json::array alarms_json(const std::vector<Alarm>& alarms);
 
 // Notices alarms coming and going, logs them, and tells a webhook. Lives on the loop.

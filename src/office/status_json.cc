@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "base/version.h"
+#include "node/alarm_watch.h"
 
 namespace weir::office {
 namespace {
@@ -28,10 +29,6 @@ array each(const Items& items, Convert convert) {
   array values;
   for (const auto& item : items) values.emplace_back(convert(item));
   return values;
-}
-
-object alarm_json(const Alarm& alarm) {
-  return {{"code", alarm.code}, {"message", alarm.message}, {"action", alarm.action}};
 }
 
 object chain_alarm_json(const ChainAlarm& alarm) {
@@ -165,7 +162,7 @@ object node_json(const NodeView& node) {
           {"disk_days_left", report.disk_days_left ? value(*report.disk_days_left) : value()},
           {"landing_files", if_up(report.landing_files)},
           {"files", std::move(files)},
-          {"alarms", each(report.alarms, alarm_json)}};
+          {"alarms", alarms_json(report.alarms)}};
 }
 
 }  // namespace
@@ -181,7 +178,7 @@ value status_json(const Overview& overview, const LagHistory::Steps& history) {
   return object{{"node", overview.node},
                 {"version", version()},
                 {"time", wall(overview.wall_ns)},
-                {"alarms", each(overview.alarms, alarm_json)},
+                {"alarms", alarms_json(overview.alarms)},
                 {"directory", object{{"version", overview.directory_version},
                                      {"leader", text_or_null(overview.leader)}}},
                 {"nodes", each(overview.nodes, node_json)},

@@ -1,7 +1,5 @@
 #include "pg/conversation.h"
 
-#include <limits>
-
 #include "pg/binary_values.h"
 #include "pg/dialect.h"
 
@@ -9,7 +7,6 @@ namespace weir::pg {
 namespace {
 
 constexpr size_t kMessageBytesMax = size_t{1} << 20;
-constexpr uint64_t kAllRows = std::numeric_limits<uint64_t>::max();
 
 Status check_whole(const ByteReader& in) {
   return in.finished() ? ok() : invalid("malformed message");

@@ -3,7 +3,6 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
-#include <limits>
 
 #include "pg/binary_values.h"
 #include "pg/types.h"
@@ -11,8 +10,6 @@
 
 namespace weir::pg {
 namespace {
-
-constexpr uint64_t kAllRows = std::numeric_limits<uint64_t>::max();
 
 // Escapes the field that runs from `start` to the end of `out`.
 void escape_field(std::string& out, size_t start, const CopyFormat& format) {

@@ -1,6 +1,7 @@
 // Turns a running query into protocol messages.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <vector>
 
@@ -10,6 +11,8 @@
 #include "sql/session.h"
 
 namespace weir::pg {
+
+inline constexpr uint64_t kAllRows = std::numeric_limits<uint64_t>::max();
 
 // Which values are binary: none if empty, all or none if there is one flag, else a flag for each.
 struct Formats {
