@@ -161,12 +161,6 @@ Status RecordLog::recover_segment(uint64_t first, bool newest, Visitor visit) {
   return segment.file->write(synced, contents.substr(synced, segment.end - synced));
 }
 
-uint64_t RecordLog::size_bytes() const {
-  uint64_t bytes = 0;
-  for (const Segment& segment : segments_) bytes += segment.end;
-  return bytes;
-}
-
 Status RecordLog::append(std::string_view head, std::string_view body) {
   const size_t size = head.size() + body.size();
   if (size > kRecordBytesMax) return too_large("a record of {} bytes", size);

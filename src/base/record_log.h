@@ -41,7 +41,6 @@ class RecordLog {
   // The log holds the numbers in [first, next).
   uint64_t first() const { return segments_.front().first; }
   uint64_t next() const { return segments_.back().first + segments_.back().offsets.size(); }
-  uint64_t size_bytes() const;
   const Status& damage() const { return damage_; }
 
   // Adds record `next()`, made of `head` and then `body`. A crash keeps some prefix of the records

@@ -3,8 +3,7 @@
 //
 //     FileHead head = read_head(bytes, keyring);       // or only the file's first bytes
 //     if (head.rejection) return count(*head.rejection);
-//     Unpacked unpacked = unpack(head, bytes, wanted);  // for this node
-//     std::string smaller = strip(head, bytes, lacked);  // for another, which verifies it again
+//     Unpacked unpacked = unpack(head, bytes, wanted);
 #pragma once
 
 #include <functional>

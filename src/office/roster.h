@@ -24,7 +24,6 @@ class Roster {
   const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
   bool is_open(const NodeName& node, const std::string& source) const;
-  bool ever_heard(const NodeName& node) const { return entries_.contains(node); }
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;
 

@@ -47,17 +47,4 @@ void sort_rows(Rows& rows) {
   rows = std::move(sorted);
 }
 
-bool same_rows(const Rows& a, const Rows& b) {
-  if (a.series != b.series || a.time_ns != b.time_ns || a.type != b.type ||
-      a.position != b.position) {
-    return false;
-  }
-  for (size_t i = 0; i < a.type.size(); ++i) {
-    const bool same = a.type[i] == ValueType::string ? a.texts[a.bits[i]] == b.texts[b.bits[i]]
-                                                     : a.bits[i] == b.bits[i];
-    if (!same) return false;
-  }
-  return true;
-}
-
 }  // namespace weir

@@ -33,9 +33,6 @@ void clear_rows(Rows& rows);
 // By series, then time; rows that tie keep their order.
 void sort_rows(Rows& rows);
 
-// Row by row, comparing texts rather than their indexes.
-bool same_rows(const Rows& a, const Rows& b);
-
 // For any type but string.
 inline double value_as_double(ValueType type, uint64_t bits) {
   if (type == ValueType::float64) return std::bit_cast<double>(bits);

@@ -26,6 +26,20 @@ T must(Result<T> result) {
   return std::move(result).value();
 }
 
+// Row by row, comparing texts rather than their indexes.
+inline bool same_rows(const Rows& a, const Rows& b) {
+  if (a.series != b.series || a.time_ns != b.time_ns || a.type != b.type ||
+      a.position != b.position) {
+    return false;
+  }
+  for (size_t i = 0; i < a.type.size(); ++i) {
+    const bool same = a.type[i] == ValueType::string ? a.texts[a.bits[i]] == b.texts[b.bits[i]]
+                                                     : a.bits[i] == b.bits[i];
+    if (!same) return false;
+  }
+  return true;
+}
+
 inline Boundary boundary(uint64_t tick) {
   return {Position{3 * tick}, tick * 0x9e3779b97f4a7c15, Duration(tick * kTickNs),
           kStartNs + static_cast<int64_t>(tick) * kTickNs};

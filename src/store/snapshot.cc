@@ -120,17 +120,6 @@ Result<std::vector<Boundary>> Snapshot::boundaries_at(
   return boundaries;
 }
 
-uint64_t Snapshot::estimate_rows(const Selection& selection) const {
-  uint64_t rows = 0;
-  for (const Piece& piece : parts_->pieces) {
-    const SpanHeader& header = piece.stored.header();
-    if (header.min_time_ns <= selection.to_ns && header.max_time_ns >= selection.from_ns) {
-      rows += header.row_count;
-    }
-  }
-  return selection.series.empty() ? 0 : rows;
-}
-
 std::vector<Selection> split(const Selection& selection, size_t count) {
   const std::vector<SeriesId>& series = selection.series;
   count = std::min(std::max<size_t>(count, 1), series.size());

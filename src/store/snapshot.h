@@ -114,9 +114,6 @@ class Snapshot {
   // One that has expired comes back with only its position.
   Result<std::vector<Boundary>> boundaries_at(const std::vector<Position>& positions) const;
 
-  // An upper bound from the spans' headers, for planning.
-  uint64_t estimate_rows(const Selection& selection) const;
-
  private:
   std::shared_ptr<const storage::SnapshotParts> parts_;
 };
