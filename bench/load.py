@@ -64,9 +64,7 @@ def run(cluster: Cluster, file: Path, db: str, samples: int, total: int) -> None
     node = cluster.substations[0].leader()
     command = [str(BINARY), "load", str(file), "--zone", "Europe/Stockholm", "--db", db]
     started = time.monotonic()
-    process = subprocess.Popen(
-        [*command, "--url", node.http, "--token", node.token], stdout=subprocess.DEVNULL
-    )
+    process = subprocess.Popen([*command, *node.target], stdout=subprocess.DEVNULL)
     _, status, usage = os.wait4(process.pid, 0)
     seconds = time.monotonic() - started
     assert status == 0

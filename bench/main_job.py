@@ -7,27 +7,20 @@ with exactly what was acknowledged. The full size needs about 8 cores and 25 GB 
 
 import argparse
 import contextlib
-import os
 import sys
-import tempfile
 import time
-from collections.abc import Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Cluster, Load, Node, Probe  # noqa: E402
-from harness.probe import ProbeResult  # noqa: E402
+from trial import Meter, add_cluster_arguments, link_total, print_lag, run_on_cluster  # noqa: E402
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--substations", type=int, default=14)
-    parser.add_argument("--rate", type=int, default=150_000, help="samples a second at each")
+    add_cluster_arguments(parser, substations=14)
     parser.add_argument("--seconds", type=int, default=600)
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--incompressible", action="store_true")
-    parser.add_argument("--drop", type=float, default=0.002, help="the share of files lost")
     parser.add_argument("--burst", type=float, default=1, help="the mean run of lost files")
     parser.add_argument(
         "--damage",
@@ -35,52 +28,7 @@ def parse_arguments() -> argparse.Namespace:
         default=0.001,
         help="the share truncated, and again corrupted, duplicated and reordered",
     )
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     return parser.parse_args()
-
-
-class Meter:
-    """What the kernel has counted for each node, with the processes that it started."""
-
-    def __init__(self, nodes: list[Node]):
-        self.nodes = nodes
-        self.peak_bytes = dict.fromkeys(nodes, 0)
-        self.own_peak_bytes = dict.fromkeys(nodes, 0)
-        self.cpu_s = dict.fromkeys(nodes, 0.0)
-        self.look()
-        self._cpu_before_s = dict(self.cpu_s)
-
-    @staticmethod
-    def _processes() -> Iterator[tuple[int, list[str]]]:
-        """Each process's id, and the fields of its stat file from the third on."""
-        for path in Path("/proc").glob("[0-9]*/stat"):
-            with contextlib.suppress(OSError):
-                yield int(path.parent.name), path.read_text().rpartition(")")[2].split()
-
-    def look(self) -> None:
-        by_pid = {node.pid: node for node in self.nodes}
-        resident = dict.fromkeys(self.nodes, 0)
-        self.cpu_s = dict.fromkeys(self.nodes, 0.0)
-        for pid, stat in self._processes():
-            if node := by_pid.get(pid) or by_pid.get(int(stat[1])):
-                self.cpu_s[node] += sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
-                size = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
-                resident[node] += size
-                if pid == node.pid:
-                    self.own_peak_bytes[node] = max(self.own_peak_bytes[node], size)
-        for node, size in resident.items():
-            self.peak_bytes[node] = max(self.peak_bytes[node], size)
-
-    def describe(self, nodes: list[Node], samples: int, seconds: float) -> str:
-        used_s = [self.cpu_s[node] - self._cpu_before_s[node] for node in nodes]
-        peak_mb = max(self.peak_bytes[node] for node in nodes) / 1e6
-        own_mb = max(self.own_peak_bytes[node] for node in nodes) / 1e6
-        workers = f" ({peak_mb:.0f} MB with its workers)" if peak_mb > own_mb else ""
-        return (
-            f"{sum(used_s) / samples * 1e9:.0f} CPU ns a sample; "
-            f"busiest node {max(used_s) / seconds:.2f} cores, largest {own_mb:.0f} MB{workers}"
-        )
 
 
 def stored_bytes(nodes: list[Node]) -> int:
@@ -89,10 +37,6 @@ def stored_bytes(nodes: list[Node]) -> int:
         with contextlib.suppress(FileNotFoundError):
             total += path.stat().st_size if path.is_file() else 0
     return total
-
-
-def link_total(cluster: Cluster, key: str) -> int:
-    return sum(plant.stats()[key] for plant in cluster.substations)
 
 
 def watch(loads: list[Load], meter: Meter, cluster: Cluster, seconds: int) -> float:
@@ -108,19 +52,6 @@ def watch(loads: list[Load], meter: Meter, cluster: Cluster, seconds: int) -> fl
     meter.look()
     (from_s, from_bytes), (to_s, to_bytes) = readings[-2 - len(readings) // 10], readings[-1]
     return (to_bytes - from_bytes) * 8e-6 / (to_s - from_s) / len(loads)
-
-
-def print_lag(results: list[ProbeResult]) -> None:
-    p50, p99, p999, most = (max(r.quantile_s(q) for r in results) for q in (0.5, 0.99, 0.999, 1))
-    print(
-        f"lag, worst chain: p50 {p50 * 1e3:.0f} ms, p99 {p99 * 1e3:.0f} ms, "
-        f"p99.9 {p999 * 1e3:.0f} ms, max {most * 1e3:.0f} ms "
-        f"({sum(len(r.lags_s) for r in results)} marks, {sum(r.reads for r in results)} queries, "
-        f"{sum(r.failed_reads for r in results)} failed)"
-    )
-    began = min(result.acknowledged_at[0] for result in results)
-    slowest = (max(zip(r.lags_s, r.acknowledged_at)) for r in results)
-    print("each chain's slowest:", ", ".join(f"{s:.2f} s at {t - began:.0f}" for s, t in slowest))
 
 
 def print_writes(loads: list[Load], samples: int, seconds: float) -> None:
@@ -175,14 +106,5 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     print(f"checked: {series:,} series equal bit for bit, in {time.monotonic() - began:.0f} s")
 
 
-def main() -> None:
-    options = parse_arguments()
-    settings = dict(assignment.split("=", 1) for assignment in options.set)
-    with contextlib.ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
-        cluster = Cluster(Path(folder), options.substations, settings=settings)
-        run(options, stack.enter_context(cluster), stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_on_cluster(parse_arguments(), run)

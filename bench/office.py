@@ -6,16 +6,18 @@ office for a minute, with a query each second. Then it switches the office off, 
 its landing folders, and prints the time until every chain is current again.
 """
 
+import argparse
 import contextlib
 import functools
-import tempfile
+import sys
 import time
 from pathlib import Path
 
-import outage
-from main_job import Meter, link_total
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import Cluster, Load, wait_until  # isort: skip
+import outage  # noqa: E402
+from harness import Cluster, Load, wait_until  # noqa: E402
+from trial import Meter, link_total, run_on_cluster  # noqa: E402
 
 STEADY_S = 60
 PILE_BYTES = 2e9
@@ -57,27 +59,22 @@ def measure_pile(cluster: Cluster) -> None:
     )
 
 
-def main() -> None:
-    options = outage.parse_arguments()
-    settings = dict(assignment.split("=", 1) for assignment in options.set)
-    with contextlib.ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
-        cluster = stack.enter_context(Cluster(Path(folder), options.substations, settings=settings))
-        outage.prepare(options, cluster)
-        loads = [
-            stack.enter_context(Load(plant, seed=options.seed, rate=options.rate, duration="24h"))
-            for plant in cluster.substations
-        ]
-        time.sleep(options.running)
-        outage.catch_up(options, cluster, Meter(cluster.office))
-        measure_steady(cluster, options.rate)
-        measure_pile(cluster)
-        for load in loads:
-            load.stop()
-        for load in loads:
-            load.check(cluster, timeout=600)
-        print("checked: the office has all that was acknowledged")
+def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitStack) -> None:
+    outage.prepare(options, cluster)
+    loads = [
+        stack.enter_context(Load(plant, seed=options.seed, rate=options.rate, duration="24h"))
+        for plant in cluster.substations
+    ]
+    time.sleep(options.running)
+    outage.catch_up(options, cluster, Meter(cluster.office))
+    measure_steady(cluster, options.rate)
+    measure_pile(cluster)
+    for load in loads:
+        load.stop()
+    for load in loads:
+        load.check(cluster, timeout=600)
+    print("checked: the office has all that was acknowledged")
 
 
 if __name__ == "__main__":
-    main()
+    run_on_cluster(outage.parse_arguments(), run)

@@ -14,14 +14,15 @@ import argparse
 import contextlib
 import json
 import shutil
-import tempfile
+import sys
 import time
 from pathlib import Path
 from typing import Any
 
-from main_job import Meter, link_total, print_lag
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import Cluster, Load, Probe, Substation, small_volume, wait_until, weir  # isort: skip
+from harness import Cluster, Load, Probe, Substation, small_volume, wait_until, weir  # noqa: E402
+from trial import Meter, add_cluster_arguments, link_total, print_lag, run_on_cluster  # noqa: E402
 
 # Every row, in a form that the order of reading does not change.
 DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
@@ -30,8 +31,7 @@ DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--substations", type=int, default=1)
-    parser.add_argument("--rate", type=int, default=150_000, help="samples a second at each")
+    add_cluster_arguments(parser, substations=1)
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
     parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the outage")
     parser.add_argument(
@@ -40,15 +40,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--history", type=int, default=0, help="seconds before the outage")
     parser.add_argument("--room-mb", type=int, default=1000, help="of the queue or landing folder")
     parser.add_argument("--lag", type=int, default=0, help="seconds to measure it for, afterwards")
-    parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--incompressible", action="store_true")
-    parser.add_argument("--drop", type=float, default=0.002, help="the share of files lost")
     parser.add_argument("--burst", type=float, default=5, help="the mean run of lost files")
     parser.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
     parser.add_argument("--kill", action="store_true", help="a sender and a replica, half way")
     parser.add_argument("--threads", type=int, default=8, help="for building the history")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     options = parser.parse_args()
     if options.shape in ("queue", "landing") and not options.history:
         parser.error(f"--shape {options.shape} needs --history")
@@ -211,14 +206,5 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
         print(f"checked: {plant.name} has the same {written[0][0]:,} rows on both sides")
 
 
-def main() -> None:
-    options = parse_arguments()
-    settings = dict(assignment.split("=", 1) for assignment in options.set)
-    with contextlib.ExitStack() as stack:
-        folder = stack.enter_context(tempfile.TemporaryDirectory(dir=options.dir))
-        cluster = Cluster(Path(folder), options.substations, settings=settings)
-        run(options, stack.enter_context(cluster), stack)
-
-
 if __name__ == "__main__":
-    main()
+    run_on_cluster(parse_arguments(), run)

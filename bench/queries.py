@@ -285,7 +285,7 @@ def disturb(cluster: Cluster) -> None:
 
 def export(cluster: Cluster, http: Connection, folder: Path, count: int) -> None:
     sql = "SELECT key, time_ns, value FROM samples WHERE db = 'load'"
-    target = ["--url", cluster.office[0].http, "--token", cluster.token]
+    target = cluster.office[0].target
 
     def to_file(name: str) -> Callable[[], Any]:
         return lambda: weir("query", sql, *target, "--output", folder / name)

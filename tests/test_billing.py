@@ -127,7 +127,7 @@ def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
     old = register(1, 2**63 + 5)[-1]
     plant.write(f"meter,id=1 wh={old + 7}u {STOP}\nmeter,id=6 wh=1u {START}")
     plant.write(f"meter,id=1 wh={old + 7}u {STOP}")
-    target = ["--url", plant.leader().http, "--token", cluster.token, "--confirm"]
+    target = [*plant.leader().target, "--confirm"]
     weir("delete", "meter,id=3", "--field=wh", f"--from={START}", f"--until={EDGES[9]}", *target)
     cluster.wait_current(plant)
 

@@ -56,7 +56,7 @@ def page(tmp_path):
 
 
 def status(node):
-    command = [BINARY, "status", "--url", node.http, "--token", node.token]
+    command = [BINARY, "status", *node.target]
     done = subprocess.run(command, capture_output=True, text=True)
     return done.returncode, done.stdout
 

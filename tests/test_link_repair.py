@@ -10,10 +10,6 @@ GOLDEN = ROOT / "tests/golden/diode-file-1.weir"
 GOLDEN_KEY = (ROOT / "tests/golden/diode-file-1.pub").read_text().strip()
 
 
-def at(node):
-    return ["--url", node.http, "--token", node.token]
-
-
 def halt(cluster, start_load):
     """Loses more than the budget allows. Returns the finished load and the office's code."""
     plant = cluster.substations[0]
@@ -38,10 +34,10 @@ def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
     follower = cluster.substations[0].followers()[0]
 
     mistyped = code[:-1] + str((int(code[-1]) + 1) % 10)
-    refused = weir("resend", mistyped, *at(follower), check=False)
+    refused = weir("resend", mistyped, *follower.target, check=False)
     assert refused.returncode == 1 and "mistyped" in refused.stderr
 
-    assert "Sending positions" in weir("resend", code.replace("-", " "), *at(follower)).stdout
+    assert "Sending positions" in weir("resend", code.replace("-", " "), *follower.target).stdout
     load.check(cluster)
     cluster.wait_for_state("s01", "live")
 
@@ -49,17 +45,17 @@ def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
 def test_a_disk_ends_a_halt(start_cluster, start_load, tmp_path):
     cluster = start_cluster(settings=TINY)
     load, code = halt(cluster, start_load)
-    weir("export", code, tmp_path / "disk", *at(cluster.substations[0].followers()[0]))
+    weir("export", code, tmp_path / "disk", *cluster.substations[0].followers()[0].target)
     stranger = next(node for node in cluster.office if node not in cluster.replicas())
 
     torn = shutil.copytree(tmp_path / "disk", tmp_path / "torn")
     first = min(torn.iterdir())
     first.write_bytes(first.read_bytes()[:-1])
-    refused = weir("import", torn, *at(stranger), check=False)
+    refused = weir("import", torn, *stranger.target, check=False)
     assert refused.returncode == 1 and "truncated" in refused.stderr
 
     for _ in range(2):
-        weir("import", tmp_path / "disk", *at(stranger))
+        weir("import", tmp_path / "disk", *stranger.target)
     load.check(cluster)
 
 
@@ -92,8 +88,8 @@ def test_a_key_rotates_with_no_file_refused(cluster, tmp_path):
     for node in plant.nodes:
         node.restart("--set", f"link.next_key_file={new_file}")
     cluster.wait_current(plant)
-    weir("source", "add-key", "s01", new, *at(cluster.office[0]))
-    weir("source", "revoke-key", "s01", old, *at(cluster.office[0]))
+    weir("source", "add-key", "s01", new, *cluster.office[0].target)
+    weir("source", "revoke-key", "s01", old, *cluster.office[0].target)
     cluster.wait_current(plant)
     for node in plant.nodes:
         node.restart("--set", f"link.key_file={new_file}")

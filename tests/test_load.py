@@ -16,7 +16,7 @@ needs_data = pytest.mark.skipif(not SHARED_DATA.exists(), reason="no real data s
 
 
 def load_arguments(node, db, *arguments):
-    return ["load", *arguments, "--url", node.http, "--token", node.token, "--db", db]
+    return ["load", *arguments, *node.target, "--db", db]
 
 
 def load(cluster, db, *arguments, check=True):

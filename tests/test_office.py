@@ -15,7 +15,7 @@ def command(cluster, *arguments, check=True):
     node = next(node for node in cluster.office if node.up)
 
     def attempt():
-        result = weir(*arguments, "--url", node.http, "--token", cluster.token, check=False)
+        result = weir(*arguments, *node.target, check=False)
         assert "no leader" not in result.stderr and "replicas of" not in result.stderr
         return result
 
@@ -289,6 +289,6 @@ def test_a_restored_office_rejoins_with_a_resend_code(start_cluster, tmp_path):
     halt = cluster.wait_for_state("s01", "halted")["alarms"][0]
     assert values(cluster) == [1, 2]
 
-    weir("resend", halt["resend_code"], "--url", plant.nodes[0].http, "--token", cluster.token)
+    weir("resend", halt["resend_code"], *plant.nodes[0].target)
     cluster.wait_for_state("s01", "live")
     assert values(cluster) == [1, 2, 3]

@@ -19,7 +19,7 @@ def plant(tmp_path):
 
 
 def command(node, *arguments, check=True):
-    return weir(*arguments, "--url", node.http, "--token", node.token, check=check)
+    return weir(*arguments, *node.target, check=check)
 
 
 def rows(node, query):

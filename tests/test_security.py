@@ -17,7 +17,7 @@ from harness import Cluster, free_hosts, site_nodes, wait_until, weir
 
 
 def admin(node, *arguments, check=True):
-    return weir(*arguments, "--url", node.http, "--token", node.token, check=check)
+    return weir(*arguments, *node.target, check=check)
 
 
 def test_no_port_serves_a_stranger(shared_cluster):

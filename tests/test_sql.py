@@ -41,9 +41,7 @@ def busy_worker(node):
 
 
 def query(node, statement, *options, check=True):
-    return weir(
-        "query", statement, "--url", node.http, "--token", node.token, *options, check=check
-    )
+    return weir("query", statement, *node.target, *options, check=check)
 
 
 def test_every_type_arrives_exactly(shared_cluster):
@@ -182,7 +180,7 @@ def test_a_scan_outlives_any_one_replica(cluster, fault):
 
         victim.resume() if fault == "pause" else victim.start()
         span = [f"--from={times}", f"--until={times + 1}", "--confirm"]
-        weir("delete", "m", *span, "--url", plant.leader().http, "--token", cluster.token)
+        weir("delete", "m", *span, *plant.leader().target)
         cluster.wait_current(plant)
         # Answering is no proof: a node that is still gated asks the other two.
         wait_until(lambda: replica_states(victim) == ["open"] * 3, "the replica's return")

@@ -26,7 +26,7 @@ class Examples:
         self.time_zone = time_zone
 
     def rows(self, node: Node, title: str, *parameters: str) -> Any:
-        options = ["--url", node.http, "--token", node.token, "--time-zone", self.time_zone]
+        options = [*node.target, "--time-zone", self.time_zone]
         options += [f"--param={parameter}" for parameter in parameters]
         printed = weir("query", self.by_title[title], "--format=json", *options).stdout
         return json.loads(printed)["rows"]

@@ -92,6 +92,11 @@ class Node:
         """Whether this harness has left it running."""
         return self.pid is not None and not self.paused
 
+    @property
+    def target(self) -> list[str]:
+        """The options that point a `weir` command at this node."""
+        return ["--url", self.http, "--token", self.token]
+
     def connect(self, timeout: float = 30) -> Connection:
         return Connection(self.http, self.token, timeout, self.authority)
 
