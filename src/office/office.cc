@@ -180,7 +180,13 @@ void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> don
   for (const auto& [seat, node] : directory().seats) {
     const NodeReport* report = roster_.report_of(node);
     if (report != nullptr && report->leads) {
-      return calls_.call(node, command, kCommandTimeout, std::move(done));
+      return calls_.call(node, command, kCommandTimeout,
+                         [done = std::move(done)](Result<std::string> outcome) mutable {
+                           if (!absl::IsUnavailable(outcome.status()))
+                             return done(std::move(outcome));
+                           done(unavailable("{}; unless `audit` shows this change, try again",
+                                            message_of(outcome.status())));
+                         });
     }
   }
   done(unavailable("the office's directory has no leader; two of its three voters must be up"));
