@@ -42,12 +42,12 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
   }
   result.alarm = {
       std::move(code), fmt::format("{}, {}", describe(store, gap), why),
-      fmt::format(
-          "At the plant, run `weir resend {0}`, or `weir export {0}` and bring the disk. {1}",
-          result.resend_code,
-          result.resend_until_ns
-              ? fmt::format("It has the data until {}.", to_the_second(*result.resend_until_ns))
-              : "It keeps the data for as long as its disk allows.")};
+      fmt::format("At the plant, run `weir resend {0}`, or `weir export {0} FOLDER` and bring the "
+                  "disk. {1}",
+                  result.resend_code,
+                  result.resend_until_ns ? fmt::format("It has the data until {}.",
+                                                       to_the_second(*result.resend_until_ns))
+                                         : "It keeps the data for as long as its disk allows.")};
   return result;
 }
 
@@ -55,18 +55,20 @@ ChainAlarm lost_alarm(const Store& store, const Gap& gap) {
   return {
       {"gap_lost", describe(store, gap) + ", and the plant no longer has the start of them",
        fmt::format("Restore them from an export or a backup. Failing that, accept the loss with "
-                   "`weir source new-lineage {}`.",
+                   "`weir source new-lineage {} --reason ...`.",
                    store.source())}};
 }
 
 ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
-  return {{"forked",
-           fmt::format("another history has claimed {} since {}: {}", source,
-                       to_the_second(fork.found_ns), fork.evidence),
-           fmt::format("Find out whether the plant was rebuilt, restored or cloned, and leave one "
-                       "running. Then follow the new history with `weir source new-lineage {0}`, "
-                       "or keep the old one with `weir source dismiss-fork {0}`.",
-                       source)}};
+  return {
+      {"forked",
+       fmt::format("another history has claimed {} since {}: {}", source,
+                   to_the_second(fork.found_ns), fork.evidence),
+       fmt::format(
+           "Find out whether the plant was rebuilt, restored or cloned, and leave one "
+           "running. Then follow the new history with `weir source new-lineage {0} --reason ...`, "
+           "or keep the old one with `weir source dismiss-fork {0} --reason ...`.",
+           source)}};
 }
 
 ChainAlarm silence_alarm(const std::string& source, const Hearing& hearing) {

@@ -123,9 +123,10 @@ void add_node(const NodeName& name, const NodeRecord& record, const Directory& d
   } else if (roster.silent_for(name) >= kAlarmAfter) {
     node.down_alarm = overview.alarms.emplace_back(
         Alarm{"office_node_down", fmt::format("office node {} is down", name),
-              fmt::format("Start it, or run `weir node replace {}`. Its chains move to other nodes "
-                          "by themselves after office.replace_after.",
-                          name)});
+              fmt::format(
+                  "Start it, or run `weir node replace {} NEW ...`. Its chains move to other nodes "
+                  "by themselves after office.replace_after.",
+                  name)});
   }
 }
 

@@ -47,6 +47,26 @@ TEST_F(LineageTest, ARebuiltPlantIsReadTogetherWithTheOldOne) {
   EXPECT_EQ(b.table(), expected);
 }
 
+TEST_F(LineageTest, WhatANewLineageRepeatsIsNotReadAgainEvenInsideAFile) {
+  old.add_random(120);
+  ASSERT_GT(old.sealed.size(), 2);
+  const Position before = old.last().position;
+  const Position restored = end_of(old.sealed[1]);
+  for (size_t tick = 0; end_of(old.live[tick]) <= restored; ++tick) {
+    Node node(world, fmt::format("n{}", tick));
+    node.offer(old.live);
+    const Position shared = end_of(old.live[tick]);
+    ASSERT_EQ(node.start_lineage(
+                  {.old_last = before, .lineage = old.lineage(), .shared_through = shared}),
+              ok());
+    node.offer(part(old.sealed, 0, 2));
+    ASSERT_EQ(node.store->position(), restored + before.value + 1);
+    Table expected = old.table_at(before);
+    old.play({shared, restored}, expected, before.value + 1);
+    EXPECT_EQ(node.table(), expected) << tick;
+  }
+}
+
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   old.add_seals(2);
   old.add({.writes = {{"in_gap", 1}}, .closes_seal = true});
