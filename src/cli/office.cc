@@ -9,7 +9,7 @@ namespace {
 
 Status run_office(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
-  if (!settings->names("plant").empty())
+  if (settings->values().contains("plant.source"))
     return invalid("this config is a plant's: run `weir plant`");
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(auto options, office::OfficeOptions::from(*settings, host->config()));

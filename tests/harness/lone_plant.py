@@ -19,7 +19,7 @@ class LonePlant(Substation):
         self.outbox = folder / "outbox"
         self.outbox.mkdir(parents=True)
         options = ["--source", self.name, "--outbox", self.outbox, "--dir", folder / "site"]
-        options += ["--hosts", free_hosts(3), "--data", "data", "--plaintext"]
+        options += ["--hosts", free_hosts(3), "--data", folder.absolute() / "data", "--plaintext"]
         for key, value in (settings or {}).items():
             options += ["--set", f"{key}={value}"]
         weir("init", "plant", *options)
