@@ -88,6 +88,13 @@ CarouselCursor Carousel::cursor() const {
   return cursor;
 }
 
+Position Carousel::resume_after() const {
+  Position after = cursor_;
+  // A hurried span flies among older ones.
+  for (const Flying& flying : flying_) after = std::min(after, flying.span->shape().range.after);
+  return after;
+}
+
 SpanPtr Carousel::span_after(Position position) const {
   const std::vector<SpanPtr> spans = store_.spans_after(std::max(position, window_.after), 1);
   if (spans.empty()) return nullptr;

@@ -37,9 +37,7 @@ class Carousel {
 
   CarouselCursor cursor() const;
   // Of one pass: all up to here has left.
-  Position resume_after() const {
-    return flying_.empty() ? cursor_ : std::min(cursor_, flying_.front().span->shape().range.after);
-  }
+  Position resume_after() const;
   // Of one pass: whether all has left.
   bool finished() const { return flights_.empty() && !span_after(cursor_); }
 

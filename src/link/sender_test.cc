@@ -196,6 +196,19 @@ TEST(Sender, SpansSealedDuringABacklogReplaceTheirLiveOnesBeforeItEnds) {
   EXPECT_EQ(office.held_files.back().last, link.plant.store->sealed().position);
 }
 
+TEST(Sender, NoSpanOfABacklogCountsAsSentWhileItFlies) {
+  Link link(23, Budget{.link_mbit = 2}, 1500);
+  link.faults.drop = 0;
+  link.plant.write_unsent(8h);
+  link.plant.start_sender();
+  for (int step = 0; step < 600; ++step) {
+    const Position sent = link.plant.sender->stats().sent;
+    link.scheduler.run_for(250ms);
+    ASSERT_GE(link.plant.sender->stats().sent, sent);
+    ASSERT_GE(link.office.store->applied().position, sent);
+  }
+}
+
 TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
   Link link(12, Budget{.outage = 20min, .catch_up = 50s, .link_mbit = 8}, 4000);
   link.share_history(25min);
