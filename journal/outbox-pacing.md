@@ -40,12 +40,54 @@ repeats, with an alarm. Lengthening the tick by itself would do better, and was 
 A file that the diode never takes, such as one over its size limit, would look like a stall for ever.
 So a stalled sender writes one bare heartbeat; if that goes, the files before it were passed over.
 
-## What real processes added
+## A slow link's ceiling
 
-An 8-hour backlog takes 1.17 times its time at link rate in virtual time, but took 129 s for
-78 s of link on real processes, with the machine at twice its core count in load. The relay took 94
-to 117 MB/s, and the allowance averaged 110: late pick-ups on a busy machine look like a slow link.
-Whether the relay or the allowance set the pace was not separated. Holding the allowance at the link
-rate during a backlog, where live lag does not matter yet, is the first thing to try. The last 9 s
-went on a gap in the newest live spans, which the hiccup carousel filled; why the office lacked them
-was not found.
+The rule above finds a slow link's rate by climbing past it, every few seconds. A queue shows only
+once it is two ticks long, so lag p99 on a tenth of the rate was 300 ms in virtual time and 378 ms on
+real processes. A lower threshold would take a diode that deletes after sending for a congested one,
+for ever. Instead the rate at which a queue began is kept as a ceiling for two minutes. It is learnt
+only from a queue that begins during a climb, well below the configured rate and with the allowance
+in use, so one late pick-up on a sound link does not slow a catch-up.
+
+`link_catch_up slow 2.5 32 1 3 budget.outage=1h budget.catch_up=150s`:
+
+| Ceiling | Link in use | Catch-up | Lag p99 |
+|---|---|---|---|
+| none | 97% | 276 to 281 s | 295 to 305 ms |
+| 90% of the drain | 87% | 345 to 353 s | 145 to 219 ms |
+| **95% of the drain** | 92% | 307 to 313 s | 147 to 221 ms |
+
+The price is a catch-up 12% longer on such a link, and up to two minutes to notice that it is mended.
+
+## A backlog on real processes
+
+An 8-hour backlog took 1.17 times its time at link rate in virtual time, but 129 s for 78 s of link on
+real processes. A trace of the link, the allowance and each replica's spool, once a second, showed
+four causes. With a 30-minute backlog of 0.6 GB:
+
+| Change | Link while the backlog leaves | Current after |
+|---|---|---|
+| none | 44 to 102 MB/s | 12 s |
+| the relay reads the next file while the last one crosses | 49 to 126 MB/s | 11 s |
+| and a backlog tolerates a queue of 300 ms; in memory (tmpfs) | 111 to 131 MB/s | 6 s |
+
+- **The relay** set the top rate. It read a 9 MB file only once the wire was free, so the wire stood
+  idle for each read. The virtual rig had had the same fault, and only the rig had been mended.
+- **The allowance** cost the first four seconds. The live spans kept during the stall make one file
+  of twice the usual size, whose queue looked like a slow link, just when the measured drain was
+  nothing. Holding the allowance at the link rate was not needed, and would flood a slow link.
+- **Held live spans** cost the last nine (journal/redundancy.md).
+- **The disk** remains. Interleaving makes the last 41 s of spans complete close together, and all of
+  a shorter backlog at once. Three replicas on one disk installed about 190 MB/s each, so that leaves
+  3 s after 8 hours, and is why a small backlog misses 1.25 times. A shorter spread would trade that
+  for a whole turn of the carousel after a long burst. Writing shards in place and syncing them
+  early would hide it, and was not built.
+
+## The tests, checked afterwards
+
+- The backlog test scored 1.265 against its 1.25, and had been moved from 8 hours at a 125th to 4 hours
+  at a 50th, in the commit that mended the rig's diode and its lag measure. The move was not needed:
+  the first workload is back, and scores 1.21 on ten seeds.
+- The live test's seed loses no file in 10 minutes, so its guard that some are lost failed, and it
+  runs for 20. That hid nothing: at 10 minutes the other 19 of 20 seeds lose files, and all have a
+  p99 of at most 8 ms against the limit of 100.

@@ -74,6 +74,27 @@ link.
   failover; starting a block of spans together makes each one's period vary by 41 s. A span joins
   when the bytes still in flight fall below half a spread's worth, which has neither fault.
 
+## Live spans behind a gap
+
+Two long catch-ups ended with 7 to 9 s on a gap in the newest live spans. The office held live spans
+in 64 MiB and refused the furthest beyond that, so they came again only with the hiccup carousel. A
+live span waits for its seal and then for the sealed span's flight, up to 101 s: 140 MB of
+incompressible data. During a backlog the carousels stood still, and no sealed span came at all.
+
+Evicting the oldest instead would only move the gap, to spans that may have left the hiccup carousel.
+Keeping live spans back during a backlog would stop an office that already has the backlog, as after
+an import. So the bound is 256 MiB, and a span sealed during a backlog joins it at once, for one more
+copy. Side by side, after 30 minutes of incompressible data, the old build evicted about 380 spans on
+each replica and took 134 s; the new one evicted none and took 126 s. Above about 2.5 MB/s of live
+spans the tail is back, and is at most a turn of the hiccup carousel.
+
+## A repair that could not arrive
+
+The first end-to-end test of the seal checksum made all three replicas differ from the plant. They
+alarmed and condemned their files, and then waited for ever: the intake dropped every packet up to a
+replica's applied position, so neither a carousel nor a resend reached a store that wanted it. The
+store's own tests offered the span directly. Replicas now report their damaged ranges.
+
 ## Wrong guesses
 
 - A turn was taken to be the catch-up time. But a newly sealed span waits up to a turn to join and
