@@ -13,6 +13,9 @@ constexpr char kReportVersion = 1;
 constexpr uint64_t kTicksPerSurvey = 5;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
+constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
+// The roster's clock moves once a report, and a last report may still be on its way.
+constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
 constexpr Duration kGateTimeout = 2s;
 constexpr Duration kAuditRetryAfter = 1s;
 
@@ -177,9 +180,17 @@ void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done)
 }
 
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
+  send_to_leader(command, environment_.runtime.now(), std::move(done));
+}
+
+// A command that got no answer cannot safely be sent again, and the likeliest time for one is just
+// after a node has died. So it goes only to a leader that has reported since it was given.
+void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
+                            Calls::Respond<OfficeCommand> done) {
+  const Duration waited = environment_.runtime.now() - given_at;
   for (const auto& [seat, node] : directory().seats) {
     const NodeReport* report = roster_.report_of(node);
-    if (report != nullptr && report->leads) {
+    if (report != nullptr && report->leads && roster_.silent_for(node) + kSilenceUnseen < waited) {
       return calls_.call(node, command, kCommandTimeout,
                          [done = std::move(done)](Result<std::string> outcome) mutable {
                            if (!absl::IsUnavailable(outcome.status()))
@@ -189,7 +200,13 @@ void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> don
                          });
     }
   }
-  done(unavailable("the office's directory has no leader; two of its three voters must be up"));
+  if (waited >= kLeaderPatience) {
+    return done(
+        unavailable("the office's directory has no leader; two of its three voters must be up"));
+  }
+  environment_.runtime.after(Roster::kReportEvery, [=, this, done = std::move(done)]() mutable {
+    send_to_leader(command, given_at, std::move(done));
+  });
 }
 
 void Office::run_until_done(const OfficeCommand& command) {

@@ -64,6 +64,8 @@ class Office final : public Sources {
   void receive_report(const NodeName& from, std::string_view message);
   void watch_disk();
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
+  void send_to_leader(const OfficeCommand& command, Duration given_at,
+                      Calls::Respond<OfficeCommand> done);
   void run_until_done(const OfficeCommand& command);
 
   Environment environment_;
