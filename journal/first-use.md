@@ -22,8 +22,9 @@ The position is the greatest over all earlier lineages, since the same backup ma
 The break record gained a field before any release, so its two golden files were written again.
 
 Still open: the tick that was unclosed when the backup was taken closes after the parting, so its
-rows count as new. So does everything, if the plant has had more elections since the restore than a
-manifest lists. And the repeated part must still cross the diode before the chain goes on.
+rows count as new. And the repeated part must still cross the diode before the chain goes on.
+Everything counted as new after more elections than a manifest listed, which was 16. It now lists 256,
+and past that `new-lineage` says what it would risk and needs `--force`.
 
 ## Warnings that hid a wrong default
 

@@ -16,8 +16,7 @@ def command(cluster, *arguments, check=True):
 
     def attempt():
         result = weir(*arguments, *node.target, check=False)
-        passing = ("no leader", "replicas of", "did not answer")  # a leader may have just died
-        assert not any(cause in result.stderr for cause in passing)
+        assert "no leader" not in result.stderr and "replicas of" not in result.stderr
         return result
 
     result = wait_until(attempt, f"answer to {arguments}")

@@ -14,8 +14,8 @@ std::vector<std::string> inputs() {
   return {"COPY public.t (a) TO STDOUT WITH (FORMAT csv, DELIMITER E'\\t', FORCE_QUOTE *)",
           "SET LOCAL TIME ZONE 'UTC'; DECLARE c BINARY CURSOR WITH HOLD FOR SHOW time zone",
           "FETCH FORWARD 5 FROM \"c\"",
-          "SELECT format_type(a, (b)), current_setting('x') FROM information_schema.tables, "
-          "pg_catalog.pg_class WHERE x = ANY($1)",
+          "SELECT format_type(a, (b)), current_setting('x') FROM pg_catalog.pg_class",
+          "SELECT 1 FROM information_schema.tables WHERE x = ANY($1)",
           "{a,\"b\\\"\",NULL}",
           "n,,n=,r=abc"};
 }

@@ -5,7 +5,8 @@
 namespace weir {
 namespace {
 
-constexpr size_t kEpochsListed = 16;
+// About 12 bytes each. After a restore, the office needs one that both histories share.
+constexpr size_t kEpochsListed = 256;
 
 }  // namespace
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/name.h"
 #include "link/keys.h"
 #include "office/options.h"
 #include "office/steward.h"
@@ -191,6 +192,15 @@ class Planner {
       return refused(
           "the old history of {} is still being sent. Stop one of the two plants first; "
           "to keep the old one, use dismiss-fork",
+          name);
+    }
+    if (successor->parting_unknown && !forced()) {
+      return refused(
+          "the plant has had so many elections that its files no longer say where it parted from "
+          "{}. "
+          "All that it sends again would count as new, and could undo later corrections and "
+          "deletions. "
+          "To accept that, add --force",
           name);
     }
     if (successor->plant_has_gap && !forced()) {

@@ -1,10 +1,9 @@
 #include "office/options.h"
 
-#include <absl/strings/ascii.h>
-
 #include <algorithm>
 #include <filesystem>
 
+#include "base/name.h"
 #include "link/keys.h"
 
 namespace weir::office {
@@ -148,17 +147,6 @@ Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource>
                                       .pinned = pinned};
   }
   return directory;
-}
-
-Status check_name(const std::string& name) {
-  const auto allowed = [](char letter) {
-    return absl::ascii_isalnum(letter) || letter == '-' || letter == '_' || letter == '.';
-  };
-  if (!name.empty() && name.size() <= 63 && absl::ascii_isalnum(name.front()) &&
-      std::ranges::all_of(name, allowed)) {
-    return ok();
-  }
-  return invalid("a name is 1 to 63 letters, digits, '-', '_' or '.', and starts with no sign");
 }
 
 }  // namespace weir::office

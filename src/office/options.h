@@ -43,7 +43,4 @@ struct SeedSource {
 // The same on every node that is given the same nodes and sources, in any order.
 Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources);
 
-// Of a source or a node: 1 to 63 letters, digits, '-', '_' or '.', the first a letter or digit.
-Status check_name(const std::string& name);
-
 }  // namespace weir::office

@@ -76,8 +76,9 @@ struct Successor {
   Position shared_through;               // as in LineageBreak
   std::optional<uint64_t> rival_epoch;   // its newest, if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
-  bool plant_has_gap = false;            // so that a resend would make the break needless
-  bool contested = false;                // the old history is still being sent as well
+  bool parting_unknown = false;  // it repeats some of the chain, but its files cannot say how much
+  bool plant_has_gap = false;    // so that a resend would make the break needless
+  bool contested = false;        // the old history is still being sent as well
 };
 
 // A chain as one replica sees it.

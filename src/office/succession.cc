@@ -56,6 +56,9 @@ Successor successor_of_fork(const Store& store, const Manifest& rival,
   for (const LineageExtent& lineage : lineages) {
     successor.shared_through = std::max(successor.shared_through, shared_through(lineage, rival));
   }
+  const bool lists_all = rival.epochs.empty() || rival.epochs.front().id == rival.lineage;
+  successor.parting_unknown =
+      rival.lineage == store.lineage() && !lists_all && successor.shared_through == Position{};
   successor.rival_epoch = newest_epoch(rival);
   std::vector<Epoch> left_behind = store.epochs();
   if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));

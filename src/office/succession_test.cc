@@ -1,3 +1,5 @@
+#include "office/succession.h"
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -45,6 +47,18 @@ TEST(Fork, ARestoredPlantIsFoundThoughItsPositionsLookLikeDuplicates) {
   EXPECT_TRUE(
       world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 1s));
   expect_follows_after_new_lineage(world);
+}
+
+TEST(Fork, ARivalThatNoLongerListsASharedEpochPartedNobodyKnowsWhere) {
+  World world({});
+  world.run_for(8s);
+  const Store& store = world.plant().store();
+  Manifest rival{.lineage = store.lineage(),
+                 .epochs = {store.epochs().front(), {{9}, 5}},
+                 .head = {.position = {20}}};
+  EXPECT_FALSE(successor_of_fork(store, rival, {}).parting_unknown);
+  rival.epochs.erase(rival.epochs.begin());
+  EXPECT_TRUE(successor_of_fork(store, rival, {}).parting_unknown);
 }
 
 TEST(Fork, ANewLeaderOfTheSameHistoryIsNoFork) {

@@ -1,6 +1,6 @@
 #include "plant/config.h"
 
-#include <absl/strings/ascii.h>
+#include "base/name.h"
 
 namespace weir {
 namespace {
@@ -17,12 +17,6 @@ const Setting<uint64_t> kSeriesMax{"plant.series_max", "1000000",
 
 constexpr uint64_t kSeriesMaxLimit = 16'000'000;
 
-bool is_source_name(const std::string& name) {
-  return !name.empty() && name.size() <= 63 && std::ranges::all_of(name, [](char letter) {
-    return absl::ascii_isalnum(letter) || letter == '-' || letter == '_';
-  });
-}
-
 }  // namespace
 
 Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
@@ -31,9 +25,7 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
                                    .retention = settings.get(kRetention),
                                    .scrub_period = settings.get(kScrubPeriod)},
                        .series_max = settings.get(kSeriesMax)};
-  if (!is_source_name(options.replica.source)) {
-    return invalid("{} must be 1 to 63 letters, digits, '-' or '_'", settings.where(kSource.key()));
-  }
+  WEIR_TRY(at(settings.where(kSource.key()), check_name(options.replica.source)));
   if (options.series_max == 0 || options.series_max > kSeriesMaxLimit) {
     return invalid("{} must be from 1 to {}", settings.where(kSeriesMax.key()), kSeriesMaxLimit);
   }

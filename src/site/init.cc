@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/file_system.h"
+#include "base/name.h"
 #include "base/settings.h"
 #include "net/address.h"
 #include "node/tokens.h"
@@ -22,11 +23,6 @@ bool only(std::string_view text, std::string_view punctuation) {
   return !text.empty() && std::ranges::all_of(text, [&](char letter) {
     return absl::ascii_isalnum(letter) || punctuation.find(letter) != std::string_view::npos;
   });
-}
-
-Status check_source_name(const std::string& source) {
-  if (only(source, "-_") && source.size() <= 32) return ok();
-  return invalid("'{}': a source's name is 1 to 32 letters, digits, '-' or '_'", source);
 }
 
 Result<NodePlan> plan_node(const std::string& role, const std::string& host) {
@@ -116,13 +112,13 @@ Result<std::pair<std::string, PublicKey>> read_source(const std::string& argumen
   const std::pair<std::string, std::string> parts = absl::StrSplit(text, absl::MaxSplits('=', 1));
   const Result<PublicKey> key = PublicKey::parse(parts.second);
   if (!key.ok()) return invalid("{}: expected SOURCE=KEY, as in a .pub file", argument);
-  WEIR_TRY(check_source_name(parts.first));
+  WEIR_TRY(check_name(parts.first));
   return std::pair(parts.first, *key);
 }
 
 Result<std::string> init_plant(const InitOptions& options, const std::string& source,
                                const std::string& outbox) {
-  WEIR_TRY(check_source_name(source));
+  WEIR_TRY(check_name(source));
   if (!outbox.starts_with('/') && outbox.find("://") == std::string::npos) {
     return invalid("--outbox must be a full path, or a URL");
   }
