@@ -95,8 +95,8 @@ def test_a_revoked_token_stays_revoked_on_an_emptied_node(plant):
     node.wipe()
     node.start()
     wait_until(lambda: node.post("/write", "m v=1", token=kept).status == 204)
-    wait_until(lambda: node.post("/write", "m v=1", token=revoked).status != 503)
-    assert node.post("/write", "m v=1", token=revoked).status == 401
+    verdicts = wait_until(lambda: {node.post("/write", "m v=1", token=revoked).status} - {503})
+    assert verdicts == {401}
 
 
 def test_a_node_that_has_yet_to_learn_a_token_does_not_make_telegraf_drop_its_batch(plant):
