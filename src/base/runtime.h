@@ -36,7 +36,7 @@ class Runtime {
   virtual void after(Duration delay, Task task) = 0;
 
   // Runs `work` off the loop. Work with one lane name runs in order, one at a time. Lanes whose
-  // name starts with "bulk" yield the processor to the others.
+  // name starts with "bulk" yield the processor to the others, and "bulk-tidy" to queries as well.
   virtual void on_lane(std::string_view lane, Task work) = 0;
 
   // Runs `work` on a lane, then `done` on the loop with what `work` returned.

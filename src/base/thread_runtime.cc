@@ -25,7 +25,8 @@ class Worker {
       constexpr size_t kThreadNameMax = 15;
       pthread_setname_np(pthread_self(), name.substr(0, kThreadNameMax).c_str());
       // On Linux a nice value belongs to the thread.
-      if (name.starts_with("bulk")) setpriority(PRIO_PROCESS, gettid(), 10);
+      if (name.starts_with("bulk"))
+        setpriority(PRIO_PROCESS, gettid(), name.starts_with("bulk-tidy") ? 19 : 10);
       const auto keep_running = asio::make_work_guard(context);
       context.run();
     });
