@@ -44,3 +44,10 @@ XXH3; the product has no switch for it. The first run, seven minutes for each ta
 0.4M inputs of line protocol, 15M log entries, 1.3M spans and 8.5M diode files.
 A minute each of peer messages (45,000, sent to running nodes in a dead peer's name) and of PostgreSQL's
 inputs (6,000) found nothing either.
+
+## ThreadSanitizer
+
+The `tsan` build ran 52 end-to-end tests: the main job's faults, the office's commands, the store and
+PostgreSQL's clients. No node reported a race. The SQL workers reported 1,615, with DuckDB in every
+process's stacks and no access in Weir's own code on top. The library is not instrumented, so its atomics
+are invisible; those reports were not followed further, and the workers count as unchecked.
