@@ -97,3 +97,8 @@ recoveries from a lost disk and 8,700 restored, rebuilt or cloned plants.
 fill. The first guess was that the office mistook which history was still being sent. It had not. Spans of the
 dead history were still held beyond the living one's end, and made a gap of their own. ff89bdd drops held spans
 at a dismissal; with that line added to the commit above, the two seeds that were kept (51492, 54487) pass.
+
+**At a0681d7**, 2 of 30,000 seeds fail, and none as those five did. 18247 has a fork and rot in the one longest
+copy. In 29161 an office node came back on a restored disk with its clock 9 s behind, and the first file that it
+heard was a replay 9.7 s old, so it showed a lag of 0.7 s. One file cannot tell that from a fresh one. Waiting for
+a second of files at a living pace would, at the price of a null lag after each restart; that is not built.
