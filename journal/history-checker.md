@@ -61,6 +61,17 @@ with no saved write, which looked like the plant stalling. All 78 slow requests 
 address: the writers try it again after a second, and soon all wait out their 6 s timeout. So a
 silent node thins the checker's own load.
 
+Two more runs, at a0681d7 and 150,000 samples/s, used eight 2-core machines. Each had eight power
+losses (one plant machine, one office machine, and three times all of each) and two slow-disk faults
+(30 to 100 operations/s) that ended in one of them. In the first, both sites once lost power together.
+In the second, power failed during a partition, and again 3 s after a restart. No node ended by itself.
+The whole storm counts as a fault at both sites, so `late` and `blocked` say little here.
+
+| Seed | Storm | Office nodes | Partitions | Link faults | Writes saved | Reads | Samples compared | Rules broken |
+|---|---|---|---|---|---|---|---|---|
+| 9101 | 180 s | 3 | 3 | 26 | 19,647 | 14,568 | 28,412,092 | none |
+| 9102 | 120 s | 6, two a machine | 2 | 19 | 13,632 | 9,266 | 19,462,879 | none |
+
 ## The release check
 
 The promises were listed afresh from the manual. Those that a record can show, and that the checker
