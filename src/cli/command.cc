@@ -78,7 +78,7 @@ std::shared_ptr<Target> Arguments::target() {
       ->envname("WEIR_URL")
       // Left to libcurl, a bare host would get the token in clear.
       ->check([](const std::string& url) {
-        return url.starts_with("https://") || url.starts_with("http://")
+        return url.starts_with("https://") || url.starts_with("http://") || url == "-"
                    ? ""
                    : "it must begin with https:// or http://";
       })
