@@ -22,10 +22,16 @@ uint64_t read_count(ByteReader& in) {
   return in.ok() ? count : 0;
 }
 
-std::vector<SeriesView> read_names(ByteReader& in) {
+struct Names {
+  std::vector<SeriesView> list;
+  uint64_t series_max = 0;
+};
+
+Names read_names(ByteReader& in) {
   const std::string_view db = in.sized();
-  std::vector<SeriesView> names(read_count(in));
-  for (SeriesView& name : names) {
+  Names names{std::vector<SeriesView>(read_count(in))};
+  if (!names.list.empty()) names.series_max = in.varint();
+  for (SeriesView& name : names.list) {
     name = {db, in.sized(), in.sized()};
     if (db.size() > kDatabaseBytesMax || name.key.size() + name.field.size() > kNameBytesMax) {
       in.fail();
@@ -133,10 +139,11 @@ void BatchWriter::add_text(SeriesRef series, int64_t time_ns, std::string_view t
 }
 
 void BatchWriter::append_to(std::string& out) const {
-  out.reserve(out.size() + db_.size() + names_.size() + texts_.size() + rows_size_ + 40);
+  out.reserve(out.size() + db_.size() + names_.size() + texts_.size() + rows_size_ + 50);
   ByteWriter writer(out);
   writer.sized(db_);
   writer.varint(name_indexes_.size());
+  if (!name_indexes_.empty()) writer.varint(series_max_);
   writer.raw(names_);
   writer.varint(text_indexes_.size());
   writer.raw(texts_);
@@ -144,12 +151,29 @@ void BatchWriter::append_to(std::string& out) const {
   writer.raw({rows_.data(), rows_size_});
 }
 
+Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,
+                  uint64_t name_bytes) {
+  ByteReader in(batch);
+  const Names names = read_names(in);
+  uint64_t added = 0;
+  for (const SeriesView& name : names.list) {
+    // A catalog that is ahead of the log must not change the verdict.
+    if (catalog.find(name).value_or(series_count) < series_count) continue;
+    ++added;
+    name_bytes += bytes_of(name);
+  }
+  if (added == 0 || (series_count + added <= names.series_max && name_bytes <= kAllNameBytesMax)) {
+    return ok();
+  }
+  return unavailable("other writes took the last room for new series; nothing was saved");
+}
+
 Status apply_batch(std::string_view batch, Catalog& catalog, SeriesId& series_count, Rows& rows) {
   const size_t first_row = rows.size();
   const size_t first_text = rows.texts.size();
 
   ByteReader in(batch);
-  const std::vector<SeriesView> names = read_names(in);
+  const std::vector<SeriesView> names = read_names(in).list;
   read_texts(in, rows.texts);
   const std::vector<size_t> named_rows =
       read_rows(in, {series_count, names.size(), first_text}, rows);

@@ -3,6 +3,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <limits>
 #include <string>
 #include <string_view>
 
@@ -12,6 +13,8 @@
 namespace weir {
 
 inline constexpr size_t kDatabaseBytesMax = 255;
+// Of all of a plant's names together. Part of the log's format, since every node must judge alike.
+inline constexpr uint64_t kAllNameBytesMax = uint64_t{256} << 20;
 
 // A series within one batch: by its id, or by a name that the batch carries.
 struct SeriesRef {
@@ -21,7 +24,10 @@ struct SeriesRef {
 
 class BatchWriter {
  public:
-  explicit BatchWriter(std::string_view db) : db_(db) {}
+  // The batch is void if, at its place in the log, its names take the plant past `series_max`.
+  explicit BatchWriter(std::string_view db,
+                       uint64_t series_max = std::numeric_limits<SeriesId>::max())
+      : db_(db), series_max_(series_max) {}
 
   // `key` is canonical, and `field` unescaped. A repeated name is carried once.
   SeriesRef name(std::string_view key, std::string_view field);
@@ -38,6 +44,7 @@ class BatchWriter {
 
  private:
   std::string db_;
+  uint64_t series_max_;
   absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
   absl::flat_hash_map<std::string, uint64_t> text_indexes_;
   std::string names_;
@@ -49,6 +56,15 @@ class BatchWriter {
   uint64_t last_code_ = 0;
   uint64_t last_time_ns_ = 0;
 };
+
+inline uint64_t bytes_of(const SeriesView& name) {
+  return name.db.size() + name.key.size() + name.field.size();
+}
+
+// `unavailable` if the batch's names do not fit beside the first `series_count` of `catalog`, which
+// have `name_bytes`. They fitted when it was parsed, so another write has taken the room since.
+Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,
+                  uint64_t name_bytes);
 
 // Appends a batch's samples to `rows`, without positions. The log has registered `series_count`
 // series so far; further ones are counted there, and added to `catalog` unless it is ahead. A

@@ -6,7 +6,6 @@ namespace weir {
 namespace {
 
 constexpr std::string_view kPeerPrefix = "peer/";
-constexpr uint64_t kAllNameBytesMax = uint64_t{256} << 20;
 constexpr Duration kQuorumPatience = 3s;
 // Room for the log of a whole seal, and for that seal's file.
 constexpr uint64_t kDiskReserveBytes = uint64_t{1} << 30;
@@ -75,8 +74,7 @@ bool Plant::knows_registers() const {
 
 void Plant::count_name_bytes() {
   for (; names_counted_ < catalog_.size(); ++names_counted_) {
-    const SeriesView name = catalog_.name(names_counted_);
-    name_bytes_ += name.db.size() + name.key.size() + name.field.size();
+    name_bytes_ += bytes_of(catalog_.name(names_counted_));
   }
 }
 

@@ -12,6 +12,8 @@ namespace {
 
 using Values = std::map<std::string, double>;  // by "key time"
 
+constexpr uint64_t kSeriesMax = 1000;
+
 // Three nodes, whose diode takes every file at once.
 class Substation : public testing::Test {
  protected:
@@ -49,6 +51,7 @@ class Substation : public testing::Test {
                          .sender = {.budget = {.outage = 10s, .catch_up = 4s},
                                     .keys = {SigningKey::derive("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
+    options.series_max = kSeriesMax;
     options.replica.log.voters = names;
     options.replica.log.segment_bytes = 4096;
     node.plant = Plant::open(node.machine.environment(), options).value();
@@ -305,6 +308,30 @@ TEST_F(Substation, AFullDiskGivesUpTheOldestSpansAndSaysSo) {
   const PlantHealth health = leader().plant->health();
   EXPECT_GT(health.evicted_spans, 0);
   EXPECT_THAT(health.alarms, testing::Contains(testing::Field(&Alarm::code, "spans_evicted")));
+}
+
+TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
+  std::vector<Status> outcomes;
+  for (Node& node : nodes) {
+    std::string lines = "shared v=1 1\n";
+    for (uint64_t n = 0; n < 400; ++n) {
+      lines +=
+          fmt::format("m,node={},n={} v=1 1\n", node.machine.environment().transport.self(), n);
+    }
+    node.plant->write(encode_entry(node.plant->parse(lines, {})->batch),
+                      [&](const Status& outcome) { outcomes.push_back(outcome); });
+  }
+  ASSERT_TRUE(scheduler.run_until([&] { return outcomes.size() == 3; }, 30s));
+  EXPECT_EQ(std::ranges::count(outcomes, ok()), 2);
+  EXPECT_EQ(std::ranges::count_if(outcomes, absl::IsUnavailable), 1);
+
+  Node& restarted = follower();
+  stop(restarted);
+  start(restarted);
+  for (Node& node : nodes) {
+    snapshot(node);
+    EXPECT_EQ(node.plant->replica().store().catalog().size(), 801);
+  }
 }
 
 }  // namespace

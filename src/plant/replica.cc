@@ -11,7 +11,6 @@ constexpr uint64_t kWaitingRowsMax = 2'000'000;              // 21 bytes each
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;  // of closed seals, for each lane
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
-constexpr size_t kSkippedRemembered = 1024;
 
 std::string checkpoint_path(const ReplicaOptions& options) {
   return options.folder + "/checkpoint";
@@ -98,7 +97,7 @@ void Replica::submit(SharedBytes entry, Callback<Status> done) {
                [this, done = std::move(done)](const Result<Position>& position) mutable {
                  if (!position.ok()) return done(position.status());
                  if (!failure().ok()) return done(unavailable("{}", message_of(failure())));
-                 done(skipped_.contains(*position) ? unavailable("the entry was malformed") : ok());
+                 done(last_outcome_.ok() ? ok() : unavailable("{}", message_of(last_outcome_)));
                });
 }
 
@@ -159,11 +158,10 @@ void Replica::apply(const CommittedEntry& entry) {
     unreadable_ = at(fmt::format("position {}", entry.position), outcome);
     return regulate();
   }
-  if (!outcome.ok()) {
+  if (!outcome.ok() && !absl::IsUnavailable(outcome)) {
     log::error("skipping position {}, as every node does: {}", entry.position, message_of(outcome));
-    skipped_.insert(entry.position);
-    if (skipped_.size() > kSkippedRemembered) skipped_.erase(skipped_.begin());
   }
+  last_outcome_ = std::move(outcome);
   registers_.through = std::max(registers_.through, entry.position);
 }
 

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <memory>
-#include <set>
 
 #include "consensus/replicated_log.h"
 #include "plant/peer_reports.h"
@@ -91,8 +90,8 @@ class Replica final : private ReplicatedLog::Application {
   Registers registers_;
   LogMark checkpointed_;
   Position applied_;
-  std::set<Position> skipped_;  // the latest malformed entries
-  Status unreadable_;           // an entry of a later release, at which applying has stopped
+  Status last_outcome_;  // of the entry that was applied last, which its proposer hears at once
+  Status unreadable_;    // an entry of a later release, at which applying has stopped
   Status checkpoint_failure_;
   bool checkpointing_ = false;
   bool paused_ = false;

@@ -23,6 +23,13 @@ StateMachine::StateMachine(const Start& start, Catalog& catalog) : catalog_(cata
                            .seals_before = start.seal_count,
                            .series_before = start.series_count,
                            .series_after = start.series_count};
+  count_names_from(0);
+}
+
+void StateMachine::count_names_from(SeriesId first) {
+  for (SeriesId id = first; id < open_.contents.header.series_after; ++id) {
+    name_bytes_ += bytes_of(catalog_.name(id));
+  }
 }
 
 Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entry,
@@ -34,7 +41,11 @@ Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entr
 }
 
 Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& /*entry*/) {
-  WEIR_TRY(apply_batch(samples.batch, catalog_, open_.contents.header.series_after, open_.rows));
+  SeriesId& series_count = open_.contents.header.series_after;
+  const SeriesId first_new = series_count;
+  WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_));
+  WEIR_TRY(apply_batch(samples.batch, catalog_, series_count, open_.rows));
+  count_names_from(first_new);
   tick_bytes_ += samples.batch.size();
   return tick_bytes_ >= kTickBytesMax;
 }

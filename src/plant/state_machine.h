@@ -48,11 +48,13 @@ class StateMachine {
   Result<bool> take(const Tick& tick, const CommittedEntry& entry);
   Result<bool> take(const Note& note, const CommittedEntry& entry);
   Result<bool> take(const Act& act, const CommittedEntry& entry);
+  void count_names_from(SeriesId first);
   bool begin_epoch(const CommittedEntry& entry);
   ClosedTick close(const CommittedEntry& entry);
 
   Catalog& catalog_;
   ClosedTick open_;
+  uint64_t name_bytes_ = 0;
   uint64_t tick_bytes_ = 0;
   uint64_t seal_bytes_ = 0;
   bool seal_asked_ = false;

@@ -18,7 +18,7 @@ class RequestParser {
         catalog_(catalog),
         spellings_(spellings),
         finder_(catalog, spellings),
-        parsed_{BatchWriter(options.db)} {}
+        parsed_{BatchWriter(options.db, options.series_max)} {}
 
   Result<ParsedWrite> parse(std::string_view body) && {
     for (LineReader lines(body, options_.unit_ns, options_.now_ns); lines.next(line_);) {
@@ -80,7 +80,7 @@ class RequestParser {
       if (!is_utf8(name.field)) return invalid("field key is not UTF-8");
       if (catalog_.find(name) || parsed_.batch.has_name(key, name.field)) continue;
       ++count;
-      bytes += name.db.size() + key.size() + name.field.size();
+      bytes += bytes_of(name);
       if (catalog_.size() + count > options_.series_max) {
         return invalid("the plant has reached its limit of {} series", options_.series_max);
       }

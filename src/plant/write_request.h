@@ -14,9 +14,9 @@ struct WriteOptions {
   int64_t unit_ns = 1;
   int64_t now_ns = 0;
   // Lines that would take the plant past these are refused. Requests that are in flight together
-  // do not see each other's new series.
+  // do not see each other's new series, so the log checks again.
   uint64_t series_max = 1'000'000;
-  uint64_t name_bytes_left = uint64_t{256} << 20;
+  uint64_t name_bytes_left = kAllNameBytesMax;
 };
 
 // Of the series that one request may introduce. A short line can name many long series.
