@@ -99,6 +99,8 @@ void Plant::report(Metrics& metrics) const {
         counters_.deferred_writes);
   count("weir_plant_evicted_spans_total", "Spans dropped for space while the link needed them.",
         evicted_spans_);
+  count("weir_plant_copied_spans_total", "Spans taken from a peer, checked, instead of encoded.",
+        replica_->copied_spans());
   metrics.gauge("weir_plant_series", "Series that the plant knows.", catalog_.size());
   metrics.gauge("weir_plant_nodes_down", "Peers that have been silent for 5 s.",
                 static_cast<double>(nodes_down().size()));

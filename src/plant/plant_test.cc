@@ -6,6 +6,7 @@
 #include "fake/machine.h"
 #include "link/resend_code.h"
 #include "plant/deletion.h"
+#include "span/reader.h"
 
 namespace weir {
 namespace {
@@ -154,6 +155,55 @@ TEST_F(Substation, AllNodesMakeTheSameSealedBytesAndTrimTheirLogs) {
     }
     EXPECT_GT(node.plant->replica().log().status().first.value, writes / 2);
   }
+}
+
+TEST_F(Substation, FollowersEncodeNothingWhileTheLeaderIsWell) {
+  write_for(2s);
+  scheduler.run_for(3s);
+  const Replica& replica = follower().plant->replica();
+  const Position before = replica.store().applied().position;
+  const uint64_t copied_before = replica.copied_spans();
+  write_for(5s);
+  scheduler.run_for(3s);
+  uint64_t spans = 0;
+  for (const SpanPtr& seal : replica.store().spans_after(before)) {
+    spans += seal->inner_boundaries()->size() + 2;  // its ticks, and itself
+  }
+  EXPECT_GT(spans, 50);
+  EXPECT_EQ(replica.copied_spans() - copied_before, spans);
+}
+
+TEST_F(Substation, AFollowerSealsByItselfIfNoPeerServesIt) {
+  Node& node = follower();
+  for (const char* channel : {"live", "span-data"}) {
+    node.machine.listen(channel, [](const NodeName&, const std::string&) {});
+  }
+  write_for(5s);
+  scheduler.run_for(6s);
+  EXPECT_EQ(node.plant->replica().store().sealed(), leader().plant->replica().store().applied());
+  EXPECT_EQ(read(node), saved);
+}
+
+TEST_F(Substation, AFollowerKeepsItsOwnRowsIfTheLeadersSpanIsWrong) {
+  ASSERT_EQ(write(leader(), "m", 1, 1), ok());
+  scheduler.run_for(5s);
+  Node& node = follower();
+  const Store& leaders = leader().plant->replica().store();
+  const Position before = leaders.applied().position;
+  // The follower falls behind, so that the forgery comes before its tick and the true span.
+  network.faults.cut.emplace(leader().machine.self(), node.machine.self());
+  ASSERT_EQ(write(leader(), "m", 2, 2), ok());
+  ASSERT_TRUE(scheduler.run_until([&] { return leaders.applied().position > before; }, 1s));
+  const SpanPtr right = leaders.spans_after(before).at(0);
+  Rows rows = read_all_rows(right).value();
+  rows.bits.at(0) ^= 1;
+  network.faults.cut.clear();
+  leader().machine.send(node.machine.self(), "live",
+                        **encode_span({right->header()}, rows).value()->bytes());
+  scheduler.run_for(5s);
+  EXPECT_EQ(read(node), saved);
+  EXPECT_THAT(leader().plant->health().alarms,
+              testing::Contains(testing::Field(&Alarm::code, "replicas_differ")));
 }
 
 TEST_F(Substation, BlackoutsLoseNoWriteAndNoRegister) {

@@ -11,6 +11,8 @@ constexpr uint64_t kWaitingRowsMax = 2'000'000;              // 21 bytes each
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;  // of closed seals, for each lane
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
+// Each message is one live span, from the leader.
+constexpr std::string_view kOfferChannel = "live";
 
 std::string checkpoint_path(const ReplicaOptions& options) {
   return options.folder + "/checkpoint";
@@ -58,9 +60,14 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
       options_(std::move(options)),
       store_(std::move(store)),
       exchange_(environment),
-      spans_(environment.runtime, *store_, options_.encode_lanes, [this] { regulate(); }),
+      spans_(environment.runtime, *store_, options_.encode_lanes,
+             {.appended = std::bind_front(&Replica::span_appended, this),
+              .progressed = [this] { regulate(); },
+              .disagreed = std::bind_front(&Replica::note_disagreement, this)}),
       reports_(environment, others(options_.log.voters, environment.transport.self()),
                [this](const NodeReport& report) { merge_registers(report.registers); }),
+      seals_(environment.runtime, *store_, exchange_, reports_, options_.seal_interval,
+             std::bind_front(&Replica::note_disagreement, this)),
       log_(environment, options_.log, *this),
       registers_(std::move(checkpoint.registers)),
       checkpointed_(checkpoint.sealed) {
@@ -78,6 +85,10 @@ void Replica::start(Listener listener) {
   }));
   store_->start();
   exchange_.attach(*store_, reports_.peers());
+  environment_.transport.listen(
+      kOfferChannel, lifetime_.guard([this](const NodeName& /*from*/, std::string message) {
+        take_offer(std::move(message));
+      }));
   log_.start(checkpointed_);
   log_.trim(checkpointed_.position);
   checkpoint_if_due();
@@ -202,6 +213,33 @@ void Replica::regulate() {
 
 Status Replica::failure() const { return unreadable_.ok() ? spans_.failure() : unreadable_; }
 
+// ---- Sharing the work ----
+
+void Replica::role_changed(LogRole role) {
+  if (role != LogRole::follower) spans_.expect_no_offers();
+  seals_.set_following(role == LogRole::follower);
+  listener_.role_changed(role);
+}
+
+void Replica::span_appended(const Span& span) {
+  if (span.header().closes_seal()) seals_.seal_closed(span.header().last.position);
+  if (log_.role() != LogRole::leader) return;
+  for (const NodeName& peer : reports_.peers()) {
+    if (reports_.fresh(peer)) environment_.transport.send(peer, kOfferChannel, **span.bytes());
+  }
+}
+
+void Replica::take_offer(std::string message) {
+  if (log_.role() != LogRole::follower) return;
+  Result<SpanPtr> span = Span::open(share(std::move(message)));
+  if (span.ok()) spans_.offer(*std::move(span));
+}
+
+void Replica::note_disagreement(const Status& difference) {
+  if (disagreement_.ok()) log::error("a peer's span is wrong: {}", message_of(difference));
+  disagreement_ = difference;
+}
+
 // ---- The snapshot ----
 
 void Replica::checkpoint_if_due() {
@@ -276,6 +314,11 @@ std::vector<Alarm> Replica::alarms() const {
   if (!failure().ok()) {
     alarms.push_back({"apply_stopped", "this node has stopped at " + message_of(failure()),
                       "Install the release that the other nodes run, and restart this one."});
+  }
+  if (!disagreement_.ok()) {
+    alarms.push_back({"replicas_differ",
+                      "a peer's span did not match this node's log: " + message_of(disagreement_),
+                      "Test the memory of this node, or of the leader if both followers say so."});
   }
   if (!checkpoint_failure_.ok()) {
     alarms.push_back({"checkpoint_failed",

@@ -6,6 +6,7 @@
 
 #include "consensus/replicated_log.h"
 #include "plant/peer_reports.h"
+#include "plant/seal_copier.h"
 #include "plant/span_maker.h"
 #include "store/exchange.h"
 
@@ -55,6 +56,8 @@ class Replica final : private ReplicatedLog::Application {
   const Registers& registers() const { return registers_; }
   // Up to here a restart needs no entry of the log.
   Position checkpointed() const { return checkpointed_.position; }
+  // How many of a peer's spans have passed their check, and spared this node the making.
+  uint64_t copied_spans() const { return spans_.copied_spans() + seals_.copied_seals(); }
   std::vector<Alarm> alarms() const;
 
  private:
@@ -64,7 +67,11 @@ class Replica final : private ReplicatedLog::Application {
   void apply(const CommittedEntry& entry) override;
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
-  void role_changed(LogRole role) override { listener_.role_changed(role); }
+  void role_changed(LogRole role) override;
+
+  void span_appended(const Span& span);
+  void take_offer(std::string message);
+  void note_disagreement(const Status& difference);
 
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
   void apply_to_registers(Position position, const PlantEntry& decoded);
@@ -84,6 +91,7 @@ class Replica final : private ReplicatedLog::Application {
   SpanExchange exchange_;
   SpanMaker spans_;
   PeerReports reports_;
+  SealCopier seals_;
   ReplicatedLog log_;
   Listener listener_;
   std::optional<StateMachine> machine_;
@@ -93,6 +101,7 @@ class Replica final : private ReplicatedLog::Application {
   Status last_outcome_;  // of the entry that was applied last, which its proposer hears at once
   Status unreadable_;    // an entry of a later release, at which applying has stopped
   Status checkpoint_failure_;
+  Status disagreement_;  // the latest span of a peer that differed from this node's rows
   bool checkpointing_ = false;
   bool paused_ = false;
   uint64_t pulls_ = 0;

@@ -1,45 +1,117 @@
 #include "plant/span_maker.h"
 
-namespace weir {
+#include "span/copy_check.h"
 
-SpanMaker::SpanMaker(Runtime& runtime, Store& store, size_t lanes, std::function<void()> progressed)
-    : runtime_(runtime), store_(store), lanes_(lanes), progressed_(std::move(progressed)) {}
+namespace weir {
+namespace {
+
+// The largest usual tick takes the leader about 30 ms.
+constexpr Duration kOfferPatience = 500ms;
+constexpr uint64_t kOfferBytesMax = uint64_t{16} << 20;
+
+}  // namespace
+
+struct SpanMaker::Made {
+  Result<SpanPtr> span;
+  std::optional<Status> check;  // of the offer, if there was one
+};
+
+SpanMaker::SpanMaker(Runtime& runtime, Store& store, size_t lanes, Listener listener)
+    : runtime_(runtime), store_(store), lanes_(lanes), listener_(std::move(listener)) {}
 
 void SpanMaker::add(ClosedTick tick) {
   const Position last = tick.contents.header.last.position;
-  const uint64_t row_count = tick.rows.size();
-  // One lane keeps its caches warm; the others help only when it falls behind.
-  const size_t lane = in_progress_.empty() ? 0 : ++ticks_added_ % lanes_;
-  in_progress_[last] = nullptr;
-  waiting_rows_ += row_count;
-  runtime_.offload(
-      fmt::format("encode-{}", lane),
-      [tick = std::move(tick)] { return encode_span(tick.contents, tick.rows); },
-      lifetime_.guard([this, last, row_count](Result<SpanPtr> span) {
-        encoded(last, row_count, std::move(span));
-      }));
+  waiting_rows_ += tick.rows.size();
+  awaiting_.emplace(last, std::move(tick));
+  begin_all_that_can();
+  if (awaiting_.empty()) return;
+  runtime_.after(kOfferPatience, lifetime_.guard([this, last] {
+    if (awaiting_.contains(last)) expect_no_offers();
+  }));
 }
 
-void SpanMaker::encoded(Position last, uint64_t row_count, Result<SpanPtr> span) {
+void SpanMaker::offer(SpanPtr span) {
+  const Position last = span->header().last.position;
+  last_offer_ = last;
+  if (last > last_begun_ && offer_bytes_ < kOfferBytesMax && !offers_.contains(last)) {
+    offer_bytes_ += span->size_bytes();
+    offers_.emplace(last, std::move(span));
+  }
+  begin_all_that_can();
+}
+
+void SpanMaker::expect_no_offers() {
+  last_offer_.reset();
+  begin_all_that_can();
+}
+
+// Offers are sent in order, so one that a later one has passed is lost.
+void SpanMaker::begin_all_that_can() {
+  const Position wanted = waiters_.empty() ? Position{} : waiters_.rbegin()->first;
+  while (!awaiting_.empty()) {
+    const Position last = awaiting_.begin()->first;
+    SpanPtr offered = take_offer(last);
+    if (!offered && last_offer_ && last > *last_offer_ && last > wanted) return;
+    begin(std::move(awaiting_.extract(last).mapped()), std::move(offered));
+  }
+}
+
+SpanPtr SpanMaker::take_offer(Position last) {
+  while (!offers_.empty() && offers_.begin()->first <= last) {
+    auto offer = offers_.extract(offers_.begin());
+    offer_bytes_ -= offer.mapped()->size_bytes();
+    if (offer.key() == last) return std::move(offer.mapped());
+  }
+  return nullptr;
+}
+
+void SpanMaker::begin(ClosedTick tick, SpanPtr offered) {
+  const Position last = last_begun_ = tick.contents.header.last.position;
+  const uint64_t row_count = tick.rows.size();
+  // One lane keeps its caches warm; the others help only when it falls behind.
+  const size_t lane = in_progress_.empty() ? 0 : ++ticks_begun_ % lanes_;
+  in_progress_[last] = nullptr;
+  runtime_.offload(
+      fmt::format("encode-{}", lane),
+      [tick = std::move(tick), offered = std::move(offered)]() -> Made {
+        std::optional<Status> check;
+        if (offered) check = check_encoding(*offered, tick.contents, tick.rows);
+        return {check == ok() ? offered : encode_span(tick.contents, tick.rows), check};
+      },
+      lifetime_.guard(
+          [this, last, row_count](Made made) { finish(last, row_count, std::move(made)); }));
+}
+
+void SpanMaker::finish(Position last, uint64_t row_count, Made made) {
+  const auto where = [last] { return fmt::format("the tick that ends at {}", last); };
   waiting_rows_ -= row_count;
-  if (span.ok()) {
-    in_progress_[last] = *std::move(span);
+  if (made.check == ok()) {
+    ++copied_spans_;
+  } else if (made.check && (absl::IsFailedPrecondition(*made.check) || absl::IsDataLoss(*made.check))) {
+    listener_.disagreed(at(where(), *made.check));
+  }
+  if (made.span.ok()) {
+    in_progress_[last] = *std::move(made.span);
   } else {
-    failure_ = at(fmt::format("the tick that ends at {}", last), span.status());
+    failure_ = at(where(), made.span.status());
   }
   while (!in_progress_.empty() && in_progress_.begin()->second) {
     const SpanPtr next = std::move(in_progress_.extract(in_progress_.begin()).mapped());
     open_seal_bytes_ = next->header().closes_seal() ? 0 : open_seal_bytes_ + next->size_bytes();
     if (next->header().closes_seal()) last_seal_ = next->header().last.position;
     store_.append(next);
+    listener_.appended(*next);
   }
   release_waiters();
-  progressed_();
+  listener_.progressed();
 }
 
 void SpanMaker::abandon() {
   lifetime_.renew();
+  awaiting_.clear();
   in_progress_.clear();
+  offers_.clear();
+  offer_bytes_ = 0;
   waiting_rows_ = 0;
   open_seal_bytes_ = 0;
 }
@@ -47,6 +119,7 @@ void SpanMaker::abandon() {
 void SpanMaker::when_stored(Position position, Task task) {
   if (position <= store_.applied().position) return task();
   waiters_.emplace(position, std::move(task));
+  begin_all_that_can();
 }
 
 void SpanMaker::release_waiters() {

@@ -1,4 +1,7 @@
-// Encodes closed ticks off the loop, and appends their spans to the store in order.
+// Turns closed ticks into live spans off the loop, and appends those to the store in order.
+//
+// The leader encodes them. Any other node takes the leader's span if that comes soon and holds
+// exactly this node's own rows, and otherwise encodes too: so it depends on no peer.
 #pragma once
 
 #include <map>
@@ -10,14 +13,24 @@ namespace weir {
 
 class SpanMaker {
  public:
-  // `progressed` runs after each append.
-  SpanMaker(Runtime& runtime, Store& store, size_t lanes, std::function<void()> progressed);
+  struct Listener {
+    std::function<void(const Span&)> appended;
+    std::function<void()> progressed;
+    // An offered span was wrong, by this node's rows.
+    std::function<void(const Status&)> disagreed;
+  };
+
+  SpanMaker(Runtime& runtime, Store& store, size_t lanes, Listener listener);
 
   void add(ClosedTick tick);
+  // A peer's span, which is not trusted. It may come before its tick, or too late.
+  void offer(SpanPtr span);
+  // Encodes every tick at once, until the next offer.
+  void expect_no_offers();
   // Drops the ticks that are not in the store yet, which a peer's spans are about to replace.
   void abandon();
 
-  // Runs `task` once the store has applied `position`; at once if it has.
+  // Runs `task` once the store has applied `position`; at once if it has. Waits for no offer.
   void when_stored(Position position, Task task);
   // For when the store has advanced by other means.
   void release_waiters();
@@ -25,21 +38,33 @@ class SpanMaker {
   uint64_t waiting_rows() const { return waiting_rows_; }
   uint64_t open_seal_bytes() const { return open_seal_bytes_; }
   Position last_seal() const { return last_seal_; }
+  uint64_t copied_spans() const { return copied_spans_; }
   // Once this is set, nothing more is appended.
   const Status& failure() const { return failure_; }
 
  private:
-  void encoded(Position last, uint64_t row_count, Result<SpanPtr> span);
+  struct Made;
+
+  void begin_all_that_can();
+  SpanPtr take_offer(Position last);
+  void begin(ClosedTick tick, SpanPtr offered);
+  void finish(Position last, uint64_t row_count, Made made);
 
   Runtime& runtime_;
   Store& store_;
   size_t lanes_;
-  std::function<void()> progressed_;
-  std::map<Position, SpanPtr> in_progress_;  // by last position; null until encoded
+  Listener listener_;
+  std::map<Position, ClosedTick> awaiting_;  // an offer; all of these maps are by last position
+  std::map<Position, SpanPtr> offers_;       // that await their ticks
+  std::map<Position, SpanPtr> in_progress_;  // null until made
   std::multimap<Position, Task> waiters_;
-  uint64_t ticks_added_ = 0;
+  std::optional<Position> last_offer_;  // unless none is expected
+  Position last_begun_;
+  uint64_t offer_bytes_ = 0;
+  uint64_t ticks_begun_ = 0;
   uint64_t waiting_rows_ = 0;
   uint64_t open_seal_bytes_ = 0;
+  uint64_t copied_spans_ = 0;
   Position last_seal_;
   Status failure_;
   Lifetime lifetime_;

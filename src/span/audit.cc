@@ -1,10 +1,8 @@
 #include "span/audit.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
-#include <array>
+
+#include "span/row_hash.h"
 
 namespace weir::codec {
 namespace {
@@ -48,10 +46,6 @@ Status audit_names(const SpanHeader& header, const std::vector<NamedSeries>& nam
     return invalid("a sealed span must name every series that it uses");
   }
   return ok();
-}
-
-[[gnu::flatten]] uint64_t hash_of(const std::array<uint64_t, 4>& record, uint64_t seed) {
-  return XXH3_64bits_withSeed(record.data(), sizeof record, seed);
 }
 
 }  // namespace
@@ -105,19 +99,14 @@ Status RowAudit::add(Slice slice) {
         return invalid("a row of series {} at time {} is out of order", row.series, row.time_ns);
       }
       if (row.tick == last.tick) row.rewrites = last.rewrites + 1;
+      if (row.rewrites > 0 && on_rewrite_) on_rewrite_(series[i], row.time_ns);
     }
     last = row;
 
-    uint64_t value = bits[i];
-    if (types[i] == ValueType::string) {
-      value = XXH3_64bits(slice.rows.texts[value].data(), slice.rows.texts[value].size());
-    } else if (types[i] == ValueType::boolean && value > 1) {
+    if (types[i] == ValueType::boolean && bits[i] > 1) {
       return invalid("a boolean of series {} is neither 0 nor 1", row.series);
     }
-    const std::array<uint64_t, 4> record = {series[i] | static_cast<uint64_t>(types[i]) << 32,
-                                            static_cast<uint64_t>(row.time_ns), value,
-                                            table[row.tick].position.value};
-    sum += hash_of(record, row.rewrites);
+    sum += row_hash(slice.rows, slice.begin + i, table[row.tick].position, row.rewrites);
   }
   used_series_.resize(used_count);
   last_ = last;

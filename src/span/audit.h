@@ -2,6 +2,8 @@
 // `invalid`, and verification to what it reads.
 #pragma once
 
+#include <functional>
+
 #include "span/block.h"
 #include "span/layout.h"
 
@@ -15,10 +17,17 @@ Status audit_header(const SpanHeader& header);
 Status audit_sections(const SpanHeader& header, const Sections& sections,
                       std::span<const SeriesId> used);
 
+// Hears of each row that has the series, time and tick of the one before.
+using RewriteListener = std::function<void(SeriesId series, int64_t time_ns)>;
+
+// As `verify`.
+Status verify_rows(const Span& span, RewriteListener on_rewrite);
+
 // Takes all of a span's rows in order, checks them, and sums them up.
 class RowAudit {
  public:
-  explicit RowAudit(const TickTable& table) : table_(table) {}
+  explicit RowAudit(const TickTable& table, RewriteListener on_rewrite = {})
+      : table_(table), on_rewrite_(std::move(on_rewrite)) {}
 
   Status add(Slice slice);
 
@@ -37,6 +46,7 @@ class RowAudit {
   };
 
   const TickTable& table_;
+  RewriteListener on_rewrite_;
   uint64_t row_count_ = 0;
   uint64_t row_checksum_ = 0;
   std::vector<SeriesId> used_series_;

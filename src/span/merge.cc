@@ -42,10 +42,11 @@ class Merger {
   Merger(const MergeOptions& options, File* file) : options_(options), file_(file) {}
 
   Result<SpanHeader> run(std::span<const SpanPtr> inputs) {
-    WEIR_ASSIGN(const SpanHeader header, merged_header(inputs, options_.kind));
+    WEIR_ASSIGN(SpanContents contents, merged_contents(inputs, options_.kind));
+    const SpanHeader& header = contents.header;
+    sections_ = {std::move(contents.inner_boundaries), std::move(contents.notes)};
     std::vector<codec::Tick> ticks;
     for (const SpanPtr& input : inputs) WEIR_TRY(add_input(input, ticks));
-    sections_.inner_boundaries.pop_back();
     const codec::TickTable& table = table_.emplace(std::move(ticks));
     codec::SpanWriter& writer = writer_.emplace(header, table, file_);
     codec::RowAudit expired(table);
@@ -65,13 +66,6 @@ class Merger {
  private:
   Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
     WEIR_TRY(check_cancelled());
-    WEIR_ASSIGN(auto boundaries, input->inner_boundaries());
-    move_to_end(sections_.inner_boundaries, boundaries);
-    sections_.inner_boundaries.push_back(input->header().last);
-    WEIR_ASSIGN(SpanNotes notes, input->notes());
-    move_to_end(sections_.notes.epochs, notes.epochs);
-    move_to_end(sections_.notes.deletions, notes.deletions);
-    move_to_end(sections_.notes.audit, notes.audit);
     WEIR_ASSIGN(auto names, input->names());
     for (NamedSeries& series : names) known_names_.try_emplace(series.id, std::move(series.name));
 
@@ -160,6 +154,22 @@ class Merger {
 };
 
 }  // namespace
+
+Result<SpanContents> merged_contents(std::span<const SpanPtr> inputs, SpanKind kind) {
+  SpanContents contents;
+  WEIR_ASSIGN(contents.header, merged_header(inputs, kind));
+  for (const SpanPtr& input : inputs) {
+    WEIR_ASSIGN(auto boundaries, input->inner_boundaries());
+    move_to_end(contents.inner_boundaries, boundaries);
+    contents.inner_boundaries.push_back(input->header().last);
+    WEIR_ASSIGN(SpanNotes notes, input->notes());
+    move_to_end(contents.notes.epochs, notes.epochs);
+    move_to_end(contents.notes.deletions, notes.deletions);
+    move_to_end(contents.notes.audit, notes.audit);
+  }
+  contents.inner_boundaries.pop_back();
+  return contents;
+}
 
 Result<SpanHeader> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options,
                                File& out) {

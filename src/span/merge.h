@@ -5,7 +5,7 @@
 #include <functional>
 #include <span>
 
-#include "span/span.h"
+#include "span/encode.h"
 
 namespace weir {
 
@@ -30,5 +30,8 @@ Result<SpanHeader> merge_spans(std::span<const SpanPtr> inputs, const MergeOptio
 
 // The same, into memory.
 Result<SpanPtr> merge_spans(std::span<const SpanPtr> inputs, const MergeOptions& options);
+
+// What the merger holds besides rows and names. Its header has the row checksum too.
+Result<SpanContents> merged_contents(std::span<const SpanPtr> inputs, SpanKind kind);
 
 }  // namespace weir

@@ -8,8 +8,8 @@ using codec::read_extent;
 // Compares the index and the header with the rows themselves.
 class Verifier {
  public:
-  Verifier(const Span& span, const codec::TickTable& table)
-      : span_(span), table_(table), audit_(table) {}
+  Verifier(const Span& span, const codec::TickTable& table, codec::RewriteListener on_rewrite)
+      : span_(span), table_(table), audit_(table, std::move(on_rewrite)) {}
 
   Status run() {
     for (const PageInfo& page : span_.layout().pages) WEIR_TRY(check_page(page));
@@ -106,11 +106,13 @@ Status verify_bytes(const Span& span) {
   return corrupt("the span's prefix or trailer is damaged");
 }
 
-Status verify(const Span& span) {
+Status verify(const Span& span) { return codec::verify_rows(span, {}); }
+
+Status codec::verify_rows(const Span& span, RewriteListener on_rewrite) {
   WEIR_TRY(verify_bytes(span));
   WEIR_ASSIGN(auto ticks, codec::read_tick_section(span));
   const codec::TickTable table(std::move(ticks));
-  return codec::as_corrupt(Verifier(span, table).run());
+  return codec::as_corrupt(Verifier(span, table, std::move(on_rewrite)).run());
 }
 
 }  // namespace weir

@@ -23,6 +23,8 @@ struct SpanExchange::State {
     std::vector<NodeName> peers;
     std::unique_ptr<exchange::Pull> pull;
     bool repairing = false;
+
+    bool pulling() const { return pull && !repairing; }
   };
 
   void serve(const NodeName& from, const exchange::Request& request) {
@@ -67,6 +69,17 @@ struct SpanExchange::State {
           reply_later(std::move(done), status);
         });
     chain.pull->start();
+  }
+
+  void pull(const std::string& source, exchange::Pull::Goal goal, Callback<Status> done) {
+    const auto found = attached.find(source);
+    if (found == attached.end() || found->second.pulling()) {
+      return reply_later(std::move(done), unavailable("cannot pull {} now", source));
+    }
+    Attached& chain = found->second;
+    // Every pull repairs too.
+    if (chain.pull) chain.pull->finish(ok());
+    begin(chain, std::move(goal), std::move(done));
   }
 
   void reply_later(Callback<Status> done, const Status& status) const {
@@ -128,19 +141,17 @@ void SpanExchange::detach(const std::string& source) {
 
 void SpanExchange::pull(const std::string& source, const NodeName& peer,
                         std::optional<Position> through, Callback<Status> done) {
-  const auto found = state_->attached.find(source);
-  if (found == state_->attached.end() || pulling(source)) {
-    return state_->reply_later(std::move(done), unavailable("cannot pull {} now", source));
-  }
-  State::Attached& chain = found->second;
-  // Every pull repairs too.
-  if (chain.pull) chain.pull->finish(ok());
-  state_->begin(chain, {.peer = peer, .through = through}, std::move(done));
+  state_->pull(source, {.peer = peer, .through = through}, std::move(done));
+}
+
+void SpanExchange::copy_seals(const std::string& source, const NodeName& peer, Position through,
+                              Callback<Status> done) {
+  state_->pull(source, {.peer = peer, .through = through, .copies_seals = true}, std::move(done));
 }
 
 bool SpanExchange::pulling(const std::string& source) const {
   const auto found = state_->attached.find(source);
-  return found != state_->attached.end() && found->second.pull && !found->second.repairing;
+  return found != state_->attached.end() && found->second.pulling();
 }
 
 }  // namespace weir

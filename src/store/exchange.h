@@ -26,6 +26,10 @@ class SpanExchange {
   // source.
   void pull(const std::string& source, const NodeName& peer, std::optional<Position> through,
             Callback<Status> done);
+  // As `pull`, for seals that the store has applied up to `through`, but not merged. Each file is
+  // decoded in full, and taken only if it holds what the store's live spans do; else `refused`.
+  void copy_seals(const std::string& source, const NodeName& peer, Position through,
+                  Callback<Status> done);
   bool pulling(const std::string& source) const;
 
  private:

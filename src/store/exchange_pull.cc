@@ -58,8 +58,8 @@ void Pull::ask_next() {
     passed_ = {};
   }
   const Era& era = keeper().era();
-  // A repair takes no ledger, since nothing may move a plant's store ahead of its log unasked.
-  const bool takes_ledger = !goal_.repair_only && !era.complete();
+  // Nothing may move a plant's store ahead of its log unasked.
+  const bool takes_ledger = !goal_.repair_only && !goal_.copies_seals && !era.complete();
   ask(Next{.breaks = history_.breaks().size(),
            .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
            .needs = needs()});
@@ -158,12 +158,14 @@ void Pull::take(Chunk chunk) {
 
 void Pull::install(Range range) {
   passed_ = range.last;
-  keeper().offer(*std::exchange(*draft_, std::nullopt), peer_applied_,
-                 lifetime_.guard([this, range](const Result<Verdict>& verdict) {
-                   if (absl::IsDataLoss(verdict.status())) ask(Suspect{range});
-                   const Status status = status_of(verdict);
-                   status.ok() ? ask_next() : finish(status);
-                 }));
+  Draft draft = *std::exchange(*draft_, std::nullopt);
+  Keeper::Done done = lifetime_.guard([this, range](const Result<Verdict>& verdict) {
+    if (absl::IsDataLoss(verdict.status())) ask(Suspect{range});
+    const Status status = status_of(verdict);
+    status.ok() ? ask_next() : finish(status);
+  });
+  if (goal_.copies_seals) return keeper().offer_seal(std::move(draft), range, std::move(done));
+  keeper().offer(std::move(draft), peer_applied_, std::move(done));
 }
 
 Status Pull::status_of(const Result<Verdict>& verdict) const {

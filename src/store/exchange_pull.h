@@ -12,6 +12,7 @@ class Pull {
     NodeName peer;
     std::optional<Position> through;
     bool repair_only = false;  // damaged files, and no gaps
+    bool copies_seals = false;  // of the live spans up to `through`
   };
 
   // `done` is called once, last thing, and may destroy this object.

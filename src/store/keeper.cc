@@ -2,7 +2,33 @@
 
 #include <algorithm>
 
+#include "span/copy_check.h"
+
 namespace weir::storage {
+namespace {
+
+// The applied spans in `range`, if they all are in memory.
+std::vector<SpanPtr> live_spans_in(const Era& era, Range range) {
+  std::vector<SpanPtr> spans;
+  if (range.last > era.applied().position()) return spans;
+  for (auto next = era.entries().upper_bound(range.after);
+       next != era.entries().end() && next->first <= range.last; ++next) {
+    if (next->second.stored.file) return {};
+    spans.push_back(next->second.stored.span);
+  }
+  return spans;
+}
+
+Status check_draft(const Draft& draft, std::span<const SpanPtr> parts, const Catalog& catalog,
+                   const IdMap& ids) {
+  WEIR_ASSIGN(const SpanPtr copy, Span::open(draft.file));
+  return check_seal(*copy, parts, [&](const NamedSeries& named) {
+    const std::optional<SeriesId> id = ids.to_store(named.id);
+    return id && catalog.name(*id) == SeriesView::of(named.name);
+  });
+}
+
+}  // namespace
 
 struct Keeper::Candidate {
   Arrival arrival;
@@ -94,6 +120,27 @@ void Keeper::offer(Draft draft, Position vouched, Done done) {
         return candidate;
       },
       then_admit(vouched, std::move(done)));
+}
+
+void Keeper::offer_seal(Draft draft, Range range, Done done) {
+  std::vector<SpanPtr> parts = live_spans_in(era_, range);
+  if (parts.empty()) return offer(std::move(draft), Position{}, std::move(done));
+  range = {parts.front()->header().after.position, parts.back()->header().last.position};
+  context_.runtime.offload(
+      next_install_lane(),
+      [draft = std::move(draft), range, parts = std::move(parts), shelf = shelf_,
+       catalog = context_.catalog, ids = era_.ids()]() -> Result<Stored> {
+        const Status checked = check_draft(draft, parts, *catalog, *ids);
+        if (checked.ok()) return shelf->publish(draft, range);
+        shelf->discard(draft);
+        return checked;
+      },
+      lifetime_.guard([this, done = std::move(done)](const Result<Stored>& file) mutable {
+        if (!file.ok()) return done(file.status());
+        context_.disk_failure = ok();
+        change([&](Era& era) { era.replace(*file); });
+        done(Verdict::apply);
+      }));
 }
 
 Callback<Result<Keeper::Candidate>> Keeper::then_admit(Position vouched, Done done) {

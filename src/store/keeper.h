@@ -66,6 +66,9 @@ class Keeper {
   void offer(SharedBytes bytes, Position vouched, Done done);
   // The same for a sealed span that the caller has written to a draft, which this call takes over.
   void offer(Draft draft, Position vouched, Done done);
+  // The same, but if the draft's `range` is applied and still in memory, the draft takes the place
+  // of those live spans, provided that it holds exactly what they do (span/copy_check.h).
+  void offer_seal(Draft draft, Range range, Done done);
   void append(const SpanPtr& span);
 
   // For a file that is known to be wrong: it is never read again, even after a restart.

@@ -95,6 +95,7 @@ std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) con
 
 Catalog& Store::catalog() { return *state_->history->context().catalog; }
 void Store::append(const SpanPtr& span) { state_->history->newest().append(span); }
+void Store::hold_sealing(bool held) { state_->upkeep.hold_sealing(held); }
 void Store::pin_after(Position position) { state_->upkeep.pin_after(position); }
 void Store::evict_oldest() { state_->upkeep.evict_oldest(); }
 

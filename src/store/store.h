@@ -84,6 +84,9 @@ class Store {
   // at or before it: then a peer's span came first, and this one is ignored.
   void append(const SpanPtr& span);
 
+  // While held, closed seals stay in memory, unless SpanExchange::copy_seals brings their files.
+  void hold_sealing(bool held);
+
   // Retention leaves every span that ends after `position`. Until the first call, a store without
   // a journal expires nothing.
   void pin_after(Position position);

@@ -85,7 +85,12 @@ bool Upkeep::is_free(const Slot& slot) const {
   return !slot.busy && context_.runtime.now() >= slot.rest_until;
 }
 
+void Upkeep::hold_sealing(bool held) {
+  if (std::exchange(sealing_held_, held)) seal();
+}
+
 void Upkeep::seal() {
+  if (sealing_held_) return;
   const auto slot =
       std::ranges::find_if(sealing_, [this](const Slot& one) { return is_free(one); });
   if (slot == sealing_.end()) return;

@@ -16,6 +16,7 @@ class Upkeep {
 
   void pin_after(Position position) { pinned_after_ = position; }
   void evict_oldest();
+  void hold_sealing(bool held);
 
   const DiskSpace& disk() const { return disk_; }
   std::optional<double> disk_days_left() const { return trend_.days_left(); }
@@ -49,6 +50,7 @@ class Upkeep {
   Retention retention_;
   std::optional<Position> pinned_after_;
   std::vector<Slot> sealing_;
+  bool sealing_held_ = false;
   Position sealing_through_;  // the end of the newest seal being merged
   Slot bundling_;
   Slot tidying_;

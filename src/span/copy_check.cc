@@ -1,0 +1,92 @@
+#include "span/copy_check.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+#include <bitset>
+
+#include "span/audit.h"
+#include "span/merge.h"
+#include "span/row_hash.h"
+
+namespace weir {
+namespace {
+
+// The row checksum numbers the rows that share a series and a time, and finding those among unsorted
+// rows would cost more than the rest of the check. So the copy says which they are. If it is wrong
+// about that, some row is hashed with a number that the copy does not have, and the sums differ.
+class TickChecksum {
+ public:
+  void note_rewrite(SeriesId series, int64_t time_ns) {
+    maybe_rewritten_.set(series % maybe_rewritten_.size());
+    counts_.try_emplace({series, time_ns});
+  }
+
+  uint64_t of(const Rows& rows, Position position) {
+    uint64_t sum = 0;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const SeriesId series = rows.series[row];
+      uint64_t rewrites = 0;
+      if (maybe_rewritten_[series % maybe_rewritten_.size()]) {
+        const auto count = counts_.find({series, rows.time_ns[row]});
+        if (count != counts_.end()) rewrites = count->second++;
+      }
+      sum += codec::row_hash(rows, row, position, rewrites);
+    }
+    return sum;
+  }
+
+ private:
+  std::bitset<1 << 16> maybe_rewritten_;  // by series
+  absl::flat_hash_map<std::pair<SeriesId, int64_t>, uint64_t> counts_;
+};
+
+Status check_place(const SpanHeader& copy, const SpanHeader& own) {
+  const auto place_of = [](const SpanHeader& of) {
+    return std::tie(of.source, of.lineage, of.kind, of.after, of.last);
+  };
+  return place_of(copy) == place_of(own) ? ok() : invalid("it is of another history");
+}
+
+// All but the names, for a verified copy. `own` has its row checksum filled in.
+Status check_against(const Span& copy, const SpanContents& own) {
+  const SpanHeader& header = copy.header();
+  if (header.row_checksum != own.header.row_checksum || header.expired_checksum != 0) {
+    return refused("its rows differ");
+  }
+  const auto counts_of = [](const SpanHeader& of) {
+    return std::tie(of.seals_before, of.seals_after, of.series_before, of.series_after);
+  };
+  WEIR_ASSIGN(const SpanNotes notes, copy.notes());
+  WEIR_ASSIGN(const std::vector<Boundary> inner, copy.inner_boundaries());
+  if (counts_of(header) != counts_of(own.header) || notes != own.notes ||
+      inner != own.inner_boundaries) {
+    return refused("its counts, notes or boundaries differ");
+  }
+  return ok();
+}
+
+}  // namespace
+
+Status check_encoding(const Span& copy, const SpanContents& contents, const Rows& rows) {
+  WEIR_TRY(check_place(copy.header(), contents.header));
+  TickChecksum checksum;
+  WEIR_TRY(codec::verify_rows(copy, std::bind_front(&TickChecksum::note_rewrite, &checksum)));
+  SpanContents own{contents.header, contents.notes};
+  own.header.row_checksum = checksum.of(rows, own.header.last.position);
+  WEIR_TRY(check_against(copy, own));
+  WEIR_ASSIGN(const std::vector<NamedSeries> names, copy.names());
+  return names == contents.names ? ok() : refused("its names differ");
+}
+
+Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
+                  absl::FunctionRef<bool(const NamedSeries&)> knows) {
+  WEIR_ASSIGN(const SpanContents own, merged_contents(parts, SpanKind::sealed));
+  WEIR_TRY(check_place(copy.header(), own.header));
+  WEIR_TRY(verify(copy));
+  WEIR_TRY(check_against(copy, own));
+  WEIR_ASSIGN(const std::vector<NamedSeries> names, copy.names());
+  return std::ranges::all_of(names, knows) ? ok() : refused("its names differ");
+}
+
+}  // namespace weir
