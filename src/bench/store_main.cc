@@ -1,7 +1,7 @@
 // Times a store on a real disk, with a history from the demo's generator. Every answer is checked.
 //
 //   store_bench build DIR [--rate N] [--minutes N] [--no-compact]   installs sealed spans
-//   store_bench query DIR                                           starts, and reads
+//   store_bench query DIR [--only TEXT]                             starts, and reads
 //   store_bench live DIR                                            reads among live spans
 
 #include <CLI/CLI.hpp>
@@ -14,6 +14,7 @@
 #include "base/thread_runtime.h"
 #include "base/wire.h"
 #include "demo/generator.h"
+#include "query/scans.h"
 #include "span/encode.h"
 #include "span/rows.h"
 #include "store/keeper.h"
@@ -194,9 +195,12 @@ void build(const std::string& folder, Built built, bool compact) {
   WEIR_CHECK(publish_file(posix_file_system(), folder + "/built", wire::encode(built)).ok());
 }
 
+std::string only;  // a part of the names of the reads to time
+
 // Prints the first run, then the median and the worst of the rest.
 template <class Query>
 void report(std::string_view name, size_t runs, Query query) {
+  if (name.find(only) == std::string_view::npos) return;
   std::vector<double> times;
   uint64_t rows = 0;
   for (size_t run = 0; run <= runs; ++run) {
@@ -207,13 +211,12 @@ void report(std::string_view name, size_t runs, Query query) {
              times[0], times[1 + runs / 2], times.back());
 }
 
-Tally tally_of(const Snapshot& snapshot, const Selection& selection, ScanOptions options = {}) {
+Tally tally_of(const Snapshot& snapshot, const Selection& selection) {
   Tally tally;
-  const auto scan = snapshot.scan(selection, std::move(options));
+  const auto scan = snapshot.scan(selection);
   for (Rows rows; scan->next(rows).value();) {
     tally.count += rows.size();
     for (const int64_t time_ns : rows.time_ns) tally.time_sum += time_ns;
-    for (const RunSummary& run : scan->summaries()) tally.count += run.row_count;
   }
   return tally;
 }
@@ -256,6 +259,37 @@ void time_whole_series(const Snapshot& snapshot, const Built& built, std::string
   });
 }
 
+// Adds up the `rows` cells of partial aggregates.
+struct RowCounter final : PageSink {
+  Status send(const Page& page) override {
+    for (const uint64_t count : page.cells[PartialScan::rows].bits) rows += count;
+    return ok();
+  }
+  Status pulse() override { return ok(); }
+
+  uint64_t rows = 0;
+};
+
+uint64_t aggregate(const Snapshot& snapshot, const Selection& selection, const PartialScan& kind) {
+  RowCounter counter;
+  WEIR_CHECK(run_scan(snapshot, selection, kind, counter).ok());
+  return counter.rows;
+}
+
+void time_whole_history(const Snapshot& snapshot, const Built& built) {
+  uint64_t expected = 0;
+  for (const Tally& tally : built.tallies) expected += tally.count;
+  for (const auto& [name, kind] :
+       {std::pair("count", PartialScan{.of_values = false}),
+        std::pair("count, extremes, sum", PartialScan{}),
+        std::pair("those and integers", PartialScan{.of_integers = true})}) {
+    report(fmt::format("whole history: {}", name), 1, [&](size_t) {
+      WEIR_CHECK(aggregate(snapshot, snapshot.everything(), kind) == expected);
+      return expected;
+    });
+  }
+}
+
 void query(const std::string& folder, const Built& built) {
   std::optional<Bench> bench;
   const double open_ms = milliseconds_of([&] { bench.emplace(folder, false); });
@@ -279,14 +313,13 @@ void query(const std::string& folder, const Built& built) {
   });
   for (const double hertz : {1.0, 50.0}) {
     const std::vector<SeriesId> ids = series_near(built, hertz, hertz == 1 ? 1000 : 80);
-    report(fmt::format("{} series at {} Hz, 15 min, summaries", ids.size(), hertz), 9,
-           [&](size_t run) {
-             return tally_of(*snapshot, quarter(run, ids),
-                             {.summarizes = [](auto, auto) { return true; }})
-                 .count;
-           });
+    report(fmt::format("means of {} series at {} Hz, 15 min", ids.size(), hertz), 9,
+           [&](size_t run) { return aggregate(*snapshot, quarter(run, ids), {}); });
   }
-  report("all series, 15 min, one thread", 1, [&](size_t run) {
+  report("means of all series, 15 min", 3, [&](size_t run) {
+    return aggregate(*snapshot, quarter(run, snapshot->everything().series), {});
+  });
+  report("rows of all series, 15 min", 1, [&](size_t run) {
     return tally_of(*snapshot, quarter(run, snapshot->everything().series)).count;
   });
   report("corrections of up to 100 slow series", 1, [&](size_t) {
@@ -295,6 +328,7 @@ void query(const std::string& folder, const Built& built) {
     for (Corrections found; scan->next(found).value();) count += found.after.size();
     return count;
   });
+  time_whole_history(*snapshot, built);
   fmt::print("peak {} resident\n", memory("VmHWM:"));
 }
 
@@ -345,6 +379,7 @@ int main(int argc, char** argv) {
   app.add_option("--rate", built.rate);
   app.add_option("--seed", built.seed);
   app.add_option("--minutes", built.minutes)->check(CLI::Range(15, 1'000'000));
+  app.add_option("--only", only);
   app.add_flag("--no-compact", plain);
   CLI11_PARSE(app, argc, argv);
 

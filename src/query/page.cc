@@ -1,9 +1,9 @@
 #include "query/page.h"
 
 #include <algorithm>
-#include <cstring>
 
 #include "base/wire.h"
+#include "query/packing.h"
 
 namespace weir {
 namespace {
@@ -12,27 +12,10 @@ constexpr size_t kPageRows = 8192;
 constexpr size_t kPageTextBytes = size_t{1} << 20;
 constexpr size_t kPageRowsMax = size_t{1} << 24;
 
-// A column whose values are all the same, as series and types mostly are, is sent as one value.
-template <class T>
-void write_column(ByteWriter& out, const std::vector<T>& column) {
-  const bool same = column.size() > 1 && std::memcmp(column.data(), column.data() + 1,
-                                                     (column.size() - 1) * sizeof(T)) == 0;
-  out.fixed<uint8_t>(same ? 1 : 0);
-  out.raw({reinterpret_cast<const char*>(column.data()), (same ? 1 : column.size()) * sizeof(T)});
-}
-
-template <class T>
-void read_column(ByteReader& in, size_t rows, std::vector<T>& column) {
-  if (in.fixed<uint8_t>() != 0) {
-    column.assign(rows, in.fixed<T>());
-    return;
-  }
-  const std::string_view bytes = in.raw(rows * sizeof(T));
-  column.resize(bytes.size() / sizeof(T));
-  if (!column.empty()) std::memcpy(column.data(), bytes.data(), bytes.size());
-}
-
 bool is_sound(const CellColumn& column, size_t text_count) {
+  if (column.type.empty() ||
+      (column.type[0] < ValueType::string && all_equal<ValueType>(column.type)))
+    return true;
   for (size_t row = 0; row < column.type.size(); ++row) {
     const ValueType type = column.type[row];
     if (type < ValueType::string || type == kNullType) continue;
@@ -56,13 +39,14 @@ void Page::clear() {
 void encode_page(const Page& page, uint32_t wanted, std::string& out) {
   out.clear();
   ByteWriter writer(out);
+  const std::vector<uint16_t> chunks = plan_chunks(page.series);
   writer.varint(page.size());
-  write_column(writer, page.series);
-  write_column(writer, page.time_ns);
+  pack_column(page.series, chunks, writer);
+  pack_column(page.time_ns, chunks, writer);
   for (size_t cell = 0; cell < page.cells.size(); ++cell) {
     if ((wanted >> cell & 1) == 0) continue;
-    write_column(writer, page.cells[cell].type);
-    write_column(writer, page.cells[cell].bits);
+    pack_column(page.cells[cell].type, chunks, writer);
+    pack_column(page.cells[cell].bits, chunks, writer);
   }
   if (wanted != 0) wire::write(writer, page.texts);
 }
@@ -71,13 +55,13 @@ Status decode_page(std::string_view bytes, uint32_t wanted, Page& page) {
   ByteReader in(bytes);
   const uint64_t rows = in.varint();
   if (rows == 0 || rows > kPageRowsMax) return corrupt("a page of {} rows", rows);
-  read_column(in, rows, page.series);
-  read_column(in, rows, page.time_ns);
+  unpack_column(in, rows, page.series);
+  unpack_column(in, rows, page.time_ns);
   page.cells.resize(std::bit_width(wanted));
   for (size_t cell = 0; cell < page.cells.size(); ++cell) {
     if ((wanted >> cell & 1) == 0) continue;
-    read_column(in, rows, page.cells[cell].type);
-    read_column(in, rows, page.cells[cell].bits);
+    unpack_column(in, rows, page.cells[cell].type);
+    unpack_column(in, rows, page.cells[cell].bits);
   }
   if (wanted != 0) wire::read(in, page.texts);
   const auto sound = [&](const CellColumn& column) { return is_sound(column, page.texts.size()); };

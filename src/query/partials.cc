@@ -4,39 +4,97 @@
 
 #include "query/scans.h"
 #include "span/rows.h"
+#include "store/gallop.h"
 
 namespace weir {
 namespace {
 
+// Of one series' rows in one grain.
 struct Partial {
   SeriesId series = 0;
   int64_t first_ns = 0;
   int64_t last_ns = 0;
   int64_t grain_last_ns = 0;
   uint64_t rows = 0;
-  uint64_t numbers = 0;
+};
+
+// Of those that are not strings.
+struct NumberPartial {
+  uint64_t count = 0;
   double sum = 0;
   double min = std::numeric_limits<double>::infinity();
   double max = -std::numeric_limits<double>::infinity();
   double newest = 0;
   int64_t newest_ns = 0;
+
+  void add(const RunSummary& run) {
+    const BlockSummary& values = run.values;
+    count += run.row_count;
+    sum += values.sum;
+    min = std::min(min, value_as_double(values.type, values.min_bits));
+    max = std::max(max, value_as_double(values.type, values.max_bits));
+    newest = value_as_double(values.type, values.last_bits);
+    newest_ns = run.last_ns;
+  }
+
+  void add(ValueType type, std::span<const uint64_t> bits, int64_t last_ns) {
+    if (type == ValueType::float64) add_as<double>(bits);
+    if (type == ValueType::integer) add_as<int64_t>(bits);
+    if (type > ValueType::integer) add_as<uint64_t>(bits);
+    count += bits.size();
+    newest = value_as_double(type, bits.back());
+    newest_ns = last_ns;
+  }
+
+ private:
+  template <class Number>
+  void add_as(std::span<const uint64_t> bits) {
+    NumberPartial totals = *this;  // a local stays in registers
+    for (const uint64_t value_bits : bits) {
+      const auto value = static_cast<double>(std::bit_cast<Number>(value_bits));
+      totals.sum += value;
+      totals.min = std::min(totals.min, value);
+      totals.max = std::max(totals.max, value);
+    }
+    *this = totals;
+  }
 };
 
+bool is_whole(ValueType type) { return type != ValueType::float64 && type != ValueType::string; }
+
+// Of integers and booleans.
 struct IntegerPartial {
   uint64_t count = 0;
   __int128 sum = 0;
   __int128 min = std::numeric_limits<uint64_t>::max();
   __int128 max = std::numeric_limits<int64_t>::min();
 
-  void add(const Rows& rows, size_t row, size_t end) {
-    for (; row < end; ++row) {
-      if (rows.type[row] == ValueType::float64 || rows.type[row] == ValueType::string) continue;
-      const __int128 value = value_as_integer(rows.type[row], rows.bits[row]);
-      ++count;
-      sum += value;
-      min = std::min(min, value);
-      max = std::max(max, value);
+  // A summary's sum is a double, and so exact only if it never passed 2^53.
+  static bool can_take(const RunSummary& run) {
+    const BlockSummary& values = run.values;
+    const __int128 largest = std::max(-value_as_integer(values.type, values.min_bits),
+                                      value_as_integer(values.type, values.max_bits));
+    return largest * run.row_count <= __int128{1} << std::numeric_limits<double>::digits;
+  }
+
+  void add(const RunSummary& run) {
+    const BlockSummary& values = run.values;
+    count += run.row_count;
+    sum += static_cast<int64_t>(values.sum);
+    min = std::min(min, value_as_integer(values.type, values.min_bits));
+    max = std::max(max, value_as_integer(values.type, values.max_bits));
+  }
+
+  void add(ValueType type, std::span<const uint64_t> bits) {
+    IntegerPartial totals = *this;
+    for (const uint64_t value_bits : bits) {
+      const __int128 value = value_as_integer(type, value_bits);
+      totals.sum += value;
+      totals.min = std::min(totals.min, value);
+      totals.max = std::max(totals.max, value);
     }
+    totals.count += bits.size();
+    *this = totals;
   }
 };
 
@@ -53,60 +111,65 @@ class Summer {
  public:
   Summer(const PartialScan& kind, PageBuilder& out) : kind_(kind), out_(out) {}
 
+  bool can_take(const RunSummary& run) const {
+    return run.last_ns <= grain_last(kind_, run.first_ns) &&
+           (!kind_.of_integers || !is_whole(run.values.type) || IntegerPartial::can_take(run));
+  }
+
   Status add(const RunSummary& run) {
     WEIR_TRY(enter(run.series, run.first_ns));
-    const BlockSummary& values = run.values;
     partial_.rows += run.row_count;
-    partial_.numbers += run.row_count;
-    partial_.sum += values.sum;
-    partial_.min = std::min(partial_.min, value_as_double(values.type, values.min_bits));
-    partial_.max = std::max(partial_.max, value_as_double(values.type, values.max_bits));
-    partial_.newest = value_as_double(values.type, values.last_bits);
-    partial_.newest_ns = partial_.last_ns = run.last_ns;
+    partial_.last_ns = run.last_ns;
+    if (run.values.type != ValueType::string) numbers_.add(run);
+    if (kind_.of_integers && is_whole(run.values.type)) integers_.add(run);
     return ok();
   }
 
   Status add(const Rows& rows, size_t row, size_t end) {
     while (row < end) {
       WEIR_TRY(enter(rows.series[row], rows.time_ns[row]));
-      Partial partial = partial_;  // a local stays in registers
       const size_t begin = row;
-      for (; row < end && rows.series[row] == partial.series &&
-             rows.time_ns[row] <= partial.grain_last_ns;
-           ++row) {
-        if (rows.type[row] == ValueType::string) continue;
-        partial.newest = value_as_double(rows.type[row], rows.bits[row]);
-        partial.newest_ns = rows.time_ns[row];
-        ++partial.numbers;
-        partial.sum += partial.newest;
-        partial.min = std::min(partial.min, partial.newest);
-        partial.max = std::max(partial.max, partial.newest);
+      row = gallop(rows.series, begin, end, partial_.series + 1);
+      if (rows.time_ns[row - 1] > partial_.grain_last_ns) {
+        row = gallop(rows.time_ns, begin, row, partial_.grain_last_ns + 1);
       }
-      partial.rows += row - begin;
-      partial.last_ns = rows.time_ns[row - 1];
-      partial_ = partial;
-      if (kind_.of_integers) integers_.add(rows, begin, row);
+      partial_.rows += row - begin;
+      partial_.last_ns = rows.time_ns[row - 1];
+      if (kind_.of_values) add_values(rows, begin, row);
     }
     return ok();
   }
 
   Status emit() {
-    const Partial& done = partial_;
-    if (done.rows == 0) return ok();
-    const bool any = done.numbers > 0;
+    if (partial_.rows == 0) return ok();
+    const NumberPartial numbers = std::exchange(numbers_, {});
     const IntegerPartial integers = std::exchange(integers_, {});
+    const bool any = numbers.count > 0;
     const bool whole = integers.count > 0;
     return out_.add_row(
-        done.series, done.first_ns,
-        {Cell::of(done.rows), Cell::of(done.numbers), Cell::when(any, done.sum),
-         Cell::when(any, done.min), Cell::when(any, done.max), Cell::of(done.last_ns),
-         Cell::when(any, done.newest), Cell::when(any, done.newest_ns), Cell::of(integers.count),
-         Cell::when(whole, integers.min), Cell::when(whole, integers.max),
+        partial_.series, partial_.first_ns,
+        {Cell::of(partial_.rows), Cell::of(numbers.count), Cell::when(any, numbers.sum),
+         Cell::when(any, numbers.min), Cell::when(any, numbers.max), Cell::of(partial_.last_ns),
+         Cell::when(any, numbers.newest), Cell::when(any, numbers.newest_ns),
+         Cell::of(integers.count), Cell::when(whole, integers.min), Cell::when(whole, integers.max),
          Cell::when(whole, static_cast<uint64_t>(integers.sum)),
          Cell::of(static_cast<int64_t>(integers.sum >> 64))});
   }
 
  private:
+  void add_values(const Rows& rows, size_t row, size_t end) {
+    const ValueType* types = rows.type.data();
+    const bool one_type = all_equal<ValueType>({types + row, types + end});
+    for (size_t count = 0; row < end; row += count) {
+      const ValueType type = types[row];
+      count = one_type ? end - row : 1;
+      if (type == ValueType::string) continue;
+      const auto bits = std::span(rows.bits).subspan(row, count);
+      numbers_.add(type, bits, rows.time_ns[row + count - 1]);
+      if (kind_.of_integers && is_whole(type)) integers_.add(type, bits);
+    }
+  }
+
   Status enter(SeriesId series, int64_t time_ns) {
     if (partial_.rows > 0 && partial_.series == series && time_ns <= partial_.grain_last_ns) {
       return ok();
@@ -119,27 +182,24 @@ class Summer {
   const PartialScan& kind_;
   PageBuilder& out_;
   Partial partial_;
+  NumberPartial numbers_;
   IntegerPartial integers_;
 };
 
 // The first row from `row` on that comes after `run`.
 size_t first_row_after(const Rows& rows, size_t row, const RunSummary& run) {
-  while (row < rows.size() &&
-         std::pair(rows.series[row], rows.time_ns[row]) < std::pair(run.series, run.first_ns)) {
-    ++row;
-  }
-  return row;
+  row = gallop(rows.series, row, rows.size(), run.series);
+  return gallop(rows.time_ns, row, gallop(rows.series, row, rows.size(), run.series + 1),
+                run.first_ns);
 }
 
 }  // namespace
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const PartialScan& kind,
             PageBuilder& out) {
-  const auto in_one_grain = [&](int64_t first_ns, int64_t last_ns) {
-    return !kind.of_integers && last_ns <= grain_last(kind, first_ns);
-  };
-  const auto samples = snapshot.scan(selection, {.summarizes = in_one_grain});
   Summer summer(kind, out);
+  const auto can_take = [&](const RunSummary& run) { return summer.can_take(run); };
+  const auto samples = snapshot.scan(selection, {.summarizes = can_take, .values = kind.of_values});
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, samples->next(rows));
     if (!more) return summer.emit();

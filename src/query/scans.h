@@ -42,7 +42,8 @@ struct PartialScan {
     int_sum,
     int_sum_high
   };
-  bool of_integers = false;  // fill in the cells from `integers` on, which no summary can
+  bool of_values = true;     // if not, only `rows` and `last_ns` mean anything
+  bool of_integers = false;  // fill in the cells from `integers` on
   int64_t grain_ns = 0;      // zero: all time is one grain
   // Each sample outside this range has a row of its own.
   int64_t merge_from_ns = std::numeric_limits<int64_t>::min();

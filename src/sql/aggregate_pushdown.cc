@@ -142,6 +142,7 @@ class Pushdown {
   bool is_steady(const Expression& expression) { return refine_grain(expression, in_utc_, scan_); }
 
   ExpressionPtr cell(const char* name, Shape shape, PartialScan::Cells index) {
+    if (index != PartialScan::rows && index != PartialScan::last_ns) scan_.of_values = true;
     columns_.push_back({name, shape, index});
     return make_uniq<BoundReferenceExpression>(type_of(columns_.back()), columns_.size() - 1);
   }
@@ -225,7 +226,7 @@ class Pushdown {
   std::vector<LogicalProjection*> projections_;  // from the top down
   LogicalGet& get_;
   bool in_utc_;
-  PartialScan scan_;
+  PartialScan scan_{.of_values = false};
   std::vector<ScanColumn> columns_;
   vector<ExpressionPtr> groups_;
   vector<ExpressionPtr> calls_;

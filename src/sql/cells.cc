@@ -12,11 +12,19 @@ struct CellRange {
   const uint64_t* bits;
   size_t count;
 
+  bool has_one_type() const { return all_equal<ValueType>({type, count}); }
+
+  // DuckDB compares and hashes a constant text once, and not for each row.
+  CellRange or_constant(bool all_alike, Vector& out) const {
+    if (all_alike) out.SetVectorType(VectorType::CONSTANT_VECTOR);
+    return {type, bits, all_alike ? 1 : count};
+  }
+
   // Most ranges are of one type, so the common case is a loop without branches.
   template <class T, class Shows, class Convert>
   void show(Vector& out, Shows shows, Convert convert) const {
     T* values = FlatVector::GetData<T>(out);
-    if (std::memcmp(type, type + 1, count - 1) != 0) {
+    if (!has_one_type()) {
       for (size_t row = 0; row < count; ++row) {
         if (shows(type[row])) {
           values[row] = convert(type[row], bits[row]);
@@ -36,14 +44,16 @@ struct CellRange {
 void show_texts(const Page& page, const CellRange& cells, Vector& out) {
   std::optional<uint64_t> last;
   string_t copy;
-  cells.show<string_t>(
-      out, [](ValueType type) { return type == ValueType::string; },
-      [&](ValueType, uint64_t index) {
-        if (std::exchange(last, index) != index) {
-          copy = StringVector::AddStringOrBlob(out, page.texts[index]);
-        }
-        return copy;
-      });
+  const bool alike = cells.has_one_type() && all_equal<uint64_t>({cells.bits, cells.count});
+  cells.or_constant(alike, out)
+      .show<string_t>(
+          out, [](ValueType type) { return type == ValueType::string; },
+          [&](ValueType, uint64_t index) {
+            if (std::exchange(last, index) != index) {
+              copy = StringVector::AddStringOrBlob(out, page.texts[index]);
+            }
+            return copy;
+          });
 }
 
 void show_times(const int64_t* time_ns, size_t count, Shape shape, Vector& out) {
@@ -94,11 +104,12 @@ void show_cells(const Page& page, size_t begin, size_t count, const ScanColumn& 
     case Shape::boolean:
       return cells.show<bool>(out, whole, [](ValueType, uint64_t bits) { return bits != 0; });
     case Shape::type_name:
-      return cells.show<string_t>(out, present, [](ValueType type, uint64_t) {
-        static const std::array<string_t, 5> kNames{"float", "integer", "unsigned", "boolean",
-                                                    "string"};
-        return kNames[static_cast<size_t>(type)];
-      });
+      return cells.or_constant(cells.has_one_type(), out)
+          .show<string_t>(out, present, [](ValueType type, uint64_t) {
+            static const std::array<string_t, 5> kNames{"float", "integer", "unsigned", "boolean",
+                                                        "string"};
+            return kNames[static_cast<size_t>(type)];
+          });
     default:
       return show_texts(page, cells, out);
   }

@@ -130,6 +130,20 @@ TEST_F(DatabaseTest, PushedFiltersChangeNoAnswer) {
   }
 }
 
+TEST_F(DatabaseTest, AConditionOnNamesThatMightFailStillSelectsSeries) {
+  for (const char* rest :
+       {"samples WHERE hash(key, field) % 5 = 0",
+        "samples WHERE regexp_matches(key, '^old.*[37]$')",
+        "(SELECT tags, value FROM samples) WHERE tags['bay']::INT IN (1, 2, 3, 5, 8, 13, 21)"}) {
+    const std::string statement = fmt::format("SELECT count(*), sum(value) FROM {}", rest);
+    EXPECT_THAT(run("EXPLAIN " + statement), HasSubstr("at replicas")) << rest;
+    expect_same_as_plain(statement);
+  }
+  EXPECT_EQ(run("SELECT count(*) FROM series WHERE key[9:]::INT > 20 AND ascii(key) % 256 = 111"),
+            "[18]");
+  EXPECT_FALSE(try_run("FROM samples WHERE key::INT = 1").ok());
+}
+
 TEST_F(DatabaseTest, ARepeatedSearchFindsNewSeriesAndFollowsTheTimeZone) {
   const std::string search =
       "SELECT key FROM series WHERE source = 's01' AND tags['bay'] LIKE '2_' "
@@ -156,6 +170,10 @@ TEST_F(DatabaseTest, JoinsAndSharedScansChangeNoAnswer) {
         "c b USING (time_ns)",
         "WITH c AS (FROM samples WHERE key = 'm1') (FROM c ORDER BY ALL LIMIT 2) UNION ALL (FROM c "
         "ORDER BY ALL LIMIT 3)",
+        "SELECT b, a FROM (SELECT value AS a, key AS b FROM samples) WHERE length(b) % 2 = 0",
+        "FROM (FROM samples UNION ALL FROM samples) WHERE hash(key) % 7 = 0",
+        "SELECT series.key, s.time_ns FROM series LEFT JOIN samples s ON s.key = series.key AND "
+        "hash(s.key) % 7 = 0",
         "SELECT key, (SELECT count(*) FROM samples s WHERE s.key = series.key) FROM series"}) {
     expect_same_as_plain(statement);
   }
@@ -180,6 +198,7 @@ TEST_F(DatabaseTest, AggregatesAtTheReplicasChangeNoAnswer) {
     }
   }
   expect_same_as_plain("SELECT " + aggregates + " FROM samples WHERE key = 'nothing'");
+  expect_same_as_plain("SELECT key, hour(time), count(*), max(time) FROM samples GROUP BY ALL");
   expect_same_as_plain(
       "SELECT key, arg_max(value, time_ns) FROM samples GROUP BY ROLLUP (key) HAVING key > ''");
 }
@@ -191,6 +210,13 @@ TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
                         whole("low", 3, -7),
                         {"high", 1, ValueType::unsigned_integer, UINT64_MAX},
                         {"high", 2, ValueType::unsigned_integer, UINT64_MAX}}});
+  // Long enough for summaries, whose sums are exact for "small" but not for "large".
+  test_store::Tick long_runs{.closes_seal = true};
+  for (int64_t row = 0; row < 9000; ++row) {
+    long_runs.writes.push_back(whole("small", row, row * row - 999));
+    long_runs.writes.push_back(whole("large", row, -(int64_t{1} << 45) - row * 7));
+  }
+  chain.add(std::move(long_runs));
   const Holding extremes(chain);
   const Replica other(extremes.snapshot());
   address = other.address();

@@ -96,7 +96,7 @@ void keep_passing(ClientContext& context, const Expression& condition, NameTable
   DataChunk chunk;
   chunk.Initialize(context, types, used);
   SelectionVector passed(STANDARD_VECTOR_SIZE);
-  size_t kept = 0;
+  std::vector<SeriesId> kept;
   for (size_t begin = 0; begin < series.size(); begin += STANDARD_VECTOR_SIZE) {
     const auto part = std::span(series).subspan(
         begin, std::min<size_t>(STANDARD_VECTOR_SIZE, series.size() - begin));
@@ -108,9 +108,28 @@ void keep_passing(ClientContext& context, const Expression& condition, NameTable
     // DuckDB may leave the selection unsorted, or untouched if all passed.
     if (count == part.size()) std::iota(passed.data(), passed.data() + count, 0);
     std::sort(passed.data(), passed.data() + count);
-    for (idx_t index = 0; index < count; ++index) series[kept++] = part[passed.get_index(index)];
+    for (idx_t index = 0; index < count; ++index) kept.push_back(part[passed.get_index(index)]);
   }
-  series.resize(kept);
+  series = std::move(kept);
+}
+
+// DuckDB hands conditions over in any order, so one that fails, as a cast may, waits until the
+// others have removed the series that it was not meant for.
+void keep_passing_all(ClientContext& context, std::vector<Condition> conditions, NameTable& names,
+                      std::vector<SeriesId>& series) {
+  while (!conditions.empty()) {
+    std::exception_ptr failure;
+    const auto apply = [&](const Condition& condition) {
+      try {
+        keep_passing(context, *condition, names, series);
+        return true;
+      } catch (const Exception&) {
+        failure = std::current_exception();
+        return false;
+      }
+    };
+    if (std::erase_if(conditions, apply) == 0) std::rethrow_exception(failure);
+  }
 }
 
 }  // namespace
@@ -262,9 +281,9 @@ std::optional<std::vector<SeriesId>> Filters::look_up(ClientContext& context, Na
     for (const std::string_view key : match->texts) names.find_key(key, series);
     std::erase_if(series, [&](SeriesId id) { return id >= count; });
     std::ranges::sort(series);
-    for (const Condition& other : on_series_) {
-      if (other != condition) keep_passing(context, *other, names, series);
-    }
+    std::vector<Condition> others = on_series_;
+    std::erase(others, condition);
+    keep_passing_all(context, std::move(others), names, series);
     return series;
   }
   return {};
@@ -275,7 +294,7 @@ std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
   SeriesSearch search = names.resume({on_series_, time_zone_of(context)});
   std::vector<SeriesId> series(count - std::min(count, search.checked));
   std::iota(series.begin(), series.end(), search.checked);
-  for (const Condition& condition : on_series_) keep_passing(context, *condition, names, series);
+  keep_passing_all(context, on_series_, names, series);
   search.checked = std::max(search.checked, count);
   search.passed.insert(search.passed.end(), series.begin(), series.end());
   series.assign(search.passed.begin(), std::ranges::lower_bound(search.passed, count));

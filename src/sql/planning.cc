@@ -5,6 +5,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include "sql/scan_use.h"
+#include "sql/scan_views.h"
 
 namespace weir {
 namespace {
@@ -40,6 +41,10 @@ void add_planning(DBConfig& config) {
   config.options.disabled_optimizers = {OptimizerType::JOIN_FILTER_PUSHDOWN,
                                         OptimizerType::COMPRESSED_MATERIALIZATION};
   OptimizerExtension extension;
+  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+                                       unique_ptr<LogicalOperator>& plan) {
+    fold_views_into_scans(*plan);
+  };
   extension.optimize_function = [](OptimizerExtensionInput& input,
                                    unique_ptr<LogicalOperator>& plan) {
     push_down_aggregates(input.context, *plan);

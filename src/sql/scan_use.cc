@@ -119,13 +119,24 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
   }
 }
 
+// DuckDB handles a name once for a chunk of one series, and otherwise for each row. That repays the
+// cost of another chunk from about 150 rows.
+size_t chunk_rows(std::span<const SeriesId> series) {
+  constexpr size_t kLongRunRows = 160;
+  series = series.first(std::min<size_t>(series.size(), STANDARD_VECTOR_SIZE));
+  const size_t run = std::ranges::upper_bound(series, series.front()) - series.begin();
+  const bool next_is_long =
+      run + kLongRunRows <= series.size() && series[run] == series[run + kLongRunRows - 1];
+  return run >= kLongRunRows || next_is_long ? run : series.size();
+}
+
 void read_rows(ClientContext& context, TableFunctionInput& input, DataChunk& output) {
   const auto& use = input.bind_data->Cast<ScanUse>();
   auto& shared = input.global_state->Cast<SharedScan>();
   auto& thread = input.local_state->Cast<ThreadScan>();
   if (thread.row == thread.page.size() && !next_page(Query::of(context), use, shared, thread))
     return;
-  const size_t count = std::min<size_t>(thread.page.size() - thread.row, STANDARD_VECTOR_SIZE);
+  const size_t count = chunk_rows(std::span(thread.page.series).subspan(thread.row));
   NameTable& names = *shared.parts[thread.part].view->names;
   for (size_t index = 0; index < shared.column_ids.size(); ++index) {
     const column_t id = shared.column_ids[index];

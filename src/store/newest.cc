@@ -131,13 +131,13 @@ class Search {
       if (!may_improve(*block, reader.first_choice(block->first_series), last)) continue;
       const bool doubtful = counted_ == Counted::plausible &&
                             block->max_time_ns > surely_plausible_until(piece.stored.header());
-      if (block->has_summary && !doubtful && block->max_time_ns <= slice_.to_ns &&
-          !reader.may_hide(*block)) {
+      if (block->has_summary && block->summary.type != ValueType::string && !doubtful &&
+          block->max_time_ns <= slice_.to_ns && !reader.may_hide(*block)) {
         open_[reader.first_choice(block->first_series)]->take(
             {true, block->summary.type, block->max_time_ns, block->summary.last_bits});
         continue;
       }
-      WEIR_TRY(reader.decode(*block, doubtful, rows_));
+      WEIR_TRY(reader.decode(*block, {.positions = doubtful}, rows_));
       for (auto run = reader.find_run(rows_, 0, 0); run;
            run = reader.find_run(rows_, run->choice + 1, run->end)) {
         if (open_[run->choice]->known_through < last) WEIR_TRY(consider(piece, *run));

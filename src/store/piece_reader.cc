@@ -73,11 +73,12 @@ bool PieceReader::hides_by_position(const BlockInfo& block) const {
          });
 }
 
-Status PieceReader::decode(const BlockInfo& block, bool positions, Rows& rows) {
-  const bool with_ticks = positions || hides_by_position(block);
-  if (with_ticks && !tick_reader_) tick_reader_.emplace(stored_.span);
-  SpanReader& reader = with_ticks ? *tick_reader_ : reader_;
-  const Status decoded = reader.decode(block, {.positions = with_ticks}, rows);
+Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
+  const bool positions = columns.positions;
+  columns.positions = positions || hides_by_position(block);
+  if (columns.positions && !tick_reader_) tick_reader_.emplace(stored_.span);
+  SpanReader& reader = columns.positions ? *tick_reader_ : reader_;
+  const Status decoded = reader.decode(block, columns, rows);
   if (!decoded.ok()) return stored_.blame(decoded);
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "span/reader.h"
+#include "store/gallop.h"
 #include "store/snapshot_parts.h"
 
 namespace weir::storage {
@@ -37,7 +38,7 @@ class PieceReader {
   bool may_hide(const BlockInfo& block) const;
 
   // The rows that are not hidden, with lineage ids and (if asked) shown positions.
-  Status decode(const BlockInfo& block, bool positions, Rows& rows);
+  Status decode(const BlockInfo& block, Columns columns, Rows& rows);
   // Decoding positions loads a table of the span's ticks, which stays until `forget_ticks`.
   bool holds_ticks() const { return tick_reader_.has_value(); }
   void forget_ticks() { tick_reader_.reset(); }
@@ -59,14 +60,5 @@ class PieceReader {
 
 // Removes the rows at these rising indexes; their texts stay.
 void drop_rows(Rows& rows, std::span<const size_t> dropped);
-
-// The first index from `from` on whose value is not below `bound`. Quick when it is near.
-template <class T>
-size_t gallop(const std::vector<T>& sorted, size_t from, size_t end, T bound) {
-  size_t step = 1;
-  for (; from + step <= end && sorted[from + step - 1] < bound; step *= 2) from += step;
-  const auto first = sorted.begin();
-  return std::lower_bound(first + from, first + std::min(end, from + step - 1), bound) - first;
-}
 
 }  // namespace weir::storage

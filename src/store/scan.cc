@@ -114,7 +114,7 @@ class ChangeScan final : public CorrectionScan {
 
   // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
   void begin(const Selection& selection, bool positions) {
-    const ScanOptions options{positions, [](int64_t, int64_t) { return true; }};
+    const ScanOptions options{positions, [](const RunSummary&) { return true; }};
     batches_.emplace(parts_, selection, options, std::vector<Deletion>());
   }
 

@@ -31,9 +31,10 @@ struct RunSummary {
 
 struct ScanOptions {
   bool positions = false;  // fill in Rows::position, which costs time
-  // If set, rows of one series between these times may come as a RunSummary when it returns true
-  // (say, because both times lie in one bucket).
-  std::function<bool(int64_t first_ns, int64_t last_ns)> summarizes;
+  // If set, a run of rows may come as a RunSummary when it returns true (say, because its times
+  // lie in one bucket).
+  std::function<bool(const RunSummary&)> summarizes;
+  bool values = true;  // fill in Rows::type, bits and texts
 };
 
 // One row per series and time, with its last written value and without those deleted, in order of

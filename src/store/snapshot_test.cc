@@ -144,7 +144,7 @@ TEST_F(SnapshotTest, SummariesStandOnlyForUntouchedBlocks) {
   double sum = 0;
   size_t count = 0;
   size_t summarized = 0;
-  const auto scan = snapshot->scan(selection, {.summarizes = [](auto, auto) { return true; }});
+  const auto scan = snapshot->scan(selection, {.summarizes = [](auto&) { return true; }});
   for (Rows rows; must(scan->next(rows));) {
     for (const uint64_t bits : rows.bits) sum += static_cast<double>(bits);
     for (const RunSummary& run : scan->summaries()) {

@@ -146,9 +146,10 @@ bool Versions::summarize(const Cursor& cursor, std::vector<RunSummary>& summarie
   const Key* other = runner_up();
   if (other && other->series == series && other->time_ns <= block.max_time_ns) return false;
   if (cursor.reader->may_hide(block)) return false;
-  if (!options_.summarizes(block.min_time_ns, block.max_time_ns)) return false;
-  summaries.push_back(
-      {series, block.min_time_ns, block.max_time_ns, block.row_count, block.summary});
+  const RunSummary run{series, block.min_time_ns, block.max_time_ns, block.row_count,
+                       block.summary};
+  if (!options_.summarizes(run)) return false;
+  summaries.push_back(run);
   return true;
 }
 
@@ -200,7 +201,8 @@ Status Versions::load_rows(Cursor& cursor) {
     spare_rows_.pop_back();
   }
   const bool held_ticks = cursor.reader->holds_ticks();
-  WEIR_TRY(cursor.reader->decode(cursor.block, options_.positions, cursor.rows));
+  WEIR_TRY(cursor.reader->decode(
+      cursor.block, {.values = options_.values, .positions = options_.positions}, cursor.rows));
   if (!held_ticks && cursor.reader->holds_ticks()) account_for_ticks(cursor);
   return ok();
 }
