@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "office/readers.h"
 
 namespace weir::office {
 namespace {
@@ -65,6 +66,7 @@ void Office::tick() {
   roster_.tick(now);
   replicas_.tick(directory_.is_current());
   send_report();
+  readers_ = rank_readers(directory(), nodes_, roster_);
   directory_.tick();
   take_seat();
   if (DirectoryLog* log = seated_log()) log->tick();
@@ -88,6 +90,7 @@ void Office::directory_changed() {
     nodes_[name].draining = directory().nodes.at(name).draining;
   }
   std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
+  readers_ = rank_readers(directory(), nodes_, roster_);
   intake_.adopt(directory());
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
@@ -154,23 +157,6 @@ void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> d
 
 void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done) {
   take(std::move(bytes), Intake::Pace::live, std::move(done));
-}
-
-std::vector<SourceLocation> Office::locate() const {
-  std::vector<SourceLocation> locations;
-  for (const auto& [source, record] : directory().sources) {
-    std::vector<NodeName> replicas = record.placement.replicas;
-    // Those that can answer soonest: open, without a gap, and lately heard from.
-    std::ranges::stable_sort(replicas, {}, [&, &source = source](const NodeName& node) {
-      const ReplicaReport* report = roster_.replica_on(node, source);
-      return std::tuple(!roster_.is_open(node, source),
-                        roster_.silent_for(node) > 3 * Roster::kReportEvery,
-                        report == nullptr || report->chain.state != ChainState::live);
-    });
-    SourceLocation& location = locations.emplace_back(SourceLocation{source});
-    for (const NodeName& node : replicas) location.replicas.push_back({node, nodes_.at(node).url});
-  }
-  return locations;
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

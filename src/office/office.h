@@ -28,7 +28,7 @@ class Office final : public Sources {
   // An error means that no replica took the file; a bad file has a receipt that says why.
   void take_file(SharedBytes bytes, Callback<Result<Receipt>> done);
 
-  std::vector<SourceLocation> locate() const override;
+  std::vector<SourceLocation> locate() const override { return readers_; }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
 
@@ -76,6 +76,7 @@ class Office final : public Sources {
   SpanExchange exchange_;
   DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
+  std::vector<SourceLocation> readers_;
   std::function<void(const Directory&)> directory_listener_;
   std::unique_ptr<DirectoryLog> log_;
   ReplicaSet replicas_;
