@@ -33,6 +33,7 @@ enum class OpenMode {
   read,     // must exist
   update,   // read and write; created if missing
   replace,  // read and write; created if missing, emptied if not
+  stream,   // as `replace`, for a large file that is written in order and then synced
 };
 
 struct DiskSpace {

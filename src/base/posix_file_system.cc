@@ -20,7 +20,7 @@ Status failure(std::string_view action, const std::string& path, int code = errn
   return io_error("{}", text);
 }
 
-class PosixFile final : public File {
+class PosixFile : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
   PosixFile(const PosixFile&) = delete;
@@ -59,9 +59,37 @@ class PosixFile final : public File {
     return facts.st_size;
   }
 
- private:
+ protected:
   int descriptor_;
   std::string path_;
+};
+
+// Left to the final sync, a gigabyte would hold up every other sync on its disk for most of a
+// second. So the bytes go to the disk as they come, with few in flight.
+class StreamedFile final : public PosixFile {
+ public:
+  using PosixFile::PosixFile;
+
+  Status write(uint64_t offset, std::string_view bytes) override {
+    for (size_t done = 0; done < bytes.size(); done += kStepBytes) {
+      const std::string_view step = bytes.substr(done, kStepBytes);
+      const uint64_t at = offset + done;
+      WEIR_TRY(PosixFile::write(at, step));
+      WEIR_TRY(flush(at, step.size(), SYNC_FILE_RANGE_WRITE));
+      if (at > kInFlightBytes) WEIR_TRY(flush(0, at - kInFlightBytes, SYNC_FILE_RANGE_WAIT_BEFORE));
+    }
+    return ok();
+  }
+
+ private:
+  static constexpr size_t kStepBytes = 1 << 20;
+  static constexpr uint64_t kInFlightBytes = 4 << 20;
+
+  // A failure that this reports is not reported again by the sync.
+  Status flush(uint64_t offset, uint64_t size, unsigned flags) {
+    const bool flushed = ::sync_file_range(descriptor_, offset, size, flags) == 0;
+    return flushed ? ok() : failure("write", path_);
+  }
 };
 
 class PosixFileSystem final : public FileSystem {
@@ -69,9 +97,10 @@ class PosixFileSystem final : public FileSystem {
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
     // O_NONBLOCK does nothing to a regular file, but a pipe in a landing folder must not hang us.
     int flags = O_CLOEXEC | O_NONBLOCK | (mode == OpenMode::read ? O_RDONLY : O_RDWR | O_CREAT);
-    if (mode == OpenMode::replace) flags |= O_TRUNC;
+    if (mode == OpenMode::replace || mode == OpenMode::stream) flags |= O_TRUNC;
     const int descriptor = ::open(path.c_str(), flags, 0666);
     if (descriptor < 0) return failure("open", path);
+    if (mode == OpenMode::stream) return std::make_shared<StreamedFile>(descriptor, path);
     return std::make_shared<PosixFile>(descriptor, path);
   }
 

@@ -90,7 +90,7 @@ Result<std::shared_ptr<File>> Disk::open(const std::string& path, OpenMode mode)
     rebind({{path, std::make_shared<Contents>()}});
   }
   auto file = std::make_shared<OpenFile>(*this, names_.at(path));
-  if (mode == OpenMode::replace) WEIR_TRY(file->truncate(0));
+  if (mode == OpenMode::replace || mode == OpenMode::stream) WEIR_TRY(file->truncate(0));
   return file;
 }
 

@@ -153,7 +153,7 @@ Status restore_file(FileSystem& fs, const std::string& from, const std::string& 
   WEIR_TRY(fs.make_folder(folder_of(to)));
   const std::string temporary = to + std::string(kTemporarySuffix);
   WEIR_ASSIGN(const auto source, fs.open(from, OpenMode::read));
-  WEIR_ASSIGN(const auto target, fs.open(temporary, OpenMode::replace));
+  WEIR_ASSIGN(const auto target, fs.open(temporary, OpenMode::stream));
   WEIR_TRY(copy_bytes(*source, *target));
   const Status checked = to.ends_with(".span") ? check_span_file(target) : ok();
   if (absl::IsDataLoss(checked)) {

@@ -118,7 +118,7 @@ Status Shelf::inherit(const Shelf& earlier, Position origin) {
 Result<Draft> Shelf::begin_draft() {
   if (abandoned) return unavailable("the store is closed");
   Draft draft{.path = fmt::format("{}/{}{}", folder_, ++serial_, kTemporarySuffix)};
-  WEIR_ASSIGN(draft.file, fs_.open(draft.path, OpenMode::replace));
+  WEIR_ASSIGN(draft.file, fs_.open(draft.path, OpenMode::stream));
   return draft;
 }
 
