@@ -3,18 +3,19 @@
 
     fleet.py DIR init --data PATH --office O1,O2,O3 --plant P1,P2,P3@R1 --plant P4@P4 ...
     fleet.py DIR start HOST [--history 8h]     on every machine, each with a copy of DIR
-    fleet.py DIR drive HOST --at UNIX_TIME     on every relay's machine; prints JSON lines
+    fleet.py DIR drive HOST --at UNIX_TIME     on every machine; prints JSON lines
     fleet.py DIR report FILE...                on those lines
 
 The links lose everything until --at, while the plants take writes. `drive` times each chain until
-it is current, then measures lag, and checks the office against what was acknowledged. DIR holds
-every secret of every site, so this is for trials only.
+it is current. It then measures lag, first while the office settles and then in the steady state,
+and checks the office against what was acknowledged. DIR holds every secret of every site, so this
+is for trials only.
 """
 
 import argparse
 import concurrent.futures
+import itertools
 import json
-import statistics
 import subprocess
 import sys
 import time
@@ -23,8 +24,11 @@ from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from dashboard import Dashboard  # noqa: E402
+from fleet_report import print_report  # noqa: E402
 from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
+from trial import Meter  # noqa: E402
 
 PATIENCE_S = 3600
 # No client acknowledged the history, so both sides are asked for every row of one series in 500.
@@ -46,22 +50,25 @@ def parse_arguments() -> argparse.Namespace:
     for step in (start, drive):
         step.add_argument("host")
         step.add_argument("--rate", type=int, default=150_000)
+        step.add_argument("--logs", type=Path, required=True)
     start.add_argument("--history", help="how much each plant has sent in vain before it starts")
-    start.add_argument("--logs", type=Path, required=True)
     drive.add_argument("--at", type=float, required=True)
-    drive.add_argument("--seconds", type=int, default=120, help="of measuring lag")
-    drive.add_argument(
-        "--after", type=int, default=0, help="seconds from --at until that, at least"
-    )
+    drive.add_argument("--seconds", type=int, default=120, help="of the steady state")
+    drive.add_argument("--after", type=int, required=True, help="seconds from --at until that")
     drive.add_argument("--burst", type=float, default=1)
     drive.add_argument("--damage", type=float, default=0, help="as in main_job.py")
     report.add_argument("files", nargs="+", type=Path)
     return parser.parse_args()
 
 
+def file_of(node: Node, logs: Path, suffix: str) -> Path:
+    return logs / f"{node.folder.parent.name}-{node.name}.{suffix}"
+
+
 def launch(node: Node, logs: Path) -> None:
-    with (logs / f"{node.folder.parent.name}-{node.name}.log").open("ab") as log:
-        subprocess.Popen(node.command, stdout=log, stderr=log)
+    with file_of(node, logs, "log").open("ab") as log:
+        process = subprocess.Popen(node.command, stdout=log, stderr=log)
+    file_of(node, logs, "pid").write_text(str(process.pid))
 
 
 def start(options: argparse.Namespace, fleet: Cluster) -> None:
@@ -94,10 +101,27 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
             launch(node, options.logs)
 
 
-def usage(nodes: list[Node]) -> list[tuple[float, float]]:
-    """Each one's CPU seconds and resident bytes, without its SQL workers."""
-    readings = [node.metrics() for node in nodes]
-    return [(m["process_cpu_seconds_total"], m["process_resident_memory_bytes"]) for m in readings]
+def measure_nodes(options: argparse.Namespace, fleet: Cluster) -> list[dict[str, Any]]:
+    """What this machine's nodes use in the steady state, SQL workers included."""
+    sides = {node: "office" for node in fleet.office}
+    sides |= {node: "plant" for plant in fleet.substations for node in plant.nodes}
+    nodes = [node for node in sides if host_of(node) == options.host]
+    for node in nodes:
+        node.pid = int(file_of(node, options.logs, "pid").read_text())
+    time.sleep(options.at + options.after - time.time())
+    meter = Meter(nodes)
+    while time.time() < options.at + options.after + options.seconds:
+        time.sleep(1)
+        meter.look()
+    return [
+        {
+            "side": sides[node],
+            "cores": meter.used_s(node) / options.seconds,
+            "own_bytes": meter.own_peak_bytes[node],
+            "bytes": meter.peak_bytes[node],
+        }
+        for node in nodes
+    ]
 
 
 def wait_until_current(fleet: Cluster, plant: Substation, node: Node) -> None:
@@ -113,7 +137,6 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
     plant = fleet.substations[index]
     turn = index % len(fleet.office)
     fleet.office = fleet.office[turn:] + fleet.office[:turn]
-    groups = {"plant": plant.nodes, "office": fleet.office if index == 0 else []}
     with Load(plant, seed=index + 1, rate=options.rate, duration="0") as load:
         time.sleep(options.at - time.time())
         damage = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder"), options.damage)
@@ -121,26 +144,19 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
         wait_until_current(fleet, plant, fleet.office[0])
         result: dict[str, Any] = {"source": plant.name, "catch_up_s": time.time() - options.at}
         print(result, file=sys.stderr, flush=True)
-        time.sleep(max(0, options.at + options.after - time.time()))
-
-        before, sent = {name: usage(nodes) for name, nodes in groups.items()}, plant.stats()[
-            "bytes_in"
-        ]
-        with Probe(fleet, plant) as probe:
+        with Probe(fleet, plant) as probe, Dashboard(fleet, plant) as dashboard:
+            time.sleep(options.at + options.after - time.time())
+            steady_from, sent = time.monotonic(), plant.stats()["bytes_in"]
             time.sleep(options.seconds)
-            for name, nodes in groups.items():
-                result[name] = [
-                    ((now[0] - then[0]) / options.seconds, now[1])
-                    for now, then in zip(usage(nodes), before[name])
-                ]
             result["mbit"] = (plant.stats()["bytes_in"] - sent) * 8e-6 / options.seconds
-            lag = probe.finish()
-        result["lag_s"] = [lag.quantile_s(share) for share in (0.5, 0.99, 0.999, 1)]
-        result["failed_reads"] = lag.failed_reads
+            lag, result["queries_s"] = probe.finish(), dashboard.finish()
+        marks = list(zip(lag.acknowledged_at, lag.lags_s))
+        result["settling_lags_s"] = [round(s, 4) for at, s in marks if at < steady_from]
+        result["lags_s"] = [round(s, 4) for at, s in marks if at >= steady_from]
+        result["failed_reads"] = lag.failed_reads + dashboard.failures
         time.sleep(5)  # the checks would slow the other chains' last marks
         report = load.stop()
         result |= {"rate": report["samples"] / report["seconds"], "ack_ms": report["ack_ms"]}
-        print(result, file=sys.stderr, flush=True)
         load.check(fleet, PATIENCE_S)
 
     query = HISTORY_SAMPLE.format(plant.name)
@@ -152,33 +168,16 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
 def drive(options: argparse.Namespace, fleet: Cluster) -> None:
     here = [i for i, plant in enumerate(fleet.substations) if host_of(plant.relay) == options.host]
     with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
-        for result in pool.map(drive_one, [options] * len(here), here):
+        chains = pool.map(drive_one, [options] * len(here), here)
+        for result in itertools.chain(measure_nodes(options, fleet), chains):
             print(json.dumps(result), flush=True)
 
 
 def report(options: argparse.Namespace, fleet: Cluster) -> None:
-    chains = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
+    lines = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
+    chains = [line for line in lines if "source" in line]
     assert len(chains) == len(fleet.substations), f"only {len(chains)} chains finished"
-
-    def spread(label: str, values: list[float]) -> None:
-        print(
-            f"{label:<28} least {min(values):8.2f}  median {statistics.median(values):8.2f}"
-            f"  most {max(values):8.2f}"
-        )
-
-    spread("current after, s", [chain["catch_up_s"] for chain in chains])
-    spread("link, Mbit/s", [chain["mbit"] for chain in chains])
-    for i, label in enumerate(("p50", "p99", "p99.9", "max")):
-        spread(f"lag {label}, ms", [chain["lag_s"][i] * 1e3 for chain in chains])
-    spread("acknowledgement p99, ms", [chain["ack_ms"]["p99"] for chain in chains])
-    for side in ("plant", "office"):
-        spread(f"{side} node, cores", [node[0] for chain in chains for node in chain[side]])
-        spread(f"{side} node, MB", [node[1] / 1e6 for chain in chains for node in chain[side]])
-    rate = sum(chain["rate"] for chain in chains)
-    cores = sum(node[0] for chain in chains for node in chain["office"])
-    print(f"{rate:,.0f} samples/s, {rate / cores:,.0f} for each office core in use")
-    print(f"{sum(chain['failed_reads'] for chain in chains)} queries failed")
-    print(f"checked: {sum(chain['checked'] for chain in chains):,} samples equal bit for bit")
+    print_report(chains, [line for line in lines if "side" in line])
 
 
 def main() -> None:

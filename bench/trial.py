@@ -65,8 +65,11 @@ class Meter:
         for node, size in resident.items():
             self.peak_bytes[node] = max(self.peak_bytes[node], size)
 
+    def used_s(self, node: Node) -> float:
+        return self.cpu_s[node] - self._cpu_before_s[node]
+
     def describe(self, nodes: list[Node], samples: int, seconds: float) -> str:
-        used_s = [self.cpu_s[node] - self._cpu_before_s[node] for node in nodes]
+        used_s = [self.used_s(node) for node in nodes]
         peak_mb = max(self.peak_bytes[node] for node in nodes) / 1e6
         own_mb = max(self.own_peak_bytes[node] for node in nodes) / 1e6
         workers = f" ({peak_mb:.0f} MB with its workers)" if peak_mb > own_mb else ""
