@@ -57,17 +57,18 @@ void SealCopier::poll() {
 
 void SealCopier::copy_from(const NodeName& peer, Position through) {
   copying_ = true;
-  exchange_.copy_seals(store_.source(), peer, through, lifetime_.guard([this](const Status& copied) {
-    copying_ = false;
-    if (copied.ok()) {
-      ++copied_seals_;
-    } else {
-      log::info("sealing without a peer's help: {}", message_of(copied));
-      if (absl::IsFailedPrecondition(copied)) disagreed_(copied);
-      give_up();
-    }
-    poll();
-  }));
+  exchange_.copy_seals(store_.source(), peer, through,
+                       lifetime_.guard([this](const Status& copied) {
+                         copying_ = false;
+                         if (copied.ok()) {
+                           ++copied_seals_;
+                         } else {
+                           log::info("sealing without a peer's help: {}", message_of(copied));
+                           if (absl::IsFailedPrecondition(copied)) disagreed_(copied);
+                           give_up();
+                         }
+                         poll();
+                       }));
 }
 
 void SealCopier::give_up() {

@@ -87,7 +87,8 @@ void SpanMaker::finish(Position last, uint64_t row_count, Made made) {
   waiting_rows_ -= row_count;
   if (made.check == ok()) {
     ++copied_spans_;
-  } else if (made.check && (absl::IsFailedPrecondition(*made.check) || absl::IsDataLoss(*made.check))) {
+  } else if (made.check &&
+             (absl::IsFailedPrecondition(*made.check) || absl::IsDataLoss(*made.check))) {
     listener_.disagreed(at(where(), *made.check));
   }
   if (made.span.ok()) {

@@ -45,7 +45,8 @@ StepForm form_of(std::span<const T> values) {
   if (varying_bits == 0) return {.least = least};
   const int shift = std::countr_zero(varying_bits);
   const uint64_t range = (static_cast<uint64_t>(most) - static_cast<uint64_t>(least)) >> shift;
-  return {least, static_cast<uint8_t>(shift), static_cast<uint8_t>((std::bit_width(range) + 7) / 8)};
+  return {least, static_cast<uint8_t>(shift),
+          static_cast<uint8_t>((std::bit_width(range) + 7) / 8)};
 }
 
 template <class T>

@@ -36,8 +36,7 @@ TEST(Page, CarriesTheWantedCellsAndRefusesAnyPrefix) {
   std::string bytes;
   encode_page(page, 0b10, bytes);
   // The example of docs/formats/scan.md, which nodes of other releases must go on reading.
-  EXPECT_EQ(to_hex(bytes),
-            "0201080000010114000108f6030001000000010178");
+  EXPECT_EQ(to_hex(bytes), "0201080000010114000108f6030001000000010178");
   Page copy;
   ASSERT_EQ(decode_page(bytes, 0b10, copy), ok());
   EXPECT_EQ(copy.series, page.series);

@@ -12,9 +12,10 @@
 namespace weir {
 namespace {
 
-// The row checksum numbers the rows that share a series and a time, and finding those among unsorted
-// rows would cost more than the rest of the check. So the copy says which they are. If it is wrong
-// about that, some row is hashed with a number that the copy does not have, and the sums differ.
+// The row checksum numbers the rows that share a series and a time, and finding those among
+// unsorted rows would cost more than the rest of the check. So the copy says which they are. If it
+// is wrong about that, some row is hashed with a number that the copy does not have, and the sums
+// differ.
 class TickChecksum {
  public:
   void note_rewrite(SeriesId series, int64_t time_ns) {

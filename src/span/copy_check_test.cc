@@ -70,9 +70,11 @@ TEST(CopyCheck, ASealMustHoldItsPartsAndNameThemRightly) {
   EXPECT_NE(check_seal(*must(merge_spans(parts.first(19), sealing())), parts, knows), ok());
 
   const Chain other = make_chain(2, 40, 30, 300);
-  EXPECT_NE(check_seal(*must(merge_spans(std::span(other.spans).last(20), sealing())), parts, knows),
-            ok());
-  const MergeOptions misnaming{.name_of = [](SeriesId id) -> Result<SeriesName> { return name_of(id + 1); }};
+  EXPECT_NE(
+      check_seal(*must(merge_spans(std::span(other.spans).last(20), sealing())), parts, knows),
+      ok());
+  const MergeOptions misnaming{
+      .name_of = [](SeriesId id) -> Result<SeriesName> { return name_of(id + 1); }};
   EXPECT_NE(check_seal(*must(merge_spans(parts, misnaming)), parts, knows), ok());
 }
 

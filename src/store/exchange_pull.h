@@ -11,7 +11,7 @@ class Pull {
   struct Goal {
     NodeName peer;
     std::optional<Position> through;
-    bool repair_only = false;  // damaged files, and no gaps
+    bool repair_only = false;   // damaged files, and no gaps
     bool copies_seals = false;  // of the live spans up to `through`
   };
 

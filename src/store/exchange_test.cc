@@ -112,7 +112,8 @@ TEST_F(SealCopyTest, APeersFilesTakeThePlaceOfLiveSpans) {
 TEST_F(SealCopyTest, ASoundFileWithAnotherValueOrNameIsRefused) {
   const Chain empty = chain;
   chain.add({.writes = {{"a", 1, ValueType::integer, 6}}, .closes_seal = true});
-  for (const Write& write : {Write{"a", 1, ValueType::integer, 7}, {"b", 1, ValueType::integer, 6}}) {
+  for (const Write& write :
+       {Write{"a", 1, ValueType::integer, 7}, {"b", 1, ValueType::integer, 6}}) {
     Chain wrong = empty;
     wrong.add({.writes = {write}, .closes_seal = true});
     a.stop();

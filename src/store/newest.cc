@@ -49,10 +49,7 @@ class Search {
       : parts_(parts),
         counted_(counted),
         deletions_(deletions_of(parts, &selection)),
-        slice_{.from_ns = selection.from_ns,
-               .to_ns = selection.to_ns,
-
-               .deletions = deletions_} {}
+        slice_{.from_ns = selection.from_ns, .to_ns = selection.to_ns, .deletions = deletions_} {}
 
   Status run(std::span<Seeker* const> seekers) {
     const std::vector<Piece>& pieces = parts_.pieces;

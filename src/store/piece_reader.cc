@@ -27,15 +27,30 @@ void drop_rows(Rows& rows, std::span<const size_t> dropped) {
   close_up(rows.position);
 }
 
-PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice, size_t choice)
-    : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {
-  reader_.seek({std::span(slice.lineage_ids).subspan(choice), slice.from_ns, slice.to_ns});
+PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
+    : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {}
+
+void PieceReader::release_memory() {
+  reader_ = SpanReader(stored_.span);
+  positioned_ = false;
+  forget_ticks();
 }
 
 Result<const BlockInfo*> PieceReader::next_block() {
   if (stored_.range().last <= era_.repeated) return nullptr;
-  Result<const BlockInfo*> block = reader_.next_block();
-  return block.ok() ? block : stored_.blame(block.status());
+  if (!std::exchange(positioned_, true)) {
+    const auto series = std::span(slice_.lineage_ids).subspan(first_choice(given_series_));
+    reader_.seek({series, slice_.from_ns, slice_.to_ns});
+  }
+  for (;;) {
+    const Result<const BlockInfo*> block = reader_.next_block();
+    if (!block.ok()) return stored_.blame(block.status());
+    if (*block == nullptr) return nullptr;
+    if ((*block)->offset <= given_offset_) continue;
+    given_series_ = (*block)->first_series;
+    given_offset_ = (*block)->offset;
+    return *block;
+  }
 }
 
 size_t PieceReader::first_choice(SeriesId lineage_id, size_t choice) const {

@@ -27,8 +27,10 @@ bool may_hold(const SpanHeader& header, const Slice& slice);
 // Reads one span as its snapshot sees it. The piece, the era and the slice must outlive it.
 class PieceReader {
  public:
-  // The blocks begin with those of the slice's series number `choice`.
-  PieceReader(const Piece& piece, const EraView& era, const Slice& slice, size_t choice = 0);
+  PieceReader(const Piece& piece, const EraView& era, const Slice& slice);
+
+  // Frees its buffers, index page and ticks. It keeps its place, and reads them again as needed.
+  void release_memory();
 
   // Null at the end. Valid until the next call.
   Result<const BlockInfo*> next_block();
@@ -55,6 +57,9 @@ class PieceReader {
   const EraView& era_;
   const Slice& slice_;
   SpanReader reader_;
+  bool positioned_ = false;    // whether `reader_` goes on after the last block given
+  SeriesId given_series_ = 0;  // the first series and the offset of that block
+  uint64_t given_offset_ = 0;
   std::optional<SpanReader> tick_reader_;
 };
 

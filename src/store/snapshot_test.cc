@@ -208,12 +208,20 @@ TEST_F(SnapshotTest, ReadsMoreFilesThanMayBeOpenOrDecoded) {
   node.start();
   for (size_t seal = 0; seal < 2 * storage::SpanFile::kOpenMax; ++seal) {
     if (seal % 8 == 0) chain.add_random(1);
+    if (seal % 100 == 99) {
+      // A long text makes the share that a parked cursor keeps of this block a few rows.
+      chain.add({.writes = {{"text", 1, ValueType::string, 0, std::string(500'000, 'x')}}});
+      chain.add_random(1, 200);
+    }
     chain.add({.writes = {integer("a", seal % 5, seal), integer("a", chain.now_ns(), 1),
                           integer("b", 3, seal)},
                .closes_seal = true});
   }
   node.offer(chain.sealed);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+  EXPECT_EQ(changes_of(*node.store->snapshot()), changes_of(chain));
+  for (int round = 0; round < 3; ++round)
+    check_reads(*node.store->snapshot(), chain, world.scheduler);
 }
 
 TEST_F(SnapshotTest, KeepsItsFilesUntilItIsGone) {

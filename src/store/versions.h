@@ -42,12 +42,10 @@ class Versions {
   const Key* runner_up() const;
   bool summarize(const Cursor& cursor, std::vector<RunSummary>& summaries) const;
   size_t take_rows(Cursor& cursor, Rows& rows);
-  void open(Cursor& cursor);
-  void close(Cursor& cursor);
+  void prefetch(size_t cursor) const;
+  void set_open(Cursor& cursor, bool open);
   void park_if_crowded(Cursor& cursor);
-  Status resume(Cursor& cursor);
-  Status load_rows(Cursor& cursor);
-  Status decode(Cursor& cursor);
+  Status decode(Cursor& cursor, size_t row);
   void account_for_ticks(Cursor& cursor);
   Status begin_run(Cursor& cursor, size_t choice, size_t row);
   Status next_block(Cursor& cursor);
