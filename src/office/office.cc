@@ -165,6 +165,11 @@ void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done)
   replica->read(std::move(done));
 }
 
+SnapshotPtr Office::peek(const std::string& source) const {
+  Replica* replica = replicas_.find(source);
+  return replica == nullptr ? nullptr : replica->store().snapshot();
+}
+
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
   send_to_leader(command, environment_.runtime.now(), std::move(done));
 }

@@ -30,6 +30,7 @@ class Office final : public Sources {
 
   std::vector<SourceLocation> locate() const override { return readers_; }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
+  SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
 
   // With `unavailable`, the command may yet take effect.

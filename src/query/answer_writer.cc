@@ -26,6 +26,11 @@ void AnswerWriter::begin() {
   if (std::exchange(asleep_, false)) changed_.notify_one();
 }
 
+Status AnswerWriter::head(std::string_view body) {
+  const std::scoped_lock lock(mutex_);
+  return writer_.write(FrameKind::head, body);
+}
+
 Status AnswerWriter::send(const Page& page) {
   encode_page(page, wanted_cells_, page_bytes_);
   const std::scoped_lock lock(mutex_);

@@ -14,15 +14,51 @@ inline constexpr const char* kScanPath = "/scan/1";
 // Names a pinned snapshot on one node, until it is released or runs out.
 using LeaseId = uint64_t;
 
-// Answered by an `end` with a PinReply.
+// Answered by a `data` frame for each page, and an empty `end`.
+struct ScanRequest {
+  LeaseId lease = 0;
+  std::optional<Position> as_of;
+  Selection selection;
+  ScanKind kind;
+  uint32_t wanted_cells = 0;
+};
+
+// The series whose db, key and field are each in their list, where there is one.
+struct NameMatch {
+  using Texts = std::optional<std::vector<std::string>>;
+  // Beyond this, a worker does better to keep all names than to fetch these for each statement.
+  static constexpr size_t kSeriesMax = 256;
+
+  Texts dbs;
+  Texts keys;
+  Texts fields;
+};
+
+// The names that match, if they are few. Otherwise all that the worker lacks.
+struct NamesWanted {
+  NameMatch match;
+  uint64_t catalog_id = 0;  // of those that it has
+  SeriesId known = 0;
+};
+
+struct Names {
+  std::optional<std::vector<SeriesId>> matches;
+  SeriesId first = 0;  // without matches, these are all from here on
+  std::string bytes;   // for each: db, key and field, each after its length
+};
+
+// Answered by a `head` with a PinReply, the pages of the early scan if any, and an empty `end`.
 struct PinRequest {
+  // More are better shared among threads.
+  static constexpr size_t kEarlySeriesMax = 16;
+
   std::string source;
   std::optional<Position> as_of;  // to continue what another replica began
   Duration lease{};
-  // The names that the worker has already.
-  uint64_t catalog_id = 0;
-  SeriesId names_known = 0;
-  bool wants_names = true;
+  std::optional<NamesWanted> names;
+  // The scan that the worker expects to ask for next. If it lists series, it runs unless the worker
+  // lacks some names. If it lists none, it runs over the matches, if those are few.
+  std::optional<ScanRequest> early_scan;
 };
 
 struct PinReply {
@@ -33,17 +69,14 @@ struct PinReply {
   SeriesId series_count = 0;
   // Catalogs with one id give the same names to the ids that both have.
   uint64_t catalog_id = 0;
-  SeriesId first_name = 0;
-  std::string names;  // from `first_name` on: db, key and field, each after its length
+  Names names;
+  std::vector<SeriesId> scanned;  // by the early scan
 };
 
-// Answered by a `data` frame for each page, and an empty `end`.
-struct ScanRequest {
+// Answered by an `end` with Names.
+struct NamesRequest {
   LeaseId lease = 0;
-  std::optional<Position> as_of;
-  Selection selection;
-  ScanKind kind;
-  uint32_t wanted_cells = 0;
+  NamesWanted wanted;
 };
 
 // Answered by an `end` with a vector of AuditEvent.
@@ -56,6 +89,7 @@ struct ReleaseRequest {
   LeaseId lease = 0;
 };
 
-using ReplicaRequest = std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest>;
+using ReplicaRequest =
+    std::variant<PinRequest, ScanRequest, AuditRequest, ReleaseRequest, NamesRequest>;
 
 }  // namespace weir

@@ -38,8 +38,26 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
       new RemoteSnapshot(links, std::move(location), std::move(request)));
   WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere({}));
   snapshot->request_.as_of = snapshot->facts_.position;
-  snapshot->request_.wants_names = false;
+  snapshot->request_.names.reset();
+  snapshot->request_.early_scan.reset();
   return snapshot;
+}
+
+Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
+  const std::string& url = location_.replicas[replica].url;
+  WEIR_ASSIGN(ReplicaLinks::Call call, links_.call(url, request_, patience));
+  Frame frame;
+  WEIR_TRY(call.next(frame));
+  if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
+  WEIR_ASSIGN(PinReply reply, wire::decode<PinReply>(frame.body));
+  if (reply.scanned.empty() || !request_.early_scan) {
+    WEIR_TRY(call.next(frame));
+    return reply;
+  }
+  ScanRequest scan = *request_.early_scan;
+  scan.selection.series = reply.scanned;
+  early_.emplace(wire::encode(scan), Holder{replica, reply.lease}, std::move(call));
+  return reply;
 }
 
 Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
@@ -53,7 +71,7 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
     });
     std::string reasons;
     for (const size_t replica : order) {
-      auto reply = links_.ask<PinReply>(replicas[replica].url, request_, patience);
+      auto reply = pin_at(replica, patience);
       if (reply.ok() && holder_ && reply->catalog_id != facts_.catalog_id) {
         links_.release(replicas[replica].url, reply->lease);
         reply = unavailable("it numbers the series differently");
@@ -89,26 +107,56 @@ Status RemoteSnapshot::move_from(const Holder& failed) {
   return ok();
 }
 
-Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
+template <class Reply, class Request>
+Result<Reply> RemoteSnapshot::ask_holder(Request request) {
   const auto ask = [&](const Holder& at) {
-    return links_.ask<std::vector<AuditEvent>>(url_of(at), AuditRequest{at.lease}, kPatience);
+    request.lease = at.lease;
+    return links_.ask<Reply>(url_of(at), request, kPatience);
   };
   const Holder first = holder();
-  if (auto events = ask(first); events.ok()) return events;
+  if (auto reply = ask(first); reply.ok()) return reply;
   WEIR_TRY(move_from(first));
   return ask(holder());
 }
 
-Result<bool> RemoteScan::read(Page& page) {
-  if (!call_) {
-    // A scan resumes at the start of the series that it was in; `next` drops the repeats.
-    std::vector<SeriesId>& series = request_.selection.series;
-    if (last_) series.erase(series.begin(), std::ranges::lower_bound(series, last_->first));
-    holder_ = snapshot_.holder();
+Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
+  return ask_holder<Names>(NamesRequest{.wanted = wanted});
+}
+
+Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
+  return ask_holder<std::vector<AuditEvent>>(AuditRequest{});
+}
+
+bool RemoteSnapshot::has_begun(const ScanRequest& request) {
+  const std::scoped_lock lock(mutex_);
+  return early_ && early_->request == wire::encode(request);
+}
+
+auto RemoteSnapshot::take_early_scan(const ScanRequest& request) -> std::optional<EarlyScan> {
+  if (!has_begun(request)) return {};
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(early_, std::nullopt);
+}
+
+Status RemoteScan::begin() {
+  if (auto early = snapshot_.take_early_scan(request_)) {
+    holder_ = early->holder;
     request_.lease = holder_.lease;
-    WEIR_ASSIGN(call_, snapshot_.links_.call(snapshot_.url_of(holder_), request_,
-                                             kPatience * (1 << failures_)));
+    call_ = std::move(early->call);
+    return ok();
   }
+  // A scan resumes at the start of the series that it was in; `next` drops the repeats.
+  std::vector<SeriesId>& series = request_.selection.series;
+  if (last_) series.erase(series.begin(), std::ranges::lower_bound(series, last_->first));
+  holder_ = snapshot_.holder();
+  request_.lease = holder_.lease;
+  WEIR_ASSIGN(call_, snapshot_.links_.call(snapshot_.url_of(holder_), request_,
+                                           kPatience * (1 << failures_)));
+  return ok();
+}
+
+Result<bool> RemoteScan::read(Page& page) {
+  if (!call_) WEIR_TRY(begin());
   WEIR_TRY(call_->next(frame_));
   if (frame_.kind == FrameKind::end) return false;
   WEIR_TRY(decode_page(frame_.body, request_.wanted_cells, page));

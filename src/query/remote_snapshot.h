@@ -20,7 +20,14 @@ class RemoteSnapshot {
   // Of the first pin, which a move never changes.
   const PinReply& facts() const { return facts_; }
 
+  // The names that came with the pin, once.
+  Names take_names() { return std::move(facts_.names); }
+
+  Result<Names> names(const NamesWanted& wanted);
   Result<std::vector<AuditEvent>> audit();
+
+  // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
+  bool has_begun(const ScanRequest& request);
 
  private:
   friend class RemoteScan;
@@ -30,6 +37,12 @@ class RemoteSnapshot {
     LeaseId lease = 0;
   };
 
+  struct EarlyScan {
+    std::string request;  // encoded, without a lease
+    Holder holder;
+    ReplicaLinks::Call call;
+  };
+
   RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request);
 
   const std::string& url_of(const Holder& holder) const;
@@ -37,6 +50,11 @@ class RemoteSnapshot {
   // Does nothing if another thread has moved on from `failed` already.
   Status move_from(const Holder& failed);
   Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
+  Result<PinReply> pin_at(size_t replica, Duration patience);
+  std::optional<EarlyScan> take_early_scan(const ScanRequest& request);
+  // Tries a second replica if the first fails.
+  template <class Reply, class Request>
+  Result<Reply> ask_holder(Request request);
 
   ReplicaLinks& links_;
   SourceLocation location_;
@@ -44,6 +62,7 @@ class RemoteSnapshot {
   PinReply facts_;
   std::mutex mutex_;
   std::optional<Holder> holder_;
+  std::optional<EarlyScan> early_;
 };
 
 // Gives each row of a scan exactly once, or an error, whatever happens to the replicas.
@@ -57,6 +76,7 @@ class RemoteScan {
   Result<std::optional<size_t>> next(Page& page);
 
  private:
+  Status begin();
   Result<bool> read(Page& page);
 
   RemoteSnapshot& snapshot_;

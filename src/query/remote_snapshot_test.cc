@@ -25,13 +25,18 @@ const Chain& long_chain() {
 
 struct RemoteSnapshotTest : testing::Test {
   Result<std::unique_ptr<RemoteSnapshot>> pin() {
-    return RemoteSnapshot::pin(links, {"s01", {first.address(), second.address()}},
-                               {.source = "s01", .lease = 10min});
+    return RemoteSnapshot::pin(links, {"s01", {first.address(), second.address()}}, request);
   }
+
+  void ask_for_an_early_scan() {
+    request.names = NamesWanted{.match = {.keys = {{"a", "b", "c", "missing"}}}};
+    request.early_scan = ScanRequest{.wanted_cells = 1};
+  }
+  static ScanRequest all_rows() { return {.selection = {.series = {0, 1, 2}}, .wanted_cells = 1}; }
 
   // Calls `fault` after the first page, and checks every row.
   static Result<int64_t> count_rows(RemoteSnapshot& snapshot, std::function<void()> fault) {
-    RemoteScan scan(snapshot, {.selection = {.series = {0, 1, 2}}, .wanted_cells = 1});
+    RemoteScan scan(snapshot, all_rows());
     int64_t count = 0;
     for (Page page;; std::exchange(fault, [] {})()) {
       WEIR_ASSIGN(const std::optional<size_t> begin, scan.next(page));
@@ -46,6 +51,7 @@ struct RemoteSnapshotTest : testing::Test {
     }
   }
 
+  PinRequest request{.source = "s01", .lease = 10min};
   Holding behind{long_chain(), 1};
   Holding ahead{long_chain()};
   Replica first{behind.snapshot()};
@@ -64,6 +70,42 @@ TEST_F(RemoteSnapshotTest, AScanThatCannotResumeFailsRatherThanEnds) {
   second.gated = true;
   const auto snapshot = must(pin());
   EXPECT_TRUE(absl::IsUnavailable(count_rows(*snapshot, [&] { first.crash(); }).status()));
+}
+
+TEST_F(RemoteSnapshotTest, AScanThatBeganWithItsPinResumesElsewhere) {
+  ask_for_an_early_scan();
+  const auto snapshot = must(pin());
+  EXPECT_TRUE(snapshot->has_begun(all_rows()));
+  EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
+}
+
+TEST_F(RemoteSnapshotTest, NothingIsSentFromASnapshotOtherThanTheConfirmed) {
+  ask_for_an_early_scan();
+  first.guess = ahead.snapshot();
+  const auto snapshot = must(pin());
+  EXPECT_EQ(snapshot->facts().position, behind.snapshot()->position());
+  EXPECT_TRUE(snapshot->has_begun(all_rows()));
+  EXPECT_EQ(must(count_rows(*snapshot, [] {})), 3 * kRowsPerSeries);
+}
+
+TEST_F(RemoteSnapshotTest, NothingIsSentWithoutAConfirmation) {
+  ask_for_an_early_scan();
+  first.gated = true;
+  ReplicaLinks::Call call = must(links.call(first.address().url, request, 1min));
+  Frame frame;
+  EXPECT_EQ(call.next(frame), unavailable("gated"));
+}
+
+TEST_F(RemoteSnapshotTest, OnlyTheNamesThatMatchAreSent) {
+  const auto snapshot = must(pin());
+  const auto matches = [&](NameMatch match) {
+    return must(snapshot->names({.match = std::move(match)})).matches;
+  };
+  using Ids = std::vector<SeriesId>;
+  EXPECT_EQ(matches({.keys = {{"c", "a", "a"}}}), (Ids{0, 2}));
+  EXPECT_EQ(matches({.keys = {{"a"}}, .fields = {{"other"}}}), Ids{});
+  EXPECT_EQ(matches({.dbs = {{"other"}}}), Ids{});
+  EXPECT_EQ(matches({}), std::nullopt);
 }
 
 TEST_F(RemoteSnapshotTest, AGatedReplicaIsPassedOver) {

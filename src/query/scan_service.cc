@@ -4,21 +4,22 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <numeric>
 
 #include "base/await.h"
 #include "base/hash.h"
 #include "query/answer_writer.h"
+#include "query/pinning.h"
 
 namespace weir {
 namespace {
 
 constexpr int kNiceness = 10;
-constexpr Duration kPinWaitMax = 3s;
 
-std::string encode_names(const Snapshot& snapshot, SeriesId first) {
+std::string encode_names(const Snapshot& snapshot, const std::vector<SeriesId>& series) {
   std::string bytes;
   ByteWriter out(bytes);
-  for (SeriesId id = first; id < snapshot.series_count(); ++id) {
+  for (const SeriesId id : series) {
     const SeriesView name = snapshot.catalog().name(id);
     out.sized(name.db);
     out.sized(name.key);
@@ -27,9 +28,39 @@ std::string encode_names(const Snapshot& snapshot, SeriesId first) {
   return bytes;
 }
 
+std::string encode_names_from(const Snapshot& snapshot, SeriesId first) {
+  std::vector<SeriesId> series(snapshot.series_count() - std::min(first, snapshot.series_count()));
+  std::iota(series.begin(), series.end(), first);
+  return encode_names(snapshot, series);
+}
+
 // A lineage assigns the ids. After a break each replica numbers the series in its own way.
-uint64_t catalog_id(const Snapshot& snapshot, bool broken) {
-  return broken ? checksum(encode_names(snapshot, 0)) : snapshot.lineage();
+uint64_t catalog_id_of(const Snapshot& snapshot) {
+  return snapshot.breaks().empty() ? snapshot.lineage() : checksum(encode_names_from(snapshot, 0));
+}
+
+std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
+  if (!request.early_scan || !request.names) return {};
+  const std::vector<SeriesId>& listed = request.early_scan->selection.series;
+  if (listed.empty()) {
+    const auto& matches = reply.names.matches;
+    return matches && matches->size() <= PinRequest::kEarlySeriesMax ? *matches : listed;
+  }
+  const bool knows_all =
+      request.names->catalog_id == reply.catalog_id && request.names->known == reply.series_count;
+  return knows_all ? listed : std::vector<SeriesId>();
+}
+
+Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
+  if (request.as_of) {
+    WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
+  }
+  std::vector<SeriesId>& series = request.selection.series;
+  if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
+    return invalid("a scan's series must be sorted");
+  }
+  series.erase(std::ranges::lower_bound(series, snapshot->series_count()), series.end());
+  return run_scan(*snapshot, request.selection, request.kind, sink);
 }
 
 }  // namespace
@@ -63,67 +94,112 @@ void ScanService::serve(Socket& socket) {
   }
 }
 
-Result<PinnedSource> ScanService::pin(const std::string& source) {
-  return await<Result<PinnedSource>>(runtime_, kPinWaitMax,
-                                     [this, source](Callback<Result<PinnedSource>> done) {
-                                       sources_.pin(source, std::move(done));
-                                     });
+Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
+                            uint64_t catalog_id, const NamesWanted& wanted) {
+  std::unique_lock lock(mutex_);
+  NameIndex& index = indexes_[source];
+  lock.unlock();
+  Names names{index.find(snapshot.catalog(), catalog_id, snapshot.series_count(), wanted.match)};
+  if (!names.matches && wanted.catalog_id == catalog_id) names.first = wanted.known;
+  names.bytes = names.matches ? encode_names(snapshot, *names.matches)
+                              : encode_names_from(snapshot, names.first);
+  return names;
 }
 
-Result<std::string> ScanService::answer(const PinRequest& request, AnswerWriter&) {
-  WEIR_ASSIGN(PinnedSource pinned, pin(request.source));
-  if (request.as_of && *request.as_of != pinned.snapshot->position()) {
-    WEIR_ASSIGN(pinned.snapshot, pinned.snapshot->as_of(*request.as_of));
-  }
-  const Snapshot& snapshot = *pinned.snapshot;
+PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& request) {
   PinReply reply{.position = snapshot.position(),
-                 .status = std::move(pinned.status),
                  .breaks = snapshot.breaks(),
-                 .series_count = snapshot.series_count()};
-  reply.catalog_id = catalog_id(snapshot, !reply.breaks.empty());
-  if (reply.catalog_id == request.catalog_id) reply.first_name = request.names_known;
-  if (request.wants_names) reply.names = encode_names(snapshot, reply.first_name);
-  WEIR_ASSIGN(reply.lease, grant(pinned.snapshot, request.lease));
-  return wire::encode(reply);
+                 .series_count = snapshot.series_count(),
+                 .catalog_id = catalog_id_of(snapshot)};
+  if (request.names) {
+    reply.names = names_of(request.source, snapshot, reply.catalog_id, *request.names);
+  }
+  reply.scanned = series_to_scan_early(request, reply);
+  return reply;
+}
+
+std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinning& pinning,
+                                               const PinRequest& request, AnswerWriter& writer) {
+  Result<SnapshotPtr> snapshot = expected;
+  if (request.as_of && *request.as_of != expected->position()) {
+    snapshot = expected->as_of(*request.as_of);
+  }
+  if (!snapshot.ok()) return snapshot.status();
+  PinReply reply = describe(**snapshot, request);
+  bool superseded = false;
+  const auto send_reply = [&] {
+    const Result<PinnedSource>& pinned = pinning.outcome();
+    WEIR_TRY(pinned.status());
+    superseded = pinned->snapshot != expected;
+    if (superseded) return unavailable("a later snapshot was pinned");
+    reply.status = pinned->status;
+    WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, request.lease));
+    return writer.head(wire::encode(reply));
+  };
+  HeldSink sink(pinning, send_reply, writer);
+  Status scanned;
+  if (!reply.scanned.empty()) {
+    ScanRequest scan = *request.early_scan;
+    scan.selection.series = reply.scanned;
+    writer.want_cells(scan.wanted_cells);
+    scanned = scan_into(sink, *snapshot, scan);
+  }
+  const Status released = sink.release();
+  if (superseded) return std::nullopt;
+  return released.ok() ? scanned : released;
+}
+
+Result<std::string> ScanService::answer(const PinRequest& request, AnswerWriter& writer) {
+  Pinning pinning(runtime_, sources_, request.source, request.early_scan && !request.as_of);
+  std::optional<Status> answered;
+  if (const SnapshotPtr guess = pinning.guess()) {
+    answered = answer_from(guess, pinning, request, writer);
+  }
+  if (!answered) {
+    WEIR_TRY(pinning.outcome().status());
+    answered = answer_from(pinning.outcome()->snapshot, pinning, request, writer);
+  }
+  WEIR_TRY(answered.value());
+  return "";
 }
 
 Result<std::string> ScanService::answer(ScanRequest& request, AnswerWriter& writer) {
-  WEIR_ASSIGN(SnapshotPtr snapshot, leased(request.lease));
-  if (request.as_of) {
-    WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
-  }
-  std::vector<SeriesId>& series = request.selection.series;
-  if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
-    return invalid("a scan's series must be sorted");
-  }
-  series.erase(std::ranges::lower_bound(series, snapshot->series_count()), series.end());
+  WEIR_ASSIGN(const Lease lease, leased(request.lease));
   writer.want_cells(request.wanted_cells);
-  WEIR_TRY(run_scan(*snapshot, request.selection, request.kind, writer));
+  WEIR_TRY(scan_into(writer, lease.snapshot, request));
   return "";
+}
+
+Result<std::string> ScanService::answer(const NamesRequest& request, AnswerWriter&) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease));
+  const Snapshot& snapshot = *lease.snapshot;
+  return wire::encode(names_of(lease.source, snapshot, catalog_id_of(snapshot), request.wanted));
 }
 
 Result<std::string> ScanService::answer(const AuditRequest& request, AnswerWriter&) {
   if (request.lease) {
-    WEIR_ASSIGN(const SnapshotPtr snapshot, leased(*request.lease));
-    return wire::encode(snapshot->audit());
+    WEIR_ASSIGN(const Lease lease, leased(*request.lease));
+    return wire::encode(lease.snapshot->audit());
   }
   return ask(runtime_, [this] { return wire::encode(sources_.office_audit()); });
 }
 
-Result<LeaseId> ScanService::grant(SnapshotPtr snapshot, Duration length) {
+Result<LeaseId> ScanService::grant(const std::string& source, SnapshotPtr snapshot,
+                                   Duration length) {
   const std::scoped_lock lock(mutex_);
   if (leases_.size() >= kLeasesMax) return unavailable("{} snapshots are pinned", kLeasesMax);
   // Random, so that a restarted node honours no lease of its former life.
   const LeaseId lease = runtime_.random();
-  leases_[lease] = {std::move(snapshot), runtime_.now() + std::clamp<Duration>(length, 0s, 24h)};
+  leases_[lease] = {source, std::move(snapshot),
+                    runtime_.now() + std::clamp<Duration>(length, 0s, 24h)};
   return lease;
 }
 
-Result<SnapshotPtr> ScanService::leased(LeaseId lease) {
+Result<ScanService::Lease> ScanService::leased(LeaseId lease) {
   const std::scoped_lock lock(mutex_);
   const auto found = leases_.find(lease);
   if (found == leases_.end()) return unavailable("the snapshot is no longer pinned");
-  return found->second.snapshot;
+  return found->second;
 }
 
 void ScanService::release(LeaseId lease) {

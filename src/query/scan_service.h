@@ -5,11 +5,12 @@
 #include <mutex>
 
 #include "net/http_server.h"
-#include "query/protocol.h"
+#include "query/name_index.h"
 
 namespace weir {
 
 class AnswerWriter;
+class Pinning;
 
 // Each connection is served on its own thread, at a low priority and never on the loop.
 class ScanService {
@@ -21,6 +22,7 @@ class ScanService {
 
  private:
   struct Lease {
+    std::string source;
     SnapshotPtr snapshot;
     Duration until;
   };
@@ -29,10 +31,16 @@ class ScanService {
   Result<std::string> answer(const PinRequest& request, AnswerWriter& writer);
   Result<std::string> answer(ScanRequest& request, AnswerWriter& writer);
   Result<std::string> answer(const AuditRequest& request, AnswerWriter& writer);
-  Result<PinnedSource> pin(const std::string& source);
+  Result<std::string> answer(const NamesRequest& request, AnswerWriter& writer);
+  // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
+  std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
+                                    const PinRequest& request, AnswerWriter& writer);
+  PinReply describe(const Snapshot& snapshot, const PinRequest& request);
+  Names names_of(const std::string& source, const Snapshot& snapshot, uint64_t catalog_id,
+                 const NamesWanted& wanted);
 
-  Result<LeaseId> grant(SnapshotPtr snapshot, Duration length);
-  Result<SnapshotPtr> leased(LeaseId lease);
+  Result<LeaseId> grant(const std::string& source, SnapshotPtr snapshot, Duration length);
+  Result<Lease> leased(LeaseId lease);
   void release(LeaseId lease);
   void expire_leases();
 
@@ -40,6 +48,7 @@ class ScanService {
   Sources& sources_;
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
+  std::map<std::string, NameIndex> indexes_;  // by source
 };
 
 }  // namespace weir

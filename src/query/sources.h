@@ -55,6 +55,9 @@ class Sources {
   // `unavailable` at once if this node cannot, so that the query can try another replica.
   virtual void pin(const std::string& source, Callback<Result<PinnedSource>> done) = 0;
 
+  // What `pin` would probably give, or null. It is not confirmed, and serves only to get ahead.
+  virtual std::shared_ptr<const Snapshot> peek(const std::string& /*source*/) const { return {}; }
+
   // Administrative acts at the office. Those at a plant are in its snapshots.
   virtual std::vector<AuditEvent> office_audit() const { return {}; }
 };

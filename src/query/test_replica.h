@@ -57,6 +57,9 @@ class Replica final : public Sources {
     done(PinnedSource{{.complete_through_ns = snapshot_->last().wall_ns}, snapshot_});
   }
 
+  SnapshotPtr peek(const std::string&) const override { return guess ? guess : snapshot_; }
+
+  SnapshotPtr guess;  // what `peek` gives, if not the snapshot itself
   std::atomic<bool> gated = false;
   std::atomic<int> pin_count = 0;
 

@@ -226,6 +226,7 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& s
 bool Database::tidy() {
   if (ValidChecker::IsInvalidated(*state_->database->instance)) return false;
   state_->reconnect();
+  state_->world.names.trim();
   return true;
 }
 

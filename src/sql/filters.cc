@@ -65,6 +65,19 @@ std::optional<TextMatch> text_match(const Expression& condition) {
   return plain ? std::optional(std::move(match)) : std::nullopt;
 }
 
+bool add_to_match(const Expression& condition, NameMatch& names) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || match->texts.size() > NameMatch::kSeriesMax) return false;
+  const auto column = NameColumn(column_of(*match->subject).value_or(0));
+  NameMatch::Texts* texts = column == NameColumn::db      ? &names.dbs
+                            : column == NameColumn::key   ? &names.keys
+                            : column == NameColumn::field ? &names.fields
+                                                          : nullptr;
+  if (texts == nullptr || texts->has_value()) return false;
+  texts->emplace(match->texts.begin(), match->texts.end());
+  return true;
+}
+
 idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextMatch& match,
                      SelectionVector& passed) {
   Vector subjects(LogicalType::VARCHAR);
@@ -272,21 +285,21 @@ std::vector<std::string> Filters::select_sources(ClientContext& context,
   return selected;
 }
 
-std::optional<std::vector<SeriesId>> Filters::look_up(ClientContext& context, NameTable& names,
-                                                      SeriesId count) const {
-  for (const Condition& condition : on_series_) {
-    const std::optional<TextMatch> match = text_match(*condition);
-    if (!match || column_of(*match->subject) != static_cast<size_t>(NameColumn::key)) continue;
-    std::vector<SeriesId> series;
-    for (const std::string_view key : match->texts) names.find_key(key, series);
-    std::erase_if(series, [&](SeriesId id) { return id >= count; });
-    std::ranges::sort(series);
-    std::vector<Condition> others = on_series_;
-    std::erase(others, condition);
-    keep_passing_all(context, std::move(others), names, series);
-    return series;
-  }
-  return {};
+NameMatch Filters::name_match() const {
+  NameMatch names;
+  for (const Condition& condition : on_series_) add_to_match(*condition, names);
+  return names;
+}
+
+bool Filters::match_is_exact() const {
+  NameMatch names;
+  return std::ranges::all_of(on_series_,
+                             [&](const Condition& each) { return add_to_match(*each, names); });
+}
+
+std::optional<Selection> Filters::time_range() const {
+  if (from_ns_ > to_ns_) return {};
+  return Selection{.from_ns = int64_t(from_ns_), .to_ns = int64_t(to_ns_)};
 }
 
 std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
@@ -303,10 +316,20 @@ std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
 }
 
 Selection Filters::select(ClientContext& context, NameTable& names, SeriesId count) const {
-  if (from_ns_ > to_ns_) return {};
-  std::optional<std::vector<SeriesId>> series = look_up(context, names, count);
-  return {series ? *std::move(series) : search(context, names, count), int64_t(from_ns_),
-          int64_t(to_ns_)};
+  std::optional<Selection> selection = time_range();
+  if (!selection) return {};
+  std::vector<SeriesId>& series = selection->series;
+  if (!names.matches()) {
+    series = search(context, names, count);
+    return *std::move(selection);
+  }
+  series.assign(names.matches()->begin(), std::ranges::lower_bound(*names.matches(), count));
+  std::vector<Condition> others;
+  for (NameMatch applied; const Condition& condition : on_series_) {
+    if (!add_to_match(*condition, applied)) others.push_back(condition);
+  }
+  keep_passing_all(context, std::move(others), names, series);
+  return *std::move(selection);
 }
 
 }  // namespace weir

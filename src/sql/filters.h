@@ -42,16 +42,22 @@ class Filters {
 
   std::vector<std::string> select_sources(duckdb::ClientContext& context,
                                           const std::vector<std::string>& sources) const;
+  // The conditions that list dbs, keys or fields, which a replica can apply by itself.
+  NameMatch name_match() const;
+  // Whether those are all the conditions on series.
+  bool match_is_exact() const;
+  // Without series; nothing if no time passes.
+  std::optional<Selection> time_range() const;
+  // `names` has all series, or the matches of `name_match`.
   Selection select(duckdb::ClientContext& context, NameTable& names, SeriesId count) const;
 
+  // Whether the scan will apply this condition, which is over the table, exactly.
+  bool add(ExpressionPtr condition);
+
  private:
-  // Empty unless a condition lists the keys.
-  std::optional<std::vector<SeriesId>> look_up(duckdb::ClientContext& context, NameTable& names,
-                                               SeriesId count) const;
   std::vector<SeriesId> search(duckdb::ClientContext& context, NameTable& names,
                                SeriesId count) const;
 
-  bool add(ExpressionPtr condition);
   void add_hint(const duckdb::TableFilter& filter, const duckdb::Expression& column);
   bool add_time_condition(const duckdb::Expression& condition);
   bool add_time_bound(const duckdb::Expression& column, duckdb::ExpressionType comparison,

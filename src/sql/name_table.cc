@@ -39,9 +39,18 @@ LogicalType tags_type() {
 NameTable::NameTable(std::string source, uint64_t catalog_id)
     : source_(std::move(source)), catalog_id_(catalog_id) {}
 
-Status NameTable::extend(std::string names) {
-  if (names.empty()) return ok();
-  ByteReader in(storage_.emplace_back(std::move(names)));
+size_t NameTable::memory_bytes() const {
+  // Three names; then a measurement, a list entry, and a name and a value for some four tags.
+  constexpr size_t kNameBytes = 3 * sizeof(string_t);
+  constexpr size_t kSplitBytes = 10 * sizeof(string_t);
+  return text_bytes_ + keys_.capacity() * kNameBytes + tags_capacity_ * kSplitBytes;
+}
+
+Status NameTable::extend(Names names) {
+  matches_ = std::move(names.matches);
+  text_bytes_ += names.bytes.size();
+  ByteReader in(names.bytes.empty() ? std::string_view()
+                                    : storage_.emplace_back(std::move(names.bytes)));
   while (!in.rest().empty()) {
     const SeriesView name{in.sized(), in.sized(), in.sized()};
     if (!in.ok()) return corrupt("malformed series names");
@@ -49,10 +58,22 @@ Status NameTable::extend(std::string names) {
     keys_.push_back(text_of(name.key));
     fields_.push_back(text_of(name.field));
   }
-  return ok();
+  return matches_ && matches_->size() != size() ? corrupt("series names are missing") : ok();
 }
 
 void NameTable::show(NameColumn column, std::span<const SeriesId> series, Vector& out) {
+  if (!matches_) return show_rows(column, series, out);
+  std::vector<SeriesId> rows;
+  rows.reserve(series.size());
+  for (SeriesId row = 0; const SeriesId id : series) {
+    while (row < size() && (*matches_)[row] < id) ++row;
+    if (row == size() || (*matches_)[row] != id) throw IOException("a row of an unknown series");
+    rows.push_back(row);
+  }
+  show_rows(column, rows, out);
+}
+
+void NameTable::show_rows(NameColumn column, std::span<const SeriesId> series, Vector& out) {
   switch (column) {
     case NameColumn::source:
       return out.Reference(source_);
@@ -133,25 +154,6 @@ void NameTable::remember(SeriesSearch search) {
   const std::scoped_lock lock(mutex_);
   searches_.push_front(std::move(search));
   if (searches_.size() > kSearchesMax) searches_.pop_back();
-}
-
-void NameTable::index_keys() {
-  const std::scoped_lock lock(mutex_);
-  for (SeriesId id = previous_with_hash_.size(); id < size(); ++id) {
-    const size_t hash = std::hash<std::string_view>()(view_of(keys_[id]));
-    SeriesId& last = last_with_hash_.try_emplace(hash, id).first->second;
-    previous_with_hash_.push_back(std::exchange(last, id));
-  }
-}
-
-void NameTable::find_key(std::string_view key, std::vector<SeriesId>& series) {
-  index_keys();
-  const auto last = last_with_hash_.find(std::hash<std::string_view>()(key));
-  if (last == last_with_hash_.end()) return;
-  for (SeriesId id = last->second;; id = previous_with_hash_[id]) {
-    if (view_of(keys_[id]) == key) series.push_back(id);
-    if (previous_with_hash_[id] == id) return;
-  }
 }
 
 }  // namespace weir

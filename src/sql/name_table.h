@@ -1,4 +1,5 @@
-// A worker's copy of one source's series names, as DuckDB vectors indexed by series id.
+// A worker's copy of one source's series names, as DuckDB vectors: all of them, or the few that
+// matched one scan.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -40,14 +41,16 @@ class NameTable {
   uint64_t catalog_id() const { return catalog_id_; }
   SeriesId size() const { return keys_.size(); }
 
-  // Appends the names of a PinReply.
-  Status extend(std::string names);
+  // Roughly.
+  size_t memory_bytes() const;
+  // The series that it holds, unless it holds all.
+  const std::optional<std::vector<SeriesId>>& matches() const { return matches_; }
+
+  // Matches go into a table of their own.
+  Status extend(Names names);
 
   // Makes `out` show the column for these series, without copying a name.
   void show(NameColumn column, std::span<const SeriesId> series, duckdb::Vector& out);
-
-  // Appends the ids of the series with this key.
-  void find_key(std::string_view key, std::vector<SeriesId>& series);
 
   // Dashboards repeat their searches, so the last few are kept. `resume` gives the same search as
   // far as it came, or `fresh` itself.
@@ -57,13 +60,15 @@ class NameTable {
  private:
   using Texts = std::vector<duckdb::string_t>;
 
-  // Most queries need neither of these, so each is built on first use.
+  void show_rows(NameColumn column, std::span<const SeriesId> rows, duckdb::Vector& out);
+  // Most queries need no tags, so this runs on first use.
   void split_keys();
-  void index_keys();
   duckdb::string_t keep(const std::string& text);
 
   const duckdb::Value source_;
   const uint64_t catalog_id_;
+  std::optional<std::vector<SeriesId>> matches_;
+  size_t text_bytes_ = 0;
   std::deque<std::string> storage_;
   Texts dbs_;
   Texts keys_;
@@ -75,8 +80,6 @@ class NameTable {
   duckdb::unique_ptr<duckdb::Vector> tags_;
   size_t tags_capacity_ = 0;
   absl::flat_hash_map<std::string_view, duckdb::string_t> kept_;
-  absl::flat_hash_map<size_t, SeriesId> last_with_hash_;
-  std::vector<SeriesId> previous_with_hash_;  // itself if there is none
 };
 
 }  // namespace weir

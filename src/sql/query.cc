@@ -49,21 +49,48 @@ std::vector<std::string> Query::source_names() const {
   return names;
 }
 
-Status Query::pin_one(const std::string& source, SourceView& view) {
-  std::unique_ptr<NameTable>& names = world_.names.at(source);
-  const PinRequest request{.source = source,
-                           .lease = world_.setup.time_limit,
-                           .catalog_id = names ? names->catalog_id() : 0,
-                           .names_known = names ? names->size() : 0};
-  const auto location = std::ranges::find(sources_, source, &SourceLocation::source);
-  WEIR_ASSIGN(auto snapshot, RemoteSnapshot::pin(world_.links, *location, request));
-  const PinReply& facts = snapshot->facts();
-  if (!names || facts.first_name == 0)
-    names = std::make_unique<NameTable>(source, facts.catalog_id);
-  WEIR_TRY(names->extend(facts.names));
-  if (names->size() < facts.series_count) return corrupt("{}: series names are missing", source);
-  view = {std::move(snapshot), names.get()};
+Status Query::pin_one(PinRequest request, SourceView& view) {
+  request.lease = world_.setup.time_limit;
+  const auto location = std::ranges::find(sources_, request.source, &SourceLocation::source);
+  WEIR_ASSIGN(view.snapshot, RemoteSnapshot::pin(world_.links, *location, std::move(request)));
   return ok();
+}
+
+Result<NamedView> Query::open_one(PinRequest request, SourceView& view) {
+  const std::string source = request.source;
+  Names names;
+  if (view.snapshot) {
+    WEIR_ASSIGN(names, view.snapshot->names(*request.names));
+  } else {
+    WEIR_TRY(pin_one(std::move(request), view));
+    names = view.snapshot->take_names();
+  }
+  const PinReply& facts = view.snapshot->facts();
+  WEIR_ASSIGN(auto table, world_.names.add(source, facts.catalog_id, std::move(names)));
+  if (!table->matches()) {
+    if (table->size() < facts.series_count) return corrupt("{}: series names are missing", source);
+    view.all_names = table;
+  }
+  return NamedView{view.snapshot.get(), std::move(table)};
+}
+
+void Query::side_by_side(size_t count, const std::function<Status(size_t)>& task) {
+  std::vector<Status> outcomes(count);
+  std::atomic<size_t> next = 0;
+  const auto work = [&] {
+    for (size_t index = next++; index < count; index = next++) {
+      outcomes[index] = task(index);
+      if (!outcomes[index].ok()) next = count;
+    }
+  };
+  {
+    std::vector<std::jthread> helpers;
+    while (helpers.size() + 1 < std::min(count, kPinsAtOnce)) helpers.emplace_back(work);
+    work();
+  }
+  for (const Status& outcome : outcomes) {
+    if (!outcome.ok()) fail(outcome);
+  }
 }
 
 std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
@@ -71,27 +98,38 @@ std::vector<SourceView*> Query::pin(const std::vector<std::string>& sources) {
   std::vector<SourceView*> views;
   std::vector<size_t> unpinned;
   for (const std::string& source : sources) {
-    world_.names.try_emplace(source);
     views.push_back(&views_[source]);
     if (!views.back()->snapshot) unpinned.push_back(views.size() - 1);
   }
-  std::vector<Status> outcomes(unpinned.size());
-  std::atomic<size_t> next = 0;
-  const auto work = [&] {
-    for (size_t task = next++; task < unpinned.size(); task = next++) {
-      outcomes[task] = pin_one(sources[unpinned[task]], *views[unpinned[task]]);
-      if (!outcomes[task].ok()) next = unpinned.size();
-    }
-  };
-  {
-    std::vector<std::jthread> helpers;
-    while (helpers.size() + 1 < std::min(unpinned.size(), kPinsAtOnce)) helpers.emplace_back(work);
-    work();
-  }
-  for (const Status& outcome : outcomes) {
-    if (!outcome.ok()) fail(outcome);
-  }
+  side_by_side(unpinned.size(), [&](size_t task) {
+    return pin_one({.source = sources[unpinned[task]]}, *views[unpinned[task]]);
+  });
   return views;
+}
+
+std::vector<NamedView> Query::open(const std::vector<std::string>& sources, const Needs& needs) {
+  const std::scoped_lock lock(pin_mutex_);
+  std::vector<NamedView> opened;
+  std::vector<std::pair<size_t, PinRequest>> requests;
+  for (const std::string& source : sources) {
+    const SourceView& view = views_[source];
+    opened.push_back({view.snapshot.get(), view.all_names});
+    if (view.all_names) continue;
+    const std::shared_ptr<NameTable> known = world_.names.find(source);
+    PinRequest request{.source = source, .names = NamesWanted{needs.match}};
+    if (known) request.names = {needs.match, known->catalog_id(), known->size()};
+    // Each early scan holds a connection until it is read.
+    if (!view.snapshot && sources.size() <= kPinsAtOnce) {
+      request.early_scan = needs.early_scan(known.get());
+    }
+    requests.emplace_back(opened.size() - 1, std::move(request));
+  }
+  side_by_side(requests.size(), [&](size_t task) {
+    auto& [index, request] = requests[task];
+    WEIR_ASSIGN(opened[index], open_one(std::move(request), views_.at(sources[index])));
+    return ok();
+  });
+  return opened;
 }
 
 std::vector<AuditEvent> Query::office_audit() {

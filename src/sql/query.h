@@ -5,23 +5,36 @@
 #include <duckdb/main/client_context_state.hpp>
 
 #include "query/remote_snapshot.h"
-#include "sql/name_table.h"
+#include "sql/name_cache.h"
 #include "sql/worker_protocol.h"
 
 namespace weir {
 
 // What a worker keeps from one statement to the next.
 struct World {
-  explicit World(const WorkerSetup& given) : setup(given), links(given.credentials) {}
+  explicit World(const WorkerSetup& given)
+      : setup(given), links(given.credentials), names(given.memory_bytes / 8) {}
 
   const WorkerSetup setup;
   ReplicaLinks links;
-  std::map<std::string, std::unique_ptr<NameTable>> names;  // by source
+  NameCache names;
 };
 
 struct SourceView {
   std::unique_ptr<RemoteSnapshot> snapshot;
-  NameTable* names = nullptr;  // holds at least the snapshot's series
+  std::shared_ptr<NameTable> all_names;  // once a scan has needed them
+};
+
+// What one scan needs of each of its sources.
+struct Needs {
+  NameMatch match;
+  // The scan that will probably follow, given the names that the worker has, if any.
+  std::function<std::optional<ScanRequest>(NameTable*)> early_scan;
+};
+
+struct NamedView {
+  RemoteSnapshot* snapshot = nullptr;
+  std::shared_ptr<NameTable> names;  // holds at least the snapshot's series that match
 };
 
 // Thread-safe. Its methods throw, as DuckDB expects, and keep the Status for the client.
@@ -35,6 +48,7 @@ class Query final : public duckdb::ClientContextState {
   std::vector<std::string> source_names() const;
   // Pins, side by side, those that the statement has not read yet.
   std::vector<SourceView*> pin(const std::vector<std::string>& sources);
+  std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
   std::vector<AuditEvent> office_audit();
   size_t threads() const { return world_.setup.threads; }
 
@@ -51,7 +65,10 @@ class Query final : public duckdb::ClientContextState {
   QueryOutcome outcome();
 
  private:
-  Status pin_one(const std::string& source, SourceView& view);
+  Status pin_one(PinRequest request, SourceView& view);
+  Result<NamedView> open_one(PinRequest request, SourceView& view);
+  // Runs `task` for each index below `count`, and fails if one of them does.
+  void side_by_side(size_t count, const std::function<Status(size_t)>& task);
 
   World& world_;
   const std::vector<SourceLocation> sources_;

@@ -17,7 +17,7 @@ constexpr size_t kPartSeriesMin = 16;
 
 // Consecutive series of one source, for one thread.
 struct Part {
-  SourceView* view = nullptr;
+  NamedView view;
   ScanRequest request;
 };
 
@@ -48,7 +48,7 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
 
 // Every source is asked to fit, even one without a matching series: those may be yet to arrive.
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
-                                SourceView& view) {
+                                const NamedView& view) {
   const PinReply& facts = view.snapshot->facts();
   const Delivered delivered =
       use.mark ? use.mark->at(view.snapshot->source())
@@ -62,6 +62,21 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                       .selection = filters.select(context, *view.names, series_count),
                       .kind = use.kind.value_or(SampleScan{})};
   if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
+  return request;
+}
+
+// What `plan_source` will probably give, if that is little and can be told before the pin.
+std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
+                                   const Filters& filters, NameTable* known) {
+  const std::optional<Selection> range = filters.time_range();
+  if (!use.kind || use.fit || use.mark || !range) return {};
+  ScanRequest request{.selection = *range, .kind = *use.kind};
+  const NameMatch match = filters.name_match();
+  if ((match.keys || match.dbs) && filters.match_is_exact()) return request;
+  if (known == nullptr || match.keys) return {};
+  request.selection = filters.select(context, *known, known->size());
+  const size_t count = request.selection.series.size();
+  if (count == 0 || count > PinRequest::kEarlySeriesMax) return {};
   return request;
 }
 
@@ -80,10 +95,20 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
 
   auto shared = make_uniq<SharedScan>();
   shared->column_ids = input.column_ids;
-  for (SourceView* view : query.pin(sources)) {
-    Result<ScanRequest> request = plan_source(context, use, filters, *view);
-    if (!request.ok()) query.fail(at(view->snapshot->source(), request.status()));
-    request->wanted_cells = wanted_cells(use, shared->column_ids);
+  const uint32_t cells = wanted_cells(use, shared->column_ids);
+  const auto early_scan = [&](NameTable* known) {
+    std::optional<ScanRequest> request = foresee(context, use, filters, known);
+    if (request) request->wanted_cells = cells;
+    return request;
+  };
+  for (const NamedView& view : query.open(sources, {filters.name_match(), early_scan})) {
+    Result<ScanRequest> request = plan_source(context, use, filters, view);
+    if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
+    request->wanted_cells = cells;
+    if (view.snapshot->has_begun(*request)) {
+      shared->parts.push_back({view, *std::move(request)});
+      continue;
+    }
     const Selection whole = std::exchange(request->selection, {});
     if (whole.series.empty()) continue;
     const size_t parts = std::clamp<size_t>(whole.series.size() / kPartSeriesMin, 1,
@@ -115,7 +140,7 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       thread.row = 0;
       return true;
     }
-    thread.scan.emplace(*part.view->snapshot, std::move(part.request));
+    thread.scan.emplace(*part.view.snapshot, std::move(part.request));
   }
 }
 
@@ -137,7 +162,7 @@ void read_rows(ClientContext& context, TableFunctionInput& input, DataChunk& out
   if (thread.row == thread.page.size() && !next_page(Query::of(context), use, shared, thread))
     return;
   const size_t count = chunk_rows(std::span(thread.page.series).subspan(thread.row));
-  NameTable& names = *shared.parts[thread.part].view->names;
+  NameTable& names = *shared.parts[thread.part].view.names;
   for (size_t index = 0; index < shared.column_ids.size(); ++index) {
     const column_t id = shared.column_ids[index];
     if (id < kNameColumnCount) {

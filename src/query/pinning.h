@@ -1,0 +1,48 @@
+// A pin in progress, as a thread of the scan service sees it.
+#pragma once
+
+#include <future>
+
+#include "query/page.h"
+#include "query/protocol.h"
+
+namespace weir {
+
+class Pinning {
+ public:
+  // With `wants_guess`, the loop also says at once which snapshot it expects to confirm.
+  Pinning(Runtime& runtime, Sources& sources, const std::string& source, bool wants_guess);
+
+  // May be null. Nothing that is read from it may leave the process unless `outcome` names it.
+  SnapshotPtr guess();
+
+  bool is_decided() const;
+  // Waits for a few seconds at most.
+  const Result<PinnedSource>& outcome();
+
+ private:
+  std::chrono::steady_clock::time_point deadline_;
+  std::future<SnapshotPtr> guess_;
+  std::future<Result<PinnedSource>> pending_;
+  std::optional<Result<PinnedSource>> outcome_;
+};
+
+// Lets a scan run before its pin is confirmed, as far as its first page.
+class HeldSink final : public PageSink {
+ public:
+  // `open` runs once, before anything is passed on to `sink`. Its error ends the scan.
+  HeldSink(const Pinning& pinning, std::function<Status()> open, PageSink& sink)
+      : pinning_(pinning), open_(std::move(open)), sink_(sink) {}
+
+  Status send(const Page& page) override;
+  Status pulse() override;
+  Status release();
+
+ private:
+  const Pinning& pinning_;
+  std::function<Status()> open_;
+  std::optional<Status> opened_;
+  PageSink& sink_;
+};
+
+}  // namespace weir
