@@ -14,10 +14,22 @@ std::vector<std::string> spans() {
   return made;
 }
 
+bool some_series_are_readable(const SpanPtr& span) {
+  constexpr std::array<SeriesId, 3> kWanted = {2, 3, 9};
+  SpanReader reader(span);
+  Rows rows;
+  while (true) {
+    const Result<const BlockInfo*> block = reader.next_block();
+    if (!block.ok() || *block == nullptr) return block.ok();
+    if (!reader.decode(**block, {.positions = false, .series = kWanted}, rows).ok()) return false;
+  }
+}
+
 const Target kSpan("span", spans, [](std::string_view bytes) {
   const Result<SpanPtr> span = Span::open(share(std::string(bytes)));
   if (!span.ok()) return;
-  const bool readable = (*span)->notes().ok() && (*span)->names().ok() && read_all_rows(*span).ok();
+  const bool readable = some_series_are_readable(*span) && (*span)->notes().ok() &&
+                        (*span)->names().ok() && read_all_rows(*span).ok();
   const Result<SpanPtr> merged = merge_spans({&*span, 1}, test_spans::sealing());
   // What the office accepts, it must be able to read and to seal.
   if (verify(**span).ok()) WEIR_CHECK(readable && merged.ok() && verify(**merged).ok());

@@ -1,6 +1,7 @@
 #include "span/audit.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "span/row_hash.h"
 
@@ -76,41 +77,79 @@ Status audit_sections(const SpanHeader& header, const Sections& sections,
   return audit_names(header, sections.names, used);
 }
 
+// Three tight passes are faster than one that does it all, whose state outgrows the registers.
 Status RowAudit::add(Slice slice) {
-  const auto series = slice.of(slice.rows.series);
-  const auto times_ns = slice.of(slice.rows.time_ns);
-  const auto types = slice.of(slice.rows.type);
-  const auto bits = slice.of(slice.rows.bits);
-  const Position* ticks = table_.size() > 1 ? &slice.rows.position[slice.begin] : nullptr;
-  const Tick* table = table_.ticks().data();
+  if (slice.begin == slice.end) return ok();
+  add_series(slice.of(slice.rows.series));
+  WEIR_TRY(add_order(slice));
+  WEIR_TRY(add_values(slice));
+  row_count_ += slice.end - slice.begin;
+  return ok();
+}
 
+void RowAudit::add_series(std::span<const SeriesId> series) {
+  if (series.front() == series.back()) series = series.first(1);
   // The loop has no branch on where a series begins, which in a live span cannot be predicted.
-  size_t used_count = used_series_.size();
-  used_series_.resize(used_count + series.size());
+  size_t count = used_series_.size();
+  used_series_.resize(count + series.size());
   SeriesId* const used = used_series_.data();
-  LastRow last = last_;
-  uint64_t sum = 0;
-  for (size_t i = 0; i < series.size(); ++i) {
-    LastRow row{series[i], times_ns[i], ticks != nullptr ? ticks[i].value : 0};
-    used[used_count] = series[i];
-    used_count += static_cast<size_t>(row.series != last.series);
-    if (row.key() <= last.key()) [[unlikely]] {
-      if (row.key() < last.key() || row.tick < last.tick) {
-        return invalid("a row of series {} at time {} is out of order", row.series, row.time_ns);
-      }
-      if (row.tick == last.tick) row.rewrites = last.rewrites + 1;
-      if (row.rewrites > 0 && on_rewrite_) on_rewrite_(series[i], row.time_ns);
-    }
-    last = row;
-
-    if (types[i] == ValueType::boolean && bits[i] > 1) {
-      return invalid("a boolean of series {} is neither 0 nor 1", row.series);
-    }
-    sum += row_hash(slice.rows, slice.begin + i, table[row.tick].position, row.rewrites);
+  int64_t before = last_.series;
+  for (const SeriesId id : series) {
+    used[count] = id;
+    count += static_cast<size_t>(id != std::exchange(before, id));
   }
-  used_series_.resize(used_count);
-  last_ = last;
-  row_count_ += series.size();
+  used_series_.resize(count);
+}
+
+// Also gives rewrites their seeds, by replacing the hash that `add_values` adds for them.
+Status RowAudit::add_order(Slice slice) {
+  const SeriesId* series = slice.rows.series.data();
+  const int64_t* times_ns = slice.rows.time_ns.data();
+  const Position* ticks = ticks_of(slice.rows);
+  const auto tick_of = [&](size_t row) { return ticks != nullptr ? ticks[row].value : 0; };
+  int64_t series_before = last_.series;
+  int64_t time_before_ns = last_.time_ns;
+  uint64_t rewrites = last_.rewrites;
+  size_t after_rewrite = slice.begin;
+  for (size_t i = slice.begin; i < slice.end; ++i) {
+    const int64_t rise = series[i] - std::exchange(series_before, series[i]);
+    const int64_t time_ns = std::exchange(time_before_ns, times_ns[i]);
+    if (rise + static_cast<int64_t>(times_ns[i] > time_ns) > 0) [[likely]]
+      continue;
+    const uint64_t tick = i == slice.begin ? last_.tick : tick_of(i - 1);
+    if (rise < 0 || times_ns[i] < time_ns || tick_of(i) < tick) {
+      return invalid("a row of series {} at time {} is out of order", series[i], times_ns[i]);
+    }
+    if (tick_of(i) > tick) continue;
+    rewrites = after_rewrite == i ? rewrites + 1 : 1;
+    after_rewrite = i + 1;
+    const Position position = table_.ticks()[tick].position;
+    row_checksum_ +=
+        row_hash(slice.rows, i, position, rewrites) - row_hash(slice.rows, i, position, 0);
+    if (on_rewrite_) on_rewrite_(series[i], time_ns);
+  }
+  last_ = {series_before, time_before_ns, tick_of(slice.end - 1),
+           after_rewrite == slice.end ? rewrites : 0};
+  return ok();
+}
+
+[[gnu::flatten]] Status RowAudit::add_values(Slice slice) {
+  const Rows& rows = slice.rows;
+  const Position* ticks = ticks_of(rows);
+  const Tick* table = table_.ticks().data();
+  uint64_t sum = 0;
+  uint64_t text_index = rows.texts.size();
+  uint64_t text_value = 0;
+  for (size_t i = slice.begin; i < slice.end; ++i) {
+    uint64_t value = rows.bits[i];
+    if (rows.type[i] == ValueType::string) {
+      if (std::exchange(text_index, value) != value) text_value = hashed_value(rows, i);
+      value = text_value;
+    } else if (rows.type[i] == ValueType::boolean && value > 1) {
+      return invalid("a boolean of series {} is neither 0 nor 1", rows.series[i]);
+    }
+    sum += row_hash(rows, i, value, table[ticks != nullptr ? ticks[i].value : 0].position, 0);
+  }
   row_checksum_ += sum;
   return ok();
 }

@@ -41,9 +41,15 @@ class RowAudit {
     int64_t time_ns = 0;
     uint64_t tick = 0;
     uint64_t rewrites = 0;  // how many rows before it share its series, time and tick
-
-    __int128 key() const { return (static_cast<__int128>(series) << 64) + time_ns; }
   };
+
+  // Null if the span has one tick.
+  const Position* ticks_of(const Rows& rows) const {
+    return table_.size() > 1 ? rows.position.data() : nullptr;
+  }
+  Status add_order(Slice slice);
+  Status add_values(Slice slice);
+  void add_series(std::span<const SeriesId> series);
 
   const TickTable& table_;
   RewriteListener on_rewrite_;

@@ -1,6 +1,7 @@
 #include "span/block.h"
 
 #include <cmath>
+#include <utility>
 
 #include "span/numbers.h"
 #include "span/rows.h"
@@ -17,52 +18,107 @@ struct RunStreams {
   Stream types;
 };
 
-void encode_runs(Slice slice, std::vector<Run>& runs, ByteWriter& out) {
-  thread_local RunStreams<NumberWriter> thread_streams;
-  auto& streams = thread_streams;
+void find_runs(Slice slice, std::vector<Run>& runs) {
   const auto series = slice.of(slice.rows.series);
   const auto types = slice.of(slice.rows.type);
-  SeriesId before = series[0];
-  runs.clear();
-  for (uint32_t begin = 0, end = 1; begin < series.size(); begin = end++) {
-    while (end < series.size() && series[end] == series[begin] && types[end] == types[begin]) ++end;
-    runs.push_back({begin, end - begin, types[begin]});
-    streams.series_steps.put(series[begin] - before);
-    streams.sizes.put(end - begin - 1);
-    streams.types.put(static_cast<uint64_t>(types[begin]));
-    before = series[begin];
+  Scratch ends;
+  size_t count = 0;
+  if (series.front() != series.back() || !all_equal(types)) {
+    for (size_t i = 1; i < series.size(); ++i) {
+      ends[count] = i;
+      count += static_cast<size_t>(series[i] != series[i - 1]) |
+               static_cast<size_t>(types[i] != types[i - 1]);
+    }
   }
+  ends[count++] = series.size();
+  runs.resize(count);
+  uint32_t begin = 0;
+  for (size_t i = 0; i < count; ++i) {
+    runs[i] = {begin, static_cast<uint32_t>(ends[i] - begin), series[begin], types[begin]};
+    begin = ends[i];
+  }
+}
+
+void encode_runs(Runs runs, ByteWriter& out) {
+  thread_local RunStreams<NumberWriter> streams;
+  Scratch scratch;
+  const auto put = [&](NumberWriter& stream, auto number_of) {
+    std::ranges::transform(runs, &scratch[0], number_of);
+    stream.put_all(scratch.first(runs.size()), 0);
+  };
+  SeriesId before = runs[0].series;
+  put(streams.series_steps,
+      [&](const Run& run) { return run.series - std::exchange(before, run.series); });
+  put(streams.sizes, [](const Run& run) { return run.size - 1; });
+  put(streams.types, [](const Run& run) { return static_cast<uint64_t>(run.type); });
   flush_streams(streams, out);
 }
 
-bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run>& runs,
-                 std::span<SeriesId> series_column) {
-  thread_local RunStreams<NumberReader> thread_streams;
-  auto& streams = thread_streams;
+bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run>& runs) {
+  thread_local RunStreams<NumberReader> streams;
   ByteReader in(bytes);
   load_streams(streams, in);
+  runs.resize(streams.types.size());
+  Scratch steps;
+  Scratch sizes;
+  Scratch types;
+  streams.series_steps.get_all(steps.first(runs.size()), 0);
+  streams.sizes.get_all(sizes.first(runs.size()), 0);
+  streams.types.get_all(types.first(runs.size()), 0);
   SeriesId series = block.first_series;
-  runs.clear();
-  for (uint32_t begin = 0; begin < block.row_count; begin += runs.back().size) {
-    const uint64_t step = streams.series_steps.get();
-    const uint64_t more_rows = streams.sizes.get();
-    const uint64_t type = streams.types.get();
-    if (step > block.last_series - series || more_rows >= block.row_count - begin ||
-        type > static_cast<uint64_t>(ValueType::string)) {
+  uint32_t begin = 0;
+  for (size_t i = 0; i < runs.size(); ++i) {
+    if (steps[i] > block.last_series - series || sizes[i] >= block.row_count - begin ||
+        types[i] > static_cast<uint64_t>(ValueType::string)) {
       return false;
     }
-    series += static_cast<SeriesId>(step);
-    runs.push_back({begin, static_cast<uint32_t>(more_rows + 1), static_cast<ValueType>(type)});
-    std::ranges::fill(runs.back().of(series_column), series);
+    series += static_cast<SeriesId>(steps[i]);
+    runs[i] = {begin, static_cast<uint32_t>(sizes[i] + 1), series,
+               static_cast<ValueType>(types[i])};
+    begin += runs[i].size;
   }
-  return in.finished() && streams_finished(streams);
+  return begin == block.row_count && in.finished() && streams_finished(streams);
 }
 
-bool decode_any_values(Runs runs, std::string_view bytes, Rows& rows) {
-  ByteReader in(bytes);
-  const bool by_row = in.fixed<uint8_t>() != 0;
-  return by_row ? decode_values_by_row(rows.type, in.rest(), rows.bits, rows.texts)
-                : decode_values(runs, in.rest(), rows.bits, rows.texts);
+// Returns how many rows are left.
+uint32_t skip_unwanted(std::span<Run> runs, std::span<const SeriesId> wanted) {
+  auto next = std::ranges::lower_bound(wanted, runs[0].series);
+  uint32_t kept = 0;
+  for (Run& run : runs) {
+    while (next != wanted.end() && *next < run.series) ++next;
+    run.skipped = next == wanted.end() || *next != run.series;
+    run.begin = kept;
+    kept += run.skipped ? 0 : run.size;
+  }
+  return kept;
+}
+
+uint32_t skip_none(std::span<Run> runs) {
+  uint32_t kept = 0;
+  for (Run& run : runs) {
+    run.skipped = false;
+    run.begin = std::exchange(kept, kept + run.size);
+  }
+  return kept;
+}
+
+template <class T>
+void spread_over_rows(Runs runs, T Run::* member, std::span<T> column) {
+  for (const Run& run : runs) {
+    if (run.skipped) continue;
+    const T value = run.*member;
+    if (run.is_short_in(column)) {
+      std::fill_n(&column[run.begin], kShortRunRows, value);
+    } else {
+      std::ranges::fill(run.of(column), value);
+    }
+  }
+}
+
+bool decode_any_values(Runs runs, bool by_row, std::string_view bytes, Rows& rows) {
+  spread_over_rows(runs, &Run::type, std::span(rows.type));
+  return by_row ? decode_values_by_row(rows.type, bytes, rows.bits, rows.texts)
+                : decode_values(runs, bytes, rows.bits, rows.texts);
 }
 
 template <class Number>
@@ -86,14 +142,11 @@ bool summarize(Slice slice, BlockSummary& summary) {
   const auto types = slice.of(slice.rows.type);
   const auto bits = slice.of(slice.rows.bits);
   const auto times = slice.of(slice.rows.time_ns);
-  if (types[0] == ValueType::string ||
-      !std::ranges::equal(types.subspan(1), types.first(types.size() - 1))) {
-    return false;
-  }
-  summary = {.times_rise = std::ranges::adjacent_find(times) == times.end(),
-             .type = types[0],
-             .first_bits = bits.front(),
-             .last_bits = bits.back()};
+  if (!all_equal(types)) return false;
+  summary = {.times_rise = std::ranges::adjacent_find(times) == times.end(), .type = types[0]};
+  if (types[0] == ValueType::string) return true;
+  summary.first_bits = bits.front();
+  summary.last_bits = bits.back();
   if (types[0] == ValueType::float64) return summarize_values<double>(bits, summary);
   if (types[0] == ValueType::integer) return summarize_values<int64_t>(bits, summary);
   return summarize_values<uint64_t>(bits, summary);
@@ -101,7 +154,7 @@ bool summarize(Slice slice, BlockSummary& summary) {
 
 }  // namespace
 
-void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out) {
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out) {
   thread_local std::vector<Run> runs;
   thread_local std::string column;
   ByteWriter writer(column);
@@ -110,9 +163,11 @@ void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::strin
     column.clear();
   };
   const Rows& rows = slice.rows;
-  encode_runs(slice, runs, writer);
+  find_runs(slice, runs);
+  encode_runs(runs, writer);
   end_column();
-  encode_times(runs, slice.of(rows.time_ns), writer);
+  const BlockInfo block = describe_block(slice);
+  encode_times(runs, block.min_time_ns, slice.of(rows.time_ns), writer);
   end_column();
   // Choosing models for a run costs as much as coding a dozen rows, and a live span is soon sealed.
   const bool by_row = kind == SpanKind::live && runs.size() * kRunRowsMin > slice.end - slice.begin;
@@ -127,6 +182,7 @@ void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::strin
     encode_ticks(runs, slice.of(rows.time_ns), slice.of(rows.position), table, writer);
   }
   end_column();
+  return block;
 }
 
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,
@@ -135,32 +191,39 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
   ByteReader in(bytes);
   const std::string_view run_bytes = in.sized();
   const std::string_view time_bytes = in.sized();
-  const std::string_view value_bytes = in.sized();
+  ByteReader values(in.sized());
   const std::string_view tick_bytes = in.sized();
   const auto malformed = [&](std::string_view part) {
     clear_rows(rows);
     return corrupt("the block at offset {} has malformed {}", block.offset, part);
   };
-  if (!in.finished() || block.row_count > kBlockRowsMax) return malformed("sizes");
+  if (!in.finished() || block.row_count == 0 || block.row_count > kBlockRowsMax) {
+    return malformed("sizes");
+  }
 
   const bool has_ticks = columns.positions && table->size() > 1;
-  rows.series.resize(block.row_count);
-  rows.time_ns.resize(columns.times || has_ticks ? block.row_count : 0);
-  rows.type.resize(columns.values ? block.row_count : 0);
+  const bool by_row = values.fixed<uint8_t>() != 0;
+  if (!decode_runs(run_bytes, block, runs)) return malformed("runs");
+  uint32_t kept = columns.series.empty() ? block.row_count : skip_unwanted(runs, columns.series);
+  // Ticks, and values stored by row, are predicted from those of other series.
+  if (kept > 0 && kept < block.row_count && (has_ticks || by_row)) kept = skip_none(runs);
+  rows.series.resize(kept);
+  spread_over_rows(runs, &Run::series, std::span(rows.series));
+  rows.time_ns.resize(columns.times || has_ticks ? rows.size() : 0);
+  rows.type.resize(columns.values ? rows.size() : 0);
   rows.bits.resize(rows.type.size());
-  rows.position.resize(has_ticks ? block.row_count : 0);
+  rows.position.resize(has_ticks ? rows.size() : 0);
   rows.texts.clear();
 
-  if (!decode_runs(run_bytes, block, runs, rows.series)) return malformed("runs");
-  if (!rows.time_ns.empty() && !decode_times(runs, time_bytes, rows.time_ns)) {
+  if (!rows.time_ns.empty() && !decode_times(runs, block.min_time_ns, time_bytes, rows.time_ns)) {
     return malformed("times");
   }
-  if (has_ticks && !decode_ticks(runs, rows.time_ns, tick_bytes, *table, rows.position)) {
+  if (!rows.position.empty() &&
+      !decode_ticks(runs, rows.time_ns, tick_bytes, *table, rows.position)) {
     return malformed("positions");
   }
-  if (columns.values) {
-    for (const Run& run : runs) std::ranges::fill(run.of(std::span(rows.type)), run.type);
-    if (!decode_any_values(runs, value_bytes, rows)) return malformed("values");
+  if (!rows.type.empty() && !decode_any_values(runs, by_row, values.rest(), rows)) {
+    return malformed("values");
   }
   if (!columns.times) rows.time_ns.clear();
   return ok();

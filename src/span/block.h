@@ -19,8 +19,8 @@ struct Slice {
   }
 };
 
-// Appends 1 to kBlockRowsMax sorted rows.
-void encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out);
+// Appends 1 to kBlockRowsMax sorted rows, and returns what `describe_block` would.
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out);
 
 // `table` is needed only for positions.
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,

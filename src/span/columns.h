@@ -13,20 +13,31 @@ namespace weir::codec {
 // The distinct strings of one block hold at most this, of which the longest value is a quarter.
 inline constexpr size_t kBlockTextBytesMax = 4 << 20;
 
+// The runs of live spans are this short, and of sizes that no branch predictor can guess.
+inline constexpr size_t kShortRunRows = 4;
+
 struct Run {
   uint32_t begin = 0;  // within the block
   uint32_t size = 0;
+  SeriesId series = 0;
   ValueType type = ValueType::float64;
+  bool skipped = false;  // by a decoder, which gives it no room in the columns
 
   template <class T>
   std::span<T> of(std::span<T> column) const {
     return column.subspan(begin, size);
   }
+  // Whether a decoder may write kShortRunRows rows in its place, which later runs then overwrite.
+  template <class T>
+  bool is_short_in(std::span<T> column) const {
+    return size <= kShortRunRows && begin + kShortRunRows <= column.size();
+  }
 };
 using Runs = std::span<const Run>;
 
-void encode_times(Runs runs, std::span<const int64_t> times_ns, ByteWriter& out);
-bool decode_times(Runs runs, std::string_view bytes, std::span<int64_t> times_ns);
+// Times are stored relative to `least_ns`, which the index holds.
+void encode_times(Runs runs, int64_t least_ns, std::span<const int64_t> times_ns, ByteWriter& out);
+bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes, std::span<int64_t> times_ns);
 
 void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<std::string>& texts,
                    ByteWriter& out);

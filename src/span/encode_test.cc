@@ -51,6 +51,24 @@ TEST(Encode, EachKindOfValueCostsLittleMoreThanItsNoise) {
       1.15);
 }
 
+TEST(Encode, ValuesThatNoDecimalFitsAreCheapWhenTheyRecur) {
+  std::mt19937_64 random(1);
+  const std::array<double, 3> misfits = {NAN, 3.4e38, 1.1e-19};
+  const Rows rows = one_series(ValueType::float64, [&](size_t i) {
+    return bits_of(i % 300 < 100 ? misfits[i / 300 % 3]
+                                 : static_cast<double>(9000 + random() % 256) / 10);
+  });
+  EXPECT_LT(bytes_per_row(rows), 1);
+}
+
+TEST(Encode, ACounterThatBeginsAtRestIsStillSeenToRun) {
+  uint64_t seconds = 0;
+  const Rows rows = one_series(ValueType::integer, [&](size_t i) {
+    return seconds += i % 1024 < 600 ? 0 : 60 - static_cast<uint64_t>(i % 1024 == 600);
+  });
+  EXPECT_LT(bytes_per_row(rows), 0.04);
+}
+
 TEST(Encode, RepeatedStringsCostAlmostNothing) {
   Rows rows = one_series(ValueType::string, [](size_t i) { return i % 1000 == 0 ? 1 : 0; });
   rows.texts = {"OK (0x0)", std::string(300, 'x')};

@@ -3,8 +3,8 @@
 #include <cmath>
 #include <optional>
 
+#include "span/corrections.h"
 #include "span/decimal.h"
-#include "span/numbers.h"
 
 namespace weir::codec {
 namespace {
@@ -15,13 +15,19 @@ constexpr auto kScales = powers_of_ten<double, FloatForm::kPlacesMax + 1>();
 constexpr int kDoubleDigits = 15;
 constexpr int kFloatDigits = 6;
 
-// A correction wider than this is a decimal place too few, not a rounding error.
-constexpr unsigned kRoundingBitsMax = 12;
-
 double as_double(uint64_t bits) { return std::bit_cast<double>(bits); }
 
-bool is_narrow(uint64_t bits) {
-  return std::bit_cast<uint64_t>(static_cast<double>(static_cast<float>(as_double(bits)))) == bits;
+uint64_t narrowed(uint64_t bits) {
+  return std::bit_cast<uint64_t>(static_cast<double>(static_cast<float>(as_double(bits))));
+}
+bool is_narrow(uint64_t bits) { return narrowed(bits) == bits; }
+
+// Without a branch for each, so that the loop is vectorised.
+bool all_narrow(std::span<const uint64_t> bits) {
+  if (!is_narrow(bits[0])) return false;
+  uint64_t lost = 0;
+  for (const uint64_t one : bits) lost |= one ^ narrowed(one);
+  return lost == 0;
 }
 
 // Turns sign and magnitude into two's complement, and back.
@@ -107,7 +113,7 @@ class FormChooser {
         stride_(bits.size() / pair_count_) {}
 
   FloatForm choose() {
-    const bool narrow = std::ranges::all_of(bits_, is_narrow);
+    const bool narrow = all_narrow(bits_);
     consider({.narrow = narrow});
     consider_decimals(false);
     if (narrow) consider_decimals(true);
@@ -144,7 +150,7 @@ class FormChooser {
       const Mapped a = map_value(bits_[pair * stride_], form);
       const Mapped b = map_value(bits_[pair * stride_ + 1], form);
       cost += width_of(difference(before, a.integer)) + width_of(difference(a.integer, b.integer));
-      cost += correction_bits(a) + correction_bits(b);
+      cost += correction_bits(a) + (b.correction == a.correction ? 0 : correction_bits(b));
       before = b.integer;
     }
     if (cost < best_cost_) {
@@ -187,7 +193,7 @@ Misfits map_run(std::span<const uint64_t> bits, FloatForm form, std::span<uint64
 
 FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t> integers,
                              std::span<uint64_t> corrections) {
-  if (std::ranges::all_of(bits.subspan(1), [&](uint64_t other) { return other == bits[0]; })) {
+  if (all_equal(bits)) {
     Mapped mapped;
     const FloatForm form = form_of_one(bits[0], mapped);
     std::ranges::fill(integers, mapped.integer);
@@ -213,6 +219,12 @@ void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
                         std::span<const uint64_t> corrections) {
   if (!form.decimal) {
     for (uint64_t& integer : integers) integer = bits_at_rank(integer, form.narrow);
+    return;
+  }
+  if (corrections.empty()) {
+    for (uint64_t& integer : integers) {
+      integer = bits_at_rank(rank_of_decimal(integer, form), form.narrow);
+    }
     return;
   }
   for (size_t i = 0; i < integers.size(); ++i) {

@@ -30,7 +30,7 @@ struct FloatForm {
 FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t> integers,
                              std::span<uint64_t> corrections);
 
-// In place.
+// In place. `corrections` is empty if all are zero.
 void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
                         std::span<const uint64_t> corrections);
 

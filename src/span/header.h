@@ -61,7 +61,7 @@ struct NamedSeries {
 // Of a block that holds one series. Overwritten and deleted rows are counted like any other.
 struct BlockSummary {
   bool times_rise = false;              // strictly, so no row in the block overwrites another
-  ValueType type = ValueType::float64;  // of every row; never string
+  ValueType type = ValueType::float64;  // of every row; for strings, what follows is zero
   uint64_t min_bits = 0;                // compared as `type`; no row is NaN
   uint64_t max_bits = 0;
   uint64_t first_bits = 0;
@@ -80,8 +80,8 @@ struct BlockInfo {
   int64_t max_time_ns = 0;
   uint32_t row_count = 0;
   bool continues_time = false;  // the next block begins by rewriting this block's last row
-  // A long series gets blocks of its own. They have a summary unless they hold strings, NaNs or
-  // several types.
+  // A long series gets blocks of its own. They have a summary unless they hold NaNs or several
+  // types.
   bool has_summary = false;
   BlockSummary summary;
   uint64_t offset = 0;

@@ -1,5 +1,7 @@
 #include "span/layout.h"
 
+#include <utility>
+
 #include "base/hash.h"
 #include "base/wire.h"
 #include "span/compress.h"
@@ -11,6 +13,10 @@ namespace {
 // A section expands to at most this many times its size, so that a small span cannot claim much
 // memory. One that would compress better is padded.
 constexpr uint64_t kExpansionMax = 64;
+
+// A block's entry takes about 80 bytes. Every read pays to expand a page, so it is compressed only
+// if its blocks are small enough for the entries to matter.
+constexpr size_t kSmallBlockBytes = 4096;
 
 // The stored forms hold differences from the entry before, which compress.
 struct StoredTick {
@@ -24,12 +30,12 @@ struct StoredBoundary {
 };
 
 template <class T>
-std::string encode_section(const T& value) {
+std::string encode_section(const T& value, bool compress = true) {
   const std::string plain = wire::encode(value);
   std::string bytes;
   ByteWriter out(bytes);
   out.varint(plain.size());
-  const std::string_view frame = compress_frame(plain, Content::text);
+  const std::string_view frame = compress ? compress_frame(plain, Content::text) : plain;
   out.sized(frame.size() < plain.size() ? frame : plain);
   bytes.resize(std::max(bytes.size(), plain.size() / kExpansionMax + 1));
   return bytes;
@@ -97,14 +103,29 @@ PageInfo describe_page(std::span<const BlockInfo> blocks) {
   return page;
 }
 
+std::string encode_page(std::vector<BlockInfo> blocks) {
+  uint64_t end = 0;
+  size_t block_bytes = 0;
+  for (BlockInfo& block : blocks) {
+    block.offset -= std::exchange(end, block.offset + block.size);
+    block_bytes += block.size;
+  }
+  return encode_section(blocks,
+                        blocks.size() > 1 && block_bytes < kSmallBlockBytes * blocks.size());
+}
+
 Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page) {
-  std::string buffer;
-  WEIR_ASSIGN(const std::string_view bytes, read_extent(span, page.extent, buffer));
-  WEIR_ASSIGN(auto blocks, wire::decode<std::vector<BlockInfo>>(bytes));
+  WEIR_ASSIGN(auto blocks, read_section<std::vector<BlockInfo>>(span, page.extent));
+  uint64_t end = 0;
+  for (BlockInfo& block : blocks) {
+    block.offset += end;
+    end = block.offset + block.size;
+  }
   const auto is_sound = [&](const BlockInfo& block) {
     return block.row_count > 0 && block.row_count <= kBlockRowsMax &&
            block.first_series <= block.last_series &&
-           block.last_series < span.header().series_after && block.summary.type < ValueType::string;
+           block.last_series < span.header().series_after &&
+           block.summary.type <= ValueType::string;
   };
   if (blocks.empty() || !std::ranges::all_of(blocks, is_sound)) {
     return corrupt("the index page at offset {} is malformed", page.extent.offset);

@@ -55,6 +55,7 @@ std::string span_prefix();
 std::string encode_trailer(const SpanLayout& layout);
 uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer);
 
+std::string encode_page(std::vector<BlockInfo> blocks);
 std::string encode_tick_section(const std::vector<Tick>& ticks);
 std::string encode_boundary_section(const std::vector<Boundary>& inner);
 std::string encode_note_section(const SpanNotes& notes);

@@ -11,12 +11,75 @@ size_t bit_bytes_for(size_t count) { return 8 * count + 16; }
 // A zstd frame's own 9 bytes and its Huffman table outweigh what it could save on fewer.
 constexpr size_t kCompressedTokensMin = 32;
 
-// The stored size tells the three forms apart: one token for all, each as it is, or a zstd frame.
-std::string_view shortest_form(std::string_view tokens) {
-  if (tokens.substr(1) == tokens.substr(0, tokens.size() - 1)) return tokens.substr(0, 1);
-  if (tokens.size() < kCompressedTokensMin) return tokens;
-  const std::string_view frame = compress_frame(tokens, Content::tokens);
-  return frame.size() < tokens.size() ? frame : tokens;
+// A stream's heading is its count of numbers times 8, plus how its tokens are stored, plus
+// kHasBits.
+constexpr uint64_t kOneToken = 0;
+constexpr uint64_t kPlainTokens = 1;
+constexpr uint64_t kTokenFrame = 2;
+constexpr uint64_t kHasBits = 4;
+
+void write_tokens(std::string_view tokens, uint64_t heading, ByteWriter& out) {
+  if (all_equal<char>(tokens)) {
+    out.varint(heading + kOneToken);
+    out.fixed(tokens[0]);
+    return;
+  }
+  const std::string_view frame =
+      tokens.size() < kCompressedTokensMin ? tokens : compress_frame(tokens, Content::tokens);
+  if (frame.size() + 1 < tokens.size()) {
+    out.varint(heading + kTokenFrame);
+    out.sized(frame);
+  } else {
+    out.varint(heading + kPlainTokens);
+    out.raw(tokens);
+  }
+}
+
+void read_tokens(ByteReader& in, uint64_t form, std::span<char> tokens) {
+  if (form == kOneToken) {
+    std::ranges::fill(tokens, in.fixed<char>());
+  } else if (form == kPlainTokens) {
+    std::ranges::copy(in.raw(tokens.size()), tokens.begin());
+  } else if (form != kTokenFrame || !expand_frame(in.sized(), tokens)) {
+    in.fail();
+  }
+}
+
+constexpr uint8_t extra_bits(uint8_t token) { return token >= kDirectTokens ? token / 2 - 5 : 0; }
+
+// What a token says: the bits above those that are stored, and how many are stored.
+struct TokenTables {
+  std::array<uint8_t, 256> high{};
+  std::array<uint8_t, 256> extra{};
+  std::array<uint64_t, 64> power{};  // a product is cheaper than a shift by a variable
+
+  constexpr TokenTables() {
+    for (unsigned token = 0; token < high.size(); ++token) {
+      high[token] = token < kDirectTokens ? token : 2 + token % 2;
+      extra[token] = extra_bits(token);
+    }
+    for (unsigned i = 0; i < power.size(); ++i) power[i] = uint64_t{1} << i;
+  }
+};
+constexpr TokenTables kTables;
+
+// The most bits that one load gives, at any offset within its first byte.
+constexpr unsigned kLoadBitsMax = 56;
+
+template <bool MayExceedLoad>
+uint64_t join(uint8_t token, unsigned shift, const char* bytes, size_t& bit_offset) {
+  size_t count = kTables.extra[token] + shift;
+  uint64_t bits = 0;
+  std::memcpy(&bits, bytes + bit_offset / 8, sizeof bits);
+  bits >>= bit_offset % 8;
+  if (MayExceedLoad && count > kLoadBitsMax) {
+    const uint64_t ninth = static_cast<uint8_t>(bytes[bit_offset / 8 + 8]);
+    bits |= ninth << 56 << (8 - bit_offset % 8);
+    count %= 64;
+  }
+  bit_offset += count;
+  const uint64_t power = kTables.power[count];
+  return kTables.high[token] * power | (bits & (power - 1));
 }
 
 }  // namespace
@@ -30,19 +93,23 @@ NumberWriter::NumberWriter()
 
 void NumberWriter::put_all(std::span<const uint64_t> numbers, unsigned shift) {
   WEIR_CHECK(count_ + numbers.size() <= kBlockRowsMax);
+  char* token = &tokens_[count_];
+  count_ += numbers.size();
+  if (shift == 0 && all_bits_of(numbers) < kDirectTokens) {
+    for (const uint64_t number : numbers) *token++ = static_cast<char>(number);
+    return;
+  }
   // Locals stay in registers; members would be reloaded after each store of a char.
   BitSink bits = bits_;
-  char* token = &tokens_[count_];
   for (const uint64_t number : numbers) *token++ = split(number, shift, bits);
   bits_ = bits;
-  count_ += numbers.size();
 }
 
 void NumberWriter::flush(ByteWriter& out) {
-  out.varint(count_);
-  out.sized(shortest_form({tokens_.get(), count_}));
   bits_.put(0, 7);
-  out.sized({bit_bytes_.get(), bits_.next});
+  const std::string_view bits(bit_bytes_.get(), bits_.next);
+  write_tokens({tokens_.get(), count_}, 8 * count_ + (bits.empty() ? 0 : kHasBits), out);
+  if (!bits.empty()) out.sized(bits);
   count_ = 0;
   bits_ = {.next = bit_bytes_.get()};
 }
@@ -50,10 +117,9 @@ void NumberWriter::flush(ByteWriter& out) {
 void NumberReader::clear() { count_ = next_ = bit_byte_count_ = bit_offset_ = 0; }
 
 void NumberReader::load(ByteReader& in) {
-  const uint64_t count = in.varint();
-  const std::string_view tokens = in.sized();
-  const std::string_view bits = in.sized();
-  if (count == 0 || count > kBlockRowsMax || bits.size() > 8 * count || !in.ok()) {
+  const uint64_t heading = in.varint();
+  const uint64_t count = heading / 8;
+  if (count == 0 || count > kBlockRowsMax) {
     in.fail();
     return;
   }
@@ -61,11 +127,9 @@ void NumberReader::load(ByteReader& in) {
     tokens_.resize(count);
     bit_bytes_.resize(bit_bytes_for(count));
   }
-  if (tokens.size() == count) {
-    std::ranges::copy(tokens, tokens_.begin());
-  } else if (tokens.size() == 1) {
-    std::fill_n(tokens_.begin(), count, tokens[0]);
-  } else if (!expand_frame(tokens, {tokens_.data(), count})) {
+  read_tokens(in, heading % kHasBits, {reinterpret_cast<char*>(tokens_.data()), count});
+  const std::string_view bits = (heading & kHasBits) != 0 ? in.sized() : std::string_view();
+  if (bits.size() > 8 * count || !in.ok()) {
     in.fail();
     return;
   }
@@ -74,18 +138,45 @@ void NumberReader::load(ByteReader& in) {
   bit_byte_count_ = bits.size();
 }
 
+uint64_t NumberReader::get_wide(uint8_t token) {
+  return join<true>(token, 0, bit_bytes_.data(), bit_offset_);
+}
+
 void NumberReader::get_all(std::span<uint64_t> numbers, unsigned shift) {
   if (next_ + numbers.size() > count_) {
     std::ranges::fill(numbers, 0);
     fail();
     return;
   }
-  const char* token = tokens_.data() + next_;
-  const char* bytes = bit_bytes_.data();
-  size_t bit_offset = bit_offset_;
-  for (uint64_t& number : numbers) number = join(*token++, shift, bytes, bit_offset);
-  bit_offset_ = bit_offset;
+  const auto tokens = std::span(tokens_).subspan(next_, numbers.size());
   next_ += numbers.size();
+  uint8_t highest = 0;
+  for (const uint8_t token : tokens) highest = std::max(highest, token);
+  const unsigned bits_max = extra_bits(highest) + shift;
+  const char* bytes = bit_bytes_.data();
+  size_t offset = bit_offset_;
+  uint64_t* number = numbers.data();
+  if (bits_max == 0) {
+    std::ranges::copy(tokens, number);
+  } else if (bits_max <= kLoadBitsMax) {
+    for (const uint8_t token : tokens) *number++ = join<false>(token, shift, bytes, offset);
+  } else {
+    for (const uint8_t token : tokens) *number++ = join<true>(token, shift, bytes, offset);
+  }
+  bit_offset_ = offset;
+}
+
+void NumberReader::skip(size_t count, unsigned shift) {
+  if (next_ + count > count_) {
+    fail();
+    return;
+  }
+  uint32_t bit_count = 0;
+  for (const uint8_t token : std::span(tokens_).subspan(next_, count)) {
+    bit_count += static_cast<uint8_t>(extra_bits(token) + shift) % 64;
+  }
+  bit_offset_ += bit_count;
+  next_ += count;
 }
 
 }  // namespace weir::codec

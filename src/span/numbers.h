@@ -26,6 +26,30 @@ inline uint64_t low_bits(uint64_t number, unsigned count) {
   return number & ((uint64_t{1} << count) - 1);
 }
 
+inline uint64_t all_bits_of(std::span<const uint64_t> numbers) {
+  uint64_t bits = 0;
+  for (const uint64_t number : numbers) bits |= number;
+  return bits;
+}
+
+// Bit for bit. There is at least one.
+template <class T>
+bool all_equal(std::span<const T> items) {
+  return std::memcmp(items.data(), items.data() + 1, items.size_bytes() - sizeof(T)) == 0;
+}
+
+// Room for a number for each row of a block. It is written before it is read, so never zeroed.
+class Scratch {
+ public:
+  Scratch() {}  // NOLINT(*-member-init, *-use-equals-default)
+
+  uint64_t& operator[](size_t index) { return numbers_[index]; }
+  std::span<uint64_t> first(size_t count) { return {numbers_.data(), count}; }
+
+ private:
+  std::array<uint64_t, kBlockRowsMax> numbers_;
+};
+
 // The distance from one number to another modulo 2^64, small whichever is larger; and back.
 inline uint64_t difference(uint64_t from, uint64_t to) {
   return zigzag(static_cast<int64_t>(to - from));
@@ -40,7 +64,8 @@ class NumberWriter {
 
   void put(uint64_t number) {
     WEIR_CHECK(count_ < kBlockRowsMax);
-    tokens_[count_++] = split(number, 0, bits_);
+    tokens_[count_++] =
+        number < kDirectTokens ? static_cast<char>(number) : split(number, 0, bits_);
   }
   // The token describes `number >> shift`, so that runs of different sizes can share one code.
   void put_all(std::span<const uint64_t> numbers, unsigned shift);
@@ -99,32 +124,20 @@ class NumberReader {
       fail();
       return 0;
     }
-    return join(tokens_[next_++], 0, bit_bytes_.data(), bit_offset_);
+    const uint8_t token = tokens_[next_++];
+    return token < kDirectTokens ? token : get_wide(token);
   }
   void get_all(std::span<uint64_t> numbers, unsigned shift);
+  void skip(size_t count, unsigned shift);
 
+  size_t size() const { return count_; }
   void fail() { next_ = count_ + 1; }
   bool finished() const { return next_ == count_ && (bit_offset_ + 7) / 8 == bit_byte_count_; }
 
  private:
-  static uint64_t join(char token, unsigned shift, const char* bytes, size_t& bit_offset) {
-    const unsigned code = static_cast<uint8_t>(token);
-    const unsigned wide = 0U - static_cast<unsigned>(code >= kDirectTokens);
-    const unsigned extra = (code / 2 - 5) & wide;
-    const uint64_t high = code - ((2 * extra + 8) & wide);
-    const unsigned count = (extra + shift) % 64;
-    uint64_t bits = 0;
-    std::memcpy(&bits, bytes + bit_offset / 8, sizeof bits);
-    bits >>= bit_offset % 8;
-    if (count > 56) [[unlikely]] {
-      const uint64_t ninth = static_cast<uint8_t>(bytes[bit_offset / 8 + 8]);
-      bits |= ninth << 56 << (8 - bit_offset % 8);
-    }
-    bit_offset += count;
-    return (high << count) | low_bits(bits, count);
-  }
+  uint64_t get_wide(uint8_t token);
 
-  std::vector<char> tokens_;
+  std::vector<uint8_t> tokens_;
   std::vector<char> bit_bytes_;  // long enough for the widest reading of every token
   size_t count_ = 0;
   size_t next_ = 0;

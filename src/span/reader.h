@@ -18,6 +18,9 @@ struct Columns {
   bool times = true;
   bool values = true;     // type, bits and texts
   bool positions = true;  // costs the times too, and once per reader the span's boundaries
+  // Sorted; empty means all. A block with none of these gives no rows. Otherwise the rows of other
+  // series are left out unless the span is live or positions are asked for: so expect some.
+  std::span<const SeriesId> series;
 };
 
 // Bounds are inclusive.
@@ -43,7 +46,7 @@ class SpanReader {
   // Reads only the index pages that can list one. Valid until the next call.
   Result<const BlockInfo*> next_block();
 
-  // Replaces `rows` with all of the block's rows, reusing its memory.
+  // Replaces `rows` with the block's rows, reusing its memory.
   Status decode(const BlockInfo& block, Columns columns, Rows& rows);
 
   // For the rest of this module: all columns, with tick numbers for positions (see block.h).

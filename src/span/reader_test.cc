@@ -32,6 +32,59 @@ std::vector<BlockInfo> blocks_of(SpanReader& reader) {
   return blocks;
 }
 
+// Without positions.
+Rows only(const Rows& rows, std::span<const SeriesId> wanted) {
+  Rows kept;
+  for (size_t i = 0; i < rows.size(); ++i) {
+    if (std::ranges::binary_search(wanted, rows.series[i])) append_rows(kept, rows, i, i + 1);
+  }
+  kept.position.clear();
+  return kept;
+}
+
+TEST(Reader, DecodesOnlyTheWantedSeriesOfASealedBlock) {
+  constexpr SeriesId kSeries = 200;
+  std::mt19937_64 random(1);
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    const Chain chain = make_chain(seed, kSeries, 5, seed * 200);
+    for (const SpanPtr& span : {chain.spans[0], must(merge_spans(chain.spans, sealing()))}) {
+      std::vector<SeriesId> wanted;
+      for (SeriesId id = random() % 9; id < kSeries; id += 1 + random() % (seed * seed)) {
+        wanted.push_back(id);
+      }
+      SpanReader reader(span);
+      Rows all;
+      Rows some;
+      while (const BlockInfo* block = must(reader.next_block())) {
+        ASSERT_EQ(reader.decode(*block, {}, all), ok());
+        ASSERT_EQ(reader.decode(*block, {.positions = false, .series = wanted}, some), ok());
+        if (span->header().kind == SpanKind::live) some = only(some, wanted);
+        EXPECT_TRUE(same_rows(some, only(all, wanted)));
+        ASSERT_EQ(reader.decode(*block, {.series = wanted}, some), ok());
+        EXPECT_TRUE(some.size() == 0 ? only(all, wanted).size() == 0 : same_rows(some, all));
+      }
+    }
+  }
+}
+
+TEST(Reader, AFieldHasItsTimesThoughTheFieldThatStoresThemIsSkipped) {
+  Rows rows;
+  for (SeriesId id = 0; id < 9; ++id) {
+    for (int64_t i = 0; i <= id / 3 * 2; ++i) {
+      append_row(rows, id, i * i + id / 3, ValueType::integer, id + i, Position{3});
+    }
+  }
+  SpanContents sealed = contents(0, 1, 9);
+  sealed.header.kind = SpanKind::sealed;
+  SpanReader reader(must(encode_span(sealed, rows)));
+  const BlockInfo block = *must(reader.next_block());
+  for (const auto& wanted : std::vector<std::vector<SeriesId>>{{2}, {4, 5, 8}, {1, 6, 8}, {9}}) {
+    Rows some;
+    ASSERT_EQ(reader.decode(block, {.positions = false, .series = wanted}, some), ok());
+    EXPECT_TRUE(same_rows(some, only(rows, wanted)));
+  }
+}
+
 TEST(SpanReader, OneSeriesOverARangeTouchesOnePageAndOneBlock) {
   Rows rows;
   std::mt19937_64 random(1);

@@ -44,12 +44,21 @@ void predict(Model model, size_t count, const Visit& visit) {
   }
 }
 
+// Judges a model by stretches spread over the run, whose start may be a night or a standstill.
 size_t cost_bits(Model model, std::span<const uint64_t> offsets) {
+  constexpr size_t kStretch = 24;
+  const size_t stretch_count = 1 + offsets.size() / (16 * kStretch);
   size_t bits = width_of(zigzag(as_signed(model.step)));
-  predict(model, offsets.size(), [&](size_t i, uint64_t guess) {
-    bits += width_of(difference(guess, offsets[i]) * 2 + 1);
-    return offsets[i];
-  });
+  for (size_t stretch = 0; stretch < stretch_count; ++stretch) {
+    const size_t begin = stretch * (offsets.size() / stretch_count);
+    const uint64_t origin = begin == 0 ? 0 : offsets[begin - 1];
+    predict(model, std::min(kStretch, offsets.size()), [&](size_t i, uint64_t guess) {
+      const uint64_t number = offsets[begin + i] - origin;
+      // Within the run, the first guess of a stretch would know more than it does here.
+      if (i > 0 || begin == 0) bits += width_of(difference(guess, number) * 2 + 1);
+      return number;
+    });
+  }
   return bits;
 }
 
@@ -69,14 +78,12 @@ uint64_t mean_step(std::span<const uint64_t> offsets) {
   return static_cast<uint64_t>(total / count + 2 * (total % count) / count);
 }
 
-// Tries each model on the start of the run.
 Model choose_model(std::span<const uint64_t> offsets) {
   if (offsets.size() < 2) return {};
-  const auto sample = offsets.first(std::min(offsets.size(), 24 + offsets.size() / 16));
   Model best;
-  size_t best_bits = cost_bits(best, sample);
+  size_t best_bits = cost_bits(best, offsets);
   const auto consider = [&](Model model) {
-    if (const size_t bits = cost_bits(model, sample); bits < best_bits) {
+    if (const size_t bits = cost_bits(model, offsets); bits < best_bits) {
       best = model;
       best_bits = bits;
     }
@@ -90,36 +97,57 @@ Model choose_model(std::span<const uint64_t> offsets) {
 
 uint64_t magnitude(uint64_t step) { return as_signed(step) < 0 ? 0 - step : step; }
 
+// An exact division is a shift and a product with the odd part's inverse modulo 2^64.
+class Unit {
+ public:
+  explicit Unit(uint64_t size)
+      : twos_(std::countr_zero(size)),
+        inverse_(size >> twos_),
+        quotient_max_(std::numeric_limits<uint64_t>::max() / size) {
+    // Each round of Newton's method doubles the inverse's correct bits, from three.
+    for (int round = 0; round < 5; ++round) inverse_ *= 2 - (size >> twos_) * inverse_;
+  }
+
+  bool divides(uint64_t number) const {
+    return std::rotr(number * inverse_, twos_) <= quotient_max_;
+  }
+  uint64_t count_in(uint64_t step) const {
+    return static_cast<uint64_t>(as_signed(step) >> twos_) * inverse_;
+  }
+
+ private:
+  int twos_;
+  uint64_t inverse_;
+  uint64_t quotient_max_;
+};
+
 // The greatest common divisor of the steps, of which one at least is not zero.
 uint64_t common_unit(std::span<const uint64_t> numbers) {
-  uint64_t unit = 0;
-  for (size_t i = 1; i < numbers.size() && unit != 1; ++i) {
-    const uint64_t step = magnitude(numbers[i] - numbers[i - 1]);
-    if (unit == 0) {
-      unit = step;
-    } else if (const uint64_t rest = step % unit; rest != 0) {
-      unit = std::gcd(unit, rest);
+  const auto step_to = [&](size_t i) { return magnitude(numbers[i] - numbers[i - 1]); };
+  uint64_t size = 0;
+  for (size_t i = 1; i < numbers.size();) {
+    size = std::gcd(size, step_to(i++));
+    if (size == 1) break;
+    if (size == 0) {
+      while (step_to(i) == 0) ++i;
+    } else {
+      for (const Unit unit(size); i < numbers.size() && unit.divides(step_to(i));) ++i;
     }
   }
-  return unit;
+  return size;
 }
 
 // How many units each number after the first lies from the first.
-void measure_offsets(std::span<const uint64_t> numbers, uint64_t unit,
+void measure_offsets(std::span<const uint64_t> numbers, uint64_t unit_size,
                      std::span<uint64_t> offsets) {
-  if (unit == 1) {
+  if (unit_size == 1) {
     for (size_t i = 1; i < numbers.size(); ++i) offsets[i - 1] = numbers[i] - numbers[0];
     return;
   }
-  // An exact division is a shift and a product with the odd part's inverse modulo 2^64. Each round
-  // of Newton's method doubles the inverse's correct bits, from three.
-  const int twos = std::countr_zero(unit);
-  const uint64_t odd = unit >> twos;
-  uint64_t inverse = odd;
-  for (int round = 0; round < 5; ++round) inverse *= 2 - odd * inverse;
+  const Unit unit(unit_size);
   uint64_t offset = 0;
   for (size_t i = 1; i < numbers.size(); ++i) {
-    offset += static_cast<uint64_t>(as_signed(numbers[i] - numbers[i - 1]) >> twos) * inverse;
+    offset += unit.count_in(numbers[i] - numbers[i - 1]);
     offsets[i - 1] = offset;
   }
 }
@@ -150,8 +178,8 @@ void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> 
     if (step != 0) put_unit(out, step);
     return;
   }
-  std::array<uint64_t, kBlockRowsMax> scratch;  // NOLINT(*-member-init): written before it is read
-  const std::span<uint64_t> offsets(scratch.data(), numbers.size() - 1);
+  Scratch scratch;
+  const std::span<uint64_t> offsets = scratch.first(numbers.size() - 1);
   const uint64_t unit = common_unit(numbers);
   measure_offsets(numbers, unit, offsets);
   const Model model = choose_model(offsets);
@@ -169,17 +197,27 @@ void get_sequence(SequenceStreams<NumberReader>& in, std::span<uint64_t> numbers
   const uint64_t first = numbers[0];
   const uint64_t unit = predictor == Predictor::constant ? 0 : get_unit(in);
   if (predictor <= Predictor::even) {
-    for (size_t i = 1; i < numbers.size(); ++i) numbers[i] = first + i * unit;
+    uint64_t next = first;
+    for (uint64_t& number : numbers) number = std::exchange(next, next + unit);
     return;
   }
   const Model model{predictor, static_cast<uint64_t>(unzigzag(in.steps.get()))};
   const std::span<uint64_t> rest = numbers.subspan(1);
   get_residuals(in.residuals, rest);
+  for (uint64_t& residual : rest) residual = add_difference(0, residual);
   predict(model, rest.size(), [&](size_t i, uint64_t guess) {
-    const uint64_t offset = add_difference(guess, rest[i]);
+    const uint64_t offset = guess + rest[i];
     rest[i] = first + offset * unit;
     return offset;
   });
+}
+
+void skip_sequence(SequenceStreams<NumberReader>& in, size_t count) {
+  const auto predictor = static_cast<Predictor>(in.predictors.get());
+  if (predictor != Predictor::constant) get_unit(in);
+  if (predictor <= Predictor::even) return;
+  in.steps.get();
+  skip_residuals(in.residuals, count - 1);
 }
 
 }  // namespace weir::codec

@@ -19,5 +19,7 @@ struct SequenceStreams {
 void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> numbers);
 // Fills in all numbers but the first.
 void get_sequence(SequenceStreams<NumberReader>& in, std::span<uint64_t> numbers);
+// `count` includes the first.
+void skip_sequence(SequenceStreams<NumberReader>& in, size_t count);
 
 }  // namespace weir::codec

@@ -2,7 +2,6 @@
 
 #include "base/hash.h"
 #include "base/test_golden.h"
-#include "base/wire.h"
 #include "span/layout.h"
 #include "span/test_spans.h"
 
@@ -50,7 +49,7 @@ std::string with_checksums_mended(const SpanPtr& original, const std::string& ch
   std::vector<BlockInfo> blocks = must(codec::read_page(*original, layout.pages[0]));
   const uint64_t old_checksum = blocks.at(0).checksum;
   blocks[0].checksum = append(part_at(codec::extent_of(blocks[0]))).checksum;
-  page = append(blocks[0].checksum == old_checksum ? part_at(page) : wire::encode(blocks));
+  page = append(blocks[0].checksum == old_checksum ? part_at(page) : codec::encode_page(blocks));
   for (Extent* extent : {&layout.ticks, &layout.boundaries, &layout.notes, &layout.names}) {
     *extent = append(part_at(*extent));
   }

@@ -102,7 +102,7 @@ void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const 
                   const TickTable& table, ByteWriter& out) {
   thread_local TickStreams<NumberWriter> thread_streams;
   auto& streams = thread_streams;
-  std::array<uint64_t, kBlockRowsMax> residuals;  // NOLINT(*-member-init): written before read
+  Scratch residuals;
   std::span<const Position> before = kBeforeFirstRun;
   uint64_t last_lag_ms = 0;
   for (const Run& run : runs) {
@@ -121,7 +121,7 @@ void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const 
       residuals[i] = difference(guess, own[i].value);
       return own[i].value;
     });
-    put_residuals(streams.residuals, {residuals.data(), run.size});
+    put_residuals(streams.residuals, residuals.first(run.size));
   }
   flush_streams(streams, out);
 }
@@ -132,7 +132,7 @@ bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view
   auto& streams = thread_streams;
   ByteReader in(bytes);
   load_streams(streams, in);
-  std::array<uint64_t, kBlockRowsMax> residuals;  // NOLINT(*-member-init): written before read
+  Scratch residuals;
   std::span<const Position> before = kBeforeFirstRun;
   uint64_t lag_ms = 0;
   uint64_t highest = 0;
@@ -145,7 +145,7 @@ bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view
       continue;
     }
     if (guide == Guide::time) lag_ms = add_difference(lag_ms, streams.lags_ms.get());
-    get_residuals(streams.residuals, {residuals.data(), run.size});
+    get_residuals(streams.residuals, residuals.first(run.size));
     const Context context{table, run.of(times_ns), std::exchange(before, own)};
     predict({guide, lag_ms}, context, run.size, [&](size_t i, uint64_t guess) {
       const uint64_t tick = add_difference(guess, residuals[i]);

@@ -29,12 +29,39 @@ Rounded round_exactly(int64_t time_ns) {
   return rounded;
 }
 
+std::array<uint64_t, kPrecisionsNs.size()> in_each_precision(int64_t time_ns) {
+  std::array<uint64_t, kPrecisionsNs.size()> counts{};
+  for (size_t i = 0; i < counts.size(); ++i) counts[i] = time_ns / kPrecisionsNs[i];
+  return counts;
+}
+
+// For runs of one size that have the same times.
+void get_shared_times(SequenceStreams<NumberReader>& in, uint64_t first_ns, Runs runs,
+                      std::span<int64_t> times_ns) {
+  std::span<const uint64_t> decoded;
+  for (const Run& run : runs) {
+    if (run.skipped) continue;
+    const std::span<uint64_t> times(reinterpret_cast<uint64_t*>(&times_ns[run.begin]), run.size);
+    times[0] = first_ns;
+    if (run.size == 1) continue;
+    if (decoded.empty()) {
+      get_sequence(in, times);
+      decoded = times;
+    } else if (run.is_short_in(times_ns)) {
+      std::memmove(times.data(), decoded.data(), kShortRunRows * sizeof(uint64_t));
+    } else {
+      std::ranges::copy(decoded, times.begin());
+    }
+  }
+  if (decoded.empty() && runs[0].size > 1) skip_sequence(in, runs[0].size);
+}
+
 }  // namespace
 
-void encode_times(Runs runs, std::span<const int64_t> times_ns, ByteWriter& out) {
+void encode_times(Runs runs, int64_t least_ns, std::span<const int64_t> times_ns, ByteWriter& out) {
   thread_local TimeStreams<NumberWriter> thread_streams;
   auto& streams = thread_streams;
-  std::array<uint64_t, kPrecisionsNs.size()> last_counts{};
+  auto last_counts = in_each_precision(least_ns);
   std::span<const int64_t> before;
   for (const Run& run : runs) {
     const auto times = run.of(times_ns);
@@ -55,27 +82,25 @@ void encode_times(Runs runs, std::span<const int64_t> times_ns, ByteWriter& out)
   flush_streams(streams, out);
 }
 
-bool decode_times(Runs runs, std::string_view bytes, std::span<int64_t> times_ns) {
+bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes,
+                  std::span<int64_t> times_ns) {
   thread_local TimeStreams<NumberReader> thread_streams;
   auto& streams = thread_streams;
   ByteReader in(bytes);
   load_streams(streams, in);
-  std::array<uint64_t, kPrecisionsNs.size()> last_counts{};
-  std::span<const uint64_t> before;
-  for (const Run& run : runs) {
-    const std::span<uint64_t> times(reinterpret_cast<uint64_t*>(&times_ns[run.begin]), run.size);
-    const uint64_t start = streams.starts.get();
-    if (start == kAsBefore) {
-      if (before.size() != run.size) return false;
-      std::ranges::copy(before, times.begin());
-      continue;
-    }
+  auto last_counts = in_each_precision(least_ns);
+  uint64_t start = streams.starts.get();
+  while (!runs.empty()) {
     const uint64_t precision = start - 1;
     if (precision >= kPrecisionsNs.size()) return false;
     last_counts[precision] = add_difference(last_counts[precision], streams.firsts.get());
-    times[0] = last_counts[precision] * kPrecisionsNs[precision];
-    if (run.size > 1) get_sequence(streams.rest, times);
-    before = times;
+    size_t sharing = 1;
+    while (sharing < runs.size() && (start = streams.starts.get()) == kAsBefore) {
+      if (runs[sharing++].size != runs[0].size) return false;
+    }
+    get_shared_times(streams.rest, last_counts[precision] * kPrecisionsNs[precision],
+                     runs.first(sharing), times_ns);
+    runs = runs.subspan(sharing);
   }
   return in.finished() && streams_finished(streams);
 }

@@ -4,6 +4,7 @@
 
 #include "span/columns.h"
 #include "span/compress.h"
+#include "span/corrections.h"
 #include "span/float_form.h"
 #include "span/sequence.h"
 
@@ -16,7 +17,7 @@ struct ValueStreams {
   Stream forms;   // of float runs
   Stream firsts;  // from the last first integer of the same form or type
   SequenceStreams<Stream> rest;
-  ResidualStreams<Stream> corrections;  // of decimal runs
+  CorrectionStreams<Stream> corrections;  // of decimal runs
   Stream text_sizes;
 };
 
@@ -44,13 +45,14 @@ class Dictionary {
   void number_all(std::span<const uint64_t> indexes, const std::vector<std::string>& texts,
                   std::span<uint64_t> numbers, NumberWriter& sizes) {
     for (size_t i = 0; i < indexes.size(); ++i) {
-      const std::string_view text = texts[indexes[i]];
-      if (!numbers_.empty() && text == last_text_) {
+      if (!numbers_.empty() &&
+          (indexes[i] == last_index_ || texts[indexes[i]] == texts[last_index_])) {
         numbers[i] = last_number_;
         continue;
       }
+      const std::string_view text = texts[indexes[i]];
       const auto [entry, added] = numbers_.try_emplace(text, numbers_.size());
-      last_text_ = text;
+      last_index_ = indexes[i];
       numbers[i] = last_number_ = entry->second;
       if (added) {
         sizes.put(text.size());
@@ -69,7 +71,7 @@ class Dictionary {
  private:
   absl::flat_hash_map<std::string_view, uint64_t> numbers_;
   std::string joined_;
-  std::string_view last_text_;
+  uint64_t last_index_ = 0;
   uint64_t last_number_ = 0;
 };
 
@@ -97,28 +99,25 @@ bool read_dictionary(ByteReader& in, NumberReader& size_stream, std::vector<std:
   return in.ok();
 }
 
-using Scratch = std::array<uint64_t, kBlockRowsMax>;
-
 }  // namespace
 
 void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<std::string>& texts,
                    ByteWriter& out) {
   thread_local ValueStreams<NumberWriter> thread_streams;
   auto& streams = thread_streams;
-  Scratch mapped;       // NOLINT(*-member-init): written before it is read
-  Scratch corrections;  // NOLINT(*-member-init)
+  Scratch mapped;
+  Scratch corrections;
   LastIntegers last_firsts;
   Dictionary dictionary;
   for (const Run& run : runs) {
-    std::span<const uint64_t> integers = {mapped.data(), run.size};
+    std::span<const uint64_t> integers = mapped.first(run.size);
     FloatForm form;
     if (run.type == ValueType::float64) {
-      form = floats_to_integers(run.of(bits), {mapped.data(), run.size},
-                                {corrections.data(), run.size});
+      form = floats_to_integers(run.of(bits), mapped.first(run.size), corrections.first(run.size));
       streams.forms.put(form.code());
-      if (form.decimal) put_residuals(streams.corrections, {corrections.data(), run.size});
+      if (form.decimal) put_corrections(streams.corrections, corrections.first(run.size));
     } else if (run.type == ValueType::string) {
-      dictionary.number_all(run.of(bits), texts, mapped, streams.text_sizes);
+      dictionary.number_all(run.of(bits), texts, mapped.first(run.size), streams.text_sizes);
     } else {
       integers = run.of(bits);
     }
@@ -138,18 +137,24 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
   ByteReader in(bytes);
   load_streams(streams, in);
   if (!read_dictionary(in, streams.text_sizes, texts)) return false;
-  Scratch corrections;  // NOLINT(*-member-init): written before it is read
+  Scratch room;
   LastIntegers last_firsts;
   for (const Run& run : runs) {
-    const std::span<uint64_t> integers = run.of(bits);
     const uint64_t code = run.type == ValueType::float64 ? streams.forms.get() : 0;
     if (code >= FloatForm::kCodes) return false;
     const FloatForm form = FloatForm::from_code(code);
-    uint64_t& last_first = last_firsts.of(run.type, code);
-    integers[0] = last_first = add_difference(last_first, streams.firsts.get());
+    uint64_t& first = last_firsts.of(run.type, code);
+    first = add_difference(first, streams.firsts.get());
+    std::span<const uint64_t> corrections;
+    if (form.decimal) corrections = get_corrections(streams.corrections, room.first(run.size));
+    if (run.skipped) {
+      if (run.size > 1) skip_sequence(streams.rest, run.size);
+      continue;
+    }
+    const std::span<uint64_t> integers = run.of(bits);
+    integers[0] = first;
     if (run.size > 1) get_sequence(streams.rest, integers);
     if (run.type == ValueType::float64) {
-      if (form.decimal) get_residuals(streams.corrections, {corrections.data(), run.size});
       integers_to_floats(form, integers, corrections);
     } else if (run.type == ValueType::string && std::ranges::max(integers) >= texts.size()) {
       return false;
@@ -161,9 +166,9 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
 void encode_values_by_row(std::span<const ValueType> types, std::span<const uint64_t> bits,
                           const std::vector<std::string>& texts, ByteWriter& out) {
   thread_local RowValueStreams<NumberWriter> streams;
-  Scratch integers;  // NOLINT(*-member-init): written before it is read
-  Scratch codes;     // NOLINT(*-member-init)
-  each_float_to_integer(types, bits, integers, codes);
+  Scratch integers;
+  Scratch codes;
+  each_float_to_integer(types, bits, integers.first(types.size()), codes.first(types.size()));
   LastIntegers lasts;
   Dictionary dictionary;
   for (size_t i = 0; i < types.size(); ++i) {
@@ -173,8 +178,8 @@ void encode_values_by_row(std::span<const ValueType> types, std::span<const uint
     const uint64_t integer = integers[i];
     integers[i] = difference(std::exchange(lasts.of(types[i], codes[i]), integer), integer);
   }
-  streams.forms.put_all({codes.data(), types.size()}, 0);
-  streams.steps.put_all({integers.data(), types.size()}, 0);
+  streams.forms.put_all(codes.first(types.size()), 0);
+  streams.steps.put_all(integers.first(types.size()), 0);
   flush_streams(streams, out);
   dictionary.flush(out);
 }
@@ -185,8 +190,8 @@ bool decode_values_by_row(std::span<const ValueType> types, std::string_view byt
   ByteReader in(bytes);
   load_streams(streams, in);
   if (!read_dictionary(in, streams.text_sizes, texts)) return false;
-  Scratch codes;  // NOLINT(*-member-init): written before it is read
-  streams.forms.get_all({codes.data(), types.size()}, 0);
+  Scratch codes;
+  streams.forms.get_all(codes.first(types.size()), 0);
   streams.steps.get_all(bits, 0);
   LastIntegers lasts;
   for (size_t i = 0; i < types.size(); ++i) {
@@ -195,7 +200,7 @@ bool decode_values_by_row(std::span<const ValueType> types, std::string_view byt
     bits[i] = last = add_difference(last, bits[i]);
     if (types[i] == ValueType::string && bits[i] >= texts.size()) return false;
   }
-  each_integer_to_float(types, bits, codes);
+  each_integer_to_float(types, bits, codes.first(types.size()));
   return streams_finished(streams);
 }
 

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/hash.h"
-#include "base/wire.h"
 #include "span/numbers.h"
 
 namespace weir::codec {
@@ -94,11 +93,10 @@ size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
 Status SpanWriter::write_block(Slice slice) {
   WEIR_TRY(audit_.add(slice));
   block_bytes_.clear();
-  encode_block(slice, layout_.header.kind, table_, block_bytes_);
+  BlockInfo block = encode_block(slice, layout_.header.kind, table_, block_bytes_);
   const Extent extent = append(block_bytes_);
 
   const Rows& rows = slice.rows;
-  BlockInfo block = describe_block(slice);
   block.continues_time = slice.end < rows.size() && rows.series[slice.end] == block.last_series &&
                          rows.time_ns[slice.end] == rows.time_ns[slice.end - 1];
   block.offset = extent.offset;
@@ -111,7 +109,7 @@ Status SpanWriter::write_block(Slice slice) {
 
 void SpanWriter::write_page() {
   PageInfo page = describe_page(page_);
-  page.extent = append(wire::encode(page_));
+  page.extent = append(encode_page(page_));
   page_.clear();
   layout_.pages.push_back(page);
   layout_.header.min_time_ns = std::min(layout_.header.min_time_ns, page.min_time_ns);
