@@ -1,16 +1,22 @@
 #!/usr/bin/python3
 """Bytes a sample on the real data sets: a sealed span against InfluxDB and VictoriaMetrics.
 
-Each figure is all that the system keeps for the samples, names included, but for the peers'
-separate indexes. All get the same numeric samples, since VictoriaMetrics drops strings.
+All get the same numeric samples, since VictoriaMetrics drops strings. A peer is weighed twice: its
+sample files alone, and with its index, which a span holds within itself. Its samples are then read
+back, to count those whose value it changed. Weir's are checked bit for bit by `span_bench`.
 """
 
 import argparse
+import json
+import math
 import os
 import re
 import subprocess
 import sys
 import tempfile
+from collections import Counter
+from collections.abc import Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -28,6 +34,51 @@ OPTIONS = {
     "solar-thermal": "--zone +01:00 --encoding latin1 --date-order dmy --measurement solar",
     "telegraf-lp": "",
 }
+PEERS = ("InfluxDB", "VictoriaMetrics")
+NS_PER_MS = 1_000_000
+UNESCAPED_SPACE = re.compile(r"(?<!\\) ")
+
+Sample = tuple[int, float]  # the time in ms, which is all that VictoriaMetrics keeps, and the value
+
+
+@dataclass
+class Weight:
+    sample_bytes: int
+    all_bytes: int
+    returned: list[Sample]
+
+    def cells(self, sent: list[Sample]) -> str:
+        changed = (signed(self.returned) - signed(sent)).total()
+        count = len(sent)
+        return f"{self.sample_bytes / count:.3f} | {self.all_bytes / count:.3f} | {changed:,}"
+
+
+def signed(samples: list[Sample]) -> Counter:
+    """Tells the two zeros apart."""
+    return Counter((time_ms, value, math.copysign(1, value)) for time_ms, value in samples)
+
+
+def parse_json(text: str):
+    return json.loads(text, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
+
+
+def parse_value(text: str) -> float:
+    if text in ("true", "false"):
+        return text == "true"
+    return int(text[:-1]) if text[-1] in "iu" else float(text)
+
+
+def samples_of(lines: list[str]) -> Iterator[Sample]:
+    for line in lines:
+        _, fields, time_ns = UNESCAPED_SPACE.split(line)
+        for text in re.findall(r"(?<!\\)=([^,]+)", fields):
+            yield int(time_ns) // NS_PER_MS, parse_value(text)
+
+
+def bytes_under(folder: Path, pattern: str = "*") -> int:
+    """Leaves out the holes of sparse files, and the file system's rounding."""
+    files = (file.stat() for file in folder.rglob(pattern) if file.is_file())
+    return sum(min(file.st_size, file.st_blocks * 512) for file in files)
 
 
 def numeric_lines(name: str) -> list[str]:
@@ -44,14 +95,27 @@ def post(http: Connection, lines: list[str]) -> None:
         http.request("POST", "/write?db=load", "".join(lines[start : start + 5000]).encode()).ok()
 
 
-def weigh_weir(folder: Path, lines: list[str]) -> tuple[int, float]:
+def weigh_weir(folder: Path, lines: list[str]) -> float:
     (folder / "lines").write_text("".join(lines))
     command = [BINARY.with_name("span_bench"), folder / "lines"]
     words = subprocess.run(command, check=True, capture_output=True, text=True).stdout.split()
-    return int(words[1]), float(words[3])
+    return float(words[3])
 
 
-def weigh_influx(folder: Path, lines: list[str]) -> int:
+def read_influx(http: Connection) -> Iterator[Sample]:
+    answer = http.request("GET", peers.influx_path("SELECT * FROM /.*/ GROUP BY *")).ok()
+    for series in parse_json(answer.text)["results"][0]["series"]:
+        for time_ns, *values in series["values"]:
+            yield from ((time_ns // NS_PER_MS, value) for value in values if value is not None)
+
+
+def read_victoria(http: Connection) -> Iterator[Sample]:
+    answer = http.request("GET", '/api/v1/export?start=1&match[]={__name__!=""}').ok()
+    for series in map(parse_json, answer.text.splitlines()):
+        yield from zip(series["timestamps"], series["values"], strict=True)
+
+
+def weigh_influx(folder: Path, lines: list[str]) -> Weight:
     address, backup_address = free_hosts(2).split(",")
     (folder / "influxdb.conf").write_text(
         f'reporting-enabled = false\nbind-address = "{backup_address}"\n'
@@ -65,19 +129,20 @@ def weigh_influx(folder: Path, lines: list[str]) -> int:
         peer.http.request("POST", create).ok()
         post(peer.http, lines)
         wait_until(lambda: not any(log.stat().st_size for log in folder.rglob("*.wal")), "flush")
-        return sum(file.stat().st_size for file in folder.rglob("*.tsm"))
+        data = folder / "tsm"
+        return Weight(bytes_under(data, "*.tsm"), bytes_under(data), list(read_influx(peer.http)))
 
 
-def weigh_victoria(folder: Path, lines: list[str], samples: int) -> int:
+def weigh_victoria(folder: Path, lines: list[str], samples: int) -> Weight:
     address = free_hosts(1)
     command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
     command += ["-retentionPeriod=99y", f"-httpListenAddr={address}"]
     with peers._server(command, address, CORES) as peer:
         http = peer.http
 
-        def total(metric: str) -> int:
+        def total(metric: str, part: str = "storage") -> int:
             text = http.request("GET", "/metrics").text
-            return sum(map(int, re.findall(metric + r'\{type="storage.* (\d+)', text)))
+            return sum(map(int, re.findall(rf'{metric}{{type="{part}.* (\d+)', text)))
 
         def is_merged() -> bool:
             http.request("GET", "/internal/force_flush").ok()
@@ -87,20 +152,23 @@ def weigh_victoria(folder: Path, lines: list[str], samples: int) -> int:
 
         post(http, lines)
         wait_until(is_merged, "merge")
-        return total("vm_data_size_bytes")
+        size = "vm_data_size_bytes"
+        return Weight(total(size), total(size) + total(size, "indexdb"), list(read_victoria(http)))
 
 
 def main() -> None:
     argparse.ArgumentParser(description=__doc__).parse_args()
-    print("| Data set | Samples | Weir | InfluxDB | VictoriaMetrics |\n|---|---|---|---|---|")
+    columns = " | ".join(f"{peer} | with index | changed" for peer in PEERS)
+    print(f"| Data set | Samples | Weir | {columns} |\n{'|---' * 9}|")
     for name in OPTIONS:
         lines = numeric_lines(name)
+        sent = list(samples_of(lines))
         with tempfile.TemporaryDirectory() as temporary:
             folder = Path(temporary)
-            samples, own = weigh_weir(folder, lines)
-            sizes = (weigh_influx(folder, lines), weigh_victoria(folder, lines, samples))
-        figures = " | ".join(f"{size / samples:.3f}" for size in sizes)
-        print(f"| {name} | {samples:,} | {own:.3f} | {figures} |", flush=True)
+            own = weigh_weir(folder, lines)
+            weights = (weigh_influx(folder, lines), weigh_victoria(folder, lines, len(sent)))
+        cells = " | ".join(weight.cells(sent) for weight in weights)
+        print(f"| {name} | {len(sent):,} | {own:.3f} | {cells} |", flush=True)
 
 
 if __name__ == "__main__":
