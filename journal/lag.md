@@ -37,3 +37,17 @@ A heartbeat with no newer position was taken to prove that nothing had been save
 found a leader that could not commit, with a saved write in a tick that it could not close: lag
 showed 0.06 s while the write was missing. A manifest's times are now those of the last tick that
 did close.
+
+## One file proves nothing
+
+A replica on a restored disk, with its clock 9 s behind, first heard a replay 9.7 s old and showed a
+lag of 0.7 s (one simulated seed in 30,000). A replay comes all at once, so a new baseline now needs
+the least delay to come a second time, a second or more later. Asking for an even pace throughout was
+rejected: a diode that delivers in batches never has one. After an ordinary election the old baseline
+bounds the error to 3 s, so lag stays known there.
+
+That case needed a coincidence. Thinking it through showed one that needs none: files that seem early
+are blamed on the clock, so a replica that restarts with a slow clock behind a diode that is steadily
+60 s late showed no lag. Its peers know better. Each now reports its reckoning of the plant's log
+time, and a replica takes any that makes its own lag larger by over a second. A stale report can only
+make it smaller, and so is harmless.

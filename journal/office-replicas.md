@@ -59,8 +59,51 @@ differ, no rule tells which history was shown, so the chain waits under `replica
 - Both sides had a class named `Replica` in one namespace, which links without a word. The office
   has a namespace of its own.
 
-## Still open
+## A damaged file that only one replica has
 
-On a forked chain, a span that only one replica has, and that rots there, keeps the replicas from
-agreeing, and so blocks the ruling until an operator removes that copy. The simulator's operator does
-not do so: two of 17,000 seeds stopped there.
+On a forked chain such a file kept the replicas from agreeing where the chain ends, and so blocked
+every ruling (two of 17,000 seeds). No read can have shown it, since a read needs a second copy.
+
+| Option | Why not |
+|---|---|
+| Let the ruling ignore that replica | it would keep a damaged file past the lineage's end, with an alarm that nothing clears |
+| Have it start over, as an outvoted one does | it throws away years of sound files to be rid of one |
+| Roll the era back in memory | names, epochs and deletions have been learned from the span |
+
+So the replica removes the file and opens its store again, which already turns a missing file into a
+gap. It waits until both peers are heard to stand at the damage for 10 s, on a stopped chain.
+
+## Retention by majority
+
+Each node used to follow its own setting. The worry, from reading, was that a lagging replica adopts
+the ledger of a peer with a shorter one. Giving one simulated node a retention of 1 s showed worse:
+that node simply answered reads with rows missing, since a majority confirms positions and not rows.
+About 70 of 800 seeds failed, of which 170 clusters had such a node.
+
+| Option | Why not |
+|---|---|
+| Refuse a peer's ledger that is younger than one's own setting | the mistyped node still erases its copy, and answers from it |
+| Keep the setting in the directory | it is seeded from one node's file, and a plant has no directory |
+| The longest of all replicas | one dead node stops expiry, and one typo of "for ever" fills every disk |
+
+Now the setting that a majority reports is in force on all, and none before that. A plant node that
+catches up also asks first the peer that has evicted least, so one full disk does not spread either.
+
+## What a restored plant repeats
+
+Rows carry the position of their tick's end. The tick that was open at a backup closes, in the restored
+plant, one position after the two histories part, so its rows counted as new and could undo a later
+correction. The simulator found it within 500 seeds once it judged reads after a break.
+
+The first fix hid everything before the restored plant's first election, reasoning that what the old
+history dropped there was never acknowledged. It passed the simulator, and is wrong: if the office has
+followed a clone unawares and is then pointed at the original, that stretch is the original's saved
+writes. Now only the one tick in which the histories part is hidden. In that same double mishap, the
+original's rows from the rest of that tick are still hidden with it; telling them apart would take a
+position for each row in every span.
+
+Reading the same code found two more ways to hide or repeat too much. A copy of running machines goes
+on in an old epoch, and was taken to share all of it. And an epoch was not followed across a skipped
+gap, so a later restore repeated everything since the gap. With rulings that strict, the simulator
+showed a dismissal that set aside the chain's own newest epoch, which had been foreign when the fork
+was found and was applied a moment later.

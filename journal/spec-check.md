@@ -54,7 +54,7 @@ build of it refuses them.
 has expired anything. That is what "oldest first" needs: otherwise a replaced value would come back.
 But the test takes the floors from the store, so it never asked whether expiry was due, and the first
 fault above passed it. `HistoryThatAForkSendsAgainAgesNothing` asks. Replicas adopt each other's
-ledgers, so the shortest retention among a chain's nodes can also take effect on the others.
+ledgers, which is why retention [needs a majority](office-replicas.md#retention-by-majority).
 
 `WhatAPeerHasAppliedOutranksHeldSpansOfARival` holds the rival's spans from one seal past the fork.
 Spans that begin exactly at the fork are not outranked: nothing contradicts them until the shared part

@@ -196,11 +196,10 @@ class Planner {
     }
     if (successor->parting_unknown && !forced()) {
       return refused(
-          "the plant has had so many elections that its files no longer say where it parted from "
-          "{}. "
-          "All that it sends again would count as new, and could undo later corrections and "
-          "deletions. "
-          "To accept that, add --force",
+          "the plant's files do not say where it parted from {}, if it did. Try dismiss-fork "
+          "first. "
+          "With a new lineage, what it sends again would count as new, and could "
+          "undo later corrections and deletions. To accept that, add --force",
           name);
     }
     if (successor->plant_has_gap && !forced()) {

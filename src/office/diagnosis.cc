@@ -202,6 +202,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   track(gaps, facts, long_silent || !manifest);
 
   ChainReport report{.clock_offset = hearing.memory().clock_offset,
+                     .plant_clock = hearing.plant_clock(facts.now),
                      .newest = store.position(),
                      .complete_through_ns = hearing.complete_through_ns(),
                      .link = link_report(facts),

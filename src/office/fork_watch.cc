@@ -71,6 +71,13 @@ void ForkWatch::heed_rulings() {
   retired_since_.reset();
 }
 
+void ForkWatch::heed_store() {
+  if (!fork_) return;
+  std::erase_if(fork_->rival_epochs, [this](uint64_t id) {
+    return std::ranges::count(store_.epochs(), id, &Epoch::id) > 0;
+  });
+}
+
 std::optional<Successor> ForkWatch::successor() const {
   const std::optional<Manifest>& own = hearing_.newest();
   if (!fork_ || (!rival_ && !own)) return std::nullopt;

@@ -30,6 +30,9 @@ class ForkWatch {
   void adopt(const std::optional<Fork>& peers_fork);
   // Call it when the record has changed.
   void heed_rulings();
+  // A span that was on its way when the fork was found may have made the rival's epoch the chain's
+  // own. A dismissal must not set that aside.
+  void heed_store();
 
   const std::optional<Fork>& fork() const { return fork_; }
   // Empty without a fork, or if no plant has been heard.

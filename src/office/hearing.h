@@ -33,6 +33,10 @@ class Hearing {
   void overheard(const Manifest& manifest, Duration now);
   void applied(const Boundary& boundary);
   void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
+  void suggest_clock(const PlantClock& clock, Duration now) {
+    estimator_.suggest_clock(clock, now);
+  }
+  std::optional<PlantClock> plant_clock(Duration now) const { return estimator_.plant_clock(now); }
 
   // The newest manifest of the sending plant node, and when it came.
   const std::optional<Manifest>& newest() const { return newest_; }

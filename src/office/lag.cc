@@ -9,6 +9,10 @@ namespace {
 constexpr Duration kTolerance = 1s;
 // A queue that drains, or a folder that is polled, keeps lowering the least delay.
 constexpr Duration kSteadyFor = 3s;
+// A replay comes all at once. Only a living plant shows the same delay again this much later.
+constexpr Duration kPacedFor = 1s;
+// An election, which log time omits, takes less than this.
+constexpr Duration kFailoverMax = 3s;
 // At first contact, a plant that seems up to this far behind may as well have a slow diode.
 constexpr Duration kSteadyDelayMax = 30min;
 // Quartz clocks drift apart by up to 50 parts in a million, so the baseline may rise that fast.
@@ -30,16 +34,24 @@ Duration LagEstimator::wall_delay(Instant sent, Instant arrived) const {
 void LagEstimator::begin_session(uint64_t session, Instant sent, Instant arrived) {
   if (baseline_) earlier_baseline_ = baseline_;
   baseline_.reset();
+  peers_baseline_.reset();
+  paced_ = false;
   session_ = session;
   first_log_time_ = sent.monotonic;
   least_difference_ = arrived.monotonic - sent.monotonic;
   steady_since_ = arrived.monotonic;
 }
 
+// An old file looks new to a wall clock that is behind by its age.
+bool LagEstimator::may_be_a_replay(Duration difference) const {
+  return !paced_ && !(earlier_baseline_ && difference - *earlier_baseline_ <= kFailoverMax);
+}
+
 // This file's delay beyond the configured transit, if there are grounds to believe it.
 std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrived,
                                                     Duration pick_up) const {
   const Duration difference = arrived.monotonic - sent.monotonic;
+  if (may_be_a_replay(difference)) return std::nullopt;
   const Duration above_least = difference - least_difference_;
   const Duration by_wall = wall_delay(sent, arrived);
   const Duration expected = by_wall - offset_.value_or(0s);
@@ -66,6 +78,8 @@ std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrive
 void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up) {
   if (session != session_) begin_session(session, sent, arrived);
   const Duration difference = arrived.monotonic - sent.monotonic;
+  paced_ |= arrived.monotonic - steady_since_ >= kPacedFor &&
+            abs(difference - least_difference_) <= kTolerance + pick_up;
   if (difference < least_difference_ - kTolerance / 4) steady_since_ = arrived.monotonic;
   least_difference_ = std::min(least_difference_, difference);
 
@@ -74,14 +88,32 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
     baseline_ = std::min(*baseline_ + drift, difference);
   } else if (const std::optional<Duration> delay = vouched_delay(sent, arrived, pick_up)) {
     baseline_ = difference - *delay;
+    if (peers_baseline_ && *peers_baseline_ < *baseline_ - kTolerance) baseline_ = peers_baseline_;
   }
   if (baseline_) offset_ = wall_delay(sent, arrived) - (difference - *baseline_);
   last_sent_ = sent;
   last_arrived_ = arrived;
 }
 
+// A peer that has listened for longer may have seen files cross sooner.
+void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
+  if (clock.session != session_) return;
+  const Duration theirs = now - clock.log_time;
+  if (!baseline_) {
+    peers_baseline_ = std::min(theirs, peers_baseline_.value_or(theirs));
+  } else if (theirs < *baseline_ - kTolerance) {
+    baseline_ = theirs;
+  }
+}
+
+std::optional<PlantClock> LagEstimator::plant_clock(Duration now) const {
+  if (!session_ || !baseline_) return std::nullopt;
+  return PlantClock{*session_, now - *baseline_};
+}
+
 Result<Duration> LagEstimator::office_time_of(Instant moment) const {
   if (!session_) return unavailable("nothing new has been heard from the plant");
+  if (!baseline_ && !paced_) return unavailable("files have yet to come at a steady pace");
   if (!baseline_) {
     const Duration late = wall_delay(last_sent_, last_arrived_) - offset_.value_or(0s);
     return unavailable("files seem {} {}, which may be the diode or a wall clock",

@@ -20,6 +20,12 @@ struct Instant {
   int64_t wall_ns = 0;
 };
 
+// The plant's log time as one replica reckons it, less the transit.
+struct PlantClock {
+  uint64_t session = 0;
+  Duration log_time{};
+};
+
 class LagEstimator {
  public:
   // `offset` is what `clock_offset` gave before this node restarted.
@@ -31,6 +37,9 @@ class LagEstimator {
   void heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up = {});
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
+  // Another replica's `plant_clock`, however stale. It can only make the lag larger.
+  void suggest_clock(const PlantClock& clock, Duration now);
+  std::optional<PlantClock> plant_clock(Duration now) const;
 
   // The office's monotonic time at a plant moment no later than the last file, or why it is not
   // known.
@@ -42,6 +51,7 @@ class LagEstimator {
  private:
   void begin_session(uint64_t session, Instant sent, Instant arrived);
   std::optional<Duration> vouched_delay(Instant sent, Instant arrived, Duration pick_up) const;
+  bool may_be_a_replay(Duration difference) const;
   Duration wall_delay(Instant sent, Instant arrived) const;
 
   Duration transit_;
@@ -49,8 +59,10 @@ class LagEstimator {
   std::optional<uint64_t> session_;
   Duration first_log_time_{};
   Duration least_difference_{};
-  Duration steady_since_{};           // when least_difference_ last fell by much
-  std::optional<Duration> baseline_;  // once vouched for
+  Duration steady_since_{};                 // when least_difference_ last fell by much
+  bool paced_ = false;                      // the least delay has come again, a while later
+  std::optional<Duration> baseline_;        // once vouched for
+  std::optional<Duration> peers_baseline_;  // the least, until there is one here
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
   std::optional<Duration> earlier_baseline_;
   Instant last_sent_;

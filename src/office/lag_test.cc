@@ -51,7 +51,7 @@ TEST(Lag, ClocksHoursApartAreShownAsAnOffset) {
 
 TEST(Lag, ClockStepsChangeNothing) {
   Rig rig;
-  rig.send_for(1s, 0s);
+  rig.send_for(2s, 0s);
   for (const Duration step : {Duration(5h), Duration(-9h), Duration(7s)}) {
     rig.plant_ahead += step;
     rig.office_ahead -= step;
@@ -59,7 +59,7 @@ TEST(Lag, ClockStepsChangeNothing) {
     EXPECT_NEAR(rig.lag(), 2, 0.01);
   }
   rig.change_leader(30s);
-  rig.send_for(1s, 0s);
+  rig.send_for(2s, 0s);
   EXPECT_NEAR(rig.lag(), 0, 0.01);
 }
 
@@ -75,7 +75,7 @@ TEST(Lag, AGrowingDelayShowsInFullThroughAFailover) {
 
 TEST(Lag, ADelayThatARestartCannotTellFromAClockStepIsUnknown) {
   Rig rig;
-  rig.send_for(1s, 0s);
+  rig.send_for(2s, 0s);
   rig.restart_office();
   rig.send_for(60s, 8h);
   EXPECT_EQ(rig.lag(), -1);
@@ -83,18 +83,57 @@ TEST(Lag, ADelayThatARestartCannotTellFromAClockStepIsUnknown) {
   EXPECT_NEAR(rig.lag(), 0, 0.01);
 }
 
+TEST(Lag, AReplayThatAWrongClockFindsOnTimeLeavesItUnknown) {
+  Rig rig{.office_ahead = -9s};
+  rig.send_for(300ms, 9700ms);
+  EXPECT_EQ(rig.lag(), -1);
+  rig.now += 5s;
+  rig.send_for(300ms, 14s);  // the next files of that time
+  EXPECT_EQ(rig.lag(), -1);
+  rig.send_for(5s, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, AnElectionLeavesItKnown) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.change_leader(2s);
+  rig.send_for(100ms, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, FilesThatComeInBatchesHaveAPaceToo) {
+  Rig rig;
+  for (int round = 0; round < 2; ++round) {
+    rig.now += 10s;
+    for (Duration age = 9s; age >= 0s; age -= 1s) rig.send_for(100ms, age);
+  }
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, APeerKnowsTheDelayThatARestartWithASlowClockWouldHide) {
+  Rig peer;
+  peer.send_for(2s, 0s);
+  peer.send_for(2s, 60s);
+  Rig rig{.now = peer.now, .office_ahead = -1h};
+  rig.send_for(100ms, 60s);
+  rig.estimator.suggest_clock(peer.estimator.plant_clock(rig.now).value(), rig.now);
+  rig.send_for(5s, 60s);
+  EXPECT_NEAR(rig.lag(), 60, 0.01);
+}
+
 TEST(Lag, ASlowDiodeAtFirstContactIsUnknownUnlessItIsConfigured) {
   Rig rig;
   rig.send_for(60s, 20s);
   EXPECT_EQ(rig.lag(), -1);
   rig.estimator = LagEstimator(20s, std::nullopt);
-  rig.send_for(1s, 20s);
+  rig.send_for(2s, 20s);
   EXPECT_NEAR(rig.lag(), 20, 0.01);
 }
 
 TEST(Lag, ADiodeThatThePlantSeesToBeSlowNeedsNoSetting) {
   Rig rig{.pick_up = 20s};
-  rig.send_for(1s, 10s);
+  rig.send_for(2s, 10s);
   EXPECT_NEAR(rig.lag(), 10, 0.01);
 }
 
@@ -113,11 +152,11 @@ TEST(Lag, ADrainingQueueAtFirstContactIsNotTakenForAWrongClock) {
 
 TEST(Lag, AMomentBeforeAnUnseenPlantOutageIsUnknown) {
   Rig rig;
-  rig.send_for(1s, 0s);
+  rig.send_for(2s, 0s);
   const Instant last_applied = rig.last_sent;
   rig.change_leader(1h);
   rig.now += 10s;
-  rig.send_for(1s, 0s);
+  rig.send_for(2s, 0s);
   EXPECT_FALSE(rig.estimator.office_time_of(last_applied).ok());
 }
 

@@ -17,6 +17,8 @@ constexpr Duration kGateAlarmAfter = 5s;
 constexpr Duration kCompareEvery = 1s;
 // Time for the peers to compare with each other as well.
 constexpr Duration kStartOverAfter = 3 * kCompareEvery;
+// Time for a repair to be tried with each peer.
+constexpr Duration kGiveUpDamageAfter = 10s;
 constexpr Duration kRememberEvery = 5s;
 
 std::string memory_path(const std::string& folder) { return folder + "/replica"; }
@@ -40,6 +42,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   store_options.folder = store_folder(folder);
   store_options.journal = true;
   store_options.compact = true;
+  store_options.retention_awaited = true;
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
@@ -164,6 +167,8 @@ void Replica::tick(bool may_open) {
   if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
   store_changed();
   compare_histories();
+  give_up_lone_damage();
+  heed_retention();
   heed_peers();
   start_next_lineage();
   installer_.tick();
@@ -223,10 +228,54 @@ void Replica::heed_peers() {
     if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
       forks_.adopt(report->fork);
       hearing_.suggest_offset(report->chain.clock_offset);
+      if (report->chain.plant_clock) hearing_.suggest_clock(*report->chain.plant_clock, now());
     }
   }
+  forks_.heed_store();
   if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
   update_pause();
+}
+
+void Replica::heed_retention() {
+  std::vector<RetentionSetting> heard;
+  if (record_.placement.is_replica(self())) heard.push_back(store_->own_retention());
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report != nullptr && report->state != ReplicaState::failed)
+      heard.push_back(report->retention);
+  }
+  store_->heed_retention(heard, record_.placement.replicas.size());
+}
+
+// Where all peers stand on a stopped chain, if a damaged file keeps them from coming this far.
+std::optional<Position> Replica::lone_damage_after() const {
+  const Holdings own = store_->holdings();
+  if (own.damaged.empty() || peers().empty()) return std::nullopt;
+  bool stopped = forked_;
+  Position furthest;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report == nullptr || report->state == ReplicaState::failed ||
+        report->holdings.era != own.era) {
+      return std::nullopt;
+    }
+    stopped |= report->chain.state == ChainState::halted;
+    furthest = std::max(furthest, report->holdings.applied);
+  }
+  const auto blocks = [&](Range range) { return range.after <= furthest && furthest < range.last; };
+  return stopped && std::ranges::any_of(own.damaged, blocks) ? std::optional(furthest)
+                                                             : std::nullopt;
+}
+
+// No peer has confirmed that far, so no read has shown it, and none ever can. Meanwhile the
+// replicas would never agree where the chain ends, which every ruling needs.
+void Replica::give_up_lone_damage() {
+  const std::optional<Position> after = lone_damage_after();
+  lone_damage_since_ = after ? lone_damage_since_.value_or(now()) : std::optional<Duration>();
+  if (!after || now() - *lone_damage_since_ < kGiveUpDamageAfter) return;
+  lone_damage_since_.reset();
+  log::warning("no sound copy of {} goes beyond position {}", store_->source(), *after);
+  store_->give_up_damage(*after, [this](const Status& removed) { must_reopen_ = removed.ok(); });
 }
 
 // Even when nobody reads, so that a replica that went astray finds out.
@@ -328,6 +377,7 @@ ReplicaReport Replica::report() const {
           .dissenters = dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+          .retention = store_->own_retention(),
           .fork = forks_.fork(),
           .alarms = alarms(),
           .chain = chain_report_};

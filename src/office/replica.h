@@ -62,6 +62,8 @@ class Replica final : Majority::Reader {
   // Whether both peers are open on one history and this copy holds another. No read ever showed
   // the difference, so the copy is best removed.
   bool must_start_over() const;
+  // Whether the store has given up files, and must be opened again to stand where it now does.
+  bool must_reopen() const { return must_reopen_; }
 
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
@@ -88,7 +90,10 @@ class Replica final : Majority::Reader {
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);
   void heed_peers();
+  void heed_retention();
   void compare_histories();
+  std::optional<Position> lone_damage_after() const;
+  void give_up_lone_damage();
   std::optional<Successor> successor() const;
   void remember();
   std::vector<Alarm> alarms() const;
@@ -113,6 +118,8 @@ class Replica final : Majority::Reader {
   bool forked_ = false;
   Duration compared_at_{};
   std::optional<Duration> outvoted_since_;
+  std::optional<Duration> lone_damage_since_;
+  bool must_reopen_ = false;
   Duration remembered_at_{};
   std::string remembered_;
   Lifetime lifetime_;

@@ -90,6 +90,8 @@ void ReplicaSet::tick(bool directory_is_current) {
     if (slot.replica && slot.replica->must_start_over()) {
       log::warning("this copy of {} differs from both others, and is fetched again", source);
       slot = {.start_empty = true, .closed_at = now};
+    } else if (slot.replica && slot.replica->must_reopen()) {
+      slot = {.closed_at = now};
     } else if (slot.replica) {
       slot.replica->tick(directory_is_current);
     } else if (slot.busy) {

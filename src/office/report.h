@@ -12,7 +12,9 @@
 #include "base/file_system.h"
 #include "base/transport.h"
 #include "link/manifest.h"
+#include "office/lag.h"
 #include "store/holdings.h"
+#include "store/options.h"
 
 namespace weir::office {
 
@@ -87,6 +89,7 @@ struct ChainReport {
   std::optional<Duration> lag;
   std::string lag_unknown;  // why
   std::optional<Duration> clock_offset;
+  std::optional<PlantClock> plant_clock;
   std::optional<Duration> silent_for;
   Position newest;  // shown
   std::optional<int64_t> complete_through_ns;
@@ -109,6 +112,7 @@ struct ReplicaReport {
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
+  RetentionSetting retention;  // by this node's own settings
   std::optional<Fork> fork;
   std::vector<Alarm> alarms;  // about this copy, not the chain
   ChainReport chain;

@@ -14,15 +14,47 @@ bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
 // A position up to which both histories are certainly the same: the end of the last epoch that
 // they have in common, in whichever of them it ends first.
 Position shared_through(const LineageExtent& own, const Manifest& rival) {
-  Position rival_end = rival.head.position;
+  std::optional<Position> rival_end;
   for (auto epoch = rival.epochs.rbegin(); epoch != rival.epochs.rend(); ++epoch) {
     if (auto next = std::ranges::find(own.epochs, *epoch); next != own.epochs.end()) {
-      return std::min(
-          {rival_end, own.last, ++next == own.epochs.end() ? own.last : next->first - 1});
+      // A rival that is still in it may be a copy of running machines, from anywhere in it.
+      return std::min({rival_end.value_or(epoch->first), own.last,
+                       ++next == own.epochs.end() ? own.last : next->first - 1});
     }
     rival_end = epoch->first - 1;
   }
   return {};
+}
+
+bool skips_a_gap(const LineageBreak& facts) {
+  return facts.new_after > facts.old_last && facts.shared_through == Position{};
+}
+
+// Each history that the store has, in one piece: an epoch goes on across a skipped gap.
+std::vector<LineageExtent> histories_of(const Store& store) {
+  const std::vector<LineageExtent> lineages = store.lineages();
+  std::vector<LineageExtent> histories{lineages.front()};
+  for (size_t era = 1; era < lineages.size(); ++era) {
+    const LineageBreak& facts = store.breaks()[era - 1];
+    if (!skips_a_gap(facts)) histories.emplace_back();
+    std::ranges::copy(lineages[era].epochs, std::back_inserter(histories.back().epochs));
+    histories.back().last = lineages[era].last;
+  }
+  return histories;
+}
+
+// An epoch that began in a skipped gap may be the chain's own, or the rival's first.
+bool parted_in_a_gap(const Store& store, const Manifest& rival, Position shared) {
+  return std::ranges::any_of(store.breaks(), [&](const LineageBreak& facts) {
+    return skips_a_gap(facts) && facts.lineage == rival.lineage && facts.old_last <= shared &&
+           shared < facts.new_after;
+  });
+}
+
+bool has_epoch_of(const std::vector<LineageExtent>& lineages, const Manifest& rival) {
+  return !rival.epochs.empty() && std::ranges::any_of(lineages, [&](const LineageExtent& lineage) {
+    return has(lineage.epochs, rival.epochs.back());
+  });
 }
 
 Position seal_at_or_before(const Store& store, Position position) {
@@ -44,21 +76,17 @@ std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifes
 
 Successor successor_of_fork(const Store& store, const Manifest& rival,
                             const std::optional<Manifest>& old) {
-  std::vector<LineageExtent> lineages = store.lineages();
-  // A rival that claims the chain's newest epoch may have parted from it anywhere.
-  if (!store.epochs().empty() && store.epochs().back().id == newest_epoch(rival)) {
-    lineages.back() = {};
-  }
-  Successor successor{
-      .lineage = rival.lineage,
-      .after = std::max(seal_at_or_before(store, shared_through(lineages.back(), rival)),
-                        rival.kept_after.position)};
+  const std::vector<LineageExtent> lineages = histories_of(store);
+  const Position same = shared_through(lineages.back(), rival);
+  Successor successor{.lineage = rival.lineage,
+                      .after = std::max(seal_at_or_before(store, same), rival.kept_after.position)};
   for (const LineageExtent& lineage : lineages) {
     successor.shared_through = std::max(successor.shared_through, shared_through(lineage, rival));
   }
   const bool lists_all = rival.epochs.empty() || rival.epochs.front().id == rival.lineage;
   successor.parting_unknown =
-      rival.lineage == store.lineage() && !lists_all && successor.shared_through == Position{};
+      has_epoch_of(lineages, rival) || parted_in_a_gap(store, rival, successor.shared_through) ||
+      (rival.lineage == store.lineage() && !lists_all && successor.shared_through == Position{});
   successor.rival_epoch = newest_epoch(rival);
   std::vector<Epoch> left_behind = store.epochs();
   if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));

@@ -1,6 +1,8 @@
 #include "office/succession.h"
 
 #include "office/test_world.h"
+#include "store/span_file.h"
+#include "store/test_node.h"
 
 namespace weir::office {
 namespace {
@@ -59,6 +61,67 @@ TEST(Fork, ARivalThatNoLongerListsASharedEpochPartedNobodyKnowsWhere) {
   EXPECT_FALSE(successor_of_fork(store, rival, {}).parting_unknown);
   rival.epochs.erase(rival.epochs.begin());
   EXPECT_TRUE(successor_of_fork(store, rival, {}).parting_unknown);
+}
+
+TEST(Fork, ACopyOfRunningMachinesPartedAnywhereInItsEpoch) {
+  World world({});
+  world.run_for(8s);
+  world.plant().stop();
+  world.start_plant("s01", std::vector(world.plant().history()));
+  world.run_for(3s);
+  const Store& store = world.plant().store();
+  const Manifest rival{
+      .lineage = store.lineage(), .epochs = {store.epochs().front()}, .head = store.applied()};
+  const Successor successor = successor_of_fork(store, rival, {});
+  EXPECT_EQ(successor.shared_through, store.epochs().front().first);
+  EXPECT_TRUE(successor.parting_unknown);
+}
+
+TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain chain(1);
+  chain.add_seals(6);
+  node.offer(chain.sealed[0]);
+  const Position resumed = test_store::end_of(chain.sealed[2]);
+  ASSERT_EQ(node.start_lineage({node.store->position(), chain.lineage(), resumed}), ok());
+  node.offer(test_store::part(chain.sealed, 3, 6));
+
+  Manifest rival{.lineage = chain.lineage(),
+                 .epochs = {chain.epochs[0], {resumed + 8, 5}},
+                 .head = chain.last()};
+  EXPECT_EQ(successor_of_fork(*node.store, rival, {}).shared_through, resumed + 7);
+  EXPECT_FALSE(successor_of_fork(*node.store, rival, {}).parting_unknown);
+  rival.epochs.back().first = resumed - 2;
+  EXPECT_TRUE(successor_of_fork(*node.store, rival, {}).parting_unknown);
+}
+
+TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
+  OfficeOptions office;
+  office.chain.store.scrub_period = 1s;
+  World world({.nodes = 3, .office = office});
+  world.run_for(3s);
+  world.network.isolate("o1");
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(10s);
+  world.plant().stop();
+  const Position shown = world.read_on("o2").value().snapshot->position();
+  for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
+    const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+    if (name && name->range.last > shown) world.machine("o1").disk.flip_bit(path, 4 * bytes.size());
+  }
+  world.start_plant("s01");
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  world.link().divert = nullptr;
+  world.run_for(3s);
+  ASSERT_GT(world.office("o1").replica("s01")->store().position(), shown);
+
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
 }
 
 TEST(Fork, ANewLeaderOfTheSameHistoryIsNoFork) {

@@ -18,6 +18,7 @@ class World {
     std::vector<std::string> sources = {"s01"};
     OfficeOptions office;  // less the folder and the seed
     Duration plant_retention{};
+    std::function<void(const NodeName&, OfficeOptions&)> adjust;  // one node's, at each start
   };
   struct Link {
     double loss = 0;
@@ -47,6 +48,7 @@ class World {
     for (const std::string& source : options_.sources)
       sources.push_back({source, {key_of(source)}});
     OfficeOptions options = options_.office;
+    if (options_.adjust) options_.adjust(name, options);
     options.data_folder = "/data";
     options.seed = seed_directory(peers, sources);
     node.office = Office::open(node.machine->environment(), options).value();

@@ -6,12 +6,15 @@
 
 #include "base/environment.h"
 #include "plant/registers.h"
+#include "store/options.h"
 
 namespace weir {
 
 struct NodeReport {
   std::string version;
+  Position floor;
   Position sealed;
+  RetentionSetting retention;
   Registers registers;
   bool outbox_writable = false;
   DiskSpace disk;

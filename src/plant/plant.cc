@@ -182,6 +182,7 @@ void Plant::keep_house() {
     close_tick([] {});
   }
   count_name_bytes();
+  replica_->heed_retention();
   evict_if_full();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));

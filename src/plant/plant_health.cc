@@ -45,7 +45,9 @@ std::vector<Alarm> Plant::alarms() const {
 
 NodeReport Plant::own_report() const {
   return {.version = std::string(version()),
+          .floor = replica_->store().floor().position,
           .sealed = replica_->store().sealed().position,
+          .retention = replica_->store().own_retention(),
           .registers = replica_->registers(),
           .outbox_writable = sender_.outbox_writable(),
           .disk = replica_->store().stats().disk,
@@ -65,7 +67,7 @@ PlantHealth Plant::health() const {
                      .refused_writes = counters_.refused_writes,
                      .refused_lines = counters_.refused_lines,
                      .evicted_spans = evicted_spans_,
-                     .retention = options_.replica.retention,
+                     .retention = replica_->store().retention().keep,
                      .alarms = own_alarms()};
   for (const NodeName& peer : replica_->reports().peers()) {
     const NodeReport* report = replica_->reports().fresh(peer);

@@ -49,6 +49,7 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
                                                     .folder = options.folder + "/store",
                                                     .seal_lanes = options.seal_lanes,
                                                     .retention = options.retention,
+                                                    .retention_awaited = true,
                                                     .scrub_period = options.scrub_period}));
   return std::unique_ptr<Replica>(
       new Replica(environment, std::move(options), std::move(store), std::move(checkpoint)));
@@ -202,6 +203,14 @@ void Replica::merge_registers(const Registers& theirs) {
   }
 }
 
+void Replica::heed_retention() {
+  std::vector<RetentionSetting> heard{store_->own_retention()};
+  for (const NodeName& peer : reports_.peers()) {
+    if (const NodeReport* report = reports_.fresh(peer)) heard.push_back(report->retention);
+  }
+  store_->heed_retention(heard, options_.log.voters.size());
+}
+
 void Replica::regulate() {
   // The open seal does not count, since only a further entry can close it.
   const uint64_t allowed = spans_.open_seal_bytes() + options_.seal_lanes * kUnmergedBytesMax;
@@ -280,10 +289,13 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
     if (report != nullptr && report->sealed >= needed) able.push_back(peer);
   }
   if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
-  // In turn, since one of them may have a damaged file.
+  // In turn, since one of them may have a damaged file; first the one that has evicted least.
+  std::ranges::stable_sort(able, {},
+                           [this](const NodeName& peer) { return reports_.fresh(peer)->floor; });
   const NodeName& peer = able[pulls_++ % able.size()];
   exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
                  [this, target, done = std::move(done)](const Status& pulled) mutable {
+                   if (pulled.ok()) pulls_ = 0;
                    pulled.ok() ? finish_catch_up(target, std::move(done)) : done(pulled);
                  });
 }

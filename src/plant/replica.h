@@ -59,6 +59,8 @@ class Replica final : private ReplicatedLog::Application {
   // How many of a peer's spans have passed their check, and spared this node the making.
   uint64_t copied_spans() const { return spans_.copied_spans() + seals_.copied_seals(); }
   std::vector<Alarm> alarms() const;
+  // Has the store follow the retention that most nodes report.
+  void heed_retention();
 
  private:
   Replica(Environment environment, ReplicaOptions options, std::unique_ptr<Store> store,

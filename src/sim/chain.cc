@@ -8,23 +8,16 @@ namespace {
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
 constexpr Duration kLagPromised = 10s;
-// A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
-// scans, and a pause of 3 s at either end.
-constexpr Duration kLagSlack = 9s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
 
 Budget budget_for(Chain::Fate fate) {
-  const bool small = fate == Chain::Fate::beyond_budget;
+  const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
           .catch_up = small ? 2s : 5s,
           .files_per_hour = 18'000};
-}
-
-bool same_contents(const View& a, const View& b) {
-  return a.requests == b.requests && a.cells == b.cells;
 }
 
 }  // namespace
@@ -35,7 +28,8 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       fate_(fate),
       office_(office),
       budget_(budget_for(fate)),
-      crossing_(run, std::bind_front(&Headquarters::deliver, &office)) {
+      crossing_(run, std::bind_front(&Headquarters::deliver, &office)),
+      shown_(plants_) {
   found_plant({});
 }
 
@@ -62,7 +56,7 @@ void Chain::step(double fault_share) {
 
 void Chain::meet_fate() {
   if (fate_ == Fate::within_budget) return;
-  if (fate_ == Fate::beyond_budget) {
+  if (fate_ == Fate::beyond_budget || fate_ == Fate::beyond_disk) {
     crossing_.set_mode(DiodeMode::blackhole);
     link_dead_until_ = run_.now() + 3 * budget_.outage;
     return;
@@ -78,15 +72,14 @@ void Chain::meet_fate() {
 void Chain::read_at_office() {
   office_.read(source_, [this, floor = shown_through_, began = run_.now()](
                             const Server& node, const PinnedSource& pinned) {
-    if (const std::optional<View> view = judge(node, pinned, floor)) {
-      judge_status(*view, pinned.status, began);
-    }
+    judge(node, pinned, floor, began);
   });
 }
 
-std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned, Position floor) {
+std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned, Position floor,
+                                 Duration began) {
   const std::string where = fmt::format("{} on {}", source_, node.name());
-  const Result<View> view = view_of(*pinned.snapshot);
+  const Result<View> view = shown_.admit(*pinned.snapshot);
   if (absl::IsDataLoss(view.status()) && office_.site().has_rot(node)) {
     run_.mark("damage refused");
     return std::nullopt;
@@ -102,38 +95,12 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   if (pinned.status.state == "forked" && !has_rival()) fail("a false alarm of a fork");
   if (view->position > shown_through_) shown_last_ = pinned.snapshot->last();
   shown_through_ = std::max(shown_through_, view->position);
-  if (pinned.snapshot->breaks().empty()) {
-    run_.require(at(where, judge_history(*view)));
-    shown_.emplace(view->position, *view);
-  } else if (!break_allowed_) {
-    fail("a new lineage began that no operator asked for");
+  if (!pinned.snapshot->breaks().empty()) {
+    run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
+    if (!break_allowed_) fail("a new lineage began that no operator asked for");
   }
+  run_.require(at(where, shown_.judge_status(*view, pinned.status, began)));
   return *view;
-}
-
-// With a rival, either history will do, but the office must keep to one.
-Status Chain::judge_history(const View& view) const {
-  Status verdict;
-  for (const auto& plant : plants_) {
-    verdict = plant->ledger().judge(view, plant->views());
-    verdict.Update(plant->ledger().judge(view, shown_));
-    if (verdict.ok()) break;
-  }
-  return verdict;
-}
-
-void Chain::judge_status(const View& view, const SourceStatus& status, Duration began) {
-  if (has_rival() || break_allowed_) return;
-  if (status.complete_through_ns && !plant().site().has_wrong_clock()) {
-    const Duration through(*status.complete_through_ns - fake::kWallOriginNs);
-    run_.require(
-        at(fmt::format("{}: is called complete through {} s", source_, to_seconds(through)),
-           plant().ledger().covers(view, through)));
-  }
-  if (!status.lag_s) return;
-  const Status kept =
-      plant().ledger().covers(view, began - from_seconds(*status.lag_s) - kLagSlack);
-  run_.require(at(fmt::format("{}: P3: the lag is shown as {} s", source_, *status.lag_s), kept));
 }
 
 // ---- Healing ----
@@ -142,11 +109,19 @@ void Chain::require_recovery() {
   crossing_.spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
   plant().site().heal();
+  if (fate_ == Fate::beyond_disk) run_out_of_disk();
   // A plant takes writes whatever the state of its link.
   if (!settle_plant()) return;
   if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
   crossing_.heal(kCalmLoss);
   require_convergence();
+}
+
+void Chain::run_out_of_disk() {
+  run_.run_for(run_.between(0s, 2 * budget_.outage));
+  plant().site().cramp_disks();
+  run_.run_for(run_.between(0s, 4 * budget_.outage));
+  plant().site().heal();
 }
 
 std::optional<View> Chain::settle_plant() {
@@ -158,28 +133,22 @@ std::optional<View> Chain::settle_plant() {
 void Chain::require_convergence() {
   std::optional<View> whole = settle_plant();
   if (!whole) return;
-  const auto is_whole = [&](const View& view) { return same_contents(view, *whole); };
-  if (has_rival()) return require_resolution_of_fork(*whole);
-  if (plant().has_evicted()) return require_resolution_of_loss(*whole);
-  if (!office_comes_to(is_whole, kHealLimit)) return fail("P1: the office does not catch up");
-
+  if (has_rival()) leave_one_plant();
+  break_allowed_ = has_rival() || plant().evicted_through() > Position{};
+  const auto is_whole = [&](const View& view) {
+    return shown_.has_all_of(view, *whole, backup_.taken_at);
+  };
+  if (!office_comes_to(is_whole, kHealLimit)) {
+    return fail(has_rival() ? "the operator cannot resolve the fork"
+                            : "P1: the office does not catch up");
+  }
   whole = settle_plant();
   if (whole && !office_comes_to(is_whole, kLagPromised)) return fail("P3: the office lags in calm");
   // The plant has since shown positions that the office showed first.
-  for (const auto& [position, view] : shown_) run_.require(judge_history(view));
+  run_.require(at(source_, shown_.judge_again()));
 }
 
-// Up to a break that the operator asked for, every read is still judged to be a prefix.
-void Chain::require_resolution_of_loss(const View& kept) {
-  break_allowed_ = true;
-  const auto current = [&](const View& view) {
-    return view.requests.contains(*kept.requests.rbegin());
-  };
-  if (!office_comes_to(current, kHealLimit)) fail("the operator cannot get past a lost range");
-}
-
-// The office may follow the rival unawares only if it had nothing of the original that differs.
-void Chain::require_resolution_of_fork(const View& whole) {
+void Chain::leave_one_plant() {
   if (fate_ == Fate::cloned) {
     if (!plants_.front()->settle(kSettleLimit)) return fail("P9: the original takes no writes");
     const auto alarmed = [&] {
@@ -189,13 +158,6 @@ void Chain::require_resolution_of_fork(const View& whole) {
     plants_.front()->site().shut_down();
   }
   run_.run_for(kOperatorPatience);
-  break_allowed_ = true;
-  std::set<RequestId> wanted = whole.requests;
-  if (!shown_.empty()) wanted.merge(std::set(shown_.rbegin()->second.requests));
-  const auto has_both = [&](const View& view) {
-    return std::ranges::includes(view.requests, wanted);
-  };
-  if (!office_comes_to(has_both, kHealLimit)) fail("the operator cannot resolve the fork");
 }
 
 bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit) {
@@ -207,11 +169,12 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
     for (const office::ReplicaView& replica : chain.replicas) {
       if (latest->contains(replica.node) && wanted(latest->at(replica.node))) continue;
       done = false;
-      office_.read_on(
-          replica.node, source_,
-          [this, latest, floor = shown_through_](const Server& node, const PinnedSource& pinned) {
-            if (auto view = judge(node, pinned, floor)) (*latest)[node.name()] = *view;
-          });
+      office_.read_on(replica.node, source_,
+                      [this, latest, floor = shown_through_, began = run_.now()](
+                          const Server& node, const PinnedSource& pinned) {
+                        if (auto view = judge(node, pinned, floor, began))
+                          (*latest)[node.name()] = *view;
+                      });
     }
     if (done) return true;
     run_.run_for(400ms);
@@ -231,7 +194,8 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
   if (state == office::ChainState::forked && break_allowed_) {
     // One plant is left. If the office still hears its own history, it is on that plant's already.
-    const bool keep = chain.report.successor && chain.report.successor->contested;
+    const std::optional<office::Successor>& next = chain.report.successor;
+    const bool keep = next && (next->contested || next->parting_unknown);
     office_.command({keep ? "dismiss-fork" : "new-lineage",
                      {{"source", source_}, {"reason", "the plant was restored"}}});
     run_.run_for(kOperatorPatience);

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "sim/headquarters.h"
-#include "sim/substation.h"
+#include "sim/shown.h"
 
 namespace weir::sim {
 
@@ -11,6 +11,7 @@ class Chain {
   enum class Fate : uint8_t {
     within_budget,  // must heal with no help
     beyond_budget,  // a blackhole outlasts a small budget; an operator answers the alarm
+    beyond_disk,    // and the plant's disks run full, so that it may evict what never crossed
     restored,       // the whole plant goes back to a backup
     rebuilt,        // or to empty disks
     cloned,         // or a copy of it runs beside it, on the same diode
@@ -33,17 +34,16 @@ class Chain {
 
   void read_at_office();
   // Judges a read that began when `floor` had been shown, and returns what it saw.
-  std::optional<View> judge(const Server& node, const PinnedSource& pinned, Position floor);
-  Status judge_history(const View& view) const;
-  void judge_status(const View& view, const SourceStatus& status, Duration began);
+  std::optional<View> judge(const Server& node, const PinnedSource& pinned, Position floor,
+                            Duration began);
 
+  void run_out_of_disk();
   std::optional<View> settle_plant();
   void require_convergence();
   // Whether every replica comes to show something that `wanted` accepts, with the chain live.
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit);
   void answer_alarms(const office::ChainView& chain);
-  void require_resolution_of_loss(const View& kept);
-  void require_resolution_of_fork(const View& whole);
+  void leave_one_plant();
   void fail(std::string_view what);
 
   Run& run_;
@@ -55,7 +55,7 @@ class Chain {
   std::vector<std::unique_ptr<Substation>> plants_;  // the original, and any rival
   Substation::Backup backup_;
   Duration link_dead_until_{};
-  Views shown_;  // by the office
+  Shown shown_;
   Position shown_through_;
   Boundary shown_last_;
   bool break_allowed_ = false;

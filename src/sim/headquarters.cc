@@ -73,6 +73,11 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   for (const Peer& peer : peers) {
     site_.add(*nodes_.emplace_back(std::make_unique<Node>(site_.network(), peer.name, options)));
   }
+  if (run.chance(0.1)) {
+    run.mark("mistyped retention at the office");
+    StoreOptions& store = run.pick(nodes_)->options.chain.store;
+    run.chance(0.5) ? store.retention_rules.push_back({"hot* *", 1s}) : void(store.retention = 1s);
+  }
 }
 
 Headquarters::~Headquarters() {

@@ -21,30 +21,53 @@ void Ledger::submitted(RequestId id, Effects effects, Duration now) {
 
 void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now; }
 
-Status Ledger::judge(const View& view, const Views& others) const {
+Status Ledger::judge(const View& view, const Views& others, const Origin& origin) const {
   Duration newest = Duration::min();
   for (const RequestId id : view.requests) {
+    if (origin.base.requests.contains(id)) continue;
     if (!requests_.contains(id)) return violation("P5: request {} was never made", id);
     newest = std::max(newest, requests_.at(id).submitted_at);
   }
-  WEIR_TRY(at("P2: a later request is shown", covers(view, newest)));
+  WEIR_TRY(at("P2: a later request is shown", covers(view, newest, origin)));
 
   const auto later = others.lower_bound(view.position);
   if (later != others.end() && later->first == view.position) {
     return later->second == view ? ok() : violation("P2: two reads at {} differ", view.position);
   }
-  WEIR_TRY(later == others.begin() ? judge_step({}, view)
-                                   : judge_step(std::prev(later)->second, view));
+  WEIR_TRY(judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view));
   return later == others.end() ? ok() : judge_step(view, later->second);
 }
 
-Status Ledger::covers(const View& view, Duration time) const {
+Status Ledger::covers(const View& view, Duration time, const Origin& origin) const {
+  // A request that was made after a new one was saved cannot be in the lost stretch.
+  Duration resumed = origin.skips ? Duration::max() : Duration::min();
   for (const auto& [id, request] : requests_) {
-    if (request.saved_at < time && !view.requests.contains(id)) {
+    if (view.requests.contains(id) && !origin.base.requests.contains(id)) {
+      resumed = std::min(resumed, request.saved_at);
+    }
+  }
+  for (const auto& [id, request] : requests_) {
+    if (request.saved_at < time && request.submitted_at > resumed && !view.requests.contains(id)) {
       return violation("saved request {} is missing at position {}", id, view.position);
     }
   }
   return ok();
+}
+
+Status Ledger::equals(const View& view, const View& plant, const Origin& origin) const {
+  for (const RequestId id : plant.requests) {
+    if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
+    for (const auto& [cell, value] : requests_.at(id).effects) {
+      if (value_in(view, cell) == value_in(plant, cell)) continue;
+      return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
+    }
+  }
+  return ok();
+}
+
+bool Ledger::was_open_at(RequestId id, Duration time) const {
+  const Request& request = requests_.at(id);
+  return request.submitted_at <= time && request.saved_at == Duration::max();
 }
 
 Status Ledger::judge_step(const View& before, const View& after) const {

@@ -33,15 +33,25 @@ using Effects = std::map<Cell, std::optional<std::string>>;
 // Reads that must all be prefixes of one history.
 using Views = std::map<Position, View>;
 
+// What a reader's part of the history comes on top of. By default, it is the whole history.
+struct Origin {
+  View base;           // what was shown up to a lineage break
+  bool skips = false;  // one stretch of requests, before all that are new, is lost
+};
+
 class Ledger {
  public:
   void submitted(RequestId id, Effects effects, Duration now);
   void saved(RequestId id, Duration now);
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
-  Status judge(const View& view, const Views& others) const;
+  Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
   // Whether `view` has every request that was saved before `time`.
-  Status covers(const View& view, Duration time) const;
+  Status covers(const View& view, Duration time, const Origin& origin = {}) const;
+  // Whether each cell that was written since `origin` is as in `plant`, a read of the same moment.
+  Status equals(const View& view, const View& plant, const Origin& origin = {}) const;
+  // Whether the request was made before `time`, and its client was never told that it is saved.
+  bool was_open_at(RequestId id, Duration time) const;
 
  private:
   struct Request {

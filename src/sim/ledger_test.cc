@@ -48,6 +48,25 @@ TEST_F(LedgerTest, RefusesReadsThatDisagreeOnTheOrder) {
   EXPECT_FALSE(admits({Position{1}, {1, 3}, {{cold, "1"}}}, others));
 }
 
+TEST_F(LedgerTest, AfterABreakOnlyWhatIsNewMayChangeACell) {
+  // The old history went on from request 1 with 7, which corrected both cells.
+  const Origin origin{.base = {Position{2}, {1, 7}, {{hot, "7"}, {cold, "7"}}}};
+  const View right{Position{5}, {1, 2, 7}, {{hot, "2"}, {cold, "7"}}};
+  EXPECT_TRUE(ledger.judge(right, {}, origin).ok());
+  EXPECT_FALSE(ledger.judge({Position{5}, {1, 2, 7}, {{hot, "2"}, {cold, "1"}}}, {}, origin).ok());
+  EXPECT_FALSE(ledger.judge({Position{5}, {1, 2}, {{hot, "2"}, {cold, "7"}}}, {}, origin).ok());
+  EXPECT_TRUE(ledger.equals(right, {{}, {1, 2}, {{hot, "2"}, {cold, "1"}}}, origin).ok());
+  EXPECT_FALSE(ledger.equals(right, {{}, {1, 2, 3}, {{cold, "1"}}}, origin).ok());
+}
+
+TEST_F(LedgerTest, ALostRangeIsOneStretch) {
+  ledger.submitted(4, {}, 6s);
+  ledger.saved(4, 7s);
+  const Origin origin{.skips = true};
+  EXPECT_TRUE(ledger.judge({Position{4}, {2, 4}, {{hot, "2"}}}, {}, origin).ok());
+  EXPECT_FALSE(ledger.judge({Position{4}, {1, 4}, {{hot, "1"}, {cold, "1"}}}, {}, origin).ok());
+}
+
 TEST_F(LedgerTest, KnowsWhatWasSavedByWhen) {
   const View view{Position{1}, {1}, {{hot, "1"}, {cold, "1"}}};
   EXPECT_TRUE(ledger.covers(view, 5s).ok());

@@ -174,7 +174,16 @@ void Site::step_clock(Server& server) {
 void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure = 0.2; }
 
 void Site::fill_disk(Server& server) {
+  disk_filled_ = true;
   server.machine.disk.faults.capacity_bytes = server.machine.disk.used_bytes() + run_.below(2000);
+}
+
+void Site::cramp_disks() {
+  disk_filled_ = true;
+  for (Server* server : servers_) {
+    const uint64_t used = server->machine.disk.used_bytes();
+    server->machine.disk.faults.capacity_bytes = used + used / 12;
+  }
 }
 
 void Site::topple_leaders(Server& /*server*/) {

@@ -52,6 +52,8 @@ class Site {
   // Ends every fault, and starts what is down.
   void heal();
   void start_all();
+  // Leaves each disk less room than a plant keeps in reserve, until `heal`.
+  void cramp_disks();
   // For good.
   void shut_down();
 
@@ -60,6 +62,7 @@ class Site {
   void restore_all(const Images& images);
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
   bool has_wrong_clock() const { return clock_stepped_; }
+  bool has_filled_disk() const { return disk_filled_; }
   bool has_rot(const Server& server) const { return rotten_ && amnesiac_ == &server; }
   std::string describe() const;
 
@@ -99,6 +102,7 @@ class Site {
   std::map<const Server*, fake::Disk::Image> backups_;
   bool raging_ = false;
   bool clock_stepped_ = false;
+  bool disk_filled_ = false;
   bool losing_disks_ = false;
   Server* amnesiac_ = nullptr;
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet

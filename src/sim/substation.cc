@@ -64,7 +64,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
       eviction_age_(budget.outage + 2 * budget.catch_up),
       site_(run),
       ledger_(backup.ledger),
-      views_(backup.views) {
+      views_{{Position{}, backup.views}} {
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
   const PlantOptions options{
       .replica = {.source = source,
@@ -79,6 +79,10 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));
     node.options.sender.outbox = crossing.mount(node_name, [&] { site_.crash(node, false); });
     site_.add(node);
+  }
+  if (run.chance(0.1)) {
+    run.mark("mistyped retention at a plant");
+    run.pick(nodes_)->options.replica.retention = 1s;
   }
   site_.restore_all(backup.images);
 }
@@ -136,19 +140,20 @@ void Substation::read(Node& node, Callback<const View&> seen) {
   node.plant->read([this, &node, began = run_.now(),
                     seen = std::move(seen)](const Result<SnapshotPtr>& snapshot) mutable {
     if (!snapshot.ok()) return;
-    const Result<View> view = view_of(**snapshot);
+    const Position floor = node.plant->replica().store().floor().position;
+    const Result<View> view = view_of(**snapshot, floor);
     if (absl::IsDataLoss(view.status()) && site_.has_rot(node)) return run_.mark("damage refused");
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
     run_.note("{}: shows position {}", node.name(), view->position);
     run_.mark("plant read");
-    if (node.plant->replica().store().floor().position > Position() &&
-        run_.now() >= eviction_age_) {
-      if (!std::exchange(evicted_, true)) run_.mark("eviction");
-      return seen(*view);
+    const Origin origin{.skips = floor > Position{} && run_.now() >= eviction_age_};
+    if (origin.skips) run_.mark("plant read after an eviction");
+    if (origin.skips && !site_.has_filled_disk()) {
+      run_.require(violation("{}: P1: history is gone, and no disk was full", node.name()));
     }
-    run_.require(at(node.name() + ": P1", ledger_.covers(*view, began)));
-    run_.require(at(node.name(), ledger_.judge(*view, views_)));
-    views_.emplace(view->position, *view);
+    run_.require(at(node.name() + ": P1", ledger_.covers(*view, began, origin)));
+    run_.require(at(node.name(), ledger_.judge(*view, views_[floor], origin)));
+    views_[floor].emplace(view->position, *view);
     seen(*view);
   });
 }

@@ -17,6 +17,7 @@ class Substation {
     Site::Images images = Site::Images(3);
     Ledger ledger;
     Views views;
+    Duration taken_at = Duration::min();
   };
 
   // Its nodes are called `name` plus a letter, and are not yet started.
@@ -26,14 +27,14 @@ class Substation {
 
   Site& site() { return site_; }
   const Ledger& ledger() const { return ledger_; }
-  const Views& views() const { return views_; }
-  // Whether a node with a full disk has dropped history that was older than the budget.
-  bool has_evicted() const { return evicted_; }
-  Backup backup() const { return {site_.images(), ledger_, views_}; }
+  const Views& views() const { return views_.at(Position{}); }
+  // How far any node with a full disk has dropped history that was older than the budget.
+  Position evicted_through() const { return views_.rbegin()->first; }
+  Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
   void make_request();
-  // Waits until every node has saved a write and shown it. Returns the whole history.
+  // Waits until every node has saved a write and shown it. Returns what the last one has.
   std::optional<View> settle(Duration limit);
   // What the operator does with a code from the office.
   void resend(const std::string& code);
@@ -48,11 +49,10 @@ class Substation {
 
   Run& run_;
   Duration eviction_age_;
-  bool evicted_ = false;
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;
-  Views views_;
+  std::map<Position, Views> views_;  // by the floor of the node that showed them
 };
 
 }  // namespace weir::sim

@@ -91,7 +91,7 @@ std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& c
   return {act, effects};
 }
 
-Result<View> view_of(const Snapshot& snapshot) {
+Result<View> view_of(const Snapshot& snapshot, Position floor) {
   View view{.position = snapshot.position()};
   const std::unique_ptr<Scan> scan = snapshot.scan(snapshot.everything());
   for (Rows rows;;) {
@@ -109,9 +109,8 @@ Result<View> view_of(const Snapshot& snapshot) {
     }
   }
   for (const AuditEvent& event : snapshot.audit()) {
-    if (event.action != "delete" || view.requests.insert(std::stoull(event.detail)).second)
-      continue;
-    if (!snapshot.breaks().empty()) continue;  // a restored plant's history begins again
+    if (event.action != "delete" || event.position <= floor) continue;
+    if (view.requests.insert(std::stoull(event.detail)).second) continue;
     return violation("P5: deletion {} is shown twice", event.detail);
   }
   return view;

@@ -16,7 +16,8 @@ std::string lines_of(RequestId id, const Effects& effects);
 // Deletes a stretch of one hot series, if `catalog` has it. The audit event is its trace.
 std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& catalog);
 
-// `corrupt` if the snapshot's files are damaged; a violation if it shows a cell twice.
-Result<View> view_of(const Snapshot& snapshot);
+// `corrupt` if the snapshot's files are damaged; a violation if it shows a cell twice. The traces
+// of deletions never expire, so those up to `floor` are left out here.
+Result<View> view_of(const Snapshot& snapshot, Position floor = {});
 
 }  // namespace weir::sim

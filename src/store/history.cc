@@ -183,7 +183,7 @@ EraView History::view_of(size_t era) const {
 
 // Files are thinned oldest first, but a peer may supply a later one that is thinned already.
 std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
-  if (context_.options.retention_rules.empty()) return {};
+  if (context_.options.retention_rules.empty() || context_.options.retention_awaited) return {};
   const Retention retention(context_.options);
   std::vector<Lapse> lapses;
   uint64_t stage = 0;

@@ -67,6 +67,31 @@ TEST_F(LineageTest, WhatANewLineageRepeatsIsNotReadAgainEvenInsideAFile) {
   }
 }
 
+TEST_F(LineageTest, ATickThatWasOpenAtTheBackupUndoesNoLaterCorrection) {
+  const Tick open_tick{.writes = {{"corrected", 1, ValueType::integer, 1}, {"deleted", 1}}};
+  old.add_seals(1);
+  Chain restored = old;
+  const Position backup = old.last().position + 1;
+  old.add(open_tick);
+  old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}});
+  old.add({.erasure = Erasure{{"deleted"}, 0, 9}});
+  restored.add(open_tick);
+  const Position repeated = restored.last().position;
+  restored.add({.writes = {{"new", 1}}, .closes_seal = true});
+
+  const Position before = old.last().position;
+  Table expected = old.table_at(before);
+  restored.play({repeated, restored.last().position}, expected, before.value + 1);
+  for (Node* node : {&a, &b}) {
+    node->offer(old.live);
+    ASSERT_EQ(node->start_lineage(
+                  {.old_last = before, .lineage = old.lineage(), .shared_through = backup}),
+              ok());
+    node->offer(node == &a ? restored.live : restored.sealed);
+    EXPECT_EQ(node->table(), expected);
+  }
+}
+
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   old.add_seals(2);
   old.add({.writes = {{"in_gap", 1}}, .closes_seal = true});

@@ -50,7 +50,8 @@ struct LineageBreak {
   std::string actor;
   std::string reason;
   // A restored plant repeats what earlier lineages hold, up to this plant position. That part is
-  // not read again, since it would undo their later corrections and deletions.
+  // not read again, since it would undo their later corrections and deletions. Nor is the rest of
+  // a tick that was open here: a row does not say which entry of its tick wrote it.
   Position shared_through;
 
   bool operator==(const LineageBreak&) const = default;

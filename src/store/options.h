@@ -11,6 +11,16 @@ namespace weir {
 struct RetentionRule {
   std::string pattern;
   Duration keep{};
+
+  bool operator==(const RetentionRule&) const = default;
+};
+
+// What one node's settings say of a chain's retention, as in StoreOptions.
+struct RetentionSetting {
+  Duration keep{};
+  std::vector<RetentionRule> rules;
+
+  bool operator==(const RetentionSetting&) const = default;
 };
 
 struct StoreOptions {
@@ -34,6 +44,9 @@ struct StoreOptions {
   // matches it, and otherwise `retention`.
   Duration retention{};
   std::vector<RetentionRule> retention_rules;
+  // Nothing expires until Store::heed_retention has found a majority. Set on every replicated
+  // store.
+  bool retention_awaited = false;
 
   // Each stored byte is read and checked this often; zero never.
   Duration scrub_period = 168h;

@@ -98,8 +98,17 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);
   }
+  WEIR_TRY(find_repeated_tick());
   if (may_hide(block)) hide(block, rows);
   if (!positions) rows.position.clear();
+  return ok();
+}
+
+Status PieceReader::find_repeated_tick() {
+  if (repeated_ || stored_.range().after >= era_.repeated) return ok();
+  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored_));
+  const Position wanted = std::min(era_.repeated, stored_.range().last);
+  repeated_ = std::ranges::lower_bound(boundaries, wanted, {}, &Boundary::position)->position;
   return ok();
 }
 
@@ -121,11 +130,9 @@ void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
     }
   }
   const Position limit = era_.shown(era_.limit);
-  const Position repeated = era_.shown(era_.repeated);
-  const bool repeats = stored_.range().after < era_.repeated;
   std::vector<size_t> dropped;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (hidden[row] || after(row, limit) || (repeats && !after(row, repeated))) {
+    if (hidden[row] || after(row, limit) || (repeated_ && !after(row, era_.shown(*repeated_)))) {
       dropped.push_back(row);
     }
   }

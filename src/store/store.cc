@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "store/retention_vote.h"
 #include "store/upkeep.h"
 
 namespace weir {
@@ -42,18 +43,26 @@ std::optional<Alarm> disk_alarm(const StoreStats& stats) {
 }  // namespace
 
 struct Store::State {
-  explicit State(std::unique_ptr<History> opened) : history(std::move(opened)), upkeep(*history) {}
+  State(std::unique_ptr<History> opened, std::string node_name)
+      : history(std::move(opened)),
+        upkeep(*history),
+        vote(history->context().options),
+        node(std::move(node_name)) {}
 
   const Era& era() const { return history->newest().era(); }
 
   std::unique_ptr<History> history;
   Upkeep upkeep;
+  RetentionVote vote;
+  std::string node;
   std::optional<Range> mismatch;  // the latest seal that differed from the plant's
+  Lifetime lifetime;
 };
 
 Result<std::unique_ptr<Store>> Store::open(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
-  return std::unique_ptr<Store>(new Store(std::make_unique<State>(std::move(history))));
+  return std::unique_ptr<Store>(
+      new Store(std::make_unique<State>(std::move(history), environment.transport.self())));
 }
 
 Store::Store(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -91,6 +100,23 @@ std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) con
     spans.push_back(next->second.stored.span);
   }
   return spans;
+}
+
+const RetentionSetting& Store::own_retention() const { return state_->vote.own(); }
+
+RetentionSetting Store::retention() const {
+  const StoreOptions& options = state_->history->context().options;
+  if (options.retention_awaited) return {};
+  return {options.retention, options.retention_rules};
+}
+
+void Store::heed_retention(const std::vector<RetentionSetting>& heard, size_t replica_count) {
+  if (!state_->vote.count(heard, replica_count)) return;
+  StoreContext& context = state_->history->context();
+  context.options.retention = state_->vote.agreed()->keep;
+  context.options.retention_rules = state_->vote.agreed()->rules;
+  context.options.retention_awaited = false;
+  context.changed();
 }
 
 Catalog& Store::catalog() { return *state_->history->context().catalog; }
@@ -180,6 +206,19 @@ void Store::suspect(Range range) {
   if (found != entries.end() && found->second.stored.file) found->second.stored.file->suspect();
 }
 
+void Store::give_up_damage(Position position, Callback<Status> done) {
+  const Keeper& keeper = *state_->history->keepers()[state_->history->working_era()];
+  std::vector<std::string> paths;
+  for (const auto& [last, entry] : keeper.era().entries()) {
+    if (entry.damaged && last > position) paths.push_back(entry.stored.file->path());
+  }
+  const StoreContext& context = state_->history->context();
+  context.runtime.offload(
+      context.lanes.files,
+      [shelf = keeper.shelf(), paths = std::move(paths)] { return shelf->remove(paths); },
+      state_->lifetime.guard(std::move(done)));
+}
+
 uint64_t Store::live_bytes() const { return state_->era().live_bytes(); }
 
 StoreStats Store::stats() const {
@@ -223,6 +262,7 @@ std::vector<Alarm> Store::alarms() const {
                      range->after + 1, range->last),
          "The plant's copy replaces them. Test this node's memory, and report a bug."});
   }
+  if (auto alarm = state_->vote.alarm(source(), state_->node)) alarms.push_back(*std::move(alarm));
   if (std::optional<Alarm> alarm = disk_alarm(now)) alarms.push_back(*std::move(alarm));
   return alarms;
 }

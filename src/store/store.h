@@ -74,6 +74,15 @@ class Store {
   // A SpanPtr stays readable (on a lane) whatever happens to the store's files.
   std::vector<SpanPtr> spans_after(Position position, size_t count_max = SIZE_MAX) const;
 
+  // ---- Retention ----
+
+  // This node's setting, for its peers to hear.
+  const RetentionSetting& own_retention() const;
+  // The setting that the store follows: for ever, until one is agreed.
+  RetentionSetting retention() const;
+  // Follows what a majority of the chain's replicas has set. See RetentionVote::count.
+  void heed_retention(const std::vector<RetentionSetting>& heard, size_t replica_count);
+
   // ---- At a plant ----
 
   // The state machine adds names as it applies the log, ahead of the span that registers them.
@@ -136,6 +145,9 @@ class Store {
 
   // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
   void suspect(Range range);
+  // Removes the damaged files from `position` on, in the lineage of `holdings`. Once the store is
+  // opened again they are a gap, and what follows them is held.
+  void give_up_damage(Position position, Callback<Status> done);
 
   StoreStats stats() const;  // walks all spans
   uint64_t live_bytes() const;

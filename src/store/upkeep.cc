@@ -51,10 +51,7 @@ struct Upkeep::Merge {
 };
 
 Upkeep::Upkeep(History& history)
-    : history_(history),
-      context_(history.context()),
-      retention_(context_.options),
-      sealing_(context_.options.seal_lanes) {}
+    : history_(history), context_(history.context()), sealing_(context_.options.seal_lanes) {}
 
 void Upkeep::start() {
   history_.on_change([this] {
@@ -130,18 +127,21 @@ void Upkeep::compact() {
 
 // Oldest first, or removing a correction would bring back the value that it replaced.
 void Upkeep::thin() {
-  if (context_.options.retention_rules.empty() || !is_free(tidying_)) return;
-  const std::optional<Duration> longest = retention_.longest();
+  if (context_.options.retention_rules.empty() || context_.options.retention_awaited ||
+      !is_free(tidying_))
+    return;
+  const Retention rules = retention();
+  const std::optional<Duration> longest = rules.longest();
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     Keeper& keeper = *history_.keepers()[era];
     for (const auto& [last, entry] : keeper.era().entries()) {
       if (last > keeper.era().sealed().position() || entry.damaged) return;
       const Duration age = history_.age_of(era, entry.stored.header());
-      const uint64_t stage = retention_.stage(age);
+      const uint64_t stage = rules.stage(age);
       if (stage == 0 || (longest && age >= *longest && expiring_.busy)) return;
       if (stage == entry.stored.file->name().thinned) continue;
-      const auto expired = [retention = retention_, age](const SeriesView& name) {
-        return retention.expired(name, age);
+      const auto expired = [rules, age](const SeriesView& name) {
+        return rules.expired(name, age);
       };
       return run(tidying_, context_.lanes.tidy, keeper,
                  {{entry.stored}, SpanKind::sealed, stage, expired});
@@ -180,7 +180,8 @@ void Upkeep::run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merg
 }
 
 void Upkeep::expire() {
-  const std::optional<Duration> keep = retention_.longest();
+  const std::optional<Duration> keep = retention().longest();
+  if (context_.options.retention_awaited) return;
   if (!keep || !is_free(expiring_) || (!context_.options.journal && !pinned_after_)) return;
   for (size_t era = 0; era <= history_.working_era(); ++era) {
     Keeper& keeper = *history_.keepers()[era];
@@ -215,7 +216,7 @@ void Upkeep::evict_oldest() {
 }
 
 void Upkeep::keep_reserve() {
-  if (!retention_.longest() && context_.options.journal) return;
+  if (!retention().longest() && context_.options.journal) return;
   // Generous for a name, its id and their lengths.
   const uint64_t bytes = 4096 + uint64_t{256} * std::bit_ceil(context_.catalog->size());
   if (!context_.disk_failure.ok()) reserved_bytes_ = 0;

@@ -30,6 +30,7 @@ class Upkeep {
   };
   struct Merge;
 
+  Retention retention() const { return Retention(context_.options); }
   void tick();
   void take_up_work();
   bool is_free(const Slot& slot) const;
@@ -47,7 +48,6 @@ class Upkeep {
 
   History& history_;
   StoreContext& context_;
-  Retention retention_;
   std::optional<Position> pinned_after_;
   std::vector<Slot> sealing_;
   bool sealing_held_ = false;

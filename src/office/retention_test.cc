@@ -1,0 +1,34 @@
+// Retention across the replicas of a chain.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+Position floor_on(World& world, const NodeName& node) {
+  return world.office(node).replica("s01")->store().floor().position;
+}
+
+TEST(Retention, OneNodesMistypedSettingErasesNothingAndASecondMakesItCount) {
+  std::set<NodeName> brief{"o1"};
+  World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {
+                 if (brief.contains(node)) options.chain.store.retention = 5s;
+               }});
+  world.run_for(3s);
+  world.crash("o2");
+  world.run_for(40s);
+  world.start("o2");
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o2").ok(); }));
+  for (const NodeName& node : world.replicas()) EXPECT_EQ(floor_on(world, node), Position{});
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("retention_differs"));
+
+  brief = {"o1", "o2", "o3"};
+  world.restart("o2");
+  world.run_for(5s);
+  for (const NodeName& node : world.replicas()) EXPECT_GT(floor_on(world, node), Position{});
+  world.restart("o3");
+  world.run_for(5s);
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace weir::office

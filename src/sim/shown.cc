@@ -1,0 +1,106 @@
+#include "sim/shown.h"
+
+#include "sim/workload.h"
+
+namespace weir::sim {
+namespace {
+
+// A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
+// scans, and a pause of 3 s at either end.
+constexpr Duration kLagSlack = 9s;
+
+}  // namespace
+
+Result<View> Shown::admit(const Snapshot& snapshot) {
+  for (const ShownBreak& shown : snapshot.breaks()) {
+    if (!lineages_.contains(shown.position)) WEIR_TRY(begin_lineage(snapshot, shown));
+  }
+  WEIR_ASSIGN(View view, view_of(snapshot));
+  WEIR_TRY(record(view));
+  return view;
+}
+
+// The old lineage's end is a read like any other, and the new one is judged on top of it.
+Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
+  WEIR_ASSIGN(const SnapshotPtr before, snapshot.as_of(shown.position - 1));
+  WEIR_ASSIGN(const View base, view_of(*before));
+  WEIR_TRY(record(base));
+  if (lineages_.rbegin()->second.views.rbegin()->first > base.position) {
+    return violation("P2: the break at {} leaves out what was shown", shown.position);
+  }
+  const bool skips = plants_.size() == 1;
+  if (skips && shown.facts.new_after > plants_.front()->evicted_through()) {
+    return violation("P1: positions up to {} are given up, but the plant lost only those up to {}",
+                     shown.facts.new_after, plants_.front()->evicted_through());
+  }
+  lineages_[shown.position].origin = {base, skips};
+  return ok();
+}
+
+Status Shown::record(const View& view) {
+  WEIR_TRY(for_some_plant([&](const Substation& plant) { return judge(view, plant); }));
+  std::prev(lineages_.upper_bound(view.position))->second.views.emplace(view.position, view);
+  return ok();
+}
+
+const Shown::Lineage& Shown::lineage_of(const View& view) const {
+  return std::prev(lineages_.upper_bound(view.position))->second;
+}
+
+Status Shown::judge(const View& view, const Substation& plant) const {
+  const Lineage& lineage = lineage_of(view);
+  // Only until the first break does a position mean the same on both sides.
+  if (&lineage == &lineages_.begin()->second) WEIR_TRY(plant.ledger().judge(view, plant.views()));
+  return plant.ledger().judge(view, lineage.views, lineage.origin);
+}
+
+Status Shown::for_some_plant(const std::function<Status(const Substation&)>& check) const {
+  std::vector<std::string> objections;
+  for (const auto& plant : plants_) {
+    const Status verdict = check(*plant);
+    if (verdict.ok()) return ok();
+    objections.push_back(message_of(verdict));
+  }
+  return violation("{}", fmt::join(objections, "; of the rival: "));
+}
+
+Status Shown::judge_again() const {
+  for (const auto& [first, lineage] : lineages_) {
+    for (const auto& entry : lineage.views) {
+      WEIR_TRY(for_some_plant([&](const Substation& plant) { return judge(entry.second, plant); }));
+    }
+  }
+  return ok();
+}
+
+Status Shown::judge_status(const View& view, const SourceStatus& status, Duration began) const {
+  const Origin& origin = lineage_of(view).origin;
+  const bool clocks_right =
+      std::ranges::none_of(plants_, [](const auto& one) { return one->site().has_wrong_clock(); });
+  return for_some_plant([&](const Substation& plant) -> Status {
+    WEIR_TRY(judge(view, plant));
+    if (status.complete_through_ns && clocks_right) {
+      const Duration through(*status.complete_through_ns - fake::kWallOriginNs);
+      WEIR_TRY(at(fmt::format("is called complete through {} s", to_seconds(through)),
+                  plant.ledger().covers(view, through, origin)));
+    }
+    if (!status.lag_s) return ok();
+    return at(fmt::format("P3: the lag is shown as {} s", *status.lag_s),
+              plant.ledger().covers(view, began - from_seconds(*status.lag_s) - kLagSlack, origin));
+  });
+}
+
+bool Shown::has_all_of(const View& view, const View& plant, Duration backup_at) const {
+  const Ledger& ledger = plants_.back()->ledger();
+  const Origin& origin = lineage_of(view).origin;
+  // Past a lost range, the node that was read may have more than the one that was sending.
+  const auto accounted_for = [&](RequestId id) {
+    return view.requests.contains(id) || origin.skips || ledger.was_open_at(id, backup_at);
+  };
+  return view.requests.contains(*plant.requests.rbegin()) &&
+         std::ranges::all_of(plant.requests, accounted_for) &&
+         ledger.covers(view, Duration::max(), origin).ok() &&
+         ledger.equals(view, plant, origin).ok();
+}
+
+}  // namespace weir::sim

@@ -1,0 +1,42 @@
+// All that the office has shown of one source, lineage by lineage, and the judge of each new read.
+#pragma once
+
+#include "query/sources.h"
+#include "sim/substation.h"
+
+namespace weir::sim {
+
+class Shown {
+ public:
+  // The original plant, and any rival.
+  explicit Shown(const std::vector<std::unique_ptr<Substation>>& plants) : plants_(plants) {}
+
+  // What the snapshot shows; a violation if that breaks a promise, and `corrupt` for damage.
+  Result<View> admit(const Snapshot& snapshot);
+  // Whether lag and completeness are true of an admitted read that began at `began`.
+  Status judge_status(const View& view, const SourceStatus& status, Duration began) const;
+  // Judges every read once more, against all that the plants have shown by now.
+  Status judge_again() const;
+
+  // Whether an admitted read has everything of `plant`, a read of the newest plant, which may have
+  // been restored from a backup of `backup_at`.
+  bool has_all_of(const View& view, const View& plant, Duration backup_at) const;
+
+ private:
+  struct Lineage {
+    Origin origin;
+    Views views;
+  };
+
+  Status begin_lineage(const Snapshot& snapshot, const ShownBreak& shown);
+  Status record(const View& view);
+  Status judge(const View& view, const Substation& plant) const;
+  // With a rival, either history will do, but the office must keep to one.
+  Status for_some_plant(const std::function<Status(const Substation&)>& check) const;
+  const Lineage& lineage_of(const View& view) const;
+
+  const std::vector<std::unique_ptr<Substation>>& plants_;
+  std::map<Position, Lineage> lineages_{{Position{}, {}}};  // by first shown position
+};
+
+}  // namespace weir::sim
