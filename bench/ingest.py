@@ -4,7 +4,7 @@
 In the cases `mixed`, `narrow` and `gzip`, each system gets the same requests from the same client
 on the same four cores, which Weir's three nodes share. In the others, they have four cores each,
 and what they hold at the end is checked bit for bit.
-Needs 16 cores, and the packages in tools/packages-bench.txt.
+Needs 16 cores (8 for the first three cases), and the packages in tools/packages-bench.txt.
 """
 
 import argparse
@@ -32,7 +32,7 @@ from harness.lone_plant import LonePlant  # noqa: E402
 from peers import influx, influx_path, pinned, victoria  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))[-16:]
-CLIENT_CORES = CORES[12:]
+CLIENT_CORES = CORES[-4:]
 Figures = dict[str, float]
 
 

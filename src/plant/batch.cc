@@ -7,6 +7,8 @@ namespace weir {
 namespace {
 
 constexpr int kTypeBits = 3;
+// In place of a type: a float that is exact in 4 bytes, as most devices' are.
+constexpr uint64_t kNarrowFloat = 5;
 constexpr size_t kRowBytesMax = 30;  // three varints
 
 char* put_varint(char* out, uint64_t value) {
@@ -53,6 +55,13 @@ void resize(Rows& rows, size_t size) {
   rows.bits.resize(size);
 }
 
+uint64_t widened_bits(float narrow) { return std::bit_cast<uint64_t>(double{narrow}); }
+
+uint64_t read_value(ByteReader& in, uint64_t form) {
+  if (form == kNarrowFloat) return widened_bits(in.fixed<float>());
+  return form == static_cast<uint64_t>(ValueType::float64) ? in.fixed<uint64_t>() : in.varint();
+}
+
 struct Bounds {
   uint64_t series_count;
   uint64_t name_count;
@@ -71,10 +80,11 @@ std::vector<size_t> read_rows(ByteReader& reader, Bounds bounds, Rows& rows) {
   uint64_t time_ns = 0;
   for (size_t row = first; row < end; ++row) {
     const uint64_t head = in.varint();
-    const auto type = static_cast<ValueType>(head & ((1 << kTypeBits) - 1));
+    const uint64_t form = head & ((1 << kTypeBits) - 1);
+    const auto type = form == kNarrowFloat ? ValueType::float64 : static_cast<ValueType>(form);
     code += unzigzag(head >> kTypeBits);
     time_ns += unzigzag(in.varint());
-    uint64_t bits = type == ValueType::float64 ? in.fixed<uint64_t>() : in.varint();
+    uint64_t bits = read_value(in, form);
     if (type == ValueType::integer) {
       bits = unzigzag(bits);
     } else if (type == ValueType::string) {
@@ -117,11 +127,15 @@ void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, uint64_
   if (rows_.size() - rows_size_ < kRowBytesMax) rows_.resize(rows_.size() * 2 + 16'384);
   char* out = rows_.data() + rows_size_;
   const uint64_t step = zigzag(static_cast<int64_t>(series.code - last_code_));
-  out = put_varint(out, step << kTypeBits | static_cast<uint64_t>(type));
+  const auto narrow = static_cast<float>(std::bit_cast<double>(bits));
+  const bool is_narrow = type == ValueType::float64 && widened_bits(narrow) == bits;
+  out =
+      put_varint(out, step << kTypeBits | (is_narrow ? kNarrowFloat : static_cast<uint64_t>(type)));
   out = put_varint(out, zigzag(static_cast<int64_t>(time_ns - last_time_ns_)));
   if (type == ValueType::float64) {
-    std::memcpy(out, &bits, sizeof bits);
-    out += sizeof bits;
+    const uint64_t stored = is_narrow ? std::bit_cast<uint32_t>(narrow) : bits;
+    std::memcpy(out, &stored, sizeof stored);
+    out += is_narrow ? sizeof narrow : sizeof bits;
   } else {
     out = put_varint(out, type == ValueType::integer ? zigzag(static_cast<int64_t>(bits)) : bits);
   }

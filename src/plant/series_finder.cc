@@ -24,7 +24,7 @@ void Spellings::add(const SeriesView& spelling, SeriesId id) {
   bytes_ += spelling.db.size() + spelling.key.size() + spelling.field.size();
 }
 
-std::optional<SeriesId> SeriesFinder::find(const SeriesView& name) {
+SeriesId SeriesFinder::find(const SeriesView& name) {
   if (names_it(catalog_, next_series_, name)) return next_series_++;
   if (names_it(spellings_.names(), next_spelling_, name)) {
     return spellings_.series_of(next_spelling_++);
@@ -32,10 +32,10 @@ std::optional<SeriesId> SeriesFinder::find(const SeriesView& name) {
   const uint64_t key_hash = Catalog::hash_key(name.db, name.key);
   if (const std::optional<SeriesId> id = catalog_.find(name, key_hash)) {
     next_series_ = *id + 1;
-    return id;
+    return *id;
   }
   const std::optional<SeriesId> spelling = spellings_.names().find(name, key_hash);
-  if (!spelling) return std::nullopt;
+  if (!spelling) return kUnknown;
   next_spelling_ = *spelling + 1;
   return spellings_.series_of(*spelling);
 }

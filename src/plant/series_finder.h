@@ -2,6 +2,7 @@
 // so an id found here is good on every node.
 #pragma once
 
+#include <limits>
 #include <memory>
 #include <mutex>
 
@@ -33,7 +34,9 @@ class SeriesFinder {
   SeriesFinder(const Catalog& catalog, const Spellings& spellings)
       : catalog_(catalog), spellings_(spellings) {}
 
-  std::optional<SeriesId> find(const SeriesView& name);
+  // Not an optional, which g++ returns through memory in a way that stalls the processor.
+  static constexpr SeriesId kUnknown = std::numeric_limits<SeriesId>::max();
+  SeriesId find(const SeriesView& name);
 
  private:
   const Catalog& catalog_;

@@ -48,9 +48,9 @@ class RequestParser {
   bool find_as_spelled() {
     refs_.clear();
     for (const Line::Field& field : line_.fields) {
-      const std::optional<SeriesId> id = finder_.find({options_.db, line_.key, name_of(field)});
-      if (!id) return false;
-      refs_.push_back(SeriesRef::by_id(*id));
+      const SeriesId id = finder_.find({options_.db, line_.key, name_of(field)});
+      if (id == SeriesFinder::kUnknown) return false;
+      refs_.push_back(SeriesRef::by_id(id));
     }
     return true;
   }
