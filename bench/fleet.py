@@ -31,6 +31,7 @@ from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # 
 from trial import Meter  # noqa: E402
 
 PATIENCE_S = 3600
+HISTORIES_AT_ONCE = 4
 # No client acknowledged the history, so both sides are asked for every row of one series in 500.
 HISTORY_SAMPLE = """SELECT count(*), sum(hash(key, field, time_ns, value, text_value)) FROM samples
     WHERE source = '{}' AND db NOT IN ('load', 'probe', 'harness') AND hash(key, field) % 500 = 0"""
@@ -80,25 +81,23 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
     for relay in here([plant.relay for plant in fleet.substations]):
         launch(relay, options.logs)
         wait_until(lambda: relay.post("/faults", '{"mode": "blackhole"}').ok(), "the relay")
-    for seed, plant in enumerate(fleet.substations, 1):
+
+    def start_plant(seed: int, plant: Substation) -> None:
         for node in here(plant.nodes):
             # The other two nodes fetch the history from the first.
             if options.history and node is plant.nodes[0]:
                 built = weir(
                     *("history", node.data, "--source", plant.name, "--length", options.history),
-                    *(
-                        "--rate",
-                        options.rate,
-                        "--seed",
-                        seed,
-                        "--config",
-                        node.folder / "weir.toml",
-                    ),
+                    *("--rate", options.rate, "--seed", seed),
+                    *("--config", node.folder / "weir.toml"),
                     timeout=PATIENCE_S,
                 )
                 print(plant.name, built.stdout, end="", flush=True)
             wait_until(lambda: "blackhole" in plant.relay.get("/faults").text, "the outage")
             launch(node, options.logs)
+
+    with concurrent.futures.ThreadPoolExecutor(HISTORIES_AT_ONCE) as pool:
+        list(pool.map(start_plant, itertools.count(1), fleet.substations))
 
 
 def measure_nodes(options: argparse.Namespace, fleet: Cluster) -> list[dict[str, Any]]:

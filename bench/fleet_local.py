@@ -1,0 +1,67 @@
+#!/usr/bin/python3
+"""fleet.py on one machine: one-node plants, and office nodes with cores of their own.
+
+Further options go to `fleet.py drive`.
+"""
+
+import argparse
+import os
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+HOST = "127.0.0.1"
+
+
+def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--chains", type=int, default=35)
+    parser.add_argument("--office", type=int, default=6)
+    parser.add_argument("--office-cores", type=int, default=0, help="each; 0 shares all cores")
+    parser.add_argument("--rate", default="150000")
+    parser.add_argument("--history", default="8m")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
+    parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
+    return parser.parse_known_args()
+
+
+def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> None:
+    def fleet(*arguments: object) -> str:
+        command = [sys.executable, Path(__file__).with_name("fleet.py"), folder / "sites"]
+        return subprocess.check_output(list(map(str, [*command, *arguments])), text=True)
+
+    cores = sorted(os.sched_getaffinity(0))
+    each = options.office_cores
+    os.sched_setaffinity(0, cores[options.office * each :])
+    fleet(
+        *("init", "--data", folder / "data", "--office", ",".join([HOST] * options.office)),
+        *[f"--plant={HOST}@{HOST}"] * options.chains,
+        *(f"--set={assignment}" for assignment in options.set),
+    )
+    common = (HOST, "--rate", options.rate, "--logs", folder)
+    fleet("start", *common, "--history", options.history)
+    for i, pid_file in enumerate(folder.glob("office-*.pid") if each else ()):
+        pid, own = pid_file.read_text(), ",".join(map(str, cores[i * each : (i + 1) * each]))
+        workers = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
+        for process in [pid, *" ".join(workers).split()]:
+            subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
+    results = folder / "results"
+    results.write_text(fleet("drive", *common, "--at", time.time() + 10, *drive_options))
+    print(fleet("report", results), end="")
+
+
+def main() -> None:
+    options, drive_options = parse_arguments()
+    with tempfile.TemporaryDirectory(dir=options.dir, ignore_cleanup_errors=True) as folder:
+        try:
+            run(options, drive_options, Path(folder))
+        finally:
+            for pid_file in Path(folder).glob("*.pid"):
+                os.kill(int(pid_file.read_text()), signal.SIGKILL)
+
+
+if __name__ == "__main__":
+    main()
