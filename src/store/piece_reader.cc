@@ -90,6 +90,7 @@ bool PieceReader::hides_by_position(const BlockInfo& block) const {
 
 Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
   const bool positions = columns.positions;
+  columns.series = slice_.lineage_ids;
   columns.positions = positions || hides_by_position(block);
   if (columns.positions && !tick_reader_) tick_reader_.emplace(stored_.span);
   SpanReader& reader = columns.positions ? *tick_reader_ : reader_;

@@ -39,7 +39,8 @@ class PieceReader {
   // Whether a deletion or either end of the era may hide some of the block's rows.
   bool may_hide(const BlockInfo& block) const;
 
-  // The rows that are not hidden, with lineage ids and (if asked) shown positions.
+  // The rows that are not hidden, with lineage ids and (if asked) shown positions. Some may be of
+  // series outside the slice.
   Status decode(const BlockInfo& block, Columns columns, Rows& rows);
   // Decoding positions loads a table of the span's ticks, which stays until `forget_ticks`.
   bool holds_ticks() const { return tick_reader_.has_value(); }
