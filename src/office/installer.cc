@@ -11,6 +11,12 @@ constexpr Duration kRoomPoll = 2ms;
 constexpr Duration kFillingFor = 2s;
 constexpr Duration kRefusalShownFor = 1min;
 
+const char* remedy_for(const Status& refusal) {
+  if (absl::IsUnimplemented(refusal)) return "Upgrade this office node.";
+  if (absl::IsUnavailable(refusal)) return "Give this node more processors, or add a node.";
+  return "Check this node's disk, and free some of it if it is full.";
+}
+
 }  // namespace
 
 Installer::Installer(Environment environment, Store& store, const std::string& spool_folder,
@@ -97,9 +103,7 @@ std::vector<Alarm> Installer::alarms() const {
   return {
       {"span_refused",
        fmt::format("a signed span of {} was not stored: {}", store_.source(), message_of(error)),
-       absl::IsUnimplemented(error)
-           ? "Upgrade this office node."
-           : "Check this node's disk, and free some of it if it is full."}};
+       remedy_for(error)}};
 }
 
 void Installer::report(Metrics& metrics) const {

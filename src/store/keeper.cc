@@ -181,6 +181,13 @@ void Keeper::condemn(const Stored& stored) {
   settle();
 }
 
+// Applying is cheaper than sealing, so a node short of processor time would otherwise fill its
+// memory. A plant holds back its log instead.
+bool Keeper::sealing_is_far_behind() const {
+  return journal_ && era_.applied().seals > era_.sealed().seals &&
+         era_.live_bytes() - era_.held_bytes().in_memory > context_.options.held_live_bytes_max;
+}
+
 void Keeper::admit(Candidate candidate, Done done) {
   const SpanPtr span = candidate.arrival.stored.span;
   const SpanHeader& header = span->header();
@@ -188,6 +195,9 @@ void Keeper::admit(Candidate candidate, Done done) {
   const bool sealed = header.kind == SpanKind::sealed;
   Verdict verdict = era_.judge(header, candidate.inner);
   if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
+  if (verdict == Verdict::apply && !sealed && sealing_is_far_behind()) {
+    return done(unavailable("sealing has fallen behind"));
+  }
   const StoreOptions& options = context_.options;
   if (verdict == Verdict::hold &&
       !make_room(sealed, last, span->size_bytes(),

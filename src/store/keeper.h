@@ -104,6 +104,7 @@ class Keeper {
   const std::string& next_install_lane();
   Callback<Result<Candidate>> then_admit(Position vouched, Done done);
 
+  bool sealing_is_far_behind() const;
   void admit(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);

@@ -38,6 +38,7 @@ struct StoreOptions {
   // Bounds on the spans that wait behind a gap. The furthest are evicted first.
   uint64_t held_bytes_max = uint64_t{64} << 30;  // sealed, on disk
   // In memory, until their sealed span comes: a seal of 60 s and a flight of 41 s, at 2.5 MB/s.
+  // As much again may be applied and wait to be sealed.
   uint64_t held_live_bytes_max = uint64_t{256} << 20;
 
   // By the log time of the write; zero keeps everything. A series follows the first rule that

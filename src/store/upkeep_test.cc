@@ -29,6 +29,23 @@ TEST_F(UpkeepTest, CompactionMakesAlignedRuns) {
   EXPECT_EQ(node.table(), written_after({}));
 }
 
+TEST_F(UpkeepTest, LiveSpansWaitOutsideWhileSealingIsFarBehind) {
+  chain.add_seals(4);
+  node.options.held_live_bytes_max = 2 * chain.live[0]->size_bytes();
+  node.start();
+  node.store->hold_sealing(true);
+  for (const SpanPtr& span : chain.live) node.try_offer(span).IgnoreError();
+  EXPECT_EQ(node.store->applied().position, end_of(chain.live[2]));
+  EXPECT_TRUE(absl::IsUnavailable(node.try_offer(chain.live[3]).status()));
+
+  node.store->hold_sealing(false);
+  for (const SpanPtr& span : chain.live) {
+    world.scheduler.run_for(2s);
+    node.offer(span);
+  }
+  EXPECT_EQ(node.table(), written_after({}));
+}
+
 TEST_F(UpkeepTest, RetentionGoesByWriteTimeAndAReplayRevivesNothing) {
   node.options.retention = 10s;
   node.start();
