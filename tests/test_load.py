@@ -170,3 +170,14 @@ def test_a_load_waits_out_a_lost_quorum_and_says_so(cluster, tmp_path):
             os.close(terminal)
     query = "SELECT count(*), sum(value) FROM samples WHERE db = 'late'"
     cluster.wait_for_rows(query, [[150_000, sum(range(150_000))]])
+
+
+def test_a_clash_is_found_beyond_the_rows_that_fit_in_memory(tmp_path):
+    rows = 4_300_000
+    file = tmp_path / "long.csv"
+    with file.open("w") as out:
+        out.write("time,value\n")
+        out.writelines(f"{1_700_000_000 + row * 1_000_003 % rows},1\n" for row in range(rows))
+        out.write("1800000000,1\n1800000001,1\n1800000000,2\n")
+    result = weir("preview", file, check=False)
+    assert f"lines {rows + 2} and {rows + 4} give different values" in result.stderr

@@ -45,6 +45,7 @@ std::function<Options()> reading_options(Arguments& arguments) {
   return [setters] {
     Options options;
     for (const auto& set : setters) set(options);
+    if (const char* folder = std::getenv("TMPDIR")) options.scratch_folder = folder;
     return options;
   };
 }

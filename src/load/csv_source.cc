@@ -7,6 +7,8 @@
 namespace weir::load {
 namespace {
 
+constexpr size_t kMarksInMemory = (size_t{64} << 20) / sizeof(Mark);
+
 // The first few of many.
 std::string listed(const std::vector<std::string>& names) {
   constexpr size_t kListedMax = 8;
@@ -27,7 +29,9 @@ class CsvSource {
     WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order));
     TableWalk walk(layout_, options_, std::move(times));
     Doubts& doubts = walk.doubts();
-    RepeatFinder repeats(layout_);
+    RepeatFinder repeats(layout_, [this] {
+      return MarkSorter(file_.file_system(), options_.scratch_folder, kMarksInMemory);
+    });
     Preview preview;
     WEIR_TRY(walk.run(file_, [&](const DataRow& data) {
       values.observe(data, doubts);
@@ -38,7 +42,10 @@ class CsvSource {
     if (walk.times().needs_month_first()) return survey(DateOrder::mdy);
 
     values.settle(doubts);
-    if (const auto clash = repeats.finish(); clash && !doubts.has(Doubt::skipped_hour)) {
+    WEIR_ASSIGN(const auto clash, repeats.finish([this](const RepeatFinder::Visit& visit) {
+      return walk_again(visit).status();
+    }));
+    if (clash && !doubts.has(Doubt::skipped_hour)) {
       doubts.raise(
           Doubt::repeated_time,
           "lines {} and {} give different values for the same time. If a column tells "
@@ -54,20 +61,25 @@ class CsvSource {
 
   Status convert(const LineSink& sink) const {
     WEIR_CHECK(values_.has_value());
-    WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order_));
-    TableWalk walk(layout_, options_, std::move(times));
     std::string line;
-    WEIR_TRY(walk.run(file_, [&](const DataRow& data) {
-      line.assign(data.key).push_back(' ');
-      values_->append_fields(line, data);
-      if (line.size() == data.key.size() + 1) return ok();
-      const fmt::format_int time_ns(data.time_ns);
-      return sink(line.append(" ").append(time_ns.data(), time_ns.size()));
-    }));
-    return at("it has changed since it was checked", walk.doubts().status());
+    WEIR_ASSIGN(const Doubts doubts, walk_again([&](const DataRow& data) {
+                  line.assign(data.key).push_back(' ');
+                  values_->append_fields(line, data);
+                  if (line.size() == data.key.size() + 1) return ok();
+                  const fmt::format_int time_ns(data.time_ns);
+                  return sink(line.append(" ").append(time_ns.data(), time_ns.size()));
+                }));
+    return at("it has changed since it was checked", doubts.status());
   }
 
  private:
+  Result<Doubts> walk_again(const RepeatFinder::Visit& visit) const {
+    WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order_));
+    TableWalk walk(layout_, options_, std::move(times));
+    WEIR_TRY(walk.run(file_, visit));
+    return walk.doubts();
+  }
+
   void describe(const TableWalk& walk, const ValueRules& values, Preview& preview) const {
     std::map<std::string, std::vector<std::string>> names;
     for (size_t i = 0; i < layout_.columns.size(); ++i) {

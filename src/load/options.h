@@ -14,6 +14,8 @@ struct Options {
   std::string encoding = "UTF-8";
   std::string precision;  // of times that are plain numbers: ns, us, ms, s, m, h, excel
 
+  std::string scratch_folder = "/var/tmp";  // for sorting rows that are out of order
+
   // The rest is for CSV.
   std::string measurement;        // by default the file's name
   std::vector<std::string> tags;  // NAME=VALUE

@@ -1,50 +1,63 @@
 #include "load/repeats.h"
 
-#include <algorithm>
-
 #include "base/hash.h"
 
 namespace weir::load {
-namespace {
-
-constexpr size_t kMarksMax = 4 << 20;
-
-}  // namespace
 
 void RepeatFinder::add(const DataRow& data) {
-  Mark mark{.place = checksum({reinterpret_cast<const char*>(&data.time_ns), sizeof data.time_ns},
-                              data.key_index),
-            .line = static_cast<uint32_t>(data.row.line)};
-  uint64_t values = 0;
-  for (size_t i = 0; i < data.row.cells.size(); ++i) {
-    if (!layout_.columns[i].is_field() || data.row.cells[i].empty()) continue;
-    values += checksum(data.row.cells[i], i);
-    mark.columns |= 1U << (i % 16);
-  }
-  mark.values = static_cast<uint16_t>(values);
-
-  if (data.key_index >= last_by_key_.size()) last_by_key_.resize(data.key_index + 1);
-  Last& last = last_by_key_[data.key_index];
-  if (last.mark.line != 0) {
-    compare(last.mark, mark);
-    went_back_ |= data.time_ns <= last.time_ns;
-  }
-  last = {mark, data.time_ns};
-  if (marks_.size() < kMarksMax) marks_.push_back(mark);
+  if (data.key_index >= seen_.size()) seen_.resize(data.key_index + 1);
+  Times& seen = seen_[data.key_index];
+  if (seen.cover(data.time_ns)) doubt(data.key_index, data.time_ns);
+  seen.add(data.time_ns);
 }
 
-void RepeatFinder::compare(const Mark& a, const Mark& b) {
-  if (a.place != b.place || a.values == b.values || (a.columns & b.columns) == 0) return;
-  if (!clash_ || b.line < clash_->second) clash_ = {a.line, b.line};
+void RepeatFinder::doubt(size_t key_index, int64_t time_ns) {
+  if (key_index >= doubtful_.size()) doubtful_.resize(key_index + 1);
+  doubtful_[key_index].add(time_ns);
 }
 
-std::optional<std::pair<uint64_t, uint64_t>> RepeatFinder::finish() {
-  if (went_back_ && !clash_) {
-    std::ranges::sort(marks_, {},
-                      [](const Mark& mark) { return std::pair(mark.place, mark.line); });
-    for (size_t i = 1; i < marks_.size(); ++i) compare(marks_[i - 1], marks_[i]);
+Result<std::optional<RepeatFinder::Lines>> RepeatFinder::finish(const Walk& walk) {
+  WEIR_TRY(compare(walk, Grain::rows).status());
+  return compare(walk, Grain::cells);
+}
+
+Status RepeatFinder::mark(const DataRow& data, Grain grain, MarkSorter& sorter) const {
+  Mark mark{.key_index = static_cast<uint32_t>(data.key_index),
+            .time_ns = data.time_ns,
+            .line = data.row.line};
+  for (uint32_t column = 0; column < data.row.cells.size(); ++column) {
+    const std::string_view cell = data.row.cells[column];
+    if (!layout_.columns[column].is_field() || cell.empty()) continue;
+    if (grain == Grain::rows) {
+      mark.value_hash = checksum(cell, mark.value_hash + column);
+    } else {
+      WEIR_TRY(sorter.add({mark.key_index, column, mark.time_ns, mark.line, checksum(cell)}));
+    }
   }
-  return clash_;
+  return grain == Grain::rows ? sorter.add(mark) : ok();
+}
+
+Result<std::optional<RepeatFinder::Lines>> RepeatFinder::compare(const Walk& walk, Grain grain) {
+  if (doubtful_.empty()) return std::nullopt;
+  MarkSorter sorter = make_sorter_();
+  WEIR_TRY(walk([&](const DataRow& data) {
+    const bool in_doubt =
+        data.key_index < doubtful_.size() && doubtful_[data.key_index].cover(data.time_ns);
+    return in_doubt ? mark(data, grain, sorter) : ok();
+  }));
+
+  doubtful_.clear();
+  std::optional<Lines> clash;
+  std::optional<Mark> before;
+  WEIR_TRY(sorter.visit_in_order([&](const Mark& mark) {
+    if (before && before->key_index == mark.key_index && before->column == mark.column &&
+        before->time_ns == mark.time_ns && before->value_hash != mark.value_hash) {
+      doubt(mark.key_index, mark.time_ns);
+      if (!clash || mark.line < clash->second) clash = {before->line, mark.line};
+    }
+    before = mark;
+  }));
+  return clash;
 }
 
 }  // namespace weir::load

@@ -2,39 +2,52 @@
 // recognised, or that a clock went back.
 #pragma once
 
+#include "load/mark_sorter.h"
 #include "load/table_walk.h"
 
 namespace weir::load {
 
-// Compares each row with its key's last row and, for the first four million rows (64 MB), with all
-// others. Rows that are wholly equal, or that fill different columns, do no harm.
+// Two rows clash if they have one key and time, and different text in a column that both fill.
+// A file whose keys each run forward or backward in time costs nothing more. Of any other, the
+// doubtful times are read again and sorted: first as whole rows, then, where those differ, as
+// cells.
 class RepeatFinder {
  public:
-  explicit RepeatFinder(const TableLayout& layout) : layout_(layout) {}
+  using Visit = std::function<Status(const DataRow&)>;
+  // Gives the rows that `add` was given, once more.
+  using Walk = std::function<Status(const Visit&)>;
+  using Lines = std::pair<uint64_t, uint64_t>;
+
+  // Each call of `make_sorter` gives an empty one.
+  RepeatFinder(const TableLayout& layout, std::function<MarkSorter()> make_sorter)
+      : layout_(layout), make_sorter_(std::move(make_sorter)) {}
 
   void add(const DataRow& data);
-  // The lines of two rows that clash.
-  std::optional<std::pair<uint64_t, uint64_t>> finish();
+  // The first line that clashes with an earlier one, after that one.
+  Result<std::optional<Lines>> finish(const Walk& walk);
 
  private:
-  struct Mark {
-    uint64_t place = 0;  // a hash of key and time
-    uint32_t line = 0;
-    uint16_t values = 0;   // a hash of the fields' cells
-    uint16_t columns = 0;  // a bit for each field that is filled, modulo 16
-  };
-  struct Last {
-    Mark mark;
-    int64_t time_ns = 0;
-  };
+  struct Times {
+    int64_t first_ns = std::numeric_limits<int64_t>::max();
+    int64_t last_ns = std::numeric_limits<int64_t>::min();
 
-  void compare(const Mark& a, const Mark& b);
+    bool cover(int64_t time_ns) const { return first_ns <= time_ns && time_ns <= last_ns; }
+    void add(int64_t time_ns) {
+      first_ns = std::min(first_ns, time_ns);
+      last_ns = std::max(last_ns, time_ns);
+    }
+  };
+  enum class Grain : uint8_t { rows, cells };
+
+  void doubt(size_t key_index, int64_t time_ns);
+  Status mark(const DataRow& data, Grain grain, MarkSorter& sorter) const;
+  // Leaves in doubt only the times at which marks differ.
+  Result<std::optional<Lines>> compare(const Walk& walk, Grain grain);
 
   const TableLayout& layout_;
-  std::vector<Last> last_by_key_;
-  std::vector<Mark> marks_;
-  bool went_back_ = false;
-  std::optional<std::pair<uint64_t, uint64_t>> clash_;
+  std::function<MarkSorter()> make_sorter_;
+  std::vector<Times> seen_;  // these two by key
+  std::vector<Times> doubtful_;
 };
 
 }  // namespace weir::load
