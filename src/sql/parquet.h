@@ -7,7 +7,7 @@
 
 namespace weir {
 
-// Rows wait in a DuckDB table, which spills beside the file. The file appears only on `finish`.
+// Other threads compress the rows while more arrive. The file appears only on `finish`.
 class ParquetWriter {
  public:
   explicit ParquetWriter(std::string path);
