@@ -2,16 +2,19 @@
 
 import base64
 import concurrent.futures
+import contextlib
 import csv
 import gzip
 import socket
 import subprocess
+import time
 import urllib.parse
 
 import influxdb
 import pytest
 
 from harness import ROOT, SHARED_DATA, wait_until
+from harness.lone_plant import LonePlant
 
 COLUMNS = "key, field, time_ns, type, value, int_value, text_value"
 
@@ -199,14 +202,35 @@ def test_phasor_recordings_arrive_bit_for_bit(shared_cluster, plant):
     for number, path in enumerate(sorted(SHARED_DATA.glob("lbnl-pmu/**/*.csv"))):
         names, *records = csv.reader(path.read_text().splitlines())
         lines = []
-        for time, *cells in records:
+        for moment, *cells in records:
             fields = {f"c{column}": cell for column, cell in enumerate(cells) if cell}
-            lines.append(f"pmu,n={number} {','.join(map('='.join, fields.items()))} {time}")
+            lines.append(f"pmu,n={number} {','.join(map('='.join, fields.items()))} {moment}")
             for field, cell in fields.items():
                 value = float(cell == "True") if cell.isalpha() else float(cell)
-                expected[f"pmu,n={number}", field, int(time)] = value.hex()
+                expected[f"pmu,n={number}", field, int(moment)] = value.hex()
         plant.write("\n".join(lines), db="pmu")
     shared_cluster.wait_current(plant)
     rows = shared_cluster.rows(select("pmu", "key, field, time_ns, value"))
     assert len(expected) > 100_000
     assert {(key, field, time): float(value).hex() for key, field, time, value in rows} == expected
+
+
+def test_a_crowd_of_large_writes_leaves_room_for_a_collector(tmp_path):
+    body = b"".join(b"m v=%d %d\n" % (n % 10, n) for n in range(2_000_000))
+    with LonePlant(tmp_path) as plant, concurrent.futures.ThreadPoolExecutor(48) as pool:
+        plant.start()
+        end = time.monotonic() + 4
+
+        def flood(node):
+            while time.monotonic() < end:
+                with contextlib.suppress(ConnectionError):
+                    assert node.post("/write", body).status in (204, 503)
+                time.sleep(0.2)
+
+        writers = [pool.submit(flood, node) for node in plant.nodes * 16]
+        while time.monotonic() < end:
+            answer = plant.nodes[0].post("/write", "collector v=1 1")
+            assert "too many large" not in answer.text
+        for writer in writers:
+            writer.result()
+        assert max(node.peak_memory_bytes() for node in plant.nodes) < 512e6

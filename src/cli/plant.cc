@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "node/process.h"
 #include "pg/server.h"
 #include "plant/service.h"
 #include "sql/service.h"
@@ -8,6 +9,7 @@ namespace {
 
 Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
+  bound_free_memory();
   WEIR_ASSIGN(const auto host, Host::create(*settings));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));

@@ -1,5 +1,6 @@
 #include "load/uploader.h"
 
+#include <numeric>
 #include <thread>
 
 namespace weir::load {
@@ -24,20 +25,25 @@ Uploader::Uploader(const std::vector<Post>& posts, Duration patience,
                    std::function<void(const Status&)> on_wait)
     : patience_(patience), on_wait_(std::move(on_wait)) {
   for (const Post& post : posts) {
-    lanes_.emplace_back([this, post](const std::string& batch) { return send(post, batch); });
+    lanes_.emplace_back([this, post](const Batch& batch) -> Result<bool> {
+      WEIR_TRY(send_lines(post, batch, 0, batch.line_starts.size()));
+      return true;
+    });
   }
 }
 
 Status Uploader::Lane::hand_over() {
-  if (!filling.empty()) WEIR_TRY(sender.hand_over(filling).status());
-  filling.clear();
+  if (!filling.text.empty()) WEIR_TRY(sender.hand_over(filling).status());
+  filling.text.clear();
+  filling.line_starts.clear();
   return ok();
 }
 
 Status Uploader::add(std::string_view line) {
   Lane& lane = lanes_[byte_sum_of_key(line) % lanes_.size()];
-  lane.filling.append(line).push_back('\n');
-  return lane.filling.size() < kBatchBytes ? ok() : lane.hand_over();
+  lane.filling.line_starts.push_back(lane.filling.text.size());
+  lane.filling.text.append(line).push_back('\n');
+  return lane.filling.text.size() < kBatchBytes ? ok() : lane.hand_over();
 }
 
 Status Uploader::flush() {
@@ -46,11 +52,21 @@ Status Uploader::flush() {
   return ok();
 }
 
-Result<bool> Uploader::send(const Post& post, std::string_view batch) const {
+Status Uploader::send_lines(const Post& post, const Batch& batch, size_t first, size_t end) const {
+  const std::vector<uint32_t>& starts = batch.line_starts;
+  const size_t end_byte = end < starts.size() ? starts[end] : batch.text.size();
+  Status status =
+      send(post, std::string_view(batch.text).substr(0, end_byte).substr(starts[first]));
+  if (!absl::IsOutOfRange(status) || end - first == 1) return status;
+  const size_t middle = std::midpoint(first, end);
+  WEIR_TRY(send_lines(post, batch, first, middle));
+  return send_lines(post, batch, middle, end);
+}
+
+Status Uploader::send(const Post& post, std::string_view text) const {
   const auto deadline = std::chrono::steady_clock::now() + patience_;
   for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 2s)) {
-    Status status = post(batch);
-    if (status.ok()) return true;
+    Status status = post(text);
     if (!absl::IsUnavailable(status) || std::chrono::steady_clock::now() >= deadline) return status;
     on_wait_(status);
     std::this_thread::sleep_for(pause);

@@ -15,7 +15,7 @@ namespace weir::load {
 class Uploader {
  public:
   // Saves one batch. `unavailable` means that it is worth another try, which is harmless even if
-  // the batch was saved after all.
+  // the batch was saved after all. After `too_large` it is sent in halves.
   using Post = std::function<Status(std::string_view batch)>;
 
   // One lane for each of `posts`. Gives up on a batch after `patience`. `on_wait` hears why a batch
@@ -28,15 +28,22 @@ class Uploader {
   Status flush();
 
  private:
+  struct Batch {
+    std::string text;
+    std::vector<uint32_t>
+        line_starts;  // a string may hold newlines, so the text does not show them
+  };
   struct Lane {
-    explicit Lane(std::function<Result<bool>(const std::string&)> send) : sender(std::move(send)) {}
+    explicit Lane(std::function<Result<bool>(const Batch&)> send) : sender(std::move(send)) {}
     Status hand_over();
 
-    Stage<std::string> sender;
-    std::string filling;
+    Stage<Batch> sender;
+    Batch filling;
   };
 
-  Result<bool> send(const Post& post, std::string_view batch) const;
+  // Of the lines from `first` up to `end`.
+  Status send_lines(const Post& post, const Batch& batch, size_t first, size_t end) const;
+  Status send(const Post& post, std::string_view text) const;
 
   Duration patience_;
   std::function<void(const Status&)> on_wait_;

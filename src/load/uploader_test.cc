@@ -26,6 +26,22 @@ TEST(Uploader, TriesAgainWhileThePlantIsBusyAndKeepsTheOrder) {
   EXPECT_EQ(waits, 3);
 }
 
+TEST(Uploader, HalvesABatchThatIsTooLargeButNeverALine) {
+  std::vector<std::string> saved;
+  Uploader uploader({[&](std::string_view batch) {
+                      if (batch.size() > 16) return too_large("send half as many");
+                      saved.emplace_back(batch);
+                      return ok();
+                    }},
+                    1min, [](const Status&) {});
+  for (const char* line : {"m s=\"a\nb\" 1", "m v=2 2", "m v=3 3"})
+    ASSERT_EQ(uploader.add(line), ok());
+  ASSERT_EQ(uploader.flush(), ok());
+  EXPECT_EQ(saved, (std::vector<std::string>{"m s=\"a\nb\" 1\n", "m v=2 2\nm v=3 3\n"}));
+  ASSERT_EQ(uploader.add("m v=4444444444444 4"), ok());
+  EXPECT_TRUE(absl::IsOutOfRange(uploader.flush()));
+}
+
 TEST(Uploader, AKeyKeepsToOneLaneHoweverItsTagsAreOrdered) {
   std::array<std::string, 2> saved;
   const auto lane = [&](size_t index) {

@@ -2,6 +2,7 @@
 
 #include <isa-l/igzip_lib.h>
 
+#include <cstring>
 #include <memory>
 
 namespace weir {
@@ -17,6 +18,15 @@ Result<std::string> gunzip(std::string_view compressed,
   stream->avail_in = compressed.size();
 
   std::string plain;
+  // Large bodies that grew side by side would all run out of room halfway. So each first asks for
+  // the size in its trailer, which is no more than a hint.
+  uint32_t hint = 0;
+  if (compressed.size() >= sizeof hint)
+    std::memcpy(&hint, compressed.end() - sizeof hint, sizeof hint);
+  if (hint > kStepBytes) {
+    Status room = may_grow_to(hint);
+    if (absl::IsUnavailable(room)) return room;
+  }
   size_t filled = 0;
   for (bool whole = compressed.empty(); !whole || stream->avail_in > 0;) {
     if (filled == plain.size()) plain.resize(filled + kStepBytes);

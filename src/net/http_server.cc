@@ -16,6 +16,7 @@ namespace {
 // A stranger may hold a connection only briefly; a client with a token may idle between requests.
 constexpr Duration kStrangerTimeout = 10s;
 constexpr Duration kClientTimeout = 120s;
+constexpr size_t kLargeBodyBytes = size_t{1} << 20;
 
 struct Route {
   std::string method;
@@ -51,9 +52,13 @@ class Holding {
 
   Status grow_to(size_t bytes) {
     if (bytes <= bytes_) return ok();
-    const size_t total = total_ += bytes - bytes_;
-    bytes_ = bytes;
-    if (total <= total_max_ || total == bytes_) return ok();
+    // Large bodies leave a fifth free, so that a bulk load cannot shut collectors out.
+    const size_t allowed = bytes > kLargeBodyBytes ? total_max_ / 5 * 4 : total_max_;
+    for (size_t total = total_; total == bytes_ || total - bytes_ + bytes <= allowed;) {
+      if (!total_.compare_exchange_weak(total, total - bytes_ + bytes)) continue;
+      bytes_ = bytes;
+      return ok();
+    }
     return unavailable("too many large requests at once");
   }
 

@@ -15,6 +15,8 @@ namespace weir {
 namespace {
 
 constexpr uint64_t kReleaseMemoryEverySeconds = 20;
+// Two of the largest writes, and a fifth for small requests.
+constexpr size_t kClientBodyBytesMax = size_t{80} << 20;
 
 Authenticator cluster_members_only(const std::string& secret) {
   return [expected = sha256(secret)](const std::string& token) -> std::optional<Principal> {
@@ -47,7 +49,8 @@ struct Host::State {
   const Credentials peer_credentials{config.cluster_secret, config.tls};
   ThreadRuntime runtime;
   TokenTable tokens;
-  HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); }};
+  HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); },
+                  kClientBodyBytesMax};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
   AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};

@@ -35,6 +35,13 @@ void prepare_process() {
   for (const int stop : {SIGINT, SIGTERM}) std::signal(stop, [](int) { std::_Exit(0); });
 }
 
+// Left alone, glibc gives each connection's thread a heap, and lets each keep up to 64 MiB.
+void bound_free_memory() {
+  mallopt(M_ARENA_MAX, 4);
+  mallopt(M_MMAP_THRESHOLD, 4 << 20);
+  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+}
+
 void release_free_memory() { malloc_trim(0); }
 
 void collect_process_metrics(Metrics& metrics) {

@@ -16,6 +16,8 @@ void prepare_process();
 
 // Each thread's allocator keeps what it once needed. At an office that was two thirds of a node.
 void release_free_memory();
+// Makes the allocator give large blocks back at once. Call it before any thread starts.
+void bound_free_memory();
 
 void collect_process_metrics(Metrics& metrics);
 

@@ -37,6 +37,9 @@ class BatchWriter {
   void add_text(SeriesRef series, int64_t time_ns, std::string_view text);
 
   uint64_t row_count() const { return row_count_; }
+  uint64_t row_bytes() const { return rows_size_; }
+  uint64_t text_count() const { return text_indexes_.size(); }
+  uint64_t text_bytes() const { return texts_.size(); }
   uint64_t name_count() const { return name_indexes_.size(); }
   uint64_t name_bytes() const { return name_bytes_; }
 

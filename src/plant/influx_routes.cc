@@ -1,6 +1,4 @@
-#include <absl/cleanup/cleanup.h>
-
-#include <semaphore>
+#include <mutex>
 
 #include "base/await.h"
 #include "base/version.h"
@@ -12,9 +10,11 @@ namespace weir {
 namespace {
 
 constexpr size_t kBodyBytesMax = size_t{32} << 20;
-// Parsing can take a few times a body's size, so large ones take turns.
-constexpr size_t kLargeBodyBytes = size_t{1} << 20;
-constexpr int kLargeBodiesAtOnce = 2;
+// A write takes several times its body's size until it is applied, so large ones take turns.
+constexpr size_t kLargeBodyBytes = size_t{4} << 20;
+// Two MiB are left for the names' lengths.
+static_assert(kRequestRowBytesMax + kRequestTextBytesMax + kNewNameBytesMax + (2 << 20) <=
+              ReplicatedLog::kPayloadBytesMax);
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
 constexpr const char* kInfluxVersion = "1.8.10";
 
@@ -57,6 +57,10 @@ class WriteHandler {
   };
 
   Status write(HttpRequest& request) {
+    std::unique_lock turn(large_turn_, std::defer_lock);
+    if (request.body.size() > kLargeBodyBytes && !turn.try_lock_for(2s)) {
+      return unavailable("too many large writes at once");
+    }
     WEIR_ASSIGN(const Prepared prepared, prepare(request));
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
@@ -75,29 +79,17 @@ class WriteHandler {
 
   Result<Prepared> prepare(HttpRequest& request) {
     const std::string body = std::move(request.body);
-    const bool large = body.size() > kLargeBodyBytes;
-    if (large && !large_turns_.try_acquire_for(2s)) {
-      return unavailable("too many large writes at once");
-    }
-    const absl::Cleanup end_turn = [&] {
-      if (large) large_turns_.release();
-    };
-
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
     const std::string db = database_of(request);
     WEIR_ASSIGN(ParsedWrite parsed,
                 plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
-    SharedBytes entry = encode_entry(parsed.batch);
-    if (entry->size() > ReplicatedLog::kPayloadBytesMax) {
-      return too_large("the request has too many samples to be saved as one: send half as many");
-    }
-    return Prepared{std::move(entry), parsed.batch.row_count(), parsed.refused_lines,
+    return Prepared{encode_entry(parsed.batch), parsed.batch.row_count(), parsed.refused_lines,
                     std::move(parsed.refusals)};
   }
 
   Runtime& runtime_;
   Plant& plant_;
-  std::counting_semaphore<kLargeBodiesAtOnce> large_turns_{kLargeBodiesAtOnce};
+  std::timed_mutex large_turn_;
 };
 
 // Passes while writes can be saved here, so that a load balancer may go by it.

@@ -7,8 +7,8 @@ namespace weir {
 namespace {
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
-constexpr uint64_t kWaitingRowsMax = 2'000'000;              // 21 bytes each
-constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;  // of closed seals, for each lane
+constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;   // of ticks to encode: a million rows
+constexpr uint64_t kUnmergedBytesMax = uint64_t{64} << 20;  // of closed seals, for each lane
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
 // Each message is one live span, from the leader.
@@ -215,7 +215,7 @@ void Replica::regulate() {
   // The open seal does not count, since only a further entry can close it.
   const uint64_t allowed = spans_.open_seal_bytes() + options_.seal_lanes * kUnmergedBytesMax;
   const bool merging = store_->sealed().position < spans_.last_seal();
-  const bool pause = !failure().ok() || spans_.waiting_rows() > kWaitingRowsMax ||
+  const bool pause = !failure().ok() || spans_.waiting_bytes() > kWaitingBytesMax ||
                      (merging && store_->live_bytes() > allowed);
   if (pause != std::exchange(paused_, pause)) log_.pause_applying(pause);
 }

@@ -9,6 +9,16 @@ namespace {
 constexpr Duration kOfferPatience = 500ms;
 constexpr uint64_t kOfferBytesMax = uint64_t{16} << 20;
 
+uint64_t memory_bytes_of(const ClosedTick& tick) {
+  constexpr uint64_t kRowBytes = 21;
+  uint64_t bytes = tick.rows.size() * kRowBytes;
+  for (const std::string& text : tick.rows.texts) bytes += sizeof(std::string) + text.size();
+  for (const NamedSeries& named : tick.contents.names) {
+    bytes += sizeof named + bytes_of(SeriesView::of(named.name));
+  }
+  return bytes;
+}
+
 }  // namespace
 
 struct SpanMaker::Made {
@@ -21,7 +31,7 @@ SpanMaker::SpanMaker(Runtime& runtime, Store& store, size_t lanes, Listener list
 
 void SpanMaker::add(ClosedTick tick) {
   const Position last = tick.contents.header.last.position;
-  waiting_rows_ += tick.rows.size();
+  waiting_bytes_ += memory_bytes_of(tick);
   awaiting_.emplace(last, std::move(tick));
   begin_all_that_can();
   if (awaiting_.empty()) return;
@@ -67,7 +77,7 @@ SpanPtr SpanMaker::take_offer(Position last) {
 
 void SpanMaker::begin(ClosedTick tick, SpanPtr offered) {
   const Position last = last_begun_ = tick.contents.header.last.position;
-  const uint64_t row_count = tick.rows.size();
+  const uint64_t held_bytes = memory_bytes_of(tick);
   // One lane keeps its caches warm; the others help only when it falls behind.
   const size_t lane = in_progress_.empty() ? 0 : ++ticks_begun_ % lanes_;
   in_progress_[last] = nullptr;
@@ -79,12 +89,12 @@ void SpanMaker::begin(ClosedTick tick, SpanPtr offered) {
         return {check == ok() ? offered : encode_span(tick.contents, tick.rows), check};
       },
       lifetime_.guard(
-          [this, last, row_count](Made made) { finish(last, row_count, std::move(made)); }));
+          [this, last, held_bytes](Made made) { finish(last, held_bytes, std::move(made)); }));
 }
 
-void SpanMaker::finish(Position last, uint64_t row_count, Made made) {
+void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
   const auto where = [last] { return fmt::format("the tick that ends at {}", last); };
-  waiting_rows_ -= row_count;
+  waiting_bytes_ -= held_bytes;
   if (made.check == ok()) {
     ++copied_spans_;
   } else if (made.check &&
@@ -113,7 +123,7 @@ void SpanMaker::abandon() {
   in_progress_.clear();
   offers_.clear();
   offer_bytes_ = 0;
-  waiting_rows_ = 0;
+  waiting_bytes_ = 0;
   open_seal_bytes_ = 0;
 }
 

@@ -35,7 +35,7 @@ class SpanMaker {
   // For when the store has advanced by other means.
   void release_waiters();
 
-  uint64_t waiting_rows() const { return waiting_rows_; }
+  uint64_t waiting_bytes() const { return waiting_bytes_; }
   uint64_t open_seal_bytes() const { return open_seal_bytes_; }
   Position last_seal() const { return last_seal_; }
   uint64_t copied_spans() const { return copied_spans_; }
@@ -48,7 +48,7 @@ class SpanMaker {
   void begin_all_that_can();
   SpanPtr take_offer(Position last);
   void begin(ClosedTick tick, SpanPtr offered);
-  void finish(Position last, uint64_t row_count, Made made);
+  void finish(Position last, uint64_t held_bytes, Made made);
 
   Runtime& runtime_;
   Store& store_;
@@ -62,7 +62,7 @@ class SpanMaker {
   Position last_begun_;
   uint64_t offer_bytes_ = 0;
   uint64_t ticks_begun_ = 0;
-  uint64_t waiting_rows_ = 0;
+  uint64_t waiting_bytes_ = 0;
   uint64_t open_seal_bytes_ = 0;
   uint64_t copied_spans_ = 0;
   Position last_seal_;

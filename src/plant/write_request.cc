@@ -29,11 +29,27 @@ class RequestParser {
       } else {
         WEIR_TRY(take_unfamiliar_line());
       }
+      if (is_too_large()) return refuse_as_too_large();
     }
     return std::move(parsed_);
   }
 
  private:
+  bool is_too_large() const {
+    const BatchWriter& batch = parsed_.batch;
+    return batch.row_count() > kRequestSamplesMax || batch.row_bytes() > kRequestRowBytesMax ||
+           batch.text_bytes() > kRequestTextBytesMax ||
+           batch.text_count() + batch.name_count() > kRequestStringsMax;
+  }
+
+  static Status refuse_as_too_large() {
+    return too_large(
+        "one request may have {} samples of {} MiB in binary, {} distinct strings and new series, "
+        "and {} MiB of strings: send half as many lines",
+        kRequestSamplesMax, kRequestRowBytesMax >> 20, kRequestStringsMax,
+        kRequestTextBytesMax >> 20);
+  }
+
   Status take_unfamiliar_line() {
     Status resolved = resolve();
     if (absl::IsOutOfRange(resolved)) return resolved;

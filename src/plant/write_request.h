@@ -19,8 +19,14 @@ struct WriteOptions {
   uint64_t name_bytes_left = kAllNameBytesMax;
 };
 
+// A request is saved whole, so each node holds all of it at once: several copies of its batch, and
+// about 50 bytes a sample and 200 a string. These keep that within a node's memory.
+inline constexpr uint64_t kRequestSamplesMax = 2'000'000;
+inline constexpr uint64_t kRequestStringsMax = 250'000;  // distinct ones, and new series
+inline constexpr uint64_t kRequestRowBytesMax = uint64_t{22} << 20;
+inline constexpr uint64_t kRequestTextBytesMax = uint64_t{8} << 20;
 // Of the series that one request may introduce. A short line can name many long series.
-inline constexpr uint64_t kNewNameBytesMax = uint64_t{32} << 20;
+inline constexpr uint64_t kNewNameBytesMax = uint64_t{16} << 20;
 
 struct ParsedWrite {
   BatchWriter batch;  // the good lines

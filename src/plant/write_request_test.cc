@@ -168,6 +168,22 @@ TEST_F(Write, OneLongKeyWithManyFieldsCannotExhaustMemory) {
   EXPECT_TRUE(absl::IsOutOfRange(parse_write(line, options, catalog, spellings).status()));
 }
 
+TEST_F(Write, ARequestThatANodeCouldNotHoldIsRefusedWhole) {
+  const auto status_of = [&](uint64_t count, const std::function<std::string(uint64_t)>& line) {
+    std::string body;
+    for (uint64_t n = 0; n < count; ++n) body += line(n);
+    return parse_write(body, options, catalog, spellings).status();
+  };
+  write("m v=1 1");
+  const auto number = [](uint64_t) { return "m v=t\n"; };
+  EXPECT_EQ(status_of(kRequestSamplesMax, number), ok());
+  EXPECT_TRUE(absl::IsOutOfRange(status_of(kRequestSamplesMax + 1, number)));
+  EXPECT_TRUE(absl::IsOutOfRange(status_of(
+      kRequestStringsMax + 1, [](uint64_t n) { return fmt::format("m v=\"{}\"\n", n); })));
+  EXPECT_TRUE(absl::IsOutOfRange(
+      status_of(500, [](uint64_t n) { return fmt::format("m v=\"{:60000}\"\n", n); })));
+}
+
 TEST_F(Write, RandomDoublesRoundTrip) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 2000; ++round) {

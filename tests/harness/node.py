@@ -154,6 +154,10 @@ class Node:
             return self._child.poll() is None
         return self.pid is not None and Path(f"/proc/{self.pid}").exists()
 
+    def peak_memory_bytes(self) -> int:
+        status = Path(f"/proc/{self.pid}/status").read_text()
+        return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
     def pause(self) -> None:
         assert self.pid is not None
         os.kill(self.pid, signal.SIGSTOP)
