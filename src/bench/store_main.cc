@@ -19,6 +19,7 @@
 #include "span/rows.h"
 #include "store/keeper.h"
 #include "store/store.h"
+#include "store/test_selection.h"
 
 namespace weir {
 namespace {
@@ -224,7 +225,7 @@ Tally tally_of(const Snapshot& snapshot, const Selection& selection) {
 void time_newest(Bench& bench, const Built& built, std::string_view name) {
   report(name, 5, [&](size_t) {
     const SnapshotPtr snapshot = bench.snapshot();
-    const Rows rows = snapshot->newest(snapshot->everything()).value();
+    const Rows rows = snapshot->newest(everything(*snapshot)).value();
     for (size_t row = 0; row < rows.size(); ++row) {
       WEIR_CHECK(rows.time_ns[row] == built.tallies[rows.series[row]].newest_ns);
     }
@@ -284,7 +285,7 @@ void time_whole_history(const Snapshot& snapshot, const Built& built) {
         std::pair("count, extremes, sum", PartialScan{}),
         std::pair("those and integers", PartialScan{.of_integers = true})}) {
     report(fmt::format("whole history: {}", name), 1, [&](size_t) {
-      WEIR_CHECK(aggregate(snapshot, snapshot.everything(), kind) == expected);
+      WEIR_CHECK(aggregate(snapshot, everything(snapshot), kind) == expected);
       return expected;
     });
   }
@@ -307,7 +308,7 @@ void query(const std::string& folder, const Built& built) {
   time_whole_series(*snapshot, built, "one slow series, all of it", 1);
   time_newest(*bench, built, "newest of all");
   report("all values in force at an instant", 5, [&](size_t run) {
-    Selection all = snapshot->everything();
+    Selection all = everything(*snapshot);
     all.to_ns = quarter(run, {}).to_ns;
     return snapshot->newest(all).value().size();
   });
@@ -317,10 +318,10 @@ void query(const std::string& folder, const Built& built) {
            [&](size_t run) { return aggregate(*snapshot, quarter(run, ids), {}); });
   }
   report("means of all series, 15 min", 3, [&](size_t run) {
-    return aggregate(*snapshot, quarter(run, snapshot->everything().series), {});
+    return aggregate(*snapshot, quarter(run, everything(*snapshot).series), {});
   });
   report("rows of all series, 15 min", 1, [&](size_t run) {
-    return tally_of(*snapshot, quarter(run, snapshot->everything().series)).count;
+    return tally_of(*snapshot, quarter(run, everything(*snapshot).series)).count;
   });
   report("corrections of up to 100 slow series", 1, [&](size_t) {
     uint64_t count = 0;

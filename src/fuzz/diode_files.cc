@@ -3,12 +3,13 @@
 #include "fake/machine.h"
 #include "fuzz/target.h"
 #include "link/reassembler.h"
+#include "link/test_key.h"
 
 namespace weir::fuzz {
 namespace {
 
 const SigningKey& key() {
-  static const SigningKey derived = SigningKey::derive("fuzz");
+  static const SigningKey derived = test_key("fuzz");
   return derived;
 }
 
@@ -51,9 +52,6 @@ const Target kDiodeFile("diode_file", files, [](std::string_view file) {
 
   const auto all = [](const PacketLabel&) { return true; };
   Unpacked unpacked = unpack(head, file, all);
-  const std::string stripped = strip(head, file, all);
-  WEIR_CHECK(unpack(read_head_unverified(stripped), stripped, all).packets.size() ==
-             unpacked.packets.size());
   reassemble(std::move(unpacked.packets));
 });
 

@@ -3,6 +3,7 @@
 
 #include "fake/machine.h"
 #include "fuzz/target.h"
+#include "link/test_key.h"
 #include "office/office.h"
 #include "plant/plant.h"
 
@@ -18,7 +19,7 @@ class Clusters {
  public:
   Clusters() {
     const std::vector<Peer> peers{{"a", "a", "a"}, {"b", "b", "b"}, {"c", "c", "c"}};
-    const SigningKey key = SigningKey::derive("s");
+    const SigningKey key = test_key("s");
     for (const Peer& peer : peers) {
       fake::Machine& plant = plant_machines_.emplace_back(plant_network_, peer.name);
       plants_.push_back(

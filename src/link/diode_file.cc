@@ -15,7 +15,6 @@ struct Envelope {
   std::string_view signed_bytes;
   std::string_view manifest;
   std::vector<std::pair<KeyId, Signature>> signatures;
-  std::string_view presence;  // a bit for each packet
 };
 
 template <class... Args>
@@ -23,13 +22,6 @@ bool reject(FileHead& head, Rejection cause, fmt::format_string<Args...> text, A
   head.rejection = cause;
   head.detail = fmt::format(text, std::forward<Args>(args)...);
   return false;
-}
-
-size_t presence_bytes(const Manifest& manifest) { return (manifest.packets.size() + 7) / 8; }
-
-void append_presence(std::string& head, const std::string& presence) {
-  head += presence;
-  ByteWriter(head).fixed(checksum(head));
 }
 
 bool open_envelope(std::string_view start, FileHead& head, Envelope& envelope) {
@@ -58,8 +50,7 @@ bool open_envelope(std::string_view start, FileHead& head, Envelope& envelope) {
     signature = in.fixed<Signature>();
     head.signed_with.push_back(key_id);
   }
-  envelope.presence = in.rest();
-  return in.ok() || reject(head, Rejection::corrupt, "its head is malformed");
+  return in.finished() || reject(head, Rejection::corrupt, "its head is malformed");
 }
 
 bool check_signature(const Envelope& envelope, const Keyring& keyring, FileHead& head) {
@@ -91,17 +82,12 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
   }
   Result<Manifest> manifest = wire::decode<Manifest>(envelope.manifest);
   if (!manifest.ok() || manifest->standing > Standing::exported ||
-      envelope.presence.size() != presence_bytes(*manifest) ||
       !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }
   head.manifest = *std::move(manifest);
   head.file_bytes = head.head_bytes;
-  for (uint32_t index = 0; index < head.manifest.packets.size(); ++index) {
-    if ((envelope.presence[index / 8] >> (index % 8) & 1) == 0) continue;
-    head.places.push_back({index, head.file_bytes});
-    head.file_bytes += head.manifest.packets[index].span.shard_bytes;
-  }
+  for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.span.shard_bytes;
   return head.file_bytes <= kFileBytesMax ||
          reject(head, Rejection::corrupt, "it claims {} bytes", head.file_bytes);
 }
@@ -111,11 +97,12 @@ template <class Read>
 Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, Read read) {
   Unpacked unpacked;
   if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
-  for (const PacketPlace& place : head.places) {
-    const PacketLabel& label = head.manifest.packets[place.index];
-    if (place.offset + label.span.shard_bytes > size) break;
+  uint64_t end = head.head_bytes;
+  for (const PacketLabel& label : head.manifest.packets) {
+    end += label.span.shard_bytes;
+    if (end > size) break;
     if (!wanted(label)) continue;
-    Result<std::string> bytes = read(place.offset, label.span.shard_bytes);
+    Result<std::string> bytes = read(end - label.span.shard_bytes, label.span.shard_bytes);
     if (bytes.ok() && sha256(*bytes) == label.hash) {
       unpacked.packets.push_back({label, share(*std::move(bytes))});
     } else if (!unpacked.damage) {
@@ -167,30 +154,11 @@ Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& want
                      [&](uint64_t offset, size_t size) { return file.read(offset, size); });
 }
 
-std::string strip(const FileHead& head, std::string_view file, const PacketFilter& wanted) {
-  std::string presence(presence_bytes(head.manifest), '\0');
-  std::vector<std::string_view> kept;
-  size_t size = head.head_bytes;
-  for (const PacketPlace& place : head.places) {
-    const PacketLabel& label = head.manifest.packets[place.index];
-    if (place.offset + label.span.shard_bytes > file.size() || !wanted(label)) continue;
-    presence[place.index / 8] |= static_cast<char>(1 << (place.index % 8));
-    size += kept.emplace_back(file.substr(place.offset, label.span.shard_bytes)).size();
-  }
-  std::string stripped;
-  stripped.reserve(size);
-  stripped = file.substr(0, head.head_bytes - kChecksumBytes - presence.size());
-  append_presence(stripped, presence);
-  for (const std::string_view bytes : kept) stripped += bytes;
-  return stripped;
-}
-
 std::string write_head(const std::string& source, const Manifest& manifest,
                        std::span<const SigningKey> keys, uint16_t version) {
   const std::string encoded = wire::encode(manifest);
   const size_t size = kPreambleBytes + source.size() + sizeof(uint32_t) + encoded.size() +
-                      keys.size() * (sizeof(KeyId) + sizeof(Signature)) + presence_bytes(manifest) +
-                      kChecksumBytes;
+                      keys.size() * (sizeof(KeyId) + sizeof(Signature)) + kChecksumBytes;
   WEIR_CHECK(source.size() <= kSourceBytesMax && size <= kHeadBytesMax);
   std::string head;
   ByteWriter out(head);
@@ -208,7 +176,7 @@ std::string write_head(const std::string& source, const Manifest& manifest,
     out.fixed(key.public_key().id());
     out.fixed(signature);
   }
-  append_presence(head, std::string(presence_bytes(manifest), '\xff'));
+  out.fixed(checksum(head));
   return head;
 }
 

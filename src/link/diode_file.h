@@ -42,11 +42,6 @@ struct Packet {
   SharedBytes bytes;
 };
 
-struct PacketPlace {
-  uint32_t index = 0;  // in `manifest.packets`
-  uint64_t offset = 0;
-};
-
 struct FileHead {
   // If set, `detail` explains it, and the other fields are at most what the file claims.
   std::optional<Rejection> rejection;
@@ -57,7 +52,6 @@ struct FileHead {
   std::vector<KeyId> signed_with;
   KeyId key_id = 0;  // the one that verified
   Manifest manifest;
-  std::vector<PacketPlace> places;  // of the packets that have not been stripped
   uint64_t head_bytes = 0;
   uint64_t file_bytes = 0;  // of the whole file; fewer means truncated, or still growing
 };
@@ -81,9 +75,6 @@ struct Unpacked {
 // Unwanted packets are neither read nor hashed. `head` must have no rejection.
 Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted);
 Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted);
-
-// The same file with only its wanted, whole packets. It verifies just as the original does.
-std::string strip(const FileHead& head, std::string_view file, const PacketFilter& wanted);
 
 // The head of a new file, signed with each of `keys`. The packets' bytes follow it, in order.
 std::string write_head(const std::string& source, const Manifest& manifest,

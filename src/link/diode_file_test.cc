@@ -3,12 +3,13 @@
 #include <gtest/gtest.h>
 
 #include "link/cut_span.h"
+#include "link/test_key.h"
 
 namespace weir {
 namespace {
 
-const SigningKey kKey = SigningKey::derive("old");
-const SigningKey kNextKey = SigningKey::derive("new");
+const SigningKey kKey = test_key("old");
+const SigningKey kNextKey = test_key("new");
 const Keyring kKeyring = {{"s01", {kKey.public_key()}}};
 
 bool all(const PacketLabel& /*label*/) { return true; }
@@ -63,15 +64,6 @@ TEST(DiodeFile, NoFlippedBitGoesUnnoticedOrPosesAsAnotherCause) {
     const bool in_head_size = bit / 8 >= 12 && bit / 8 < 16;
     EXPECT_TRUE(found.ends_with("corrupt") || (in_head_size && found == "truncated")) << bit;
   }
-}
-
-TEST(DiodeFile, StrippedFileStillVerifies) {
-  const std::string file = make_file();
-  const std::string stripped = strip(read_head(file, kKeyring), file, [](const PacketLabel& label) {
-    return label.span.range.last != Position{2};
-  });
-  EXPECT_EQ(stripped.size(), file.size() - 6);
-  EXPECT_EQ(contents(stripped), "first third whole");
 }
 
 TEST(DiodeFile, EachWrongSenderHasItsCause) {

@@ -23,22 +23,6 @@ std::string text_of(const Boundary& boundary) {
                      format_wall(boundary.wall_ns));
 }
 
-std::string value_text(const Rows& rows, size_t row) {
-  const uint64_t bits = rows.bits[row];
-  switch (rows.type[row]) {
-    case ValueType::float64:
-      return fmt::format("{}", std::bit_cast<double>(bits));
-    case ValueType::integer:
-      return fmt::format("{}i", static_cast<int64_t>(bits));
-    case ValueType::unsigned_integer:
-      return fmt::format("{}u", bits);
-    case ValueType::boolean:
-      return bits != 0 ? "true" : "false";
-    default:
-      return fmt::format("{:?}", rows.texts[bits]);
-  }
-}
-
 class Inspector {
  public:
   Inspector(const InspectOptions& options, const LineSink& print)

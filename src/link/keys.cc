@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/hash.h"
 
 namespace weir {
@@ -14,6 +15,10 @@ constexpr size_t kSeedBytes = crypto_sign_SEEDBYTES;
 
 const uint8_t* data_of(std::string_view bytes) {
   return reinterpret_cast<const uint8_t*>(bytes.data());
+}
+
+SigningKey::Seed seed_of(std::string_view bytes) {
+  return ByteReader(bytes).fixed<SigningKey::Seed>();
 }
 
 }  // namespace
@@ -41,22 +46,20 @@ bool PublicKey::verifies(std::string_view message, const Signature& signature) c
                                      bytes.data()) == 0;
 }
 
-SigningKey::SigningKey(std::string_view seed) {
-  WEIR_CHECK(sodium_init() >= 0 && seed.size() == kSeedBytes);
+SigningKey::SigningKey(const Seed& seed) {
+  WEIR_CHECK(sodium_init() >= 0);
   PublicKey unused;
-  crypto_sign_seed_keypair(unused.bytes.data(), secret_.data(), data_of(seed));
+  crypto_sign_seed_keypair(unused.bytes.data(), secret_.data(), seed.data());
 }
 
-SigningKey SigningKey::generate() { return SigningKey(secure_random(kSeedBytes)); }
-
-SigningKey SigningKey::derive(std::string_view seed) { return SigningKey(view_of(sha256(seed))); }
+SigningKey SigningKey::generate() { return SigningKey(seed_of(secure_random(kSeedBytes))); }
 
 Result<SigningKey> SigningKey::load(FileSystem& fs, const std::string& path) {
   WEIR_ASSIGN(std::string text, read_file(fs, path));
   text.erase(text.find_last_not_of(" \r\n") + 1);
   if (text.starts_with(kKeyFilePrefix)) {
     const Result<std::string> seed = from_hex(text.substr(kKeyFilePrefix.size()));
-    if (seed.ok() && seed->size() == kSeedBytes) return SigningKey(*seed);
+    if (seed.ok() && seed->size() == kSeedBytes) return SigningKey(seed_of(*seed));
   }
   return invalid("{}: not a signing key; `weir key new` makes one", path);
 }

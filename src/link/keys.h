@@ -27,9 +27,10 @@ struct PublicKey {
 
 class SigningKey {
  public:
+  using Seed = std::array<uint8_t, 32>;
+
+  explicit SigningKey(const Seed& seed);
   static SigningKey generate();
-  // The same `seed` gives the same key. For tests and simulations.
-  static SigningKey derive(std::string_view seed);
 
   static Result<SigningKey> load(FileSystem& fs, const std::string& path);
   // What a key file holds: one line, which is secret. Write it with mode 0600.
@@ -39,8 +40,6 @@ class SigningKey {
   Signature sign(std::string_view message) const;
 
  private:
-  explicit SigningKey(std::string_view seed);
-
   std::array<uint8_t, 64> secret_{};  // the seed, then the public key
 };
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/reassembler.h"
+#include "link/test_key.h"
 #include "link/test_plant.h"
 #include "relay/diode.h"
 
@@ -44,7 +45,7 @@ class Receiver {
 
  private:
   fake::Machine machine_;
-  Keyring keyring_ = {{kSource, {SigningKey::derive(kSource).public_key()}}};
+  Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};
 
  public:
   std::unique_ptr<Store> store;

@@ -7,6 +7,7 @@
 
 #include "fake/machine.h"
 #include "link/sender.h"
+#include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"
 
@@ -43,7 +44,7 @@ class Plant final : public SenderHost {
  public:
   Plant(fake::Scheduler& scheduler, fake::Network& network, const Budget& budget)
       : scheduler_(scheduler), machine_(network, "plant") {
-    options = {.budget = budget, .keys = {SigningKey::derive(kSource)}, .outbox = outbox};
+    options = {.budget = budget, .keys = {test_key(kSource)}, .outbox = outbox};
     store = Store::open(machine_.environment(), {.source = kSource, .folder = "/plant"}).value();
     store->start();
   }

@@ -56,6 +56,7 @@ struct Host::State {
   AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<Status()>> starters;
+  std::string tokens_text;  // of the file, as `tokens` has it
 
   HttpResponse scrape() {
     const Result<std::string> text = ask(runtime, [this] {
@@ -71,7 +72,10 @@ struct Host::State {
 
   Status read_tokens() {
     WEIR_ASSIGN(const std::string text, read_file(posix_file_system(), config.tokens_file));
-    return at(config.tokens_file, tokens.set_file(text));
+    if (text == tokens_text) return ok();
+    WEIR_TRY(at(config.tokens_file, tokens.set_file(text)));
+    tokens_text = text;
+    return ok();
   }
 
   Status serve() {

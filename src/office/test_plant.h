@@ -5,6 +5,7 @@
 
 #include "fake/machine.h"
 #include "link/sender.h"
+#include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"
 
@@ -35,7 +36,7 @@ class TestPlant final : SenderHost {
     sender_->lead();
   }
 
-  static SigningKey key_of(const std::string& source) { return SigningKey::derive(source); }
+  static SigningKey key_of(const std::string& source) { return test_key(source); }
 
   void stop() { machine_.kill(); }
   fake::Machine& machine() { return machine_; }

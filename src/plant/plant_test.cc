@@ -5,8 +5,10 @@
 
 #include "fake/machine.h"
 #include "link/resend_code.h"
+#include "link/test_key.h"
 #include "plant/deletion.h"
 #include "span/reader.h"
+#include "store/test_selection.h"
 
 namespace weir {
 namespace {
@@ -50,7 +52,7 @@ class Substation : public testing::Test {
   void start(Node& node) {
     PlantOptions options{.replica = {.source = "s01", .folder = "/data"},
                          .sender = {.budget = {.outage = 10s, .catch_up = 4s},
-                                    .keys = {SigningKey::derive("s01")},
+                                    .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
     options.replica.log.voters = names;
@@ -114,7 +116,7 @@ class Substation : public testing::Test {
 
   Values read(Node& node) {
     const SnapshotPtr history = snapshot(node);
-    const std::unique_ptr<Scan> scan = history->scan(history->everything());
+    const std::unique_ptr<Scan> scan = history->scan(everything(*history));
     Values values;
     for (Rows rows; scan->next(rows).value();) {
       for (size_t row = 0; row < rows.size(); ++row) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "query/test_replica.h"
+#include "store/test_selection.h"
 
 namespace weir::test_query {
 namespace {
@@ -34,7 +35,7 @@ Intervals bill(const Snapshot& snapshot, int first_quarter, int last_quarter, En
     scan.edges_ns.push_back(quarter * 15 * kMinuteNs);
   }
   Intervals intervals;
-  EXPECT_EQ(run_scan(snapshot, snapshot.everything(), scan, intervals), ok());
+  EXPECT_EQ(run_scan(snapshot, everything(snapshot), scan, intervals), ok());
   return intervals;
 }
 

@@ -1,6 +1,7 @@
 #include "sim/headquarters.h"
 
 #include "link/keys.h"
+#include "link/test_key.h"
 
 namespace weir::sim {
 namespace {
@@ -62,7 +63,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   std::vector<office::SeedSource> enrolled;
   enrolled.reserve(sources.size());
   for (const std::string& source : sources) {
-    enrolled.push_back({source, {SigningKey::derive(source).public_key().hex()}});
+    enrolled.push_back({source, {test_key(source).public_key().hex()}});
   }
   office::OfficeOptions options{.data_folder = "/data",
                                 .seed = office::seed_directory(peers, enrolled)};

@@ -1,5 +1,6 @@
 #include "sim/substation.h"
 
+#include "link/test_key.h"
 #include "sim/workload.h"
 
 namespace weir::sim {
@@ -73,7 +74,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
                   .scrub_period = kScrubPeriod},
       .sender = {
           .budget = budget,
-          .keys = {SigningKey::derive(source)},
+          .keys = {test_key(source)},
           .remove_after = crossing.never_deletes() ? std::optional<Duration>(3s) : std::nullopt}};
   for (const NodeName& node_name : names) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));

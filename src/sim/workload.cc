@@ -2,6 +2,9 @@
 
 #include <bit>
 
+#include "span/rows.h"
+#include "store/test_selection.h"
+
 namespace weir::sim {
 namespace {
 
@@ -11,22 +14,6 @@ constexpr std::string_view kTraceKey = "request";
 constexpr std::string_view kActor = "simulator";
 
 std::string hot_key(Run& run) { return fmt::format("hot,n={}", run.below(kHotSeries)); }
-
-std::string value_text(ValueType type, uint64_t bits, const std::vector<std::string>& texts) {
-  switch (type) {
-    case ValueType::float64:
-      return fmt::format("{}", std::bit_cast<double>(bits));
-    case ValueType::integer:
-      return fmt::format("{}i", static_cast<int64_t>(bits));
-    case ValueType::unsigned_integer:
-      return fmt::format("{}u", bits);
-    case ValueType::boolean:
-      return bits != 0 ? "true" : "false";
-    case ValueType::string:
-      return fmt::format("\"{}\"", texts.at(bits));
-  }
-  return {};
-}
 
 // Makes spans that need several shards, and files that take several messages.
 std::string long_text(Run& run) {
@@ -93,18 +80,16 @@ std::pair<Act, Effects> random_deletion(Run& run, RequestId id, const Catalog& c
 
 Result<View> view_of(const Snapshot& snapshot, Position floor) {
   View view{.position = snapshot.position()};
-  const std::unique_ptr<Scan> scan = snapshot.scan(snapshot.everything());
+  const std::unique_ptr<Scan> scan = snapshot.scan(everything(snapshot));
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, scan->next(rows));
     if (!more) break;
     for (size_t i = 0; i < rows.size(); ++i) {
       const std::string key(snapshot.catalog().name(rows.series[i]).key);
-      const bool fresh = key == kTraceKey
-                             ? view.requests.insert(rows.time_ns[i]).second
-                             : view.cells
-                                   .emplace(Cell{key, rows.time_ns[i]},
-                                            value_text(rows.type[i], rows.bits[i], rows.texts))
-                                   .second;
+      const bool fresh =
+          key == kTraceKey
+              ? view.requests.insert(rows.time_ns[i]).second
+              : view.cells.emplace(Cell{key, rows.time_ns[i]}, value_text(rows, i)).second;
       if (!fresh) return violation("P5: {} at time {} is shown twice", key, rows.time_ns[i]);
     }
   }

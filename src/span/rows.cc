@@ -1,5 +1,7 @@
 #include "span/rows.h"
 
+#include <fmt/format.h>
+
 #include <optional>
 
 #include "span/order.h"
@@ -45,6 +47,22 @@ void sort_rows(Rows& rows) {
   codec::RowSorter(!rows.position.empty()).append_sorted({&all, 1}, sorted);
   sorted.texts = std::move(rows.texts);
   rows = std::move(sorted);
+}
+
+std::string value_text(const Rows& rows, size_t row) {
+  const uint64_t bits = rows.bits[row];
+  switch (rows.type[row]) {
+    case ValueType::float64:
+      return fmt::format("{}", std::bit_cast<double>(bits));
+    case ValueType::integer:
+      return fmt::format("{}i", static_cast<int64_t>(bits));
+    case ValueType::unsigned_integer:
+      return fmt::format("{}u", bits);
+    case ValueType::boolean:
+      return bits != 0 ? "true" : "false";
+    default:
+      return fmt::format("{:?}", rows.texts[bits]);
+  }
 }
 
 }  // namespace weir

@@ -33,6 +33,9 @@ void clear_rows(Rows& rows);
 // By series, then time; rows that tie keep their order.
 void sort_rows(Rows& rows);
 
+// For people: 1.5, 2i, 3u, true, or a quoted string with C's escapes.
+std::string value_text(const Rows& rows, size_t row);
+
 // For any type but string.
 inline double value_as_double(ValueType type, uint64_t bits) {
   if (type == ValueType::float64) return std::bit_cast<double>(bits);

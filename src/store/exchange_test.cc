@@ -1,4 +1,5 @@
 #include "store/test_node.h"
+#include "store/test_selection.h"
 
 namespace weir::test_store {
 namespace {
@@ -203,7 +204,7 @@ TEST_F(ExchangeTest, TheScrubFindsRotAndAPeerRepairsIt) {
   world.scheduler.run_for(25s);
   EXPECT_TRUE(a.alarmed("span_damaged"));
   const SnapshotPtr snapshot = a.store->snapshot();
-  EXPECT_TRUE(absl::IsDataLoss(read_table(*snapshot, snapshot->everything()).status()));
+  EXPECT_TRUE(absl::IsDataLoss(read_table(*snapshot, everything(*snapshot)).status()));
 
   world.network.faults.cut.clear();
   world.scheduler.run_for(10s);

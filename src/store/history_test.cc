@@ -1,5 +1,6 @@
 // Lineage breaks.
 #include "store/test_node.h"
+#include "store/test_selection.h"
 
 namespace weir::test_store {
 namespace {
@@ -33,7 +34,7 @@ TEST_F(LineageTest, ARebuiltPlantIsReadTogetherWithTheOldOne) {
   EXPECT_EQ(table_of(snapshot), expected);
   EXPECT_EQ(snapshot->breaks().at(0).facts, facts);
   EXPECT_EQ(table_of(must(snapshot->as_of(before + 1))), old.table_at(before));
-  const Rows newest = must(snapshot->newest(snapshot->everything()));
+  const Rows newest = must(snapshot->newest(everything(*snapshot)));
   for (size_t row = 0; row < newest.size(); ++row) {
     const Write write = write_at(*snapshot, newest, row);
     Write last = std::prev(expected.upper_bound({write.key, INT64_MAX}))->second;

@@ -2,6 +2,7 @@
 // break.
 #include "store/history.h"
 #include "store/test_node.h"
+#include "store/test_selection.h"
 
 namespace weir::test_store {
 namespace {
@@ -115,7 +116,7 @@ class Replicas {
       chains_[index].play(kept, expected, history.shown(index, Position{}).value);
     }
     const SnapshotPtr snapshot = node.store->snapshot();
-    const Result<Table> table = read_table(*snapshot, snapshot->everything());
+    const Result<Table> table = read_table(*snapshot, everything(*snapshot));
     if (&node == &b_ && absl::IsDataLoss(table.status())) return;
     ASSERT_EQ(must(table), expected);
   }

@@ -67,12 +67,6 @@ SeriesId Snapshot::series_count() const { return parts_->series_count; }
 std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
 std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
 
-Selection Snapshot::everything() const {
-  Selection all{.series = std::vector<SeriesId>(series_count())};
-  std::iota(all.series.begin(), all.series.end(), 0);
-  return all;
-}
-
 Result<SnapshotPtr> Snapshot::as_of(Position position) const {
   if (position > last().position) {
     return refused("{} has not reached position {}", source(), position);

@@ -92,7 +92,6 @@ class Snapshot {
   // The catalog goes on growing; this snapshot's series are the ids below `series_count`.
   const Catalog& catalog() const;
   SeriesId series_count() const;
-  Selection everything() const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.

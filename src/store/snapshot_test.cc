@@ -2,6 +2,7 @@
 
 #include "store/span_file.h"
 #include "store/test_node.h"
+#include "store/test_selection.h"
 
 namespace weir::test_store {
 namespace {
@@ -42,7 +43,7 @@ using Changes = std::map<std::pair<std::string, int64_t>, std::vector<std::pair<
 
 Changes changes_of(const Snapshot& snapshot) {
   Changes changes;
-  const auto scan = snapshot.corrections(snapshot.everything());
+  const auto scan = snapshot.corrections(everything(snapshot));
   for (Corrections found; must(scan->next(found));) {
     for (size_t row = 0; row < found.before.size(); ++row) {
       const Write before = write_at(snapshot, found.before, row);
@@ -73,7 +74,7 @@ void check_reads(const Snapshot& whole, const Chain& chain, fake::Scheduler& dic
   const SnapshotPtr earlier = must(whole.as_of(position));
   ASSERT_EQ(earlier->position().value, position.value / 3 * 3);
   for (const Snapshot* snapshot : {&whole, earlier.get()}) {
-    Selection selection = snapshot->everything();
+    Selection selection = everything(*snapshot);
     if (dice.chance(0.7)) std::erase_if(selection.series, [&](auto) { return dice.chance(0.5); });
     const auto some_time = [&] { return chain.now_ns() - dice.below(60) * kSecondNs; };
     if (dice.chance(0.4)) selection.from_ns = some_time();
@@ -172,7 +173,7 @@ TEST_F(SnapshotTest, ATimestampRewrittenAcrossManyBlocksGivesOneRow) {
   const SnapshotPtr snapshot = load();
   EXPECT_EQ(table_of(snapshot), chain.table_at(chain.last().position));
   EXPECT_EQ(changes_of(*snapshot).begin()->second.size(), 29'999);
-  EXPECT_EQ(newest(*snapshot, snapshot->everything()).at("a").bits, 29'999);
+  EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 29'999);
 }
 
 TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
@@ -182,8 +183,8 @@ TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
   const SnapshotPtr snapshot = load();
   EXPECT_EQ(table_of(snapshot).size(), 4);
   for (int again = 0; again < 2; ++again) {
-    EXPECT_EQ(newest(*snapshot, snapshot->everything()).at("a").bits, 2);
-    EXPECT_EQ(newest(*snapshot, snapshot->everything()).at("lost").bits, 3);
+    EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 2);
+    EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("lost").bits, 3);
   }
   EXPECT_EQ(newest(*snapshot, {.series = {0}, .to_ns = kStartNs + 10 * kYearNs}).at("a").bits, 1);
 }

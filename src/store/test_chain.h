@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "span/test_spans.h"
 #include "store/snapshot.h"
+#include "store/test_selection.h"
 
 namespace weir::test_store {
 
@@ -212,7 +213,7 @@ inline Result<Table> read_table(const Snapshot& snapshot, const Selection& selec
 }
 
 inline Table table_of(const SnapshotPtr& snapshot) {
-  return must(read_table(*snapshot, snapshot->everything()));
+  return must(read_table(*snapshot, everything(*snapshot)));
 }
 
 }  // namespace weir::test_store
