@@ -4,6 +4,7 @@
 #include <duckdb/execution/partition_info.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
+#include "query/parts.h"
 #include "sql/cells.h"
 #include "sql/query.h"
 
@@ -11,9 +12,6 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
-
-// A part costs a request, and a block more to decode in each span, so it should not be tiny.
-constexpr size_t kPartSeriesMin = 16;
 
 // Consecutive series of one source, for one thread.
 struct Part {
@@ -35,6 +33,10 @@ struct ThreadScan final : LocalTableFunctionState {
   Page page;
   size_t row = 0;
 };
+
+bool gives_row_per_series(const ScanUse& use) {
+  return !use.kind || std::holds_alternative<NewestScan>(*use.kind);
+}
 
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
   uint32_t wanted = 0;
@@ -111,9 +113,8 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     }
     const Selection whole = std::exchange(request->selection, {});
     if (whole.series.empty()) continue;
-    const size_t parts = std::clamp<size_t>(whole.series.size() / kPartSeriesMin, 1,
-                                            (query.threads() - 1) / sources.size() + 1);
-    for (Selection& selection : split(whole, parts)) {
+    const size_t threads = (query.threads() - 1) / sources.size() + 1;
+    for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
       shared->parts.push_back({view, *request});
       shared->parts.back().request.selection = std::move(selection);
     }
@@ -178,9 +179,8 @@ void read_rows(ClientContext& context, TableFunctionInput& input, DataChunk& out
 // Rough, but enough to make a join build its table from the side with the fewer rows.
 unique_ptr<NodeStatistics> estimate(ClientContext&, const FunctionData* data) {
   const auto& use = data->Cast<ScanUse>();
-  const bool row_per_series = !use.kind || std::holds_alternative<NewestScan>(*use.kind);
   const idx_t series = use.filters.narrows_series() ? 500 : 500'000;
-  return make_uniq<NodeStatistics>(series * (row_per_series ? 1 : 10'000));
+  return make_uniq<NodeStatistics>(series * (gives_row_per_series(use) ? 1 : 10'000));
 }
 
 InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& input) {

@@ -10,8 +10,9 @@ bool RetentionVote::count(const std::vector<RetentionSetting>& heard, size_t rep
   const auto votes_for = [&](const RetentionSetting& setting) {
     return static_cast<size_t>(std::ranges::count(heard, setting));
   };
-  const auto winner = std::ranges::find_if(
-      heard, [&](const RetentionSetting& setting) { return 2 * votes_for(setting) > replica_count; });
+  const auto winner = std::ranges::find_if(heard, [&](const RetentionSetting& setting) {
+    return 2 * votes_for(setting) > replica_count;
+  });
   const bool changed = winner != heard.end() && agreed_ != *winner;
   if (changed) agreed_ = *winner;
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
