@@ -145,7 +145,8 @@ Status time_reads(const SpanPtr& span) {
   constexpr SeriesId kLookups = 1000;
   for (SeriesId i = 0; i < kLookups; ++i) {
     const auto series = static_cast<SeriesId>(uint64_t{i} * span->header().series_after / kLookups);
-    WEIR_TRY(scan(span, {.series = {&series, 1}}, {.positions = false}, one_ns));
+    WEIR_TRY(
+        scan(span, {.series = {&series, 1}}, {.positions = false, .series = {&series, 1}}, one_ns));
   }
   fmt::print(
       "ns a sample: decode {:.1f}, with positions {:.1f}, verify {:.1f}; one series {:.0f} us\n",

@@ -207,6 +207,7 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
   uint32_t kept = columns.series.empty() ? block.row_count : skip_unwanted(runs, columns.series);
   // Ticks, and values stored by row, are predicted from those of other series.
   if (kept > 0 && kept < block.row_count && (has_ticks || by_row)) kept = skip_none(runs);
+  while (runs.size() > 1 && runs.back().skipped && runs[runs.size() - 2].skipped) runs.pop_back();
   rows.series.resize(kept);
   spread_over_rows(runs, &Run::series, std::span(rows.series));
   rows.time_ns.resize(columns.times || has_ticks ? rows.size() : 0);

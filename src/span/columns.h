@@ -33,6 +33,7 @@ struct Run {
     return size <= kShortRunRows && begin + kShortRunRows <= column.size();
   }
 };
+// If the last is skipped, the block may have more.
 using Runs = std::span<const Run>;
 
 // Times are stored relative to `least_ns`, which the index holds.

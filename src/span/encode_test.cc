@@ -3,6 +3,7 @@
 #include <set>
 
 #include "span/test_spans.h"
+#include "span/ticks.h"
 
 namespace weir::test_spans {
 namespace {
@@ -79,6 +80,24 @@ TEST(Encode, PositionsThatFollowTimeCostAlmostNothing) {
   Rows rows = one_series(ValueType::boolean, [](size_t) { return 0; });
   for (size_t i = 0; i < kCount; ++i) rows.position[i] = boundary(1 + i / 500).position;
   EXPECT_LT(bytes_per_row(rows, kCount / 500), 0.07);
+}
+
+TEST(Encode, WalkingTheTicksFindsWhatLookingThemUpDoes) {
+  std::mt19937_64 random(4);
+  for (int round = 0; round < 200; ++round) {
+    std::vector<codec::Tick> ticks(1 + random() % 40);
+    int64_t frontier_ns = 0;
+    for (codec::Tick& tick : ticks)
+      tick.frontier_ns = frontier_ns += static_cast<int64_t>(random() % 3 * 50);
+    const codec::TickTable table(ticks);
+    std::vector<int64_t> times_ns(1 + random() % 200);
+    for (int64_t& time_ns : times_ns) time_ns = static_cast<int64_t>(random() % 2500) - 100;
+    std::ranges::sort(times_ns);
+    const uint64_t lag_ns = round % 10 == 0 ? (1ULL << 63) - 1000 : random() % 600 - 300;
+    table.for_each_tick(times_ns, lag_ns, [&](size_t i, uint64_t tick) {
+      EXPECT_EQ(tick, table.tick_at(static_cast<int64_t>(times_ns[i] + lag_ns)));
+    });
+  }
 }
 
 TEST(Encode, LateRowsFindTheirPlaceAndRewritesKeepTheirOrder) {

@@ -133,6 +133,7 @@ class NumberReader {
   size_t size() const { return count_; }
   void fail() { next_ = count_ + 1; }
   bool finished() const { return next_ == count_ && (bit_offset_ + 7) / 8 == bit_byte_count_; }
+  bool overrun() const { return next_ > count_ || bit_offset_ > 8 * bit_byte_count_; }
 
  private:
   uint64_t get_wide(uint8_t token);
@@ -179,11 +180,14 @@ void load_streams(Group& group, ByteReader& in) {
   });
 }
 
-// Whether every stream was read exactly to its end.
+// Whether every stream was read exactly to its end; or, by a reader that stopped early, not past
+// it.
 template <class Group>
-bool streams_finished(Group& group) {
+bool streams_finished(Group& group, bool stopped_early = false) {
   bool finished = true;
-  for_each_stream(group, [&](const NumberReader& stream) { finished &= stream.finished(); });
+  for_each_stream(group, [&](const NumberReader& stream) {
+    finished &= stopped_early ? !stream.overrun() : stream.finished();
+  });
   return finished;
 }
 

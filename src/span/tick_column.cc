@@ -38,10 +38,7 @@ struct Context {
 template <class Visit>
 void predict(Model model, const Context& context, size_t count, const Visit& visit) {
   if (model.guide == Guide::time) {
-    for (size_t i = 0; i < count; ++i) {
-      const uint64_t time_ns = context.times_ns[i] + model.lag_ms * kNsPerMs;
-      visit(i, context.table.tick_at(static_cast<int64_t>(time_ns)));
-    }
+    context.table.for_each_tick(context.times_ns.first(count), model.lag_ms * kNsPerMs, visit);
   } else if (model.guide == Guide::previous_row) {
     uint64_t guess = context.before[0].value;
     for (size_t i = 0; i < count; ++i) guess = visit(i, guess);

@@ -41,6 +41,25 @@ class TickTable {
     return std::min(tick + static_cast<size_t>(reach_ns_[tick] < time_ns), last);
   }
 
+  // Calls `visit(index, tick_at(time + lag))` for each of these sorted times; the sum may wrap.
+  template <class Visit>
+  void for_each_tick(std::span<const int64_t> times_ns, uint64_t lag_ns, const Visit& visit) const {
+    const auto lagged = [&](size_t i) { return static_cast<int64_t>(times_ns[i] + lag_ns); };
+    const size_t count = times_ns.size();
+    size_t tick = tick_at(lagged(0));
+    const size_t last = tick_at(lagged(count - 1));
+    if (lagged(0) > lagged(count - 1) || 2 * (last - tick) > count) {
+      for (size_t i = 0; i < count; ++i) visit(i, tick_at(lagged(i)));
+      return;
+    }
+    // Where rows far outnumber ticks, walking both is cheaper than looking each up.
+    const int64_t* reach_ns = reach_ns_.data();
+    for (size_t i = 0; i < count; ++i) {
+      while (reach_ns[tick] < lagged(i) && tick < last) ++tick;
+      visit(i, tick);
+    }
+  }
+
  private:
   size_t bucket_of(int64_t time_ns) const {
     const uint64_t offset_ns =

@@ -89,6 +89,7 @@ bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes,
   ByteReader in(bytes);
   load_streams(streams, in);
   auto last_counts = in_each_precision(least_ns);
+  const bool stops_early = runs.back().skipped;
   uint64_t start = streams.starts.get();
   while (!runs.empty()) {
     const uint64_t precision = start - 1;
@@ -102,7 +103,7 @@ bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes,
                      runs.first(sharing), times_ns);
     runs = runs.subspan(sharing);
   }
-  return in.finished() && streams_finished(streams);
+  return in.finished() && streams_finished(streams, stops_early);
 }
 
 }  // namespace weir::codec

@@ -160,7 +160,7 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
       return false;
     }
   }
-  return streams_finished(streams);
+  return streams_finished(streams, runs.back().skipped);
 }
 
 void encode_values_by_row(std::span<const ValueType> types, std::span<const uint64_t> bits,
