@@ -8,7 +8,17 @@ import tarfile
 
 import pytest
 
-from harness import BINARY, ROOT, Cluster, Load, Substation, free_hosts, site_nodes, weir
+from harness import (
+    BINARY,
+    ROOT,
+    Cluster,
+    Load,
+    Substation,
+    free_hosts,
+    site_nodes,
+    wait_until,
+    weir,
+)
 
 
 def run(*command):
@@ -72,6 +82,35 @@ def test_the_tarball_carries_the_main_job_under_tls(packages, tmp_path):
         relay.authority = office_site / "authority.crt"
         with pytest.raises(ConnectionError, match=ssl.SSLCertVerificationError.__name__):
             relay.status()
+
+
+def test_a_dead_plant_node_is_replaced_on_another_host_under_tls(tmp_path):
+    site, hosts = tmp_path / "site", free_hosts(4).split(",")
+    (tmp_path / "outbox").mkdir()
+    init_plant(site, hosts=",".join(hosts[:3]))
+    first, second, dead = site_nodes(site, "plant")
+    plant = Substation("s01", [first, second, dead], None)
+    with contextlib.ExitStack() as stack:
+        for node in plant.nodes:
+            stack.callback(node.kill)
+            node.start()
+        plant.write("m v=1 1")
+        dead.wipe()
+
+        # Another address, so that the old certificate would not do.
+        port = int(hosts[3].partition(":")[2])
+        init_plant(site, "--update", hosts=",".join([*hosts[:2], f"127.0.0.2:{port}"]))
+        replace = ("replace", dead.name, f"https://127.0.0.2:{port + 1}")
+        wait_until(lambda: weir(*replace, *first.target, "--ca", first.authority))
+        heir = plant.nodes[2] = site_nodes(site, "plant")[2]
+        stack.callback(heir.kill)
+        heir.start()
+        wait_until(lambda: heir.status()["role"] == "follower")
+
+        second.kill()
+        plant.write("m v=2 2")
+        values = wait_until(lambda: heir.sql("SELECT value FROM samples ORDER BY time_ns"))
+        assert values["rows"] == [[1], [2]]
 
 
 def test_the_deb_has_the_program_its_services_and_its_licences(packages):

@@ -10,6 +10,13 @@ GOLDEN = ROOT / "tests/golden/diode-file-1.weir"
 GOLDEN_KEY = (ROOT / "tests/golden/diode-file-1.pub").read_text().strip()
 
 
+def resend_code(cluster):
+    def codes():
+        return [a["resend_code"] for a in cluster.chain()["alarms"] if a.get("resend_code")]
+
+    return wait_until(codes, "resend code")[0]
+
+
 def halt(cluster, start_load):
     """Loses more than the budget allows. Returns the finished load and the office's code."""
     plant = cluster.substations[0]
@@ -18,14 +25,8 @@ def halt(cluster, start_load):
     load = start_load(plant, rate=5000, duration="14s")
     load.wait()
     plant.faults(mode="pass", drop=0.02)
-
-    def code():
-        return next(
-            (a["resend_code"] for a in cluster.chain()["alarms"] if a.get("resend_code")), None
-        )
-
     cluster.wait_for_state("s01", "halted")
-    return load, wait_until(code, "resend code")
+    return load, resend_code(cluster)
 
 
 def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
@@ -57,6 +58,27 @@ def test_a_disk_ends_a_halt(start_cluster, start_load, tmp_path):
     for _ in range(2):
         weir("import", tmp_path / "disk", *stranger.target)
     load.check(cluster)
+
+
+def test_a_new_office_is_seeded_from_a_disk(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=TINY)
+    plant = cluster.substations[0]
+    history = start_load(plant, rate=5000, duration="3s")
+    history.check(cluster)
+    for node in cluster.office:
+        node.wipe()
+    live = start_load(plant, db="live", rate=5000)
+    time.sleep(10)  # until the carousels have let go of the history
+    for node in cluster.office:
+        node.start()
+
+    assert cluster.wait_for_state("s01", "halted")["applied"] == 0
+    weir("export", resend_code(cluster), tmp_path / "disk", *plant.leader().target)
+    weir("import", tmp_path / "disk", *cluster.office[0].target)
+    history.check(cluster)
+    live.stop()
+    live.check(cluster)
+    cluster.wait_for_state("s01", "live")
 
 
 def test_a_stall_far_beyond_the_budget_heals_across_a_restart_of_the_whole_plant(

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import free_hosts, wait_until
+from harness import free_hosts, wait_until, weir
 
 SSHD = Path("/usr/sbin/sshd")
 VSFTPD = Path("/usr/sbin/vsftpd")
@@ -52,6 +52,11 @@ def carries_load_through_a_stall(cluster, start_load):
     load.check(cluster)
 
 
+def sends_nothing(plant):
+    wait_until(lambda: "outbox_unwritable" in str(plant.leader().status()["alarms"]), "alarm")
+    assert all(node.metrics()["weir_sender_files_total"] == 0 for node in plant.nodes)
+
+
 def ssh_key(path):
     subprocess.run(["ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", path], check=True)
     return path.with_suffix(".pub").read_text()
@@ -76,25 +81,59 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
 
     with serving([SSHD, "-D", "-f", tmp_path / "sshd_config"], port):
         point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
-        wait_until(lambda: "outbox_unwritable" in str(plant.leader().status()["alarms"]), "alarm")
-        assert all(node.metrics()["weir_sender_files_total"] == 0 for node in plant.nodes)
+        sends_nothing(plant)
 
         known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
         carries_load_through_a_stall(cluster, start_load)
+
+
+def ftp_server(plant, folder, port, more=""):
+    (folder / "vsftpd.conf").write_text(
+        f"listen=YES\nlisten_address=127.0.0.1\nlisten_port={port}\nrun_as_launching_user=YES\n"
+        f"anonymous_enable=YES\nanon_root={plant.nodes[0].folder}\nwrite_enable=YES\n"
+        f"anon_upload_enable=YES\nanon_other_write_enable=YES\nanon_world_readable_only=NO\n{more}"
+    )
+    return serving([VSFTPD, folder / "vsftpd.conf"], port)
 
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
 def test_ftp_carries_files(start_cluster, start_load, tmp_path):
     cluster = start_cluster(settings=SMALL)
     plant, port = cluster.substations[0], free_port()
-    (tmp_path / "vsftpd.conf").write_text(
-        f"listen=YES\nlisten_address=127.0.0.1\nlisten_port={port}\nrun_as_launching_user=YES\n"
-        f"anonymous_enable=YES\nanon_root={plant.nodes[0].folder}\nwrite_enable=YES\n"
-        "anon_upload_enable=YES\nanon_other_write_enable=YES\nanon_world_readable_only=NO\n"
-    )
-    with serving([VSFTPD, tmp_path / "vsftpd.conf"], port):
+    with ftp_server(plant, tmp_path, port):
         point_at(plant, outbox=f"ftp://127.0.0.1:{port}/outbox")
         carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+@pytest.mark.parametrize("scheme", ["ftps", "ftpes"])
+def test_ftp_under_tls_carries_files_only_to_the_certified_host(
+    start_cluster, start_load, tmp_path, scheme
+):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    for site in ("diode", "other"):
+        weir("init", "relay", "--dir", tmp_path / site, "--hosts", f"127.0.0.1:{port}")
+    tls = (
+        "ssl_enable=YES\nallow_anon_ssl=YES\nforce_anon_data_ssl=YES\nforce_anon_logins_ssl=YES\n"
+        f"implicit_ssl={'YES' if scheme == 'ftps' else 'NO'}\n"
+        f"rsa_cert_file={tmp_path}/diode/relay1/node.crt\n"
+        f"rsa_private_key_file={tmp_path}/diode/relay1/node.key\n"
+    )
+    url = f"{scheme}://127.0.0.1:{port}/outbox"
+    with ftp_server(plant, tmp_path, port, tls):
+        point_at(plant, outbox=url, outbox_authority=tmp_path / "other/authority.crt")
+        sends_nothing(plant)
+        point_at(plant, outbox=url, outbox_authority=tmp_path / "diode/authority.crt")
+        carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+def test_ftpes_never_falls_back_to_plain_text(cluster, tmp_path):
+    plant, port = cluster.substations[0], free_port()
+    with ftp_server(plant, tmp_path, port):
+        point_at(plant, outbox=f"ftpes://127.0.0.1:{port}/outbox")
+        sends_nothing(plant)
 
 
 def test_http_carries_files(start_cluster, start_load, tmp_path):

@@ -14,7 +14,8 @@ constexpr size_t kListingBytesMax = 16 << 20;
 Result<std::string> url_part(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
   char* text = nullptr;
-  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), 0) != CURLUE_OK ||
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_NON_SUPPORT_SCHEME) !=
+          CURLUE_OK ||
       curl_url_get(parsed.get(), part, &text, CURLU_URLDECODE) != CURLUE_OK) {
     return invalid("not a URL");
   }
@@ -123,7 +124,13 @@ class FileServerOutbox final : public Outbox {
     std::array<char, CURL_ERROR_SIZE> reason{};
     CURL* curl = curl_.get();
     set_identity();
-    curl_easy_setopt(curl, CURLOPT_URL, (options_.url + name).c_str());
+    std::string url = options_.url + name;
+    // To libcurl, FTP that begins in the clear and must then turn to TLS is ftp with an option.
+    if (url.starts_with("ftpes:")) {
+      url.replace(0, url.find(':'), "ftp");
+      curl_easy_setopt(curl, CURLOPT_USE_SSL, long{CURLUSESSL_ALL});
+    }
+    curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
     curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "ftp,ftps,sftp");
     curl_easy_setopt(curl, CURLOPT_PROXY, "");
     curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);

@@ -12,7 +12,7 @@ const Text kNextKeyFile{"link.next_key_file", "",
                         "A second key that signs too, during a rotation."};
 const Text kOutbox{"link.outbox", "",
                    "The folder that the diode takes files from: a path, or an http, https, ftp, "
-                   "ftps or sftp URL."};
+                   "ftps, ftpes or sftp URL."};
 const Text kStaging{"link.staging", "",
                     "Where files are written before they are renamed into an outbox folder: on the "
                     "same volume. By default a hidden folder inside it."};
@@ -45,10 +45,10 @@ Result<std::unique_ptr<Outbox>> open_outbox(const Settings& settings, FileSystem
   }
   const std::string scheme = place.substr(0, scheme_size);
   if (scheme == "http" || scheme == "https") return http_outbox(std::move(options));
-  if (scheme == "ftp" || scheme == "ftps" || scheme == "sftp") {
+  if (scheme == "ftp" || scheme == "ftps" || scheme == "ftpes" || scheme == "sftp") {
     return file_server_outbox(std::move(options));
   }
-  return invalid("a URL must begin with http, https, ftp, ftps or sftp");
+  return invalid("a URL must begin with http, https, ftp, ftps, ftpes or sftp");
 }
 
 }  // namespace

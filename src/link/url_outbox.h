@@ -9,7 +9,7 @@ struct UrlOutboxOptions {
   std::string url;          // of a folder; may name a user, but no password
   std::string node;         // makes the name of the file being uploaded this node's own
   std::string secret;       // a token for HTTP; a password for FTP and SFTP
-  std::string authority;    // PEM file for https and ftps; the system's authorities if empty
+  std::string authority;    // PEM file for https, ftps and ftpes; the system's authorities if empty
   std::string known_hosts;  // OpenSSH's format; SFTP talks to no server that is not in it
   std::string ssh_key;      // private key file for SFTP
 };
@@ -17,7 +17,7 @@ struct UrlOutboxOptions {
 // PUT to URL/NAME. The server holds a request, or answers 503, while the diode takes nothing.
 std::unique_ptr<Outbox> http_outbox(UrlOutboxOptions options);
 
-// ftp, ftps or sftp: uploads under a hidden name, then renames.
+// ftp, ftps, ftpes or sftp: uploads under a hidden name, then renames.
 Result<std::unique_ptr<Outbox>> file_server_outbox(UrlOutboxOptions options);
 
 }  // namespace weir
