@@ -216,7 +216,7 @@ void Replica::regulate() {
   const uint64_t allowed = spans_.open_seal_bytes() + options_.seal_lanes * kUnmergedBytesMax;
   const bool merging = store_->sealed().position < spans_.last_seal();
   const bool pause = !failure().ok() || spans_.waiting_bytes() > kWaitingBytesMax ||
-                     (merging && store_->live_bytes() > allowed);
+                     (merging && store_->stats().live_bytes > allowed);
   if (pause != std::exchange(paused_, pause)) log_.pause_applying(pause);
 }
 

@@ -33,8 +33,14 @@ class Ordeal {
 
   void check() {
     confirm();
-    const storage::HeldBytes held = node.store->history().newest().era().held_bytes();
-    ASSERT_EQ(held.in_files + held.in_memory, node.store->stats().held_bytes);
+    const storage::Era& era = node.store->history().newest().era();
+    storage::Tally held;
+    storage::Tally readable;
+    for (const auto& [last, entry] : era.entries()) {
+      (last > era.applied().position() ? held : readable).add(entry.stored);
+    }
+    ASSERT_EQ(era.held(), held);
+    ASSERT_EQ(era.readable(), readable);
     ASSERT_EQ(node.table(), chain.table_at(confirmed_));
   }
 

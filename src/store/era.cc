@@ -23,6 +23,12 @@ void copy_notes(const SpanNotes& from, Range range, SpanNotes& to) {
 
 }  // namespace
 
+void Tally::count(const Stored& stored, int sign) {
+  (stored.file ? file_bytes : memory_bytes) += sign * stored.span->size_bytes();
+  if (stored.file) files += sign;
+  rows += sign * stored.header().row_count;
+}
+
 Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin)
     : catalog_(std::move(catalog)),
       given_lineage_(lineage),
@@ -86,12 +92,15 @@ void Era::replace(const Stored& merged) {
 void Era::add_bundle(const Stored& bundle) {
   const Range range = bundle.range();
   if (range.after < floor_.position()) return;
+  size_t span_count = 0;
   for (auto next = entries_.upper_bound(range.after);
        next != entries_.end() && next->second.stored.range().overlaps(range); ++next) {
     if (next->second.stored.file) return;
+    ++span_count;
   }
-  std::erase_if(bundles_, [&](const auto& other) { return other.second.range().overlaps(range); });
-  bundles_.emplace(range.last, bundle);
+  std::erase_if(bundles_,
+                [&](const auto& other) { return other.second.stored.range().overlaps(range); });
+  bundles_.emplace(range.last, Readable{bundle, span_count});
   ++version_;
 }
 
@@ -99,16 +108,13 @@ std::vector<Era::Readable> Era::readable_after(Position position) const {
   std::vector<Readable> spans;
   auto bundle = bundles_.upper_bound(position);
   for (auto next = entries_.upper_bound(position);
-       next != entries_.end() && next->first <= applied_.position(); ++next) {
-    if (bundle == bundles_.end() || next->first <= bundle->second.range().after) {
-      spans.push_back({next->second.stored, 1});
-      continue;
+       next != entries_.end() && next->first <= applied_.position();) {
+    if (bundle == bundles_.end() || next->first <= bundle->second.stored.range().after) {
+      spans.push_back({(next++)->second.stored, 1});
+    } else {
+      spans.push_back(bundle->second);
+      next = entries_.upper_bound((bundle++)->first);
     }
-    if (spans.empty() || spans.back().stored.span != bundle->second.span) {
-      spans.push_back({bundle->second, 0});
-    }
-    ++spans.back().span_count;
-    if (next->first == bundle->first) ++bundle;
   }
   return spans;
 }
@@ -118,13 +124,9 @@ void Era::put(Entry entry) {
   erase_inside(entries_, range);
   erase_inside(patches_, range);
   std::erase_if(bundles_,
-                [&](const auto& bundle) { return bundle.second.range().overlaps(range); });
-  if (range.last <= applied_.position()) {
-    entry = {{.stored = entry.stored}, true};
-  } else {
-    held_bytes_.like(entry.stored) += entry.stored.span->size_bytes();
-  }
-  if (!entry.stored.file) live_bytes_ += entry.stored.span->size_bytes();
+                [&](const auto& bundle) { return bundle.second.stored.range().overlaps(range); });
+  if (range.last <= applied_.position()) entry = {{.stored = entry.stored}, true};
+  tally_of(range.last).add(entry.stored);
   entries_.emplace(range.last, std::move(entry));
 }
 
@@ -144,6 +146,7 @@ void Era::patch(const Stored& part) {
   ++rewrites_;
   for (auto next = patches_.upper_bound(whole.after);
        next != patches_.end() && next->first <= whole.last;) {
+    readable_.add(next->second.stored);
     entries_.insert(patches_.extract(next++));
   }
 }
@@ -152,8 +155,10 @@ void Era::erase_inside(Entries& entries, Range range) {
   for (auto next = entries.upper_bound(range.after);
        next != entries.end() && next->first <= range.last; next = entries.erase(next)) {
     const Stored& stored = next->second.stored;
-    if (next->first > applied_.position()) held_bytes_.like(stored) -= stored.span->size_bytes();
-    if (!stored.file) live_bytes_ -= stored.span->size_bytes();
+    if (&entries == &entries_) {
+      tally_of(next->first).remove(stored);
+      damaged_.erase(next->first);
+    }
     retire(stored);
   }
 }
@@ -174,6 +179,7 @@ void Era::mark_damaged(const Stored& stored) {
   const auto found = entries_.find(stored.range().last);
   if (found == entries_.end() || found->second.stored.span != stored.span) return;
   found->second.damaged = true;
+  damaged_.insert(found->first);
   drop_held(found->first);
 }
 
@@ -203,7 +209,7 @@ void Era::raise_floor(const Ledger& ledger) {
   erase_inside(entries_, {Position{}, position});
   erase_inside(patches_, {Position{}, position});
   std::erase_if(bundles_,
-                [&](const auto& bundle) { return bundle.second.range().after < position; });
+                [&](const auto& bundle) { return bundle.second.stored.range().after < position; });
   ++rewrites_;
   if (position > sealed_.position()) sealed_ = floor_;
   if (position > applied_.position()) {
@@ -228,7 +234,8 @@ void Era::advance() {
     if (!entry.durable || !entry.unnamed.empty()) break;
     learn_names(std::exchange(entry.names, {}));
     learn_notes(std::exchange(entry.notes, {}));
-    held_bytes_.like(entry.stored) -= entry.stored.span->size_bytes();
+    held_.remove(entry.stored);
+    readable_.add(entry.stored);
     applied_ = end_of(entry.stored.header());
   }
   for (auto next = entries_.upper_bound(sealed_.position());

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <span>
 
 #include "store/catalog.h"
@@ -12,11 +13,19 @@
 
 namespace weir::storage {
 
-struct HeldBytes {
-  uint64_t in_files = 0;
-  uint64_t in_memory = 0;
+// Kept as spans come and go: status is asked for ten times a second, however long the history.
+struct Tally {
+  uint64_t file_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t files = 0;
+  uint64_t rows = 0;
 
-  uint64_t& like(const Stored& stored) { return stored.file ? in_files : in_memory; }
+  void add(const Stored& stored) { count(stored, 1); }
+  void remove(const Stored& stored) { count(stored, -1); }
+  bool operator==(const Tally&) const = default;
+
+ private:
+  void count(const Stored& stored, int sign);
 };
 
 class Era {
@@ -41,10 +50,10 @@ class Era {
   const Mark& sealed() const { return sealed_; }
   const Mark& applied() const { return applied_; }
   const Entries& entries() const { return entries_; }
-  // Of the entries that end after `applied`.
-  const HeldBytes& held_bytes() const { return held_bytes_; }
-  // Of the entries that are in memory.
-  uint64_t live_bytes() const { return live_bytes_; }
+  // The entries that end after `applied`, and the others.
+  const Tally& held() const { return held_; }
+  const Tally& readable() const { return readable_; }
+  size_t damaged_count() const { return damaged_.size(); }
   // The applied spans that end after `position`, with bundles in place of their parts.
   std::vector<Readable> readable_after(Position position) const;
   // Of everything applied, expired or not.
@@ -104,6 +113,7 @@ class Era {
  private:
   const Entry* covering(Range range) const;
   bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
+  Tally& tally_of(Position last) { return last > applied_.position() ? held_ : readable_; }
   void put(Entry entry);
   void patch(const Stored& part);
   void erase_inside(Entries& entries, Range range);
@@ -122,14 +132,15 @@ class Era {
   Mark applied_;
   Entries entries_;
   Entries patches_;  // files inside a damaged one, until they cover it
-  std::map<Position, Stored> bundles_;
+  std::map<Position, Readable> bundles_;
   std::vector<SpanHeader> expected_;
   std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
-  HeldBytes held_bytes_;
-  uint64_t live_bytes_ = 0;
+  Tally held_;
+  Tally readable_;
+  std::set<Position> damaged_;  // of entries
   uint64_t version_ = 0;
   uint64_t rewrites_ = 0;
 };

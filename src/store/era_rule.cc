@@ -63,9 +63,8 @@ std::vector<Gap> Era::gaps(const Boundary& newest) const {
 
 std::vector<Range> Era::damage() const {
   std::vector<Range> ranges;
-  for (const auto& [last, entry] : entries_) {
-    if (!entry.damaged) continue;
-    Position from = entry.stored.range().after;
+  for (const Position last : damaged_) {
+    Position from = entries_.at(last).stored.range().after;
     for (auto patch = patches_.upper_bound(from); patch != patches_.upper_bound(last); ++patch) {
       const Range patched = patch->second.stored.range();
       if (patched.after > from) ranges.push_back({from, patched.after});

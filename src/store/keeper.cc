@@ -185,7 +185,7 @@ void Keeper::condemn(const Stored& stored) {
 // memory. A plant holds back its log instead.
 bool Keeper::sealing_is_far_behind() const {
   return journal_ && era_.applied().seals > era_.sealed().seals &&
-         era_.live_bytes() - era_.held_bytes().in_memory > context_.options.held_live_bytes_max;
+         era_.readable().memory_bytes > context_.options.held_live_bytes_max;
 }
 
 void Keeper::admit(Candidate candidate, Done done) {
@@ -237,7 +237,7 @@ void Keeper::install(Candidate candidate, Done done) {
           era_.insert(std::move(shared->arrival), true);
         } else if (absl::IsResourceExhausted(file.status())) {
           // Spans further on give way, so that the next copy of this one lands.
-          const uint64_t held = era_.held_bytes().in_files;
+          const uint64_t held = era_.held().file_bytes;
           make_room(true, offered.range().last, std::min(held, offered.span->size_bytes()), held);
         }
         settle();
@@ -249,8 +249,8 @@ void Keeper::install(Candidate candidate, Done done) {
 // Evicts held spans that end after `last`, the furthest first, until `bytes` more would fit. It
 // evicts no more than `bytes`, since what a lost file has cut off may far exceed the limit.
 bool Keeper::make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes) {
-  const HeldBytes held = era_.held_bytes();
-  const uint64_t total = bytes + (for_file ? held.in_files : held.in_memory);
+  const Tally held = era_.held();
+  const uint64_t total = bytes + (for_file ? held.file_bytes : held.memory_bytes);
   const uint64_t excess = std::min(bytes, total - std::min(total, limit_bytes));
   const Position kept = std::max(last, era_.reach());
   std::vector<Position> victims;

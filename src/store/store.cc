@@ -219,25 +219,18 @@ void Store::give_up_damage(Position position, Callback<Status> done) {
       state_->lifetime.guard(std::move(done)));
 }
 
-uint64_t Store::live_bytes() const { return state_->era().live_bytes(); }
-
 StoreStats Store::stats() const {
   StoreStats stats{.evicted_held_spans = state_->history->context().evicted_held_spans,
                    .disk_days_left = state_->upkeep.disk_days_left(),
                    .disk = state_->upkeep.disk()};
   for (const auto& keeper : state_->history->keepers()) {
-    stats.damaged_spans += keeper->lost().size();
-    for (const auto& [last, entry] : keeper->era().entries()) {
-      const uint64_t bytes = entry.stored.span->size_bytes();
-      if (last > keeper->era().applied().position()) {
-        stats.held_bytes += bytes;
-        continue;
-      }
-      (entry.stored.file ? stats.file_bytes : stats.live_bytes) += bytes;
-      stats.file_count += entry.stored.file ? 1 : 0;
-      stats.row_count += entry.stored.header().row_count;
-      stats.damaged_spans += entry.damaged ? 1 : 0;
-    }
+    const Era& era = keeper->era();
+    stats.damaged_spans += keeper->lost().size() + era.damaged_count();
+    stats.held_bytes += era.held().file_bytes + era.held().memory_bytes;
+    stats.file_bytes += era.readable().file_bytes;
+    stats.live_bytes += era.readable().memory_bytes;
+    stats.file_count += era.readable().files;
+    stats.row_count += era.readable().rows;
   }
   return stats;
 }

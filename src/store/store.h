@@ -149,8 +149,7 @@ class Store {
   // opened again they are a gap, and what follows them is held.
   void give_up_damage(Position position, Callback<Status> done);
 
-  StoreStats stats() const;  // walks all spans
-  uint64_t live_bytes() const;
+  StoreStats stats() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 

@@ -171,9 +171,9 @@ TEST_F(StoreTest, SealsSeveralAtOnceIfAsked) {
   Node plant(world, "b", options);
   chain.add_seals(30);
   for (const SpanPtr& span : chain.live) plant.store->append(span);
-  EXPECT_EQ(plant.store->live_bytes(), plant.store->stats().live_bytes);
+  EXPECT_GT(plant.store->stats().live_bytes, 0);
   world.scheduler.run_for(100ms);
-  EXPECT_EQ(plant.store->live_bytes(), 0);
+  EXPECT_EQ(plant.store->stats().live_bytes, 0);
   EXPECT_EQ(plant.span_files().size(), chain.sealed.size());
   EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
 }

@@ -118,7 +118,7 @@ void Upkeep::compact() {
   if (!context_.options.compact || !is_free(tidying_)) return;
   for (const auto& keeper : history_.keepers()) {
     // While a chain catches up, the disk has better things to do.
-    if (keeper->era().held_bytes().in_files > 0) continue;
+    if (keeper->era().held().file_bytes > 0) continue;
     std::vector<Stored> spans = plan_compaction(keeper->era(), context_.options);
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
     return run(tidying_, context_.lanes.tidy, *keeper, {std::move(spans)});
