@@ -18,7 +18,7 @@ it a second copy of 400,000 names and a lock that the loop could wait on. Only s
 unsorted tags are kept apart.
 
 **The leader decides when; the log decides how much.** Ticks and seals by time are entries that the
-leader proposes, so settings may differ between nodes. Ticks and seals by size (4 MiB, 384 MiB) are
+leader proposes, so settings may differ between nodes. Ticks and seals by size (2 MiB, 384 MiB) are
 rules of the state machine, because the leader's own proposal queues behind the writes that it
 should bound, and is refused when too many wait. A seal entry carries the seal's number, so one that
 is proposed twice closes once.

@@ -8,9 +8,9 @@ namespace weir {
 namespace {
 
 constexpr Duration kPollInterval = 50ms;
-// A peer's report takes up to 0.5 s, and merging the largest seal about 3 s.
+// A peer's report takes up to 0.5 s. The largest seal takes 3 s, and 14 s on a crowded machine.
 constexpr Duration kPatienceMin = 1s;
-constexpr Duration kPatienceMax = 15s;
+constexpr Duration kPatienceMax = 30s;
 
 }  // namespace
 

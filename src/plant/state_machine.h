@@ -18,7 +18,7 @@ struct ClosedTick {
 class StateMachine {
  public:
   // These bound memory and the log whatever the leader does, and are part of the log's format.
-  static constexpr uint64_t kTickBytesMax = uint64_t{4} << 20;
+  static constexpr uint64_t kTickBytesMax = uint64_t{2} << 20;
   static constexpr uint64_t kSealBytesMax = uint64_t{384} << 20;
 
   struct Start {
