@@ -14,6 +14,12 @@ constexpr Duration kPeerTimeout = 2s;
 constexpr Duration kRetryPause = 20ms;
 // Smaller messages are copied together, to save system calls.
 constexpr size_t kCoalesceBytes = size_t{16} << 10;
+// Linux calls a socket writable once a third of its buffer, which is at least 4 KiB, is free.
+constexpr size_t kDirectBytesMax = 1024;
+
+void append_length(std::string& out, const std::string& message) {
+  ByteWriter(out).fixed(static_cast<uint32_t>(message.size()));
+}
 
 }  // namespace
 
@@ -33,7 +39,13 @@ void PeerLink::send(std::string message) {
   {
     const std::lock_guard lock(mutex_);
     if (unsent_bytes_ >= Transport::kQueueBytesMax) return;
-    unsent_bytes_ += message.size();
+    if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ && socket_->has_room()) {
+      std::string framed;
+      append_length(framed, message);
+      if (!socket_->write(framed += message).ok()) socket_.reset();
+      return;
+    }
+    unsent_bytes_ += sizeof(uint32_t) + message.size();
     waiting_.push_back(std::move(message));
   }
   wake_.notify_one();
@@ -71,11 +83,11 @@ Status PeerLink::write_all(const std::deque<std::string>& messages) {
   }
   std::string pending;
   for (const std::string& message : messages) {
-    ByteWriter(pending).fixed(static_cast<uint32_t>(message.size()));
+    append_length(pending, message);
     if (pending.size() + message.size() <= kCoalesceBytes) {
       pending += message;
     } else {
-      WEIR_TRY(socket_->write(std::exchange(pending, {})));
+      WEIR_TRY(socket_->write(std::exchange(pending, {}), !message.empty()));
       WEIR_TRY(socket_->write(message));
     }
   }

@@ -11,6 +11,7 @@
 namespace weir {
 
 // Sends one channel's messages to one peer from a thread of its own, and reconnects as needed.
+// While that thread is idle, a small message that fits the socket is written by the caller.
 // A connection opens with an HTTP upgrade, then carries messages behind 4-byte lengths, one way.
 class PeerLink {
  public:
@@ -31,7 +32,7 @@ class PeerLink {
   Status write_all(const std::deque<std::string>& messages);
 
   const Options options_;
-  std::unique_ptr<Socket> socket_;
+  std::unique_ptr<Socket> socket_;  // the thread's while anything is unsent
   std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<std::string> waiting_;

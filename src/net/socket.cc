@@ -126,7 +126,7 @@ Status Socket::read(char* out, size_t size) {
   return ok();
 }
 
-Status Socket::write(std::string_view bytes) {
+Status Socket::write(std::string_view bytes, bool more) {
   if (tls_ != nullptr && !bytes.empty()) {
     size_t put = 0;
     if (call_tls([&] { return SSL_write_ex(tls_, bytes.data(), bytes.size(), &put); }) == 1) {
@@ -134,9 +134,9 @@ Status Socket::write(std::string_view bytes) {
     }
     return unavailable("cannot write: {}", take_tls_error());
   }
+  const int flags = MSG_NOSIGNAL | (more ? MSG_MORE : 0);
   while (!bytes.empty()) {
-    const ssize_t put =
-        TEMP_FAILURE_RETRY(::send(descriptor_, bytes.data(), bytes.size(), MSG_NOSIGNAL));
+    const ssize_t put = TEMP_FAILURE_RETRY(::send(descriptor_, bytes.data(), bytes.size(), flags));
     if (put < 0) return failure("write");
     bytes.remove_prefix(put);
   }
@@ -156,6 +156,11 @@ void Socket::linger(Duration patience) {
 bool Socket::peer_hung_up() const {
   pollfd watch{.fd = descriptor_, .events = POLLRDHUP};
   return ::poll(&watch, 1, 0) > 0;
+}
+
+bool Socket::has_room() const {
+  pollfd watch{.fd = descriptor_, .events = POLLOUT | POLLRDHUP};
+  return ::poll(&watch, 1, 0) > 0 && watch.revents == POLLOUT;
 }
 
 void Socket::shut_down() { ::shutdown(descriptor_, SHUT_RDWR); }

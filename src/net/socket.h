@@ -34,7 +34,10 @@ class Socket {
   // At least one byte.
   Result<size_t> read_some(char* out, size_t size);
   Status read(char* out, size_t size);
-  Status write(std::string_view bytes);
+  // With `more`, a plain connection holds a part of a packet back for the next write.
+  Status write(std::string_view bytes, bool more = false);
+  // Whether the peer is still there, and a write of a kilobyte would not wait.
+  bool has_room() const;
 
   // Stops writing, and discards what the peer still sends for up to `patience`. Closing with
   // unread input resets the connection, and the peer could lose our last words.
