@@ -66,7 +66,7 @@ void Office::tick() {
   roster_.tick(now);
   replicas_.tick(directory_.is_current());
   send_report();
-  readers_ = rank_readers(directory(), nodes_, roster_);
+  publish_readers();
   directory_.tick();
   take_seat();
   if (DirectoryLog* log = seated_log()) log->tick();
@@ -90,10 +90,16 @@ void Office::directory_changed() {
     nodes_[name].draining = directory().nodes.at(name).draining;
   }
   std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
-  readers_ = rank_readers(directory(), nodes_, roster_);
+  publish_readers();
   intake_.adopt(directory());
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
+}
+
+void Office::publish_readers() {
+  std::vector<SourceLocation> ranked = rank_readers(directory(), nodes_, roster_);
+  if (const Locations known = readers_; known && *known == ranked) return;
+  readers_ = std::make_shared<const std::vector<SourceLocation>>(std::move(ranked));
 }
 
 DirectoryLog* Office::seated_log() const { return log_ && log_->seated() ? log_.get() : nullptr; }

@@ -8,6 +8,8 @@
 // Every method but `open` runs on the loop. The node must outlive the loop's tasks.
 #pragma once
 
+#include <atomic>
+
 #include "office/directory_copy.h"
 #include "office/directory_log.h"
 #include "office/landing.h"
@@ -28,7 +30,8 @@ class Office final : public Sources {
   // An error means that no replica took the file; a bad file has a receipt that says why.
   void take_file(SharedBytes bytes, Callback<Result<Receipt>> done);
 
-  std::vector<SourceLocation> locate() const override { return readers_; }
+  std::vector<SourceLocation> locate() const override { return *published(); }
+  Locations published() const override { return readers_; }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
@@ -58,6 +61,7 @@ class Office final : public Sources {
   void start();
   void tick();
   void directory_changed();
+  void publish_readers();
   void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done);
   DirectoryLog* seated_log() const;
   void take_seat();
@@ -77,7 +81,7 @@ class Office final : public Sources {
   SpanExchange exchange_;
   DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
-  std::vector<SourceLocation> readers_;
+  std::atomic<Locations> readers_;
   std::function<void(const Directory&)> directory_listener_;
   std::unique_ptr<DirectoryLog> log_;
   ReplicaSet replicas_;

@@ -19,12 +19,18 @@ class Snapshot;
 struct ReplicaAddress {
   NodeName node;
   std::string url;  // its peer port
+
+  bool operator==(const ReplicaAddress&) const = default;
 };
 
 struct SourceLocation {
   std::string source;
   std::vector<ReplicaAddress> replicas;  // those believed to be up come first
+
+  bool operator==(const SourceLocation&) const = default;
 };
+
+using Locations = std::shared_ptr<const std::vector<SourceLocation>>;
 
 // How a source stood when it was pinned. A plant's own source is always "live".
 struct SourceStatus {
@@ -42,13 +48,16 @@ struct PinnedSource {
   std::shared_ptr<const Snapshot> snapshot;  // never null; a new store's if nothing has arrived
 };
 
-// Every method runs on the loop.
+// Every method but `published` runs on the loop.
 class Sources {
  public:
   virtual ~Sources() = default;
 
   // Every enrolled source, sorted by name. Called for each query, so it must be cheap.
   virtual std::vector<SourceLocation> locate() const = 0;
+  // From any thread: what `locate` would give, as one object for as long as that stays the same.
+  // Null if only the loop can tell.
+  virtual Locations published() const { return {}; }
 
   // Pins this node's copy of `source`, no shorter than any read that finished before this call:
   // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives

@@ -2,65 +2,23 @@
 
 #include <duckdb.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
-#include <duckdb/main/stream_query_result.hpp>
 #include <duckdb/main/valid_checker.hpp>
 #include <duckdb/planner/planner.hpp>
-#include <thread>
 
 #include "sql/containment.h"
 #include "sql/conversion.h"
 #include "sql/planning.h"
 #include "sql/query.h"
+#include "sql/runner.h"
 #include "sql/tables.h"
 
 namespace weir {
 namespace {
 
 using namespace duckdb;
-using Clock = std::chrono::steady_clock;
-using Bindings = case_insensitive_map_t<BoundParameterData>;
 
 // A join hands the scan its exact keys while the other side has at most this many rows.
 constexpr int kJoinKeysMax = 20000;
-
-// DuckDB's own wait spins while another thread has the task, which here mostly waits for a replica.
-class Backoff {
- public:
-  void wait() {
-    const Duration waited = Clock::now() - began_;
-    std::this_thread::sleep_for(std::clamp<Duration>(waited / 32, 10us, 2ms));
-  }
-
- private:
-  Clock::time_point began_ = Clock::now();
-};
-
-unique_ptr<QueryResult> start(Connection& connection, unique_ptr<SQLStatement> statement,
-                              Bindings& bindings) {
-  auto pending = connection.PendingQuery(std::move(statement), bindings, true);
-  for (Backoff backoff; !pending->HasError();) {
-    const PendingExecutionResult progress = pending->ExecuteTask();
-    if (PendingQueryResult::IsResultReady(progress)) break;
-    if (progress != PendingExecutionResult::RESULT_NOT_READY) backoff.wait();
-  }
-  if (pending->HasError()) pending->ThrowError();
-  return pending->Execute();
-}
-
-// Null at the end.
-unique_ptr<DataChunk> fetch(QueryResult& result) {
-  if (result.type == QueryResultType::STREAM_RESULT) {
-    auto& stream = result.Cast<StreamQueryResult>();
-    for (Backoff backoff; !stream.HasError();) {
-      const StreamExecutionResult progress = stream.ExecuteTask();
-      if (StreamQueryResult::IsChunkReady(progress)) break;
-      backoff.wait();
-    }
-  }
-  auto chunk = result.HasError() ? nullptr : result.FetchRaw();
-  if (result.HasError()) result.ThrowError();
-  return chunk && chunk->size() > 0 ? std::move(chunk) : nullptr;
-}
 
 void run_script(Connection& connection, const std::string& script) {
   for (auto& statement : connection.ExtractStatements(script)) {
@@ -87,21 +45,23 @@ struct Database::State {
   Description describe(const WorkerRequest& request) const;
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
   Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
-  void reconnect();
+  void finish();
 
   World world;
+  std::vector<SourceLocation> sources;
   unique_ptr<DuckDB> database;
   shared_ptr<Query> query;
-  unique_ptr<Connection> connection;
+  std::optional<Runner> runner;
 };
 
-void Database::State::reconnect() {
-  connection = make_uniq<Connection>(*database);
+void Database::State::finish() {
+  runner->finish();
+  Query::end(runner->context());
   query.reset();
 }
 
 void Database::State::apply_session(const WorkerRequest& request) const {
-  ClientContext& context = *connection->context;
+  ClientContext& context = runner->context();
   // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
   if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
     throw NotImplementedException("a time zone is a name such as Europe/Stockholm, not an offset");
@@ -115,7 +75,7 @@ void Database::State::apply_session(const WorkerRequest& request) const {
 }
 
 Description Database::State::describe(const WorkerRequest& request) const {
-  ClientContext& context = *connection->context;
+  ClientContext& context = runner->context();
   const unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
   Description description;
   for (const Parameter& parameter : request.parameters) {
@@ -147,22 +107,11 @@ Description Database::State::describe(const WorkerRequest& request) const {
 }
 
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
-  ClientContext& context = *connection->context;
-  unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
-  if (parameter_count(*statement) > request.parameters.size()) {
-    return invalid("the statement needs {} parameters, and got {}", parameter_count(*statement),
-                   request.parameters.size());
-  }
-  Bindings bindings;
-  for (const auto& [name, unused] : statement->named_param_map) {
-    const Parameter& parameter = request.parameters[std::stoul(name) - 1];
-    bindings[name] = BoundParameterData(parameter_value(context, parameter));
-  }
-  const unique_ptr<QueryResult> result = start(*connection, std::move(statement), bindings);
-  unique_ptr<DataChunk> chunk = fetch(*result);
+  const QueryResult& result = runner->start(request);
+  unique_ptr<DataChunk> chunk = runner->fetch();
   sent = true;
-  WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result->names, result->types))));
-  for (ChunkEncoder encoder(context); chunk; chunk = fetch(*result)) {
+  WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result.names, result.types))));
+  for (ChunkEncoder encoder(runner->context()); chunk; chunk = runner->fetch()) {
     WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
   }
   return ok();
@@ -170,8 +119,9 @@ Status Database::State::execute(const WorkerRequest& request, const Send& send, 
 
 Result<std::string> Database::State::attempt(const WorkerRequest& request, const Send& send,
                                              bool& sent) {
-  if (query) reconnect();
-  query = Query::begin(*connection->context, world, request.sources);
+  if (query) finish();
+  if (!request.same_sources) sources = request.sources;
+  query = Query::begin(runner->context(), world, sources);
   try {
     apply_session(request);
     if (request.verb == WorkerRequest::Verb::check_zone) return "";
@@ -206,7 +156,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     for (const char* script : {kTableViewsSql, kLockDownSql}) {
       run_script(connection, script);
     }
-    state->reconnect();
+    state->runner.emplace(*state->database, setup.threads);
   } catch (const std::exception& exception) {
     return at("cannot start DuckDB", status_of_exception(exception));
   }
@@ -223,9 +173,11 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& s
   return answer;
 }
 
+size_t Database::plans_made() const { return state_->runner->plans_made(); }
+
 bool Database::tidy() {
   if (ValidChecker::IsInvalidated(*state_->database->instance)) return false;
-  state_->reconnect();
+  state_->finish();
   state_->world.names.trim();
   return true;
 }

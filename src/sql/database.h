@@ -16,9 +16,11 @@ class Database {
   // Sends all frames but the last, and returns that one's body.
   Result<std::string> answer(const WorkerRequest& request, const Send& send);
 
-  // The work that need not delay an answer: releases its snapshots, and makes a fresh connection
-  // for the next. False if an internal error has left DuckDB unusable.
+  // The work that need not delay an answer: releases its snapshots and its memory. False if an
+  // internal error has left DuckDB unusable.
   bool tidy();
+
+  size_t plans_made() const;
 
  private:
   struct State;

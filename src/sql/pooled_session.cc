@@ -36,7 +36,7 @@ class Exchange {
   Exchange(const Exchange&) = delete;
   ~Exchange() { give_back(false); }
 
-  Status begin(const WorkerRequest& request) {
+  Status begin(WorkerRequest request, const Locations& sources = {}) {
     std::unique_lock lock(session_.mutex_);
     const uint64_t cancel_count = session_.cancel_count_;
     lock.unlock();
@@ -45,7 +45,7 @@ class Exchange {
     session_.running_.insert(worker_.get());
     if (session_.cancel_count_ != cancel_count) return cancelled();
     lock.unlock();
-    return worker_->send(request);
+    return worker_->send(std::move(request), sources);
   }
 
   // Only until an `end` or an error.
@@ -78,8 +78,8 @@ class WorkerCursor final : public Cursor {
  public:
   explicit WorkerCursor(PooledSession& session) : exchange_(session) {}
 
-  Status open(const WorkerRequest& request) {
-    WEIR_TRY(exchange_.begin(request));
+  Status open(WorkerRequest request, const Locations& sources) {
+    WEIR_TRY(exchange_.begin(std::move(request), sources));
     WEIR_TRY(exchange_.receive(frame_));
     WEIR_ASSIGN(columns_, wire::decode<std::vector<ColumnInfo>>(frame_.body));
     return ok();
@@ -141,9 +141,9 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(const std::string& statem
   WorkerRequest request = defaults_;
   request.statement = statement;
   request.parameters = parameters;
-  WEIR_ASSIGN(request.sources, locate_());
+  WEIR_ASSIGN(const Locations sources, locate_());
   auto cursor = std::make_unique<WorkerCursor>(*this);
-  WEIR_TRY(cursor->open(request));
+  WEIR_TRY(cursor->open(std::move(request), sources));
   return cursor;
 }
 

@@ -5,7 +5,7 @@
 
 namespace weir {
 
-using LocateSources = std::function<Result<std::vector<SourceLocation>>()>;
+using LocateSources = std::function<Result<Locations>()>;
 
 // `pool` must outlive the session.
 std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, LocateSources locate);

@@ -29,9 +29,11 @@ std::string describe_delivery(std::optional<int64_t> complete_through_ns) {
 }
 
 duckdb::shared_ptr<Query> Query::begin(duckdb::ClientContext& context, World& world,
-                                       std::vector<SourceLocation> sources) {
-  return context.registered_state->GetOrCreate<Query>(kStateName, world, std::move(sources));
+                                       const std::vector<SourceLocation>& sources) {
+  return context.registered_state->GetOrCreate<Query>(kStateName, world, sources);
 }
+
+void Query::end(duckdb::ClientContext& context) { context.registered_state->Remove(kStateName); }
 
 Query& Query::of(duckdb::ClientContext& context) {
   const auto query = context.registered_state->Get<Query>(kStateName);
@@ -39,8 +41,8 @@ Query& Query::of(duckdb::ClientContext& context) {
   return *query;
 }
 
-Query::Query(World& world, std::vector<SourceLocation> sources)
-    : world_(world), sources_(std::move(sources)) {}
+Query::Query(World& world, const std::vector<SourceLocation>& sources)
+    : world_(world), sources_(sources) {}
 
 std::vector<std::string> Query::source_names() const {
   std::vector<std::string> names;

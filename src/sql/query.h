@@ -2,6 +2,7 @@
 #pragma once
 
 #include <duckdb.hpp>
+#include <duckdb/function/table_function.hpp>
 #include <duckdb/main/client_context_state.hpp>
 
 #include "query/remote_snapshot.h"
@@ -41,9 +42,10 @@ struct NamedView {
 class Query final : public duckdb::ClientContextState {
  public:
   static duckdb::shared_ptr<Query> begin(duckdb::ClientContext& context, World& world,
-                                         std::vector<SourceLocation> sources);
+                                         const std::vector<SourceLocation>& sources);
+  static void end(duckdb::ClientContext& context);
   static Query& of(duckdb::ClientContext& context);
-  Query(World& world, std::vector<SourceLocation> sources);
+  Query(World& world, const std::vector<SourceLocation>& sources);
 
   std::vector<std::string> source_names() const;
   // Pins, side by side, those that the statement has not read yet.
@@ -64,6 +66,9 @@ class Query final : public duckdb::ClientContextState {
   bool lost_a_scan() const { return lost_a_scan_; }
   QueryOutcome outcome();
 
+  // A scan that was begun before DuckDB asked for it.
+  duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
+
  private:
   Status pin_one(PinRequest request, SourceView& view);
   Result<NamedView> open_one(PinRequest request, SourceView& view);
@@ -71,7 +76,7 @@ class Query final : public duckdb::ClientContextState {
   void side_by_side(size_t count, const std::function<Status(size_t)>& task);
 
   World& world_;
-  const std::vector<SourceLocation> sources_;
+  const std::vector<SourceLocation>& sources_;
   std::mutex pin_mutex_;
   std::map<std::string, SourceView> views_;
   std::mutex failure_mutex_;

@@ -86,6 +86,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
   const auto& use = input.bind_data->Cast<ScanUse>();
   Query& query = Query::of(context);
+  if (query.opened_scan) return std::move(query.opened_scan);
   if (!use.argument_error.ok()) query.fail(use.argument_error);
   Filters filters = use.filters;
   std::vector<LogicalType> types;
@@ -233,6 +234,17 @@ void ScanUse::add_value_columns(const std::string& prefix, int cell) {
 }
 
 unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this); }
+
+ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input) {
+  auto shared = start_scan(context, input);
+  ScanSize size;
+  for (const Part& part : shared->Cast<SharedScan>().parts) {
+    ++size.parts;
+    size.series += part.request.selection.series.size();
+  }
+  Query::of(context).opened_scan = std::move(shared);
+  return size;
+}
 
 void make_scan_function(TableFunction& function) {
   adopt(function);

@@ -58,6 +58,14 @@ struct ScanUse final : TableUse {
   Status argument_error;
 };
 
+struct ScanSize {
+  size_t parts = 0;  // for as many threads
+  size_t series = 0;
+};
+
+// Pins and selects ahead of DuckDB, for a plan that has no other scan.
+ScanSize open_scan(duckdb::ClientContext& context, duckdb::TableFunctionInitInput& input);
+
 // All of a table function but its name, arguments and bind.
 void make_scan_function(duckdb::TableFunction& function);
 // Null unless `plan` scans such a table.

@@ -38,11 +38,17 @@ class Service final : public SqlEngine {
   Status start() { return pool_.start(); }
 
   std::unique_ptr<Session> open_session() override {
-    return open_pooled_session(
-        pool_, [this] { return ask(runtime_, [this] { return sources_.locate(); }); });
+    return open_pooled_session(pool_, [this] { return locate(); });
   }
 
  private:
+  Result<Locations> locate() {
+    if (Locations published = sources_.published()) return published;
+    return ask(runtime_, [this] {
+      return std::make_shared<const std::vector<SourceLocation>>(sources_.locate());
+    });
+  }
+
   Runtime& runtime_;
   Sources& sources_;
   ScanService scans_;

@@ -66,7 +66,9 @@ WorkerProcess::~WorkerProcess() {
   TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
 }
 
-Status WorkerProcess::send(const WorkerRequest& request) {
+Status WorkerProcess::send(WorkerRequest request, const Locations& sources) {
+  request.same_sources = sources == nullptr || std::exchange(sources_, sources) == sources;
+  if (!request.same_sources) request.sources = *sources;
   return FrameWriter(socket_).request(request).ok() ? ok() : lost();
 }
 

@@ -26,7 +26,8 @@ class WorkerProcess {
   WorkerProcess(pid_t pid, int descriptor);
   ~WorkerProcess();
 
-  Status send(const WorkerRequest& request);
+  // Adds the sources, if any are given and the worker does not have them.
+  Status send(WorkerRequest request, const Locations& sources);
   // Waits for the next frame, and kills the worker if `abandoned` says so.
   Status receive(Frame& frame, const std::function<bool()>& abandoned);
 
@@ -43,6 +44,7 @@ class WorkerProcess {
   pid_t pid_;
   int descriptor_;
   Socket socket_;
+  Locations sources_;
   std::mutex mutex_;
   Status fate_;
 };

@@ -31,6 +31,7 @@ struct WorkerRequest {
   std::vector<Parameter> parameters;
   std::string time_zone = "UTC";
   std::vector<SourceLocation> sources;
+  bool same_sources = false;  // as in the last request, and so left out
 };
 
 struct QueryOutcome {
