@@ -59,6 +59,8 @@ struct PinRequest {
   // The scan that the worker expects to ask for next. If it lists series, it runs unless the worker
   // lacks some names. If it lists none, it runs over the matches, if those are few.
   std::optional<ScanRequest> early_scan;
+  // When continuing: only so many series count for the `catalog_id`, since names go on arriving.
+  std::optional<SeriesId> series_count;
 };
 
 struct PinReply {

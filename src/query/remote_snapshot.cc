@@ -38,6 +38,7 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
       new RemoteSnapshot(links, std::move(location), std::move(request)));
   WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere({}));
   snapshot->request_.as_of = snapshot->facts_.position;
+  snapshot->request_.series_count = snapshot->facts_.series_count;
   snapshot->request_.names.reset();
   snapshot->request_.early_scan.reset();
   return snapshot;

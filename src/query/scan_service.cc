@@ -35,8 +35,11 @@ std::string encode_names_from(const Snapshot& snapshot, SeriesId first) {
 }
 
 // A lineage assigns the ids. After a break each replica numbers the series in its own way.
-uint64_t catalog_id_of(const Snapshot& snapshot) {
-  return snapshot.breaks().empty() ? snapshot.lineage() : checksum(encode_names_from(snapshot, 0));
+uint64_t catalog_id_of(const Snapshot& snapshot, std::optional<SeriesId> count_max = {}) {
+  if (snapshot.has_plant_ids()) return snapshot.lineage();
+  std::vector<SeriesId> series(std::min(snapshot.series_count(), count_max.value_or(UINT32_MAX)));
+  std::iota(series.begin(), series.end(), 0);
+  return checksum(encode_names(snapshot, series));
 }
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
@@ -110,7 +113,7 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
   PinReply reply{.position = snapshot.position(),
                  .breaks = snapshot.breaks(),
                  .series_count = snapshot.series_count(),
-                 .catalog_id = catalog_id_of(snapshot)};
+                 .catalog_id = catalog_id_of(snapshot, request.series_count)};
   if (request.names) {
     reply.names = names_of(request.source, snapshot, reply.catalog_id, *request.names);
   }

@@ -64,6 +64,7 @@ uint64_t Snapshot::lineage() const { return parts_->lineage; }
 const Boundary& Snapshot::last() const { return parts_->last; }
 const Catalog& Snapshot::catalog() const { return *parts_->catalog; }
 SeriesId Snapshot::series_count() const { return parts_->series_count; }
+bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
 std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
 std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
 

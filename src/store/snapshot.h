@@ -92,6 +92,9 @@ class Snapshot {
   // The catalog goes on growing; this snapshot's series are the ids below `series_count`.
   const Catalog& catalog() const;
   SeriesId series_count() const;
+  // Whether the ids are the plant's, and so the same on every replica. Once the store has a break
+  // they are not, even as of an earlier position.
+  bool has_plant_ids() const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.

@@ -58,6 +58,7 @@ struct SnapshotParts {
   Boundary last;
   std::shared_ptr<const Catalog> catalog;
   SeriesId series_count = 0;
+  bool has_plant_ids = true;
   std::vector<EraView> eras;
   std::vector<ShownBreak> breaks;  // one before each era but the first
   std::vector<Piece> pieces;       // in write order
