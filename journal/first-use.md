@@ -21,8 +21,8 @@ stops comparing reads with its model once a chain has a break.
 The position is the greatest over all earlier lineages, since the same backup may be restored twice.
 The break record gained a field before any release, so its two golden files were written again.
 
-Still open: the tick that was unclosed when the backup was taken closes after the parting, so its
-rows count as new. And the repeated part must still cross the diode before the chain goes on.
+The tick that was unclosed at the backup [needed more](office-replicas.md#what-a-restored-plant-repeats).
+The repeated part must still cross the diode before the chain goes on.
 Everything counted as new after more elections than a manifest listed, which was 16. It now lists 256,
 and past that `new-lineage` says what it would risk and needs `--force`.
 

@@ -50,4 +50,8 @@ That case needed a coincidence. Thinking it through showed one that needs none: 
 are blamed on the clock, so a replica that restarts with a slow clock behind a diode that is steadily
 60 s late showed no lag. Its peers know better. Each now reports its reckoning of the plant's log
 time, and a replica takes any that makes its own lag larger by over a second. A stale report can only
-make it smaller, and so is harmless.
+make it smaller, and so is ignored.
+
+On real processes, with a delay growing to 8 s, a restarted replica then showed no lag for as long as
+the delay lasted, to every query that it answered, though both peers knew it. So after a second of
+reports their reckoning also stands in for a baseline that nothing else vouches for.

@@ -95,15 +95,30 @@ Rows carry the position of their tick's end. The tick that was open at a backup 
 plant, one position after the two histories part, so its rows counted as new and could undo a later
 correction. The simulator found it within 500 seeds once it judged reads after a break.
 
-The first fix hid everything before the restored plant's first election, reasoning that what the old
-history dropped there was never acknowledged. It passed the simulator, and is wrong: if the office has
-followed a clone unawares and is then pointed at the original, that stretch is the original's saved
-writes. Now only the one tick in which the histories part is hidden. In that same double mishap, the
-original's rows from the rest of that tick are still hidden with it; telling them apart would take a
-position for each row in every span.
+A backup can also hold entries that the old history dropped at its next election and took again as
+retries. How much of the common epoch to hide took three tries:
+
+| Hide | Outcome |
+|---|---|
+| All that the rival has of it | Passed 1,500 seeds, and is wrong: if the office has followed a clone unawares and is then pointed at the original, that stretch is the original's saved writes |
+| Only the tick in which the two part | One seed in 3,000 applied a deletion twice, from the log of a leader that was cut off at the backup |
+| That tick, and a dropped stretch of up to 256 entries | Chosen |
+
+The office cannot prove which case it has, since an epoch does not record what was committed when it
+began. So in that double mishap it hides the rest of one tick of the original's, or up to 256 entries
+if the original had an election just after the copy.
 
 Reading the same code found two more ways to hide or repeat too much. A copy of running machines goes
 on in an old epoch, and was taken to share all of it. And an epoch was not followed across a skipped
 gap, so a later restore repeated everything since the gap. With rulings that strict, the simulator
 showed a dismissal that set aside the chain's own newest epoch, which had been foreign when the fork
 was found and was applied a moment later.
+
+## Series numbers after a break
+
+The first test of a scan that fails over after a break found two faults. Replicas were compared by a
+checksum of all their names, so one new series since the pin refused every failover; now only the names
+that the scan began with count. And a read as of a position before the break has no breaks, so it
+claimed the plant's numbering, although a replica that came back empty may have learned the new
+lineage's names first. A worker's cached names, or a failover, would then have put rows under other
+sensors' names. The snapshot now says whose numbers it has.

@@ -10,6 +10,7 @@ import pytest
 from harness import Probe, small_volume, wait_until
 
 BUDGET = {"budget.outage": "60s", "budget.catch_up": "5s"}
+LAG_SLACK_S = 2
 
 
 def test_a_diode_that_queues_loses_the_rest_and_drains(start_cluster, start_load):
@@ -41,6 +42,43 @@ def test_a_slow_link_keeps_live_lag_and_shows_a_longer_catch_up(start_cluster, s
         assert probe.finish().quantile_s(0.99) < 10
     load.stop()
     load.check(cluster)
+
+
+def test_lag_follows_a_steadily_growing_delay_through_a_restart_and_an_election(start_cluster):
+    cluster = start_cluster(settings=BUDGET)
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    wait_until(lambda: cluster.chain()["lag_s"] is not None, "a lag")
+    marks = []  # when each was sent, and when it was acknowledged
+
+    def shown_lag():
+        """Between the ages of the oldest mark that the answer lacks and the newest that it has."""
+        sent = time.monotonic()
+        plant.write(f"mark value=1 {len(marks)}")
+        marks.append((sent, asked := time.monotonic()))
+        [[count, lag_s]] = cluster.rows(
+            "SELECT (SELECT count(*) FROM samples WHERE key = 'mark'), lag_s FROM chains"
+        )
+        if lag_s is not None and count < len(marks):
+            assert lag_s >= asked - marks[count][1] - LAG_SLACK_S
+        if lag_s is not None and count > 0:
+            assert lag_s <= time.monotonic() - marks[count - 1][0] + LAG_SLACK_S
+        return lag_s
+
+    def grow_delay(from_s, to_s):
+        for delay_ms in range(from_s * 1000, to_s * 1000 + 1, 100):
+            plant.faults(delay_ms=delay_ms)
+            shown_lag()
+            time.sleep(0.2)
+        wait_until(lambda: (shown_lag() or 0) > to_s - LAG_SLACK_S, "the whole delay")
+        assert cluster.chain()["lag_s"] > to_s - LAG_SLACK_S
+
+    grow_delay(0, 4)
+    cluster.replicas()[0].restart()
+    plant.leader().restart()
+    grow_delay(4, 8)
+    plant.faults(delay_ms=0)
+    wait_until(lambda: (shown_lag() or 99) < 2, "a small lag")
 
 
 def test_a_full_landing_folder_empties_and_the_rest_comes_again(start_cluster, start_load):

@@ -89,6 +89,8 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
   } else if (const std::optional<Duration> delay = vouched_delay(sent, arrived, pick_up)) {
     baseline_ = difference - *delay;
     if (peers_baseline_ && *peers_baseline_ < *baseline_ - kTolerance) baseline_ = peers_baseline_;
+  } else if (peers_baseline_ && arrived.monotonic - steady_since_ >= kPacedFor) {
+    baseline_ = std::min(*peers_baseline_, least_difference_);  // of several reports by now
   }
   if (baseline_) offset_ = wall_delay(sent, arrived) - (difference - *baseline_);
   last_sent_ = sent;

@@ -37,7 +37,7 @@ class LagEstimator {
   void heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up = {});
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
-  // Another replica's `plant_clock`, however stale. It can only make the lag larger.
+  // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger.
   void suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
 

@@ -111,15 +111,17 @@ TEST(Lag, FilesThatComeInBatchesHaveAPaceToo) {
   EXPECT_NEAR(rig.lag(), 0, 0.01);
 }
 
-TEST(Lag, APeerKnowsTheDelayThatARestartWithASlowClockWouldHide) {
+TEST(Lag, APeerKnowsTheDelayThatARestartWouldHideOrLeaveUnknown) {
   Rig peer;
   peer.send_for(2s, 0s);
   peer.send_for(2s, 60s);
-  Rig rig{.now = peer.now, .office_ahead = -1h};
-  rig.send_for(100ms, 60s);
-  rig.estimator.suggest_clock(peer.estimator.plant_clock(rig.now).value(), rig.now);
-  rig.send_for(5s, 60s);
-  EXPECT_NEAR(rig.lag(), 60, 0.01);
+  for (const Duration ahead : {Duration(-1h), Duration(-60s), Duration(0s)}) {
+    Rig rig{.now = peer.now, .office_ahead = ahead};
+    rig.send_for(100ms, 60s);
+    rig.estimator.suggest_clock(peer.estimator.plant_clock(rig.now).value(), rig.now);
+    rig.send_for(2s, 60s);
+    EXPECT_NEAR(rig.lag(), 60, 0.01);
+  }
 }
 
 TEST(Lag, ASlowDiodeAtFirstContactIsUnknownUnlessItIsConfigured) {

@@ -228,7 +228,9 @@ void Replica::heed_peers() {
     if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
       forks_.adopt(report->fork);
       hearing_.suggest_offset(report->chain.clock_offset);
-      if (report->chain.plant_clock) hearing_.suggest_clock(*report->chain.plant_clock, now());
+      if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
+        hearing_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
+      }
     }
   }
   forks_.heed_store();

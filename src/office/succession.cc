@@ -11,17 +11,30 @@ bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
   return std::ranges::count(epochs, epoch) > 0;
 }
 
-// A position up to which both histories are certainly the same: the end of the last epoch that
-// they have in common, in whichever of them it ends first.
-Position shared_through(const LineageExtent& own, const Manifest& rival) {
+// Where a rival parted from one history, going by the last epoch that they have in common.
+struct Parting {
+  Position same_through;      // both logs are certainly the same up to here
+  Position repeated_through;  // and the rival's entries up to here are no news
+};
+
+// A backup may hold entries that the old history dropped at its next election, and then took again
+// when they were retried. Each writer waits for its answer, so these are few. If the rival has more
+// of that epoch, it is the office's own history that began from a copy, and they are saved writes.
+constexpr uint64_t kDroppedEntriesMax = 256;
+
+Parting parting_from(const LineageExtent& own, const Manifest& rival) {
   std::optional<Position> rival_end;
   for (auto epoch = rival.epochs.rbegin(); epoch != rival.epochs.rend(); ++epoch) {
-    if (auto next = std::ranges::find(own.epochs, *epoch); next != own.epochs.end()) {
-      // A rival that is still in it may be a copy of running machines, from anywhere in it.
-      return std::min({rival_end.value_or(epoch->first), own.last,
-                       ++next == own.epochs.end() ? own.last : next->first - 1});
+    auto next = std::ranges::find(own.epochs, *epoch);
+    if (next == own.epochs.end()) {
+      rival_end = epoch->first - 1;
+      continue;
     }
-    rival_end = epoch->first - 1;
+    // A rival that is still in it may be a copy of running machines, from anywhere in it.
+    const Position end = rival_end.value_or(epoch->first);
+    const bool ended = ++next != own.epochs.end() && next->first <= own.last;
+    const Position same = std::min(end, ended ? next->first - 1 : own.last);
+    return {same, ended && end - same <= kDroppedEntriesMax ? end : same};
   }
   return {};
 }
@@ -77,11 +90,12 @@ std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifes
 Successor successor_of_fork(const Store& store, const Manifest& rival,
                             const std::optional<Manifest>& old) {
   const std::vector<LineageExtent> lineages = histories_of(store);
-  const Position same = shared_through(lineages.back(), rival);
+  const Position same = parting_from(lineages.back(), rival).same_through;
   Successor successor{.lineage = rival.lineage,
                       .after = std::max(seal_at_or_before(store, same), rival.kept_after.position)};
   for (const LineageExtent& lineage : lineages) {
-    successor.shared_through = std::max(successor.shared_through, shared_through(lineage, rival));
+    successor.shared_through =
+        std::max(successor.shared_through, parting_from(lineage, rival).repeated_through);
   }
   const bool lists_all = rival.epochs.empty() || rival.epochs.front().id == rival.lineage;
   successor.parting_unknown =

@@ -77,6 +77,23 @@ TEST(Fork, ACopyOfRunningMachinesPartedAnywhereInItsEpoch) {
   EXPECT_TRUE(successor.parting_unknown);
 }
 
+TEST(Fork, EntriesThatAnElectionDroppedAreNoNewsButALongerRunOfSavedOnesIs) {
+  World world({});
+  world.run_for(3s);
+  world.plant().stop();
+  const Store& store = world.start_plant("s01", std::vector(world.plant().history())).store();
+  world.run_for(3s);
+  const Position ended = store.epochs().back().first - 1;
+  const auto shared_if_rival_has = [&](uint64_t more) {
+    const Manifest rival{.lineage = store.lineage(),
+                         .epochs = {store.epochs().front(), {ended + more + 1, 5}},
+                         .head = {.position = ended + 9000}};
+    return successor_of_fork(store, rival, {}).shared_through;
+  };
+  EXPECT_EQ(shared_if_rival_has(9), ended + 9);
+  EXPECT_EQ(shared_if_rival_has(5000), ended);
+}
+
 TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
   test_store::World world;
   test_store::Node node(world, "a");
