@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "span/numbers.h"
+#include "span/quarters.h"
 
 namespace weir::codec {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr size_t kLiveBlockRows = 2048;
 // A series with this many rows gets blocks of its own, for about 150 bytes of overhead each.
 constexpr size_t kLongSeriesRows = 2048;
+static_assert(kQuarterRowsMin <= kLongSeriesRows, "the lookahead must cover both");
 constexpr size_t kDrainBytes = 1 << 20;
 
 // Where the rows from `begin` must end for their distinct strings to fit in a block.
@@ -73,7 +75,9 @@ size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
   };
   const auto& used = audit_.used_series();
   if (is_long(begin) || (!used.empty() && used.back() == series[begin])) {
-    return std::upper_bound(series + begin, series + limit, series[begin]) - series;
+    const size_t end = std::upper_bound(series + begin, series + limit, series[begin]) - series;
+    const bool compacted = layout_.header.seals_after > layout_.header.seals_before + 1;
+    return compacted ? end_at_quarter(rows, begin, end) : end;
   }
   size_t end = begin + 1;
   while (end < limit && !is_long(end)) {
