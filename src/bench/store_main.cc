@@ -298,8 +298,9 @@ void query(const std::string& folder, const Built& built) {
   fmt::print("start-up {:.1f} ms, {} files, {} resident\n", open_ms, bench->stats().file_count,
              memory("VmRSS:"));
   const std::vector<SeriesId> slow = series_near(built, 1, 1000);
-  const auto quarter = [&](size_t run, std::vector<SeriesId> ids) {
-    const int64_t from_ns = kStartNs + run * 7919 % (built.minutes - 14) * kMinuteNs;
+  const auto quarter = [&](size_t run, std::vector<SeriesId> ids, size_t step = 1) {
+    const size_t minute = run * 7919 % (built.minutes - 14) / step * step;
+    const int64_t from_ns = kStartNs + static_cast<int64_t>(minute) * kMinuteNs;
     return Selection{std::move(ids), from_ns, from_ns + 15 * kMinuteNs - 1};
   };
   report("one slow series, 15 min", 99, [&](size_t run) {
@@ -319,6 +320,9 @@ void query(const std::string& folder, const Built& built) {
   }
   report("means of all series, 15 min", 3, [&](size_t run) {
     return aggregate(*snapshot, quarter(run, everything(*snapshot).series), {});
+  });
+  report("means of all series, a whole quarter hour", 3, [&](size_t run) {
+    return aggregate(*snapshot, quarter(run, everything(*snapshot).series, 15), {});
   });
   report("rows of all series, 15 min", 1, [&](size_t run) {
     return tally_of(*snapshot, quarter(run, everything(*snapshot).series)).count;
