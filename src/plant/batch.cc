@@ -169,16 +169,21 @@ Status check_room(std::string_view batch, const Catalog& catalog, SeriesId serie
                   uint64_t name_bytes) {
   ByteReader in(batch);
   const Names names = read_names(in);
-  uint64_t added = 0;
+  const auto fits = [&](uint64_t count, uint64_t bytes) {
+    return series_count + count <= names.series_max && name_bytes + bytes <= kAllNameBytesMax;
+  };
+  // Far from the limits no name need be looked up, which costs a cache miss or two.
+  uint64_t added_bytes = 0;
+  for (const SeriesView& name : names.list) added_bytes += bytes_of(name);
+  uint64_t added = names.list.size();
+  if (fits(added, added_bytes)) return ok();
   for (const SeriesView& name : names.list) {
     // A catalog that is ahead of the log must not change the verdict.
-    if (catalog.find(name).value_or(series_count) < series_count) continue;
-    ++added;
-    name_bytes += bytes_of(name);
+    if (catalog.find(name).value_or(series_count) >= series_count) continue;
+    --added;
+    added_bytes -= bytes_of(name);
   }
-  if (added == 0 || (series_count + added <= names.series_max && name_bytes <= kAllNameBytesMax)) {
-    return ok();
-  }
+  if (added == 0 || fits(added, added_bytes)) return ok();
   return unavailable("other writes took the last room for new series; nothing was saved");
 }
 

@@ -184,6 +184,19 @@ TEST_F(Write, ARequestThatANodeCouldNotHoldIsRefusedWhole) {
       status_of(500, [](uint64_t n) { return fmt::format("m v=\"{:60000}\"\n", n); })));
 }
 
+TEST_F(Write, AFloatIsNarrowedOnlyIfNoBitIsLost) {
+  // Exact in four bytes: also the least and the greatest. Then their neighbours, which are not.
+  for (const double value :
+       {-0.0, 230.5, 0x1p-149, 0x1.fffffep127, 0x1p-150, 0x1.ffffffp127, 0.1}) {
+    EXPECT_THAT(write(fmt::format("m v={} 1", value)),
+                ElementsAre(fmt::format("|m|v 1 float {}", value)));
+  }
+  write("m v=0.1 1");
+  const size_t wide_bytes = batch.size();
+  write("m v=0.5 1");
+  EXPECT_EQ(batch.size(), wide_bytes - 4);
+}
+
 TEST_F(Write, RandomDoublesRoundTrip) {
   std::mt19937_64 random(1);
   for (int round = 0; round < 2000; ++round) {

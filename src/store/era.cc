@@ -249,7 +249,9 @@ void Era::advance() {
 void Era::learn_names(const std::vector<NamedSeries>& names) {
   for (const auto& [id, name] : names) {
     if (ids_.to_store(id)) continue;
-    ids_.add(id, catalog_->add(SeriesView::of(name)));
+    // A plant's catalog has the name already, and comparing is far cheaper than finding.
+    const SeriesView view = SeriesView::of(name);
+    ids_.add(id, id < catalog_->size() && catalog_->name(id) == view ? id : catalog_->add(view));
     shared_ids_.reset();
   }
 }
