@@ -1,4 +1,4 @@
-# Ingest per CPU-second: why it is not twice VictoriaMetrics
+# Ingest per CPU-second: followers check instead of encoding
 
 ## The problem
 
@@ -11,7 +11,7 @@ missed acknowledgement times had been the machine's doing.
 By thread: encoding live spans 28%, sealing 25%, HTTP and parsing 18%, the loop 12%, the log 7%, peer
 links 4%, the outbox 4%. The kernel has a quarter of all that, and no function has 5%.
 
-## What was tried
+## Tuning, which was not enough
 
 On a busy machine, `mixed`, one run each. Shares are of all three nodes' samples in `perf`.
 
@@ -34,10 +34,65 @@ build run just before the second, and 1.41 in an earlier sitting. `narrow` made 
 than three alternating pairs: the output of the first rounds was lost. The `peak` figure in
 docs/performance.md, and `single` with the disk to itself, are from c3e582b.
 
+## The design: check the leader's spans
+
+Each of three nodes encoded every sample twice. The objections to copying had been that one node's bad
+memory would reach all three copies, and that a new leader would have a minute to encode before it could
+send. Both fall away if followers copy the *live* spans too, and check all that they copy. Only the
+first of these options was built; the others were ruled out on the profile's figures (quiet, about
+63 ns a sample for a live span, 57 for its seal and 20 for verifying either, of 680 in all).
+
+| Option | Saves, estimated | Why, or why not |
+|---|---|---|
+| **Copy both kinds; decode each in full against the node's own rows** | 135 ns | The store holds what it always did, so reads, memory and elections are unchanged, and encoding remains as the fallback |
+| Seal once, straight from the log's entries | 125 ns | Keeps a minute of entries in memory, and a read or an election first encodes all of it: 0.6 s at a substation's load, 2.5 s with a full seal |
+| Copy only sealed spans, and keep just a checksum meanwhile | 185 ns | The same wait, plus a way to read the log again |
+| Copy both, but compare only a live span's header | 175 ns | A fault between the leader's checksum and its encoding would give wrong reads on all three nodes, and then none could seal |
+
+A live span is pushed, since it is wanted within milliseconds and its loss costs only an encoding. A
+sealed one is pulled through the exchange that repairs and catch-ups already use.
+
+**The first build was slower than none**: 0.87 and 0.89M samples a CPU-second against 1.15, on a busy
+machine. The row checksum numbers the rows that share a series and a time, and to find those among
+unsorted rows it had a bit filter in front of a hash map. The two took a third of all the time; why so
+many rows passed the filter was not found out. The copy is sorted, though, and verifying it names
+exactly those rows. Believing it is safe: if it hides a rewrite, the follower hashes two rows with one
+number, which no sound span does, and the sums differ. The follower's own pass fell from 32% to 1.5%.
+
+## What else
+
+| Change | Result | Kept |
+|---|---|---|
+| Floats that are exact as float32 take 4 bytes in the log | 9.7 to 7.3 bytes a sample, each of which is copied, hashed, sent and synced three times | yes |
+| Ticks of at most 2 MiB instead of 4 | A larger tick's columns pass the allocator's 4 MiB threshold. The loops' page faults fell from 496,000 to 181,000, and their time from 3.5 s to 2.9 s | yes |
+| `-O3` for the module; no `optional` from the series finder | applying 6.4 to about 6.0 ns a sample; parsing within the noise | yes |
+| Digits read eight at a time without branches, ahead of fast_float | 43 to 46 ns a sample against 46.5: not worth a float parser of our own | no |
+| Names compared inline instead of by `memcmp` | nothing | no |
+
+A busy machine misleads about the parser: the same binary took 46 ns a sample in one minute and 80 in
+the next.
+
+With the design and the first and third of these (a1a76ac), three runs on a machine of their own gave
+2.35, 2.63 and 2.76 times VictoriaMetrics for `mixed`, 2.47 to 2.51 for `narrow` and 2.51 to 2.67 for
+`gzip`. The lowest ratio of each came from the quietest run.
+
+## Why short runs missed the acknowledgement target
+
+`single` and `wide` ran for 15 s on an empty plant, so their slowest hundredth was the first second or
+two, in which every series is new. On a busy machine `single` had a p99 of 23.6 ms in its first 2 s and
+9.8 ms afterwards, when a bare sync's was 8.0; `wide` had 131 ms and then 21. A new name was looked up
+three times on the loop, at a cache miss or two each: for the series limit, to add it, and when its span
+was applied. The first is now skipped far from the limit, and the last is a comparison. What remains of
+the tail is the disk's: the run that missed had a bare sync's p99 of 7.9 ms, with another case on the
+same disk.
+
 ## What is left
 
-Tuning will not find a quarter. Followers that copy each sealed span from the leader, and encode
-nothing, would save about 35% by the profile. That was not built: today each node derives its own
-spans and row checksums from the log, so one node's bad memory cannot reach all three copies. It would
-also make a new leader encode up to a minute of samples before it could send. At a substation's real
-load a node uses 0.15 cores, so the independence is worth more than the ratio.
+Verifying is now the largest part of a follower's time. About a tenth of the measured time is the idle
+plant, which sends its carousels while the benchmark waits for the last seal. The log's syncs append to
+a growing file, so each also writes an inode; segments that were used again would spare that.
+
+## Bugs found
+
+- `weir generate --url -` had been refused since addresses were checked for a scheme, so the benchmark
+  could not run at all.

@@ -74,10 +74,7 @@ these changes, one run gave 1.55 against VictoriaMetrics' 0.81, and took its 36M
 with all three nodes on four cores. `peak` never came near that under heavier load, and its nodes
 were mostly idle: eight collectors that each wait for a slow sync cannot fill them.
 
-Not built: followers that keep batches unencoded and copy each sealed span from the leader. By the
-profile that would save up to 39%, less the cost of verifying the copy. The price is that a new
-leader must first encode up to a minute of samples, and that one node's bad memory reaches all three
-copies. See [ingest-cost.md](ingest-cost.md) for why it stays unbuilt, and for quiet figures.
+Followers have since stopped encoding: see [ingest-cost.md](ingest-cost.md), which also has quiet figures.
 
 With 48 writers sending 30 MB requests for 8 s (floats, dense booleans, long and short strings),
 nodes peaked at 1.0 to 1.3 GB, and every answer was 204 or 503. The long strings cost one election.
