@@ -81,8 +81,10 @@ struct HttpConnection::State {
 
   Status write_stream(const HttpResponse& response) {
     const BodySink write_chunk = [&](std::string_view piece) {
-      return piece.empty() ? ok()
-                           : socket.write(fmt::format("{:x}\r\n{}\r\n", piece.size(), piece));
+      if (piece.empty()) return ok();
+      WEIR_TRY(socket.write(fmt::format("{:x}\r\n", piece.size()), true));
+      WEIR_TRY(socket.write(piece, true));
+      return socket.write("\r\n");
     };
     WEIR_TRY(write_chunk(response.body));
     WEIR_TRY(response.stream(write_chunk));

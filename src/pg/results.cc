@@ -92,6 +92,7 @@ Status Results::advance(Channel& channel) {
   WEIR_TRY(channel.flush_if_full());
   WEIR_ASSIGN(batch_, cursor_->next());
   row_ = 0;
+  prepared_.assign(columns_.size(), false);
   while (notices_sent_ < cursor_->notices().size()) {
     channel.send_warning(cursor_->notices()[notices_sent_++]);
   }
@@ -124,6 +125,11 @@ Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) 
   return rows;
 }
 
+void Results::append_text(std::string& out, size_t index) {
+  if (!std::exchange(prepared_[index], true)) text_[index].prepare(*batch_, index);
+  text_[index].append(out, batch_->columns[index], row_);
+}
+
 void Results::append_row(std::string& out, const Formats& formats) {
   put<int16_t>(out, columns_.size());
   for (size_t i = 0; i < columns_.size(); ++i) {
@@ -134,7 +140,7 @@ void Results::append_row(std::string& out, const Formats& formats) {
     if (formats.binary(i)) {
       append_binary(out, columns_[i], column, row_);
     } else {
-      text_[i].append(out, column, row_);
+      append_text(out, i);
     }
     patch_length(out, length_at);
   }
@@ -148,7 +154,7 @@ void Results::append_copy_line(std::string& out, const CopyFormat& format) {
       continue;
     }
     const size_t start = out.size();
-    text_[i].append(out, batch_->columns[i], row_);
+    append_text(out, i);
     escape_field(out, start, format);
   }
   out += '\n';

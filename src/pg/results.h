@@ -41,6 +41,7 @@ class Results {
   template <class AppendRow>
   Result<uint64_t> send(Channel& channel, char type, uint64_t rows_max, AppendRow append_row);
   Status advance(Channel& channel);
+  void append_text(std::string& out, size_t index);
   void append_row(std::string& out, const Formats& formats);
   void append_copy_line(std::string& out, const CopyFormat& format);
 
@@ -48,6 +49,7 @@ class Results {
   Status failure_;
   std::vector<ColumnInfo> columns_;
   std::vector<TextValues> text_;
+  std::vector<uint8_t> prepared_;  // for this batch
   const Batch* batch_ = nullptr;
   size_t row_ = 0;
   size_t notices_sent_ = 0;

@@ -1,9 +1,9 @@
 #include "pg/text_values.h"
 
-#include <fmt/compile.h>
-
 #include <array>
 #include <limits>
+
+#include "sql/digits.h"
 
 namespace weir::pg {
 namespace {
@@ -12,9 +12,10 @@ constexpr int64_t kMicrosPerSecond = 1'000'000;
 
 // "05" or "05.25", for micros within a minute.
 void append_seconds(std::string& out, uint64_t micros) {
-  std::array<char, 16> digits;
-  char* end = fmt::format_to(digits.data(), FMT_COMPILE("{:02}.{:06}"), micros / kMicrosPerSecond,
-                             micros % kMicrosPerSecond);
+  std::array<char, 9> digits;
+  char* end = put_eight_digits(micros, &digits[1]);
+  digits[0] = digits[1];
+  digits[1] = std::exchange(digits[2], '.');
   while (end[-1] == '0') --end;
   out.append(digits.data(), end[-1] == '.' ? end - 1 : end);
 }
@@ -76,7 +77,15 @@ void append_date(std::string& out, int32_t days) {
 
 }  // namespace
 
+void TextValues::prepare(const Batch& batch, size_t index) {
+  if (speller_.is_number()) prepared_ = speller_.prepare(batch, index, false);
+}
+
 void TextValues::append(std::string& out, const Column& column, size_t row) {
+  if (prepared_ != nullptr && prepared_[row].size > 0) {
+    out.append(prepared_[row].text.data(), prepared_[row].size);
+    return;
+  }
   switch (speller_.type()) {
     case SqlType::boolean:
       return out.push_back(column.at<uint8_t>(row) != 0 ? 't' : 'f');

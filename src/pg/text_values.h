@@ -14,6 +14,8 @@ class TextValues {
  public:
   TextValues(const ColumnInfo& column, absl::TimeZone zone) : speller_(column), zone_(zone) {}
 
+  // Call it for each new batch whose column `index` is to be spelled.
+  void prepare(const Batch& batch, size_t index);
   // The value must not be null.
   void append(std::string& out, const Column& column, size_t row);
 
@@ -21,6 +23,7 @@ class TextValues {
   void append_timestamp(std::string& out, int64_t micros, bool zoned);
 
   Speller speller_;
+  const Speller::Prepared* prepared_ = nullptr;
   absl::TimeZone zone_;
   // Rows come in runs within one minute, so the last one's spelling is kept.
   struct Minute {

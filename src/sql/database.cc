@@ -19,6 +19,8 @@ using namespace duckdb;
 
 // A join hands the scan its exact keys while the other side has at most this many rows.
 constexpr int kJoinKeysMax = 20000;
+constexpr size_t kDescriptionsMax = 256;
+constexpr size_t kKeptDescriptionBytesMax = size_t{16} << 10;
 
 void run_script(Connection& connection, const std::string& script) {
   for (auto& statement : connection.ExtractStatements(script)) {
@@ -43,12 +45,15 @@ struct Database::State {
 
   void apply_session(const WorkerRequest& request) const;
   Description describe(const WorkerRequest& request) const;
+  std::string recall_description(const WorkerRequest& request);
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
   Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
   void finish();
 
   World world;
   std::vector<SourceLocation> sources;
+  // By request. PostgreSQL's drivers ask before each statement, and the catalog never changes.
+  std::map<std::string, std::string> descriptions;
   unique_ptr<DuckDB> database;
   shared_ptr<Query> query;
   std::optional<Runner> runner;
@@ -106,6 +111,17 @@ Description Database::State::describe(const WorkerRequest& request) const {
   return description;
 }
 
+std::string Database::State::recall_description(const WorkerRequest& request) {
+  std::string key = wire::encode(request);
+  if (const auto kept = descriptions.find(key); kept != descriptions.end()) return kept->second;
+  std::string description = wire::encode(describe(request));
+  if (descriptions.size() >= kDescriptionsMax) descriptions.clear();
+  if (key.size() + description.size() <= kKeptDescriptionBytesMax) {
+    descriptions.emplace(std::move(key), description);
+  }
+  return description;
+}
+
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
   const QueryResult& result = runner->start(request);
   unique_ptr<DataChunk> chunk = runner->fetch();
@@ -125,7 +141,7 @@ Result<std::string> Database::State::attempt(const WorkerRequest& request, const
   try {
     apply_session(request);
     if (request.verb == WorkerRequest::Verb::check_zone) return "";
-    if (request.verb == WorkerRequest::Verb::describe) return wire::encode(describe(request));
+    if (request.verb == WorkerRequest::Verb::describe) return recall_description(request);
     WEIR_TRY(execute(request, send, sent));
     return wire::encode(query->outcome());
   } catch (const std::exception& exception) {

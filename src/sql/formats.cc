@@ -9,6 +9,35 @@
 namespace weir {
 namespace {
 
+// As JSON arrays or lines of CSV. `append_value` writes the values that were not prepared.
+template <bool kJson, class AppendValue>
+void append_rows(const Batch& batch, std::vector<Speller>& spellers, TextOut& out,
+                 AppendValue append_value) {
+  using Prepared = Speller::Prepared;
+  std::vector<const Prepared*> columns;
+  for (Speller& speller : spellers)
+    columns.push_back(speller.prepare(batch, columns.size(), kJson));
+  const size_t row_bytes_max = columns.size() * sizeof(Prepared) + 3;
+  for (size_t row = 0; row < batch.rows; ++row) {
+    char* at = out.room(row_bytes_max);
+    if (kJson) at = row == 0 ? std::copy_n("[", 1, at) : std::copy_n(",[", 2, at);
+    for (size_t index = 0; const Prepared* cells : columns) {
+      if (cells != nullptr && cells[row].size > 0) {
+        std::memcpy(at, cells[row].text.data(), sizeof Prepared::text);
+        at += cells[row].size;
+      } else {
+        out.wrote(at);
+        append_value(spellers[index], batch.columns[index], row);
+        at = out.room(row_bytes_max);
+      }
+      *at++ = ',';
+      ++index;
+    }
+    at[-1] = kJson ? ']' : '\n';
+    out.wrote(at);
+  }
+}
+
 class JsonFormat final : public ResultFormat {
  public:
   std::string content_type() const override { return "application/json"; }
@@ -24,14 +53,11 @@ class JsonFormat final : public ResultFormat {
 
   void add(const Batch& batch, std::string& text) override {
     TextOut out(text);
-    for (size_t row = 0; row < batch.rows; ++row) {
-      if (std::exchange(has_rows_, true)) out += ',';
-      for (size_t column = 0; column < spellers_.size(); ++column) {
-        out += column == 0 ? '[' : ',';
-        spellers_[column].append_json(batch.columns[column], row, out);
-      }
-      out += ']';
-    }
+    if (batch.rows > 0 && std::exchange(has_rows_, true)) out += ',';
+    append_rows<true>(batch, spellers_, out,
+                      [&](Speller& speller, const Column& column, size_t row) {
+                        speller.append_json(column, row, out);
+                      });
   }
 
   void end(const QueryOutcome& outcome, std::string& out) override {
@@ -101,14 +127,10 @@ class CsvFormat final : public ResultFormat {
 
   void add(const Batch& batch, std::string& text) override {
     TextOut out(text);
-    for (size_t row = 0; row < batch.rows; ++row) {
-      for (size_t index = 0; index < spellers_.size(); ++index) {
-        const Column& column = batch.columns[index];
-        if (index > 0) out += ',';
-        if (!column.is_null(row)) spellers_[index].append_text(column, row, out);
-      }
-      out += '\n';
-    }
+    append_rows<false>(batch, spellers_, out,
+                       [&](Speller& speller, const Column& column, size_t row) {
+                         if (!column.is_null(row)) speller.append_text(column, row, out);
+                       });
   }
 
   void end(const QueryOutcome&, std::string&) override {}

@@ -55,7 +55,7 @@ bool ignores_values(const ParsedExpression& expression) {
 std::optional<size_t> slot_of(const ParsedExpression& expression, const Outline& outline) {
   if (expression.GetExpressionClass() == ExpressionClass::PARAMETER) {
     return outline.slot_of_parameter(std::stoul(expression.Cast<ParameterExpression>().identifier) -
-                                   1);
+                                     1);
   }
   if (expression.GetExpressionClass() == ExpressionClass::FUNCTION) {
     if (expression.ToString() != "now()") return {};
@@ -145,7 +145,8 @@ void Lifting::mark_expression(unique_ptr<ParsedExpression>& expression, const Ou
 }
 
 // Not below a join, where DuckDB would carry a condition over to the other side.
-void Lifting::lift(ClientContext& context, unique_ptr<LogicalOperator>& plan, const Outline& outline) {
+void Lifting::lift(ClientContext& context, unique_ptr<LogicalOperator>& plan,
+                   const Outline& outline) {
   fold_views_into_scans(*plan);
   unique_ptr<LogicalOperator>* above_scan = &plan;
   while ((*above_scan)->children.size() == 1 && !(*above_scan)->children[0]->children.empty()) {
@@ -204,7 +205,8 @@ bool Lifting::is_free(const Outline& outline, size_t slot) const {
     ++lifted;
   }
   if (slot < outline.offsets.size()) return lifted > 0;
-  return slot == outline.slot_of_now() || lifted == outline.parameter_uses[slot - outline.offsets.size()];
+  return slot == outline.slot_of_now() ||
+         lifted == outline.parameter_uses[slot - outline.offsets.size()];
 }
 
 void Lifting::fill_in(Expression& expression, const Outline& outline) const {

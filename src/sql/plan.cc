@@ -34,20 +34,12 @@ bool reads_only_plain_tables(const LogicalOperator& plan) {
 
 // Not a sample, for one, whose seed is drawn while planning.
 bool can_run_again(const PhysicalOperator* step) {
-  static const std::set<Type> kTypes{Type::DUMMY_SCAN,
-                                     Type::FILTER,
-                                     Type::HASH_GROUP_BY,
-                                     Type::LIMIT,
-                                     Type::ORDER_BY,
-                                     Type::PERFECT_HASH_GROUP_BY,
-                                     Type::PROJECTION,
-                                     Type::STREAMING_LIMIT,
-                                     Type::STREAMING_WINDOW,
-                                     Type::TABLE_SCAN,
-                                     Type::TOP_N,
-                                     Type::UNGROUPED_AGGREGATE,
-                                     Type::UNNEST,
-                                     Type::WINDOW};
+  static const std::set<Type> kTypes{
+      Type::DUMMY_SCAN, Type::FILTER,          Type::HASH_GROUP_BY,
+      Type::LIMIT,      Type::ORDER_BY,        Type::PERFECT_HASH_GROUP_BY,
+      Type::PROJECTION, Type::STREAMING_LIMIT, Type::STREAMING_WINDOW,
+      Type::TABLE_SCAN, Type::TOP_N,           Type::UNGROUPED_AGGREGATE,
+      Type::UNNEST,     Type::WINDOW};
   return kTypes.contains(step->type);
 }
 

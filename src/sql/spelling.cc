@@ -8,6 +8,7 @@
 #include <cmath>
 
 #include "base/hash.h"
+#include "sql/digits.h"
 
 namespace weir {
 namespace {
@@ -17,69 +18,31 @@ constexpr int64_t kMicrosPerDay = 86'400 * kMicrosPerSecond;
 
 constexpr size_t kNumberBytesMax = 32;
 
-// With leading zeros. The four pairs do not wait for each other, as they would in a loop.
-char* put_eight_digits(uint32_t number, char* at) {
-  static constexpr auto kPairs = [] {
-    std::array<std::array<char, 2>, 100> pairs{};
-    for (int pair = 0; pair < 100; ++pair)
-      pairs[pair] = {char('0' + pair / 10), char('0' + pair % 10)};
-    return pairs;
-  }();
-  const uint32_t high = number / 10'000;
-  const uint32_t low = number % 10'000;
-  const std::array digits{kPairs[high / 100], kPairs[high % 100], kPairs[low / 100],
-                          kPairs[low % 100]};
-  std::memcpy(at, digits.data(), sizeof digits);
-  return at + sizeof digits;
-}
-
-char* put_digits(uint64_t number, char* at) {
-  constexpr uint32_t kEightDigits = 100'000'000;
-  if (number < kEightDigits) return fmt::format_to(at, FMT_COMPILE("{}"), uint32_t(number));
-  return put_eight_digits(number % kEightDigits, put_digits(number / kEightDigits, at));
-}
-
 void append_integer(int64_t value, TextOut& out) {
-  if (value < 0) out += '-';
-  const auto bits = static_cast<uint64_t>(value);
-  out.wrote(put_digits(value < 0 ? -bits : bits, out.room(kNumberBytesMax)));
-}
-
-// Most measurements have a few decimals. If dividing the digits gives the value back, so does
-// parsing them, and under 16 digits no other spelling is as short.
-bool append_short_decimal(double value, TextOut& out) {
-  constexpr uint64_t kScale = 1'000'000;
-  const double size = std::abs(value);
-  if (!(size >= 1e-3 && size < 1e9)) return false;
-  const auto digits = static_cast<uint64_t>(std::llrint(size * kScale));
-  if (static_cast<double>(digits) / kScale != size) return false;
-  if (value < 0) out += '-';
-  char* point = put_digits(digits / kScale, out.room(kNumberBytesMax));
-  char* end = put_eight_digits(digits % kScale * 100, point + 1);
-  *point = '.';
-  while (end[-1] == '0' && end > point + 2) --end;
-  out.wrote(end);
-  return true;
+  out.wrote(put_integer(value, out.room(kNumberBytesMax)));
 }
 
 // A whole number keeps its ".0", so that a reader still takes it for a double.
 template <class Float>
-void append_float(Float value, TextOut& out) {
+char* put_finite(Float value, char* at) {
   constexpr auto kExactBelow = Float(uint64_t{1} << std::numeric_limits<Float>::digits);
-  const Float size = std::abs(value);
-  if (size < kExactBelow && size == static_cast<Float>(static_cast<int64_t>(size))) {
-    if (std::signbit(value)) out += '-';
-    append_integer(static_cast<int64_t>(size), out);
-    out += ".0";
-  } else if (size < kExactBelow) {
-    if (std::is_same_v<Float, double> && append_short_decimal(value, out)) return;
-    out.wrote(fmt::format_to(out.room(kNumberBytesMax), FMT_COMPILE("{}"), value));
-  } else if (std::isfinite(value)) {
-    char* at = out.room(kNumberBytesMax);
-    out.wrote(std::to_chars(at, at + kNumberBytesMax, value, std::chars_format::scientific).ptr);
-  } else {
-    out += std::isnan(value) ? "NaN" : value < 0 ? "-Infinity" : "Infinity";
+  if constexpr (std::is_same_v<Float, double>) {
+    if (char* end = put_short_decimal(value, at)) return end;
   }
+  const Float size = std::abs(value);
+  if (size >= kExactBelow) {
+    return std::to_chars(at, at + kNumberBytesMax, value, std::chars_format::scientific).ptr;
+  }
+  const auto whole = static_cast<int64_t>(size);
+  if (size != static_cast<Float>(whole)) return fmt::format_to(at, FMT_COMPILE("{}"), value);
+  *at = '-';
+  return std::copy_n(".0", 2, put_digits(whole, std::signbit(value) ? at + 1 : at));
+}
+
+template <class Float>
+void append_float(Float value, TextOut& out) {
+  if (std::isfinite(value)) return out.wrote(put_finite(value, out.room(kNumberBytesMax)));
+  out += std::isnan(value) ? "NaN" : value < 0 ? "-Infinity" : "Infinity";
 }
 
 void append_numeric(__int128 value, uint8_t scale, TextOut& out) {
@@ -92,16 +55,19 @@ void append_numeric(__int128 value, uint8_t scale, TextOut& out) {
   (out += value < 0 ? "-" : "") += digits;
 }
 
-void append_time(int64_t micros, TextOut& out) {
+char* put_time(uint64_t micros, char* at) {
   const auto seconds = static_cast<uint32_t>(micros / kMicrosPerSecond % 360'000);
   const auto fraction = static_cast<uint32_t>(micros % kMicrosPerSecond);
   // HH0MM0SS and 00FFFFFF, with marks over the spare digits.
-  char* at = out.room(kNumberBytesMax);
-  put_eight_digits(fraction % kMicrosPerSecond, at + 7);
+  put_eight_digits(fraction, at + 7);
   put_eight_digits(seconds / 3600 * 1'000'000 + seconds / 60 % 60 * 1000 + seconds % 60, at);
   at[2] = at[5] = ':';
   at[8] = '.';
-  out.wrote(at + (fraction == 0 ? 8 : 15));
+  return at + (fraction == 0 ? 8 : 15);
+}
+
+void append_time(int64_t micros, TextOut& out) {
+  out.wrote(put_time(micros, out.room(kNumberBytesMax)));
 }
 
 void append_interval(const SqlInterval& interval, TextOut& out) {
@@ -144,13 +110,13 @@ void Speller::append_quoted(std::string_view text, TextOut& out) {
   out += quoted_;
 }
 
-void Speller::append_date(int64_t days, TextOut& out) {
+const std::string& Speller::date_of(int64_t days) {
   if (std::exchange(days_, days) != days) {
     const absl::CivilDay day = absl::CivilDay(1970) + days;
     date_ = fmt::format("{:0{}}-{:02}-{:02}", day.year(), day.year() < 0 ? 5 : 4, day.month(),
                         day.day());
   }
-  out += date_;
+  return date_;
 }
 
 void Speller::append_timestamp(int64_t micros, TextOut& out) {
@@ -159,7 +125,7 @@ void Speller::append_timestamp(int64_t micros, TextOut& out) {
     return;
   }
   const int64_t into_day = (micros % kMicrosPerDay + kMicrosPerDay) % kMicrosPerDay;
-  append_date(micros / kMicrosPerDay - (micros < 0 && into_day != 0 ? 1 : 0), out);
+  out += date_of(micros / kMicrosPerDay - (micros < 0 && into_day != 0 ? 1 : 0));
   out += 'T';
   append_time(into_day, out);
   if (type_ == SqlType::timestamptz) out += 'Z';
@@ -184,7 +150,8 @@ void Speller::append_text(const Column& column, size_t row, TextOut& out) {
       return append_float(column.at<double>(row), out);
     case SqlType::date:
       if (const int64_t days = column.at<int32_t>(row); std::abs(days) < INT32_MAX) {
-        return append_date(days, out);
+        out += date_of(days);
+        return;
       }
       out += column.at<int32_t>(row) < 0 ? "-infinity" : "infinity";
       return;
@@ -201,6 +168,41 @@ void Speller::append_text(const Column& column, size_t row, TextOut& out) {
     default:
       return append_quoted(column.text(row), out);
   }
+}
+
+template <class T, class Put>
+void Speller::prepare_each(const Batch& batch, const Column& column, Put put) {
+  prepared_.resize(batch.rows);
+  Prepared* cell = prepared_.data();
+  const Column copy = column;  // which no write of a character can change
+  for (size_t row = 0, rows = batch.rows; row < rows; ++row, ++cell) {
+    const char* end = copy.is_null(row) ? nullptr : put(copy.at<T>(row), cell->text.data());
+    cell->size = end == nullptr ? 0 : end - cell->text.data();
+  }
+}
+
+const Speller::Prepared* Speller::prepare(const Batch& batch, size_t index, bool json) {
+  // From 1970 to 9999, a date has ten characters.
+  constexpr int64_t kYear10000 = 2'932'897 * kMicrosPerDay;
+  const Column& column = batch.columns[index];
+  if (type_ == SqlType::int64) {
+    prepare_each<int64_t>(batch, column, [](int64_t n, char* at) { return put_integer(n, at); });
+  } else if (type_ == SqlType::float64) {
+    prepare_each<double>(batch, column, [](double value, char* at) {
+      return std::isfinite(value) ? put_finite(value, at) : nullptr;
+    });
+  } else if (type_ == SqlType::timestamptz) {
+    prepare_each<int64_t>(batch, column, [&](int64_t micros, char* at) -> char* {
+      if (micros < 0 || micros >= kYear10000) return nullptr;
+      if (json) *at++ = '"';
+      std::memcpy(at, date_of(micros / kMicrosPerDay).data(), 10);
+      at[10] = 'T';
+      return std::copy_n("Z\"", 2, put_time(micros % kMicrosPerDay, at + 11)) - (json ? 0 : 1);
+    });
+  } else {
+    return nullptr;
+  }
+  return prepared_.data();
 }
 
 void Speller::append_json(const Column& column, size_t row, TextOut& out) {

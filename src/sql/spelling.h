@@ -2,6 +2,7 @@
 // intervals follow ISO 8601, with time stamps in UTC.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "sql/batch.h"
@@ -29,9 +30,20 @@ class Speller {
   // JSON has no NaN and no infinities, so those become strings.
   void append_json(const Column& column, size_t row, TextOut& out);
 
+  // A value that was spelled ahead of its row. With a size of zero, it was not.
+  struct Prepared {
+    std::array<char, 32> text;
+    uint8_t size;
+  };
+  // Spells a column of the commonest types in one loop, which is several times faster than going
+  // row by row. Null for other types. Valid until the next call.
+  const Prepared* prepare(const Batch& batch, size_t index, bool json);
+
  private:
+  template <class T, class Put>
+  void prepare_each(const Batch& batch, const Column& column, Put put);
   void append_quoted(std::string_view text, TextOut& out);
-  void append_date(int64_t days, TextOut& out);
+  const std::string& date_of(int64_t days);
   void append_timestamp(int64_t micros, TextOut& out);
 
   SqlType type_;
@@ -42,6 +54,7 @@ class Speller {
   std::string date_ = "1970-01-01";
   std::optional<std::string> text_;
   std::string quoted_;
+  std::vector<Prepared> prepared_;
 };
 
 }  // namespace weir

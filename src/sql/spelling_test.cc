@@ -12,11 +12,16 @@ namespace {
 
 template <class T>
 std::string spell(SqlType type, T value) {
+  const Column column{.values = {reinterpret_cast<const char*>(&value), sizeof value}};
   std::string text;
   {
     TextOut out(text);
-    const Column column{.values = {reinterpret_cast<const char*>(&value), sizeof value}};
     Speller({.type = type}).append_text(column, 0, out);
+  }
+  Speller speller({.type = type});
+  const Speller::Prepared* cell = speller.prepare({1, {column}}, 0, false);
+  if (cell != nullptr && cell->size > 0) {
+    EXPECT_EQ(std::string_view(cell->text.data(), cell->size), text);
   }
   return text;
 }
@@ -45,6 +50,21 @@ TEST(Spelling, IntegersOfEveryLengthAreExact) {
     const int64_t value = round == 0 ? INT64_MIN : static_cast<int64_t>(random()) >> (round % 64);
     ASSERT_EQ(spell(SqlType::int64, value), std::to_string(value));
   }
+}
+
+TEST(Spelling, EveryGroupOfFourDigitsIsRightInEitherHalf) {
+  for (int64_t group = 0; group < 10'000; ++group) {
+    for (const int64_t value : {group, group * 10'000 + 9'999 - group}) {
+      ASSERT_EQ(spell(SqlType::int64, value), std::to_string(value));
+    }
+  }
+}
+
+TEST(Spelling, TimesShowMicrosecondsOnlyIfTheyHaveAny) {
+  EXPECT_EQ(spell(SqlType::timestamptz, int64_t{1'714'564'800'000'000}), "2024-05-01T12:00:00Z");
+  EXPECT_EQ(spell(SqlType::timestamptz, int64_t{253'402'300'799'000'010}),
+            "9999-12-31T23:59:59.000010Z");
+  EXPECT_EQ(spell(SqlType::timestamptz, int64_t{253'402'300'800'000'000}), "10000-01-01T00:00:00Z");
 }
 
 TEST(Spelling, TimesBefore1970CountForwardFromTheirDay) {
