@@ -3,15 +3,16 @@
 
 `peers` gives Weir, VictoriaMetrics and InfluxDB the same samples, and asks them in turn. Each has
 the same four cores, which Weir's whole demo cluster shares. Weir's answers must equal InfluxDB's.
+A time runs from sending the request to having the answer's last byte; no client decodes it.
 `tasks` times billing, a trend and an export, and checks them against what was written.
 Needs the packages in tools/packages-bench.txt.
 """
 
 import argparse
+import collections
 import concurrent.futures
 import contextlib
 import datetime
-import itertools
 import json
 import math
 import os
@@ -30,6 +31,7 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import peers  # noqa: E402
+import psycopg  # noqa: E402
 
 from harness import BINARY, Cluster, Connection, Node, weir  # noqa: E402
 
@@ -56,25 +58,38 @@ def send(bodies: Iterable[bytes], targets: list[tuple[str, str | None]]) -> None
                 sent.result().ok()
 
 
-def settle(cluster: Cluster) -> Connection:
-    """A connection to a node that holds no replica, once merges have had time to finish."""
+def settle(cluster: Cluster) -> None:
+    """Gives merges time to finish."""
     cluster.wait_current(cluster.substations[0], timeout=600)
     time.sleep(ARGUMENTS.settle)
-    return next(node for node in cluster.office if node not in cluster.replicas()).connect(600)
 
 
-def race(title: str, contestants: dict[str, Callable[[], Any]], repeats: int) -> dict[str, Any]:
-    """Runs each in turn, after one run that is reported apart. Returns their last answers."""
-    times_ms: dict[str, list[float]] = {name: [] for name in contestants}
-    answers = {}
-    for _, (name, run) in itertools.product(range(repeats + 1), contestants.items()):
-        began = time.perf_counter()
-        answers[name] = run()
-        times_ms[name].append((time.perf_counter() - began) * 1000)
+def without_replica(cluster: Cluster) -> Node:
+    cluster.wait_current(cluster.substations[0], timeout=600)
+    return next(node for node in cluster.office if node not in cluster.replicas())
+
+
+Contestants = dict[str, Callable[[], Any]]
+
+
+def race_rounds(title: str, rounds: Iterable[Contestants]) -> Iterator[dict[str, Any]]:
+    """Runs each round's contestants in turn, and gives their answers. The first is reported apart."""
+    times_ms: dict[str, list[float]] = {}
+    for contestants in rounds:
+        answers = {}
+        for name, run in contestants.items():
+            began = time.perf_counter()
+            answers[name] = run()
+            times_ms.setdefault(name, []).append((time.perf_counter() - began) * 1000)
+        yield answers
     for name, (first, *rest) in times_ms.items():
         spread = f"({min(rest):.2f} to {max(rest):.2f}; first {first:.1f})"
         print(f"{title:34}{name:17}{statistics.median(rest):9.2f} ms {spread}", flush=True)
-    return answers
+
+
+def race(title: str, contestants: Contestants, repeats: int) -> dict[str, Any]:
+    """The last answers."""
+    return collections.deque(race_rounds(title, [contestants] * (repeats + 1)), maxlen=1)[0]
 
 
 def asking(http: Connection, path: str, body: str | None = None) -> Callable[[], bytes]:
@@ -85,49 +100,89 @@ def generated(start_s: int) -> Iterator[bytes]:
     """InfluxDB 1.6 has no unsigned type, so those become integers."""
     start = f"{datetime.datetime.fromtimestamp(start_s, datetime.UTC):%FT%TZ}"
     options = f"--start {start} --duration 1h --rate {ARGUMENTS.rate} --series 40000"
-    script = f"{BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
-    with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
+    script = f"set -o pipefail; {BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
+    with subprocess.Popen(["/bin/bash", "-c", script], stdout=subprocess.PIPE) as process:
         assert process.stdout
         while body := process.stdout.read(4_000_000) + process.stdout.readline():
             yield body
+    assert process.returncode == 0
 
 
 class Contest:
-    def __init__(
-        self, weir_http: Connection, victoria: Connection, influx: Connection, start_s: int
-    ):
-        self.weir, self.victoria, self.influx = weir_http, victoria, influx
+    def __init__(self, node: Node, victoria: Connection, influx: Connection, start_s: int):
+        self.weir, self.victoria, self.influx = node.connect(600), victoria, influx
+        self.postgresql = psycopg.connect(str(node.pg), autocommit=True).pgconn
         self.start_s, self.stop_s = start_s, start_s + 3600
         self.hour = f"time >= to_timestamp({start_s}) AND time < to_timestamp({self.stop_s})"
         self.influx_hour = f"time >= {start_s}s AND time < {self.stop_s}s"
 
-    def run(self, title: str, sql: str, influxql: str, api: str, **promql: object) -> Any:
-        """Weir's rows, InfluxDB's series and the answer of VictoriaMetrics, whose cache is off."""
+    def contestants(self, sql: str, influxql: str, api: str, **promql: object) -> Contestants:
+        """The result cache of VictoriaMetrics is off."""
         path = f"/api/v1/{api}?" + urllib.parse.urlencode({**promql, "nocache": 1})
-        contestants = {
+        return {
             "Weir": asking(self.weir, "/sql", sql),
             "VictoriaMetrics": asking(self.victoria, path),
             "InfluxDB": asking(self.influx, peers.influx_path(influxql)),
         }
+
+    def run(self, title: str, sql: str, influxql: str, api: str, **promql: object) -> Any:
+        """Weir's rows, InfluxDB's series and the answer of VictoriaMetrics."""
+        contestants = self.contestants(sql, influxql, api, **promql)
         ours, victoria, influx = map(
             json.loads, race(title, contestants, ARGUMENTS.repeats).values()
         )
         return ours["rows"], influx["results"][0]["series"], victoria
 
-    def one_series(self, measurement: str, field: str) -> None:
-        key = f"{measurement},bay=b01,device=d00001"
-        rows, influx, victoria = self.run(
-            f"one {measurement} series, an hour",
-            f"SELECT time_ns, value FROM samples WHERE key = '{key}' AND field = '{field}'"
-            f" AND {self.hour}",
-            f"SELECT {field} FROM {measurement} WHERE device = 'd00001' AND {self.influx_hour}",
+    def floor(self) -> None:
+        """What the client and a round trip cost, and what a worker adds."""
+        contestants = {
+            "VictoriaMetrics": asking(self.victoria, "/ping"),
+            "Weir": asking(self.weir, "/sql", "SELECT 1"),
+        }
+        race("/ping, and SELECT 1", contestants, 500)
+
+    def series_round(self, key: str, field: str, start_s: int, by_tag: bool) -> Contestants:
+        measurement, device = key.split(",")[0], key.split("device=")[1]
+        series = f"measurement = '{measurement}' AND tags['device'] = '{device}'"
+        sql = (
+            f"SELECT time_ns, value FROM samples WHERE {series if by_tag else f'key = {key!r}'}"
+            f" AND field = '{field}'"
+            f" AND time >= to_timestamp({start_s}) AND time < to_timestamp({self.stop_s})"
+            + (" ORDER BY time_ns" if by_tag else "")
+        )
+        contestants = self.contestants(
+            sql,
+            f"SELECT {field} FROM {measurement} WHERE device = '{device}'"
+            f" AND time >= {start_s}s AND time < {self.stop_s}s",
             "export",
-            **{"match[]": f'{measurement}_{field}{{device="d00001"}}'},
-            start=self.start_s,
+            **{"match[]": f'{measurement}_{field}{{device="{device}"}}'},
+            start=start_s,
             end=self.stop_s - 0.001,
         )
-        assert rows == influx[0]["values"] and len(victoria["values"]) >= len(rows)
-        print(f"{'':34}{len(rows)} rows")
+        return {**contestants, "Weir, PostgreSQL": lambda: self.postgresql.exec_(sql.encode())}
+
+    def one_series(self, measurement: str, field: str, count: int, by_tag: bool = False) -> None:
+        """Each round asks for another series and another range."""
+        where = f"measurement = '{measurement}' AND field = '{field}'"
+        keys = self.weir.request("POST", "/sql", f"SELECT key FROM series WHERE {where}").json()
+        rng = random.Random(ARGUMENTS.seed)
+        rounds = (
+            self.series_round(rng.choice(keys["rows"])[0], field, self.start_s - turn, by_tag)
+            for turn in range(count + 1)
+        )
+        sizes = []
+        title = f"one {measurement} series by {'tag' if by_tag else 'key'}"
+        # Checked afterwards, so that the servers do not fall asleep between rounds.
+        for answers in list(race_rounds(title, rounds)):
+            rows, text = json.loads(answers["Weir"])["rows"], answers["Weir, PostgreSQL"]
+            assert rows == json.loads(answers["InfluxDB"])["results"][0]["series"][0]["values"]
+            assert len(json.loads(answers["VictoriaMetrics"])["values"]) >= len(rows)
+            cells = [
+                (text.get_value(row, 0), text.get_value(row, 1)) for row in range(text.ntuples)
+            ]
+            assert rows == [[int(time_ns), float(value)] for time_ns, value in cells]
+            sizes.append(len(rows))
+        print(f"{'':34}{statistics.median(sizes):.0f} rows ({min(sizes)} to {max(sizes)})")
 
     def newest(self) -> None:
         rows, influx, victoria = self.run(
@@ -168,25 +223,30 @@ class Contest:
 
 
 def against_peers(folder: Path) -> None:
-    start_s = int(time.time()) // 3600 * 3600 - 7200
+    loaded = folder / "start_s"
+    start_s = int(loaded.read_text()) if loaded.exists() else int(time.time()) // 3600 * 3600 - 7200
     with (
         cluster_on_four_cores(folder) as cluster,
         peers.victoria(folder, CORES[-4:]) as victoria,
         peers.influx(folder, CORES[-4:]) as influx,
     ):
-        plant = (cluster.substations[0].leader().http, cluster.token)
-        send(generated(start_s), [plant, (victoria.url, None), (influx.url, None)])
+        if not loaded.exists():
+            plant = (cluster.substations[0].leader().http, cluster.token)
+            send(generated(start_s), [plant, (victoria.url, None), (influx.url, None)])
+            victoria.http.close()  # idle for too long by now
+            victoria.http.request("GET", "/internal/force_flush").ok()
+            settle(cluster)
+            loaded.write_text(str(start_s))
         for peer in (victoria, influx):
-            peer.http.close()  # idle for too long by now
-        victoria.http.request("GET", "/internal/force_flush").ok()
-        victoria.http.close()
-        http = settle(cluster)
-        contest = Contest(http, victoria.http, influx.http, start_s)
-        contest.one_series("analog", "value")
-        contest.one_series("phasor", "frequency")
+            peer.http.close()
+        contest = Contest(without_replica(cluster), victoria.http, influx.http, start_s)
+        contest.floor()
+        contest.one_series("analog", "value", 20 * ARGUMENTS.repeats)
+        contest.one_series("analog", "value", 20 * ARGUMENTS.repeats, by_tag=True)
+        contest.one_series("phasor", "frequency", ARGUMENTS.repeats)
         contest.newest()
         contest.means()
-        everything = asking(http, "/sql", "SELECT count(*), max(value) FROM samples")
+        everything = asking(contest.weir, "/sql", "SELECT count(*), max(value) FROM samples")
         [[count, _]] = json.loads(race("count of all", {"Weir": everything}, 3)["Weir"])["rows"]
         print(f"{'':34}{count} samples", flush=True)
         time.sleep(ARGUMENTS.linger)
@@ -227,7 +287,8 @@ def tasks(folder: Path) -> None:
     month = Month()
     with cluster_on_four_cores(folder) as cluster:
         send(month.bodies(), [(cluster.substations[0].leader().http, cluster.token)])
-        http = settle(cluster)
+        settle(cluster)
+        http = without_replica(cluster).connect(600)
 
         def rows(title: str, sql: str, repeats: int = ARGUMENTS.repeats) -> Any:
             return json.loads(race(title, {"JSON": asking(http, "/sql", sql)}, repeats)["JSON"])[
@@ -310,8 +371,10 @@ if __name__ == "__main__":
     parser.add_argument("--settle", type=float, default=70, help="seconds to wait after writing")
     parser.add_argument("--linger", type=float, default=0, help="seconds to stay up, for profiling")
     parser.add_argument("--dir", help="a folder on the disk to measure")
+    parser.add_argument("--keep", type=Path, help="a folder where `peers` keeps its data, to rerun")
     parser.add_argument("--binary", type=Path, default=BINARY, help="for Weir's nodes")
     ARGUMENTS = parser.parse_args()
     for case in ARGUMENTS.cases.split(","):
         with tempfile.TemporaryDirectory(dir=ARGUMENTS.dir) as scratch:
-            {"peers": against_peers, "tasks": tasks}[case](Path(scratch))
+            folder = ARGUMENTS.keep if ARGUMENTS.keep and case == "peers" else Path(scratch)
+            {"peers": against_peers, "tasks": tasks}[case](folder)
