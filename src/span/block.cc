@@ -80,6 +80,29 @@ bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run
   return begin == block.row_count && in.finished() && streams_finished(streams);
 }
 
+// Reads only the first stream. Most live blocks lack a given slow series, though it is in their
+// range.
+bool lacks_all(std::string_view bytes, const BlockInfo& block, std::span<const SeriesId> wanted) {
+  struct FirstStream {
+    NumberReader series_steps;
+  };
+  thread_local FirstStream streams;
+  ByteReader in(bytes);
+  load_streams(streams, in);
+  Scratch scratch;
+  const std::span<uint64_t> steps = scratch.first(streams.series_steps.size());
+  streams.series_steps.get_all(steps, 0);
+  uint64_t series = block.first_series;
+  auto next = std::ranges::lower_bound(wanted, series);
+  for (const uint64_t step : steps) {
+    series += step;
+    while (next != wanted.end() && *next < series) ++next;
+    if (next == wanted.end()) break;
+    if (*next == series) return false;
+  }
+  return !steps.empty();
+}
+
 // Returns how many rows are left.
 uint32_t skip_unwanted(std::span<Run> runs, std::span<const SeriesId> wanted) {
   auto next = std::ranges::lower_bound(wanted, runs[0].series);
@@ -203,6 +226,10 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
 
   const bool has_ticks = columns.positions && table->size() > 1;
   const bool by_row = values.fixed<uint8_t>() != 0;
+  if (by_row && !columns.series.empty() && lacks_all(run_bytes, block, columns.series)) {
+    clear_rows(rows);
+    return ok();
+  }
   if (!decode_runs(run_bytes, block, runs)) return malformed("runs");
   uint32_t kept = columns.series.empty() ? block.row_count : skip_unwanted(runs, columns.series);
   // Ticks, and values stored by row, are predicted from those of other series.
