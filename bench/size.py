@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
@@ -50,15 +51,15 @@ class Weight:
     def cells(self, sent: list[Sample]) -> str:
         changed = (signed(self.returned) - signed(sent)).total()
         count = len(sent)
-        return f"{self.sample_bytes / count:.3f} | {self.all_bytes / count:.3f} | {changed:,}"
+        return f"{self.sample_bytes / count:#.3g} | {self.all_bytes / count:#.3g} | {changed:,}"
 
 
-def signed(samples: list[Sample]) -> Counter:
+def signed(samples: list[Sample]) -> Counter[tuple[int, float, float]]:
     """Tells the two zeros apart."""
     return Counter((time_ms, value, math.copysign(1, value)) for time_ms, value in samples)
 
 
-def parse_json(text: str):
+def parse_json(text: str) -> Any:
     return json.loads(text, parse_int=lambda digits: -0.0 if digits == "-0" else int(digits))
 
 
@@ -168,7 +169,7 @@ def main() -> None:
             own = weigh_weir(folder, lines)
             weights = (weigh_influx(folder, lines), weigh_victoria(folder, lines, len(sent)))
         cells = " | ".join(weight.cells(sent) for weight in weights)
-        print(f"| {name} | {len(sent):,} | {own:.3f} | {cells} |", flush=True)
+        print(f"| {name} | {len(sent):,} | {own:#.3g} | {cells} |", flush=True)
 
 
 if __name__ == "__main__":

@@ -2,7 +2,7 @@
 
 ## The problem
 
-Each sample is encoded twice and decoded once on each of three plant nodes and three office replicas,
+Each sample is encoded twice at the plant, and decoded on each of its three nodes and on three office replicas,
 and its sealed form crosses the link about 54 times. So both bytes and nanoseconds multiply. The two
 kinds of span are opposites: a live one has 11,000 rows in runs of one to four, a sealed one nine
 million in runs of up to 3,000. The aim for all three plant nodes together was under 300 ns a sample.
@@ -29,8 +29,68 @@ Each row switches one thing off, at 3b90328.
 - Decimals through float32 earn nothing on these sets. They stay for controllers that round to two
   places and send a float32, for which there is only a synthetic test.
 - zstd's tokens with a minimum match of 7 and a small hash table: 1.996 against 2.003 at plain level 1.
-- VictoriaMetrics is smaller on openstef and solar. The likely cause, not tested: it gives zstd whole
-  deltas, and so finds values that recur, while our low bits are never matched. A dictionary of values is the next thing to try.
+
+## Where VictoriaMetrics was smaller
+
+It was on openstef (0.573 against 0.691) and solar (0.057 against 0.078). The first guess, that it finds
+values that recur and that we needed a dictionary, was mostly wrong. Reading its samples back and weighing
+each series alone showed three things.
+
+- The comparison left out its index, but counted ours. With it, it takes 0.74 and 0.069 at best.
+- It changes 2% of openstef's values, but none of solar's. So rounding was no excuse there.
+- Half of our openstef was two series of radiation, whose nights hold noise such as 5.56e-11. No decimal fits
+  both that and the day's 1,345,382, so each such row paid 8 bytes of correction, and the whole run fell back to
+  raw bits. A stuck NaN or sentinel had the same fault. Of our solar, 30% was not values at all.
+
+The changes, each on top of those above it (21fbed7):
+
+| Change | openstef | solar |
+|---|---|---|
+| before | 0.691 | 0.078 |
+| one heading a stream; pages of small blocks compressed; predictors judged on stretches of the whole run; recent misfits remembered | 0.675 | 0.058 |
+| the choice of form knows that a repeated misfit is cheap | 0.446 | 0.058 |
+| first times counted from the block's least time | 0.445 | 0.057 |
+
+Remembering misfits earned nothing until the chooser knew of it. Judging a predictor by the start of a run had
+cost two counters of running hours 5,400 bytes rather than 1,800, since their blocks began at rest.
+
+Other files of the same two sources were first weighed after these changes, as a check: 0.672 fell to 0.450, and 0.078 to 0.059.
+The generator's spans shrank by 0.5%. Solar remains a draw with VictoriaMetrics' sample files. Tried and left:
+
+| Setting | solar | Why not |
+|---|---|---|
+| as chosen | 0.0561 | |
+| zstd level 7, or 16, for tokens | 0.0548, 0.0532 | under 1% on the other large sets, and zstd is already a fifth of encoding |
+| a minimum match of 5 | 0.0572 | larger |
+| spikes for runs up to 35%, or 65%, nonzero | 0.0560, 0.0570 | no gain |
+
+Larger blocks for slow series, or times shared between blocks, would save at most 0.012, and would cost every
+reader memory or a second read. They were not built.
+
+## Reading one series of a shared block
+
+Some 140 slow series share a block of a minute. A block for each would cost 100 bytes for 60 rows, and
+an offset for each run would have to point into a zstd frame. But a token says how many bits it has, so a run
+is skipped by summing its tokens, with nothing stored. With a stop after the last wanted run, one series takes 32 to 35 µs
+rather than 84 to 88. The largest part left is expanding the tokens. Ticks cannot be skipped, since each run's are guessed from
+those of the run before.
+
+## Faster loops
+
+Old and new ran on one core at the same time, on blocks in cache, taking each block's best of five. Even so,
+figures moved by a third between runs, so only what held in every run is listed.
+
+| Change | Effect |
+|---|---|
+| tokens read through tables, or copied if none has bits; spikes counted, so that they are read in bulk; short runs written as four rows | decoding about a fifth cheaper |
+| the row checksum in three passes, with rewrites mended afterwards | about a quarter cheaper |
+| walking the ticks of a dense run, rather than looking each row up (0d4b9dc) | a long series' positions cost about half |
+| `-march=x86-64-v3` | nothing, again |
+| finding each float's form in a pass of its own, with one test for all places | lost in the noise; dropped |
+| judging predictors on 16 rows rather than 24 | short runs 0.4% larger, and no clear gain; dropped |
+
+Encoding gained least, about a tenth. A third of a live block's time is six calls to zstd of 3 to 10 µs
+each, and each earns its keep: the worst saves a third of its stream.
 
 ## Live spans: a model a run, or none
 
@@ -47,9 +107,9 @@ sorts by scattering all columns at once rather than through a permutation.
 Smaller was a surprise: the models' own description had cost more than they saved. Blocks stay at 2,048
 rows, since 4,096 add 35 MB to a seal. `-O3`, with or without `-march=x86-64-v3`, did not rescue the first version.
 
-The aim is missed: about 135 to 175 ns a node, so 400 to 520 for three. The profile is flat: zstd 15%, and then
-sorting, the row checksum, ticks and each layer of the codec at 4 to 9% each. A further step would have to
-remove a pass, for example by having one node seal and the others fetch the result.
+That missed the aim: about 135 to 175 ns a node, so 400 to 520 for three. The profile was flat: zstd 15%, and then
+sorting, the row checksum, ticks and each layer of the codec at 4 to 9% each. The next step had to remove a
+pass, and followers now check the leader's spans rather than encode their own.
 
 ## Positions
 

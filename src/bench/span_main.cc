@@ -64,7 +64,7 @@ struct Weight {
 
   void print(std::string_view label) const {
     fmt::print(
-        "{:<10} {:>9.0f} samples {:6.3f} B each: series {:.3f}, times {:.3f}, values {:.3f}, "
+        "{:<10} {:>9.0f} samples {:7.4f} B each: series {:.3f}, times {:.3f}, values {:.3f}, "
         "positions {:.3f}, names {:.3f}\n",
         label, rows, bytes / rows, column_bytes[0] / rows, column_bytes[1] / rows,
         column_bytes[2] / rows, column_bytes[3] / rows, name_bytes / rows);
