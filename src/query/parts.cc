@@ -30,4 +30,17 @@ std::vector<Selection> plan_parts(const Selection& whole, size_t threads, bool e
   return parts;
 }
 
+double partial_rows_max(const Selection& selection, const ScanKind& kind) {
+  const auto* partial = std::get_if<PartialScan>(&kind);
+  if (partial == nullptr || selection.from_ns < partial->merge_from_ns ||
+      selection.to_ns > partial->merge_to_ns) {
+    return std::numeric_limits<double>::infinity();
+  }
+  const double length_ns =
+      static_cast<double>(selection.to_ns) - static_cast<double>(selection.from_ns);
+  const double edges =
+      partial->grain_ns > 0 ? length_ns / static_cast<double>(partial->grain_ns) : 0;
+  return static_cast<double>(selection.series.size()) * (edges + 1);
+}
+
 }  // namespace weir

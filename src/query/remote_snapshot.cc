@@ -157,6 +157,9 @@ Status RemoteScan::begin() {
 }
 
 Result<bool> RemoteScan::read(Page& page) {
+  // Another scan may have waited for that replica in vain since.
+  if (std::exchange(asked_ahead_, false) && snapshot_.holder().lease != holder_.lease)
+    call_.reset();
   if (!call_) WEIR_TRY(begin());
   WEIR_TRY(call_->next(frame_));
   if (frame_.kind == FrameKind::end) return false;

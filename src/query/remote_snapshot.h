@@ -72,6 +72,9 @@ class RemoteScan {
   RemoteScan(RemoteSnapshot& snapshot, ScanRequest request)
       : snapshot_(snapshot), request_(std::move(request)) {}
 
+  // Has the replica start before `next` is called. If that fails, `next` tries again.
+  bool ask_ahead() { return asked_ahead_ = begin().ok(); }
+
   // The index in `page` of the first new row; nothing at the end.
   Result<std::optional<size_t>> next(Page& page);
 
@@ -83,6 +86,7 @@ class RemoteScan {
   ScanRequest request_;
   RemoteSnapshot::Holder holder_;
   std::optional<ReplicaLinks::Call> call_;
+  bool asked_ahead_ = false;
   Frame frame_;
   std::optional<std::pair<SeriesId, int64_t>> last_;  // the last row given
   int failures_ = 0;                                  // since then

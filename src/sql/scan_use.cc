@@ -20,16 +20,17 @@ struct Part {
 };
 
 struct SharedScan final : GlobalTableFunctionState {
-  idx_t MaxThreads() const override { return std::max<idx_t>(parts.size(), 1); }
+  idx_t MaxThreads() const override { return ahead.empty() ? std::max<idx_t>(parts.size(), 1) : 1; }
 
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
+  std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
   std::atomic<size_t> next_part = 0;
 };
 
 struct ThreadScan final : LocalTableFunctionState {
   size_t part = 0;
-  std::optional<RemoteScan> scan;
+  std::unique_ptr<RemoteScan> scan;
   Page page;
   size_t row = 0;
 };
@@ -82,6 +83,22 @@ std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
   return request;
 }
 
+// The replicas can work side by side for a single reader, and an aggregate of a few thousand rows
+// takes DuckDB longer to share out among threads and put together than to compute.
+void ask_ahead_if_small(SharedScan& shared, size_t threads) {
+  constexpr double kRowsMax = 10'000;
+  double rows = 0;
+  for (const Part& part : shared.parts) {
+    rows += partial_rows_max(part.request.selection, part.request.kind);
+  }
+  if (shared.parts.size() < 2 || shared.parts.size() > threads || rows > kRowsMax) return;
+  bool answering = true;
+  for (const Part& part : shared.parts) {
+    shared.ahead.push_back(std::make_unique<RemoteScan>(*part.view.snapshot, part.request));
+    answering = answering && shared.ahead.back()->ask_ahead();
+  }
+}
+
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
   const auto& use = input.bind_data->Cast<ScanUse>();
@@ -120,6 +137,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
       shared->parts.back().request.selection = std::move(selection);
     }
   }
+  ask_ahead_if_small(*shared, query.threads());
   return shared;
 }
 
@@ -142,7 +160,9 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       thread.row = 0;
       return true;
     }
-    thread.scan.emplace(*part.view.snapshot, std::move(part.request));
+    thread.scan = shared.ahead.empty()
+                      ? std::make_unique<RemoteScan>(*part.view.snapshot, std::move(part.request))
+                      : std::move(shared.ahead[index]);
   }
 }
 
@@ -237,9 +257,8 @@ unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this
 
 ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input) {
   auto shared = start_scan(context, input);
-  ScanSize size;
+  ScanSize size{.parts = shared->MaxThreads()};
   for (const Part& part : shared->Cast<SharedScan>().parts) {
-    ++size.parts;
     size.series += part.request.selection.series.size();
   }
   Query::of(context).opened_scan = std::move(shared);
