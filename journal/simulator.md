@@ -102,3 +102,29 @@ at a dismissal; with that line added to the commit above, the two seeds that wer
 copy. In 29161 an office node came back on a restored disk with its clock 9 s behind, and the first file that it
 heard was a replay 9.7 s old, so it showed a lag of 0.7 s. One file cannot tell that from a fresh one. Waiting for
 a second of files at a living pace would, at the price of a null lag after each restart; that is not built.
+
+Both are fixed: see [lag](lag.md#one-file-proves-nothing) and
+[replicas](office-replicas.md#a-damaged-file-that-only-one-replica-has).
+
+## Where the model had stopped looking
+
+The model judged no read after a lineage break, and none at a plant once it had evicted. It only asked
+that the newest requests turn up in the end. The worst bugs left were all in that shade.
+
+Now a lineage is judged on top of the one before: the read as of the break is the base, and only
+requests that it lacks may change a cell. A lost range is the same with one stretch allowed to be
+missing. Lag and completeness are judged there too. Two faults were added: full plant disks during a
+long outage, and one node with a retention of 1 s.
+
+| Found | Where it is told |
+|---|---|
+| One node's retention hid rows from its reads, and erased its copy | [replicas](office-replicas.md#retention-by-majority) |
+| A restored plant's open tick, and its dropped entries, undid later writes | [replicas](office-replicas.md#what-a-restored-plant-repeats) |
+| A dismissal set the chain's own epoch aside | the same |
+| `new-lineage` followed a plant that had been switched off, while the chain's own was sending | Both had passed for the chain's own across a gap, and only the one with the higher head was noticed. Any file of the chain's history now counts |
+
+Writing down when a range may be given up showed one more. A leader whose disk alone was full told the
+office that the range was lost, while both followers had it, and `new-lineage` would have discarded it
+without `--force`. Such a leader now hands over. Yielding to any peer with a lower floor was rejected:
+when all three disks are full, as with a retention longer than the disk, the floors leapfrog and the
+leadership would move every minute. So it yields only to a peer that has evicted nothing.

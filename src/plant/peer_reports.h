@@ -6,13 +6,14 @@
 
 #include "base/environment.h"
 #include "plant/registers.h"
+#include "span/header.h"
 #include "store/options.h"
 
 namespace weir {
 
 struct NodeReport {
   std::string version;
-  Position floor;
+  Boundary floor;
   Position sealed;
   RetentionSetting retention;
   Registers registers;

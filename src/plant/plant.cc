@@ -11,6 +11,8 @@ constexpr Duration kQuorumPatience = 3s;
 constexpr uint64_t kDiskReserveBytes = uint64_t{1} << 30;
 // The store's view of the disk is a moment old.
 constexpr Duration kEvictionInterval = 2s;
+// Writes wait during a hand-over, so one that fails is not tried again at once.
+constexpr Duration kYieldInterval = 3s;
 
 }  // namespace
 
@@ -184,6 +186,7 @@ void Plant::keep_house() {
   count_name_bytes();
   replica_->heed_retention();
   evict_if_full();
+  yield_if_evicted();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
 }
@@ -210,6 +213,26 @@ void Plant::evict_if_full() {
   log::warning("the disk is nearly full; dropping positions up to {}", span.last.position);
   evicted_at_ = now;
   store.evict_oldest();
+}
+
+// As opposed to expired.
+bool Plant::is_evicted(const Boundary& floor) const {
+  const Duration keep = replica_->store().retention().keep;
+  return floor.position > Position{} && (keep == 0s || log_time() - floor.log_time < keep);
+}
+
+// The leader sends from its own store, and tells the office that all before its floor is lost.
+void Plant::yield_if_evicted() {
+  const Duration now = environment_.runtime.now();
+  if (role() != LogRole::leader || now < yield_at_ || !is_evicted(replica_->store().floor()))
+    return;
+  for (const NodeName& peer : replica_->reports().peers()) {
+    const NodeReport* report = replica_->reports().fresh(peer);
+    if (report == nullptr || !report->outbox_writable || is_evicted(report->floor)) continue;
+    if (!replica_->log().hand_over(peer).ok()) continue;
+    yield_at_ = now + kYieldInterval;
+    return log::warning("handing over to {}, which has history that was evicted here", peer);
+  }
 }
 
 }  // namespace weir

@@ -90,6 +90,8 @@ class Plant final : private SenderHost {
   void keep_house();
   void count_name_bytes();
   void evict_if_full();
+  bool is_evicted(const Boundary& floor) const;
+  void yield_if_evicted();
   std::vector<Alarm> own_alarms() const;
   std::vector<NodeName> nodes_down() const;
   NodeReport own_report() const;
@@ -107,6 +109,7 @@ class Plant final : private SenderHost {
   Duration leader_known_at_;
   Duration tick_closed_at_;
   std::optional<Duration> evicted_at_;
+  Duration yield_at_ = Duration::min();
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
   bool sending_ = false;

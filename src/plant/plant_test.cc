@@ -362,6 +362,17 @@ TEST_F(Substation, AFullDiskGivesUpTheOldestSpansAndSaysSo) {
   EXPECT_THAT(health.alarms, testing::Contains(testing::Field(&Alarm::code, "spans_evicted")));
 }
 
+// Or the office would be told that the range is lost, and an operator would give it up.
+TEST_F(Substation, ALeaderThatHasEvictedYieldsToAPeerThatHasEverything) {
+  for (Node& node : nodes) node.diode_stalled = true;
+  write_for(30s);
+  Node& cramped = leader();
+  cramped.machine.disk.faults.capacity_bytes = cramped.machine.disk.used_bytes() * 21 / 20;
+  scheduler.run_for(10s);
+  ASSERT_GT(cramped.plant->replica().store().floor().position, Position{});
+  EXPECT_EQ(leader().plant->replica().store().floor().position, Position{});
+}
+
 TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
   std::vector<Status> outcomes;
   for (Node& node : nodes) {

@@ -290,8 +290,8 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   }
   if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
   // In turn, since one of them may have a damaged file; first the one that has evicted least.
-  std::ranges::stable_sort(able, {},
-                           [this](const NodeName& peer) { return reports_.fresh(peer)->floor; });
+  std::ranges::stable_sort(
+      able, {}, [this](const NodeName& peer) { return reports_.fresh(peer)->floor.position; });
   const NodeName& peer = able[pulls_++ % able.size()];
   exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
                  [this, target, done = std::move(done)](const Status& pulled) mutable {

@@ -134,7 +134,7 @@ void Chain::require_convergence() {
   std::optional<View> whole = settle_plant();
   if (!whole) return;
   if (has_rival()) leave_one_plant();
-  break_allowed_ = has_rival() || plant().evicted_through() > Position{};
+  break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) {
     return shown_.has_all_of(view, *whole, backup_.taken_at);
   };
@@ -164,6 +164,7 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
   const auto latest = std::make_shared<std::map<NodeName, View>>();
   for (const Duration end = run_.now() + limit; run_.now() < end && !run_.failed();) {
     const office::ChainView chain = office_.chain(source_).value();
+    break_allowed_ |= *plant().floors().begin() > Position{};
     answer_alarms(chain);
     bool done = chain.report.state == office::ChainState::live && chain.report.gaps.empty();
     for (const office::ReplicaView& replica : chain.replicas) {

@@ -29,9 +29,10 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
     return violation("P2: the break at {} leaves out what was shown", shown.position);
   }
   const bool skips = plants_.size() == 1;
-  if (skips && shown.facts.new_after > plants_.front()->evicted_through()) {
+  const Position lost = *plants_.back()->floors().rbegin();
+  if (skips && shown.facts.new_after > lost) {
     return violation("P1: positions up to {} are given up, but the plant lost only those up to {}",
-                     shown.facts.new_after, plants_.front()->evicted_through());
+                     shown.facts.new_after, lost);
   }
   lineages_[shown.position].origin = {base, skips};
   return ok();

@@ -181,6 +181,7 @@ void Site::fill_disk(Server& server) {
 void Site::cramp_disks() {
   disk_filled_ = true;
   for (Server* server : servers_) {
+    if (run_.chance(0.2)) continue;
     const uint64_t used = server->machine.disk.used_bytes();
     server->machine.disk.faults.capacity_bytes = used + used / 12;
   }

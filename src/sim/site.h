@@ -52,7 +52,7 @@ class Site {
   // Ends every fault, and starts what is down.
   void heal();
   void start_all();
-  // Leaves each disk less room than a plant keeps in reserve, until `heal`.
+  // Leaves most disks less room than a plant keeps in reserve, until `heal`.
   void cramp_disks();
   // For good.
   void shut_down();

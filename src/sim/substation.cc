@@ -92,6 +92,14 @@ Substation::~Substation() {
   for (const auto& node : nodes_) site_.crash(*node, false);
 }
 
+std::multiset<Position> Substation::floors() const {
+  std::multiset<Position> floors;
+  for (const auto& node : nodes_) {
+    if (node->running()) floors.insert(node->plant->replica().store().floor().position);
+  }
+  return floors;
+}
+
 void Substation::make_request() {
   const auto sends = [](const auto& node) {
     return node->running() && node->plant->role() == LogRole::leader;

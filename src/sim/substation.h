@@ -28,8 +28,8 @@ class Substation {
   Site& site() { return site_; }
   const Ledger& ledger() const { return ledger_; }
   const Views& views() const { return views_.at(Position{}); }
-  // How far any node with a full disk has dropped history that was older than the budget.
-  Position evicted_through() const { return views_.rbegin()->first; }
+  // How far each running node has dropped history, which only a full disk allows. Lowest first.
+  std::multiset<Position> floors() const;
   Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
