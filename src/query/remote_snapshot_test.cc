@@ -66,6 +66,17 @@ TEST_F(RemoteSnapshotTest, AScanResumesElsewhereAtItsOwnPosition) {
   EXPECT_EQ(second.pin_count, 1);
 }
 
+TEST_F(RemoteSnapshotTest, ScansThatWereAskedForAheadFollowTheFirstToAnotherReplica) {
+  const auto snapshot = must(pin());
+  RemoteScan later(*snapshot, all_rows());
+  EXPECT_TRUE(later.ask_ahead());
+  EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
+  int64_t count = 0;
+  for (Page page; const auto begin = must(later.next(page));) count += page.size() - *begin;
+  EXPECT_EQ(count, 3 * kRowsPerSeries);
+  EXPECT_EQ(second.pin_count, 1);
+}
+
 TEST_F(RemoteSnapshotTest, AScanThatCannotResumeFailsRatherThanEnds) {
   second.gated = true;
   const auto snapshot = must(pin());
