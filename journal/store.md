@@ -74,6 +74,8 @@ month after 80 s; letting four cursors take turns took 14 s. The scan now first 
 without positions and reads again only the series that have any. For series that all have some, as the
 generator's do, that is slower: 57 s against 28 s on 6,000 minute files.
 
+The figures above are those of the first version; [scans.md](scans.md) has what changed since.
+
 ## What went wrong
 
 - Sealing had a thread for each chain, at normal priority. All plants seal in the same second, so seven
