@@ -121,7 +121,18 @@ long outage, and one node with a retention of 1 s.
 | One node's retention hid rows from its reads, and erased its copy | [replicas](office-replicas.md#retention-by-majority) |
 | A restored plant's open tick, and its dropped entries, undid later writes | [replicas](office-replicas.md#what-a-restored-plant-repeats) |
 | A dismissal set the chain's own epoch aside | the same |
-| `new-lineage` followed a plant that had been switched off, while the chain's own was sending | Both had passed for the chain's own across a gap, and only the one with the higher head was noticed. Any file of the chain's history now counts |
+| `new-lineage` followed a plant that had been switched off, while the chain's own was sending | below |
+| An emptied replica called the old history complete, by the rival's heartbeats | below |
+
+The last two have one cause. Across a gap, or to an empty store, a rival's files pass for the chain's
+own, and the replica went on believing them after its store had shown otherwise. The first fix, a
+second note of when the chain's own plant was heard, cured only one. Now a replica forgets what it has
+heard as soon as its store contradicts it.
+
+One seed had a rotten file on the only plant node that had not evicted it. Reads of that range fail
+there, with an alarm, and nothing could repair it: all three copies are gone. The fault that fills
+plant disks now spares a plant with rot. Dropping the file was rejected, since expiry goes oldest
+first and would take sound history with it.
 
 Writing down when a range may be given up showed one more. A leader whose disk alone was full told the
 office that the range was lost, while both followers had it, and `new-lineage` would have discarded it

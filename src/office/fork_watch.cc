@@ -36,7 +36,6 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
     declare("the history that was set aside is the only one being sent");
   } else if (manifest.lineage == 0 ||
              !store_.contradicts(manifest.lineage, manifest.epochs, manifest.head)) {
-    note_own(manifest);
     return Claim::own;
   } else if (manifest.lineage != store_.lineage()) {
     declare("its plant has begun again from nothing");
@@ -45,16 +44,6 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
   }
   if (manifest.standing == Standing::leading) note_rival(manifest);
   return Claim::rival;
-}
-
-// Hearing follows the sender with the highest head, which may be a rival that passed for the
-// chain's own until its gap closed. The plant that the chain did follow must still count as alive.
-void ForkWatch::note_own(const Manifest& manifest) {
-  if (manifest.standing != Standing::leading) return;
-  const bool same_session = manifest.session == own_mark_.session;
-  if (same_session && manifest.counter <= own_mark_.counter) return;
-  if (same_session) own_heard_at_ = runtime_.now();
-  own_mark_ = {manifest.session, manifest.counter};
 }
 
 void ForkWatch::note_rival(const Manifest& manifest) {
@@ -80,7 +69,6 @@ void ForkWatch::heed_rulings() {
   fork_.reset();
   rival_.reset();
   retired_since_.reset();
-  own_heard_at_.reset();
 }
 
 void ForkWatch::heed_store() {
@@ -96,7 +84,7 @@ std::optional<Successor> ForkWatch::successor() const {
   // A rival whose epochs are all beyond a gap passes for the chain's own, until a span shows it.
   if (!rival_) return successor_of_fork(store_, *own, {});
   Successor successor = successor_of_fork(store_, *rival_, own);
-  const std::optional<Duration> own_heard_at = std::max(hearing_.heard_at(), own_heard_at_);
+  const std::optional<Duration> own_heard_at = hearing_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
   return successor;
 }

@@ -46,7 +46,6 @@ class ForkWatch {
   };
 
   bool is_still_sent(const Manifest& retired);
-  void note_own(const Manifest& manifest);
   void note_rival(const Manifest& manifest);
 
   Runtime& runtime_;
@@ -57,8 +56,6 @@ class ForkWatch {
   std::optional<Manifest> rival_;  // its newest
   Duration rival_heard_at_{};
   std::optional<Heard> retired_since_;
-  SessionMark own_mark_;
-  std::optional<Duration> own_heard_at_;
 };
 
 }  // namespace weir::office

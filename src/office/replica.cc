@@ -158,6 +158,11 @@ void Replica::start_next_lineage() {
 void Replica::store_changed() {
   if (store_->position() < position_) gate_.close();
   position_ = store_->position();
+  // Across a gap, or to an empty store, a rival passes for the chain's own.
+  if (const std::optional<Manifest>& heard = hearing_.newest();
+      heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
+    hearing_ = Hearing(options_.transit, hearing_.memory());
+  }
   if (!is_frozen()) hearing_.applied(store_->applied());
   gate_.advance();
   majority_.advance();

@@ -171,6 +171,21 @@ TEST(Fork, ItOutlastsRestartsAndReachesAReplicaThatWasAway) {
   }
 }
 
+TEST(Fork, AnEmptiedReplicaThatHearsTheRivalFirstTakesNoLagFromIt) {
+  World world({.nodes = 3});
+  world.run_for(60s);
+  world.plant().stop();
+  world.start_plant("s01");
+  world.run_for(45s);  // so that its first spans are no longer sent
+  world.network.isolate("o1");
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.restart_from("o1", {});
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+  EXPECT_GT(world.read_on("o1").value().status.lag_s.value_or(1e9), 45);
+}
+
 TEST(Fork, AStrayCloneCanBeDismissed) {
   World world({});
   world.run_for(3s);

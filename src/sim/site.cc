@@ -179,6 +179,7 @@ void Site::fill_disk(Server& server) {
 }
 
 void Site::cramp_disks() {
+  if (rotten_) return;  // its peers would evict the only sound copies
   disk_filled_ = true;
   for (Server* server : servers_) {
     if (run_.chance(0.2)) continue;
