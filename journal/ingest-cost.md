@@ -82,9 +82,16 @@ With the design and the first and third of these (a1a76ac), three runs on a mach
 two, in which every series is new. On a busy machine `single` had a p99 of 23.6 ms in its first 2 s and
 9.8 ms afterwards, when a bare sync's was 8.0; `wide` had 131 ms and then 21. A new name was looked up
 three times on the loop, at a cache miss or two each: for the series limit, to add it, and when its span
-was applied. The first is now skipped far from the limit, and the last is a comparison. What remains of
-the tail is the disk's: the run that missed had a bare sync's p99 of 7.9 ms, with another case on the
-same disk.
+was applied. The first is now skipped far from the limit, and the last is a comparison. That gained no more
+than the noise (a p99 of 78 and 79 ms in `wide`'s first 3 s, against 102 and 76). The rest of the tail
+is the disk's: the three runs of which one missed shared it with another case, and a bare sync's p99 was
+4.1 to 7.9 ms. With the disk to itself, where that was 1.4 to 3.0 ms, `single` gave 7.1, 8.1 and 8.2.
+
+## Under faults
+
+Seeds 730,000 to 739,999 of the simulator at 9f676ba: 3 failed, and 5 with the copying switched off.
+All concern forks, eviction, expiry or the office's lag. `bench/crowd.py noise` on four cores took
+followers to about 500 MB, and to 750 to 790 MB without the copying; `bench/failover.py` did not change.
 
 ## What is left
 

@@ -130,7 +130,7 @@ void Keeper::offer_seal(Draft draft, Range range, Done done) {
       next_install_lane(),
       [draft = std::move(draft), range, parts = std::move(parts), shelf = shelf_,
        catalog = context_.catalog, ids = era_.ids()]() -> Result<Stored> {
-        const Status checked = check_draft(draft, parts, *catalog, *ids);
+        Status checked = check_draft(draft, parts, *catalog, *ids);
         if (checked.ok()) return shelf->publish(draft, range);
         shelf->discard(draft);
         return checked;
