@@ -73,6 +73,15 @@ every ruling (two of 17,000 seeds). No read can have shown it, since a read need
 So the replica removes the file and opens its store again, which already turns a missing file into a
 gap. It waits until both peers are heard to stand at the damage for 10 s, on a stopped chain.
 
+## Three full disks
+
+Filling all three replicas' volumes on real processes stopped them at positions 28, 30 and 33, and every
+query got 503 although the runbook promised answers. The lowest could confirm nothing and so said nothing;
+the middle one heard only of 33, and waited for it. Now a witness that has waited half a second says where it
+stands, which gives the middle one its floor. The first attempt took that position without its hash, and an
+existing fork test showed why that is wrong: beside a wiped and refilled peer, it let the unserved history
+answer. The reader now compares the hash itself.
+
 ## Retention by majority
 
 Each node used to follow its own setting. The worry, from reading, was that a lagging replica adopts

@@ -7,6 +7,7 @@ namespace {
 
 // Short enough to ask again within a read, in case a message was lost.
 constexpr Duration kConfirmTimeout = 1s;
+constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
 constexpr uint64_t kNoRead = 0;
 
 }  // namespace
@@ -53,21 +54,40 @@ void Majority::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned
                    bool above_floor) {
   const Boundary last = pinned.snapshot->last();
   auto answered = [this, id, peer, pinned, last, above_floor](const Result<Confirm::Reply>& reply) {
-    if (reply.ok()) note_opinion(peer, reply->agrees, last.position);
+    if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
     Read& read = found->second;
     read.asking.erase(peer);
+    if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     if (above_floor || (reply->open_at && *reply->open_at <= last.position)) {
       return finish(id, pinned);
     }
-    if (!reply->open_at) return;
-    read.floor = std::min(*reply->open_at, read.floor.value_or(*reply->open_at));
-    advance_read(id);
+    if (reply->open_at) lower_floor(id, *reply->open_at);
   };
   calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
               lifetime_.guard(std::move(answered)));
+}
+
+// A peer on another history gives no floor, however short that history is: it may be the only one
+// left that has served a read.
+void Majority::take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
+                          SnapshotPtr snapshot) {
+  if (!stuck.open_at || !stuck.stuck_at) return;
+  const auto [position, hash] = *stuck.stuck_at;
+  if (position > snapshot->position()) return;
+  auto compared = [this, id, open_at = *stuck.open_at](const Result<Confirm::Reply>& own) {
+    if (own.ok() && own->agrees) lower_floor(id, open_at);
+  };
+  compare({peer, {reader_.chain(), position, hash}, std::move(compared)}, std::move(snapshot));
+}
+
+void Majority::lower_floor(uint64_t id, Position open_at) {
+  const auto read = reads_.find(id);
+  if (read == reads_.end()) return;
+  read->second.floor = std::min(open_at, read->second.floor.value_or(open_at));
+  advance_read(id);
 }
 
 bool Majority::is_awaited() const {
@@ -87,7 +107,7 @@ void Majority::witness(const NodeName& from, const Confirm& request,
   Question question{.from = from,
                     .request = request,
                     .respond = std::move(respond),
-                    .deadline = runtime_.now() + kConfirmTimeout};
+                    .deadline = runtime_.now() + kWitnessPatience};
   if (reader_.is_open()) question.open_at = snapshot->position();
   if (snapshot->position() >= request.position) {
     return compare(std::move(question), std::move(snapshot));
@@ -135,6 +155,10 @@ void Majority::advance() {
     } else if (runtime_.now() < question->deadline) {
       ++question;
       continue;
+    } else {
+      question->respond(
+          Confirm::Reply{.open_at = question->open_at,
+                         .stuck_at = {{snapshot->position(), snapshot->last().hash}}});
     }
     question = questions_.erase(question);
   }

@@ -3,6 +3,9 @@
 // The reader pins its own synced position p, and only then asks both peers to confirm p and its
 // hash on their disks. An open peer that stood at or below p when asked completes the read. If it
 // stood higher, the reader waits to reach that, pins again, and takes any peer's confirmation.
+// A peer that cannot reach p says where it stands. If that is on the reader's history, the other's
+// confirmation will do. So three replicas that are stuck at three positions, as on full disks,
+// answer from the middle one.
 #pragma once
 
 #include <list>
@@ -66,6 +69,9 @@ class Majority {
 
   void advance_read(uint64_t id);
   void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
+  void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
+                  SnapshotPtr snapshot);
+  void lower_floor(uint64_t id, Position open_at);
   void finish(uint64_t id, Result<PinnedSource> outcome);
   void compare(Question question, SnapshotPtr snapshot);
   void note_opinion(const NodeName& peer, bool agrees, Position position);

@@ -30,6 +30,22 @@ TEST(Majority, OneReplicaAloneAnswersNothing) {
   EXPECT_TRUE(world.read_on("o2").ok());
 }
 
+TEST(Majority, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
+  World world({});
+  world.run_for(2s);
+  for (const char* name : {"o1", "o2", "o3"}) {
+    ASSERT_TRUE(world.read().ok());
+    world.machine(name).disk.faults.capacity_bytes = 1;
+    world.run_for(1s);
+  }
+  const auto applied = [&](const char* name) {
+    return world.office(name).replica("s01")->store().applied().position;
+  };
+  ASSERT_LT(applied("o1"), applied("o2"));
+  ASSERT_LT(applied("o2"), applied("o3"));
+  EXPECT_EQ(world.read_on("o2").value().snapshot->position(), applied("o2"));
+}
+
 TEST(Majority, ReplicasFillEachOthersHoles) {
   World world({});
   world.run_for(2s);

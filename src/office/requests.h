@@ -34,6 +34,8 @@ struct Confirm {
     bool agrees = false;  // on the hash
     // Where the answering replica stood when it was asked, if it was open.
     std::optional<Position> open_at;
+    // Its own position and hash, if it has waited in vain. Then only the reader can compare.
+    std::optional<std::pair<Position, uint64_t>> stuck_at;
   };
 
   ChainRef chain;
