@@ -62,13 +62,19 @@ class CsvSource {
   Status convert(const LineSink& sink) const {
     WEIR_CHECK(values_.has_value());
     std::string line;
-    WEIR_ASSIGN(const Doubts doubts, walk_again([&](const DataRow& data) {
-                  line.assign(data.key).push_back(' ');
-                  values_->append_fields(line, data);
-                  if (line.size() == data.key.size() + 1) return ok();
-                  const fmt::format_int time_ns(data.time_ns);
-                  return sink(line.append(" ").append(time_ns.data(), time_ns.size()));
-                }));
+    int64_t time_ns = 0;
+    std::string time_text = " 0";
+    const auto convert_row = [&](const DataRow& data) {
+      line.assign(data.key).push_back(' ');
+      values_->append_fields(line, data);
+      if (line.size() == data.key.size() + 1) return ok();
+      if (std::exchange(time_ns, data.time_ns) != data.time_ns) {
+        const fmt::format_int digits(data.time_ns);
+        time_text.replace(1, std::string::npos, digits.data(), digits.size());
+      }
+      return sink(line += time_text);
+    };
+    WEIR_ASSIGN(const Doubts doubts, walk_again(convert_row));
     return at("it has changed since it was checked", doubts.status());
   }
 

@@ -37,7 +37,13 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
                             layout_.header.line, layout_.columns.size()));
     return ok();
   }
-  WEIR_ASSIGN(const size_t key_index, find_key(row));
+  // Exports go round their sensors in one order, or finish one before the next.
+  size_t key_index = keys_.empty() ? 0 : keys_[last_key_].follower;
+  if (keys_.empty() || !has_key(row, keys_[key_index])) {
+    WEIR_ASSIGN(key_index, find_key(row));
+    keys_[last_key_].follower = key_index;
+  }
+  last_key_ = key_index;
   Key& key = keys_[key_index];
   const std::string_view text = time_text(row);
   const std::optional<int64_t> time_ns = times_.read(text, row.line, key.cursor, doubts_);
@@ -58,8 +64,13 @@ std::string_view TableWalk::time_text(const Row& row) {
   return scratch_;
 }
 
+bool TableWalk::has_key(const Row& row, const Key& key) const {
+  ByteReader cells(key.cells);
+  return std::ranges::all_of(tag_columns_,
+                             [&](size_t column) { return cells.sized() == row.cell(column); });
+}
+
 Result<size_t> TableWalk::find_key(const Row& row) {
-  if (tag_columns_.empty() && !keys_.empty()) return 0;
   scratch_.clear();
   for (const size_t column : tag_columns_) ByteWriter(scratch_).sized(row.cell(column));
   const auto [entry, added] = key_indexes_.try_emplace(scratch_, keys_.size());
@@ -85,7 +96,7 @@ Result<size_t> TableWalk::find_key(const Row& row) {
     return invalid("line {}: the file has more series than a plant takes. Is --tag-column right?",
                    row.line);
   }
-  keys_.push_back({std::move(key)});
+  keys_.push_back({std::move(key), scratch_});
   return entry->second;
 }
 

@@ -30,10 +30,13 @@ class TableWalk {
  private:
   struct Key {
     std::string text;
+    std::string cells;    // of the tags, each after its size
+    size_t follower = 0;  // the key of the row after its last
     TimeReader::Cursor cursor;
   };
 
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
+  bool has_key(const Row& row, const Key& key) const;
   Result<size_t> find_key(const Row& row);
   std::string_view time_text(const Row& row);
   bool is_decoration(const Row& row) const;
@@ -46,6 +49,7 @@ class TableWalk {
   std::vector<size_t> tag_columns_;
   absl::flat_hash_map<std::string, size_t> key_indexes_;  // by the tags' cells, joined
   std::vector<Key> keys_;
+  size_t last_key_ = 0;
   size_t key_bytes_ = 0;
   uint64_t skipped_rows_ = 0;
   std::string scratch_;

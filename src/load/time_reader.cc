@@ -73,7 +73,8 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cu
                                         Doubts& doubts) {
   const Place place{text, line, cursor};
   if (unit_ns_ != 0) return read_count(place, doubts);
-  const std::optional<DateText> date = parse_date_text(text);
+  if (text != last_text_) last_parsed_ = parse_date_text(last_text_.assign(text));
+  const std::optional<DateText>& date = last_parsed_;
   if (!date) return std::nullopt;
   if (!last_midnight_s_ || date->parts != last_date_.parts || date->order != last_date_.order ||
       date->short_year != last_date_.short_year) {

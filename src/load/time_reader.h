@@ -61,6 +61,9 @@ class TimeReader {
   bool used_zone_ = false;
   std::string unsure_date_;  // the first that another order reads differently, and its line
   std::string short_year_date_;
+  // A long file often has a row for each sensor at one time.
+  std::string last_text_;
+  std::optional<DateText> last_parsed_;
   // Rows come thousands to a day, and checking a date against the calendar is slow.
   DateText last_date_;
   std::optional<int64_t> last_midnight_s_;
