@@ -1,58 +1,22 @@
 """The console in Chromium, and `weir status`."""
 
 import csv
-import os
-import shutil
 import subprocess
 import time
 
 import pytest
-from selenium import webdriver
-from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
 from harness import BINARY, wait_until
+from harness.browser import open_page
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
 
-class Page:
-    def __init__(self, driver):
-        self.driver = driver
-
-    def find(self, selector):
-        return self.driver.find_element(By.CSS_SELECTOR, selector)
-
-    def type(self, selector, text):
-        self.find(selector).clear()
-        self.find(selector).send_keys(text)
-
-    def wait_for(self, selector, text):
-        def shown():
-            script = "return document.querySelector(arguments[0])?.innerText ?? ''"
-            assert text in (seen := self.driver.execute_script(script, selector)), seen
-            return True
-
-        wait_until(shown, f"'{text}' in {selector}", 90)
-
-
 @pytest.fixture
 def page(tmp_path):
-    options = webdriver.ChromeOptions()
-    options.binary_location = shutil.which("chromium")
-    quiet = "quic background-networking component-update sync gpu".split()
-    for flag in [
-        "headless",
-        "no-first-run",
-        "window-size=1400,900",
-        *(f"disable-{q}" for q in quiet),
-    ]:
-        options.add_argument(f"--{flag}")
-    if os.geteuid() == 0:
-        options.add_argument("--no-sandbox")
-    options.add_experimental_option("prefs", {"download.default_directory": str(tmp_path)})
-    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
-        yield Page(driver)
+    with open_page(tmp_path) as opened:
+        yield opened
 
 
 def status(node):

@@ -1,0 +1,53 @@
+"""The console in Chromium. Unlike the rest of the harness, this needs Selenium."""
+
+import contextlib
+import os
+import shutil
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from selenium import webdriver
+from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.by import By
+
+from harness.program import wait_until
+
+
+class Page:
+    def __init__(self, driver: Any):
+        self.driver = driver
+
+    def find(self, selector: str) -> Any:
+        return self.driver.find_element(By.CSS_SELECTOR, selector)
+
+    def type(self, selector: str, text: str) -> None:
+        self.find(selector).clear()
+        self.find(selector).send_keys(text)
+
+    def wait_for(self, selector: str, text: str) -> None:
+        def shown() -> bool:
+            script = "return document.querySelector(arguments[0])?.innerText ?? ''"
+            assert text in (seen := self.driver.execute_script(script, selector)), seen
+            return True
+
+        wait_until(shown, f"'{text}' in {selector}", 90)
+
+
+@contextlib.contextmanager
+def open_page(downloads: Path) -> Iterator[Page]:
+    options = webdriver.ChromeOptions()
+    options.binary_location = shutil.which("chromium")
+    quiet = "quic background-networking component-update sync gpu".split()
+    for flag in [
+        "headless",
+        "no-first-run",
+        "window-size=1400,900",
+        *(f"disable-{q}" for q in quiet),
+    ]:
+        options.add_argument(f"--{flag}")
+    if os.geteuid() == 0:
+        options.add_argument("--no-sandbox")
+    options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
+    with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
+        yield Page(driver)
