@@ -116,12 +116,13 @@ requests that it lacks may change a cell. A lost range is the same with one stre
 missing. Lag and completeness are judged there too. Two faults were added: full plant disks during a
 long outage, and one node with a retention of 1 s.
 
-| Found | Where it is told |
+| Found | Cause |
 |---|---|
 | One node's retention hid rows from its reads, and erased its copy | [replicas](office-replicas.md#retention-by-majority) |
 | A restored plant's open tick, and its dropped entries, undid later writes | [replicas](office-replicas.md#what-a-restored-plant-repeats) |
 | A dismissal set the chain's own epoch aside | the same |
 | `new-lineage` followed a plant that had been switched off, while the chain's own was sending | below |
+| No ruling was ever accepted, and no alarm said why | A move had stopped one of the two replicas that agreed, so the stray was never outvoted. A dispute now calls the move off |
 | An emptied replica called the old history complete, by the rival's heartbeats | below |
 
 The last two have one cause. Across a gap, or to an empty store, a rival's files pass for the chain's

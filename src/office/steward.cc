@@ -53,13 +53,21 @@ class Steward {
     return replica != nullptr && replica->state == ReplicaState::failed;
   }
 
+  // A replica that has stopped to leave cannot help to outvote one that went astray.
+  bool is_disputed(const std::string& name, const Placement& placement) const {
+    return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
+      return roster_.is_open(node, name) && !roster_.replica_on(node, name)->dissenters.empty();
+    });
+  }
+
   // A move that waits for a lost replica would keep that one from being replaced.
   bool is_hopeless(const std::string& name, const Placement& placement, const Move& move) const {
     const auto is_lost = [&](const NodeName& node) {
       return has_failed(node, name) || (!roster_.is_up(node) && must_go(node));
     };
     if (!roster_.is_up(move.joining) || must_go(move.joining) || is_lost(move.joining)) return true;
-    return !move.stopped && !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
+    if (move.stopped) return is_disputed(name, placement);
+    return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
            std::ranges::any_of(placement.replicas, is_lost);
   }
 
@@ -139,6 +147,7 @@ class Steward {
                !nearly_current(name, source.placement, *joining)) {
       return std::nullopt;
     } else if (planned) {
+      if (is_disputed(name, source.placement)) return std::nullopt;
       next.placement.move->stopped = true;
       return change(name, std::move(next));
     }

@@ -1,3 +1,5 @@
+#include "office/steward.h"
+
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -47,6 +49,26 @@ TEST(Steward, ADrainedNodeGivesUpItsChainsAndItsSeat) {
             ok());
   EXPECT_EQ(world.any().overview().alarms.size(), 1);
   EXPECT_TRUE(absl::IsFailedPrecondition(world.run("drain-node", {{"node", "o3"}}).status()));
+}
+
+TEST(Steward, AReplicaThatStoppedToLeaveComesBackToOutvoteAStray) {
+  Directory directory =
+      seed_directory({World::peer("o1"), World::peer("o2"), World::peer("o3"), World::peer("o4")},
+                     {{"s01", {}, {"o1", "o2", "o3"}}});
+  directory.sources["s01"].placement.move = Move{"o4", "o3", true};
+  const auto chore_if = [&](const std::set<NodeName>& against_o1) {
+    Roster roster(0s);
+    const auto report = [&](const NodeName& node, ReplicaReport replica) {
+      roster.record(node, {.sequence = 1, .replicas = {{"s01", std::move(replica)}}});
+    };
+    report("o1", {.state = ReplicaState::open, .dissenters = against_o1});
+    report("o2", {.state = ReplicaState::open});
+    report("o3", {.state = ReplicaState::leaving, .position = {9}});
+    report("o4", {.state = ReplicaState::joining});
+    return next_chore(directory, roster, 10min);
+  };
+  EXPECT_FALSE(chore_if({}));
+  EXPECT_FALSE(chore_if({"o2"}).value().sources.at("s01").placement.move);
 }
 
 TEST(Steward, SeatsGoOnWorkingAsTheyPassRoundTheNodes) {
