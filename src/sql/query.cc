@@ -1,7 +1,8 @@
 #include "sql/query.h"
 
 #include <algorithm>
-#include <thread>
+#include <boost/asio/post.hpp>
+#include <latch>
 
 namespace weir {
 namespace {
@@ -85,11 +86,17 @@ void Query::side_by_side(size_t count, const std::function<Status(size_t)>& task
       if (!outcomes[index].ok()) next = count;
     }
   };
-  {
-    std::vector<std::jthread> helpers;
-    while (helpers.size() + 1 < std::min(count, kPinsAtOnce)) helpers.emplace_back(work);
-    work();
+  const size_t helpers = std::clamp<size_t>(count, 1, kPinsAtOnce) - 1;
+  std::latch finished(static_cast<ptrdiff_t>(helpers));
+  if (helpers > 0 && !world_.helpers) world_.helpers.emplace(kPinsAtOnce - 1);
+  for (size_t helper = 0; helper < helpers; ++helper) {
+    boost::asio::post(*world_.helpers, [&] {
+      work();
+      finished.count_down();
+    });
   }
+  work();
+  finished.wait();
   for (const Status& outcome : outcomes) {
     if (!outcome.ok()) fail(outcome);
   }

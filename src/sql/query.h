@@ -1,6 +1,7 @@
 // What one statement knows of the cluster: a snapshot of each source that it reads.
 #pragma once
 
+#include <boost/asio/thread_pool.hpp>
 #include <duckdb.hpp>
 #include <duckdb/function/table_function.hpp>
 #include <duckdb/main/client_context_state.hpp>
@@ -19,6 +20,7 @@ struct World {
   const WorkerSetup setup;
   ReplicaLinks links;
   NameCache names;
+  std::optional<boost::asio::thread_pool> helpers;  // to pin several sources at once
 };
 
 struct SourceView {

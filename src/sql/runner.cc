@@ -58,7 +58,8 @@ bool Runner::choose_plan(const WorkerRequest& request) {
   const std::optional<Outline> outline = outline_of(context(), request);
   if (!outline) return false;
   keep_plan_ = true;
-  const auto kept = std::ranges::find_if(plans_, [&](Plan& plan) { return plan.fits(*outline); });
+  const auto kept =
+      std::ranges::find_if(plans_, [&](SelectPlan& plan) { return plan.fits(*outline); });
   if (kept != plans_.end()) {
     plans_.splice(plans_.begin(), plans_, kept);
   } else {

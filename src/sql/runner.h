@@ -4,7 +4,7 @@
 #include <list>
 #include <random>
 
-#include "sql/plan.h"
+#include "sql/select_plan.h"
 
 namespace weir {
 
@@ -30,8 +30,8 @@ class Runner {
 
   duckdb::Connection connection_;
   const size_t threads_;
-  bool alone_ = false;     // no thread but the caller's works
-  std::list<Plan> plans_;  // the last used first
+  bool alone_ = false;           // no thread but the caller's works
+  std::list<SelectPlan> plans_;  // the last used first
   size_t plans_made_ = 0;
   bool has_plan_ = false;
   bool keep_plan_ = false;

@@ -15,10 +15,10 @@ namespace weir {
 using Bindings = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;
 
 // It belongs to one connection. Its methods run in the statement's transaction, and may throw.
-class Plan {
+class SelectPlan {
  public:
-  Plan(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::SQLStatement> select,
-       const Bindings& bindings, const Outline& outline);
+  SelectPlan(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::SQLStatement> select,
+             const Bindings& bindings, const Outline& outline);
 
   // Whether it is right for a later statement, if that fits.
   bool is_reusable() const;

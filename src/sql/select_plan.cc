@@ -1,4 +1,4 @@
-#include "sql/plan.h"
+#include "sql/select_plan.h"
 
 #include <duckdb/execution/operator/order/physical_order.hpp>
 #include <duckdb/execution/operator/projection/physical_projection.hpp>
@@ -62,8 +62,8 @@ std::optional<size_t> trace_column(std::span<PhysicalOperator* const> steps,
 
 }  // namespace
 
-Plan::Plan(ClientContext& context, unique_ptr<SQLStatement> select, const Bindings& bindings,
-           const Outline& outline)
+SelectPlan::SelectPlan(ClientContext& context, unique_ptr<SQLStatement> select,
+                       const Bindings& bindings, const Outline& outline)
     : key_(outline.key), prepared_(make_shared_ptr<PreparedStatementData>(select->type)) {
   lifting_.mark(*select, outline);
   Planner planner(context);
@@ -89,7 +89,7 @@ Plan::Plan(ClientContext& context, unique_ptr<SQLStatement> select, const Bindin
   trace_chain();
 }
 
-void Plan::trace_chain() {
+void SelectPlan::trace_chain() {
   for (PhysicalOperator* step = &prepared_->physical_plan->Root();;) {
     chain_.push_back(step);
     if (step->GetChildren().empty()) break;
@@ -104,7 +104,7 @@ void Plan::trace_chain() {
   prepare_to_skip_sort();
 }
 
-void Plan::prepare_to_skip_sort() {
+void SelectPlan::prepare_to_skip_sort() {
   const auto* use = dynamic_cast<const ScanUse*>(scan_->bind_data.get());
   while (chain_[sort_index_]->type == Type::PROJECTION) ++sort_index_;
   if (use == nullptr || chain_[sort_index_]->type != Type::ORDER_BY) return;
@@ -122,31 +122,31 @@ void Plan::prepare_to_skip_sort() {
   instead_of_sort_->children.push_back(sort.children[0]);
 }
 
-void Plan::skip_sort(bool skip) {
+void SelectPlan::skip_sort(bool skip) {
   PhysicalOperator& step = skip ? *instead_of_sort_ : *chain_[sort_index_];
   if (sort_index_ == 0) return prepared_->physical_plan->SetRoot(step);
   chain_[sort_index_ - 1]->children[0] = step;
 }
 
-bool Plan::is_reusable() const {
+bool SelectPlan::is_reusable() const {
   return reusable_ && runs_ < kRunsMax && !chain_.empty() &&
          std::ranges::all_of(chain_, can_run_again);
 }
 
-bool Plan::fits(const Outline& outline) const {
+bool SelectPlan::fits(const Outline& outline) const {
   return outline.key == key_ && std::ranges::all_of(fixed_, [&](const auto& fixed) {
            return outline.literals[fixed.first].text == fixed.second;
          });
 }
 
-bool Plan::bind(ClientContext& context, const Outline& outline) {
+bool SelectPlan::bind(ClientContext& context, const Outline& outline) {
   if (scan_ == nullptr) return lifting_.is_empty();
   Filters& filters = scan_->bind_data->Cast<TableUse>().filters;
   filters = *planned_filters_;
   return lifting_.apply(context, outline, filters);
 }
 
-bool Plan::open(ClientContext& context) {
+bool SelectPlan::open(ClientContext& context) {
   if (scan_ == nullptr) return chain_.empty() || chain_.back()->type != Type::DUMMY_SCAN;
   if (dynamic_cast<const ScanUse*>(scan_->bind_data.get()) == nullptr) return false;
   TableFunctionInitInput input(scan_->bind_data.get(), scan_->column_ids, scan_->projection_ids,
@@ -156,12 +156,12 @@ bool Plan::open(ClientContext& context) {
   return size.parts > 1;
 }
 
-unique_ptr<PendingQueryResult> Plan::start(ClientContext& context, const std::string& text) {
+unique_ptr<PendingQueryResult> SelectPlan::start(ClientContext& context, const std::string& text) {
   // An error would point at its place in the first statement, which a later one need not share.
   return context.PendingQuery(runs_++ == 0 ? text : "", prepared_, {.allow_stream_result = true});
 }
 
-void Plan::rest() {
+void SelectPlan::rest() {
   for (PhysicalOperator* step : chain_) {
     step->sink_state.reset();
     step->op_state.reset();
