@@ -16,7 +16,8 @@ worker, and a slower first query: 115 ms against 38 ms for the newest values of 
 
 Evaluating three conditions over 40,000 names was 15% of the worker's time in "means of 1,000
 series", so the last 16 searches are kept and extended as series arrive. The gain did not show above
-the noise of a busy machine. `key = ...` and `key IN (...)` use a hash index.
+the noise of a busy machine. Lists of keys or dbs are resolved at the replica instead
+([small queries](small-queries.md)).
 
 Joins hand their keys only to scans that declare table filters, and a scan that declares them must
 apply every static filter too. So the flag is set after DuckDB's passes, and its join pass runs then.
@@ -69,12 +70,10 @@ Measured while other work kept the machine's load near 50, so only large differe
 Text formatting in the node is the slowest stage (55% of samples), then copying in the worker (29%).
 A small query has a flat profile: 36% of the worker's time is DuckDB's binding and planning, and the
 rest of the delay is about twenty thread wake-ups across the worker, the replica and its majority
-read. That is why one short series is slower than in a single-process store.
+read. [Small queries](small-queries.md) tells what came of that.
 
 At a load near 50, an earlier build exported CSV at 5.8M rows/s and gave a month's quarter hours as
-JSON in 1.0 s; at 130 the figures are those in docs/performance.md. No run had a quiet machine. The
-next things to try: spelling batches on several threads, decoding only the wanted series of a shared
-block, and running the pin while DuckDB plans.
+JSON in 1.0 s; at 130 the figures are those in docs/performance.md. No run had a quiet machine.
 
 ## Bugs and wrong guesses
 

@@ -1,0 +1,102 @@
+# Small queries: one series over a range
+
+## The problem
+
+An hour of one slow series (505 rows) took three to four times as long as in VictoriaMetrics, and
+the aim was half as long. Dashboards and lag probes pay the same fixed cost. Each worker also kept
+all names of every chain that it touched, about 4.7 MB a chain, without a bound.
+
+A profile of the short query was flat. Of the busy time, the worker had 38% (mostly DuckDB's parser,
+binder and optimizer), connection threads 27%, the loops and the peer links' threads 16%, and the
+Python client 14%. A request woke about twenty threads, one after another.
+
+Unless a figure is from docs/performance.md, it was taken on three cores of a machine with a load of
+25 to 50, in turn with what it is compared to. Absolute times there moved by a factor of three from
+one minute to the next, so only ratios count.
+
+## What was done
+
+| Cost | Change |
+|---|---|
+| Parse, bind, optimize | plans are reused across literals |
+| Five tasks, each waking an idle DuckDB thread | a scan of one part runs with no other threads |
+| A sort of rows that are in order | skipped when the scan turns out to have one series |
+| Pin, then scan | one exchange; the scan starts while the majority confirms |
+| All names of a chain in each worker | the replica resolves lists of keys and dbs; whole tables are bounded |
+| A visit to the loop to find the replicas | the office publishes the list; a worker gets it when it changes |
+| Two sender threads in each majority read | the loop writes a small message itself if the socket has room |
+| 42 ns a row to spell JSON | a column at a time, eight digits at once |
+
+Medians in ms of 200 statements with changing series and times, before the last row's change and
+before the store learned to skip other series in a block:
+
+| | Before | After | VictoriaMetrics' export |
+|---|---|---|---|
+| `SELECT 1` | 2.13 | 1.66 | |
+| One series by key | 6.14 | 3.38 | 1.55 |
+| The same with `BETWEEN` and `ORDER BY time` | 7.69 | 3.52 | 1.60 |
+| One series by tag | 5.76 | 3.17 | 1.51 |
+| Its newest value | 4.46 | 2.78 | |
+| Its five-minute means | 8.22 | 4.75 | |
+
+With eight substations and no condition on `source`, one series took 5.8, 5.5 and 4.8 ms before, and
+3.9, 3.4 and 3.2 after. Keeping the threads that pin side by side gave the last 0.1 to 0.2 ms of that.
+
+## Reusing plans
+
+DuckDB's prepared statements do not help: by its source, a parameter in a filter over a table
+function forces a new bind on every run. Its plans cannot be copied either (see [SQL](sql.md)).
+
+So the conditions that a scan applies by itself are lifted out of the bound plan before it is
+optimized. What remains does not depend on their literals. For each run the bound conditions get the
+new values, DuckDB evaluates them, and the scan receives them. Any other literal must be the same, or
+the statement gets another plan. Whatever fails on this path is run again the ordinary way, which
+also gives the ordinary error. The tests compare both ways on every statement.
+
+Traps, found by reading DuckDB's source:
+
+- A whole literal takes the type of what it meets, if it fits. The key holds its size class.
+- Many functions look at a constant argument while binding. Literals are free only under
+  comparisons, casts and a short list of arithmetic.
+- A subquery's literals can be part of a column's name, and an alias can copy one into `WHERE`.
+- `localtimestamp` and `age(t)` read the clock but are marked as constant.
+- A sample draws its seed while it is planned.
+- A condition above a join is carried to the other side, which lifting would lose.
+- The connection now outlives a statement, and so would `setseed()`. It is seeded anew each time.
+
+DuckDB cannot be told to keep one statement off its threads. A second, single-threaded instance would
+have had its own memory limit and plans. Instead the threads are ended and started as needed, which
+costs only when small and large statements alternate. Starting them from inside the scan is too late:
+aggregates have read the thread count by then. So a plan with one scan opens it first.
+
+## The majority read is unchanged
+
+The replica still pins, then asks, and releases nothing before a fresh confirmation. It merely reads
+the first page meanwhile. Asking one peer instead of two would save four wake-ups, but a peer that is
+applying a span would then delay the read, and lag matters more. It was not tried.
+
+## The floor
+
+Twice as fast as VictoriaMetrics is out of reach for a short series. With the same client, in one
+run: a request that Weir refuses at once took 0.17 to 0.20 ms, VictoriaMetrics' `/ping` 0.26 ms and
+`SELECT 1` 0.40 ms, while its export took 0.5 to 0.6 ms. Half of that leaves nothing for reading data.
+
+One typical request, from a trace of system calls that stretched it to 1.0 ms:
+
+| | µs |
+|---|---|
+| The client sends, and the node passes the statement on | 105 |
+| The worker finds the plan and fills in its conditions | 80 |
+| The replica pins, and a peer confirms | 200 |
+| The replica scans: six reads in three spans | 220 |
+| The worker runs the plan | 155 |
+| The node spells the rows and sends them | 90 |
+| The client reads them | 155 |
+
+A wrong guess: scanning while confirming was to hide the shorter of the two. With all nodes on three
+cores the kernel ran them on one core, one after the other. It should pay where the peers are other
+machines, which was not measured.
+
+Left: driving a plain chain of operators without DuckDB's executor might save 45 µs by the profile,
+and would be a second way to run a plan. `latest` takes two exchanges, since its scan depends on what
+the pin reports. After a lineage break, each pin hashes all names.
