@@ -6,8 +6,8 @@ An hour of one slow series (505 rows) took three to four times as long as in Vic
 the aim was half as long. Dashboards and lag probes pay the same fixed cost. Each worker also kept
 all names of every chain that it touched, about 4.7 MB a chain, without a bound.
 
-A profile of the short query was flat. Of the busy time, the worker had 38% (mostly DuckDB's parser,
-binder and optimizer), connection threads 27%, the loops and the peer links' threads 16%, and the
+A profile of the short query was flat. Of the busy time, the worker had 37% (mostly DuckDB's parser,
+binder and optimizer), connection threads 25%, the loops and the peer links' threads 16%, and the
 Python client 14%. A request woke about twenty threads, one after another.
 
 Unless a figure is from docs/performance.md, it was taken on three cores of a machine with a load of
@@ -51,7 +51,7 @@ So the conditions that a scan applies by itself are lifted out of the bound plan
 optimized. What remains does not depend on their literals. For each run the bound conditions get the
 new values, DuckDB evaluates them, and the scan receives them. Any other literal must be the same, or
 the statement gets another plan. Whatever fails on this path is run again the ordinary way, which
-also gives the ordinary error. The tests compare both ways on every statement.
+also gives the ordinary error. The tests compare the two ways.
 
 Traps, found by reading DuckDB's source:
 
