@@ -3,6 +3,7 @@
 import csv
 import http.client
 import json
+import random
 import struct
 import urllib.parse
 from pathlib import Path
@@ -163,9 +164,12 @@ def replica_states(node):
 
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_scan_outlives_any_one_replica(cluster, fault):
-    plant, series, times = cluster.substations[0], 4, 250_000
+    # Irregular times and values, or the whole answer would pack into the sockets' buffers.
+    plant, series, bits = cluster.substations[0], 4, random.Random(1).getrandbits
+    samples = [((row << 39) + bits(39), bits(63)) for row in range(310_000)]
+    end = len(samples) << 39
     for n in range(series):
-        plant.write("\n".join(f"m,n={n} v={t}i {t}" for t in range(times)))
+        plant.write("\n".join(f"m,n={n} v={value}i {at}" for at, value in samples))
     cluster.wait_current(plant)
     replicas = cluster.replicas()
     asked = next(node for node in cluster.office if node not in replicas)
@@ -173,13 +177,13 @@ def test_a_scan_outlives_any_one_replica(cluster, fault):
         # The client reads nothing yet, so the scan waits in the middle.
         response = send(asked, "SELECT key, int_value FROM samples WHERE field = 'v'").getresponse()
         getattr(victim, fault)()
-        plant.write(f"m,n={series - 1} v=-1i {times}")
+        plant.write(f"m,n={series - 1} v=-1i {end}")
         rows = json.load(response)["rows"]
-        assert rows == [[f"m,n={n}", t] for n in range(series) for t in range(times)]
+        assert rows == [[f"m,n={n}", value] for n in range(series) for _, value in samples]
         assert asked.sql("SELECT count(*) > 0 FROM samples")["rows"] == [[True]]
 
         victim.resume() if fault == "pause" else victim.start()
-        span = [f"--from={times}", f"--until={times + 1}", "--confirm"]
+        span = [f"--from={end}", f"--until={end + 1}", "--confirm"]
         weir("delete", "m", *span, *plant.leader().target)
         cluster.wait_current(plant)
         # Answering is no proof: a node that is still gated asks the other two.

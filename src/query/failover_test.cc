@@ -5,15 +5,16 @@
 namespace weir::test_query {
 namespace {
 
-constexpr int64_t kRowsPerSeries = 400'000;  // a few of these overflow any socket's buffers
+constexpr int64_t kTagMask = 0xfff;
 
-// Each value tells its series and lineage.
+// The low bits of each value tell its series and lineage.
 Chain chain_of(uint64_t seed, const std::vector<std::string>& keys, int64_t row_count) {
   Chain chain(seed);
   test_store::Tick tick;
   for (const std::string& key : keys) {
-    for (int64_t time = 0; time < row_count; ++time) {
-      tick.writes.push_back(whole(key, time, static_cast<int64_t>(1000 * seed) + key[0]));
+    const int64_t tag = static_cast<int64_t>(1000 * seed) + key[0];
+    for (int64_t row = 0; row < row_count; ++row) {
+      tick.writes.push_back(whole(key, uneven_time_ns(row), (noise_of(row) & ~kTagMask) | tag));
     }
   }
   chain.add(std::move(tick));
@@ -43,7 +44,7 @@ class FailoverTest : public testing::Test {
                                     {.source = "s01", .as_of = as_of, .lease = 10min}));
   }
 
-  // Kills `victim` after the first page. Counts the rows by series id and value.
+  // Kills `victim` after the first page. Counts the rows by series id and tag.
   using Tally = std::map<std::pair<SeriesId, uint64_t>, int64_t>;
   static Result<Tally> tally(RemoteSnapshot& snapshot, Replica& victim) {
     RemoteScan scan(snapshot, {.selection = {.series = {0, 1, 2, 3}}, .wanted_cells = 1});
@@ -52,7 +53,7 @@ class FailoverTest : public testing::Test {
       WEIR_ASSIGN(const std::optional<size_t> begin, scan.next(page));
       if (!begin) return counts;
       for (size_t row = *begin; row < page.size(); ++row) {
-        ++counts[{page.series[row], page.cells[0].bits[row]}];
+        ++counts[{page.series[row], page.cells[0].bits[row] & kTagMask}];
       }
     }
   }

@@ -5,19 +5,18 @@
 namespace weir::test_query {
 namespace {
 
-constexpr int64_t kRowsPerSeries = 400'000;  // three of these overflow any socket's buffers
-
 // Its second tick rewrites the last sample.
 const Chain& long_chain() {
   static const Chain kChain = [] {
     Chain chain(1);
     test_store::Tick tick;
     for (const char* key : {"a", "b", "c"}) {
-      for (int64_t time = 0; time < kRowsPerSeries; ++time)
-        tick.writes.push_back(whole(key, time, time));
+      for (int64_t row = 0; row < kRowsPerSeries; ++row) {
+        tick.writes.push_back(whole(key, uneven_time_ns(row), noise_of(row)));
+      }
     }
     chain.add(std::move(tick));
-    chain.add({.writes = {whole("c", kRowsPerSeries - 1, -1)}});
+    chain.add({.writes = {whole("c", uneven_time_ns(kRowsPerSeries - 1), -1)}});
     return chain;
   }();
   return kChain;
@@ -42,9 +41,10 @@ struct RemoteSnapshotTest : testing::Test {
       WEIR_ASSIGN(const std::optional<size_t> begin, scan.next(page));
       if (!begin) return count;
       for (size_t row = *begin; row < page.size(); ++row, ++count) {
-        const int64_t time = count % kRowsPerSeries;
-        if (page.series[row] != count / kRowsPerSeries || page.time_ns[row] != time ||
-            page.cells[0].bits[row] != static_cast<uint64_t>(time)) {
+        const int64_t number = count % kRowsPerSeries;
+        if (page.series[row] != count / kRowsPerSeries ||
+            page.time_ns[row] != uneven_time_ns(number) ||
+            page.cells[0].bits[row] != static_cast<uint64_t>(noise_of(number))) {
           return corrupt("row {} is wrong", count);
         }
       }

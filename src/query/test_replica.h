@@ -18,6 +18,16 @@ inline Write whole(const std::string& key, int64_t time_ns, int64_t value) {
   return {key, time_ns, ValueType::integer, static_cast<uint64_t>(value)};
 }
 
+// With these, a row takes 12 bytes or more in a page, so a few series overflow a socket's buffers.
+inline constexpr int64_t kRowsPerSeries = 550'000;
+inline int64_t noise_of(int64_t row) {
+  return static_cast<int64_t>(checksum({reinterpret_cast<const char*>(&row), sizeof row}));
+}
+inline int64_t uneven_time_ns(int64_t row) {
+  constexpr int64_t kPeriodNs = int64_t{1} << 39;
+  return row * kPeriodNs + (noise_of(-row) & (kPeriodNs - 1));
+}
+
 // A store that has applied the first `ticks` of a chain.
 class Holding {
  public:
