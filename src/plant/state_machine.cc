@@ -85,9 +85,11 @@ bool StateMachine::begin_epoch(const CommittedEntry& entry) {
 
 ClosedTick StateMachine::close(const CommittedEntry& entry) {
   seal_bytes_ += std::exchange(tick_bytes_, 0);
-  const bool seals = std::exchange(seal_asked_, false) || seal_bytes_ >= kSealBytesMax;
+  for (const std::string& text : open_.rows.texts) seal_text_bytes_ += text.size();
+  const bool seals = std::exchange(seal_asked_, false) || seal_bytes_ >= kSealBytesMax ||
+                     seal_text_bytes_ >= kSealTextBytesMax;
   if (seals) {
-    seal_bytes_ = 0;
+    seal_bytes_ = seal_text_bytes_ = 0;
     seal_began_.reset();
   } else if (!seal_began_) {
     seal_began_ = entry.log_time;

@@ -20,6 +20,8 @@ class StateMachine {
   // These bound memory and the log whatever the leader does, and are part of the log's format.
   static constexpr uint64_t kTickBytesMax = uint64_t{2} << 20;
   static constexpr uint64_t kSealBytesMax = uint64_t{384} << 20;
+  // Merging a seal may hold all of its strings, decoded, twice.
+  static constexpr uint64_t kSealTextBytesMax = uint64_t{24} << 20;
 
   struct Start {
     std::string source;
@@ -57,6 +59,7 @@ class StateMachine {
   uint64_t name_bytes_ = 0;
   uint64_t tick_bytes_ = 0;
   uint64_t seal_bytes_ = 0;
+  uint64_t seal_text_bytes_ = 0;
   bool seal_asked_ = false;
   std::optional<Duration> seal_began_;
 };

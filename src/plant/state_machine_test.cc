@@ -73,6 +73,26 @@ TEST_F(Machine, ALargeTickClosesWithoutTheLeader) {
   EXPECT_LT(bytes, StateMachine::kTickBytesMax + entry->size());
 }
 
+TEST_F(Machine, ManyStringsCloseASealWithoutTheLeader) {
+  const SharedBytes entry = lines(fmt::format("m v=\"{:60000}\" 1", ""));
+  uint64_t bytes = 0;
+  for (; machine.open_seal() == 1; bytes += 60'000) ASSERT_TRUE(apply(entry).ok());
+  EXPECT_GE(bytes, StateMachine::kSealTextBytesMax);
+  EXPECT_LT(bytes, StateMachine::kSealTextBytesMax + 2 * StateMachine::kTickBytesMax);
+}
+
+TEST_F(Machine, ACatalogThatIsAheadMakesNoRoomForABatchPastTheLimit) {
+  const auto limited = [&](std::string_view body) {
+    return encode_entry(parse_write(body, {.series_max = 2}, catalog, spellings)->batch);
+  };
+  const std::array entries = {limited("a v=1 1"), limited("b v=1 1\nc v=1 1"), limited("b v=2 2")};
+  for (const char* key : {"a", "b"}) catalog.add({"", key, "v"});
+  EXPECT_TRUE(apply(entries[0]).ok());
+  EXPECT_TRUE(absl::IsUnavailable(apply(entries[1]).status()));
+  EXPECT_TRUE(apply(entries[2]).ok());
+  EXPECT_EQ((*apply(encode_entry(Tick{})))->rows.series, (std::vector<SeriesId>{0, 1}));
+}
+
 TEST_F(Machine, ADeletionClosesItsTickAndAMalformedOneChangesNothing) {
   EXPECT_FALSE(*apply(lines("a v=1 1")));
   EXPECT_FALSE(apply(encode_entry(Act{.deletion = Deletion{.series = {1}}})).ok());
