@@ -35,7 +35,8 @@ LINES_MAX = {"fields": 2_000_000 // 26, "texts": 249_999, "series": 250_000, "no
 
 
 def body_of(shape: str, size: int) -> bytes:
-    lines, total = [], 0
+    lines: list[str] = []
+    total = 0
     while total < size and len(lines) < LINES_MAX.get(shape, 2_000_000):
         lines.append(SHAPES[shape](len(lines)))
         total += len(lines[-1])

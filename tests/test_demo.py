@@ -75,3 +75,8 @@ def test_the_query_that_it_prints_shows_its_load(tmp_path):
     finally:
         demo.terminate()
         demo.wait()
+
+
+def test_the_generator_prints_its_lines_when_the_url_is_a_dash():
+    lines = weir("generate", "--url", "-", "--rate", 1000, "--duration", "1s").stdout.splitlines()
+    assert len(lines) > 100 and all(line.rpartition(" ")[2].isdigit() for line in lines)

@@ -7,10 +7,13 @@
 namespace weir {
 namespace {
 
+// Two of the largest writes, and a fifth for small requests.
+constexpr size_t kBodyBytesMax = size_t{80} << 20;
+
 Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
   bound_free_memory();
-  WEIR_ASSIGN(const auto host, Host::create(*settings));
+  WEIR_ASSIGN(const auto host, Host::create(*settings, kBodyBytesMax));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
   mount_postgresql(*host, *sql);

@@ -22,8 +22,11 @@ class HttpServer {
  public:
   using Handler = std::function<HttpResponse(HttpRequest&)>;
 
-  // Bodies in memory are kept to about `held_bytes_max` in all; one that does not fit gets 503.
-  explicit HttpServer(Authenticator authenticator, size_t held_bytes_max = size_t{256} << 20);
+  static constexpr size_t kHeldBytesMax = size_t{320} << 20;
+
+  // Bodies in memory are kept to about `held_bytes_max` in all, and those over 1 MiB to four fifths
+  // of it. One that does not fit gets 503.
+  explicit HttpServer(Authenticator authenticator, size_t held_bytes_max = kHeldBytesMax);
   ~HttpServer();
 
   // Before `serve`. A path that ends in "/*" matches all below it. GET also answers HEAD. A body

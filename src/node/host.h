@@ -22,7 +22,9 @@ class TokenTable;
 class Host {
  public:
   // Creates and locks `node.data`, and starts the log.
-  static Result<std::unique_ptr<Host>> create(Settings settings);
+  // `body_bytes_max` bounds the bodies of all clients' requests together.
+  static Result<std::unique_ptr<Host>> create(Settings settings,
+                                              size_t body_bytes_max = HttpServer::kHeldBytesMax);
   ~Host();
 
   const Settings& settings() const;
