@@ -28,6 +28,12 @@ bool same_value(const Rows& rows, size_t a, size_t b) {
   return rows.texts[rows.bits[a]] == rows.texts[rows.bits[b]];
 }
 
+size_t bytes_of(const Rows& rows, size_t row) {
+  constexpr size_t kRowBytes = 29;
+  if (rows.type[row] != ValueType::string) return kRowBytes;
+  return kRowBytes + sizeof(std::string) + rows.texts[rows.bits[row]].size();
+}
+
 // Batches of versions that never part a write from its rewrite: the last row of a batch, if it may
 // yet be rewritten, also begins the next.
 class Batches {
@@ -82,6 +88,26 @@ class FinalScan final : public Scan {
   std::vector<RunSummary> summaries_;
 };
 
+// Time ranges that together equal the selection's, each written in few enough spans for all their
+// tables of ticks to stay loaded.
+std::vector<Selection> split_by_time(const SnapshotParts& parts, const Selection& selection) {
+  constexpr uint64_t kPositionsMax = 500'000;
+  constexpr size_t kSpansMax = 256;
+  std::vector<Selection> windows{selection};
+  uint64_t positions = 0;
+  size_t spans = 0;
+  for (const Piece& piece : parts.pieces) {
+    const int64_t edge_ns = piece.stored.header().max_time_ns;
+    if (edge_ns < windows.back().from_ns || edge_ns >= selection.to_ns) continue;
+    positions += piece.stored.range().last - piece.stored.range().after;
+    if (++spans < kSpansMax && positions < kPositionsMax) continue;
+    positions = spans = 0;
+    windows.back().to_ns = edge_ns;
+    windows.push_back({selection.series, edge_ns + 1, selection.to_ns});
+  }
+  return windows;
+}
+
 // Positions are dear to decode and most series have no corrections, so each group of series is
 // first read without them, and then only the series and times that changed are read again.
 class ChangeScan final : public CorrectionScan {
@@ -94,16 +120,17 @@ class ChangeScan final : public CorrectionScan {
     clear_rows(corrections.before);
     clear_rows(corrections.after);
     while (corrections.before.size() == 0) {
-      if (!batches_ || batches_->finished()) {
-        if (next_group_ == groups_.size()) return false;
-        WEIR_ASSIGN(const Selection changed, find_changed(groups_[next_group_]));
-        ++next_group_;
-        begin(changed, true);
+      if (batches_ && !batches_->finished()) {
+        WEIR_TRY(append_batch(corrections));
+        continue;
       }
-      WEIR_ASSIGN(const std::vector<size_t> changes, next_changes());
-      for (const size_t row : changes) {
-        append_rows(corrections.before, rows_, row, row + 1);
-        append_rows(corrections.after, rows_, row + 1, row + 2);
+      if (next_group_ == groups_.size()) return false;
+      WEIR_ASSIGN(const Changed changed, find_changed(groups_[next_group_]));
+      ++next_group_;
+      if (changed.bytes > kSortedBytesMax) {
+        begin(changed.selection, true);
+      } else if (changed.bytes > 0) {
+        WEIR_TRY(read_by_time(changed.selection, corrections));
       }
     }
     return true;
@@ -111,6 +138,31 @@ class ChangeScan final : public CorrectionScan {
 
  private:
   static constexpr size_t kGroupSeries = 1024;
+  static constexpr size_t kSortedBytesMax = 32 << 20;
+
+  struct Changed {
+    Selection selection;
+    size_t bytes = 0;  // that its corrections take in memory
+  };
+
+  // Series by series, a long history would load each span's ticks again for each.
+  Status read_by_time(const Selection& selection, Corrections& corrections) {
+    for (const Selection& window : split_by_time(*parts_, selection)) {
+      for (begin(window, true); !batches_->finished();) WEIR_TRY(append_batch(corrections));
+    }
+    sort_rows(corrections.before);
+    sort_rows(corrections.after);
+    return ok();
+  }
+
+  Status append_batch(Corrections& corrections) {
+    WEIR_ASSIGN(const std::vector<size_t> changes, next_changes());
+    for (const size_t row : changes) {
+      append_rows(corrections.before, rows_, row, row + 1);
+      append_rows(corrections.after, rows_, row + 1, row + 2);
+    }
+    return ok();
+  }
 
   // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
   void begin(const Selection& selection, bool positions) {
@@ -127,8 +179,9 @@ class ChangeScan final : public CorrectionScan {
     return changes;
   }
 
-  Result<Selection> find_changed(const Selection& group) {
+  Result<Changed> find_changed(const Selection& group) {
     Selection changed{.from_ns = group.to_ns, .to_ns = group.from_ns};
+    size_t bytes = 0;
     for (begin(group, false); !batches_->finished();) {
       WEIR_ASSIGN(const std::vector<size_t> changes, next_changes());
       for (const size_t row : changes) {
@@ -137,9 +190,10 @@ class ChangeScan final : public CorrectionScan {
         }
         changed.from_ns = std::min(changed.from_ns, rows_.time_ns[row]);
         changed.to_ns = std::max(changed.to_ns, rows_.time_ns[row]);
+        bytes += bytes_of(rows_, row) + bytes_of(rows_, row + 1);
       }
     }
-    return changed;
+    return Changed{std::move(changed), bytes};
   }
 
   std::shared_ptr<const SnapshotParts> parts_;

@@ -43,9 +43,12 @@ using Changes = std::map<std::pair<std::string, int64_t>, std::vector<std::pair<
 
 Changes changes_of(const Snapshot& snapshot) {
   Changes changes;
+  std::optional<std::pair<SeriesId, int64_t>> previous;
   const auto scan = snapshot.corrections(everything(snapshot));
   for (Corrections found; must(scan->next(found));) {
     for (size_t row = 0; row < found.before.size(); ++row) {
+      const std::pair place(found.after.series[row], found.after.time_ns[row]);
+      EXPECT_LE(std::exchange(previous, place), place);
       const Write before = write_at(snapshot, found.before, row);
       changes[{before.key, before.time_ns}].emplace_back(before,
                                                          write_at(snapshot, found.after, row));
@@ -174,6 +177,14 @@ TEST_F(SnapshotTest, ATimestampRewrittenAcrossManyBlocksGivesOneRow) {
   EXPECT_EQ(table_of(snapshot), chain.table_at(chain.last().position));
   EXPECT_EQ(changes_of(*snapshot).begin()->second.size(), 29'999);
   EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 29'999);
+}
+
+TEST_F(SnapshotTest, CorrectionsTooLargeToSortInMemoryAreListedAllTheSame) {
+  for (char letter = 'a'; letter <= 'z'; ++letter) {
+    chain.add({.writes = {{"text", 1, ValueType::string, 0, std::string(700'000, letter)},
+                          integer("a", letter % 2, letter)}});
+  }
+  EXPECT_TRUE(changes_of(*load()) == changes_of(chain));
 }
 
 TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
