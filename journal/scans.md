@@ -37,6 +37,9 @@ stream without any. Three other things mattered, here for that check over the ho
   unless all three were constant vectors. Chunks now end with their series, and `type` is constant.
 - **Balance.** Phasors report first, so they get the lowest ids, and one thread had most of the rows.
 
+Packing silently weakened three failover tests. Their even times and values shrank to nothing, so a scan could end
+before its replica was killed; one of them then failed under load. They now use noise.
+
 A query is still not forwarded to a node that holds its chain. That would now gain less than half at
 1 Gbit/s, nothing on a faster network or for several sources, and put DuckDB's work on the replicas.
 Delay was not reproduced: this kernel has no netem.
@@ -84,7 +87,12 @@ Steady and sparse series are left whole: at 0.1 bytes a row, a block for each 90
 
 Beyond 768 files a waiting cursor dropped its block, and decoded it again for the next series: 42 times,
 in listing the corrections of 42 series over 6,000 minute files. A parked cursor now keeps a share of its
-rows, so that all together hold 4M. That took 37 and 45 s down to 7.7 and 6.9 s.
+rows, so that all together hold 4M. That took 37 and 45 s down to 7.7 and 6.9 s, and decoding only the
+wanted series to 4.4 s.
+
+Compacted files had a like flaw, which only 100 hours showed: eleven tables of ticks did not fit their budget, and
+were loaded again for each series. Ten times the history took 73 times as long. Corrections are now read one stretch
+of time after another and then sorted, if they take under 32 MB: 4.1 s became 0.78 s, and the 4.4 s became 2.6 s.
 
 ## Means of 1,000 series
 
