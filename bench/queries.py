@@ -73,7 +73,7 @@ Contestants = dict[str, Callable[[], Any]]
 
 
 def race_rounds(title: str, rounds: Iterable[Contestants]) -> Iterator[dict[str, Any]]:
-    """Runs each round's contestants in turn, and gives their answers. The first is reported apart."""
+    """Runs each round's contestants in turn, and gives their answers. The first counts apart."""
     times_ms: dict[str, list[float]] = {}
     for contestants in rounds:
         answers = {}
@@ -100,8 +100,10 @@ def generated(start_s: int) -> Iterator[bytes]:
     """InfluxDB 1.6 has no unsigned type, so those become integers."""
     start = f"{datetime.datetime.fromtimestamp(start_s, datetime.UTC):%FT%TZ}"
     options = f"--start {start} --duration 1h --rate {ARGUMENTS.rate} --series 40000"
-    script = f"set -o pipefail; {BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
-    with subprocess.Popen(["/bin/bash", "-c", script], stdout=subprocess.PIPE) as process:
+    script = f"{BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
+    with subprocess.Popen(
+        ["/bin/bash", "-o", "pipefail", "-c", script], stdout=subprocess.PIPE
+    ) as process:
         assert process.stdout
         while body := process.stdout.read(4_000_000) + process.stdout.readline():
             yield body
