@@ -15,6 +15,7 @@ void append_rows(const Batch& batch, std::vector<Speller>& spellers, TextOut& ou
                  AppendValue append_value) {
   using Prepared = Speller::Prepared;
   std::vector<const Prepared*> columns;
+  columns.reserve(spellers.size());
   for (Speller& speller : spellers)
     columns.push_back(speller.prepare(batch, columns.size(), kJson));
   const size_t row_bytes_max = columns.size() * sizeof(Prepared) + 3;
