@@ -72,7 +72,7 @@ reader memory or a second read. They were not built.
 Some 140 slow series share a block of a minute. A block for each would cost 100 bytes for 60 rows, and
 an offset for each run would have to point into a zstd frame. But a token says how many bits it has, so a run
 is skipped by summing its tokens, with nothing stored. With a stop after the last wanted run, one series takes 32 to 35 µs
-rather than 84 to 88. The largest part left is expanding the tokens. Ticks cannot be skipped, since each run's are guessed from
+rather than 77 to 90. The largest part left is expanding the tokens. Ticks cannot be skipped, since each run's are guessed from
 those of the run before.
 
 ## Faster loops
@@ -88,6 +88,14 @@ figures moved by a third between runs, so only what held in every run is listed.
 | `-march=x86-64-v3` | nothing, again |
 | finding each float's form in a pass of its own, with one test for all places | lost in the noise; dropped |
 | judging predictors on 16 rows rather than 24 | short runs 0.4% larger, and no clear gain; dropped |
+
+`span_bench` before (b97fa0e) and after, alternately, six runs each on a busy machine, in ns a sample. The
+first three columns include the sort and the merge.
+
+| | Encode | Seal | Compact | Decode | With positions | Verify |
+|---|---|---|---|---|---|---|
+| before | 47 to 65 | 77 to 103 | 45 to 68 | 4.9 to 6.4 | 8.9 to 10.8 | 14 to 17 |
+| after | 41 to 48 | 63 to 72 | 37 to 42 | 4.4 to 4.8 | 6.9 to 7.5 | 11 to 13 |
 
 Encoding gained least, about a tenth. A third of a live block's time is six calls to zstd of 3 to 10 µs
 each, and each earns its keep: the worst saves a third of its stream.
