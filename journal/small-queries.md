@@ -25,7 +25,7 @@ one minute to the next, so only ratios count.
 | All names of a chain in each worker | the replica resolves lists of keys and dbs; whole tables are bounded |
 | A visit to the loop to find the replicas | the office publishes the list; a worker gets it when it changes |
 | Two sender threads in each majority read | the loop writes a small message itself if the socket has room |
-| 42 ns a row to spell JSON | a column at a time, eight digits at once |
+| Spelling, the slowest stage of a long answer | a column at a time, with a table of four digits |
 
 Medians in ms of 200 statements with changing series and times, before the last row's change and
 before the store learned to skip other series in a block:
@@ -68,6 +68,20 @@ DuckDB cannot be told to keep one statement off its threads. A second, single-th
 have had its own memory limit and plans. Instead the threads are ended and started as needed, which
 costs only when small and large statements alternate. Starting them from inside the scan is too late:
 aggregates have read the thread count by then. So a plan with one scan opens it first.
+
+## Spelling
+
+Nanoseconds for a row of JSON with a time and a double, on one core, in three alternating runs:
+
+| | `time_ns` | `time` |
+|---|---|---|
+| Row by row, two digits at a time | 29 to 30 | 40 to 41 |
+| By columns, eight digits by multiplying in one register | 26 | 27 to 29 |
+| By columns, a table of 10,000 groups of four digits | 17 to 18 | 20 |
+| The same, with the length found by branches | 15 to 16 | 18 to 19 |
+
+The second was committed in the belief that the calls and switches were the cost. A profile showed
+no gain: its long chain of dependent multiplications was as slow as what it replaced.
 
 ## The majority read is unchanged
 

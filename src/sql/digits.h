@@ -2,6 +2,7 @@
 // and may scribble on up to eight bytes beyond that.
 #pragma once
 
+#include <array>
 #include <bit>
 #include <cmath>
 #include <cstdint>
@@ -11,13 +12,18 @@ namespace weir {
 
 inline constexpr uint64_t kEightDigits = 100'000'000;
 
-// A digit's value in each byte, the first lowest. All halves are divided at once, three times over.
-inline uint64_t spread_digits(uint64_t number) {
-  const uint64_t fours = number / 10'000 | number % 10'000 << 32;
-  const uint64_t hundreds = (fours * 10'486 >> 20) & 0x0000'007f'0000'007f;
-  const uint64_t twos = hundreds | (fours - hundreds * 100) << 16;
-  const uint64_t tens = (twos * 103 >> 10) & 0x000f'000f'000f'000f;
-  return tens | (twos - tens * 10) << 8;
+// A digit's value in each byte, the first lowest.
+inline constexpr auto kFourDigits = [] {
+  std::array<uint32_t, 10'000> table{};
+  for (uint32_t n = 0; n < table.size(); ++n) {
+    table[n] = n / 1000 | n / 100 % 10 << 8 | n / 10 % 10 << 16 | n % 10 << 24;
+  }
+  return table;
+}();
+
+// Likewise, for a number below kEightDigits.
+inline uint64_t spread_digits(uint32_t number) {
+  return kFourDigits[number / 10'000] | uint64_t{kFourDigits[number % 10'000]} << 32;
 }
 
 inline char* put_spread(uint64_t digits, int count, char* at) {
@@ -32,10 +38,13 @@ inline char* put_eight_digits(uint64_t number, char* at) {
   return put_spread(spread_digits(number), 8, at);
 }
 
-inline char* put_up_to_eight_digits(uint64_t number, char* at) {
-  const uint64_t digits = spread_digits(number);
-  const int zeros = std::countr_zero(digits | uint64_t{1} << 56) / 8;
-  return put_spread(digits >> 8 * zeros, 8 - zeros, at);
+// Counted by branches, which are predicted: a computed length would hold up the next write.
+template <int kCount = 1, uint64_t kLimit = 10>
+[[gnu::always_inline]] inline char* put_up_to_eight_digits(uint64_t number, char* at) {
+  if constexpr (kCount < 8) {
+    if (number >= kLimit) return put_up_to_eight_digits<kCount + 1, kLimit * 10>(number, at);
+  }
+  return put_spread(spread_digits(number) >> 8 * (8 - kCount), kCount, at);
 }
 
 inline char* put_digits(uint64_t number, char* at) {
