@@ -7,8 +7,8 @@
 namespace weir {
 namespace {
 
-// Two of the largest writes, and a fifth for small requests.
-constexpr size_t kBodyBytesMax = size_t{80} << 20;
+// The largest write, a loader's batches beside it, and a fifth for small requests.
+constexpr size_t kBodyBytesMax = size_t{60} << 20;
 
 Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());

@@ -7,8 +7,10 @@ namespace weir {
 namespace {
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
-constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;   // of ticks to encode: a million rows
-constexpr uint64_t kUnmergedBytesMax = uint64_t{64} << 20;  // of closed seals, for each lane
+constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;  // of ticks to encode: a million rows
+constexpr uint64_t kUnmergedBytesMin = uint64_t{40}
+                                       << 20;  // of closed seals, by the last one's size
+constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
 // Each message is one live span, from the leader.
@@ -213,7 +215,9 @@ void Replica::heed_retention() {
 
 void Replica::regulate() {
   // The open seal does not count, since only a further entry can close it.
-  const uint64_t allowed = spans_.open_seal_bytes() + options_.seal_lanes * kUnmergedBytesMax;
+  const uint64_t allowed =
+      spans_.open_seal_bytes() +
+      std::clamp(spans_.last_seal_bytes() / 3 * 4, kUnmergedBytesMin, kUnmergedBytesMax);
   const bool merging = store_->sealed().position < spans_.last_seal();
   const bool pause = !failure().ok() || spans_.waiting_bytes() > kWaitingBytesMax ||
                      (merging && store_->stats().live_bytes > allowed);

@@ -108,8 +108,11 @@ void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
   }
   while (!in_progress_.empty() && in_progress_.begin()->second) {
     const SpanPtr next = std::move(in_progress_.extract(in_progress_.begin()).mapped());
-    open_seal_bytes_ = next->header().closes_seal() ? 0 : open_seal_bytes_ + next->size_bytes();
-    if (next->header().closes_seal()) last_seal_ = next->header().last.position;
+    open_seal_bytes_ += next->size_bytes();
+    if (next->header().closes_seal()) {
+      last_seal_ = next->header().last.position;
+      last_seal_bytes_ = std::exchange(open_seal_bytes_, 0);
+    }
     store_.append(next);
     listener_.appended(*next);
   }

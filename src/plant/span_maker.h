@@ -37,6 +37,7 @@ class SpanMaker {
 
   uint64_t waiting_bytes() const { return waiting_bytes_; }
   uint64_t open_seal_bytes() const { return open_seal_bytes_; }
+  uint64_t last_seal_bytes() const { return last_seal_bytes_; }
   Position last_seal() const { return last_seal_; }
   uint64_t copied_spans() const { return copied_spans_; }
   // Once this is set, nothing more is appended.
@@ -64,6 +65,7 @@ class SpanMaker {
   uint64_t ticks_begun_ = 0;
   uint64_t waiting_bytes_ = 0;
   uint64_t open_seal_bytes_ = 0;
+  uint64_t last_seal_bytes_ = 0;
   uint64_t copied_spans_ = 0;
   Position last_seal_;
   Status failure_;

@@ -21,7 +21,7 @@ class StateMachine {
   static constexpr uint64_t kTickBytesMax = uint64_t{2} << 20;
   static constexpr uint64_t kSealBytesMax = uint64_t{384} << 20;
   // Merging a seal may hold all of its strings, decoded, twice.
-  static constexpr uint64_t kSealTextBytesMax = uint64_t{24} << 20;
+  static constexpr uint64_t kSealTextBytesMax = uint64_t{12} << 20;
 
   struct Start {
     std::string source;
