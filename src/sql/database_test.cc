@@ -20,6 +20,8 @@ TEST_F(DatabaseTest, PushedFiltersChangeNoAnswer) {
                                 "key NOT IN ('m1', 'long,bay=1')",
                                 "key COLLATE NOCASE = 'M2'",
                                 "tags['bay'] IN ('2', '3')",
+                                "tags['bay'] = '2'",
+                                "tags['other'] = '2'",
                                 "tags['bay'] IS NULL AND source > 's01'",
                                 "measurement = 'old' AND tags['bay']::INT % 7 = 0",
                                 "source = 's02' AND key = 'm0' OR key LIKE '%=29'",

@@ -78,6 +78,19 @@ bool add_to_match(const Expression& condition, NameMatch& names) {
   return true;
 }
 
+// The text in `tags[...] = 'text'`.
+std::optional<std::string_view> tag_value_in(const Expression& condition) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || match->texts.size() != 1 ||
+      match->subject->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) {
+    return {};
+  }
+  const auto& call = match->subject->Cast<BoundFunctionExpression>();
+  const bool of_tags = call.function.name == "map_extract_value" &&
+                       column_of(*call.children[0]) == static_cast<size_t>(NameColumn::tags);
+  return of_tags ? std::optional(*match->texts.begin()) : std::nullopt;
+}
+
 idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextMatch& match,
                      SelectionVector& passed) {
   Vector subjects(LogicalType::VARCHAR);
@@ -307,6 +320,10 @@ std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
   SeriesSearch search = names.resume({on_series_, time_zone_of(context)});
   std::vector<SeriesId> series(count - std::min(count, search.checked));
   std::iota(series.begin(), series.end(), search.checked);
+  // DuckDB's own look-up in a map is slow, so it gets only the series that may pass.
+  for (const Condition& condition : on_series_) {
+    if (const auto value = tag_value_in(*condition)) names.keep_with_tag_value(*value, series);
+  }
   keep_passing_all(context, on_series_, names, series);
   search.checked = std::max(search.checked, count);
   search.passed.insert(search.passed.end(), series.begin(), series.end());

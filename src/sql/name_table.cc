@@ -131,6 +131,18 @@ void NameTable::split_keys() {
   }
 }
 
+void NameTable::keep_with_tag_value(std::string_view value, std::vector<SeriesId>& series) {
+  if (series.empty()) return;
+  split_keys();
+  const auto* entries = FlatVector::GetData<list_entry_t>(*tags_);
+  const auto* values = FlatVector::GetData<string_t>(MapVector::GetValues(*tags_));
+  const string_t wanted = text_of(value);
+  std::erase_if(series, [&](SeriesId id) {
+    const std::span own(values + entries[id].offset, entries[id].length);
+    return std::find(own.begin(), own.end(), wanted) == own.end();
+  });
+}
+
 SeriesSearch NameTable::resume(SeriesSearch fresh) {
   const auto same = [](const Condition& a, const Condition& b) {
     return a->IsConsistent() && a->Equals(*b);

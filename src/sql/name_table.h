@@ -52,6 +52,9 @@ class NameTable {
   // Makes `out` show the column for these series, without copying a name.
   void show(NameColumn column, std::span<const SeriesId> series, duckdb::Vector& out);
 
+  // Drops the series that have no tag with this value. Only for a table of all series.
+  void keep_with_tag_value(std::string_view value, std::vector<SeriesId>& series);
+
   // Dashboards repeat their searches, so the last few are kept. `resume` gives the same search as
   // far as it came, or `fresh` itself.
   SeriesSearch resume(SeriesSearch fresh);
