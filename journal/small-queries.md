@@ -42,6 +42,9 @@ before the store learned to skip other series in a block:
 With eight substations and no condition on `source`, one series took 5.8, 5.5 and 4.8 ms before, and
 3.9, 3.4 and 3.2 after. Keeping the threads that pin side by side gave the last 0.1 to 0.2 ms of that.
 
+A tag that no statement had asked for lately cost 1.2 ms more than one that had, in DuckDB's look-ups
+in 40,000 maps. Dropping first the series without any such tag value left 0.5 ms.
+
 ## Reusing plans
 
 DuckDB's prepared statements do not help: by its source, a parameter in a filter over a table
