@@ -101,7 +101,7 @@ at a dismissal; with that line added to the commit above, the two seeds that wer
 **At a0681d7**, 2 of 30,000 seeds fail, and none as those five did. 18247 has a fork and rot in the one longest
 copy. In 29161 an office node came back on a restored disk with its clock 9 s behind, and the first file that it
 heard was a replay 9.7 s old, so it showed a lag of 0.7 s. One file cannot tell that from a fresh one. Waiting for
-a second of files at a living pace would, at the price of a null lag after each restart; that is not built.
+a second of files at a living pace would, at the price of a null lag after each restart.
 
 Both are fixed: see [lag](lag.md#one-file-proves-nothing) and
 [replicas](office-replicas.md#a-damaged-file-that-only-one-replica-has).

@@ -57,7 +57,7 @@ def test_lag_follows_a_steadily_growing_delay_through_a_restart_and_an_election(
         plant.write(f"mark value=1 {len(marks)}")
         marks.append((sent, asked := time.monotonic()))
         [[count, lag_s]] = cluster.rows(
-            "SELECT (SELECT count(*) FROM samples WHERE key = 'mark'), lag_s FROM chains"
+            "SELECT (SELECT count(*) FROM samples WHERE db = ''), lag_s FROM chains"
         )
         if lag_s is not None and count < len(marks):
             assert lag_s >= asked - marks[count][1] - LAG_SLACK_S
