@@ -23,6 +23,24 @@ About 280 variants of six samples were run: other separators, dates, titles, enc
 
 The unit tests added one: an export's date in a title row could hide a short column of epoch times.
 
+A later run of 237 variants of five samples found no misread value. One ordinary form is refused, with its line: an
+unnamed last column of row numbers, which cannot be told from rows that have a cell too many.
+
+## Clashes at any size
+
+The first check kept a mark for each of the first four million rows. Past that, a later row silently replaced an
+earlier one. It also hashed values to 16 bits and compared only neighbours, so it could miss within its range.
+
+| Option | |
+|---|---|
+| Read the file again for each part of the hash space | no disk, but a billion shuffled rows take hundreds of readings |
+| Sort every cell on disk | exact, but costs 32 bytes a cell even for a file in order |
+| Note where a key's times fall inside what it has covered, and sort only those | chosen |
+
+Files whose sensors run forward or backward pay two comparisons a row. Otherwise whole rows are sorted first, and
+cells only where rows differ, so a shuffled wide file spills 32 bytes a row and not a cell. A test compares the
+result with trying every pair of rows, with room for seven marks in memory.
+
 ## Speed
 
 Millions of samples a second into a running plant, on a machine with 30 to 60 other runnable threads. The last
@@ -34,7 +52,12 @@ two rows ran side by side, three times.
 | iconv, libcsv and conversion as a pipeline (786cc78) | 3.20 to 3.50 | 1.00 to 1.14 | 1.53 to 1.91 |
 | four ordered lanes, each date checked once, `-O3` | 3.15 to 3.48 | 1.23 to 1.48 | 1.49 to 2.52 |
 
-The target of 2M is met for wide files only. A long file has 42 bytes a sample, all read twice, and libcsv, which
-takes a byte at a time, is now its slowest stage with 23% of the CPU; iconv has 15%. The lanes' gain on line
-protocol is within the noise. Going further means cutting the file at row ends and parsing the parts in
-parallel, which quoted newlines and the repeated hour both make order-dependent.
+A long file has 42 bytes a sample, all read twice. libcsv, which takes a byte at a time, had 23% of the CPU, and
+iconv 15%. The lanes' gain on line protocol was within the noise.
+
+Guessing each row's sensor from the row before, parsing a repeated time once (3bcab4c), and no longer hashing
+every row for clashes, took a long file from 783, 704 and 793 CPU-ns a sample to 543, 585 and 554, alternately on four
+shared cores: from 1.1 to 1.5M samples/s to 1.6 to 1.9M. A second round on a busier host gave 898 to 989 against 739
+to 805. The benchmark's file is sorted by time; one sorted by sensor gains only from the guess. The target is still
+missed. Going further means cutting the file at row ends and parsing the parts in parallel, which quoted newlines and
+the repeated hour both make order-dependent.

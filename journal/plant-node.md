@@ -76,6 +76,4 @@ were mostly idle: eight collectors that each wait for a slow sync cannot fill th
 
 Followers have since stopped encoding: see [ingest-cost.md](ingest-cost.md), which also has quiet figures.
 
-With 48 writers sending 30 MB requests for 8 s (floats, dense booleans, long and short strings),
-nodes peaked at 1.0 to 1.3 GB, and every answer was 204 or 503. The long strings cost one election.
-That was before the bound on unmerged seals was lowered from 512 to 256 MiB.
+Memory under large requests, and the series limit, are in [plant-limits.md](plant-limits.md).

@@ -75,6 +75,10 @@ read. [Small queries](small-queries.md) tells what came of that.
 At a load near 50, an earlier build exported CSV at 5.8M rows/s and gave a month's quarter hours as
 JSON in 1.0 s; at 130 the figures are those in docs/performance.md. No run had a quiet machine.
 
+Parquet went through a table: all rows in, then `COPY`. Now `COPY` reads from a table function that is handed a row
+group at a time, on three threads, while more arrive. For 10M rows, alternately: 2.9 to 4.6M rows/s and 700 to 810 MB
+before, 4.5 to 8.7M and 340 to 390 MB after, which is about the pace of CSV.
+
 ## Bugs and wrong guesses
 
 - DuckDB's constructor does not copy optimizer extensions from its config. Push-down and the

@@ -8,8 +8,8 @@ namespace {
 
 // Beyond these, entries wait in the log, and in the end writers get 503.
 constexpr uint64_t kWaitingBytesMax = uint64_t{20} << 20;  // of ticks to encode: a million rows
-constexpr uint64_t kUnmergedBytesMin = uint64_t{40}
-                                       << 20;  // of closed seals, by the last one's size
+// Of closed seals: a third more than the last one, within these.
+constexpr uint64_t kUnmergedBytesMin = uint64_t{40} << 20;
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;

@@ -1,0 +1,48 @@
+# Making a plant's limits hold
+
+## The series limit
+
+Each request was checked against the catalog as it was parsed, so requests in flight together could pass
+`plant.series_max` by their own size. Reserving room on one node would still let three nodes overshoot, and a
+setting cannot be read while applying, since nodes that differ would cut different spans. So a batch with names
+carries its limit, and every node skips it alike if the room has gone. Its writer gets 503; the retry is parsed
+against the newer catalog and loses only its new series. The verdict counts names by the log's own series count,
+because after a restart the catalog may be ahead of the log.
+
+## Memory
+
+Peak MB of the largest node under `bench/crowd.py`: 48 writers, requests of 30 MB or the most allowed.
+
+| | typical | short | fields | texts | series | noise |
+|---|---|---|---|---|---|---|
+| Before | 1,057 | 1,422 | 1,544 | 1,373 | 1,591 | |
+| The same, with blocks over 1 MB mapped | 380 | 589 | 780 | 976 | 1,172 | |
+| Four heaps; 2M samples and 500,000 strings a request; one large write at a time | 258 | 335 | 261 | 295 | 540 | 680 |
+| As it stands | 219 | 250 | 253 | 312 | 317 | 483 |
+
+Up to two thirds was free memory: glibc gives each connection's thread a heap, and each kept what its largest
+request had needed. The rest grew with the request, which a node holds whole in several forms because it is saved
+whole. 32 MiB of text can be 8M samples or 2M strings, so the limit on text bounded little. Cutting a request into
+several entries would lift the new limits, but a write that got no 204 could then be saved in part. `weir load`
+halves a batch that gets 413.
+
+Long random strings took four more rounds, two of them guided by heaptrack:
+
+- Ticks that wait to be encoded were counted in rows, so a dozen ticks of 24 MB could wait. Now they count bytes.
+- Merging held a seal's strings decoded, twice: 214 MB of a leader's 740. A seal now closes at 12 MiB of strings.
+- Five of those small seals could then await their merge, so that bound follows the size of the last seal.
+- Bodies that only waited for their turn held 64 MiB.
+
+Wrong turns:
+
+- Halving the log's cache of unapplied entries seemed to cut throughput to a tenth. The machine was overloaded
+  then, so the cause is unproved; it was put back.
+- With less room for bodies, 48 gzip requests all ran out of it halfway, and 3 were saved in 15 s. Each now asks
+  first for the size in its trailer, and 38 were saved in 10 s.
+- The smaller room at first applied to every kind of node. At an office, a refused diode file is a lost one.
+
+## Days left
+
+The alarm needs an hour of readings. libfaketime stops the loop's timers, so a one-node plant ran with only its
+monotonic clock made 60 times as fast, on a volume of 400 MiB that lost 144 MB a day. It was quiet at 50 minutes, and
+at 66 said 2.8 days, where 2.86 were left.
