@@ -117,6 +117,24 @@ class FileServerOutbox final : public Outbox {
         long{options_.ssh_key.empty() ? CURLSSH_AUTH_PASSWORD : CURLSSH_AUTH_PUBLICKEY});
   }
 
+  // While it opens an FTP data connection, libcurl 7.88 may miss the server's reply until its next
+  // timer. Under curl_easy_perform that left one file a second, so this looks more often.
+  CURLcode transfer() {
+    constexpr int kPollMs = 2;
+    CURLM* multi = multi_.get();
+    CURLMcode fault = curl_multi_add_handle(multi, curl_.get());
+    for (int running = 1; fault == CURLM_OK && running > 0;) {
+      fault = curl_multi_perform(multi, &running);
+      if (fault == CURLM_OK && running > 0)
+        fault = curl_multi_poll(multi, nullptr, 0, kPollMs, nullptr);
+    }
+    int unread = 0;
+    const CURLMsg* done = curl_multi_info_read(multi, &unread);
+    const CURLcode outcome = done != nullptr ? done->data.result : CURLE_FAILED_INIT;
+    curl_multi_remove_handle(multi, curl_.get());
+    return outcome;
+  }
+
   // Transfers `name`, or lists the folder if that is empty, and then runs the commands.
   Status perform(const std::string& name, const std::vector<std::string>& commands) {
     curl_slist* list = nullptr;
@@ -139,7 +157,7 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
-    const CURLcode outcome = curl_easy_perform(curl);
+    const CURLcode outcome = transfer();
     curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
     curl_slist_free_all(list);
 
@@ -157,6 +175,9 @@ class FileServerOutbox final : public Outbox {
   std::string folder_;
   std::string staged_;
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
+  // Holds the connection.
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),
+                                                               curl_multi_cleanup};
 };
 
 }  // namespace
