@@ -55,3 +55,7 @@ make it smaller, and so is ignored.
 On real processes, with a delay growing to 8 s, a restarted replica then showed no lag for as long as
 the delay lasted, to every query that it answered, though both peers knew it. So after a second of
 reports their reckoning also stands in for a baseline that nothing else vouches for.
+
+One seed in 18,000 then had a node whose clock was 1,000 hours ahead at first contact, behind a queue
+that was 10 s long and growing. "Steady" had only meant that the least delay no longer fell. It now
+also means that the present file is near it.

@@ -140,3 +140,16 @@ office that the range was lost, while both followers had it, and `new-lineage` w
 without `--force`. Such a leader now hands over. Yielding to any peer with a lower floor was rejected:
 when all three disks are full, as with a retention longer than the disk, the floors leapfrog and the
 leadership would move every minute. So it yields only to a peer that has evicted nothing.
+
+With the stricter model, and a build in which every world's first chain meets a rare fate:
+
+| Seeds | Commit | Fates | Failed |
+|---|---|---|---|
+| 100,000 to 102,999 | da194d6 | usual | 1: a deletion repeated after a restore |
+| 200,000 to 208,999 | 2c33051 | usual | 2: a ruling for a plant that was off; a stale floor in the model |
+| 300,000 to 306,999 | 023ea1f | all rare | 3: two from a rival's files believed, one stopped move |
+| 310,000 to 324,999 | dd44ab2 | all rare | 0 |
+| 400,000 to 409,999 | 0a66f13 | usual | 0 |
+| 500,000 to 517,999 | 735eee6 | usual | 1: [lag](lag.md#one-file-proves-nothing) behind a growing queue |
+
+Each seed that showed a fault of the product was run again on its own commit with the fix, and passed.

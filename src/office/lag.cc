@@ -71,7 +71,9 @@ std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrive
   // Files that seem late may be late. Files that seem early, or hours late from the very first at
   // a steady rate, show a wrong clock.
   const bool clock_is_wrong = expected < above_least || (!offset_ && expected > kSteadyDelayMax);
-  if (clock_is_wrong && arrived.monotonic - steady_since_ >= kSteadyFor) return above_least;
+  const bool steady =
+      arrived.monotonic - steady_since_ >= kSteadyFor && above_least <= kTolerance + pick_up;
+  if (clock_is_wrong && steady) return above_least;
   return std::nullopt;
 }
 

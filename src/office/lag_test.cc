@@ -152,6 +152,12 @@ TEST(Lag, ADrainingQueueAtFirstContactIsNotTakenForAWrongClock) {
   EXPECT_EQ(rig.lag(), -1);
 }
 
+TEST(Lag, NorIsAQueueThatIsGrowing) {
+  Rig rig{.office_ahead = 1000h};
+  rig.send_for(10s, 10s, 500ms);
+  EXPECT_EQ(rig.lag(), -1);
+}
+
 TEST(Lag, AMomentBeforeAnUnseenPlantOutageIsUnknown) {
   Rig rig;
   rig.send_for(2s, 0s);
