@@ -91,3 +91,10 @@ four causes. With a 30-minute backlog of 0.6 GB:
 - The live test's seed loses no file in 10 minutes, so its guard that some are lost failed, and it
   runs for 20. That hid nothing: at 10 minutes the other 19 of 20 seeds lose files, and all have a
   p99 of at most 8 ms against the limit of 100.
+
+## FTP was slow, and its test did not notice
+
+The first test of FTP under TLS failed once, because the outbox had too few files to fill. Counting showed 1.3
+files a second, and 4.5 on plain FTP, where 14 were wanted. A trace showed libcurl 7.88 idle for 200 ms before a
+reply that comes at once, while it opened the data connection. Driving it through the multi interface, with a poll of
+2 ms, gave 14 on plain FTP and 4 to 6 under TLS. What holds back the rest under TLS is not known.
