@@ -5,7 +5,7 @@
 #include <bit>
 #include <cstring>
 
-#include "query/page.h"
+#include "base/all_equal.h"
 
 namespace weir {
 namespace {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/all_equal.h"
 #include "base/wire.h"
 #include "query/packing.h"
 

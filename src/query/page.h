@@ -2,10 +2,8 @@
 #pragma once
 
 #include <bit>
-#include <cstring>
 #include <initializer_list>
 #include <optional>
-#include <span>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -44,12 +42,6 @@ struct Cell {
 // Of an integer, an unsigned integer or a boolean.
 inline __int128 value_as_integer(ValueType type, uint64_t bits) {
   return type == ValueType::integer ? __int128{static_cast<int64_t>(bits)} : __int128{bits};
-}
-
-// Of at least one value. Most columns pass, and are then spared a loop with branches.
-template <class T>
-bool all_equal(std::span<const T> values) {
-  return std::memcmp(values.data(), values.data() + 1, values.size_bytes() - sizeof(T)) == 0;
 }
 
 struct CellColumn {

@@ -2,6 +2,7 @@
 // aggregate whose groups are unions of those.
 #include <algorithm>
 
+#include "base/all_equal.h"
 #include "query/scans.h"
 #include "span/rows.h"
 #include "store/gallop.h"

@@ -10,6 +10,7 @@
 #include <span>
 #include <vector>
 
+#include "base/all_equal.h"
 #include "base/bytes.h"
 #include "base/status.h"
 
@@ -30,12 +31,6 @@ inline uint64_t all_bits_of(std::span<const uint64_t> numbers) {
   uint64_t bits = 0;
   for (const uint64_t number : numbers) bits |= number;
   return bits;
-}
-
-// Bit for bit. There is at least one.
-template <class T>
-bool all_equal(std::span<const T> items) {
-  return std::memcmp(items.data(), items.data() + 1, items.size_bytes() - sizeof(T)) == 0;
 }
 
 // Room for a number for each row of a block. It is written before it is read, so never zeroed.

@@ -1,5 +1,6 @@
 #include "sql/cells.h"
 
+#include "base/all_equal.h"
 #include "span/rows.h"
 
 namespace weir {
