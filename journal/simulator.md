@@ -151,5 +151,6 @@ With the stricter model, and a build in which every world's first chain meets a 
 | 310,000 to 324,999 | dd44ab2 | all rare | 0 |
 | 400,000 to 409,999 | 0a66f13 | usual | 0 |
 | 500,000 to 517,999 | 735eee6 | usual | 1: [lag](lag.md#one-file-proves-nothing) behind a growing queue |
+| 600,000 to 608,999 | 24f1bfe | usual | 0 |
 
-Each seed that showed a fault of the product was run again on its own commit with the fix, and passed.
+Each seed that showed a fault of the product passed once the fix was added to a build where it failed.
