@@ -21,6 +21,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser, substations=14)
     parser.add_argument("--seconds", type=int, default=600)
+    parser.add_argument("--collectors", type=int, default=1, help="writers at each substation")
+    parser.add_argument("--marks", type=float, default=5, help="lag readings a second, each chain")
     parser.add_argument("--burst", type=float, default=1, help="the mean run of lost files")
     parser.add_argument(
         "--damage",
@@ -68,8 +70,9 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
     plants = cluster.substations
     damage = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder"), options.damage)
     shape = {"rate": options.rate, "duration": f"{options.seconds}s"}
+    shape |= {"collectors": options.collectors}
     shape |= {"incompressible": True} if options.incompressible else {}
-    probes = [stack.enter_context(Probe(cluster, plant)) for plant in plants]
+    probes = [stack.enter_context(Probe(cluster, plant, options.marks)) for plant in plants]
     meter = Meter(cluster.nodes())
     loads = []
     for seed, plant in enumerate(plants, options.seed * 1000):
