@@ -74,7 +74,9 @@ the next.
 
 With the design and the first and third of these (a1a76ac), three runs on a machine of their own gave
 2.35, 2.63 and 2.76 times VictoriaMetrics for `mixed`, 2.47 to 2.51 for `narrow` and 2.51 to 2.67 for
-`gzip`. The lowest ratio of each came from the quietest run.
+`gzip`. The lowest ratio of each came from the quietest run. The later runs in docs/performance.md, at
+735eee6, have one ratio of 1.7: the host was contended, and the systems run one after another, so a
+burst can hit one alone. Their one quiet run agrees with the quiet one here, 2.4 to 2.7.
 
 ## Why short runs missed the acknowledgement target
 
