@@ -39,6 +39,23 @@ before the store learned to skip other series in a block:
 | Its newest value | 4.46 | 2.78 | |
 | Its five-minute means | 8.22 | 4.75 | |
 
+In the end, `bench/queries.py` ran on the same three cores for b97fa0e and for the result in turn.
+The figures include the faster store and codec:
+
+| ms | b97fa0e | After |
+|---|---|---|
+| `SELECT 1` | 1.27, 1.28, 0.75 | 0.35, 0.48 |
+| 505 rows by key | 5.0, 5.1, 4.4 | 1.5, 2.3 |
+| The same over PostgreSQL | 5.0, 5.3, 4.4 | 1.6, 2.4 |
+| 505 rows by tag | 7.2, 8.3, 6.6 | 2.3, 3.1 |
+| 180,000 rows | 32, 26, 29 | 19, 27 |
+| The same over PostgreSQL | 29, 35, 33 | 24, 41 |
+| Newest value of all | 22, 27, 29 | 26, 26 |
+| Means of 1,000 series | 17, 23, 18 | 16, 18 |
+
+The peers too were slower in the runs on the right, by up to half. Only the gains on short statements
+stand clear of that noise.
+
 With eight substations and no condition on `source`, one series took 5.8, 5.5 and 4.8 ms before, and
 3.9, 3.4 and 3.2 after. Keeping the threads that pin side by side gave the last 0.1 to 0.2 ms of that.
 
