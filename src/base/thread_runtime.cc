@@ -2,8 +2,6 @@
 
 #include <pthread.h>
 #include <sodium.h>
-#include <sys/resource.h>
-#include <unistd.h>
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
@@ -12,6 +10,8 @@
 #include <map>
 #include <mutex>
 #include <thread>
+
+#include "base/priority.h"
 
 namespace weir {
 namespace {
@@ -24,9 +24,9 @@ class Worker {
     thread_ = std::thread([this, name] {
       constexpr size_t kThreadNameMax = 15;
       pthread_setname_np(pthread_self(), name.substr(0, kThreadNameMax).c_str());
-      // On Linux a nice value belongs to the thread.
-      if (name.starts_with("bulk"))
-        setpriority(PRIO_PROCESS, gettid(), name.starts_with("bulk-tidy") ? 19 : 10);
+      if (name.starts_with("bulk")) {
+        lower_own_thread_to(name.starts_with("bulk-tidy") ? Priority::tidy : Priority::bulk);
+      }
       const auto keep_running = asio::make_work_guard(context);
       context.run();
     });

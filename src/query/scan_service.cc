@@ -1,20 +1,16 @@
 #include "query/scan_service.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <numeric>
 
 #include "base/await.h"
 #include "base/hash.h"
+#include "base/priority.h"
 #include "query/answer_writer.h"
 #include "query/pinning.h"
 
 namespace weir {
 namespace {
-
-constexpr int kNiceness = 10;
 
 std::string encode_names(const Snapshot& snapshot, const std::vector<SeriesId>& series) {
   std::string bytes;
@@ -78,7 +74,7 @@ ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_ht
 
 void ScanService::serve(Socket& socket) {
   AnswerWriter writer(socket);  // its pulses keep the node's priority
-  setpriority(PRIO_PROCESS, gettid(), getpriority(PRIO_PROCESS, getpid()) + kNiceness);
+  lower_own_thread_to(Priority::query);
   // A worker reads as slowly as its client does, and is killed at its time limit.
   socket.set_timeout(0s);
   for (Frame frame; read_frame(socket, frame).ok();) {

@@ -1,11 +1,11 @@
 #include <poll.h>
 #include <sys/prctl.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <fstream>
 #include <thread>
 
+#include "base/priority.h"
 #include "net/socket.h"
 #include "query/frames.h"
 #include "sql/database.h"
@@ -13,13 +13,11 @@
 namespace weir {
 namespace {
 
-constexpr int kNiceness = 10;
-
 // Replication comes first, for the processor and when the machine runs out of memory.
 void yield_to_node() {
   prctl(PR_SET_NAME, "weir-sql");
   prctl(PR_SET_TIMERSLACK, 1000);  // nanoseconds; a small query polls for its end
-  setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kNiceness);
+  lower_own_thread_to(Priority::query);
   std::ofstream("/proc/self/oom_score_adj") << 1000;
 }
 

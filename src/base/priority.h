@@ -1,0 +1,16 @@
+// Who gets the processor when it is short. Replication and the loop yield to nobody.
+#pragma once
+
+namespace weir {
+
+// The values are niceness, beyond that of the process's first thread.
+enum class Priority {
+  bulk = 10,   // catching up and sealing
+  query = 10,  // SQL workers, and the scans that serve them
+  tidy = 19,   // compaction, thinning and the scrub
+};
+
+// For good, and for the threads that it starts afterwards.
+void lower_own_thread_to(Priority priority);
+
+}  // namespace weir
