@@ -5,23 +5,13 @@
 #include <duckdb.hpp>
 #include <duckdb/planner/table_filter.hpp>
 
+#include "sql/expressions.h"
 #include "sql/name_table.h"
 
 namespace weir {
 
-using ExpressionPtr = duckdb::unique_ptr<duckdb::Expression>;
-
 inline constexpr size_t kTimeColumn = kNameColumnCount;
 inline constexpr size_t kTimeNsColumn = kNameColumnCount + 1;
-
-// Rewrites an expression over a scan's output into one over its table, whose columns are then
-// BoundReferenceExpressions. Null if it uses anything else, or is volatile.
-ExpressionPtr over_table(const duckdb::Expression& expression, const duckdb::LogicalGet& get);
-
-// The table's column, if that is all there is to `expression`.
-std::optional<size_t> column_of(const duckdb::Expression& expression);
-// Null unless `expression` is a constant other than NULL.
-const duckdb::Value* constant_of(const duckdb::Expression& expression);
 
 // Of a statement that a worker is running.
 std::string time_zone_of(const duckdb::ClientContext& context);
