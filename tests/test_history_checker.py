@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from checker.books import PAGES
 from checker.history import value_of
 from checker.promises import check
 
@@ -33,11 +34,37 @@ def read(side, start, position, writes):
     cells = {cell: value_of(w["session"], w["number"]) for w in writes for cell in w["cells"]}
     return {
         **dict(kind="read", source="s01", side=side, node=side, start=start, end=start + 0.5),
-        **dict(status=200, position=position, state="live", lag_s=0.1),
+        **dict(status=200, position=position, state="live", lag_s=0.1, complete_through=0),
         "receipts": {session: [n, n, n * (n + 1) // 2] for session, n in counts.items()},
         "cells": [list(pair) for pair in cells.items()],
     }
 
+
+def entry(number, start, end, cells=(), deletes=()):
+    keys = dict(book="7", number=number, cells=cells, deletes=deletes, start=start, end=end)
+    return dict(kind="entry", source="s01", node="plant1", status=200 if deletes else 204, **keys)
+
+
+def lookup(side, start, position, question, rows):
+    return {
+        **dict(kind="lookup", source="s01", side=side, node=side, start=start, end=start + 0.1),
+        **dict(status=200, position=position, question=question, rows=rows),
+        **dict(book="7", page=0, first=0, last=1),
+    }
+
+
+FIRST, SECOND = (value_of("7", number * PAGES) for number in (1, 2))
+BOOK = {
+    "opening": entry(1, 0.1, 0.5, cells=[[0, 0], [0, 1], [0, 2], [1, 0]]),
+    "correction": entry(2, 3, 4, cells=[[0, 1]]),
+    "delete": entry(3, 9, 10, deletes=[[0, 1, 2]]),
+    "points": lookup("office", 3.1, 10, "points", [[0, FIRST], [1, FIRST]]),
+    "sum": lookup("office", 7.1, 20, "sum", [[2, FIRST + SECOND]]),
+    "corrections": lookup("office", 9.2, 21, "corrections", [[1, FIRST, SECOND]]),
+    "deletions": lookup("office", 9.4, 22, "deletions", [[1, 2]]),
+    "latest": lookup("plant", 11, 23, "latest", [[0, FIRST]]),
+    "as of": lookup("office", 62, 10, "points as of", [[0, FIRST], [1, FIRST]]) | {"mark": "m"},
+}
 
 A1 = write("1", 1, ["x", "y"], 1, 2)
 B1 = write("2", 1, ["x", "y"], 1, 2)
@@ -61,10 +88,11 @@ def sound_history():
         "fault": dict(kind="fault", where="s01", what=["kill"], start=2, end=5),
         "settled": dict(kind="mark", name="settled", at=40),
         "stopped": dict(kind="mark", name="stopped", at=70),
-        "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain]),
-        "load": dict(kind="load", source="s01", acknowledged=series, found=list(series)),
+        "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain], alarms=[]),
+        "epoch": dict(kind="mark", name="epoch", at=0),
+        "load": dict(kind="load", source="s01", acknowledged=series, found=[[["o1"], series]]),
     }
-    return copy.deepcopy(events)
+    return copy.deepcopy(events | BOOK)
 
 
 def broken_rules(events):
@@ -110,7 +138,23 @@ DOCTORED = {
     "no lag shown": ("invisible", "status", chain_with(lag_s=None)),
     "no lag at the end": ("invisible", "final", {"lag_s": None}),
     "a chain left out": ("invisible", "status", {"chains": []}),
-    "one wrong bit": ("load", "load", {"found": [["volts", "value", "float", 5, 76]]}),
+    "one wrong bit": ("load", "load", {"found": [[["o1"], [["volts", "value", "float", 5, 76]]]]}),
+    "complete too soon": ("incomplete", "early", {"complete_through": 4.5}),
+    "a span that a follower rejects": ("harm", "status", {"alarms": ["replicas_differ"]}),
+    "another statement's range": ("lookup", "points", {"last": 2}),
+    "another statement's series": ("lookup", "points", {"page": 1}),
+    "a lookup behind its position": ("lookup", "sum", {"rows": [[2, 2 * FIRST]]}),
+    "a lookup ahead of its position": ("lookup", "points", {"rows": [[0, FIRST], [1, SECOND]]}),
+    "a correction left out": ("lookup", "corrections", {"rows": []}),
+    "two answers at one position": (
+        "lookup",
+        "corrections",
+        lookup("office", 9.2, 22, "latest", [[2, FIRST]]),
+    ),
+    "a delete that a plant lacks": ("lookup", "latest", {"rows": [[2, FIRST]]}),
+    "a mark that moves": ("lookup", "as of", {"rows": [[0, FIRST]]}),
+    "a lookup at a lower position": ("backward", "points", {"start": 8, "end": 8.1}),
+    "a delete refused": ("refused", "delete", {"status": 500}),
     "a crash": ("crash", "status", {"kind": "crash", "log": ""}),
     "no final read": ("unfinished", "final", {"status": 503}),
     "no load": ("unfinished", "load", {"kind": "other"}),

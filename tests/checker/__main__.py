@@ -42,6 +42,7 @@ def parse_arguments() -> argparse.Namespace:
             "--spare", action="append", default=[], help="'office', 's01' or 's01 link': no faults"
         )
     record.add_argument("--substations", type=int, default=1)
+    record.add_argument("--fill", action="store_true", help="disks are in memory, and get full")
     record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     for step in (watch, checking):
         step.add_argument("history", type=Path)
@@ -61,12 +62,12 @@ def link_storms(plants: list, options: argparse.Namespace) -> list[Storm]:
 def record(options: argparse.Namespace) -> None:
     isolated, plan = isolate(), plan_of(options)
     if not isolated:
-        print("This system allows no network namespaces, so the run has no partitions.")
+        print("This system allows no namespaces, so the run has no partitions or full disks.")
     options.dir.mkdir(parents=True)
-    with (
-        contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder,
-        Machines(options.dir, options.substations, options.set, isolated) as machines,
-    ):
+    machines = Machines(options.dir, options.substations, options.set, isolated)
+    if options.fill and isolated:
+        machines.use_volumes()
+    with contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder, machines:
         cluster = machines.cluster
         groups = {"office": cluster.office} | {p.name: p.nodes for p in cluster.substations}
         storms = link_storms(cluster.substations, options) + [
@@ -79,7 +80,8 @@ def record(options: argparse.Namespace) -> None:
         finally:
             for node in cluster.crashed():
                 recorder.add("crash", node=repr(node), log=node.log_tail())
-    shutil.rmtree(options.dir / "data")
+    if not machines.volumes:
+        shutil.rmtree(options.dir / "data")
     for copy in options.dir.glob("*/*/old-disk"):
         shutil.rmtree(copy)
 

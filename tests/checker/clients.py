@@ -18,7 +18,8 @@ SELECT 'receipt', key, count(*), max(time_ns), sum(int_value), NULL::DOUBLE FROM
 WHERE source = '{0}' AND db = 'check' AND measurement = 'receipt' GROUP BY key
 UNION ALL SELECT 'cell', key, time_ns, int_value, NULL, NULL FROM samples
 WHERE source = '{0}' AND db = 'check' AND measurement = 'hot'
-UNION ALL SELECT 'chain', state, NULL, NULL, NULL, lag_s FROM chains WHERE source = '{0}'"""
+UNION ALL SELECT 'chain', state, complete_through_ns, NULL, NULL, lag_s FROM chains
+WHERE source = '{0}'"""
 
 _sessions = itertools.count(1)
 
@@ -88,7 +89,7 @@ def read_once(roamer: Roamer, source: str, side: str, record: Recorder) -> bool:
             elif kind == "cell":
                 event["cells"].append([f"{name}@{numbers[0]}", numbers[1]])
             else:
-                event.update(state=key, lag_s=lag_s)
+                event.update(state=key, lag_s=lag_s, complete_through=(numbers[0] or 0) / 1e9)
     record.add("read", source=source, side=side, **event)
     return response is not None
 
@@ -102,11 +103,15 @@ def reader(nodes: list[Node], side: str) -> Callable[..., None]:
     return read
 
 
-def watch_status(office: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
-    roamer = Roamer(office, chance)
+def watch_status(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
+    roamer = Roamer(nodes, chance)
     while not stop.wait(0.2):
         event, response = roamer.ask("GET", "/status")
         if response:
             kept = ("source", "state", "lag_s", "lag_unknown", "applied", "gaps", "alarms")
-            chains = [{key: chain[key] for key in kept} for chain in response.json()["chains"]]
-            record.add("status", chains=chains, **event)
+            status = response.json()
+            if "chains" in status:
+                event["chains"] = [{key: chain[key] for key in kept} for chain in status["chains"]]
+            parts = [status, *status.get("chains", [])]
+            codes = {alarm["code"] for part in parts for alarm in part["alarms"]}
+            record.add("status", alarms=sorted(codes), **event)

@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from threading import Event as Flag
 
 from checker.history import Recorder
-from checker.machines import Machines
+from checker.machines import VOLUME_BYTES, Machines
 from harness import Node, Substation
 
 Fault = Iterator[str]
@@ -85,9 +85,11 @@ class ClusterStorm(Storm):
 
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
         if not self.deck:
-            self.deck = ["kill", "pause", "wipe", "restore", "clock", "blackout"]
+            self.deck = ["kill", "pause", "wipe", "restore", "clock", "blackout", "mistype"]
             if self.machines.isolated:
                 self.deck += ["cut", "cut_one_way", "cut_pair", "amnesia"]
+            if self.machines.volumes:
+                self.deck += ["fill", "fill_all"] * 2
             self.chance.shuffle(self.deck)
         kinds = [self.deck.pop()]
         if kinds[0] not in ("blackout", "amnesia") and self.chance.random() < 0.3:
@@ -175,6 +177,34 @@ class ClusterStorm(Storm):
         offset_s = self.chance.choice([-1, 1]) * self.chance.choice([3, 90, 7200, 400 * 86400])
         self.machines.set_clock(node, offset_s)
         yield f"clock {node} {offset_s:+} s"
+
+    @contextlib.contextmanager
+    def mistype(self, node: Node) -> Fault:
+        """Until its next restart, it has a retention of seconds that no other node shares."""
+        key = "office.retention" if self.where == "office" else "plant.retention"
+        assert node.running(), f"{node} ended by itself"
+        node.kill()
+        self.machines.start(node, "--set", f"{key}={self.nodes.index(node) + 1}s")
+        yield f"mistype {node}"
+
+    @contextlib.contextmanager
+    def full(self, nodes: list[Node]) -> Iterator[None]:
+        """Each has a little room left, so that they stop at different places."""
+        for node in nodes:
+            self.machines.leave_free(node, self.chance.choice([4096, 100_000, 1_000_000]))
+        yield
+        for node in nodes:
+            self.machines.leave_free(node, VOLUME_BYTES)
+
+    @contextlib.contextmanager
+    def fill(self, node: Node) -> Fault:
+        with self.full([node]):
+            yield f"fill {node}"
+
+    @contextlib.contextmanager
+    def fill_all(self, _: Node) -> Fault:
+        with self.full(self.nodes):
+            yield "fill_all"
 
     @contextlib.contextmanager
     def losing(self, *directions: tuple[list[Node], list[Node]]) -> Iterator[None]:

@@ -4,12 +4,17 @@
 |--------|------------------------------------------------------------------------------------|
 | write  | source, node, start, end, status (null: no answer), session, number, cells         |
 | read   | source, node, start, end, status, side, and for a 200: position, receipts, cells,  |
-|        | state, lag_s. receipts is {session: [count, highest, sum]}; cells, [[cell, value]] |
-| status | node, start, end, chains                                                           |
+|        | state, lag_s, complete_through (by the plant's wall clock). receipts is            |
+|        | {session: [count, highest, sum]}; cells, [[cell, value]]                           |
+| entry  | as a write, with book, number, cells [[page, time]], deletes [[page, first, last]] |
+| lookup | as a read, with question, book, page, first, last, perhaps mark; position, rows    |
+| status | node, start, end, chains (none at a plant), alarms (codes)                         |
 | fault  | where ("s01", "s01 link" or "office"), what, start, end                            |
 | crash  | node, log                                                                          |
-| load   | source, acknowledged, found: a count and a checksum for each series                |
-| mark   | name, at. "settled": the faults are over and the office has caught up.             |
+| load   | source, acknowledged (a count and a checksum for each series), found: each         |
+|        | distinct answer, as [nodes, series]                                                |
+| mark   | name, at. "epoch": when the wall clock was zero.                                   |
+|        | "settled": the faults are over and the office has caught up.                       |
 |        | "stopped": so have the writers, and later reads are final.                         |
 
 A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any

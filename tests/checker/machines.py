@@ -14,6 +14,7 @@ from harness import Cluster, Node, wait_until
 ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
 ISOLATED = "WEIR_CHECKER_ISOLATED"
 OFFICE_NODES = 6
+VOLUME_BYTES = 4 << 30
 
 
 def isolate() -> bool:
@@ -39,6 +40,7 @@ class Machines:
 
     def __init__(self, folder: Path, substations: int, settings: list[str], isolated: bool):
         self.isolated = isolated
+        self.volumes: dict[Node, Path] = {}
         self._holders: list[subprocess.Popen[bytes]] = []
         self._clock_library = folder / "wrong_clock.so"
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
@@ -54,6 +56,26 @@ class Machines:
             (node.folder / "clock").write_bytes(bytes(8))
         source = Path(__file__).with_name("wrong_clock.c")
         subprocess.run(["gcc", "-shared", "-fPIC", "-o", self._clock_library, source], check=True)
+
+    def use_volumes(self) -> None:
+        """Before the start: gives each node a disk in memory, which can be filled."""
+        for node in self.cluster.nodes():
+            volume = self.volumes[node] = node.folder / "volume"
+            volume.mkdir()
+            subprocess.run(["mount", "-t", "tmpfs", "tmpfs", volume], check=True)
+            self.leave_free(node, VOLUME_BYTES)
+            node.data = volume / "data"
+            node.command += ["--set", f"node.data={node.data}"]
+
+    def leave_free(self, node: Node, free_bytes: int) -> None:
+        """Resizes its volume. That fails if the node has just outgrown the new size."""
+
+        def resize() -> bool:
+            size_bytes = shutil.disk_usage(self.volumes[node]).used + free_bytes
+            command = ["mount", "-o", f"remount,size={size_bytes}", "tmpfs", self.volumes[node]]
+            return subprocess.run(command, capture_output=True).returncode == 0
+
+        wait_until(resize, f"resizing of {node}")
 
     def __enter__(self) -> "Machines":
         if self.isolated:
@@ -91,9 +113,9 @@ class Machines:
         pairs = [(host_of(a), host_of(b)) for a in senders for b in receivers]
         _ip([f"rule {verb} from {a} to {b} blackhole" for a, b in pairs])
 
-    def start(self, node: Node) -> None:
+    def start(self, node: Node, *arguments: str) -> None:
         clock = {"LD_PRELOAD": str(self._clock_library), "WRONG_CLOCK": str(node.folder / "clock")}
-        node.start(wait=False, env=clock)
+        node.start(*arguments, wait=False, env=clock)
 
     def set_clock(self, node: Node, offset_s: int) -> None:
         """Steps its wall clock, for good."""

@@ -19,12 +19,14 @@ def describe(event: Event) -> str:
     what = f"read at {event.get('position')}"
     if event["kind"] == "write":
         what = f"write {event['session']}.{event['number']}"
+    if event["kind"] == "entry":
+        what = f"entry {event['book']}.{event['number']}"
     return f"{event['source']} {what} on {event['node']} [{event['start']:.3f}, {event['end']:.3f}]"
 
 
 def saved_at(write: Event) -> float:
-    """A request with no 204 may take effect at any later time."""
-    return write["end"] if write["status"] == 204 else math.inf
+    """A request with no 204, or 200 for a delete, may take effect at any later time."""
+    return write["end"] if write["status"] in (200, 204) else math.inf
 
 
 def prefix_of(read: Event) -> Prefix:
@@ -43,6 +45,9 @@ class Writes:
 
     def last_of(self, prefix: Prefix) -> list[Event]:
         return [self.sessions[session][count - 1] for session, count in prefix.items()]
+
+    def newest_start(self, prefix: Prefix) -> float:
+        return max((write["start"] for write in self.last_of(prefix)), default=-math.inf)
 
     def first_missing(self, prefix: Prefix) -> Event | None:
         """The earliest saved request that is not in the prefix."""

@@ -1,5 +1,6 @@
 """One recorded run: calm, a storm, healing, calm again, and a last read on every node."""
 
+import collections
 import contextlib
 import random
 import threading
@@ -10,6 +11,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from checker import clients
+from checker.bookkeepers import Shelf
 from checker.faults import CLEAN_LINK, Storm
 from checker.history import Recorder
 from harness import Cluster, Load, wait_until
@@ -50,6 +52,10 @@ def client_jobs(cluster: Cluster, plan: Plan) -> list[Job]:
         jobs += [partial(clients.write, plant)] * plan.writers
         jobs += [partial(clients.reader(cluster.office, "office"), plant)] * plan.readers
         jobs += [partial(clients.reader(plant.nodes, "plant"), plant)] * -(-plan.readers // 3)
+        shelf = Shelf(plant)
+        jobs += [shelf.keep, partial(clients.watch_status, plant.nodes)]
+        jobs += [partial(shelf.look_up, node, "office") for node in cluster.office]
+        jobs += [partial(shelf.look_up, node, "plant") for node in plant.nodes]
     return [partial(job, chance=plan.chance(f"client {n}")) for n, job in enumerate(jobs)]
 
 
@@ -79,13 +85,19 @@ def read_everywhere(cluster: Cluster, plan: Plan, record: Recorder) -> None:
 
 
 def record_load(cluster: Cluster, load: Load, record: Recorder) -> None:
+    """Asks every node, since each plant node has spans of its own, or ones that it adopted."""
     query = load.report["query"].replace("{where}", f"source = '{load.plant.name}' AND db = 'load'")
-    found = cluster.rows(query, timeout=300)
+    askers = collections.defaultdict(list)
+    for node in cluster.office + load.plant.nodes:
+        answer = wait_until(lambda: node.sql(query, timeout=300), f"load on {node}", 300)
+        askers[tuple(sorted(map(tuple, answer["rows"])))].append(repr(node))
+    found = [[nodes, series] for series, nodes in askers.items()]
     record.add("load", source=load.plant.name, acknowledged=load.report["series"], found=found)
 
 
 def record_run(cluster: Cluster, storms: list[Storm], plan: Plan, record: Recorder) -> None:
     """Raises AssertionError if the system does not heal, and the record then lacks its end."""
+    record.add("mark", name="epoch", at=time.monotonic() - time.time())
     settle(cluster, plan.patience_s)
     with contextlib.ExitStack() as stack:
         loads = [
