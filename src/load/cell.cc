@@ -49,9 +49,12 @@ bool take_minus(std::string_view& cell) {
   return false;
 }
 
-bool take_group_mark(std::string_view& rest, char decimal_mark) {
-  return take(rest, decimal_mark == '.' ? "," : ".") ||
-         std::ranges::any_of(kGroupMarks, [&](std::string_view mark) { return take(rest, mark); });
+// A number keeps to the group mark that it begins with, so the comma of `1 234,567` is not one.
+std::string_view group_mark_at(std::string_view rest, char decimal_mark) {
+  for (const std::string_view mark : kGroupMarks) {
+    if (rest.starts_with(mark)) return mark;
+  }
+  return decimal_mark == '.' ? "," : ".";
 }
 
 bool append_parts(std::string& out, std::string_view rest, char decimal_mark) {
@@ -60,7 +63,8 @@ bool append_parts(std::string& out, std::string_view rest, char decimal_mark) {
   out += leading.empty() ? "0" : leading;
   const bool may_group = !leading.empty() && leading.size() <= 3 && leading[0] != '0';
   bool grouped = false;
-  while (may_group && take_group_mark(rest, decimal_mark)) {
+  const std::string_view group_mark = group_mark_at(rest, decimal_mark);
+  while (may_group && take(rest, group_mark)) {
     const std::string_view group = take_digits(rest);
     if (group.size() != 3) return false;
     out += group;

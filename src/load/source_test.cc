@@ -104,6 +104,7 @@ TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
             "lines 2 and 4",
             "--tag-column"},
            {"from,to,a\n2024-03-14,2024-03-15,1\n", kUtc, "'from' and 'to'", "--time-column"},
+           {"TIMESTAMP,BattV\nTS,Volts\n2024-03-14,1\n", kUtc, "lines 1 and 2", "--header-line"},
            {"time,a\n45365.5,1\n", kUtc, "line 2", "--precision excel"},
            {"time,a,a\n1700000000,1,2\n", {}, "'a' is used twice", "--ignore-column 3"},
            {"time,a\n1700000000,1\n1700000001,\"2\n", {}, "line 3", "never closed"},
@@ -142,6 +143,17 @@ TEST(Csv, TheHourThatOccursTwiceIsToldApartForEachSensor) {
 TEST(Csv, NumbersThatEachShowTheirDecimalMarkMayMix) {
   EXPECT_EQ(read("time;a;b\n1700000000;5.566E-11;13,5\n"),
             "m a=5.566e-11,b=13.5 1700000000000000000\n");
+}
+
+TEST(Csv, AMarkAfterAnotherKindOfGroupMarkIsDecimal) {
+  EXPECT_EQ(read("time;a\n1700000000;158 149,722\n"), "m a=158149.722 1700000000000000000\n");
+  EXPECT_EQ(read("time;a;b\n1700000000;1'234,567;0.5\n"),
+            "m a=1234.567,b=0.5 1700000000000000000\n");
+}
+
+TEST(Csv, ATitleThatGivesATimeIsNoHeader) {
+  EXPECT_EQ(read("Start time,2024-03-14\nTime,a\n1700000000,1\n1700000001,2\n1700000002,3\n"),
+            "m a=1 1700000000000000000\nm a=2 1700000001000000000\nm a=3 1700000002000000000\n");
 }
 
 TEST(Csv, AnyOneByteChangedGivesLinesOrAnError) {

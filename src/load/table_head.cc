@@ -157,6 +157,13 @@ bool could_be_header(const SampleRow& row, size_t named_cells) {
   return row.cells.size() >= named_cells && std::ranges::any_of(row.cells, is_word);
 }
 
+// A logger's `TIMESTAMP,BattV` above `TS,Volts` is names above units, but it could be a title
+// above names.
+bool is_rival_header(const SampleRow& above, const SampleRow& row, size_t time_column) {
+  return above.line + 1 == row.line && above.cells != row.cells &&
+         names_time(above.cell(time_column)) && std::ranges::none_of(above.cells, is_any_time);
+}
+
 // Title rows and rows of units may stand above and below the header.
 Result<size_t> find_header(const Guess& guess, size_t first_data) {
   const Sample& sample = guess.sample;
@@ -171,8 +178,16 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
     if (i > 0 && sample[i].line > sample[i - 1].line + 1) candidates.clear();
     candidates.push_back(i);
   }
+  const auto either = [&](size_t upper, size_t lower) {
+    return invalid("lines {} and {} could both name the columns. Say which with --header-line",
+                   sample[upper].line, sample[lower].line);
+  };
   for (const size_t row : candidates | std::views::reverse) {
-    if (names_time(sample[row].cell(time_column))) return row;
+    if (!names_time(sample[row].cell(time_column))) continue;
+    if (std::ranges::binary_search(candidates, row - 1) &&
+        is_rival_header(sample[row - 1], sample[row], time_column))
+      return either(row - 1, row);
+    return row;
   }
   if (candidates.size() == 1) return candidates[0];
   if (candidates.empty()) {
@@ -180,8 +195,7 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
     if (first_data > 0 && sample[first_data - 1].cells.size() > 1) return first_data - 1;
     return invalid("no row above line {} names the columns. Add one", sample[first_data].line);
   }
-  return invalid("lines {} and {} could both name the columns. Say which with --header-line",
-                 sample[candidates[candidates.size() - 2]].line, sample[candidates.back()].line);
+  return either(candidates[candidates.size() - 2], candidates.back());
 }
 
 // The first row with a time, unless a header follows it: then it was a title, such as an export's

@@ -67,7 +67,8 @@ Status TextFile::convert(const std::function<Result<bool>(std::string&)>& hand_o
     if (failed) {
       return invalid(
           "line {} is not {} (byte 0x{:02x}). Name the file's encoding with --encoding, such as "
-          "--encoding windows-1252 or --encoding UTF-16",
+          "--encoding windows-1252 or --encoding UTF-16. Unpack an archive first, and save a "
+          "workbook as CSV",
           line, encoding_, static_cast<uint8_t>(*in));
     }
     if (offset == 0 && text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
