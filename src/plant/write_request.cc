@@ -29,25 +29,28 @@ class RequestParser {
       } else {
         WEIR_TRY(take_unfamiliar_line());
       }
-      if (is_too_large()) return refuse_as_too_large();
+      WEIR_TRY(check_size());
     }
     return std::move(parsed_);
   }
 
  private:
-  bool is_too_large() const {
+  Status check_size() const {
+    const auto refusal = [&](uint64_t limit, std::string_view unit) {
+      return too_large(
+          "one request may have {} {}, and line {} passes that. Nothing was saved: "
+          "send fewer lines at a time",
+          limit, unit, line_.number);
+    };
     const BatchWriter& batch = parsed_.batch;
-    return batch.row_count() > kRequestSamplesMax || batch.row_bytes() > kRequestRowBytesMax ||
-           batch.text_bytes() > kRequestTextBytesMax ||
-           batch.text_count() + batch.name_count() > kRequestStringsMax;
-  }
-
-  static Status refuse_as_too_large() {
-    return too_large(
-        "one request may have {} samples of {} MiB in binary, {} distinct strings and new series, "
-        "and {} MiB of strings: send half as many lines",
-        kRequestSamplesMax, kRequestRowBytesMax >> 20, kRequestStringsMax,
-        kRequestTextBytesMax >> 20);
+    if (batch.row_count() > kRequestSamplesMax) return refusal(kRequestSamplesMax, "samples");
+    if (batch.row_bytes() > kRequestRowBytesMax)
+      return refusal(kRequestRowBytesMax >> 20, "MiB of samples in binary");
+    if (batch.text_bytes() > kRequestTextBytesMax)
+      return refusal(kRequestTextBytesMax >> 20, "MiB of distinct strings");
+    if (batch.text_count() + batch.name_count() > kRequestStringsMax)
+      return refusal(kRequestStringsMax, "new series and distinct strings");
+    return ok();
   }
 
   Status take_unfamiliar_line() {

@@ -177,7 +177,9 @@ TEST_F(Write, ARequestThatANodeCouldNotHoldIsRefusedWhole) {
   write("m v=1 1");
   const auto number = [](uint64_t) { return "m v=t\n"; };
   EXPECT_EQ(status_of(kRequestSamplesMax, number), ok());
-  EXPECT_TRUE(absl::IsOutOfRange(status_of(kRequestSamplesMax + 1, number)));
+  const Status refusal = status_of(kRequestSamplesMax + 1, number);
+  EXPECT_TRUE(absl::IsOutOfRange(refusal));
+  EXPECT_THAT(message_of(refusal), testing::HasSubstr("2000000 samples, and line 2000001"));
   EXPECT_TRUE(absl::IsOutOfRange(status_of(
       kRequestStringsMax + 1, [](uint64_t n) { return fmt::format("m v=\"{}\"\n", n); })));
   EXPECT_TRUE(absl::IsOutOfRange(
