@@ -7,6 +7,21 @@
 
 namespace weir {
 
+// Waits for a Status or a Result that was asked of the loop at `asked_at`. A timeout or a dropped
+// promise gives `unavailable`.
+template <class Outcome>
+Outcome outcome_of(std::future<Outcome>& future, std::chrono::steady_clock::time_point asked_at,
+                   Duration timeout) {
+  if (future.wait_until(asked_at + timeout) != std::future_status::ready) {
+    return unavailable("no outcome within {}", format_duration(timeout));
+  }
+  try {
+    return future.get();
+  } catch (const std::future_error&) {
+    return unavailable("the request was abandoned");
+  }
+}
+
 // Runs `start(reply)` on the loop and waits until something calls `reply(Outcome)`, where Outcome
 // is a Status or a Result. A timeout or a dropped `reply` gives `unavailable`. `start` may still
 // run after a timeout, so it must own what it captures.
@@ -19,14 +34,7 @@ Outcome await(Runtime& runtime, Duration timeout, Start start) {
       promise.set_value(std::move(outcome));
     }));
   });
-  if (future.wait_for(timeout) != std::future_status::ready) {
-    return unavailable("no outcome within {}", format_duration(timeout));
-  }
-  try {
-    return future.get();
-  } catch (const std::future_error&) {
-    return unavailable("the request was abandoned");
-  }
+  return outcome_of(future, std::chrono::steady_clock::now(), timeout);
 }
 
 // The value of `read()`, run on the loop. `read` must own what it captures.

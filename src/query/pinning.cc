@@ -1,28 +1,17 @@
 #include "query/pinning.h"
 
+#include "base/await.h"
+
 namespace weir {
 namespace {
 
-using Clock = std::chrono::steady_clock;
-
 constexpr Duration kPinWaitMax = 3s;
-
-// Nothing if the loop is late, or has dropped the promise.
-template <class T>
-std::optional<T> take(std::future<T>& future, Clock::time_point deadline) {
-  if (future.wait_until(deadline) != std::future_status::ready) return {};
-  try {
-    return future.get();
-  } catch (const std::future_error&) {
-    return {};
-  }
-}
 
 }  // namespace
 
 Pinning::Pinning(Runtime& runtime, Sources& sources, const std::string& source, bool wants_guess)
-    : deadline_(Clock::now() + kPinWaitMax) {
-  std::promise<SnapshotPtr> guess;
+    : asked_at_(std::chrono::steady_clock::now()) {
+  std::promise<Result<SnapshotPtr>> guess;
   std::promise<Result<PinnedSource>> outcome;
   if (wants_guess) guess_ = guess.get_future();
   pending_ = outcome.get_future();
@@ -36,7 +25,7 @@ Pinning::Pinning(Runtime& runtime, Sources& sources, const std::string& source, 
 }
 
 SnapshotPtr Pinning::guess() {
-  return guess_.valid() ? take(guess_, deadline_).value_or(nullptr) : nullptr;
+  return guess_.valid() ? outcome_of(guess_, asked_at_, kPinWaitMax).value_or(nullptr) : nullptr;
 }
 
 bool Pinning::is_decided() const {
@@ -44,8 +33,7 @@ bool Pinning::is_decided() const {
 }
 
 const Result<PinnedSource>& Pinning::outcome() {
-  if (!outcome_) outcome_ = take(pending_, deadline_);
-  if (!outcome_) outcome_ = unavailable("no outcome within {}", format_duration(kPinWaitMax));
+  if (!outcome_) outcome_ = outcome_of(pending_, asked_at_, kPinWaitMax);
   return *outcome_;
 }
 

@@ -21,8 +21,8 @@ class Pinning {
   const Result<PinnedSource>& outcome();
 
  private:
-  std::chrono::steady_clock::time_point deadline_;
-  std::future<SnapshotPtr> guess_;
+  std::chrono::steady_clock::time_point asked_at_;
+  std::future<Result<SnapshotPtr>> guess_;
   std::future<Result<PinnedSource>> pending_;
   std::optional<Result<PinnedSource>> outcome_;
 };
