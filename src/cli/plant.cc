@@ -8,12 +8,12 @@ namespace weir {
 namespace {
 
 // The largest write, a loader's batches beside it, and a fifth for small requests.
-constexpr size_t kBodyBytesMax = size_t{60} << 20;
+constexpr size_t kHeldBytesMax = size_t{60} << 20;
 
 Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
   bound_free_memory();
-  WEIR_ASSIGN(const auto host, Host::create(*settings, kBodyBytesMax));
+  WEIR_ASSIGN(const auto host, Host::create(*settings, kHeldBytesMax));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
   mount_postgresql(*host, *sql);

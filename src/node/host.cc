@@ -44,12 +44,12 @@ AlarmWatch::Webhook webhook_at(const std::string& url) {
 struct Host::State {
   const Settings settings;
   const NodeConfig config;
-  const size_t body_bytes_max;
+  const size_t held_bytes_max;
   const Credentials peer_credentials{config.cluster_secret, config.tls};
   ThreadRuntime runtime;
   TokenTable tokens;
   HttpServer http{[this](const std::string& token) { return tokens.authenticate(token); },
-                  body_bytes_max};
+                  held_bytes_max};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
   AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};
@@ -88,14 +88,14 @@ struct Host::State {
   }
 };
 
-Result<std::unique_ptr<Host>> Host::create(Settings settings, size_t body_bytes_max) {
+Result<std::unique_ptr<Host>> Host::create(Settings settings, size_t held_bytes_max) {
   WEIR_ASSIGN(NodeConfig config, read_node_config(settings));
   log::start(config.log_level, config.name, config.log_json);
   prepare_process();
   WEIR_TRY(posix_file_system().make_folder(config.data_folder));
   WEIR_TRY(lock_folder(config.data_folder));
 
-  std::unique_ptr<State> state(new State{std::move(settings), std::move(config), body_bytes_max});
+  std::unique_ptr<State> state(new State{std::move(settings), std::move(config), held_bytes_max});
   for (const Peer& peer : state->config.peers) state->transport.locate(peer.name, peer.url);
   state->http.route("GET", "/metrics", Role::read,
                     [state = state.get()](const HttpRequest&) { return state->scrape(); });

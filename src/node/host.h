@@ -22,9 +22,9 @@ class TokenTable;
 class Host {
  public:
   // Creates and locks `node.data`, and starts the log.
-  // `body_bytes_max` bounds the bodies of all clients' requests together.
+  // `held_bytes_max` bounds the bodies of all clients' requests together.
   static Result<std::unique_ptr<Host>> create(Settings settings,
-                                              size_t body_bytes_max = HttpServer::kHeldBytesMax);
+                                              size_t held_bytes_max = HttpServer::kHeldBytesMax);
   ~Host();
 
   const Settings& settings() const;
