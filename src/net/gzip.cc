@@ -2,10 +2,19 @@
 
 #include <isa-l/igzip_lib.h>
 
-#include <cstring>
 #include <memory>
 
+#include "base/bytes.h"
+
 namespace weir {
+namespace {
+
+uint32_t size_in_trailer(std::string_view compressed) {
+  if (compressed.size() < sizeof(uint32_t)) return 0;
+  return ByteReader(compressed.substr(compressed.size() - sizeof(uint32_t))).fixed<uint32_t>();
+}
+
+}  // namespace
 
 Result<std::string> gunzip(std::string_view compressed,
                            const std::function<Status(size_t)>& may_grow_to) {
@@ -20,11 +29,8 @@ Result<std::string> gunzip(std::string_view compressed,
   std::string plain;
   // Large bodies that grew side by side would all run out of room halfway. So each first asks for
   // the size in its trailer, which is no more than a hint.
-  uint32_t hint = 0;
-  if (compressed.size() >= sizeof hint)
-    std::memcpy(&hint, compressed.end() - sizeof hint, sizeof hint);
-  if (hint > kStepBytes) {
-    Status room = may_grow_to(hint);
+  if (const uint32_t hint_bytes = size_in_trailer(compressed); hint_bytes > kStepBytes) {
+    Status room = may_grow_to(hint_bytes);
     if (absl::IsUnavailable(room)) return room;
   }
   size_t filled = 0;
