@@ -97,4 +97,12 @@ four causes. With a 30-minute backlog of 0.6 GB:
 The first test of FTP under TLS failed once, because the outbox had too few files to fill. Counting showed 1.3
 files a second, and 4.5 on plain FTP, where 14 were wanted. A trace showed libcurl 7.88 idle for 200 ms before a
 reply that comes at once, while it opened the data connection. Driving it through the multi interface, with a poll of
-2 ms, gave 14 on plain FTP and 4 to 6 under TLS. What holds back the rest under TLS is not known.
+2 ms, gave 14 on plain FTP and 4 to 6 under TLS.
+
+Under TLS the handshakes were suspected, but one takes 4 ms. Uploads were failing, and each failure costs a pause of
+250 ms. TLS 1.3 sends its session ticket after the handshake, and libcurl may close a short upload before then. The
+server then sees a reset (426), or the next connection has no session to resume (522; curl's issue 4654). Of 40
+uploads by `curl` itself, 22 failed under 1.3 and none under 1.2. Offering only 1.2 took three alternate runs from 6.2
+to 7.7 files a second to 13.8 to 14.0. vsftpd with its default ciphers and an elliptic key has no 1.2, so a refused
+handshake is tried again with 1.3, at the old pace. The tests passed throughout because every file arrives in the
+end; one now counts failures.

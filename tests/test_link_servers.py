@@ -96,6 +96,15 @@ def ftp_server(plant, folder, port, more=""):
     return serving([VSFTPD, folder / "vsftpd.conf"], port)
 
 
+def ftp_tls(site, scheme):
+    """With its default ciphers and this kind of key, vsftpd speaks only TLS 1.3."""
+    return (
+        "ssl_enable=YES\nallow_anon_ssl=YES\nforce_anon_data_ssl=YES\nforce_anon_logins_ssl=YES\n"
+        f"implicit_ssl={'YES' if scheme == 'ftps' else 'NO'}\n"
+        f"rsa_cert_file={site}/relay1/node.crt\nrsa_private_key_file={site}/relay1/node.key\n"
+    )
+
+
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
 def test_ftp_carries_files(start_cluster, start_load, tmp_path):
     cluster = start_cluster(settings=SMALL)
@@ -114,18 +123,29 @@ def test_ftp_under_tls_carries_files_only_to_the_certified_host(
     plant, port = cluster.substations[0], free_port()
     for site in ("diode", "other"):
         weir("init", "relay", "--dir", tmp_path / site, "--hosts", f"127.0.0.1:{port}")
-    tls = (
-        "ssl_enable=YES\nallow_anon_ssl=YES\nforce_anon_data_ssl=YES\nforce_anon_logins_ssl=YES\n"
-        f"implicit_ssl={'YES' if scheme == 'ftps' else 'NO'}\n"
-        f"rsa_cert_file={tmp_path}/diode/relay1/node.crt\n"
-        f"rsa_private_key_file={tmp_path}/diode/relay1/node.key\n"
-    )
     url = f"{scheme}://127.0.0.1:{port}/outbox"
-    with ftp_server(plant, tmp_path, port, tls):
+    with ftp_server(plant, tmp_path, port, ftp_tls(tmp_path / "diode", scheme)):
         point_at(plant, outbox=url, outbox_authority=tmp_path / "other/authority.crt")
         sends_nothing(plant)
         point_at(plant, outbox=url, outbox_authority=tmp_path / "diode/authority.crt")
         carries_load_through_a_stall(cluster, start_load)
+
+
+@pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
+@pytest.mark.parametrize("scheme", ["ftps", "ftpes"])
+def test_no_upload_fails_where_the_server_has_tls_1_2(start_cluster, tmp_path, scheme):
+    plant, port = start_cluster(settings=SMALL).substations[0], free_port()
+    site = tmp_path / "diode"
+    weir("init", "relay", "--dir", site, "--hosts", f"127.0.0.1:{port}")
+
+    def total(name):
+        return sum(node.metrics()[f"weir_sender_{name}_total"] for node in plant.nodes)
+
+    with ftp_server(plant, tmp_path, port, ftp_tls(site, scheme) + "ssl_ciphers=HIGH\n"):
+        url = f"{scheme}://127.0.0.1:{port}/outbox"
+        point_at(plant, outbox=url, outbox_authority=site / "authority.crt")
+        wait_until(lambda: total("files") >= 30, "files", 60)
+        assert total("failed_files") == 0
 
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")

@@ -135,6 +135,19 @@ class FileServerOutbox final : public Outbox {
     return outcome;
   }
 
+  // Under TLS 1.3, libcurl 7.88 may close an upload before the server's session ticket has come.
+  // That resets the connection, or leaves the next one no session, which servers refuse.
+  CURLcode transfer_preferring_tls_1_2() {
+    if (!needs_tls_1_3_) {
+      curl_easy_setopt(curl_.get(), CURLOPT_SSLVERSION,
+                       long{CURL_SSLVERSION_TLSv1_2} | CURL_SSLVERSION_MAX_TLSv1_2);
+      if (const CURLcode outcome = transfer(); outcome != CURLE_SSL_CONNECT_ERROR) return outcome;
+      needs_tls_1_3_ = true;
+    }
+    curl_easy_setopt(curl_.get(), CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
+    return transfer();
+  }
+
   // Transfers `name`, or lists the folder if that is empty, and then runs the commands.
   Status perform(const std::string& name, const std::vector<std::string>& commands) {
     curl_slist* list = nullptr;
@@ -157,7 +170,7 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
-    const CURLcode outcome = transfer();
+    const CURLcode outcome = transfer_preferring_tls_1_2();
     curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
     curl_slist_free_all(list);
 
@@ -167,6 +180,7 @@ class FileServerOutbox final : public Outbox {
     if (outcome == CURLE_REMOTE_FILE_NOT_FOUND || outcome == CURLE_FTP_COULDNT_RETR_FILE) {
       return not_found("{}: {}", options_.url, why);
     }
+    needs_tls_1_3_ = false;
     return unavailable("{}: {}", options_.url, why);
   }
 
@@ -174,6 +188,7 @@ class FileServerOutbox final : public Outbox {
   bool sftp_;
   std::string folder_;
   std::string staged_;
+  bool needs_tls_1_3_ = false;  // until the next failure
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
   // Holds the connection.
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),
