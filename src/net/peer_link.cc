@@ -42,7 +42,8 @@ void PeerLink::send(std::string message) {
     if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ && socket_->has_room()) {
       std::string framed;
       append_length(framed, message);
-      if (!socket_->write(framed += message).ok()) socket_.reset();
+      framed += message;
+      if (!socket_->write(framed).ok()) socket_.reset();
       return;
     }
     unsent_bytes_ += sizeof(uint32_t) + message.size();
