@@ -31,13 +31,18 @@ bool NameIndex::Lists::gather(std::string_view text, std::vector<SeriesId>& seri
   return false;
 }
 
-std::optional<std::vector<SeriesId>> NameIndex::find(const Catalog& catalog, uint64_t catalog_id,
-                                                     SeriesId count, const NameMatch& match) {
+std::optional<std::vector<SeriesId>> NameIndex::find(const Snapshot& snapshot,
+                                                     const NameMatch& match) {
   if (!match.keys && !match.dbs) return {};
+  const Catalog& catalog = snapshot.catalog();
+  const SeriesId count = snapshot.series_count();
   std::vector<SeriesId> series;
   {
     const std::scoped_lock lock(mutex_);
-    if (std::exchange(catalog_id_, catalog_id) != catalog_id) by_key_ = by_db_ = {};
+    if (indexed_.lock().get() != &catalog) {
+      indexed_ = snapshot.shared_catalog();
+      by_key_ = by_db_ = {};
+    }
     Lists& lists = match.keys ? by_key_ : by_db_;
     while (lists.size() < count) {
       const SeriesView name = catalog.name(lists.size());

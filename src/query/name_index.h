@@ -6,17 +6,16 @@
 #include <mutex>
 
 #include "query/protocol.h"
-#include "store/catalog.h"
+#include "store/snapshot.h"
 
 namespace weir {
 
 // For one source. It is built as it is used. Thread-safe.
 class NameIndex {
  public:
-  // Those of the first `count` series that match, in order. Nothing if they are more than
+  // The snapshot's series that match, in order. Nothing if they are more than
   // NameMatch::kSeriesMax, or can only be found by reading all names.
-  std::optional<std::vector<SeriesId>> find(const Catalog& catalog, uint64_t catalog_id,
-                                            SeriesId count, const NameMatch& match);
+  std::optional<std::vector<SeriesId>> find(const Snapshot& snapshot, const NameMatch& match);
 
  private:
   // Lists the series by a hash of one part of their names.
@@ -33,7 +32,8 @@ class NameIndex {
   };
 
   std::mutex mutex_;
-  uint64_t catalog_id_ = 0;
+  // Its lineage would not do: an outvoted replica gets other names under the same one.
+  std::weak_ptr<const Catalog> indexed_;
   Lists by_key_;
   Lists by_db_;
 };

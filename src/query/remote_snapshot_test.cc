@@ -119,6 +119,24 @@ TEST_F(RemoteSnapshotTest, OnlyTheNamesThatMatchAreSent) {
   EXPECT_EQ(matches({}), std::nullopt);
 }
 
+// A replica that has taken a clone's files is outvoted, and fetches the chain again while it runs.
+TEST(RemoteSnapshot, NamesOfAHistoryThatWasNeverConfirmedAreForgotten) {
+  Chain chain(1);
+  chain.add({.writes = {whole("shared", 0, 0)}});
+  Chain clone = chain;
+  chain.add({.writes = {whole("true", 0, 0)}});
+  clone.add({.writes = {whole("false", 0, 0)}});
+  const Holding confirmed(chain);
+  const Holding outvoted(clone);
+  Replica replica(confirmed.snapshot());
+  replica.guess = outvoted.snapshot();
+  ReplicaLinks links({.token = Replica::kSecret});
+  const auto snapshot = must(RemoteSnapshot::pin(
+      links, {"s01", {replica.address()}},
+      {.source = "s01", .names = {{.match = {.keys = {{"true"}}}}}, .early_scan = ScanRequest{}}));
+  EXPECT_EQ(snapshot->facts().names.matches, std::vector<SeriesId>{1});
+}
+
 TEST_F(RemoteSnapshotTest, AGatedReplicaIsPassedOver) {
   first.gated = true;
   EXPECT_EQ(must(pin())->facts().position, ahead.snapshot()->position());

@@ -98,7 +98,7 @@ Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
   std::unique_lock lock(mutex_);
   NameIndex& index = indexes_[source];
   lock.unlock();
-  Names names{index.find(snapshot.catalog(), catalog_id, snapshot.series_count(), wanted.match)};
+  Names names{index.find(snapshot, wanted.match)};
   if (!names.matches && wanted.catalog_id == catalog_id) names.first = wanted.known;
   names.bytes = names.matches ? encode_names(snapshot, *names.matches)
                               : encode_names_from(snapshot, names.first);

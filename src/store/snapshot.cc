@@ -63,6 +63,7 @@ const std::string& Snapshot::source() const { return parts_->source; }
 uint64_t Snapshot::lineage() const { return parts_->lineage; }
 const Boundary& Snapshot::last() const { return parts_->last; }
 const Catalog& Snapshot::catalog() const { return *parts_->catalog; }
+std::shared_ptr<const Catalog> Snapshot::shared_catalog() const { return parts_->catalog; }
 SeriesId Snapshot::series_count() const { return parts_->series_count; }
 bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
 std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }

@@ -91,6 +91,7 @@ class Snapshot {
 
   // The catalog goes on growing; this snapshot's series are the ids below `series_count`.
   const Catalog& catalog() const;
+  std::shared_ptr<const Catalog> shared_catalog() const;
   SeriesId series_count() const;
   // Whether the ids are the plant's, and so the same on every replica. Once the store has a break
   // they are not, even as of an earlier position.
