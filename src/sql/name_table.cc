@@ -29,6 +29,13 @@ void select(std::vector<string_t>& texts, std::span<const SeriesId> series, Vect
   select(all, series, out);
 }
 
+// To DuckDB a month equals 30 days, and age() does not depend on the date.
+bool pass_the_same(const Condition& earlier, const Condition& later) {
+  if (!earlier->IsConsistent() || !earlier->Equals(*later)) return false;
+  const std::string text = earlier->ToString();
+  return text == later->ToString() && text.find("age(") == text.npos;
+}
+
 }  // namespace
 
 LogicalType tags_type() {
@@ -144,13 +151,10 @@ void NameTable::keep_with_tag_value(std::string_view value, std::vector<SeriesId
 }
 
 SeriesSearch NameTable::resume(SeriesSearch fresh) {
-  const auto same = [](const Condition& a, const Condition& b) {
-    return a->IsConsistent() && a->Equals(*b);
-  };
   const std::scoped_lock lock(mutex_);
   const auto found = std::ranges::find_if(searches_, [&](const SeriesSearch& search) {
     return search.time_zone == fresh.time_zone &&
-           std::ranges::equal(search.conditions, fresh.conditions, same);
+           std::ranges::equal(search.conditions, fresh.conditions, pass_the_same);
   });
   if (found != searches_.end()) {
     fresh.checked = found->checked;

@@ -51,8 +51,10 @@ bool is_closed(std::string_view token) {
 
 void note_token(std::string_view token, std::string_view next, Outline& outline) {
   const std::string word = absl::AsciiStrToLower({token.data(), token.size()});
-  if (absl::StrContains(word, "localtime") || (next == "(" && (word == "age" || word == "\"age\"")))
-    outline.hides_clock = true;
+  if (absl::StrContains(word, "localtime") || absl::StrContains(word, "current_query") ||
+      (next == "(" && (word == "age" || word == "\"age\""))) {
+    outline.needs_own_plan = true;
+  }
   if (token.find('?') != token.npos) std::ranges::fill(outline.parameter_uses, SIZE_MAX);
   if (token.front() != '$') return;
   const uint64_t number = whole_number(token.substr(1)).value_or(0);

@@ -100,6 +100,24 @@ TEST_F(PlanTest, NeitherClockNorChanceIsKept) {
   }
 }
 
+TEST_F(PlanTest, AStatementKnowsItsOwnTextEachTime) {
+  for (int turn = 0; turn < 3; ++turn) {
+    EXPECT_EQ(run("SELECT current_query()"), R"json(["SELECT current_query()"])json");
+  }
+}
+
+// DuckDB calls the two intervals equal.
+TEST_F(PlanTest, ASearchWithAMonthIsNotOneWithThirtyDays) {
+  const auto count = [&](const char* length) {
+    return run(
+        fmt::format("SELECT count(*) FROM series WHERE make_date(2024, 1, tags['bay']::INT + "
+                    "1) + INTERVAL '{}' < DATE '2024-02-01'",
+                    length));
+  };
+  EXPECT_EQ(count("1 month"), "[0]");
+  EXPECT_EQ(count("30 days"), "[2]");
+}
+
 // A plan that took long to make is not kept, so a busy machine may need a few.
 TEST_F(PlanTest, DashboardsShareAPlan) {
   for (const char* pattern :
