@@ -122,6 +122,7 @@ void pack_column(const std::vector<T>& column, std::span<const uint16_t> chunks,
 
 template <class T>
 void unpack_column(ByteReader& in, size_t rows, std::vector<T>& column) {
+  if (rows > in.rest().size() * kChunkRowsMax) return in.fail();
   column.resize(rows);
   for (std::span<T> rest = column; !rest.empty() && in.ok();) {
     const size_t size = size_t{in.fixed<uint8_t>()} + 1;

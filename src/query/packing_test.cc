@@ -49,6 +49,14 @@ TEST(Packing, EvenTimesTakeNextToNothingThoughEachSeriesStartsOver) {
   EXPECT_LT(packed(times_ns, series).size(), times_ns.size() / 6);
 }
 
+TEST(Packing, TakesNoMemoryForRowsThatTheBytesCannotHold) {
+  ByteReader in("four");
+  std::vector<uint64_t> column;
+  unpack_column(in, size_t{1} << 24, column);
+  EXPECT_FALSE(in.ok());
+  EXPECT_EQ(column.capacity(), 0);
+}
+
 TEST(Packing, RefusesAChunkThatIsTooLongOrTooWide) {
   for (const std::string& bytes : {std::string("\2\0\0\0", 4), std::string("\1\0\0\1\100x", 6),
                                    std::string("\1\0\0\11\0xxxxxxxxx", 14)}) {
