@@ -38,6 +38,10 @@ struct RowBatch {
   std::vector<size_t> cell_ends;  // in `bytes`
   std::vector<End> row_ends;
 
+  void add_cell(std::string_view cell) {
+    bytes += cell;
+    cell_ends.push_back(bytes.size());
+  }
   size_t whole_cells() const { return row_ends.empty() ? 0 : row_ends.back().cell; }
   size_t whole_bytes() const { return whole_cells() == 0 ? 0 : cell_ends[whole_cells() - 1]; }
 };
@@ -62,7 +66,7 @@ Result<bool> visit_batch(const RowBatch& batch,
 
 class RowParser {
  public:
-  RowParser(char delimiter, Stage<RowBatch>& visitor) : visitor_(visitor) {
+  RowParser(char delimiter, Stage<RowBatch>& visitor) : delimiter_(delimiter), visitor_(visitor) {
     WEIR_CHECK(csv_init(&parser_, CSV_REPALL_NL) == 0);
     csv_set_delim(&parser_, delimiter);
     csv_set_blk_size(&parser_, 64 << 10);
@@ -71,7 +75,7 @@ class RowParser {
   ~RowParser() { csv_free(&parser_); }
 
   Result<bool> take(std::string_view text) {
-    const size_t taken = csv_parse(&parser_, text.data(), text.size(), on_cell, on_row_end, this);
+    const bool parsed = parse_piece(text);
     ended_a_row_ = !batch_.row_ends.empty();
     // The row that the piece's end has cut goes on in the next batch.
     const std::string cut_bytes = batch_.bytes.substr(batch_.whole_bytes());
@@ -82,7 +86,7 @@ class RowParser {
     batch_.bytes = cut_bytes;
     batch_.cell_ends = cut_ends;
     batch_.row_ends.clear();
-    if (taken != text.size() || cut_ends.size() > kCellsMax ||
+    if (!parsed || cut_ends.size() > kCellsMax ||
         cut_bytes.size() + csv_get_buffer_size(&parser_) > kRowBytesMax) {
       return invalid("line {} starts a row of more than 8 MiB or {} cells; is a quote left open?",
                      line_, kCellsMax);
@@ -98,10 +102,42 @@ class RowParser {
   }
 
  private:
+  // Lines without a quote are only cut at their delimiters, which is several times faster than
+  // libcsv. It takes the piece's two ends, and all from the line of the first quote on.
+  bool parse_piece(std::string_view text) {
+    const size_t first_end = text.find('\n');
+    if (first_end == std::string_view::npos) return parse(text);
+    if (!parse(text.substr(0, first_end))) return false;
+    const size_t rows_before = batch_.row_ends.size();
+    if (!parse("\n")) return false;
+    text.remove_prefix(first_end + 1);
+    const bool in_quotes = batch_.row_ends.size() == rows_before;
+    for (size_t plain = in_quotes ? 0 : text.find('"');;) {
+      const size_t end = text.substr(0, plain).find('\n');
+      if (end == std::string_view::npos || !split_line(text.substr(0, end))) return parse(text);
+      text.remove_prefix(end + 1);
+      plain -= end + 1;
+    }
+  }
+
+  bool parse(std::string_view text) {
+    return csv_parse(&parser_, text.data(), text.size(), on_cell, on_row_end, this) == text.size();
+  }
+
+  // False, with nothing done, if a lone carriage return makes it several rows.
+  bool split_line(std::string_view line) {
+    if (line.ends_with('\r')) line.remove_suffix(1);
+    if (line.find('\r') != std::string_view::npos) return false;
+    for (size_t begin = 0, end = 0; begin < line.size(); begin = end + 1) {
+      end = std::min(line.find(delimiter_, begin), line.size());
+      batch_.add_cell(line.substr(begin, end - begin));
+    }
+    batch_.row_ends.push_back({line_++, batch_.cell_ends.size()});
+    return true;
+  }
+
   static void on_cell(void* bytes, size_t size, void* self) {
-    RowBatch& batch = static_cast<RowParser*>(self)->batch_;
-    if (size > 0) batch.bytes.append(static_cast<const char*>(bytes), size);
-    batch.cell_ends.push_back(batch.bytes.size());
+    static_cast<RowParser*>(self)->batch_.add_cell({static_cast<const char*>(bytes), size});
   }
 
   static void on_row_end(int terminator, void* self) {
@@ -117,6 +153,7 @@ class RowParser {
     after_return_ = terminator == '\r';
   }
 
+  char delimiter_;
   Stage<RowBatch>& visitor_;
   csv_parser parser_{};
   RowBatch batch_;

@@ -1,4 +1,4 @@
-// A text file's rows and cells, as libcsv reads them.
+// A text file's rows and cells, by libcsv's rules.
 #pragma once
 
 #include <span>

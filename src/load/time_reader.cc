@@ -1,6 +1,7 @@
 #include "load/time_reader.h"
 
 #include <charconv>
+#include <utility>
 
 #include "load/cell.h"
 
@@ -116,6 +117,21 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
                      static_cast<int>(ms % 1000) * 1'000'000, place, doubts);
 }
 
+// No zone has changed its clocks and changed them back within one day.
+std::optional<int64_t> TimeReader::steady_offset_s(int64_t local_s) {
+  constexpr int64_t kDayS = kDayNs / kSecondNs;
+  const int64_t midnight_s = local_s - (local_s % kDayS + kDayS) % kDayS;
+  if (std::exchange(offset_midnight_s_, midnight_s) == midnight_s) return day_offset_s_;
+  const auto offset_at = [&](int64_t second) -> std::optional<int64_t> {
+    const absl::TimeZone::TimeInfo info = zone_->At(k1970 + second);
+    if (info.kind != absl::TimeZone::TimeInfo::UNIQUE) return std::nullopt;
+    return second - absl::ToUnixSeconds(info.pre);
+  };
+  day_offset_s_ = offset_at(midnight_s);
+  if (day_offset_s_ != offset_at(midnight_s + kDayS - 1)) day_offset_s_.reset();
+  return day_offset_s_;
+}
+
 std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, const Place& place,
                                                Doubts& doubts) {
   used_zone_ = true;
@@ -128,6 +144,8 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
     }
     return to_ns(local_s, nanosecond);
   }
+  if (const std::optional<int64_t> offset_s = steady_offset_s(local_s))
+    return to_ns(local_s - *offset_s, nanosecond);
   const absl::TimeZone::TimeInfo info = zone_->At(k1970 + local_s);
   const std::optional<int64_t> first_ns = to_ns(absl::ToUnixSeconds(info.pre), nanosecond);
   if (info.kind == absl::TimeZone::TimeInfo::UNIQUE) return first_ns;

@@ -48,12 +48,16 @@ class TimeReader {
 
   std::optional<absl::CivilDay> settle_day(const DateText& date, const Place& place);
   std::optional<int64_t> read_count(const Place& place, Doubts& doubts);
+  // The zone's offset, if it holds for all of that local day.
+  std::optional<int64_t> steady_offset_s(int64_t local_s);
   std::optional<int64_t> local_to_ns(int64_t local_s, int nanosecond, const Place& place,
                                      Doubts& doubts);
 
   const Options* options_ = nullptr;
   int64_t unit_ns_ = 0;
   std::optional<absl::TimeZone> zone_;
+  std::optional<int64_t> offset_midnight_s_;  // of the day that `day_offset_s_` is for
+  std::optional<int64_t> day_offset_s_;
   DateOrder order_ = DateOrder::dmy;
   bool order_proven_ = false;
   bool needs_month_first_ = false;
