@@ -75,8 +75,10 @@ Hearing::Moment Hearing::moment_at(Position head, Instant plant, Duration now) c
 void Hearing::complete(const Moment& moment, Duration margin) {
   complete_ = moment;
   const int64_t wall_ns = moment.plant.wall_ns;
-  // A margin must not undo what the boundary proves, but a clock that steps back is followed.
-  const bool within_margin = complete_through_ns_ && *complete_through_ns_ <= wall_ns &&
+  // A margin must not undo what the boundary proves, but a clock that steps back is followed. A
+  // file's moment may be a little before its head's boundary: it is taken before the tick closes.
+  const bool within_margin = complete_through_ns_ &&
+                             *complete_through_ns_ <= wall_ns + margin.count() &&
                              *complete_through_ns_ >= wall_ns - margin.count();
   if (!within_margin) complete_through_ns_ = wall_ns - margin.count();
 }
