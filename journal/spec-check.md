@@ -43,7 +43,6 @@ build of it refuses them.
 
 ## Known differences that stay
 
-- `float` and a bare `numeric` are narrower than in PostgreSQL (docs/postgresql.md).
 - A streamed answer is chunked even for an HTTP/1.0 client, since nothing else can show that it was cut.
 - A 401 has no `WWW-Authenticate`, which would open a browser's own dialog over the console.
 - Telegraf's `influxdb` output still drops a batch on a true 401, and on 413.

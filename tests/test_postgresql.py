@@ -301,3 +301,24 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
         assert connection.execute("SELECT count(*) FROM samples").fetchone() == (1,)
     assert len(notices) == 1 and "s01" in notices[0] and "silent" in notices[0]
+
+
+@pytest.mark.parametrize(
+    "expression, expected",
+    [
+        ("16777217::float = 16777217::float8", "t"),
+        ("CAST(CAST(16777217 AS float) AS BIGINT)", "16777217"),
+        ("round(0.123456::float8::numeric, 5)", "0.12346"),
+        ("CAST(1799168693500000001 AS pg_catalog.numeric)::BIGINT", "1799168693500000001"),
+        ("1.26::numeric(5, 1)", "1.3"),
+        ('(SELECT "float" FROM (SELECT 1 AS float))', "1"),
+        ("'feeder,bay=7' ~ 'bay=7|x'", "t"),
+        ("'feeder,bay=7' ~ '^bay'", "f"),
+        ("'feeder,bay=7' !~ E'bay=\\\\d$'", "f"),
+        ("'FEEDER' ~ '(?i)eed'", "t"),
+        ("'a ~ ''b''::float'", "a ~ 'b'::float"),
+        ("~5", "-6"),
+    ],
+)
+def test_casts_and_patterns_mean_what_they_do_in_postgresql(url, expression, expected):
+    assert psql(url, f"SELECT {expression}").strip() == expected

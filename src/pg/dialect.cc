@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "base/version.h"
 #include "pg/catalog.h"
@@ -54,7 +55,6 @@ const Rules& catalog_rules() {
   static const Rules rules = make_rules({
       {"operator(~)", "~"},
       {"operator(!~)", "!~"},
-      {"!~ '^pg_'", "!~ 'pg_.*'"},
       {"collate default", ""},
       {"::regtype", ""},
       {"::regclass", ""},
@@ -80,6 +80,8 @@ const Rules& catalog_rules() {
 // psql asks these about every table, in syntax that DuckDB lacks. Weir has none of them.
 constexpr std::array kAbsentCatalogs = {"pg_policy", "pg_publication", "pg_statistic_ext",
                                         "pg_constraint"};
+
+constexpr const char* kBareNumeric = "DECIMAL(38, 10)";
 
 // The number of words that `rule` matches at the start of `words`, or 0.
 size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {
@@ -140,6 +142,33 @@ std::string fill_in_variables(const std::string& query, const Variables& variabl
     if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[3].is(")")) return {};
     const Result<std::string> value = variables.get(absl::AsciiStrToLower(rest[2].value()));
     return value.ok() ? Replacement{4, quote(*value, '\'')} : Replacement{};
+  });
+}
+
+// To DuckDB a `float` has four bytes, and a bare `numeric` three decimals.
+std::string widen_casts(const std::string& query) {
+  std::vector<bool> is_cast;  // for each open bracket
+  Word last;
+  return rewrite(query, [&](Words rest) -> Replacement {
+    const Word before = std::exchange(last, rest[0]);
+    const Word after = rest.size() > 1 ? rest[1] : Word{};
+    if (rest[0].is("(")) is_cast.push_back(before.is("cast") || before.is("try_cast"));
+    if (rest[0].is(")") && !is_cast.empty()) is_cast.pop_back();
+    const bool is_type = before.is("::") || (before.is("as") && !is_cast.empty() && is_cast.back());
+    if (!is_type || after.is("(")) return {};
+    if (rest[0].is("float")) return {1, "DOUBLE"};
+    if (rest[0].is("numeric") || rest[0].is("decimal")) return {1, kBareNumeric};
+    return {};
+  });
+}
+
+// DuckDB's `~` matches the whole string, and PostgreSQL's any part.
+std::string unanchor_patterns(const std::string& query) {
+  return rewrite(query, [](Words rest) -> Replacement {
+    if (rest.size() < 2 || (!rest[0].is("~") && !rest[0].is("!~"))) return {};
+    const std::string_view pattern = rest[1].text;
+    if (!pattern.ends_with('\'') && !pattern.starts_with('$')) return {};
+    return {2, fmt::format("{} ('(?s).*(?:' || {} || ').*')", rest[0].text, pattern)};
   });
 }
 
@@ -209,15 +238,15 @@ std::string cast_arrays(const std::string& query, std::vector<int32_t>& paramete
         number <= parameter_oids.size() ? type_with_array_oid(parameter_oids[number - 1]) : nullptr;
     if (element == nullptr) return {};
     const char* name =
-        element->type == SqlType::numeric ? "DECIMAL(38, 10)" : type_for(element->type).name;
+        element->type == SqlType::numeric ? kBareNumeric : type_for(element->type).name;
     return {1, fmt::format("CAST({}::VARCHAR AS {}[])", word, name)};
   });
 }
 
 std::string translate(const std::string& query, const Variables& variables) {
   if (auto shown = translate_show(words_of(query), variables)) return *shown;
-  const std::string plain = fill_in_variables(
-      apply_rules(general_rules(), apply_rules(general_rules(), query)), variables);
+  std::string plain = apply_rules(general_rules(), apply_rules(general_rules(), query));
+  plain = unanchor_patterns(widen_casts(fill_in_variables(plain, variables)));
   return with_catalog(plain).value_or(plain);
 }
 

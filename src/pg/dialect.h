@@ -8,7 +8,9 @@
 namespace weir::pg {
 
 // Queries are in DuckDB's dialect, but tools ask about the server in PostgreSQL's. This rewrites
-// those questions: SHOW, current_setting and its kin, and queries on the system catalogs.
+// those questions: SHOW, current_setting and its kin, and queries on the system catalogs. It
+// also gives `float`, `numeric` and `~` PostgreSQL's meanings, where DuckDB's would lose digits or
+// rows.
 std::string translate(const std::string& query, const Variables& variables);
 
 // An array parameter reaches the engine as text, so this casts each use of one. A parameter of no
