@@ -179,6 +179,28 @@ TEST_P(Storm, NoReadGoesBackward) {
   EXPECT_TRUE(world.catches_up());
 }
 
+// Witnesses that are stuck give floors, while the replica that is furthest ahead comes and goes.
+TEST_P(Storm, NoReadGoesBackwardAmongFullDisks) {
+  World world({.seed = GetParam()});
+  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
+  world.network.faults.loss = 0.01;
+  fake::Scheduler& dice = world.scheduler;
+  const auto any = [&] { return fmt::format("o{}", 1 + dice.below(3)); };
+  const auto unbounded = world.machine("o1").disk.faults.capacity_bytes;
+  size_t answered = 0;
+  for (int round = 0; round < 30; ++round) {
+    world.machine(any()).disk.faults.capacity_bytes = dice.below(3) == 0 ? unbounded : 1;
+    world.network.faults.cut.clear();
+    if (dice.below(2) == 0) world.network.isolate(any());
+    for (uint64_t reads = dice.below(30); reads > 0; --reads) {
+      world.begin_read(any(), "s01", [&](const auto& pinned) { answered += pinned.ok() ? 1 : 0; });
+      world.run_for(100ms);
+    }
+  }
+  world.run_for(Majority::kReadTimeout);
+  EXPECT_GT(answered, 20);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Storm, testing::Range<uint64_t>(1, 7));
 
 }  // namespace

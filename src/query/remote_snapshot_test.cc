@@ -88,6 +88,7 @@ TEST_F(RemoteSnapshotTest, AScanThatBeganWithItsPinResumesElsewhere) {
   const auto snapshot = must(pin());
   EXPECT_TRUE(snapshot->has_begun(all_rows()));
   EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
+  EXPECT_EQ(second.pin_count, 1);
 }
 
 TEST_F(RemoteSnapshotTest, NothingIsSentFromASnapshotOtherThanTheConfirmed) {
