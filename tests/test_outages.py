@@ -35,8 +35,11 @@ def test_a_slow_link_keeps_live_lag_and_shows_a_longer_catch_up(start_cluster, s
     plant = cluster.substations[0]
     plant.faults(mbit=1)
     load = start_load(plant, rate=3000, incompressible=True)
-    wait_until(lambda: cluster.chain()["budget"], "first file")
-    wait_until(lambda: cluster.chain()["budget"]["catch_up_s"] > 6, "longer catch-up", 120)
+
+    def catch_up_s():
+        return (cluster.chain()["budget"] or {}).get("catch_up_s", 0)
+
+    wait_until(lambda: catch_up_s() > 6, "longer catch-up", 120)
 
     with Probe(cluster, plant) as probe:
         time.sleep(5)

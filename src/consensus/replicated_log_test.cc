@@ -279,5 +279,22 @@ TEST_F(Group, IgnoresNoiseFromAPeer) {
   EXPECT_TRUE(cluster.write(*second));
 }
 
+// Or a backup of that leader would hold requests that count as new after a restore.
+TEST(NewLeader, AppendsNoRequestBeforeItsOpeningIsCommitted) {
+  Cluster cluster;
+  cluster.start();
+  const auto elected = [](const Member& member) {
+    return member.log->status().leader == member.machine.self();
+  };
+  ASSERT_TRUE(cluster.scheduler.run_until(
+      [&] { return std::ranges::any_of(cluster.members, elected); }, 5s));
+  Member& leader = *std::ranges::find_if(cluster.members, elected);
+  cluster.network.isolate(leader.machine.self());
+  cluster.propose(leader);
+  cluster.scheduler.run_for(1s);
+  EXPECT_EQ(leader.log->status().committed, Position{0});
+  EXPECT_EQ(leader.log->status().last, Position{1});
+}
+
 }  // namespace
 }  // namespace weir::testing

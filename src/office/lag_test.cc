@@ -94,6 +94,15 @@ TEST(Lag, AReplayThatAWrongClockFindsOnTimeLeavesItUnknown) {
   EXPECT_NEAR(rig.lag(), 0, 0.01);
 }
 
+TEST(Lag, OneSecondOfFilesMakesItKnown) {
+  Rig rig;
+  rig.send_for(1100ms, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+  rig.change_leader(30s);
+  rig.send_for(1100ms, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
 TEST(Lag, AnElectionLeavesItKnown) {
   Rig rig;
   rig.send_for(2s, 0s);
