@@ -215,7 +215,8 @@ class Planner {
                                          .wall_ns = wall_ns_,
                                          .actor = command_.actor,
                                          .reason = argument("reason"),
-                                         .shared_through = successor->shared_through},
+                                         .shared_through = successor->shared_through,
+                                         .doubted_through = successor->doubted_through},
                                         {},
                                         successor->rival_epoch.has_value()};
     if (successor->rival_epoch) source->retired_epochs.erase(*successor->rival_epoch);

@@ -244,7 +244,9 @@ void Replica::heed_retention() {
 }
 
 // Where all peers stand on a stopped chain, if a damaged file keeps them from coming this far.
-std::optional<Position> Replica::lone_damage_after() const {
+// Or where an earlier lineage was ended, if one reaches beyond that.
+std::optional<EraPosition> Replica::lone_damage_after() const {
+  if (std::optional<EraPosition> end = store_->damage_past_an_end()) return end;
   const Holdings own = store_->holdings();
   if (own.damaged.empty() || peers().empty()) return std::nullopt;
   bool stopped = forked_;
@@ -259,18 +261,18 @@ std::optional<Position> Replica::lone_damage_after() const {
     furthest = std::max(furthest, report->holdings.applied);
   }
   const auto blocks = [&](Range range) { return range.after <= furthest && furthest < range.last; };
-  return stopped && std::ranges::any_of(own.damaged, blocks) ? std::optional(furthest)
-                                                             : std::nullopt;
+  if (!stopped || std::ranges::none_of(own.damaged, blocks)) return std::nullopt;
+  return EraPosition{own.era, furthest};
 }
 
 // No peer has confirmed that far, so no read has shown it, and none ever can. Meanwhile the
 // replicas would never agree where the chain ends, which every ruling needs.
 void Replica::give_up_lone_damage() {
-  const std::optional<Position> after = lone_damage_after();
+  const std::optional<EraPosition> after = lone_damage_after();
   lone_damage_since_ = after ? lone_damage_since_.value_or(now()) : std::optional<Duration>();
   if (!after || now() - *lone_damage_since_ < kGiveUpDamageAfter) return;
   lone_damage_since_.reset();
-  log::warning("no sound copy of {} goes beyond position {}", store_->source(), *after);
+  log::warning("no sound copy of {} goes beyond position {}", store_->source(), after->position);
   store_->give_up_damage(*after, [this](const Status& removed) { must_reopen_ = removed.ok(); });
 }
 

@@ -92,7 +92,7 @@ class Replica final : Majority::Reader {
   void heed_peers();
   void heed_retention();
   void compare_histories();
-  std::optional<Position> lone_damage_after() const;
+  std::optional<EraPosition> lone_damage_after() const;
   void give_up_lone_damage();
   std::optional<Successor> successor() const;
   void remember();

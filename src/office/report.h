@@ -76,6 +76,7 @@ struct Successor {
   uint64_t lineage = 0;
   Position after;                        // a plant position
   Position shared_through;               // as in LineageBreak
+  Position doubted_through;              // likewise
   std::optional<uint64_t> rival_epoch;   // its newest, if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
   bool parting_unknown = false;  // it repeats some of the chain, but its files cannot say how much

@@ -13,13 +13,14 @@ bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
 
 // Where a rival parted from one history, going by the last epoch that they have in common.
 struct Parting {
-  Position same_through;      // both logs are certainly the same up to here
-  Position repeated_through;  // and the rival's entries up to here are no news
+  Position same_through;     // both logs are certainly the same up to here
+  Position doubted_through;  // as in LineageBreak
 };
 
 // A backup may hold entries that the old history dropped at its next election, and then took again
 // when they were retried. Each writer waits for its answer, so these are few. If the rival has more
 // of that epoch, it is the office's own history that began from a copy, and they are saved writes.
+// If it has fewer, they may be either.
 constexpr uint64_t kDroppedEntriesMax = 256;
 
 Parting parting_from(const LineageExtent& own, const Manifest& rival) {
@@ -34,7 +35,8 @@ Parting parting_from(const LineageExtent& own, const Manifest& rival) {
     const Position end = rival_end.value_or(epoch->first);
     const bool ended = ++next != own.epochs.end() && next->first <= own.last;
     const Position same = std::min(end, ended ? next->first - 1 : own.last);
-    return {same, ended && end - same <= kDroppedEntriesMax ? end : same};
+    if (!ended || end == same) return {same};
+    return {same, end - same <= kDroppedEntriesMax ? end : same};
   }
   return {};
 }
@@ -94,8 +96,10 @@ Successor successor_of_fork(const Store& store, const Manifest& rival,
   Successor successor{.lineage = rival.lineage,
                       .after = std::max(seal_at_or_before(store, same), rival.kept_after.position)};
   for (const LineageExtent& lineage : lineages) {
-    successor.shared_through =
-        std::max(successor.shared_through, parting_from(lineage, rival).repeated_through);
+    const Parting parting = parting_from(lineage, rival);
+    if (parting.same_through < successor.shared_through) continue;
+    successor.shared_through = parting.same_through;
+    successor.doubted_through = parting.doubted_through;
   }
   const bool lists_all = rival.epochs.empty() || rival.epochs.front().id == rival.lineage;
   successor.parting_unknown =

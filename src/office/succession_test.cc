@@ -77,21 +77,45 @@ TEST(Fork, ACopyOfRunningMachinesPartedAnywhereInItsEpoch) {
   EXPECT_TRUE(successor.parting_unknown);
 }
 
-TEST(Fork, EntriesThatAnElectionDroppedAreNoNewsButALongerRunOfSavedOnesIs) {
+TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   World world({});
   world.run_for(3s);
   world.plant().stop();
   const Store& store = world.start_plant("s01", std::vector(world.plant().history())).store();
   world.run_for(3s);
   const Position ended = store.epochs().back().first - 1;
-  const auto shared_if_rival_has = [&](uint64_t more) {
+  const auto doubted_if_rival_has = [&](uint64_t more) {
     const Manifest rival{.lineage = store.lineage(),
                          .epochs = {store.epochs().front(), {ended + more + 1, 5}},
                          .head = {.position = ended + 9000}};
-    return successor_of_fork(store, rival, {}).shared_through;
+    const Successor successor = successor_of_fork(store, rival, {});
+    EXPECT_EQ(successor.shared_through, ended);
+    return successor.doubted_through;
   };
-  EXPECT_EQ(shared_if_rival_has(9), ended + 9);
-  EXPECT_EQ(shared_if_rival_has(5000), ended);
+  EXPECT_EQ(doubted_if_rival_has(0), Position{});
+  EXPECT_EQ(doubted_if_rival_has(9), ended + 9);
+  EXPECT_EQ(doubted_if_rival_has(5000), ended);
+}
+
+TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {
+  World world({});
+  world.run_for(3s);
+  const std::vector<SpanPtr> copy = world.plant().history();
+  world.link().loss = 1;
+  world.run_for(2s);
+  world.plant().stop();
+  const std::vector<SpanPtr> original = world.plant().history();
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+
+  world.link().loss = 0;
+  world.start_plant("s01", copy).idle = true;
+  ASSERT_TRUE(world.catches_up());
+  world.plant().stop();
+  world.start_plant("s01", original);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  for (const auto& [sample, write] : saved) EXPECT_TRUE(shown.contains(sample)) << write;
 }
 
 TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
@@ -113,20 +137,55 @@ TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
   EXPECT_TRUE(successor_of_fork(*node.store, rival, {}).parting_unknown);
 }
 
-TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
+World::Options three_that_scrub() {
   OfficeOptions office;
   office.chain.store.scrub_period = 1s;
-  World world({.nodes = 3, .office = office});
+  return {.nodes = 3, .office = office};
+}
+
+// Leaves o1 cut off and ahead, and the plant stopped. Gives where the other two stand.
+Position let_o1_run_ahead(World& world) {
   world.run_for(3s);
   world.network.isolate("o1");
   world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o1"); };
   world.run_for(10s);
   world.plant().stop();
-  const Position shown = world.read_on("o2").value().snapshot->position();
+  return world.read_on("o2").value().snapshot->position();
+}
+
+void damage_files_of_o1(World& world, Position after) {
   for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
     const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
-    if (name && name->range.last > shown) world.machine("o1").disk.flip_bit(path, 4 * bytes.size());
+    if (name && name->range.last > after && path.find("/era-0/") != std::string::npos) {
+      world.machine("o1").disk.flip_bit(path, 4 * bytes.size());
+    }
   }
+}
+
+TEST(Fork, ADamagedFilePastTheEndOfALineageIsGivenUp) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o2"); };
+  world.start_plant("s01");
+  world.run_for(3s);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.catches_up());
+  ASSERT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
+
+  damage_files_of_o1(world, shown);
+  world.run_for(5s);
+  EXPECT_THAT(world.alarm_codes(), Contains("span_damaged"));
+  world.run_for(20s);
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+  EXPECT_TRUE(test_store::read_table(*world.read_on("o1").value().snapshot, {{0}}).ok());
+}
+
+TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  damage_files_of_o1(world, shown);
   world.start_plant("s01");
   world.run_for(3s);
   world.network.faults.cut.clear();

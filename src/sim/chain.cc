@@ -97,6 +97,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   shown_through_ = std::max(shown_through_, view->position);
   if (!pinned.snapshot->breaks().empty()) {
     run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
+    if (pinned.snapshot->breaks()[0].facts.doubted_through.value) run_.mark("office read with a doubted stretch");
     if (!break_allowed_) fail("a new lineage began that no operator asked for");
   }
   run_.require(at(where, shown_.judge_status(*view, pinned.status, began)));
@@ -135,9 +136,7 @@ void Chain::require_convergence() {
   if (!whole) return;
   if (has_rival()) leave_one_plant();
   break_allowed_ = has_rival();
-  const auto is_whole = [&](const View& view) {
-    return shown_.has_all_of(view, *whole, backup_.taken_at);
-  };
+  const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
   if (!office_comes_to(is_whole, kHealLimit)) {
     return fail(has_rival() ? "the operator cannot resolve the fork"
                             : "P1: the office does not catch up");

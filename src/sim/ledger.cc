@@ -13,6 +13,11 @@ std::optional<std::string> value_in(const View& view, const Cell& cell) {
   return found == view.cells.end() ? std::nullopt : std::optional(found->second);
 }
 
+// Whether the cell is as an earlier lineage left it.
+bool is_kept(const View& view, const View& base, const Cell& cell) {
+  return base.position > Position{} && value_in(view, cell) == value_in(base, cell);
+}
+
 }  // namespace
 
 void Ledger::submitted(RequestId id, Effects effects, Duration now) {
@@ -20,6 +25,11 @@ void Ledger::submitted(RequestId id, Effects effects, Duration now) {
 }
 
 void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now; }
+
+void Ledger::restored() {
+  for (auto& [id, request] : requests_)
+    request.open_at_backup = request.saved_at == Duration::max();
+}
 
 Status Ledger::judge(const View& view, const Views& others, const Origin& origin) const {
   Duration newest = Duration::min();
@@ -34,8 +44,9 @@ Status Ledger::judge(const View& view, const Views& others, const Origin& origin
   if (later != others.end() && later->first == view.position) {
     return later->second == view ? ok() : violation("P2: two reads at {} differ", view.position);
   }
-  WEIR_TRY(judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view));
-  return later == others.end() ? ok() : judge_step(view, later->second);
+  WEIR_TRY(judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view,
+                      origin.base));
+  return later == others.end() ? ok() : judge_step(view, later->second, origin.base);
 }
 
 Status Ledger::covers(const View& view, Duration time, const Origin& origin) const {
@@ -59,18 +70,14 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
     if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
     for (const auto& [cell, value] : requests_.at(id).effects) {
       if (value_in(view, cell) == value_in(plant, cell)) continue;
+      if (requests_.at(id).open_at_backup && is_kept(view, origin.base, cell)) continue;
       return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
     }
   }
   return ok();
 }
 
-bool Ledger::was_open_at(RequestId id, Duration time) const {
-  const Request& request = requests_.at(id);
-  return request.submitted_at <= time && request.saved_at == Duration::max();
-}
-
-Status Ledger::judge_step(const View& before, const View& after) const {
+Status Ledger::judge_step(const View& before, const View& after, const View& base) const {
   if (!std::ranges::includes(after.requests, before.requests)) {
     return violation("P2: position {} lacks a request that {} has", after.position,
                      before.position);
@@ -90,6 +97,10 @@ Status Ledger::judge_step(const View& before, const View& after) const {
     const std::optional<std::string> value = value_in(after, cell);
     Duration newest = Duration::min();
     for (const Request* request : requests) newest = std::max(newest, request->submitted_at);
+    if (value == value_in(before, cell) && is_kept(after, base, cell) &&
+        std::ranges::all_of(requests, &Request::open_at_backup)) {
+      continue;
+    }
     // A request may have come last unless it was saved before another was made.
     const auto explains = [&, &cell = cell](const Request* request) {
       return request->saved_at >= newest && request->effects.at(cell) == value;

@@ -43,6 +43,9 @@ class Ledger {
  public:
   void submitted(RequestId id, Effects effects, Duration now);
   void saved(RequestId id, Duration now);
+  // The plant begins from a backup. A request that had no answer by then may rank below what the
+  // earlier history went on to write.
+  void restored();
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
   Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
@@ -50,17 +53,16 @@ class Ledger {
   Status covers(const View& view, Duration time, const Origin& origin = {}) const;
   // Whether each cell that was written since `origin` is as in `plant`, a read of the same moment.
   Status equals(const View& view, const View& plant, const Origin& origin = {}) const;
-  // Whether the request was made before `time`, and its client was never told that it is saved.
-  bool was_open_at(RequestId id, Duration time) const;
 
  private:
   struct Request {
     Effects effects;
     Duration submitted_at{};
     Duration saved_at = Duration::max();
+    bool open_at_backup = false;
   };
 
-  Status judge_step(const View& before, const View& after) const;
+  Status judge_step(const View& before, const View& after, const View& base) const;
 
   std::map<RequestId, Request> requests_;
 };

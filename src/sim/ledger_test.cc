@@ -59,6 +59,15 @@ TEST_F(LedgerTest, AfterABreakOnlyWhatIsNewMayChangeACell) {
   EXPECT_FALSE(ledger.equals(right, {{}, {1, 2, 3}, {{cold, "1"}}}, origin).ok());
 }
 
+TEST_F(LedgerTest, OnlyARequestThatWasOpenAtTheBackupMayYieldToTheOldHistory) {
+  const Origin origin{.base = {Position{2}, {1, 2, 7}, {{hot, "7"}}}};
+  const View yielded{Position{5}, {1, 2, 3, 7}, {{hot, "7"}}};
+  EXPECT_FALSE(ledger.judge(yielded, {}, origin).ok());
+  ledger.restored();
+  EXPECT_TRUE(ledger.judge(yielded, {}, origin).ok());
+  EXPECT_FALSE(ledger.judge(yielded, {}, {.base = {Position{2}, {1, 3, 7}, {{hot, "7"}}}}).ok());
+}
+
 TEST_F(LedgerTest, ALostRangeIsOneStretch) {
   ledger.submitted(4, {}, 6s);
   ledger.saved(4, 7s);

@@ -91,15 +91,12 @@ Status Shown::judge_status(const View& view, const SourceStatus& status, Duratio
   });
 }
 
-bool Shown::has_all_of(const View& view, const View& plant, Duration backup_at) const {
+bool Shown::has_all_of(const View& view, const View& plant) const {
   const Ledger& ledger = plants_.back()->ledger();
   const Origin& origin = lineage_of(view).origin;
   // Past a lost range, the node that was read may have more than the one that was sending.
-  const auto accounted_for = [&](RequestId id) {
-    return view.requests.contains(id) || origin.skips || ledger.was_open_at(id, backup_at);
-  };
   return view.requests.contains(*plant.requests.rbegin()) &&
-         std::ranges::all_of(plant.requests, accounted_for) &&
+         (origin.skips || std::ranges::includes(view.requests, plant.requests)) &&
          ledger.covers(view, Duration::max(), origin).ok() &&
          ledger.equals(view, plant, origin).ok();
 }

@@ -18,9 +18,8 @@ class Shown {
   // Judges every read once more, against all that the plants have shown by now.
   Status judge_again() const;
 
-  // Whether an admitted read has everything of `plant`, a read of the newest plant, which may have
-  // been restored from a backup of `backup_at`.
-  bool has_all_of(const View& view, const View& plant, Duration backup_at) const;
+  // Whether an admitted read has everything of `plant`, a read of the newest plant.
+  bool has_all_of(const View& view, const View& plant) const;
 
  private:
   struct Lineage {

@@ -17,7 +17,6 @@ class Substation {
     Site::Images images = Site::Images(3);
     Ledger ledger;
     Views views;
-    Duration taken_at = Duration::min();
   };
 
   // Its nodes are called `name` plus a letter, and are not yet started.
@@ -30,7 +29,7 @@ class Substation {
   const Views& views() const { return views_.at(Position{}); }
   // How far each running node has dropped history, which only a full disk allows. Lowest first.
   std::multiset<Position> floors() const;
-  Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
+  Backup backup() const { return {site_.images(), ledger_, views()}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
   void make_request();

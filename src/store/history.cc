@@ -1,6 +1,7 @@
 #include "store/history.h"
 
 #include "base/log.h"
+#include "store/doubt.h"
 #include "store/plan.h"
 
 namespace weir::storage {
@@ -207,10 +208,13 @@ SnapshotPtr History::snapshot() const {
   if (snapshot_) return snapshot_;
   const size_t working = working_era();
   auto parts = std::make_shared<SnapshotParts>();
+  parts->was_read = was_read_;
   uint64_t rewrites = working;
   for (size_t era = 0; era <= working; ++era) {
     const Era& spans = keepers_[era]->era();
-    const EraView& view = parts->eras.emplace_back(view_of(era));
+    EraView view = view_of(era);
+    if (era > 0) add_doubt(view, breaks_[era - 1], *parts);
+    parts->eras.push_back(view);
     if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
     for (Era::Readable& readable : spans.readable_after(Position{})) {
       if (readable.stored.range().after >= view.limit || view.floor.position == view.limit) break;
@@ -233,7 +237,6 @@ SnapshotPtr History::snapshot() const {
   parts->has_plant_ids = breaks_.empty();
   parts->lapses = lapses_of(*parts);
   if (parts->lapses.empty()) parts->memo = memo_;
-  parts->was_read = was_read_;
   return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
 }
 

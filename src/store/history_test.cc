@@ -93,6 +93,50 @@ TEST_F(LineageTest, ATickThatWasOpenAtTheBackupUndoesNoLaterCorrection) {
   }
 }
 
+TEST_F(LineageTest, ADoubtedStretchLosesNoWriteAndUndoesNoLaterOne) {
+  const auto write = [](const char* key, uint64_t value) {
+    return Write{key, 1, ValueType::integer, value};
+  };
+  old.add({.writes = {write("early", 1), write("erased", 1), write("rewritten", 1)},
+           .closes_seal = true});
+  Chain rival = old;
+  Tick open_tick{.writes = {write("corrected", 1), write("deleted", 1), write("shared", 1)}};
+  old.add(open_tick);
+  old.add({.opens_epoch = true});
+  const Position parting = old.epochs.back().first - 1;
+  old.add({.writes = {write("corrected", 2), write("rewritten", 2)}});
+  old.add({.erasure = Erasure{{"deleted"}, 0, 9}});
+  for (const char* key : {"early", "shared", "saved", "brief"}) {
+    open_tick.writes.push_back(write(key, 3));
+  }
+  rival.add({});  // so that its open tick ends after the parting
+  rival.add(open_tick);
+  rival.add({.erasure = Erasure{{"erased", "rewritten", "brief"}, 0, 9}});
+  const LineageBreak facts{.old_last = old.last().position,
+                           .lineage = old.lineage(),
+                           .shared_through = parting,
+                           .doubted_through = rival.last().position};
+  rival.add({.writes = {write("new", 4)}, .closes_seal = true});
+
+  const std::map<std::string, uint64_t> expected{{"corrected", 2}, {"rewritten", 2}, {"early", 3},
+                                                 {"shared", 3},    {"saved", 3},     {"new", 4}};
+  for (Node* node : {&a, &b}) {
+    node->offer(old.live);
+    ASSERT_EQ(node->start_lineage(facts), ok());
+    node->offer(node == &a ? rival.live : rival.sealed);
+    std::map<std::string, uint64_t> scanned;
+    for (const auto& [sample, row] : node->table()) scanned[row.key] = row.bits;
+    EXPECT_EQ(scanned, expected);
+    const SnapshotPtr snapshot = node->store->snapshot();
+    const Rows rows = must(snapshot->newest(everything(*snapshot)));
+    std::map<std::string, uint64_t> newest;
+    for (size_t row = 0; row < rows.size(); ++row) {
+      newest[write_at(*snapshot, rows, row).key] = rows.bits[row];
+    }
+    EXPECT_EQ(newest, expected);
+  }
+}
+
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   old.add_seals(2);
   old.add({.writes = {{"in_gap", 1}}, .closes_seal = true});

@@ -53,8 +53,18 @@ struct LineageBreak {
   // not read again, since it would undo their later corrections and deletions. Nor is the rest of
   // a tick that was open here: a row does not say which entry of its tick wrote it.
   Position shared_through;
+  // Unless 0: the earlier lineage went on with an election there, and the new one did not. Its
+  // ticks from there to the one that was open here may hold saved writes, and may hold requests
+  // that the earlier lineage dropped and took again. So they are read, but overrule nothing that
+  // was written since the two parted.
+  Position doubted_through;
 
   bool operator==(const LineageBreak&) const = default;
+};
+
+struct EraPosition {
+  uint64_t era = 0;   // how many breaks come before its lineage
+  Position position;  // a plant position
 };
 
 // What is read of one lineage.

@@ -349,7 +349,8 @@ void Keeper::sweep() {
     return retired.file.expired();
   });
   std::erase_if(lost_, [&](const LostFile& lost) {
-    const bool replaced = lost.range.last <= era_.sealed().position();
+    const bool replaced = lost.range.last <= era_.sealed().position() ||
+                          (era_.complete() && lost.range.last > era_.read_through());
     if (replaced) paths.push_back(lost.path);
     return replaced;
   });

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/doubt.h"
+
 namespace weir::storage {
 
 bool may_hold(const SpanHeader& header, const Slice& slice) {
@@ -71,7 +73,7 @@ bool PieceReader::touches(const Deletion& deletion, const BlockInfo& block) cons
 }
 
 bool PieceReader::is_cut() const {
-  return stored_.range().after < era_.repeated || stored_.range().last > era_.limit;
+  return stored_.range().after < era_.new_after() || stored_.range().last > era_.limit;
 }
 
 bool PieceReader::may_hide(const BlockInfo& block) const {
@@ -99,25 +101,38 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);
   }
-  WEIR_TRY(find_repeated_tick());
-  if (may_hide(block)) hide(block, rows);
+  if (may_hide(block)) WEIR_TRY(hide(block, rows));
   if (!positions) rows.position.clear();
   return ok();
 }
 
-Status PieceReader::find_repeated_tick() {
-  if (repeated_ || stored_.range().after >= era_.repeated) return ok();
-  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored_));
-  const Position wanted = std::min(era_.repeated, stored_.range().last);
-  repeated_ = std::ranges::lower_bound(boundaries, wanted, {}, &Boundary::position)->position;
+Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
+  if (stored_.range().after >= era_.new_after()) return ok();
+  if (!new_after_) {
+    WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored_));
+    const Position wanted = std::min(era_.new_after(), stored_.range().last);
+    new_after_ = std::ranges::lower_bound(boundaries, wanted, {}, &Boundary::position)->position;
+  }
+  std::vector<size_t> doubted;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows.position[row] > era_.shown(*new_after_)) continue;
+    if (era_.doubt && rows.position[row] > era_.shown(era_.repeated)) {
+      doubted.push_back(row);
+    } else {
+      hidden[row] = true;
+    }
+  }
+  WEIR_ASSIGN(const std::vector<size_t> overruled, overruled_rows(era_, rows, doubted));
+  for (const size_t row : overruled) hidden[row] = true;
   return ok();
 }
 
-void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
+Status PieceReader::hide(const BlockInfo& block, Rows& rows) {
   const auto after = [&](size_t row, Position position) {
     return !rows.position.empty() && rows.position[row] > position;
   };
   std::vector<bool> hidden(rows.size());
+  WEIR_TRY(hide_repeats(rows, hidden));
   for (const Deletion& deletion : slice_.deletions) {
     if (!touches(deletion, block)) continue;
     for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
@@ -133,11 +148,10 @@ void PieceReader::hide(const BlockInfo& block, Rows& rows) const {
   const Position limit = era_.shown(era_.limit);
   std::vector<size_t> dropped;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (hidden[row] || after(row, limit) || (repeated_ && !after(row, era_.shown(*repeated_)))) {
-      dropped.push_back(row);
-    }
+    if (hidden[row] || after(row, limit)) dropped.push_back(row);
   }
   drop_rows(rows, dropped);
+  return ok();
 }
 
 std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t row) const {

@@ -52,8 +52,8 @@ class PieceReader {
   bool is_cut() const;
   bool touches(const Deletion& deletion, const BlockInfo& block) const;
   bool hides_by_position(const BlockInfo& block) const;
-  Status find_repeated_tick();
-  void hide(const BlockInfo& block, Rows& rows) const;
+  Status hide_repeats(const Rows& rows, std::vector<bool>& hidden);
+  Status hide(const BlockInfo& block, Rows& rows);
 
   const Stored& stored_;
   const EraView& era_;
@@ -63,7 +63,7 @@ class PieceReader {
   SeriesId given_series_ = 0;  // the first series and the offset of that block
   uint64_t given_offset_ = 0;
   std::optional<SpanReader> tick_reader_;
-  std::optional<Position> repeated_;  // in a span that repeats: the end of the last such tick
+  std::optional<Position> new_after_;  // in a span that repeats: the end of the last such tick
 };
 
 // Removes the rows at these rising indexes; their texts stay.

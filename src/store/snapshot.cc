@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "store/snapshot_parts.h"
+#include "store/doubt.h"
 
 namespace weir {
 
@@ -91,7 +91,7 @@ std::vector<AuditEvent> Snapshot::audit() const {
   for (const EraView& era : parts_->eras) {
     for (AuditEvent event : era.notes->audit) {
       if (event.position > era.limit) break;
-      if (event.position <= era.repeated) continue;
+      if (event.position <= era.repeated || was_retried(era, event)) continue;
       event.position = era.shown(event.position);
       events.push_back(std::move(event));
     }

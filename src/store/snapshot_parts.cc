@@ -23,6 +23,9 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* 
         continue;
       }
       Deletion kept{era.shown(deletion.position), {}, deletion.from_ns, deletion.to_ns};
+      if (selection && era.doubt && era.doubts(deletion.position)) {
+        kept.position = era.doubt->parted;
+      }
       for (const SeriesId lineage_id : deletion.series) {
         const std::optional<SeriesId> id = era.ids->to_store(lineage_id);
         if (id && (!selection || std::ranges::binary_search(selection->series, *id))) {

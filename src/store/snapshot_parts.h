@@ -8,6 +8,13 @@
 
 namespace weir::storage {
 
+// See doubt.h.
+struct Doubt {
+  Position through;                            // a plant position
+  Position parted;                             // a shown position in an earlier era
+  std::shared_ptr<const SnapshotParts> since;  // the earlier eras, from there on
+};
+
 // One lineage, in its own plant positions.
 struct EraView {
   uint64_t offset = 0;  // from plant positions to shown ones
@@ -16,8 +23,12 @@ struct EraView {
   Position limit;     // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const SpanNotes> notes;
+  std::optional<Doubt> doubt;  // of what follows `repeated`
 
   Position shown(Position position) const { return position + offset; }
+  // The last position that is repeated or doubted.
+  Position new_after() const { return doubt ? doubt->through : repeated; }
+  bool doubts(Position position) const { return repeated < position && position <= new_after(); }
 };
 
 struct Piece {
@@ -68,7 +79,7 @@ struct SnapshotParts {
 };
 
 // In shown positions and store ids, and cut down to `selection` if one is given. For a
-// selection, lapses count as deletions too.
+// selection, lapses count as deletions too, and a doubted one stands where it ranks.
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection);
 
 // The span's boundaries from `after` to `last`, in plant positions.

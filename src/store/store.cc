@@ -206,11 +206,22 @@ void Store::suspect(Range range) {
   if (found != entries.end() && found->second.stored.file) found->second.stored.file->suspect();
 }
 
-void Store::give_up_damage(Position position, Callback<Status> done) {
-  const Keeper& keeper = *state_->history->keepers()[state_->history->working_era()];
+std::optional<EraPosition> Store::damage_past_an_end() const {
+  for (size_t index = 0; index < state_->history->working_era(); ++index) {
+    const Era& era = state_->history->keepers()[index]->era();
+    const std::vector<Range> damage = era.damage();
+    if (!damage.empty() && damage.back().last > era.read_through()) {
+      return EraPosition{index, era.read_through()};
+    }
+  }
+  return std::nullopt;
+}
+
+void Store::give_up_damage(EraPosition from, Callback<Status> done) {
+  const Keeper& keeper = *state_->history->keepers().at(from.era);
   std::vector<std::string> paths;
   for (const auto& [last, entry] : keeper.era().entries()) {
-    if (entry.damaged && last > position) paths.push_back(entry.stored.file->path());
+    if (entry.damaged && last > from.position) paths.push_back(entry.stored.file->path());
   }
   const StoreContext& context = state_->history->context();
   context.runtime.offload(

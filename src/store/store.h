@@ -145,9 +145,11 @@ class Store {
 
   // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
   void suspect(Range range);
-  // Removes the damaged files from `position` on, in the lineage of `holdings`. Once the store is
-  // opened again they are a gap, and what follows them is held.
-  void give_up_damage(Position position, Callback<Status> done);
+  // The end of a complete lineage, if a damaged file reaches beyond it. No peer need have that.
+  std::optional<EraPosition> damage_past_an_end() const;
+  // Removes that lineage's damaged files from `from` on. Once the store is opened again they are a
+  // gap, and what follows them is held.
+  void give_up_damage(EraPosition from, Callback<Status> done);
 
   StoreStats stats() const;
   std::vector<Alarm> alarms() const;
