@@ -125,7 +125,8 @@ def test_nodes_start_on_a_built_history_and_an_emptied_one_copies_its_spans(plan
     plant.start()
     empty = plant.nodes[2]
     wait_until(lambda: empty.status()["rows"] == built["rows"])
-    assert empty.status()["log_first"] > built["last"] / 2
+    # The log moves on only after the spans are stored.
+    wait_until(lambda: empty.status()["log_first"] > built["last"] / 2)
     query = "SELECT count(*), bit_xor(hash(key, field, time_ns, value, text_value)) FROM samples"
     assert rows(empty, query) == rows(plant.nodes[0], query)
 
