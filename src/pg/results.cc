@@ -115,6 +115,7 @@ Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) 
   // Clients expect the binary signature in one message with what follows it.
   std::string signature(binary ? std::string_view("PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19) : "");
   const Formats all_binary{{true}};
+  escaped_.assign(columns_.size(), std::nullopt);
   WEIR_ASSIGN(const uint64_t rows, send(channel, 'd', kAllRows, [&](std::string& out) {
                 if (!binary) return append_copy_line(out, format);
                 out += std::exchange(signature, {});
@@ -146,6 +147,24 @@ void Results::append_row(std::string& out, const Formats& formats) {
   }
 }
 
+void Results::append_copy_field(std::string& out, size_t index, const CopyFormat& format) {
+  const Column& column = batch_->columns[index];
+  const bool is_text =
+      columns_[index].type == SqlType::text || columns_[index].type == SqlType::json;
+  std::optional<Escaped>& last = escaped_[index];
+  if (is_text && last && last->text == column.text(row_)) {
+    out += last->field;
+    return;
+  }
+  const size_t start = out.size();
+  append_text(out, index);
+  escape_field(out, start, format);
+  if (!is_text) return;
+  if (!last) last.emplace();
+  last->text = column.text(row_);
+  last->field.assign(out, start);
+}
+
 void Results::append_copy_line(std::string& out, const CopyFormat& format) {
   for (size_t i = 0; i < columns_.size(); ++i) {
     if (i > 0) out += format.delimiter;
@@ -153,9 +172,7 @@ void Results::append_copy_line(std::string& out, const CopyFormat& format) {
       out += format.null;
       continue;
     }
-    const size_t start = out.size();
-    append_text(out, i);
-    escape_field(out, start, format);
+    append_copy_field(out, i, format);
   }
   out += '\n';
 }

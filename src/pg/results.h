@@ -3,6 +3,7 @@
 
 #include <limits>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "pg/channel.h"
@@ -43,6 +44,7 @@ class Results {
   Status advance(Channel& channel);
   void append_text(std::string& out, size_t index);
   void append_row(std::string& out, const Formats& formats);
+  void append_copy_field(std::string& out, size_t index, const CopyFormat& format);
   void append_copy_line(std::string& out, const CopyFormat& format);
 
   std::unique_ptr<Cursor> cursor_;  // null once it has ended, well or badly
@@ -50,6 +52,12 @@ class Results {
   std::vector<ColumnInfo> columns_;
   std::vector<TextValues> text_;
   std::vector<uint8_t> prepared_;  // for this batch
+  // Each column's last text in a COPY. Names repeat from row to row.
+  struct Escaped {
+    std::string text;
+    std::string field;
+  };
+  std::vector<std::optional<Escaped>> escaped_;
   const Batch* batch_ = nullptr;
   size_t row_ = 0;
   size_t notices_sent_ = 0;

@@ -1,5 +1,7 @@
 #include "pg/text_values.h"
 
+#include <fmt/compile.h>
+
 #include <array>
 #include <limits>
 
@@ -99,6 +101,10 @@ void TextValues::append(std::string& out, const Column& column, size_t row) {
                               speller_.type() == SqlType::timestamptz);
     case SqlType::interval:
       return append_interval(out, column.at<SqlInterval>(row));
+    case SqlType::text:
+    case SqlType::json:
+      out += column.text(row);
+      return;
     case SqlType::blob:
       out += "\\x";
       break;
@@ -113,16 +119,25 @@ void TextValues::append_timestamp(std::string& out, int64_t micros, bool zoned) 
   if (append_if_infinite(out, micros)) return;
   const int64_t fraction = (micros % kMicrosPerSecond + kMicrosPerSecond) % kMicrosPerSecond;
   const int64_t second = micros / kMicrosPerSecond - (micros < 0 && fraction != 0 ? 1 : 0);
-  if (!minute_ || second < minute_->first_second || second >= minute_->first_second + 60) {
-    const auto local = (zoned ? zone_ : absl::UTCTimeZone()).At(absl::FromUnixSeconds(second));
-    const absl::CivilDay day(local.cs);
-    minute_ = {second - local.cs.second(),
-               fmt::format("{} {:02}:{:02}:", day_text(day), local.cs.hour(), local.cs.minute()),
-               (zoned ? offset_text(local.offset) : "") + era_of(day)};
-  }
+  if (!minute_ || second < minute_->first_second || second >= minute_->first_second + 60)
+    enter_minute(second, zoned);
   out += minute_->before_seconds;
   append_seconds(out, (second - minute_->first_second) * kMicrosPerSecond + fraction);
   out += minute_->after_seconds;
+}
+
+void TextValues::enter_minute(int64_t second, bool zoned) {
+  constexpr std::string_view kClock = " 00:00:";
+  const auto local = (zoned ? zone_ : absl::UTCTimeZone()).At(absl::FromUnixSeconds(second));
+  const absl::CivilDay day(local.cs);
+  if (!minute_ || minute_->day != day || minute_->offset_s != local.offset) {
+    minute_ = {0, day, local.offset, day_text(day).append(kClock),
+               (zoned ? offset_text(local.offset) : "") + era_of(day)};
+  }
+  minute_->first_second = second - local.cs.second();
+  std::string& text = minute_->before_seconds;
+  fmt::format_to(text.data() + text.size() - kClock.size(), FMT_COMPILE(" {:02}:{:02}:"),
+                 local.cs.hour(), local.cs.minute());
 }
 
 }  // namespace weir::pg

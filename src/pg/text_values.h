@@ -21,13 +21,16 @@ class TextValues {
 
  private:
   void append_timestamp(std::string& out, int64_t micros, bool zoned);
+  void enter_minute(int64_t second, bool zoned);
 
   Speller speller_;
   const Speller::Prepared* prepared_ = nullptr;
   absl::TimeZone zone_;
-  // Rows come in runs within one minute, so the last one's spelling is kept.
+  // Rows come in runs within one minute, or at least one day, so the last one's spelling is kept.
   struct Minute {
     int64_t first_second;
+    absl::CivilDay day;
+    int offset_s;
     std::string before_seconds;
     std::string after_seconds;
   };
