@@ -111,11 +111,11 @@ retries. How much of the common epoch to hide took three tries:
 |---|---|
 | All that the rival has of it | Passed 1,500 seeds, and is wrong: if the office has followed a clone unawares and is then pointed at the original, that stretch is the original's saved writes |
 | Only the tick in which the two part | One seed in 3,000 applied a deletion twice, from the log of a leader that was cut off at the backup |
-| That tick, and a dropped stretch of up to 256 entries | Chosen |
+| That tick, and a dropped stretch of up to 256 entries | Chosen at first |
 
 The office cannot prove which case it has, since an epoch does not record what was committed when it
-began. So in that double mishap it hides the rest of one tick of the original's, or up to 256 entries
-if the original had an election just after the copy.
+began. So in that double mishap it hid saved writes of the original's. The stretch is now
+[ranked instead of hidden](replica-review.md#a-doubted-stretch).
 
 Reading the same code found two more ways to hide or repeat too much. A copy of running machines goes
 on in an old epoch, and was taken to share all of it. And an epoch was not followed across a skipped

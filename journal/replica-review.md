@@ -1,0 +1,74 @@
+# A second reading of the replicas
+
+The plant, the log, the store, the office and the link were read afresh before release, against the
+quorum rules, InfluxDB's clients, libcurl and POSIX durability.
+
+## A doubted stretch
+
+Say the old lineage had an election where the two parted, and the new one went on in the common epoch.
+Either the new one is a backup that holds entries which the election dropped, or the old one began from
+a copy and the new one is the original. In the first case the entries were retried and perhaps corrected
+since. In the second they are saved writes. Hiding them lost those: 108 of 108 samples in a test.
+
+| Option | Why not |
+|---|---|
+| Compare hashes | They show that the logs differ there, which is known, and not which of them had committed |
+| Record the commit position in each epoch | A new leader does not know that the last entries were acknowledged |
+| Ask the operator | Nobody knows what was in flight at a backup |
+| Rank the stretch below the whole old lineage | A saved correction of a sample from before the copy would still be hidden |
+| Rank it at the parting | Chosen: over what both share, and under what the old lineage wrote or deleted since |
+
+The merge orders whole spans, and one span of the old lineage holds both sides of the parting. So each
+doubted row is looked up in the old lineage instead (`store/doubt.h`). A usual restore has no such rows,
+since its first election closes the open tick, and pays nothing.
+
+The model used to let the office omit a request that had no answer at the backup. It now requires it.
+Of 2,500 seeds in which every plant was restored or cloned (700,000 on), none failed; they made 162
+reads of a chain with a doubted stretch. The simulator never points the office at an original, so that
+half rests on two scripted tests.
+
+What is left:
+
+- If the copy and the original both wrote one series and timestamp, and the original did so in the
+  stretch, the copy's value shows.
+- A retention rule may remove the old lineage's correction before the doubted row that it overruled.
+- A plant resumed with its memory, which then has an election, is taken to have parted at that
+  election. This is from reading. The cure is for each epoch to name the boundary that it follows,
+  which changes the formats of spans and manifests.
+
+## A leader that never committed
+
+The manual said that a backup of such a leader makes the requests in its log count as new. The first fix
+made a leader hold requests until its opening was committed. The log's simulation then took exactly the
+same course, 75,655 entries, which showed that the fix did nothing: a node forwards a request only after
+it has applied that leader's opening. The case cannot occur. The fix was dropped, and a test now pins
+the rule.
+
+## Damage past a lineage's end
+
+A replica that was cut off at a ruling may have files beyond the old lineage's end. No peer has those,
+so damage to one kept its alarm for ever. If the file began before the end, reads of that range failed
+on that replica for ever too. Teaching the era to drop applied entries was rejected, since ages and
+expiry rely on them. The replica removes the file and opens its store again, as it does for damage on
+a forked chain.
+
+## Read and found sound
+
+| Part | Why it holds |
+|---|---|
+| Followers take the leader's spans | Each is checked against the follower's own rows. After 0.5 s, or at once for a read or a change of role, the follower encodes by itself. The log is trimmed only up to a file on its own disk |
+| `series_max` in the log | The limit travels in the batch, so nodes with different settings judge alike |
+| Retention by majority | A replica that cannot open its store casts no vote, and none expires before it has heard a majority |
+| An era's running totals | The crash test recounts them |
+| The new refusals | All that is temporary is 503, with none of the words on which Telegraf drops a batch. Its first output drops a batch on 413, which takes over 250,000 new series or 8 MiB of strings in one request |
+
+## Changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| The lag tests warm up for 2 s, not 1 s | Needed, since a baseline now takes a second of files, but it left 0.9 s unchecked. A test now pins 1.1 s |
+| Filling the disks spares a plant with rot | The fault is new, so nothing was loosened. With rot it would destroy all three copies |
+| The office may omit a request that was open at a backup | Loosened. Taken back, as above |
+| The operator tries `dismiss-fork` when the parting is unknown | As strict: the refusal tells it to, and the office must still come to equal the plant |
+| The slow-link test waits for a first file | It lengthened the deadline. Both waits now share the original 120 s |
+| The growing-delay test counts by database | Stricter: the harness's own mark had been counted as one of the test's |
