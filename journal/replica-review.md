@@ -8,7 +8,7 @@ quorum rules, InfluxDB's clients, libcurl and POSIX durability.
 Say the old lineage had an election where the two parted, and the new one went on in the common epoch.
 Either the new one is a backup that holds entries which the election dropped, or the old one began from
 a copy and the new one is the original. In the first case the entries were retried and perhaps corrected
-since. In the second they are saved writes. Hiding them lost those: 108 of 108 samples in a test.
+since. In the second they are saved writes. Hiding them lost those: 108 samples in one test.
 
 | Option | Why not |
 |---|---|
@@ -71,4 +71,4 @@ a forked chain.
 | The office may omit a request that was open at a backup | Loosened. Taken back, as above |
 | The operator tries `dismiss-fork` when the parting is unknown | As strict: the refusal tells it to, and the office must still come to equal the plant |
 | The slow-link test waits for a first file | It lengthened the deadline. Both waits now share the original 120 s |
-| The growing-delay test counts by database | Stricter: the harness's own mark had been counted as one of the test's |
+| The growing-delay test counts by database | As strict: the harness's own mark had been counted, which shifted both bounds by one mark |

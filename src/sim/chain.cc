@@ -97,7 +97,9 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   shown_through_ = std::max(shown_through_, view->position);
   if (!pinned.snapshot->breaks().empty()) {
     run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
-    if (pinned.snapshot->breaks()[0].facts.doubted_through.value) run_.mark("office read with a doubted stretch");
+    if (pinned.snapshot->breaks().front().facts.doubted_through > Position{}) {
+      run_.mark("office read with a doubted stretch");
+    }
     if (!break_allowed_) fail("a new lineage began that no operator asked for");
   }
   run_.require(at(where, shown_.judge_status(*view, pinned.status, began)));
