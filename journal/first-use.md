@@ -33,3 +33,29 @@ and past that `new-lineage` says what it would risk and needs `--force`.
 | "Weir removes every file" in the landing folder | A diode that also carries other programs' files lost them, after 10 s | Only files that are named or begin as Weir's are taken |
 | `--update` writes the site "from these options" | Adding a host without repeating the rest dropped the landing folder and budget, and reset `node.data` | It refuses, and names the line |
 | nothing | `--url o1:8086` sent the token without TLS | A URL needs its scheme |
+| "`float` has four bytes", "a bare `numeric` keeps three decimals", "`~` matches the whole string" | In psql, `round(value::numeric, 5)` lost two digits and `key ~ 'bay=7'` found nothing, with no error | The PostgreSQL port rewrites these casts, and `~` before a string or parameter. `7/2` stays 3.5, which loses nothing |
+| `wh` is the whole month "if `to_settle` is zero" | A register in kWh with decimals, billed without `scale`, came to 6 with nothing to settle: only readings that happened to be whole counted | The invoice counts `unreadable` intervals too, there 2,950. Refusing the query would let one bad reading stop all billing |
+| "prefer the variable for the token" | Four examples put it on the command line | They use the variable |
+
+## A second pass, from a fresh clone
+
+The demo, the .deb (in private mount and network namespaces, without systemd), resend and export under TLS, InfluxDB's
+command line and Python client, and an invoice for 300 uneven meters across the end of summer time all worked as
+written. Requests just past the limits on samples, series, strings and body got 413 within 0.4 s and saved nothing;
+those just inside arrived whole.
+
+| What tripped | Cause | Now |
+|---|---|---|
+| A Swedish export's `158 149,722` needed `--decimal` | group marks could mix in one number, so it might be 158,149,722. Beside a `0.5` it was silently read so | a number keeps to its first group mark |
+| A logger's fields were named `RN` and `Volts` | its row of units says `TS` under the time, and the lowest such row won | two such rows in a row ask for `--header-line` |
+| A workbook or a `.gz` was told to name its encoding | | the message says to unpack or save as CSV |
+| The 413 listed four limits | | it names the one that was passed, and the line |
+| `make test` failed once in 257 | a test read the log's start as soon as the spans were copied, which comes first | it waits for both |
+| FTP under TLS sent half its files | [failed uploads](outbox-pacing.md#ftp-was-slow-and-its-test-did-not-notice) | 14 a second |
+
+The worst gap in time was `COPY` of 1.8M meter rows: 3.9 to 4.6 s, against 1.3 s for the same CSV over HTTP. The
+spelling of a time was kept for a minute, which suits the benchmark's fast series and never a meter, and each row
+escaped its names again. Keeping the day and the last name took three alternate runs from 2.4 to 3.2 s to 1.0 to 1.1,
+with the same bytes.
+
+InfluxDB 2's annotated CSV loads only with options, and keeps `_field` as a tag. It was left so.

@@ -58,6 +58,11 @@ iconv 15%. The lanes' gain on line protocol was within the noise.
 Guessing each row's sensor from the row before, parsing a repeated time once (3bcab4c), and no longer hashing
 every row for clashes, took a long file from 783, 704 and 793 CPU-ns a sample to 543, 585 and 554, alternately on four
 shared cores: from 1.1 to 1.5M samples/s to 1.6 to 1.9M. A second round on a busier host gave 898 to 989 against 739
-to 805. The benchmark's file is sorted by time; one sorted by sensor gains only from the guess. The target is still
-missed. Going further means cutting the file at row ends and parsing the parts in parallel, which quoted newlines and
+to 805. The benchmark's file is sorted by time; one sorted by sensor gains only from the guess.
+
+A file sorted by sensor, with local times, then showed libcsv at 23% and the zone's table at 8%. Lines before a piece's
+first quote are now cut with `memchr`, which a test holds to libcsv's reading, and a day's offset is looked up once. In
+three alternate runs on an overloaded machine, that file's 4.4M rows went from 5.6 to 6.0 CPU-s to 3.5, and the
+benchmark's from 1,071 to 1,099 CPU-ns a sample to 766 to 782. A file that quotes every row gains only from the zone.
+Going further means cutting the file at row ends and parsing the parts in parallel, which quoted newlines and
 the repeated hour both make order-dependent.
