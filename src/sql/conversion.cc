@@ -1,5 +1,6 @@
 #include "sql/conversion.h"
 
+#include <duckdb/common/exception/conversion_exception.hpp>
 #include <duckdb/common/vector_operations/vector_operations.hpp>
 
 #include "base/bytes.h"
@@ -100,12 +101,19 @@ LogicalType native_type(const ColumnInfo& column) {
   return index < kIds.size() ? kIds[index] : LogicalType::JSON();
 }
 
+// Value::CastAs gives NULL for a malformed time. With no place for its message, the cast throws.
+Value cast_value(ClientContext& context, const Value& value, const LogicalType& type) {
+  Value cast;
+  if (value.TryCastAs(context, type, cast, nullptr)) return cast;
+  throw ConversionException("%s is not a %s", value.ToSQLString(), type.ToString());
+}
+
 Value parameter_value(ClientContext& context, const Parameter& parameter) {
   LogicalType type = native_type({.type = parameter.type});
   if (!parameter.text) return Value(type);
   if (parameter.type == SqlType::blob) return Value::BLOB_RAW(*parameter.text);
   if (parameter.type == SqlType::numeric) type = numeric_type(*parameter.text);
-  return Value(*parameter.text).CastAs(context, type);
+  return cast_value(context, Value(*parameter.text), type);
 }
 
 std::string_view ChunkEncoder::encode(DataChunk& chunk) {

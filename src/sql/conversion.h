@@ -13,7 +13,9 @@ std::vector<ColumnInfo> describe_columns(const std::vector<std::string>& names,
 // A type whose values lie in memory as the column's do, unless they are textual.
 duckdb::LogicalType native_type(const ColumnInfo& column);
 
-// Throws if the text does not fit its type.
+// These throw if the value does not fit its type.
+duckdb::Value cast_value(duckdb::ClientContext& context, const duckdb::Value& value,
+                         const duckdb::LogicalType& type);
 duckdb::Value parameter_value(duckdb::ClientContext& context, const Parameter& parameter);
 
 class ChunkEncoder {

@@ -211,6 +211,20 @@ TEST_F(DatabaseTest, ParametersAreReadAsLiterals) {
             "[4,-1.50,null]");
 }
 
+TEST_F(DatabaseTest, AMalformedTimeIsAnErrorWhereverItIsGiven) {
+  for (const std::string text : {"yesterday", "2024-10-27 00:45Z", "2024-10-27 00:45:00 Nowhere"}) {
+    const auto expect_error = [&](const char* statement, SqlType type) {
+      EXPECT_THAT(message_of(try_run(statement, {{text, type}}).status()),
+                  HasSubstr(text.substr(text.rfind(' ') + 1)))
+          << statement;
+    };
+    expect_error("FROM values_at($1)", SqlType::unknown);
+    expect_error("FROM trend($1, '2024-10-28', '1 year')", SqlType::unknown);
+    expect_error("FROM energy($1, '2024-10-28', step := '1 year')", SqlType::unknown);
+    expect_error("FROM samples WHERE time > $1", SqlType::timestamptz);
+  }
+}
+
 TEST_F(DatabaseTest, DescribingFindsTypesAndPinsNothing) {
   const Description plain =
       describe("SELECT value FROM samples WHERE time > $1 AND key = $2 LIMIT $3",

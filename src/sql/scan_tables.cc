@@ -7,6 +7,7 @@
 #include <duckdb/main/extension/extension_loader.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 
+#include "sql/conversion.h"
 #include "sql/query.h"
 #include "sql/scan_use.h"
 
@@ -27,10 +28,10 @@ struct Call {
 
   // DuckDB would not read a quoted literal as a time here by itself.
   Value time(size_t index) const {
-    return input.inputs[index].CastAs(context, LogicalType::TIMESTAMP_TZ);
+    return cast_value(context, input.inputs[index], LogicalType::TIMESTAMP_TZ);
   }
   interval_t interval(size_t index) const {
-    return input.inputs[index].CastAs(context, LogicalType::INTERVAL).GetValue<interval_t>();
+    return cast_value(context, input.inputs[index], LogicalType::INTERVAL).GetValue<interval_t>();
   }
 
   template <class T>
