@@ -89,7 +89,7 @@ class ClusterStorm(Storm):
             if self.machines.isolated:
                 self.deck += ["cut", "cut_one_way", "cut_pair", "amnesia"]
             if self.machines.volumes:
-                self.deck += ["fill", "fill_all"] * 2
+                self.deck += ["fill", "fill_all", "fill_and_restart"] * 2
             self.chance.shuffle(self.deck)
         kinds = [self.deck.pop()]
         if kinds[0] not in ("blackout", "amnesia") and self.chance.random() < 0.3:
@@ -205,6 +205,14 @@ class ClusterStorm(Storm):
     def fill_all(self, _: Node) -> Fault:
         with self.full(self.nodes):
             yield "fill_all"
+
+    @contextlib.contextmanager
+    def fill_and_restart(self, node: Node) -> Fault:
+        with self.full(self.chance.choice([[node], self.nodes])):
+            time.sleep(FALLING_BEHIND_S)
+            with self.down([node]):
+                pass
+            yield f"fill_and_restart {node}"
 
     @contextlib.contextmanager
     def losing(self, *directions: tuple[list[Node], list[Node]]) -> Iterator[None]:
