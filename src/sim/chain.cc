@@ -42,7 +42,8 @@ Substation& Chain::found_plant(const Substation::Backup& backup) {
 }
 
 void Chain::step(double fault_share) {
-  Substation& active = fate_ == Fate::cloned ? *run_.pick(plants_) : plant();
+  const bool both_run = fate_ == Fate::cloned || fate_ == Fate::supplanted;
+  Substation& active = both_run ? *run_.pick(plants_) : plant();
   active.make_request();
   if (run_.chance(fault_share)) active.site().strike();
   active.site().tend();
@@ -59,6 +60,13 @@ void Chain::meet_fate() {
   if (fate_ == Fate::beyond_budget || fate_ == Fate::beyond_disk) {
     crossing_.set_mode(DiodeMode::blackhole);
     link_dead_until_ = run_.now() + 3 * budget_.outage;
+    return;
+  }
+  if (fate_ == Fate::supplanted) {
+    if (plant().site().has_lost_disk()) return;
+    run_.mark("plant supplanted");
+    crossing_.unplug();
+    found_plant(backup_ = plant().backup());
     return;
   }
   run_.note("{}: a second history begins", source_);
@@ -111,6 +119,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
 void Chain::require_recovery() {
   crossing_.spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
+  if (fate_ == Fate::supplanted && has_rival()) return_to_original();
   plant().site().heal();
   if (fate_ == Fate::beyond_disk) run_out_of_disk();
   // A plant takes writes whatever the state of its link.
@@ -118,6 +127,15 @@ void Chain::require_recovery() {
   if (link_dead_until_ > run_.now()) run_.run_for(link_dead_until_ - run_.now());
   crossing_.heal(kCalmLoss);
   require_convergence();
+}
+
+// It is restarted, as an election is what lets the office tell where the two parted.
+void Chain::return_to_original() {
+  plant().site().shut_down();
+  std::swap(plants_.front(), plants_.back());
+  plant().site().shut_down();
+  plant().ledger().doubt_since(backup_.taken_at);
+  crossing_.plug_in();
 }
 
 void Chain::run_out_of_disk() {

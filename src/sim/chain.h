@@ -15,6 +15,7 @@ class Chain {
     restored,       // the whole plant goes back to a backup
     rebuilt,        // or to empty disks
     cloned,         // or a copy of it runs beside it, on the same diode
+    supplanted,     // or a copy takes its place on the diode, and in the end gives it back
   };
 
   Chain(Run& run, std::string source, Fate fate, Headquarters& office);
@@ -38,6 +39,7 @@ class Chain {
                             Duration began);
 
   void run_out_of_disk();
+  void return_to_original();
   std::optional<View> settle_plant();
   void require_convergence();
   // Whether every replica comes to show something that `wanted` accepts, with the chain live.

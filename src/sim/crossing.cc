@@ -27,6 +27,7 @@ class Crossing::Mount final : public Outbox {
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
     if (!mounted()) return gone();
+    if (crossing_.unplugged_.contains(node_)) return ok();
     Run& run = crossing_.run_;
     fake::Disk& volume = crossing_.volume_;
     if (std::exchange(crossing_.crash_next_writer_, false)) {

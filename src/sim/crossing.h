@@ -24,6 +24,9 @@ class Crossing {
   bool never_deletes() const { return never_deletes_; }
   void strike();
   void set_mode(DiodeMode mode);
+  // The files of the nodes mounted so far go nowhere, until `plug_in`.
+  void unplug() { unplugged_.insert(nodes_.begin(), nodes_.end()); }
+  void plug_in() { unplugged_.clear(); }
   // No node dies in mid-file from now on.
   void spare_writers() { crash_next_writer_ = false; }
   // Leaves only this share of files lost, in bursts.
@@ -42,6 +45,7 @@ class Crossing {
   bool never_deletes_;
   std::set<std::string> names_taken_;
   std::set<std::string> unmounted_;
+  std::set<std::string> unplugged_;
   std::vector<std::string> nodes_;
   bool crash_next_writer_ = false;
   std::set<std::string> names_used_;

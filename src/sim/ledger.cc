@@ -26,9 +26,8 @@ void Ledger::submitted(RequestId id, Effects effects, Duration now) {
 
 void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now; }
 
-void Ledger::restored() {
-  for (auto& [id, request] : requests_)
-    request.open_at_backup = request.saved_at == Duration::max();
+void Ledger::doubt_since(Duration time) {
+  for (auto& [id, request] : requests_) request.doubted = request.saved_at > time;
 }
 
 Status Ledger::judge(const View& view, const Views& others, const Origin& origin) const {
@@ -70,7 +69,7 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
     if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
     for (const auto& [cell, value] : requests_.at(id).effects) {
       if (value_in(view, cell) == value_in(plant, cell)) continue;
-      if (requests_.at(id).open_at_backup && is_kept(view, origin.base, cell)) continue;
+      if (requests_.at(id).doubted && is_kept(view, origin.base, cell)) continue;
       return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
     }
   }
@@ -98,7 +97,7 @@ Status Ledger::judge_step(const View& before, const View& after, const View& bas
     Duration newest = Duration::min();
     for (const Request* request : requests) newest = std::max(newest, request->submitted_at);
     if (value == value_in(before, cell) && is_kept(after, base, cell) &&
-        std::ranges::all_of(requests, &Request::open_at_backup)) {
+        std::ranges::all_of(requests, &Request::doubted)) {
       continue;
     }
     // A request may have come last unless it was saved before another was made.

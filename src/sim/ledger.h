@@ -43,9 +43,9 @@ class Ledger {
  public:
   void submitted(RequestId id, Effects effects, Duration now);
   void saved(RequestId id, Duration now);
-  // The plant begins from a backup. A request that had no answer by then may rank below what the
-  // earlier history went on to write.
-  void restored();
+  // Two histories parted at `time`. The requests so far that had no answer by then may rank below
+  // what the other went on to write.
+  void doubt_since(Duration time);
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
   Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
@@ -59,7 +59,7 @@ class Ledger {
     Effects effects;
     Duration submitted_at{};
     Duration saved_at = Duration::max();
-    bool open_at_backup = false;
+    bool doubted = false;
   };
 
   Status judge_step(const View& before, const View& after, const View& base) const;

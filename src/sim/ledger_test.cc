@@ -63,7 +63,7 @@ TEST_F(LedgerTest, OnlyARequestThatWasOpenAtTheBackupMayYieldToTheOldHistory) {
   const Origin origin{.base = {Position{2}, {1, 2, 7}, {{hot, "7"}}}};
   const View yielded{Position{5}, {1, 2, 3, 7}, {{hot, "7"}}};
   EXPECT_FALSE(ledger.judge(yielded, {}, origin).ok());
-  ledger.restored();
+  ledger.doubt_since(6s);
   EXPECT_TRUE(ledger.judge(yielded, {}, origin).ok());
   EXPECT_FALSE(ledger.judge(yielded, {}, {.base = {Position{2}, {1, 3, 7}, {{hot, "7"}}}}).ok());
 }

@@ -66,7 +66,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
       site_(run),
       ledger_(backup.ledger),
       views_{{Position{}, backup.views}} {
-  ledger_.restored();
+  ledger_.doubt_since(backup.taken_at);
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
   const PlantOptions options{
       .replica = {.source = source,

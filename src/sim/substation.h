@@ -17,6 +17,7 @@ class Substation {
     Site::Images images = Site::Images(3);
     Ledger ledger;
     Views views;
+    Duration taken_at{};
   };
 
   // Its nodes are called `name` plus a letter, and are not yet started.
@@ -25,11 +26,12 @@ class Substation {
   ~Substation();
 
   Site& site() { return site_; }
+  Ledger& ledger() { return ledger_; }
   const Ledger& ledger() const { return ledger_; }
   const Views& views() const { return views_.at(Position{}); }
   // How far each running node has dropped history, which only a full disk allows. Lowest first.
   std::multiset<Position> floors() const;
-  Backup backup() const { return {site_.images(), ledger_, views()}; }
+  Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
   void make_request();

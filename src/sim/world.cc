@@ -13,8 +13,9 @@ constexpr Duration kStepMax = 300ms;
 Chain::Fate random_fate(Run& run) {
   static constexpr std::array kRareFates{Chain::Fate::beyond_budget, Chain::Fate::beyond_budget,
                                          Chain::Fate::beyond_disk,   Chain::Fate::restored,
-                                         Chain::Fate::rebuilt,       Chain::Fate::cloned};
-  return run.chance(0.36) ? run.pick(kRareFates) : Chain::Fate::within_budget;
+                                         Chain::Fate::rebuilt,       Chain::Fate::cloned,
+                                         Chain::Fate::supplanted};
+  return run.chance(0.42) ? run.pick(kRareFates) : Chain::Fate::within_budget;
 }
 
 class World {
