@@ -225,6 +225,21 @@ TEST_F(DatabaseTest, AMalformedTimeIsAnErrorWhereverItIsGiven) {
   }
 }
 
+TEST_F(DatabaseTest, AMetersNumbersAreNeverRounded) {
+  for (const char* name : {"scale", "modulus", "energy_max"}) {
+    const auto bill = [&](const char* number) {
+      return fmt::format("FROM energy('1970-01-01', '1970-01-02', {} := {})", name, number);
+    };
+    for (const char* number : {"2.5", "'0.4'", "1e-3"}) {
+      EXPECT_THAT(message_of(try_run(bill(number)).status()), HasSubstr("a whole number"));
+    }
+    EXPECT_FALSE(try_run(bill("-2")).ok());
+    EXPECT_EQ(run(bill("1e3")), run(bill("$1"), {{"1000"}}));
+    EXPECT_NE(run(bill("18446744073709551615")), "");
+    EXPECT_EQ(describe(bill("$1")).parameters.size(), 1);
+  }
+}
+
 TEST_F(DatabaseTest, DescribingFindsTypesAndPinsNothing) {
   const Description plain =
       describe("SELECT value FROM samples WHERE time > $1 AND key = $2 LIMIT $3",

@@ -2,6 +2,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_split.h>
 
+#include <cmath>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
@@ -39,6 +40,14 @@ struct Call {
     const auto found = input.named_parameters.find(name);
     if (found == input.named_parameters.end()) return {};
     return found->second.GetValue<T>();
+  }
+
+  // DuckDB would round a fraction.
+  Result<uint64_t> whole(const char* name, uint64_t otherwise) const {
+    const Value number = named<Value>(name).value_or(Value::UBIGINT(otherwise));
+    const auto real = number.GetValue<double>();
+    if (real != std::floor(real)) return invalid("{} must be a whole number", name);
+    return cast_value(context, number, LogicalType::UBIGINT).GetValue<uint64_t>();
   }
 };
 
@@ -155,10 +164,10 @@ Status trend(const Call& call, ScanUse& use) {
 
 Status energy(const Call& call, ScanUse& use) {
   EnergyScan scan{.tolerance_ns = kDefaultTolerance.count(),
-                  .scale = call.named<uint64_t>("scale").value_or(1),
-                  .modulus = call.named<uint64_t>("modulus").value_or(0),
-                  .energy_max = call.named<uint64_t>("energy_max").value_or(0),
                   .serial_field = call.named<std::string>("serial").value_or("")};
+  WEIR_ASSIGN(scan.scale, call.whole("scale", 1));
+  WEIR_ASSIGN(scan.modulus, call.whole("modulus", 0));
+  WEIR_ASSIGN(scan.energy_max, call.whole("energy_max", 0));
   const interval_t step = call.named<interval_t>("step").value_or(Interval::FromMicro(15min / 1us));
   WEIR_ASSIGN(scan.edges_ns, edges_of(call, step));
   if (const auto tolerance = call.named<interval_t>("tolerance")) {
@@ -284,12 +293,11 @@ void register_scan_tables(ExtensionLoader& loader) {
   };
   const LogicalType any = LogicalType::ANY;
   const LogicalType length = LogicalType::INTERVAL;
-  const LogicalType count = LogicalType::UBIGINT;
   const named_parameter_type_map_t quality{{"quality", LogicalType::VARCHAR},
                                            {"good", LogicalType::VARCHAR}};
-  const named_parameter_type_map_t meter{{"step", length},      {"tolerance", length},
-                                         {"scale", count},      {"modulus", count},
-                                         {"energy_max", count}, {"serial", LogicalType::VARCHAR}};
+  const named_parameter_type_map_t meter{{"step", length},    {"tolerance", length},
+                                         {"scale", any},      {"modulus", any},
+                                         {"energy_max", any}, {"serial", LogicalType::VARCHAR}};
   const auto sample_columns = [](ScanUse& use) { use.add_value_columns("", SampleScan::value); };
   add("read_series", {}, {}, {}, nullptr, nullptr);
   add("read_samples", {}, quality, SampleScan{}, sample_columns, read_samples);
