@@ -48,7 +48,9 @@ bool ReplicatedLog::Node::catch_up_if_behind() {
     wake();
   }
   const raft::Point& base = core_->log().base();
-  if (core_->wanted_base() || base.position > applied_.position) {
+  // A target may fall: the only node that had reached it may be gone, and its successor may have
+  // sent the entries instead.
+  if (catch_up_target_ || core_->wanted_base() || base.position > applied_.position) {
     catch_up_target_ = core_->wanted_base().value_or(base).mark();
   }
   if (!catch_up_target_) return false;

@@ -40,7 +40,7 @@ class ReplicatedLog {
     // The entries up to `target` are trimmed away. Get the state up to there or beyond from
     // `peers` (likeliest first), durably, and report how far it reaches: entries resume after
     // that, even if some of them were applied before. Nothing is applied meanwhile. After an error
-    // it is called again, perhaps with a later target, and never with entries in between, so
+    // it is called again, perhaps with another target, and never with entries in between, so
     // partial progress may be kept.
     virtual void catch_up(LogMark target, const std::vector<NodeName>& peers,
                           Callback<Result<LogMark>> done) = 0;

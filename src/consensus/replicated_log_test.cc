@@ -279,6 +279,26 @@ TEST_F(Group, IgnoresNoiseFromAPeer) {
   EXPECT_TRUE(cluster.write(*second));
 }
 
+TEST(CatchingUp, GoesOnFromTheLogIfTheOnlySnapshotIsLost) {
+  Cluster cluster;
+  cluster.options.segment_bytes = 1;
+  cluster.start();
+  Member& leader = *cluster.await_leader();
+  Member& laggard = cluster.members[&leader == &cluster.members[0] ? 1 : 0];
+  ASSERT_TRUE(cluster.write(laggard));
+  cluster.network.isolate(laggard.machine.self());
+  for (int count = 0; count < 20; ++count) ASSERT_TRUE(cluster.write(leader));
+  cluster.scheduler.run_for(3s);
+  leader.snapshot_and_trim();
+  cluster.scheduler.run_for(1s);
+  cluster.network.faults.cut.clear();
+  const auto began = [&] { return laggard.applied.position == Position{}; };
+  ASSERT_TRUE(cluster.scheduler.run_until(began, 5s));
+  leader.kill();
+  cluster.scheduler.run_for(3s);
+  EXPECT_TRUE(cluster.write(laggard));
+}
+
 // Or a backup of that leader would hold requests that count as new after a restore.
 TEST(NewLeader, AppendsNoRequestBeforeItsOpeningIsCommitted) {
   Cluster cluster;
