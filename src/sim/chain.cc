@@ -63,7 +63,9 @@ void Chain::meet_fate() {
     return;
   }
   if (fate_ == Fate::supplanted) {
-    if (plant().site().has_lost_disk()) return;
+    // Or both might save one request, which the model would take for a repeat.
+    const bool quiet = run_.await([this] { return !plant().awaits_an_answer(); }, 5s);
+    if (!quiet || plant().site().has_lost_disk()) return;
     run_.mark("plant supplanted");
     crossing_.unplug();
     found_plant(backup_ = plant().backup());
@@ -129,13 +131,19 @@ void Chain::require_recovery() {
   require_convergence();
 }
 
-// It is restarted, as an election is what lets the office tell where the two parted.
+// It is restarted, as an election is what lets the office tell where the two parted. And it writes
+// until it has passed the copy, whose spans beyond a gap would keep the chain halted until then.
 void Chain::return_to_original() {
+  plant().site().heal();
+  const std::optional<View> copy = settle_plant();
   plant().site().shut_down();
   std::swap(plants_.front(), plants_.back());
   plant().site().shut_down();
   plant().ledger().doubt_since(backup_.taken_at);
   crossing_.plug_in();
+  plant().site().heal();
+  std::optional<View> original = settle_plant();
+  while (copy && original && original->position <= copy->position) original = settle_plant();
 }
 
 void Chain::run_out_of_disk() {

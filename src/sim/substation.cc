@@ -136,14 +136,14 @@ void Substation::submit(Node& node, RequestId id, Effects effects, SharedBytes e
                         Callback<> saved) {
   run_.note("{}: takes request {}", node.name(), id);
   ledger_.submitted(id, std::move(effects), run_.now());
-  node.plant->write(std::move(entry),
-                    [this, id, saved = std::move(saved)](const Status& outcome) mutable {
-                      run_.note("request {}: {}", id, outcome.ToString());
-                      run_.mark(outcome.ok() ? "request saved" : "request of unknown outcome");
-                      if (!outcome.ok()) return;
-                      ledger_.saved(id, run_.now());
-                      saved();
-                    });
+  node.plant->write(std::move(entry), [this, id, open = awaited_,
+                                       saved = std::move(saved)](const Status& outcome) mutable {
+    run_.note("request {}: {}", id, outcome.ToString());
+    run_.mark(outcome.ok() ? "request saved" : "request of unknown outcome");
+    if (!outcome.ok()) return;
+    ledger_.saved(id, run_.now());
+    saved();
+  });
 }
 
 void Substation::read(Node& node, Callback<const View&> seen) {

@@ -31,6 +31,7 @@ class Substation {
   const Views& views() const { return views_.at(Position{}); }
   // How far each running node has dropped history, which only a full disk allows. Lowest first.
   std::multiset<Position> floors() const;
+  bool awaits_an_answer() const { return awaited_.use_count() > 1; }
   Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
@@ -53,6 +54,7 @@ class Substation {
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;
+  std::shared_ptr<int> awaited_ = std::make_shared<int>();  // each open request holds a share
   std::map<Position, Views> views_;  // by the floor of the node that showed them
 };
 
