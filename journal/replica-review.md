@@ -24,8 +24,17 @@ since its first election closes the open tick, and pays nothing.
 
 The model used to let the office omit a request that had no answer at the backup. It now requires it.
 Of 2,500 seeds in which every plant was restored or cloned (700,000 on), none failed; they made 162
-reads of a chain with a doubted stretch. The simulator never points the office at an original, so that
-half rests on two scripted tests.
+reads of a chain with a doubted stretch.
+
+The simulator had never pointed the office at an original, so it gained that fate. Its first 3,000
+seeds had four failures, none a wrong answer:
+
+| Seeds | What happened | Now |
+|---|---|---|
+| 1 | A request was open at the copy, and both plants saved it. The office showed the original's value, rightly, and the model took it for a repeat | The copy is made when no request is open |
+| 3 | The office held spans of the copy beyond a gap, and the idle original never came that far. The chain stayed halted, with an alarm and all of the original's rows | The original writes until it has passed the copy, as a plant with collectors would. The product is unchanged |
+
+After that, none of 4,000 failed (720,000 on), with 14,971 reads of a doubted stretch.
 
 What is left:
 
@@ -51,6 +60,13 @@ so damage to one kept its alarm for ever. If the file began before the end, read
 on that replica for ever too. Teaching the era to drop applied entries was rejected, since ages and
 expiry rely on them. The replica removes the file and opens its store again, as it does for damage on
 a forked chain.
+
+## A catch-up that nobody could serve
+
+Seed 1835 of the log's own simulation failed with no bug planted. A node had been told to fetch the
+leader's snapshot, and that leader lost its disk. The next one sent the entries instead, but the node
+kept asking for a snapshot that no longer existed. At a plant it would have applied nothing until a peer's
+next seal. The target now falls to the base of the node's own log. Seeds 2,000,000 to 2,017,999 then passed.
 
 ## Read and found sound
 
