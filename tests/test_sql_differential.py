@@ -225,7 +225,9 @@ def compare_statements(node, rng):
 
 
 def test_no_shortcut_changes_an_answer(start_cluster):
-    cluster = start_cluster(substations=2, settings={"budget.outage": "5m", "budget.catch_up": "8s"})
+    cluster = start_cluster(
+        substations=2, settings={"budget.outage": "5m", "budget.catch_up": "8s"}
+    )
     rng, answered = random.Random(SEED), 0
     histories = [History(plant, rng) for plant in cluster.substations]
     for round_number in range(ROUNDS):
