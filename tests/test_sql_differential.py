@@ -154,7 +154,8 @@ SELECT {group}, {sum} FROM samples WHERE {names} AND {times} GROUP BY ALL
 SELECT {sum}, {sum} FROM (FROM samples WHERE {any}) WHERE {any}
 SELECT field, db, source, arg_max(value, time_ns) FROM samples WHERE key = @key GROUP BY ALL
 SELECT time_ns - lag(time_ns) OVER (ORDER BY time_ns) FROM samples WHERE {series} AND {any}
-SELECT count(*) FROM (FROM samples WHERE {names}) JOIN (FROM latest WHERE {names}) USING (source, db, key, field)
+SELECT count(*) FROM (FROM samples WHERE {names}) JOIN (FROM latest WHERE {names}) \
+USING (source, db, key, field)
 SELECT * EXCLUDE (age) FROM latest WHERE {names} AND {any}
 FROM series WHERE {names} AND {names}
 FROM values_at(@stamp) WHERE {names}
