@@ -66,3 +66,48 @@ has arrived, and that applies them. The manual claimed more. It now says so, and
 the restarted node as that replica's return, but a gated node answers through its peers. The logs show
 the next replica killed while the last was still gated: two faults at once, for which reads stop by
 design. It now waits until the restarted node itself calls all three replicas open.
+
+## A second reading, after the speed work
+
+Kept plans, names found at the replica, early scans, packed pages and the stuck witness were read against
+DuckDB's source and the rules for reading a chain. Each fix has a test.
+
+| Where | Fault | Fix |
+|---|---|---|
+| A replica's name index | It was kept by lineage, and an early scan fills it before any peer has confirmed the snapshot. A replica that had taken a clone's files, was outvoted and fetched the chain again kept the clone's index. `WHERE key = ...` then found no rows for a series that exists | It belongs to one catalog in memory |
+| Times as arguments | ICU's cast reports success for a malformed time, and `Value::CastAs` returns its NULL. `values_at('yesterday')`, `trend` and `energy` then read an unset number as the time. A malformed `timestamptz` parameter matched no row. Found by a slip in a test: DuckDB does not read `00:45Z` | The cast throws |
+| `energy` | DuckDB rounds a named argument to its declared type. With `scale := 2.5`, a rise of 100 was billed as 300 | A fraction is refused, also for `modulus` and `energy_max` |
+| Remembered searches | To DuckDB `INTERVAL '1 month'` equals `'30 days'`, so a condition on names got the other's series. It also takes `age()` for constant, which would go stale at midnight (read, not tested) | The texts must match too, and `age()` is not remembered |
+| Kept plans | `current_query()` was empty from the second run on | Its plan is not kept |
+| Pages | A few bytes could claim 16M rows, and each column took the memory before it failed | Rows are bounded by bytes |
+
+### What held
+
+- `tests/test_sql_differential.py` writes an uneven history (4,200 rare series, dense ones, all types, rewrites,
+  deletions) while it is sealed and compacted, and checks it against a model. It runs random statements, each with
+  four sets of literals or parameters, over HTTP and PostgreSQL in three time zones. 5,280 statements on four
+  seeds gave the same rows as over a copy with DuckDB's own planning. The test fails if a sort is skipped for
+  nine series, or if a kept plan keeps its last conditions. NaN cannot be written, so it appears only as a result.
+- 2,784 statements with odd literals (enums, collations, `COLUMNS`, `TRY_CAST`, the edges of each integer type)
+  gave the same outcome with a kept plan as without.
+- A stuck witness keeps reads monotonic. Its position was taken while it was open and after the read began, so
+  with the reader's own it makes the two answers that a floor needs; a second disk still confirms the pin.
+  `NoReadGoesBackwardAmongFullDisks` passed 300 seeds, and failed 10 of 10 when a stuck answer alone ended the read.
+- Fuzzing found nothing in 14 core-minutes each: 0.84M spans and 0.65M pages.
+- 130,000 small messages to a peer that never read held the caller up for 5 ms at most, on a busy machine.
+  The write follows a poll but is a blocking one, so a kernel that is out of TCP memory could hold the loop
+  for the socket's 2 s. That was not tried.
+- `sync_file_range` only starts and paces the writing. A wait consumes a write error, which is why it fails the
+  write; span files and backups still end with a full sync. Read, not run.
+
+A wrong guess: the model first counted no correction for a write over a deleted sample. docs/billing.md says
+that it is one.
+
+### The failover tests with rows that do not pack
+
+1fea654 changed their data, since packed rows let a scan end before its replica died. They are as strict as
+before: every row is still compared, and no limit or timing changed. Three planted faults (repeats kept, the
+position not kept, a lost replica taken for the end) each failed both cases of
+`test_a_scan_outlives_any_one_replica` and at least three unit tests. `AScanThatBeganWithItsPinResumesElsewhere`
+did not require that the scan moved, and now does. The other changes to tests of queries add cases, move the
+fixture or follow the new page format.
