@@ -40,9 +40,9 @@ class Meter:
         self.nodes = nodes
         self.peak_bytes = dict.fromkeys(nodes, 0)
         self.own_peak_bytes = dict.fromkeys(nodes, 0)
-        self.cpu_s = dict.fromkeys(nodes, 0.0)
+        self._cpu_s: dict[tuple[Node, int | None], float] = {}  # a restart begins a new count
         self.look()
-        self._cpu_before_s = dict(self.cpu_s)
+        self._cpu_before_s = dict(self._cpu_s)
 
     @staticmethod
     def _processes() -> Iterator[tuple[int, list[str]]]:
@@ -54,10 +54,10 @@ class Meter:
     def look(self) -> None:
         by_pid = {node.pid: node for node in self.nodes}
         resident = dict.fromkeys(self.nodes, 0)
-        self.cpu_s = dict.fromkeys(self.nodes, 0.0)
+        self._cpu_s |= {(node, node.pid): 0.0 for node in self.nodes}
         for pid, stat in self._processes():
             if node := by_pid.get(pid) or by_pid.get(int(stat[1])):
-                self.cpu_s[node] += sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
+                self._cpu_s[node, node.pid] += sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
                 size = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
                 resident[node] += size
                 if pid == node.pid:
@@ -66,7 +66,8 @@ class Meter:
             self.peak_bytes[node] = max(self.peak_bytes[node], size)
 
     def used_s(self, node: Node) -> float:
-        return self.cpu_s[node] - self._cpu_before_s[node]
+        lives = [life for life in self._cpu_s if life[0] is node]
+        return sum(self._cpu_s[life] - self._cpu_before_s.get(life, 0) for life in lives)
 
     def describe(self, nodes: list[Node], samples: int, seconds: float) -> str:
         used_s = [self.used_s(node) for node in nodes]
