@@ -6,19 +6,69 @@ job over many. Current figures are in docs/performance.md.
 **Catch-up was as planned.** 14 chains came back from 8 hours in 537 to 545 s, where the planner says 540. The
 link is the bound, and the office kept up: installing files costs it little.
 
-**The cost comes afterwards.** A backlog arrives as minute files, and the office then compacts all of it, at 50 to
-70 ns a sample. For those minutes a client saw a lag p99 of 272 ms with six nodes, and up to 2.4 s where two nodes
-shared two cores.
+## The problem: a lag tail of seconds
 
-The guess was that queries lost the processor to compaction, since both ran at nice 10. Compaction now runs at
-nice 19. That is the right order, but it did not help: with 35 chains the worst p99 went from 1,642 to 1,775 ms. Two
-of the six machines were out of processor in both runs, with a tenth of it stolen by their host. The cause of the
-tail is not established.
+A backlog arrives as minute files, and the office then compacts all of it. In those minutes lag p99 was 272 ms with
+14 chains on six nodes, and 1.6 s with 35. Two of the six machines were out of processor, and nobody knew why those two.
 
-**Memory was mostly free memory.** Returning it every 20 s took an office node of that run from 1,025 to 1,672 MB
+The first guess was that queries lost the processor to compaction, since both ran at nice 10. Compaction at nice 19
+is the right order, but did not help: 1,642 ms became 1,775. The causes were elsewhere.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| Placement fills the emptiest three nodes, so six nodes form two fixed triples. Every query went to the first of its triple. | reading the code for "why two of six" | nodes take turns to be first (859796c) |
+| A compacted file was written to the page cache and synced once. | a 35 kB append and sync waited 348 and 645 ms beside a 1 GB file | each MiB is sent to the disk as it is written: 6 and 20 ms (75c1c22) |
+| Each SQL worker fetched all 40,000 names of each chain that it touched, and a stall started more workers. | 3.7 to 7.9 GB a node with its workers | the replica looks names up (8789b57, [small-queries.md](small-queries.md)) |
+| Reports walked every span of every chain, ten times a second. | two fifths of the loop in `perf`, with 3 minutes of history | running totals (a6eb2c4) |
+
+A sync every 8 MiB instead of write-behind gave 8 and 31 ms, and made the large write a tenth slower.
+
+Reading at whichever replica is nearest was not tried. A replica that is read merges its live spans in memory, which
+costs about as much as sealing, so all nodes prefer the same one.
+
+## Before and after
+
+`bench/fleet_local.py`, 35 chains into six nodes of three cores, after an 8-minute outage with `budget.catch_up=60s`.
+One quiet machine, b97fa0e and a6eb2c4 alternately. The later commit also has the faster span codec.
+
+| | b97fa0e | a6eb2c4 |
+|---|---|---|
+| Worst lag p99 just after the catch-up, ms | 2,645, 2,719, 1,726 | 493, 621, 993 |
+| Median chain's p99 then | 1,494, 1,500, 1,169 | 298, 353, 339 |
+| Worst p99 in the next 45 s | 399, 387, 164 | 327, 301, 268 |
+| Median chain's p99 then | 177, 162, 124 | 261, 194, 190 |
+| Slowest dashboard panel, s | 3.3, 2.9, 3.0 | 0.83, 0.73, 0.79 |
+| Largest node with workers, GB | 7.7, 7.9, 7.5 | 2.8, 2.6, 2.8 |
+
+The median chain got worse in the later window, and the cause is not established. All 41 nodes shared one disk, where
+even acknowledgements had a p99 over 200 ms. That budget also seals every 15 s, so compaction never paused and the
+window was not steady. The scale runs therefore use the default budget, and last for one whole cycle of compaction.
+
+## Tried and not kept: compaction in the idle class
+
+At 140 chains the 18 worst chains, apart from those of one overloaded plant machine, were all read on two machines.
+Their tail began when compaction did. Linux treats a core that runs only `SCHED_IDLE` work as free, which nice 19
+does not do. Nine chains into three one-core nodes, on two machines, the two builds alternately:
+
+| Worst lag p99 just after a catch-up, ms | nice 19 | `SCHED_IDLE` |
+|---|---|---|
+| First machine | 603, 907 | 542, 686 |
+| Second machine | 1,515, 1,210 | 1,033, 1,240 |
+
+That is within the spread. A thread in that class can also hold an allocator's lock for five times as long on a full
+machine. The change was two lines, and was never committed.
+
+Sealing stays level with queries. Any lower, and heavy queries could starve it until the bound on unsealed spans
+stops the chain.
+
+## Other findings
+
+**The network's tail is the lag's.** At 70 chains the p99 sat about 200 ms above the usual, which is TCP's shortest
+timeout. The four plant machines had 556, 1,089, 1,382 and 2,890 timeouts, and median p99s of 132, 246, 295 and 329 ms.
+The counts also cover other runs, so this is a correlation only.
+
+**Memory was mostly free memory.** Returning it every 20 s took an office node with 35 chains from 1,025 to 1,672 MB
 down to 601 to 1,039 MB.
 
-**Queries that cannot be pushed down are slow between machines.** The benchmark's own check hashes every row, so it
-pulls them all to one node. That takes 54 s for 1.26 billion rows on loopback. Between busy machines, 14 such queries
-of 90 million rows each took about five minutes, and some passed the time limit. Counting 4.4 billion rows, which is
-pushed down, took 47 to 90 s on most replicas and over 130 s on three. Neither was profiled.
+**The check was slower than the job.** Hashing 14 chains of 90 million rows took five minutes. With packed pages and
+filters on names ([scans.md](scans.md)), 12.5 billion rows take about half a minute on 13 machines.
