@@ -45,3 +45,18 @@ processor starves its queries and its sealing together, and its memory then pass
 
 **Two thirds of an office node's memory was free.** After a catch-up on separate machines, a node sat at
 1,387 MB; `malloc_trim` left 486 MB. Nodes now call it every 20 s.
+
+## Lag under bursts, slow ticks and ten times the rate
+
+A p99.9 from five marks a second is one chain's slowest mark, so these runs wrote 10 or 20. More marks do not add
+independent trials, though: a burst delays all the marks behind it, and 110 s of 14 chains hold about nine bursts. So the
+longest lag is quoted too. It was 1.16 to 1.17 s in all six runs, of both commits, which fits the echo 15 files
+later (1.08 s). The p99 moved between 304 and 902 ms with the seed, and says little about the code. Only a burst of over
+31 files, one in a thousand, outlasts the echoes and waits for the 10 s carousel.
+
+At 1.5M samples/s one collector wrote only 1.38M on a busy machine, which would have flattered the lag; eight reach the rate.
+A first try of 20 s on a busy machine gave a p99 of 263 ms. Its slowest mark was in the first second, when all 400,000 series
+are new, as it was in all six quiet runs.
+
+The meter had reported negative processor time for a run that restarts nodes, since it subtracted the old process's count
+from the new one's. No published figure came from such a run.
