@@ -111,3 +111,11 @@ position not kept, a lost replica taken for the end) each failed both cases of
 `test_a_scan_outlives_any_one_replica` and at least three unit tests. `AScanThatBeganWithItsPinResumesElsewhere`
 did not require that the scan moved, and now does. The other changes to tests of queries add cases, move the
 fixture or follow the new page format.
+
+### Full disks before the gate had opened
+
+`test_an_office_whose_disks_are_full_alarms_and_loses_nothing` failed 5 of 13 runs side by side, each time with
+"this copy is not open". It restarts all three replicas and took one answer for their return, so it could fill
+a disk whose replica was still gated. That replica can then never reach its peers' position. If those two are
+stuck apart, no read is safe: the gated one may have confirmed the higher position and lost it. So reads stop
+until space is freed, by design. The test now waits until all three are open, and asserts what it did before.

@@ -96,6 +96,9 @@ def test_an_office_whose_disks_are_full_alarms_and_loses_nothing(cluster, start_
     cluster.wait_current(plant)
     replicas = cluster.replicas()
     with disks_that_fill(replicas, tmp_path) as (fill, free):
+        # An answer is no proof that all are through their gates, and a full disk would keep one in.
+        for node in replicas:
+            wait_until(lambda: node.replica_states() == ["open"] * 3, "three open replicas")
         cluster.wait_current(plant)
         [[count]] = cluster.rows("SELECT count(*) FROM samples")
         fill()

@@ -158,10 +158,6 @@ def test_a_late_error_cuts_the_stream(shared_cluster, tmp_path):
     assert list(tmp_path.iterdir()) == []
 
 
-def replica_states(node):
-    return [replica["state"] for replica in node.status()["chains"][0]["replica_details"]]
-
-
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 def test_a_scan_outlives_any_one_replica(cluster, fault):
     # Irregular times and values, or the whole answer would pack into the sockets' buffers.
@@ -187,7 +183,7 @@ def test_a_scan_outlives_any_one_replica(cluster, fault):
         weir("delete", "m", *span, *plant.leader().target)
         cluster.wait_current(plant)
         # Answering is no proof: a node that is still gated asks the other two.
-        wait_until(lambda: replica_states(victim) == ["open"] * 3, "the replica's return")
+        wait_until(lambda: victim.replica_states() == ["open"] * 3, "the replica's return")
 
 
 def test_weir_query_writes_each_format(shared_cluster, tmp_path):

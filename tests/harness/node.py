@@ -126,6 +126,10 @@ class Node:
     def status(self) -> Any:
         return self.get("/status", timeout=5).ok().json()
 
+    def replica_states(self) -> list[str]:
+        """Of the first chain, as this office node sees them."""
+        return [replica["state"] for replica in self.status()["chains"][0]["replica_details"]]
+
     def sql(self, query: str, timeout: float = 60) -> Any:
         """One try: {"columns", "rows", "sources"}."""
         return self.post("/sql", query, timeout=timeout).ok().json()
