@@ -119,3 +119,9 @@ fixture or follow the new page format.
 a disk whose replica was still gated. That replica can then never reach its peers' position. If those two are
 stuck apart, no read is safe: the gated one may have confirmed the higher position and lost it. So reads stop
 until space is freed, by design. The test now waits until all three are open, and asserts what it did before.
+
+### A race between two limits
+
+`test_a_runaway_is_killed_and_replication_goes_on` set 200 MiB and 4 s together. With four copies on two busy
+cores, three stopped a greedy query at the time limit, where the test expected the memory's. Each limit now
+has its own cluster, with the same values, statements and assertions.

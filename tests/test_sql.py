@@ -13,6 +13,10 @@ import pytest
 from harness import wait_until, weir
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
+GREEDY = [
+    "SELECT length(repeat('x', 2000000000))",
+    "SELECT count(DISTINCT range) FROM range(10000000000)",
+]
 
 
 def workers(node):
@@ -119,14 +123,15 @@ def test_files_are_out_of_reach(shared_cluster, tmp_path):
     assert [file.name for file in tmp_path.iterdir()] == ["in.csv"]
 
 
-def test_a_runaway_is_killed_and_replication_goes_on(start_cluster):
-    cluster = start_cluster(settings={"sql.memory": "200MiB", "sql.time_limit": "4s"})
+# One limit at a time: on a busy machine, a short time limit would come before the memory's.
+@pytest.mark.parametrize(
+    "limit, value, statements",
+    [("sql.memory", "200MiB", GREEDY), ("sql.time_limit", "4s", [ENDLESS])],
+)
+def test_a_runaway_is_killed_and_replication_goes_on(start_cluster, limit, value, statements):
+    cluster = start_cluster(settings={limit: value})
     node = cluster.replicas()[0]
-    for statement, limit in (
-        ("SELECT length(repeat('x', 2000000000))", "sql.memory"),
-        ("SELECT count(DISTINCT range) FROM range(10000000000)", "sql.memory"),
-        (ENDLESS, "sql.time_limit"),
-    ):
+    for statement in statements:
         connection = send(node, statement)
         cluster.wait_current(cluster.substations[0])
         response = connection.getresponse()
