@@ -49,6 +49,12 @@ one node is behind, one is wiped and the third is away, so that became a fault o
 - **A silent chain with no alarm**, in the first run. After all of a chain's replicas restarted, its
   state was `silent` at once, but the alarm waited 10 s. Replicas that kept crashing sooner would
   never have raised it. The state now always carries an alarm, at first `not_yet_heard`.
+- **`complete_through` fell back by a second**, in 1,376 of 2,388 office reads of a chain with no
+  fault. A file's moment is taken just before its tick closes, so it is a little earlier than that
+  tick's boundary, and the office took this for a clock that had stepped back. It erred on the safe
+  side, but `energy` could bill a period and then refuse it. No rule saw it: it stood out in the
+  evidence for a planted bug. After the fix, 0 of 3,857 reads fell back, with the office in a storm.
+  It is still no rule, since replicas of an idle chain may have heard different heartbeats.
 
 No run showed a lost write or a wrong answer. Two (seeds 104 and 205) did not converge, both through
 libfaketime, as above.
@@ -72,7 +78,7 @@ The whole storm counts as a fault at both sites, so `late` and `blocked` say lit
 | 9101 | 180 s | 3 | 3 | 26 | 19,647 | 14,568 | 28,412,092 | none |
 | 9102 | 120 s | 6, two a machine | 2 | 19 | 13,632 | 9,266 | 19,462,879 | none |
 
-## The release check
+## An earlier release check
 
 The promises were listed afresh from the manual. Those that a record can show, and that the checker
 leaves out, got a throwaway client beside its own in all runs but the first two. It rewrote six cells
@@ -109,8 +115,60 @@ Two tests that had been changed were found weaker:
   takes the span's age by the wall clock. Log time will not do there, since a new leader does not count
   the time without one.
 
+## The release check
+
+After a round of speed work, the list of promises was made afresh and held against the checker. Most
+of the new code was out of its reach.
+
+| New | Why the checker would have missed a bug | Added |
+|---|---|---|
+| Plans reused across literals; a pin and a scan in one exchange | its one statement has a `UNION`, and never varies | books and lookups, which also make the throwaway client's deletes and marks permanent |
+| Followers adopt the leader's spans | one office node was asked for the load; and a follower that rejects a span makes its own, so all answers stay right | the load is compared on all nine nodes; the rule `harm` |
+| Reads on full disks | no disk filled | `--fill`, which shrinks a tmpfs to what it holds |
+| Retention by majority | all nodes had the same | the fault `mistype` |
+
+A lookup has no receipts, since they would make it another kind of statement. Its position stands in
+for them: the other reads show what that position must hold and what it cannot, which mostly leaves
+one or two prefixes of the book.
+
+Lookups first roamed like the readers, and then hardly any was made during a pause or a cut: within
+a moment all were waiting for the one silent node. Now each node has a client of its own.
+
+Three bugs were built into the real binary, for one short run each.
+
+| Bug | Found as |
+|---|---|
+| A reused plan keeps the last statement's conditions | `lookup`, 1,616 times |
+| A scan begun on a guess is kept, though a later snapshot was pinned | `backward` 3 times, `incomplete` twice |
+| Each node follows its own retention | `skipped`, `lookup`, `load`, `refused` |
+
+Fourteen runs on the way, with 1,302 faults, 122,316 reads and 247,176 lookups, broke no rule. Nor did
+these, of 2fd525c, at 150,000 samples/s for each substation. "Short seals" is `budget.outage=600s` and
+`budget.catch_up=10s`; "expiry" is `office.retention=scrap* *=10s`. On the VMs, the faults counted
+are the link's; docs/performance.md lists the others.
+
+| Where | Seed | Storm | Options | Faults | Reads | Lookups |
+|---|---|---|---|---|---|---|
+| One machine | 175101 | 200 s | `--fill --longest 5`, short seals, expiry | 138 | 9,192 | 18,235 |
+| | 175102 | 200 s | | 95 | 11,996 | 21,726 |
+| | 175103 | 200 s | `--fill --longest 20` | 38 | 12,588 | 20,621 |
+| | 175104 | 150 s | two substations; s01, its link and the office spared; `--readers 3` | 54 | 9,633 | 31,108 |
+| | 175105 | 150 s | `--longest 3`, short seals, `office.replace_after=3s` | 170 | 6,975 | 12,887 |
+| | 175106 | 150 s | `--fill --longest 5`, the plant spared | 76 | 10,095 | 16,574 |
+| Seven VMs | 174601 | 200 s | | 30 | 19,004 | 26,606 |
+| | 175201 | 250 s | short seals, expiry | 36 | 19,181 | 29,621 |
+| | 175801 | 130 s | the plant spared | 20 | 11,688 | 15,490 |
+
+To cut the power of several machines at one moment, their nodes were stopped by a signal first. Three
+times that was both sites at once, and one of those came 4 s after a restart. Each machine counted its
+nodes' starts, and the counts match the faults, so none ended by itself.
+
 ## Not yet covered
 
-Runs last minutes, so retention and the 8-hour window are out of reach, and only one run voted a node
-out. Plants upload to the relay, and it uploads to the office: no outbox or landing folder is in the
-way. No office machine was destroyed, though office disks are wiped on one machine.
+- Runs last minutes: no 8-hour window, no outage beyond the budget and so no resend, and no expiry at
+  a plant. No rule requires that a retention erases anything.
+- No operator's command, fork or new lineage. No `trend`, `energy`, `audit`, or PostgreSQL client.
+- `late` says something only where a chain's whole way is spared, as in seed 175104.
+- The checker cannot choose the replica that answers, so the last comparison may not read all three.
+- Plants upload to the relay, and it uploads to the office: no outbox or landing folder is in the way.
+- No file is damaged on a disk, and no sync fails but for want of space. No office machine was destroyed.
