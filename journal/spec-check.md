@@ -120,6 +120,13 @@ a disk whose replica was still gated. That replica can then never reach its peer
 stuck apart, no read is safe: the gated one may have confirmed the higher position and lost it. So reads stop
 until space is freed, by design. The test now waits until all three are open, and asserts what it did before.
 
+A second look ran the old test 28 times, and it failed once: gated at 46, open at 51 and 56. Reads came back with
+the space, and nothing was lost. Filling the disks in turn gives that state every time, also by a restart or a
+kill after all three were open, which the manual did not say. `test_replicas_stuck_apart_...` now covers it on
+purpose. Its first draft freed one disk only, and failed 4 of 6 runs: that replica passes the other, and they are
+apart again. Left open: no alarm says that such a chain cannot be read.
+Its state is `repairing`, with the disks' alarms.
+
 ### A race between two limits
 
 `test_a_runaway_is_killed_and_replication_goes_on` set 200 MiB and 4 s together. With four copies on two busy

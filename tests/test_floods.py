@@ -109,3 +109,40 @@ def test_an_office_whose_disks_are_full_alarms_and_loses_nothing(cluster, start_
         free()
         load.stop()
         load.check(cluster)
+
+
+def test_replicas_stuck_apart_answer_only_as_three_and_resume_with_room(
+    cluster, start_load, tmp_path
+):
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=20_000)
+    cluster.wait_current(plant)
+    replicas = lowest, middle, highest = cluster.replicas()
+    query = "SELECT count(*) FROM samples"
+
+    def applied(node):
+        details = node.status()["chains"][0]["replica_details"]
+        return next(replica["applied"] for replica in details if replica["node"] == node.name)
+
+    with contextlib.ExitStack() as stack:
+        disks = {n.name: stack.enter_context(disks_that_fill([n], tmp_path)) for n in replicas}
+        fill, free = ({name: disk[i] for name, disk in disks.items()} for i in (0, 1))
+        for node in replicas:
+            wait_until(lambda: node.replica_states() == ["open"] * 3, "three open replicas")
+        for node, ahead in ((lowest, middle), (middle, highest)):
+            fill[node.name]()
+            wait_until(lambda: applied(ahead) > applied(node) + 100, "a replica left behind")
+        fill[highest.name]()
+        [[count]] = cluster.rows(query)
+
+        # The restarted one might have confirmed the highest position, and lost it.
+        lowest.restart()
+        assert middle.post("/sql", query).status == 503
+        # Room on one is not enough: it would pass the other, and they would be apart again.
+        free[middle.name]()
+        free[highest.name]()
+        assert cluster.rows(query)[0][0] > count
+
+        free[lowest.name]()
+        load.stop()
+        load.check(cluster)
