@@ -59,3 +59,9 @@ reports their reckoning also stands in for a baseline that nothing else vouches 
 One seed in 18,000 then had a node whose clock was 1,000 hours ahead at first contact, behind a queue
 that was 10 s long and growing. "Steady" had only meant that the least delay no longer fell. It now
 also means that the present file is near it.
+
+## A silence that flickered
+
+Each replica declared a silence at its own tick, up to 100 ms apart, and reads turn to a replica that is still `live`.
+So one query could say `silent` and the next `live`, without a notice. A PostgreSQL test met this once on a busy
+machine. A read now judges silence at its own time, and replicas differ only by when the last file reached them.

@@ -191,13 +191,18 @@ LinkReport Diagnosis::link_report(const Facts& facts) const {
           .bytes_per_second = loss.bytes_per_second(facts.now)};
 }
 
+bool Diagnosis::is_long_silent(const Hearing& hearing, Duration now) const {
+  const std::optional<Manifest>& manifest = hearing.newest();
+  // A diode that polls is quiet between its rounds.
+  const Duration pick_up = manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s;
+  return now - hearing.heard_at().value_or(started_) >= silence_ + pick_up;
+}
+
 ChainReport Diagnosis::examine(const Facts& facts) {
   const Store& store = facts.store;
   const Hearing& hearing = facts.hearing;
   const std::optional<Manifest>& manifest = hearing.newest();
-  // A diode that polls is quiet between its rounds.
-  const Duration pick_up = manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s;
-  const bool long_silent = facts.now - hearing.heard_at().value_or(started_) >= silence_ + pick_up;
+  const bool long_silent = is_long_silent(hearing, facts.now);
   const std::vector<Gap> gaps = gaps_of(facts);
   track(gaps, facts, long_silent || !manifest);
 

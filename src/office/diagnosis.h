@@ -23,6 +23,7 @@ class Diagnosis {
 
   // Call it several times a second: it also keeps the time that gaps have stood.
   ChainReport examine(const Facts& facts);
+  bool is_long_silent(const Hearing& hearing, Duration now) const;
 
  private:
   struct Sample {

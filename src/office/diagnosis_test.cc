@@ -26,6 +26,22 @@ TEST(Diagnosis, AChainThatHasNeverSpokenIsListedAsSilent) {
   EXPECT_EQ(world.read().value().snapshot->position(), Position{});
 }
 
+TEST(Diagnosis, ReadsDoNotFlickerBackToLiveAsASilenceBegins) {
+  World world({});
+  for (const NodeName& node : world.replicas()) {
+    world.run_for(2030ms);  // so that their ticks lie apart
+    world.restart(node);
+  }
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(9s);
+  while (world.read().value().status.state == "live") world.run_for(1ms);
+  world.run_for(5ms);
+  for (const NodeName& node : world.replicas()) {
+    EXPECT_EQ(world.read_on(node).value().status.state, "silent") << node;
+  }
+}
+
 TEST(Diagnosis, LostFilesAreRebuiltWithoutAnAlarm) {
   World world({});
   world.link().loss = 0.003;

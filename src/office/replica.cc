@@ -309,10 +309,12 @@ void Replica::remember() {
 }
 
 PinnedSource Replica::pin_own() const {
-  SourceStatus status{
-      .state = std::string(name_of(forked_ ? ChainState::forked : chain_report_.state)),
-      .newest = std::max(chain_report_.newest, store_->position()),
-      .complete_through_ns = hearing_.complete_through_ns()};
+  ChainState state = forked_ ? ChainState::forked : chain_report_.state;
+  // Not left to the next tick: reads turn to whichever replica still says "live".
+  if (diagnosis_.is_long_silent(hearing_, now())) state = std::max(state, ChainState::silent);
+  SourceStatus status{.state = std::string(name_of(state)),
+                      .newest = std::max(chain_report_.newest, store_->position()),
+                      .complete_through_ns = hearing_.complete_through_ns()};
   if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) status.lag_s = to_seconds(*lag);
   return {std::move(status), store_->snapshot()};
 }
