@@ -60,3 +60,9 @@ are new, as it was in all six quiet runs.
 
 The meter had reported negative processor time for a run that restarts nodes, since it subtracted the old process's count
 from the new one's. No published figure came from such a run.
+
+## Two comparisons with the baseline
+
+At 89b4d99, three alternating runs of 70 s differed only in the office's memory (14% less); lag p99 was 109, 124 and 107 ms
+against 112, 141 and 107. At 2fd525c processor time and memory are [clearly lower](../docs/performance.md#the-main-job). The two
+cannot be compared with each other: the second writes four times the marks, and their queries are part of the office's cost.
