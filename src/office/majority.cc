@@ -61,10 +61,10 @@ void Majority::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned
     read.asking.erase(peer);
     if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
-    if (above_floor || (reply->open_at && *reply->open_at <= last.position)) {
-      return finish(id, pinned);
-    }
-    if (reply->open_at) lower_floor(id, *reply->open_at);
+    // A floor is only a position, and a gated peer may have passed it on a rival's history.
+    if (!reply->open_at) return;
+    if (above_floor || *reply->open_at <= last.position) return finish(id, pinned);
+    lower_floor(id, *reply->open_at);
   };
   calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
               lifetime_.guard(std::move(answered)));
