@@ -68,6 +68,16 @@ leader's snapshot, and that leader lost its disk. The next one sent the entries 
 kept asking for a snapshot that no longer existed. At a plant it would have applied nothing until a peer's
 next seal. The target now falls to the base of the node's own log. Seeds 2,000,000 to 2,017,999 then passed.
 
+## A floor is only a position
+
+In seed 906418 a plant was cloned. One replica was emptied and took the clone's history, and a second,
+which was behind, copied it. The second took a floor from the third, passed that position on the wrong
+history, and had the gated one confirm it: a read lost requests that an earlier one had shown. Now only
+an open replica completes a read. The price is that a chain with one replica gated and another stuck on
+a full disk answers no read until the gate opens. No scripted test covers this yet.
+
+The log alone passed seeds 3,000,000 to 3,029,999 at 2fd525c.
+
 ## Read and found sound
 
 | Part | Why it holds |

@@ -152,5 +152,7 @@ With the stricter model, and a build in which every world's first chain meets a 
 | 400,000 to 409,999 | 0a66f13 | usual | 0 |
 | 500,000 to 517,999 | 735eee6 | usual | 1: [lag](lag.md#one-file-proves-nothing) behind a growing queue |
 | 600,000 to 608,999 | 24f1bfe | usual | 0 |
+| 800,000 to 867,999 | 2fd525c | usual | 0 |
+| 900,000 to 921,499 | 53ffa90 | usual | 1: [a read confirmed by a gated replica](replica-review.md#a-floor-is-only-a-position) |
 
 Each seed that showed a fault of the product passed once the fix was added to a build where it failed.
