@@ -79,7 +79,7 @@ def sound_history():
     chain = dict(source="s01", state="live", lag_s=0.1, lag_unknown=None, gaps=[], alarms=[])
     series = [["volts", "value", "float", 5, 77]]
     events = {f"write {index}": event for index, event in enumerate(ORDER)} | {
-        "early": read("office", 2.5, 10, ORDER[:2]),
+        "early": read("office", 2.5, 10, ORDER[:2]) | {"complete_through": 104},
         "middle": read("office", 7, 20, ORDER[:4]),
         "plant": read("plant", 8, 20, ORDER[:4]),
         "late": read("office", 60, 40, ORDER),
@@ -89,7 +89,7 @@ def sound_history():
         "settled": dict(kind="mark", name="settled", at=40),
         "stopped": dict(kind="mark", name="stopped", at=70),
         "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain], alarms=[]),
-        "epoch": dict(kind="mark", name="epoch", at=0),
+        "clock": dict(kind="clock", source="s01", node="plant1", ahead_s=100),
         "load": dict(kind="load", source="s01", acknowledged=series, found=[[["o1"], series]]),
     }
     return copy.deepcopy(events | BOOK)
@@ -139,7 +139,7 @@ DOCTORED = {
     "no lag at the end": ("invisible", "final", {"lag_s": None}),
     "a chain left out": ("invisible", "status", {"chains": []}),
     "one wrong bit": ("load", "load", {"found": [[["o1"], [["volts", "value", "float", 5, 76]]]]}),
-    "complete too soon": ("incomplete", "early", {"complete_through": 4.5}),
+    "complete too soon": ("incomplete", "early", {"complete_through": 104.02}),
     "a span that a follower rejects": ("harm", "status", {"alarms": ["replicas_differ"]}),
     "another statement's range": ("lookup", "points", {"last": 2}),
     "another statement's series": ("lookup", "points", {"page": 1}),

@@ -13,8 +13,8 @@
 | crash  | node, log                                                                          |
 | load   | source, acknowledged (a count and a checksum for each series), found: each         |
 |        | distinct answer, as [nodes, series]                                                |
-| mark   | name, at. "epoch": when the wall clock was zero.                                   |
-|        | "settled": the faults are over and the office has caught up.                       |
+| clock  | source, node, ahead_s: its wall clock less this record's clock, at most            |
+| mark   | name, at. "settled": the faults are over and the office has caught up.             |
 |        | "stopped": so have the writers, and later reads are final.                         |
 
 A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any

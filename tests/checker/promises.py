@@ -16,7 +16,7 @@ Measure = Callable[[Event], int]
 LAG_MAX_S = 10
 LAG_UNDERSTATED_MAX_S = 2
 PLANT_RECOVERY_S = 15
-CLOCKS_APART_MAX_S = 0.1
+CLOCK_DRIFT_MAX_S = 0.01
 # No fault of the checker's damages a file or outlasts the budget. A node that raises one of these
 # may have mended the harm, and so hidden a bug from every other rule.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
@@ -90,8 +90,9 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
         yield "invisible", f"{describe(read)} has no lag, though the clocks are right again"
     missing = writes.first_missing(prefix_of(read))
     if missing and record.clocks_right(read["source"], read["end"]):
-        claimed = read["complete_through"] + record.marks.get("epoch", -math.inf)
-        if saved_at(missing) < claimed - CLOCKS_APART_MAX_S:
+        clocks = [c["ahead_s"] for c in record.of["clock"] if c["source"] == read["source"]]
+        claimed = read["complete_through"] - max(clocks, default=0)
+        if saved_at(missing) < claimed - CLOCK_DRIFT_MAX_S:
             evidence = f"{describe(read)} lacks {describe(missing)}"
             yield "incomplete", f"{evidence}, yet is complete through {claimed:.3f}"
     if not missing or saved_at(missing) >= read["start"]:

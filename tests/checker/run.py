@@ -84,6 +84,21 @@ def read_everywhere(cluster: Cluster, plan: Plan, record: Recorder) -> None:
                 wait_until(lambda: clients.read_once(roamer, plant.name, side, record), str(node))
 
 
+def record_clocks(cluster: Cluster, record: Recorder) -> None:
+    """Separate machines' clocks differ, so each plant node's is measured against this one."""
+    for plant in cluster.substations:
+        for node in plant.nodes:
+            connection = node.connect()
+
+            def ahead_at_most_s() -> float:
+                start = time.monotonic()
+                answer = connection.request("POST", "/sql", "SELECT epoch_us(now())").ok().json()
+                return float(answer["rows"][0][0]) / 1e6 - start
+
+            ahead_s = min(wait_until(ahead_at_most_s, f"clock of {node}") for _ in range(20))
+            record.add("clock", source=plant.name, node=repr(node), ahead_s=ahead_s)
+
+
 def record_load(cluster: Cluster, load: Load, record: Recorder) -> None:
     """Asks every node, since each plant node has spans of its own, or ones that it adopted."""
     query = load.report["query"].replace("{where}", f"source = '{load.plant.name}' AND db = 'load'")
@@ -97,8 +112,8 @@ def record_load(cluster: Cluster, load: Load, record: Recorder) -> None:
 
 def record_run(cluster: Cluster, storms: list[Storm], plan: Plan, record: Recorder) -> None:
     """Raises AssertionError if the system does not heal, and the record then lacks its end."""
-    record.add("mark", name="epoch", at=time.monotonic() - time.time())
     settle(cluster, plan.patience_s)
+    record_clocks(cluster, record)
     with contextlib.ExitStack() as stack:
         loads = [
             stack.enter_context(Load(plant, rate=plan.rate, seed=plan.seed))
@@ -118,6 +133,7 @@ def record_run(cluster: Cluster, storms: list[Storm], plan: Plan, record: Record
             load.stop()
         settle(cluster, plan.patience_s)
         record.add("mark", name="stopped", at=time.monotonic())
+        record_clocks(cluster, record)
         read_everywhere(cluster, plan, record)
         for load in loads:
             record_load(cluster, load, record)
