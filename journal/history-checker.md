@@ -163,11 +163,31 @@ To cut the power of several machines at one moment, their nodes were stopped by 
 times that was both sites at once, and one of those came 4 s after a restart. Each machine counted its
 nodes' starts, and the counts match the faults, so none ended by itself.
 
+One more fix landed, so the check was repeated on 53ffa90.
+
+| Where | Seed | Storm | Options | Faults | Reads | Lookups |
+|---|---|---|---|---|---|---|
+| One machine | 180901 | 150 s | `--fill --longest 5`, short seals, expiry | 118 | 8,073 | 14,801 |
+| | 180902 | 150 s | `--longest 6`, `office.replace_after=3s` | 102 | 6,839 | 13,229 |
+| | 180903 | 150 s | `--fill --longest 20`, the plant spared | 18 | 13,580 | 21,500 |
+| | 180904 | 150 s | as 175104 | 50 | 9,533 | 30,483 |
+| Seven VMs | 181001 | 200 s | short seals, expiry | 28 | 15,273 | 24,154 |
+| | 181601 | 85 s | | 15 | 8,241 | 11,443 |
+
+Seed 181001 broke `incomplete` 1,415 times, and no other rule. Some reads claimed a time up to 104 ms
+after their own end, which pointed at the clocks. The rule assumed that a plant's clock is within
+0.1 s of the recorder's. Measured straight after the run, one plant machine was 118 to 120 ms ahead,
+and the other two 45 and 58 ms. So the rule was wrong. It now measures each node's clock before and
+after the run, takes the fastest, and allows 10 ms. That is ten times as strict on one machine, and on
+those VMs it leaves 10 to 87 ms, by which node leads. With the measured offset the same record passes,
+and so do the four above it. Seed 181601 was recorded with the new rule.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, no outage beyond the budget and so no resend, and no expiry at
   a plant. No rule requires that a retention erases anything.
 - No operator's command, fork or new lineage. No `trend`, `energy`, `audit`, or PostgreSQL client.
+- `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
 - The checker cannot choose the replica that answers, so the last comparison may not read all three.
 - Plants upload to the relay, and it uploads to the office: no outbox or landing folder is in the way.
