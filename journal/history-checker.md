@@ -182,6 +182,12 @@ after the run, takes the fastest, and allows 10 ms. That is ten times as strict 
 those VMs it leaves 10 to 87 ms, by which node leads. With the measured offset the same record passes,
 and so do the four above it. Seed 181601 was recorded with the new rule.
 
+The simulator then found a wrong answer that no history had shown: with a cloned plant and a wiped
+replica, a read that a gated replica confirmed went back on an earlier one. The checker clones no
+plant. The fix, 59f3789, ran on one machine only, for 120 s with short seals: seed 181901
+(`--fill --longest 5`, 92 faults) and seed 181902 (`--longest 4`, `office.replace_after=3s`, 113
+faults). Neither broke a rule.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, no outage beyond the budget and so no resend, and no expiry at
