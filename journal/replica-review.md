@@ -98,3 +98,10 @@ The log alone passed seeds 3,000,000 to 3,029,999 at 2fd525c.
 | The operator tries `dismiss-fork` when the parting is unknown | As strict: the refusal tells it to, and the office must still come to equal the plant |
 | The slow-link test waits for a first file | It lengthened the deadline. Both waits now share the original 120 s |
 | The growing-delay test counts by database | As strict: the harness's own mark had been counted, which shifted both bounds by one mark |
+
+## The model was looser than the manual
+
+With doubted requests, the model at first excused any cell that equalled the old lineage's, even one absent in both. A
+lost write to a fresh cell would have passed. It now excuses only cells that the old lineage changed after the parting,
+and only if the break records a doubt. Seeds 950,000 to 954,999 pass that, with 1,188 reads of a doubted stretch. The
+model still does not bound the stretch's length.

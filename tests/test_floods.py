@@ -137,6 +137,8 @@ def test_replicas_stuck_apart_answer_only_as_three_and_resume_with_room(
 
         # The restarted one might have confirmed the highest position, and lost it.
         lowest.restart()
+        states = ["gated", "open", "open"]
+        wait_until(lambda: sorted(middle.replica_states()) == states, "one gated replica")
         assert middle.post("/sql", query).status == 503
         # Room on one is not enough: it would pass the other, and they would be apart again.
         free[middle.name]()

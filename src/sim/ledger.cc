@@ -13,9 +13,9 @@ std::optional<std::string> value_in(const View& view, const Cell& cell) {
   return found == view.cells.end() ? std::nullopt : std::optional(found->second);
 }
 
-// Whether the cell is as an earlier lineage left it.
-bool is_kept(const View& view, const View& base, const Cell& cell) {
-  return base.position > Position{} && value_in(view, cell) == value_in(base, cell);
+// Whether the cell is as an earlier lineage left it, having changed it since the parting.
+bool is_kept(const View& view, const Origin& origin, const Cell& cell) {
+  return origin.overruled.contains(cell) && value_in(view, cell) == value_in(origin.base, cell);
 }
 
 }  // namespace
@@ -28,6 +28,16 @@ void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now
 
 void Ledger::doubt_since(Duration time) {
   for (auto& [id, request] : requests_) request.doubted = request.saved_at > time;
+  parted_at_ = time;
+}
+
+std::set<Cell> Ledger::touched_since(Duration time, const View& view) const {
+  std::set<Cell> cells;
+  for (const auto& [id, request] : requests_) {
+    if (request.saved_at <= time || !view.requests.contains(id)) continue;
+    for (const auto& [cell, value] : request.effects) cells.insert(cell);
+  }
+  return cells;
 }
 
 Status Ledger::judge(const View& view, const Views& others, const Origin& origin) const {
@@ -43,9 +53,9 @@ Status Ledger::judge(const View& view, const Views& others, const Origin& origin
   if (later != others.end() && later->first == view.position) {
     return later->second == view ? ok() : violation("P2: two reads at {} differ", view.position);
   }
-  WEIR_TRY(judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view,
-                      origin.base));
-  return later == others.end() ? ok() : judge_step(view, later->second, origin.base);
+  WEIR_TRY(
+      judge_step(later == others.begin() ? origin.base : std::prev(later)->second, view, origin));
+  return later == others.end() ? ok() : judge_step(view, later->second, origin);
 }
 
 Status Ledger::covers(const View& view, Duration time, const Origin& origin) const {
@@ -69,14 +79,14 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
     if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
     for (const auto& [cell, value] : requests_.at(id).effects) {
       if (value_in(view, cell) == value_in(plant, cell)) continue;
-      if (requests_.at(id).doubted && is_kept(view, origin.base, cell)) continue;
+      if (requests_.at(id).doubted && is_kept(view, origin, cell)) continue;
       return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
     }
   }
   return ok();
 }
 
-Status Ledger::judge_step(const View& before, const View& after, const View& base) const {
+Status Ledger::judge_step(const View& before, const View& after, const Origin& origin) const {
   if (!std::ranges::includes(after.requests, before.requests)) {
     return violation("P2: position {} lacks a request that {} has", after.position,
                      before.position);
@@ -96,7 +106,7 @@ Status Ledger::judge_step(const View& before, const View& after, const View& bas
     const std::optional<std::string> value = value_in(after, cell);
     Duration newest = Duration::min();
     for (const Request* request : requests) newest = std::max(newest, request->submitted_at);
-    if (value == value_in(before, cell) && is_kept(after, base, cell) &&
+    if (value == value_in(before, cell) && is_kept(after, origin, cell) &&
         std::ranges::all_of(requests, &Request::doubted)) {
       continue;
     }

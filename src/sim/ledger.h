@@ -35,8 +35,9 @@ using Views = std::map<Position, View>;
 
 // What a reader's part of the history comes on top of. By default, it is the whole history.
 struct Origin {
-  View base;           // what was shown up to a lineage break
-  bool skips = false;  // one stretch of requests, before all that are new, is lost
+  View base;                 // what was shown up to a lineage break
+  bool skips = false;        // one stretch of requests, before all that are new, is lost
+  std::set<Cell> overruled;  // if the break has a doubt: what `base` changed after the parting
 };
 
 class Ledger {
@@ -46,6 +47,9 @@ class Ledger {
   // Two histories parted at `time`. The requests so far that had no answer by then may rank below
   // what the other went on to write.
   void doubt_since(Duration time);
+  Duration parted_at() const { return parted_at_; }
+  // The cells of the requests in `view` that had no answer by `time`.
+  std::set<Cell> touched_since(Duration time, const View& view) const;
 
   // Whether `view` can be a prefix of the history, given that all of `others` are.
   Status judge(const View& view, const Views& others, const Origin& origin = {}) const;
@@ -62,9 +66,10 @@ class Ledger {
     bool doubted = false;
   };
 
-  Status judge_step(const View& before, const View& after, const View& base) const;
+  Status judge_step(const View& before, const View& after, const Origin& origin) const;
 
   std::map<RequestId, Request> requests_;
+  Duration parted_at_ = Duration::max();
 };
 
 }  // namespace weir::sim

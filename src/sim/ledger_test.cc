@@ -60,12 +60,14 @@ TEST_F(LedgerTest, AfterABreakOnlyWhatIsNewMayChangeACell) {
 }
 
 TEST_F(LedgerTest, OnlyARequestThatWasOpenAtTheBackupMayYieldToTheOldHistory) {
-  const Origin origin{.base = {Position{2}, {1, 2, 7}, {{hot, "7"}}}};
+  const Origin origin{.base = {Position{2}, {1, 2, 7}, {{hot, "7"}}}, .overruled = {hot}};
   const View yielded{Position{5}, {1, 2, 3, 7}, {{hot, "7"}}};
   EXPECT_FALSE(ledger.judge(yielded, {}, origin).ok());
   ledger.doubt_since(6s);
   EXPECT_TRUE(ledger.judge(yielded, {}, origin).ok());
-  EXPECT_FALSE(ledger.judge(yielded, {}, {.base = {Position{2}, {1, 3, 7}, {{hot, "7"}}}}).ok());
+  EXPECT_FALSE(ledger.judge(yielded, {}, {.base = origin.base}).ok());
+  const View other_base{Position{2}, {1, 3, 7}, {{hot, "7"}}};
+  EXPECT_FALSE(ledger.judge(yielded, {}, {.base = other_base, .overruled = {hot}}).ok());
 }
 
 TEST_F(LedgerTest, ALostRangeIsOneStretch) {

@@ -34,7 +34,12 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
     return violation("P1: positions up to {} are given up, but the plant lost only those up to {}",
                      shown.facts.new_after, lost);
   }
-  lineages_[shown.position].origin = {base, skips};
+  Origin& origin = lineages_[shown.position].origin = {base, skips};
+  if (shown.facts.doubted_through == Position{}) return ok();
+  for (const auto& plant : plants_) {
+    origin.overruled.merge(
+        plant->ledger().touched_since(plants_.back()->ledger().parted_at(), base));
+  }
   return ok();
 }
 

@@ -17,6 +17,7 @@ LAG_MAX_S = 10
 LAG_UNDERSTATED_MAX_S = 2
 PLANT_RECOVERY_S = 15
 CLOCK_DRIFT_MAX_S = 0.01
+CLOCKS_APART_MAX_S = 0.09  # within one plant
 # No fault of the checker's damages a file or outlasts the budget. A node that raises one of these
 # may have mended the harm, and so hidden a bug from every other rule.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
@@ -91,7 +92,8 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
     missing = writes.first_missing(prefix_of(read))
     if missing and record.clocks_right(read["source"], read["end"]):
         clocks = [c["ahead_s"] for c in record.of["clock"] if c["source"] == read["source"]]
-        claimed = read["complete_through"] - max(clocks, default=0)
+        ahead_s = min(max(clocks, default=0), min(clocks, default=0) + CLOCKS_APART_MAX_S)
+        claimed = read["complete_through"] - ahead_s
         if saved_at(missing) < claimed - CLOCK_DRIFT_MAX_S:
             evidence = f"{describe(read)} lacks {describe(missing)}"
             yield "incomplete", f"{evidence}, yet is complete through {claimed:.3f}"
