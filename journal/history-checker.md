@@ -184,9 +184,14 @@ and so do the four above it. Seed 181601 was recorded with the new rule.
 
 The simulator then found a wrong answer that no history had shown: with a cloned plant and a wiped
 replica, a read that a gated replica confirmed went back on an earlier one. The checker clones no
-plant. The fix, 59f3789, ran on one machine only, for 120 s with short seals: seed 181901
-(`--fill --longest 5`, 92 faults) and seed 181902 (`--longest 4`, `office.replace_after=3s`, 113
-faults). Neither broke a rule.
+plant. The fix, 59f3789, ran on one machine only, and broke no rule.
+
+| Seed | Storm | Options | Faults | Reads | Lookups |
+|---|---|---|---|---|---|
+| 181901 | 120 s | `--fill --longest 5`, short seals | 92 | 6,275 | 12,028 |
+| 181902 | 120 s | `--longest 4`, short seals, `office.replace_after=3s` | 113 | 5,816 | 11,115 |
+| 182103 | 180 s | `--fill`, the plant spared | 56 | 13,430 | 21,754 |
+| 182104 | 150 s | as 175104 | 46 | 10,464 | 32,428 |
 
 ## Not yet covered
 
