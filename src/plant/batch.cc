@@ -114,7 +114,7 @@ SeriesRef BatchWriter::name(std::string_view key, std::string_view field) {
     ByteWriter out(names_);
     out.sized(key);
     out.sized(field);
-    name_bytes_ += db_.size() + key.size() + field.size();
+    name_bytes_ += bytes_of({db_, key, field});
   }
   return {entry->second << 1 | 1};
 }

@@ -60,10 +60,6 @@ class BatchWriter {
   uint64_t last_time_ns_ = 0;
 };
 
-inline uint64_t bytes_of(const SeriesView& name) {
-  return name.db.size() + name.key.size() + name.field.size();
-}
-
 // `unavailable` if the batch's names do not fit beside the first `series_count` of `catalog`, which
 // have `name_bytes`. They fitted when it was parsed, so another write has taken the room since.
 Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,

@@ -21,7 +21,7 @@ void Spellings::add(const SeriesView& spelling, SeriesId id) {
   if (names_.find(spelling)) return;
   ids_[names_.size()] = id;
   names_.add(spelling);
-  bytes_ += spelling.db.size() + spelling.key.size() + spelling.field.size();
+  bytes_ += bytes_of(spelling);
 }
 
 SeriesId SeriesFinder::find(const SeriesView& name) {

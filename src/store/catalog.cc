@@ -56,7 +56,7 @@ struct Catalog::State {
   }
 
   const Record* keep(SeriesId id, const SeriesView& name) {
-    const size_t text_size = name.db.size() + name.key.size() + name.field.size();
+    const size_t text_size = bytes_of(name);
     const size_t units = 1 + (text_size + sizeof(Record) - 1) / sizeof(Record);
     if (arenas.empty() || arena_used + units > arenas.back().size()) {
       arenas.emplace_back(std::max(units, kArenaBytes / sizeof(Record)));

@@ -21,6 +21,10 @@ struct SeriesView {
   bool operator==(const SeriesView&) const = default;
 };
 
+inline uint64_t bytes_of(const SeriesView& name) {
+  return name.db.size() + name.key.size() + name.field.size();
+}
+
 // Only grows. One thread at a time may `add`, while any number read without locks.
 class Catalog {
  public:
