@@ -119,6 +119,12 @@ That missed the aim: about 135 to 175 ns a node, so 400 to 520 for three. The pr
 sorting, the row checksum, ticks and each layer of the codec at 4 to 9% each. The next step had to remove a
 pass, and followers now check the leader's spans rather than encode their own.
 
+**Coding against the last form was not always exact.** A double that followed a float32 of nearly the same digits took
+over its narrow form, and came back rounded; its span then failed its checksum everywhere. That takes a float32 of five
+or six places whose last ten bits are zero, such as 0.93573, which is about one in 1,600 of those with five. No test had
+neighbours that were alike in their digits and differed in their type; it was found by reading. 200 million such values now
+pass, live and sealed.
+
 ## Positions
 
 Every row keeps its tick, for reads as of a mark and for corrections. Stored plainly that is 10 bits. Wall

@@ -137,6 +137,47 @@ TEST(Encode, EveryDoubleKeepsItsBitsInAnyCompany) {
   }
 }
 
+TEST(Encode, ADoubleKeepsItsBitsBesideAFloat32OfTheSameDigits) {
+  for (const double scale : {1e2, 1e5, 1e6}) {
+    Rows rows;
+    const auto add = [&](double value) {
+      append_row(rows, rows.size(), kStartNs, ValueType::float64, bits_of(value), Position{3});
+    };
+    for (int digits = 90'000; digits < 100'000; ++digits) {
+      add(static_cast<float>(digits / scale));
+      add((digits + 1) / scale);
+    }
+    const SpanPtr live = must(encode_span(contents(0, 1, rows.size()), rows));
+    EXPECT_EQ(verify(*live), ok()) << scale;
+    EXPECT_TRUE(same_rows(must(read_all_rows(live)), rows)) << scale;
+  }
+}
+
+// The codec predicts from neighbours, so these are alike in their digits and differ in their form.
+TEST(Encode, NumbersOfNearlyTheSameDigitsKeepTheirBits) {
+  std::mt19937_64 random(5);
+  for (int round = 0; round < 300; ++round) {
+    const double scale = std::pow(10.0, static_cast<double>(random() % 12));
+    const uint64_t least = random() >> (10 + random() % 50);
+    const uint64_t spread = 1 + (random() >> (52 + random() % 12));
+    const size_t run = 1 + (random() >> (55 + random() % 9));
+    const double sign = random() % 4 == 0 ? -1 : 1;
+    const uint64_t forms = 1 + random() % 5;
+    Rows rows;
+    for (size_t i = 0; i < 1000; ++i) {
+      const double value = sign * static_cast<double>(least + random() % spread) / scale;
+      const uint64_t narrow = bits_of(static_cast<float>(value));
+      const std::array all_bits = {narrow, bits_of(value), narrow >> 39 << 39, bits_of(value) + 1,
+                                   bits_of(std::round(value))};
+      append_row(rows, i / run, static_cast<int64_t>(i), ValueType::float64,
+                 all_bits[random() % forms], Position{3});
+    }
+    const std::vector live = {must(encode_span(contents(0, 1, 1000), rows))};
+    ASSERT_TRUE(same_rows(must(read_all_rows(live[0])), rows)) << round;
+    ASSERT_TRUE(same_rows(must(read_all_rows(must(merge_spans(live, {})))), rows)) << round;
+  }
+}
+
 TEST(Encode, TheLongestStringsSpreadOverBlocks) {
   Rows rows;
   for (int i = 0; i < 6; ++i) {

@@ -67,6 +67,7 @@ struct Mapped {
   uint64_t correction = 0;
 };
 
+// A narrow form rounds any value that is not a float32, and the correction does not show that.
 Mapped map_value(uint64_t bits, FloatForm form) {
   const uint64_t rank = rank_of(as_double(bits), form.narrow);
   if (!form.decimal) return {rank, 0};
@@ -247,7 +248,8 @@ void each_float_to_integer(std::span<const ValueType> types, std::span<const uin
     } else if (types[i] == ValueType::float64) {
       // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
       mapped = map_value(bits[i], last);
-      if (!last.decimal || mapped.correction != 0 || !is_near(integers[i - 1], mapped.integer)) {
+      const bool exact = mapped.correction == 0 && (!last.narrow || is_narrow(bits[i]));
+      if (!last.decimal || !exact || !is_near(integers[i - 1], mapped.integer)) {
         last = form_of_one(bits[i], mapped);
       }
       form = last;
