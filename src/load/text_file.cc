@@ -7,12 +7,12 @@
 #include <cerrno>
 
 #include "load/stage.h"
+#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {
 
 constexpr size_t kPieceBytes = 512 << 10;
-constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 }  // namespace
 

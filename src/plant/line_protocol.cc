@@ -90,6 +90,8 @@ bool LineReader::skip_to_content() {
       at_ = find_byte(at_, end_, '\n') - 1;
     } else if (*at_ == '\n') {
       ++number_;
+    } else if (std::string_view(at_, end_).starts_with(kByteOrderMark)) {
+      at_ += kByteOrderMark.size() - 1;
     } else if (*at_ != ' ' && *at_ != '\t' && *at_ != '\r' && *at_ != '\0') {
       break;
     }

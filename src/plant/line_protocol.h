@@ -13,6 +13,8 @@ namespace weir {
 inline constexpr size_t kLineBytesMax = size_t{1} << 20;
 inline constexpr size_t kStringBytesMax = size_t{64} << 10;
 inline constexpr size_t kNameBytesMax = 65535;  // key plus field, as in InfluxDB
+// Windows editors begin a file with it, so it also begins a line where such files were joined.
+inline constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 // Nanoseconds in one unit of a `precision` parameter. Empty means nanoseconds.
 Result<int64_t> parse_precision(std::string_view text);

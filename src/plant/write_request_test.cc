@@ -111,6 +111,12 @@ TEST_F(Write, ScalesTimesAndRoundsTheServersDown) {
   EXPECT_FALSE(parse_precision("d").ok());
 }
 
+TEST_F(Write, AByteOrderMarkIsNoPartOfAMeasurement) {
+  EXPECT_THAT(write("\ufeffm v=1 1\r\n\ufeff# a second file\r\n\ufeffm v=2 2"),
+              ElementsAre("|m|v 1 float 1", "|m|v 2 float 2"));
+  EXPECT_EQ(refusals, "");
+}
+
 TEST_F(Write, ABadLineIsNamedAndCostsNoOther) {
   const std::vector<std::pair<std::string, std::string>> cases = {
       {"bad", "missing fields"},
