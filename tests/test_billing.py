@@ -116,6 +116,15 @@ def test_the_invoice_adds_up_and_shows_what_is_missing(node):
     ]
 
 
+def test_a_wild_last_reading_is_to_be_settled(cluster):
+    registers = [*register(1, 7000)[:-1], 4_294_967_295]
+    lines = (f"meter,id=1 wh={value}u {edge}" for value, edge in zip(registers, EDGES))
+    cluster.substations[0].write("\n".join(lines))
+    cluster.wait_current(cluster.substations[0])
+    [[*_, to_settle]] = EXAMPLES.rows(cluster.office[0], "Invoice with coverage")
+    assert to_settle == 1
+
+
 def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
     write_meters(cluster)
     plant, node = cluster.substations[0], cluster.office[0]

@@ -4,9 +4,10 @@
 #include <fnmatch.h>
 
 #include <algorithm>
+#include <bit>
+#include <map>
 
 #include "base/hash.h"
-#include "query/fold.h"
 #include "span/rows.h"
 
 namespace weir {
@@ -65,24 +66,51 @@ class ChangeFold final : public SeriesFold {
   size_t count_ = 0;
 };
 
+// A scan has one time range, and a silent series may have a neighbour years away. So companions
+// share a scan only with those that reach about as far, within a factor of eight.
+std::map<int, Selection> plan_reads(const Companions& companions, const Selection& selection,
+                                    const Neighbours& neighbours) {
+  std::map<SeriesId, std::pair<int64_t, int64_t>> reach;
+  for (const auto& [series, companion] : companions.companion_of) {
+    reach[companion] = {selection.from_ns, selection.to_ns};
+  }
+  for (const Rows* rows : {&neighbours.before, &neighbours.after}) {
+    for (size_t row = 0; row < rows->size(); ++row) {
+      const auto companion = companions.companion_of.find(rows->series[row]);
+      if (companion == companions.companion_of.end()) continue;
+      auto& [from_ns, to_ns] = reach[companion->second];
+      from_ns = std::min(from_ns, rows->time_ns[row]);
+      to_ns = std::max(to_ns, rows->time_ns[row]);
+    }
+  }
+  std::map<int, Selection> reads;
+  for (const auto& [companion, range] : reach) {
+    const auto [from_ns, to_ns] = range;
+    const int size = std::bit_width(static_cast<uint64_t>(to_ns) - from_ns) / 3;
+    Selection& read = reads.try_emplace(size, Selection{{}, from_ns, to_ns}).first->second;
+    read.series.push_back(companion);
+    read.from_ns = std::min(read.from_ns, from_ns);
+    read.to_ns = std::max(read.to_ns, to_ns);
+  }
+  return reads;
+}
+
 Result<Companions> read_companions(const Snapshot& snapshot, const Selection& selection,
-                                   std::string_view field, StateOfText state_of,
-                                   std::optional<int64_t> look_until_ns, PageBuilder& out) {
+                                   const Neighbours& neighbours, std::string_view field,
+                                   StateOfText state_of, PageBuilder& out) {
   Companions companions;
-  Selection wanted{.from_ns = selection.from_ns, .to_ns = selection.to_ns};
   for (const SeriesId series : selection.series) {
     SeriesView name = snapshot.catalog().name(series);
     name.field = field;
     const std::optional<SeriesId> companion = snapshot.catalog().find(name);
     if (!companion || *companion >= snapshot.series_count()) continue;
     companions.companion_of[series] = *companion;
-    wanted.series.push_back(*companion);
   }
-  std::ranges::sort(wanted.series);
-  wanted.series.erase(std::ranges::unique(wanted.series).begin(), wanted.series.end());
   ChangeFold fold(companions, state_of);
-  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, wanted, look_until_ns, out));
-  WEIR_TRY(fold_series(snapshot, wanted, std::move(neighbours), fold, out));
+  for (const auto& [size, read] : plan_reads(companions, selection, neighbours)) {
+    WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, {}, out));
+    WEIR_TRY(fold_series(snapshot, read, std::move(in_force), fold, out));
+  }
   return companions;
 }
 
@@ -95,18 +123,19 @@ CompanionCursor Companions::of(SeriesId series) const {
 }
 
 Result<Companions> read_quality(const Snapshot& snapshot, const Selection& selection,
-                                const QualityFilter& filter, std::optional<int64_t> look_until_ns,
+                                const Neighbours& neighbours, const QualityFilter& filter,
                                 PageBuilder& out) {
   const auto judge = [&](const std::string& text) {
     return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kBadQuality;
   };
-  return read_companions(snapshot, selection, filter.field, judge, look_until_ns, out);
+  return read_companions(snapshot, selection, neighbours, filter.field, judge, out);
 }
 
 Result<Companions> read_identity(const Snapshot& snapshot, const Selection& selection,
-                                 const std::string& field, PageBuilder& out) {
+                                 const Neighbours& neighbours, const std::string& field,
+                                 PageBuilder& out) {
   const auto identify = [](const std::string& text) { return checksum(text) | 1; };
-  return read_companions(snapshot, selection, field, identify, {}, out);
+  return read_companions(snapshot, selection, neighbours, field, identify, out);
 }
 
 }  // namespace weir

@@ -5,7 +5,7 @@
 
 #include <span>
 
-#include "query/scans.h"
+#include "query/fold.h"
 
 namespace weir {
 
@@ -50,13 +50,14 @@ struct Companions {
   CompanionCursor of(SeriesId series) const;
 };
 
-// Each reads the selected series' companions over the selection's time range, and the values in
-// force at its start. For `look_until_ns` see fold.h.
+// Each reads the selected series' companions over the selection's time range, and as far beyond it
+// as a series' `neighbours` lie, with the values in force at the start.
 Result<Companions> read_quality(const Snapshot& snapshot, const Selection& selection,
-                                const QualityFilter& filter, std::optional<int64_t> look_until_ns,
+                                const Neighbours& neighbours, const QualityFilter& filter,
                                 PageBuilder& out);
 // States differ where values do.
 Result<Companions> read_identity(const Snapshot& snapshot, const Selection& selection,
-                                 const std::string& field, PageBuilder& out);
+                                 const Neighbours& neighbours, const std::string& field,
+                                 PageBuilder& out);
 
 }  // namespace weir

@@ -45,6 +45,7 @@ struct Reading {
   int64_t time_ns = 0;
   Wide value = 0;
   CompanionState serial = 0;
+  uint32_t count = 1;  // with the zeros before it that it stands for
 };
 
 // Edge i of the period, and the interval that ends there. Slot 0 takes all that came before.
@@ -84,6 +85,7 @@ class EnergyFold final : public SeriesFold {
     serial_ = serials_.of(series);
     slots_.assign(edges_.size() + 1, {});
     slot_ = 0;
+    opening_ns_ = edges_[0];
     last_.reset();
     zeros_.clear();
   }
@@ -113,9 +115,10 @@ class EnergyFold final : public SeriesFold {
   }
 
   // Zeros wait for the next reading. If that continues the old count, they were stray.
-  void take(const Reading& reading) {
+  void take(Reading reading) {
     if (reading.value == 0 && last_ && last_->value > 0) {
       if (zeros_.size() > 1 && same_stretch(zeros_.end()[-2].time_ns, reading.time_ns)) {
+        reading.count += zeros_.back().count;
         zeros_.pop_back();
       }
       zeros_.push_back(reading);
@@ -177,7 +180,8 @@ class EnergyFold final : public SeriesFold {
         if (reading.value < last_->value) slot.flags |= kRollover;
       }
     }
-    ++slot.readings;
+    slot.readings += reading.count;
+    if (index == 0) opening_ns_ = reading.time_ns;
     slot.end_register = reading.value;
     slot.read_at_edge =
         index < edges_.size() && Wide{edges_[index]} - reading.time_ns <= kind_.tolerance_ns;
@@ -201,7 +205,7 @@ class EnergyFold final : public SeriesFold {
   // more.
   void flag_jumps() {
     const Wide limit = kind_.energy_max != 0 ? Wide{kind_.energy_max} : usual() * kSuspectRatio;
-    Wide intervals = 0;
+    Wide intervals = (Wide{edges_[0]} + kind_.tolerance_ns - opening_ns_) / (edges_[1] - edges_[0]);
     for (Slot& slot : period()) {
       ++intervals;
       if (slot.readings == 0) continue;
@@ -249,6 +253,7 @@ class EnergyFold final : public SeriesFold {
   CompanionCursor serial_;
   std::vector<Slot> slots_;  // and one more, for all that comes after the period
   size_t slot_ = 0;
+  int64_t opening_ns_ = 0;  // of the last reading before the period
   std::optional<Reading> last_;
   std::vector<Reading> zeros_;
   std::vector<int64_t> rises_;
@@ -258,23 +263,29 @@ class EnergyFold final : public SeriesFold {
 // zero before the period would book a whole register as one rise.
 Result<Neighbours> neighbours_past_zeros(const Snapshot& snapshot, const Selection& selection,
                                          const EnergyScan& kind, PageBuilder& out) {
+  const auto readable = [&](const Rows& rows, size_t row) {
+    return whole_reading(rows.type[row], rows.bits[row], kind.scale).has_value();
+  };
   const auto counts = [&](const Rows& rows, size_t row) {
     return whole_reading(rows.type[row], rows.bits[row], kind.scale).value_or(0) != 0;
   };
-  const auto search_past = [&](const Rows& last_rows, int64_t until_ns) {
+  const auto search_past = [&](const Rows& last_rows, const auto& wanted, int64_t until_ns) {
     Selection unsure{.from_ns = selection.from_ns, .to_ns = selection.to_ns};
     for (size_t row = 0; row < last_rows.size(); ++row) {
-      if (!counts(last_rows, row)) unsure.series.push_back(last_rows.series[row]);
+      if (!wanted(last_rows, row)) unsure.series.push_back(last_rows.series[row]);
     }
-    return nearest_outside(snapshot, std::move(unsure), until_ns, counts, out);
+    return nearest_outside(snapshot, std::move(unsure), until_ns, wanted, out);
   };
   WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, {}, out));
-  WEIR_ASSIGN(const Rows earlier, search_past(neighbours.before, INT64_MIN));
-  append_rows(neighbours.before, earlier, 0, earlier.size());
+  WEIR_ASSIGN(const Rows read, search_past(neighbours.before, readable, INT64_MIN));
+  WEIR_ASSIGN(const Rows counted, search_past(neighbours.before, counts, INT64_MIN));
+  append_rows(neighbours.before, read, 0, read.size());
+  append_rows(neighbours.before, counted, 0, counted.size());
   sort_rows(neighbours.before);
   WEIR_ASSIGN(const Rows last,
               snapshot.newest({.series = selection.series, .to_ns = selection.to_ns}));
-  WEIR_ASSIGN(neighbours.after, search_past(last, std::max(kind.horizon_ns, selection.to_ns)));
+  WEIR_ASSIGN(neighbours.after,
+              search_past(last, counts, std::max(kind.horizon_ns, selection.to_ns)));
   return neighbours;
 }
 
@@ -288,7 +299,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const EnergyScan& kin
   WEIR_ASSIGN(Neighbours neighbours, neighbours_past_zeros(snapshot, selection, kind, out));
   Companions serials;
   if (!kind.serial_field.empty()) {
-    WEIR_ASSIGN(serials, read_identity(snapshot, selection, kind.serial_field, out));
+    WEIR_ASSIGN(serials, read_identity(snapshot, selection, neighbours, kind.serial_field, out));
   }
   EnergyFold fold(kind, serials, out);
   return fold_series(snapshot, selection, std::move(neighbours), fold, out);

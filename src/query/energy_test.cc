@@ -1,7 +1,6 @@
 #include <gmock/gmock.h>
 
 #include "query/test_replica.h"
-#include "store/test_selection.h"
 
 namespace weir::test_query {
 namespace {
@@ -17,6 +16,7 @@ struct Intervals final : PageSink {
       const CellColumn& energy = page.cells[EnergyScan::energy];
       const bool known = energy.type[row] != kNullType;
       total += known ? energy.bits[row] : 0;
+      readings.push_back(page.cells[EnergyScan::readings].bits[row]);
       lines.push_back((known ? std::to_string(energy.bits[row]) : "?") + " " +
                       page.texts[page.cells[EnergyScan::flags].bits[row]]);
     }
@@ -25,6 +25,7 @@ struct Intervals final : PageSink {
   Status pulse() override { return ok(); }
 
   std::vector<std::string> lines;
+  std::vector<uint64_t> readings;
   uint64_t total = 0;
 };
 
@@ -35,7 +36,7 @@ Intervals bill(const Snapshot& snapshot, int first_quarter, int last_quarter, En
     scan.edges_ns.push_back(quarter * 15 * kMinuteNs);
   }
   Intervals intervals;
-  EXPECT_EQ(run_scan(snapshot, everything(snapshot), scan, intervals), ok());
+  EXPECT_EQ(run_scan(snapshot, {.series = {0}}, scan, intervals), ok());
   return intervals;
 }
 
@@ -103,6 +104,64 @@ TEST(Energy, FloatsCountOnlyIfScalingMakesThemWhole) {
   const std::vector<std::pair<double, double>> readings{
       {0, 1234567.001}, {15, 1234567.004}, {20, 1234567.0045}, {30, 1234567.1}, {45, 1234568}};
   EXPECT_THAT(bill(readings, {.scale = 1000}), ElementsAre("3 ok", "96 unreadable", "900 ok"));
+}
+
+TEST(Energy, AnExchangeBeforeThePeriodIsSeenInTheIntervalThatItSpoils) {
+  Chain chain(1);
+  chain.add({.writes = {whole("m", -60 * kMinuteNs, 500), whole("m serial", -60 * kMinuteNs, 1),
+                        whole("m serial", -20 * kMinuteNs, 2), whole("m", 15 * kMinuteNs, 7000)}});
+  EXPECT_THAT(bill(*Holding(chain).snapshot(), 0, 1, {.serial_field = "serial"}).lines,
+              ElementsAre("? gap,exchange"));
+}
+
+TEST(Energy, ASilenceThatBeganBeforeThePeriodRaisesTheLimitToo) {
+  EXPECT_THAT(bill({{-150, 0}, {15, 440}, {30, 480}, {45, 520}}, {.energy_max = 50}),
+              ElementsAre("440 gap", "40 ok", "40 ok"));
+}
+
+TEST(Energy, EveryZeroAfterAResetIsAReading) {
+  test_store::Tick tick{.writes = {whole("m", 0, 900)}};
+  for (int minute = 1; minute <= 30; ++minute) {
+    tick.writes.push_back(whole("m", minute * kMinuteNs, 0));
+  }
+  Chain chain(1);
+  chain.add(tick);
+  EXPECT_THAT(bill(*Holding(chain).snapshot(), 0, 2, {}).readings, ElementsAre(15, 15));
+}
+
+// With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.
+test_store::Tick troubled_meter(Chain& chain) {
+  const auto one_in = [&](uint64_t count) { return chain.random() % count == 0; };
+  test_store::Tick tick{.writes = {whole("m", 0, 1)}};
+  int64_t value = 1;
+  int64_t serial = 0;
+  for (int64_t time_ns = 0; time_ns < 900 * kMinuteNs;) {
+    time_ns += (1 + chain.random() % (one_in(12) ? 400 : 20)) * kMinuteNs / 4;
+    value = (value + chain.random() % (one_in(9) ? 400 : 20)) % 1000;
+    if (one_in(25)) value = 0;
+    if (one_in(4)) {
+      tick.writes.push_back(whole("m serial", time_ns, serial += one_in(4) ? 1 : 0));
+    } else {
+      tick.writes.push_back(one_in(9) ? real("m", time_ns, 0.5)
+                                      : whole("m", time_ns, one_in(5) ? 0 : value));
+    }
+  }
+  return tick;
+}
+
+TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
+  const EnergyScan scan{.modulus = 1000, .energy_max = 150, .serial_field = "serial"};
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    Chain chain(seed);
+    chain.add(troubled_meter(chain));
+    const Holding holding(chain);
+    const Intervals all = bill(*holding.snapshot(), 0, 60, scan);
+    for (int quarter = 0; quarter < 60; ++quarter) {
+      const Intervals one = bill(*holding.snapshot(), quarter, quarter + 1, scan);
+      ASSERT_EQ(one.lines[0], all.lines[quarter]) << seed << " " << quarter;
+      ASSERT_EQ(one.readings[0], all.readings[quarter]) << seed << " " << quarter;
+    }
+  }
 }
 
 TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {

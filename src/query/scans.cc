@@ -36,7 +36,7 @@ Status send_samples(const Snapshot& snapshot, const Selection& selection, PageSi
 Status scan(const Snapshot& snapshot, const Selection& selection, const SampleScan& kind,
             PageBuilder& out) {
   WEIR_ASSIGN(const Companions qualities,
-              read_quality(snapshot, selection, *kind.quality, {}, out));
+              read_quality(snapshot, selection, {}, *kind.quality, out));
   const auto samples = snapshot.scan(selection);
   std::optional<SeriesId> series;
   CompanionCursor quality;

@@ -95,7 +95,6 @@ class TrendFold final : public SeriesFold {
   // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
   Result<bool> follow_quality(int64_t time_ns) {
     if (qualities_ == nullptr) return true;
-    time_ns = std::max(time_ns, edges_.front() - 1);
     while (const CompanionChange* change = quality_.step(time_ns)) {
       if (change->state != kGoodQuality) WEIR_TRY(release(change->time_ns));
     }
@@ -167,13 +166,12 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   if (kind.edges_ns.front() == std::numeric_limits<int64_t>::min()) return invalid("too early");
   selection.from_ns = kind.edges_ns.front();
   selection.to_ns = kind.edges_ns.back() - 1;
+  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, kind.horizon_ns, out));
   std::optional<Companions> qualities;
   if (kind.quality) {
-    // The line through the last bucket ends at a later sample, whose quality matters too.
-    WEIR_ASSIGN(qualities, read_quality(snapshot, selection, *kind.quality, kind.horizon_ns, out));
+    WEIR_ASSIGN(qualities, read_quality(snapshot, selection, neighbours, *kind.quality, out));
   }
   TrendFold fold(kind, qualities ? &*qualities : nullptr, out);
-  WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, kind.horizon_ns, out));
   return fold_series(snapshot, selection, std::move(neighbours), fold, out);
 }
 

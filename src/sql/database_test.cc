@@ -240,6 +240,18 @@ TEST_F(DatabaseTest, AMetersNumbersAreNeverRounded) {
   }
 }
 
+// Else two periods would both book a reading that lies a step after the edge between them.
+TEST_F(DatabaseTest, AToleranceReachesOnlyTheNearestEdge) {
+  const auto bill = [](const char* arguments) {
+    return fmt::format("FROM energy('1970-01-01 00:00', '1970-01-01 03:00', {})", arguments);
+  };
+  EXPECT_THAT(message_of(try_run(bill("tolerance := '30 minutes'")).status()),
+              HasSubstr("half the step"));
+  EXPECT_NE(run(bill("tolerance := '30 minutes', step := '1 hour'")), "");
+  EXPECT_TRUE(run(bill("step := '20 seconds'")) ==
+              run(bill("step := '20 seconds', tolerance := '10 seconds'")));
+}
+
 TEST_F(DatabaseTest, DescribingFindsTypesAndPinsNothing) {
   const Description plain =
       describe("SELECT value FROM samples WHERE time > $1 AND key = $2 LIMIT $3",

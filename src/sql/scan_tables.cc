@@ -163,16 +163,20 @@ Status trend(const Call& call, ScanUse& use) {
 }
 
 Status energy(const Call& call, ScanUse& use) {
-  EnergyScan scan{.tolerance_ns = kDefaultTolerance.count(),
-                  .serial_field = call.named<std::string>("serial").value_or("")};
+  EnergyScan scan{.serial_field = call.named<std::string>("serial").value_or("")};
   WEIR_ASSIGN(scan.scale, call.whole("scale", 1));
   WEIR_ASSIGN(scan.modulus, call.whole("modulus", 0));
   WEIR_ASSIGN(scan.energy_max, call.whole("energy_max", 0));
   const interval_t step = call.named<interval_t>("step").value_or(Interval::FromMicro(15min / 1us));
   WEIR_ASSIGN(scan.edges_ns, edges_of(call, step));
+  // With more, a reading could be nearest to two edges, and two periods would both book it.
+  const Duration tolerance_max = std::min(kToleranceMax / 1us, Interval::GetMicro(step) / 2) * 1us;
+  scan.tolerance_ns = std::min(kDefaultTolerance, tolerance_max).count();
   if (const auto tolerance = call.named<interval_t>("tolerance")) {
     const int64_t micros = Interval::GetMicro(*tolerance);
-    if (micros < 0 || micros > kToleranceMax / 1us) return invalid("tolerance is 0 to 1 hour");
+    if (micros < 0 || micros > tolerance_max / 1us) {
+      return invalid("tolerance is 0 to 1 hour, and at most half the step");
+    }
     scan.tolerance_ns = micros * 1000;
   }
   if (scan.scale == 0) return invalid("scale must be at least 1");

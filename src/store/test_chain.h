@@ -16,7 +16,7 @@ using test_spans::must;
 inline constexpr int64_t kSecondNs = 1'000'000'000;
 
 struct Write {
-  std::string key;
+  std::string key;  // and after a space the field, unless that is "v"
   int64_t time_ns = 0;
   ValueType type = ValueType::float64;
   uint64_t bits = 0;
@@ -60,7 +60,9 @@ class Chain {
       write.position = position;
       const auto [known, added] = ids_.try_emplace(write.key, names_.size());
       if (added) {
-        names_.push_back({"", write.key, "v"});
+        const size_t space = write.key.find(' ');
+        names_.push_back({"", write.key.substr(0, space),
+                          space == std::string::npos ? "v" : write.key.substr(space + 1)});
         contents.names.push_back({known->second, names_.back()});
       }
       if (write.type == ValueType::string) {

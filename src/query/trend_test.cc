@@ -1,0 +1,125 @@
+#include <gtest/gtest.h>
+
+#include "query/test_replica.h"
+
+namespace weir::test_query {
+namespace {
+
+using test_store::kSecondNs;
+
+constexpr int kBucketS = 10;
+constexpr int kHistoryS = 400;
+constexpr int kHorizonS = 375;
+constexpr int kText = -1;
+
+// By second.
+struct History {
+  std::map<int, int> values;
+  std::map<int, bool> good;
+
+  bool is_good(int second) const {
+    const auto next = good.upper_bound(second);
+    return next != good.begin() && std::prev(next)->second;
+  }
+
+  // The sample whose value holds during this second, if any does.
+  std::optional<int> in_force(int second) const {
+    const auto next = values.upper_bound(second);
+    if (next == values.begin() || std::prev(next)->second == kText) return {};
+    for (int since = std::prev(next)->first; since <= second; ++since) {
+      if (!is_good(since)) return {};
+    }
+    return std::prev(next)->first;
+  }
+
+  // In the middle of this second.
+  double on_line(int from, int second) const {
+    const double held = values.at(from);
+    const auto to = values.upper_bound(from);
+    if (to == values.end() || to->first > kHorizonS || in_force(to->first - 1) != from ||
+        !in_force(to->first)) {
+      return held;
+    }
+    return held + (to->second - held) * (second + 0.5 - from) / (to->first - from);
+  }
+};
+
+// Values and qualities each come when they change, and so at different times.
+History random_history(Chain& chain) {
+  History history{.values = {{0, 5}}, .good = {{0, true}}};
+  const uint64_t value_gap_s = 2 + chain.random() % 40;
+  const uint64_t quality_gap_s = 2 + chain.random() % 40;
+  for (int second = 1; second < kHistoryS; ++second) {
+    if (chain.random() % value_gap_s == 0) history.values[second] = chain.random() % 20 + kText;
+    if (chain.random() % quality_gap_s == 0) history.good[second] = chain.random() % 4 != 0;
+  }
+  test_store::Tick tick;
+  for (const auto& [second, value] : history.values) {
+    tick.writes.push_back(whole("m", second * kSecondNs, value));
+    if (value == kText) tick.writes.back().type = ValueType::string;
+  }
+  for (const auto& [second, good] : history.good) {
+    tick.writes.push_back(whole("m ok", second * kSecondNs, good ? 1 : 0));
+  }
+  chain.add(tick);
+  return history;
+}
+
+struct Checker final : PageSink {
+  explicit Checker(const History& written) : history(written) {}
+
+  Status send(const Page& page) override {
+    for (size_t row = 0; row < page.size(); ++row, ++buckets) check(page, row);
+    return ok();
+  }
+  Status pulse() override { return ok(); }
+
+  void check(const Page& page, size_t row) const {
+    const auto cell = [&](size_t index) {
+      const CellColumn& cells = page.cells[index];
+      return cells.type[row] == kNullType ? 0 : value_as_double(cells.type[row], cells.bits[row]);
+    };
+    const int start = page.time_ns[row] / kSecondNs;
+    double samples = 0;
+    double covered = 0;
+    double held = 0;
+    double linear = 0;
+    for (int second = start; second < start + kBucketS; ++second) {
+      const std::optional<int> from = history.in_force(second);
+      samples += from == second ? 1 : 0;
+      if (!from || second >= kHorizonS) continue;
+      covered += 1;
+      held += history.values.at(*from);
+      linear += history.on_line(*from, second);
+    }
+    EXPECT_EQ(cell(TrendScan::samples), samples) << start;
+    EXPECT_NEAR(cell(TrendScan::coverage) * kBucketS, covered, 1e-9) << start;
+    EXPECT_NEAR(cell(TrendScan::mean) * covered, held, 1e-9) << start;
+    EXPECT_NEAR(cell(TrendScan::mean_linear) * covered, linear, 1e-9) << start;
+  }
+
+  const History& history;
+  int buckets = 0;
+};
+
+TEST(Trend, MeansOfGoodSamplesAreThoseOfAPlainModelInAnyPeriod) {
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Chain chain(seed);
+    const History history = random_history(chain);
+    const Holding holding(chain);
+    for (int start = -kBucketS; start < kHistoryS; start += 7) {
+      const int buckets = 1 + chain.random() % 4;
+      TrendScan scan{.horizon_ns = kHorizonS * kSecondNs, .quality = QualityFilter{"ok", "1"}};
+      for (int edge = 0; edge <= buckets; ++edge) {
+        scan.edges_ns.push_back((start + edge * kBucketS) * kSecondNs);
+      }
+      Checker checker(history);
+      ASSERT_EQ(run_scan(*holding.snapshot(), {.series = {0}}, scan, checker), ok());
+      ASSERT_EQ(checker.buckets, buckets);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir::test_query
