@@ -79,7 +79,8 @@ Traps, found by reading DuckDB's source:
 - Many functions look at a constant argument while binding. Literals are free only under
   comparisons, casts and a short list of arithmetic.
 - A subquery's literals can be part of a column's name, and an alias can copy one into `WHERE`.
-- `localtimestamp` and `age(t)` read the clock but are marked as constant.
+- `localtimestamp` and `age(t)` read the clock but are marked as constant. Looking for them in the text
+  missed `query('...')`, so the marks are corrected in DuckDB's catalog. Kept searches missed `now()` in a lambda.
 - A sample draws its seed while it is planned.
 - A condition above a join is carried to the other side, which lifting would lose.
 - The connection now outlives a statement, and so would `setseed()`. It is seeded anew each time.

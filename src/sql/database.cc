@@ -11,6 +11,7 @@
 #include "sql/query.h"
 #include "sql/runner.h"
 #include "sql/tables.h"
+#include "sql/volatility.h"
 
 namespace weir {
 namespace {
@@ -167,6 +168,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     run_script(connection, fmt::format("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = "
                                        "'gregorian'; SET GLOBAL dynamic_or_filter_threshold = {}",
                                        kJoinKeysMax));
+    declare_volatility(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
     for (const char* script : {kTableViewsSql, kLockDownSql}) {

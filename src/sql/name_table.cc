@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "span/series_key.h"
+#include "sql/volatility.h"
 
 namespace weir {
 namespace {
@@ -29,11 +30,10 @@ void select(std::vector<string_t>& texts, std::span<const SeriesId> series, Vect
   select(all, series, out);
 }
 
-// To DuckDB a month equals 30 days, and age() does not depend on the date.
+// To DuckDB a month equals 30 days.
 bool pass_the_same(const Condition& earlier, const Condition& later) {
-  if (!earlier->IsConsistent() || !earlier->Equals(*later)) return false;
-  const std::string text = earlier->ToString();
-  return text == later->ToString() && text.find("age(") == text.npos;
+  return earlier->Equals(*later) && is_repeatable(*earlier) &&
+         earlier->ToString() == later->ToString();
 }
 
 }  // namespace

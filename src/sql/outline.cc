@@ -1,7 +1,6 @@
 #include "sql/outline.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/match.h>
 #include <absl/strings/numbers.h>
 #include <absl/strings/str_replace.h>
 
@@ -49,12 +48,7 @@ bool is_closed(std::string_view token) {
   return token.front() != '\'' || std::ranges::count(token, '\'') % 2 == 0;
 }
 
-void note_token(std::string_view token, std::string_view next, Outline& outline) {
-  const std::string word = absl::AsciiStrToLower({token.data(), token.size()});
-  if (absl::StrContains(word, "localtime") || absl::StrContains(word, "current_query") ||
-      (next == "(" && (word == "age" || word == "\"age\""))) {
-    outline.needs_own_plan = true;
-  }
+void note_parameter(std::string_view token, Outline& outline) {
   if (token.find('?') != token.npos) std::ranges::fill(outline.parameter_uses, SIZE_MAX);
   if (token.front() != '$') return;
   const uint64_t number = whole_number(token.substr(1)).value_or(0);
@@ -67,13 +61,11 @@ void note_token(std::string_view token, std::string_view next, Outline& outline)
 
 // False if DuckDB might cut the text into other tokens: it replaces the spaces beyond ASCII.
 bool add_text(const std::string& text, Outline& outline) {
-  const std::vector<std::string_view> tokens = sql_tokens(text);
   size_t copied = 0;
-  for (size_t index = 0; index < tokens.size(); ++index) {
-    const std::string_view token = tokens[index];
+  for (const std::string_view token : sql_tokens(text)) {
     std::optional<Value> value = is_closed(token) ? value_of(token) : std::nullopt;
     if (!value) {
-      note_token(token, index + 1 < tokens.size() ? tokens[index + 1] : "", outline);
+      note_parameter(token, outline);
       continue;
     }
     const size_t offset = token.data() - text.data();

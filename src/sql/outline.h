@@ -20,9 +20,6 @@ struct Outline {
   std::vector<Literal> literals;
   std::vector<size_t> offsets;         // of those in the text
   std::vector<size_t> parameter_uses;  // how often the text names each; SIZE_MAX if unsure
-  // It calls a function that reads the statement's text, or that reads the clock though DuckDB
-  // takes it for constant.
-  bool needs_own_plan = false;
 
   size_t slot_of_parameter(size_t index) const { return offsets.size() + index; }
   size_t slot_of_now() const { return literals.size() - 1; }

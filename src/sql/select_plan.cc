@@ -71,7 +71,7 @@ SelectPlan::SelectPlan(ClientContext& context, unique_ptr<SQLStatement> select,
   planner.CreatePlan(std::move(select));
   if (!planner.properties.bound_all_parameters) throw ParameterNotResolvedException();
   lifting_.lift(context, planner.plan, outline);
-  reusable_ = !planner.properties.always_require_rebind && !outline.needs_own_plan &&
+  reusable_ = !planner.properties.always_require_rebind &&
               lifting_.is_free(outline, outline.slot_of_now()) &&
               reads_only_plain_tables(*planner.plan);
   for (size_t slot = 0; slot < outline.slot_of_now(); ++slot) {

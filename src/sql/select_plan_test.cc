@@ -87,7 +87,8 @@ TEST_F(PlanTest, AParameterOutsideTheConditionsGetsAPlanForEachValue) {
 
 TEST_F(PlanTest, NeitherClockNorChanceIsKept) {
   for (const char* statement :
-       {"SELECT now()", "SELECT localtimestamp", "SELECT random()", "FROM range(9) ORDER BY uuid()",
+       {"SELECT now()", "SELECT localtimestamp", "FROM query('SELECT localtimestamp')",
+        "SELECT random()", "FROM range(9) ORDER BY uuid()",
         "SELECT time FROM trend(now(), now() + INTERVAL 1 HOUR, '1 hour') LIMIT 1",
         "SELECT time_ns FROM samples USING SAMPLE 9"}) {
     std::set<std::string> answers;
@@ -97,6 +98,26 @@ TEST_F(PlanTest, NeitherClockNorChanceIsKept) {
       answers.insert(run(statement));
     }
     EXPECT_EQ(answers.size(), 2) << statement;
+  }
+}
+
+// A search by name is kept only if the clock has no part in it.
+TEST_F(PlanTest, ASearchThatReadsTheClockIsMadeAgain) {
+  for (const char* clock : {"now()", "localtimestamp", "list_transform([key], k -> now())"}) {
+    std::set<std::string> answers;
+    for (int turn = 0; turn < 2; ++turn) {
+      std::this_thread::sleep_for(2ms);
+      answers.insert(run(fmt::format("FROM series WHERE hash(key, {}) % 97 < 48", clock)));
+    }
+    EXPECT_EQ(answers.size(), 2) << clock;
+  }
+}
+
+TEST_F(PlanTest, AnAgeCountedFromTodayGetsAPlanEachTime) {
+  for (const char* statement :
+       {"SELECT age(TIMESTAMP '2024-01-01')", "SELECT time.age() FROM latest",
+        "FROM query('SELECT age(TIMESTAMPTZ ''2024-01-01'')')"}) {
+    EXPECT_EQ(plans_made_for({statement, statement, statement}), 3) << statement;
   }
 }
 
