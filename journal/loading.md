@@ -26,6 +26,18 @@ The unit tests added one: an export's date in a title row could hide a short col
 A later run of 237 variants of five samples found no misread value. One ordinary form is refused, with its line: an
 unnamed last column of row numbers, which cannot be told from rows that have a cell too many.
 
+Respelling keeps a file's meaning, so it missed the files whose meaning was mistaken. About 40 written by hand found these,
+each loaded without a word:
+
+| File | Was read as | Now |
+|---|---|---|
+| `202403141000`, `2024031410` | counts, in 1976 and 2034 | dates |
+| Windows', .NET's or LabVIEW's counts; seconds among milliseconds | 1970 to 2090 | a unit is guessed only for 2001 to 2039 |
+| `2024-03-14 01:00-02:00` | a time two hours west | refused once two rows adjoin |
+| meters named by numbers, left blank below the first row, or rounded to `7,35999E+17` | one series, if no two shared a time | a tag if the name ends in "id"; else refused |
+| two stray quotes, such as ditto marks | one text, and the rows between were lost | refused |
+| a word like `Date` in the time column, under a header without one | the header, and the rows above were lost | a bad row |
+
 ## Clashes at any size
 
 The first check kept a mark for each of the first four million rows. Past that, a later row silently replaced an

@@ -193,8 +193,10 @@ std::optional<DateText> parse_date_text(std::string_view text) {
   if (in.done()) return date;
   const bool separated = in.take("Tt_-, ");
   in.skip(" ");
-  // 14 digits are a date and a time, but 10 or 12 are too like a count of seconds.
-  if (!separated && in.rest().size() != 6) return std::nullopt;
+  if (!separated && in.rest().size() != 2 && in.rest().size() != 4 && in.rest().size() != 6)
+    return std::nullopt;
+  const std::string whole_hour = in.rest().size() == 2 ? std::string(in.rest()) + "00" : "";
+  if (!separated && !whole_hour.empty()) in = Scanner(whole_hour);
   return scan_clock_and_offset(in, date) ? std::optional(date) : std::nullopt;
 }
 

@@ -11,10 +11,14 @@ namespace weir::load {
 
 enum class Doubt : uint8_t {
   date_order,
+  time_unit,
+  period,
   zone,
   skipped_hour,
   repeated_hour,
+  open_quote,
   bad_row,
+  sensor_name,
   decimal_mark,
   stray_text,
   bad_value,

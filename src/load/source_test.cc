@@ -106,6 +106,20 @@ TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
            {"from,to,a\n2024-03-14,2024-03-15,1\n", kUtc, "'from' and 'to'", "--time-column"},
            {"TIMESTAMP,BattV\nTS,Volts\n2024-03-14,1\n", kUtc, "lines 1 and 2", "--header-line"},
            {"time,a\n45365.5,1\n", kUtc, "line 2", "--precision excel"},
+           {"time,a\n133548840000000000,1\n", {}, "line 2", "as a date"},
+           {"time,a\n638460072000000000,1\n", {}, "line 2", "as a date"},
+           {"time,a\n3793255200,1\n", {}, "line 2", "as a date"},
+           {"time,a\n240314100000,1\n", {}, "line 2", "as a date"},
+           {"time,a\n1710410400,1\n1710410460000,2\n", {}, "line 2", "another unit"},
+           {"time;a\n2024-03-14 00:00-01:00;1\n2024-03-14 01:00-02:00;2\n", kUtc, "line 3",
+            "period"},
+           {"date;time;a\n2024-03-14;00:15-00:30;1\n2024-03-14;00:00-00:15;2\n", kUtc, "line 3",
+            "period"},
+           {"Meter,time,kWh\n7,1700000000,5\n8,1700000001,9\n", {}, "'Meter'", "--tag-column"},
+           {"Meter,time,kWh\nA,1700000000,5\n,1700000001,9\n", {}, "line 3", "--tag-column"},
+           {"Meter;time;Value\n7,35999E+17;1700000000;5\n", {}, "line 2", "rounded"},
+           {"time,a,b\n1700000000,1,\"\n1700000001,2,\"\n", {}, "line 2", "--text-column"},
+           {"Start;a\n2024-03-14;1\nDate;a\n2024-03-16;3\n", kUtc, "line 3", "--skip-bad-rows"},
            {"time,a,a\n1700000000,1,2\n", {}, "'a' is used twice", "--ignore-column 3"},
            {"time,a\n1700000000,1\n1700000001,\"2\n", {}, "line 3", "never closed"},
            {"time,tag,value\n1700000000,a\\,1\n", {}, "line 2", "backslash"},
@@ -129,6 +143,25 @@ TEST(Csv, OptionsSettleTheDoubts) {
   EXPECT_EQ(read(mixed, {.stray_text = "skip"}), "m a=1 1700000001000000000\n");
   EXPECT_EQ(read(mixed, {.stray_text = "keep"}),
             "m a=\"Bad\" 1700000000000000000\nm a=1 1700000001000000000\n");
+}
+
+TEST(Csv, DigitsThatSpellADateAreNoCount) {
+  for (const std::string time : {"2024031410", "202403141000", "20240314100000"}) {
+    EXPECT_EQ(read("time,a\n" + time + ",1\n", kUtc), "m a=1 1710410400000000000\n");
+  }
+  EXPECT_EQ(read("time,a\n2024031410,1\n", {.precision = "s"}), "m a=1 2024031410000000000\n");
+}
+
+TEST(Csv, AWesternOffsetIsNoPeriodEvenWhenItChanges) {
+  EXPECT_EQ(read("time,a\n2024-11-03 01:00-04:00,1\n2024-11-03 01:00-05:00,2\n"),
+            "m a=1 1730610000000000000\nm a=2 1730613600000000000\n");
+}
+
+TEST(Csv, SensorsMayGoByNumbers) {
+  EXPECT_EQ(read("MeterID,time,kWh\n7,1700000000,5\n"), "m,MeterID=7 kWh=5 1700000000000000000\n");
+  EXPECT_EQ(read("Meter,time,kWh\n7,1700000000,5\n,1700000001,6\n", {.tag_columns = {"Meter"}}),
+            "m,Meter=7 kWh=5 1700000000000000000\nm kWh=6 1700000001000000000\n");
+  EXPECT_EQ(read("time,Meter\n1700000000,7\n"), "m Meter=7 1700000000000000000\n");
 }
 
 TEST(Csv, TheHourThatOccursTwiceIsToldApartForEachSensor) {

@@ -199,7 +199,7 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
 }
 
 // The first row with a time, unless a header follows it: then it was a title, such as an export's
-// date.
+// date. Below another row, a time with a number beside it is no title.
 size_t find_first_data(const Guess& guess) {
   const Sample& sample = guess.sample;
   const size_t column = guess.time_columns[0];
@@ -207,6 +207,8 @@ size_t find_first_data(const Guess& guess) {
   for (size_t i = 0; i < sample.size(); ++i) {
     if (guess.is_time(sample[i].cell(column))) {
       first = std::min(first, i);
+      const auto numbers = std::ranges::count_if(sample[i].cells, is_number);
+      if (i > 0 && numbers > (is_number(sample[i].cell(column)) ? 1 : 0)) break;
     } else if (names_time(sample[i].cell(column))) {
       const bool is_first_header =
           count_rows({sample.begin(), sample.begin() + i}, column, names_time) == 0;
@@ -224,12 +226,14 @@ Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
   if (count_rows(head.data, head.time_column, is_date) * 2 >= head.data.size()) return 0;
   // A device with a wrong clock may have written the first rows.
   for (const SampleRow& row : head.data | std::views::reverse) {
-    if (const int64_t unit_ns = likely_unit_ns(row.cell(head.time_column))) return unit_ns;
+    const std::string_view count = row.cell(head.time_column);
+    if (is_surely_since_1970(count)) return likely_unit_ns(count);
   }
   if (count_rows(head.data, head.time_column, is_number) == 0) return 0;
   return invalid(
-      "line {}: the time {} is a plain number, too small to show its unit. Use --precision excel "
-      "for a spreadsheet's serial dates, or --precision s, ms, us or ns for a count since 1970",
+      "line {}: the time {} is a plain number whose size does not show what it counts. Use "
+      "--precision excel for a spreadsheet's serial dates, or --precision s, ms, us or ns for a "
+      "count since 1970; write any other time as a date",
       head.data[0].line, shown(head.data[0].cell(head.time_column)));
 }
 

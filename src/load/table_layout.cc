@@ -16,7 +16,10 @@ constexpr auto kSensorNames = std::to_array<std::string_view>(
     {"tag",         "tagname", "tagid",     "name",   "sensor",  "sensorid", "sensorname",
      "point",       "pointid", "pointname", "series", "signal",  "item",     "itemid",
      "variable",    "metric",  "channel",   "meter",  "meterid", "device",   "deviceid",
-     "measurement", "field",   "parameter", "nodeid"});
+     "measurement", "field",   "parameter", "nodeid", "mätare",  "zähler"});
+// Of those, the ones that may as well head a sensor's number as its reading.
+constexpr auto kNumberedNames = std::to_array<std::string_view>(
+    {"tag", "sensor", "point", "channel", "meter", "device", "mätare", "zähler"});
 constexpr auto kValueNames =
     std::to_array<std::string_view>({"value", "val", "reading", "wert", "värde"});
 
@@ -67,7 +70,8 @@ void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& co
       if (is_row_number(head, i)) column.role = ColumnRole::ignored;
       column.name = fmt::format("column {}", i + 1);
     } else if (guess_tags && is_one_of(column, kSensorNames) &&
-               (has_value || most_cells(head, i, is_text))) {
+               (has_value || plain_name(column.name).ends_with("id") ||
+                most_cells(head, i, is_text))) {
       column.role = ColumnRole::tag;
     }
   }
@@ -81,6 +85,25 @@ Status assign_role(TableLayout& layout, std::string_view option,
       return invalid("{} {} is not a column of line {}", option, shown(name), layout.header.line);
     }
     layout.columns[*column].role = role;
+  }
+  return ok();
+}
+
+// Taken for a field, a column of sensors' numbers would merge their readings into one series.
+Status check_numbered_sensors(const TableHead& head, const TableLayout& layout) {
+  if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return ok();
+  for (size_t i = 0; i < layout.columns.size(); ++i) {
+    const Column& column = layout.columns[i];
+    const auto is_whole = [&](const SampleRow& row) {
+      return row.cell(i).find_first_of(".,") == std::string_view::npos;
+    };
+    if (column.role == ColumnRole::field && is_one_of(column, kNumberedNames) &&
+        std::ranges::all_of(head.data, is_whole)) {
+      return invalid(
+          "line {}: column {} could number the sensors or hold readings. Say which with "
+          "--tag-column or --integer-column",
+          layout.header.line, shown(column.name));
+    }
   }
   return ok();
 }
@@ -145,6 +168,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   WEIR_TRY(assign_role(layout, "--ignore-column", options.ignored_columns, ColumnRole::ignored));
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
+  if (options.tag_columns.empty()) WEIR_TRY(check_numbered_sensors(head, layout));
   WEIR_TRY(check_names(layout));
   return layout;
 }

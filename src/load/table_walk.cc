@@ -1,5 +1,7 @@
 #include "load/table_walk.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
@@ -12,6 +14,7 @@ namespace {
 // A plant's own limit is a million series.
 constexpr size_t kSeriesMax = 2'000'000;
 constexpr size_t kKeyBytesMax = 128 << 20;
+constexpr size_t kTimeBytesMin = 8;
 
 }  // namespace
 
@@ -52,8 +55,51 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
                              : shown(text) + " is not a time between the years 1678 and 2261");
     return ok();
   }
+  if (key.cursor.last_ns == TimeReader::Cursor().last_ns) doubt_sensor_names(row);
+  doubt_quotes(row);
   key.cursor.last_ns = *time_ns;
   return visit({row, key_index, key.text, *time_ns});
+}
+
+// Either would merge several sensors into one series.
+void TableWalk::doubt_sensor_names(const Row& row) {
+  if (tag_columns_.empty() || !options_.tag_columns.empty()) return;
+  const auto is_empty = [&](size_t column) { return row.cell(column).empty(); };
+  if (std::ranges::all_of(tag_columns_, is_empty)) {
+    doubts_.raise(Doubt::sensor_name,
+                  "line {}: column {} names no sensor. Fill it in, or use --tag-column if such "
+                  "rows are a series of their own.",
+                  row.line, shown(layout_.columns[tag_columns_[0]].name));
+  }
+  for (const size_t column : tag_columns_) {
+    const std::string_view cell = row.cell(column);
+    if (cell.find("E+") == std::string_view::npos || read_cell(cell).kind != CellKind::number)
+      continue;
+    doubts_.raise(Doubt::sensor_name,
+                  "line {}: {} is a sensor's number that a spreadsheet has rounded. Export it as "
+                  "text, or use --tag-column if that is its name.",
+                  row.line, shown(cell));
+  }
+}
+
+// Two stray quotes make one cell of the rows between them.
+void TableWalk::doubt_quotes(const Row& row) {
+  for (size_t column = 0; column < row.cells.size(); ++column) {
+    const std::string_view cell = row.cells[column];
+    if (cell.size() < kTimeBytesMin || layout_.columns[column].role == ColumnRole::text_field)
+      continue;
+    const size_t end = cell.find('\n');
+    if (end == std::string_view::npos) continue;
+    const std::string next_line(cell.substr(end + 1, cell.find('\n', end + 1) - end - 1));
+    const std::vector<std::string> cells = absl::StrSplit(next_line, layout_.delimiter);
+    if (cells.size() <= std::max<size_t>({column, layout_.time_column, 1})) continue;
+    const std::string& time = cells[layout_.time_column];
+    if (!parse_date_text(time) && likely_unit_ns(time) == 0) continue;
+    doubts_.raise(Doubt::open_quote,
+                  "line {}: a quote in column {} runs on into the next row. Close it, or use "
+                  "--text-column if that is all one text.",
+                  row.line, shown(layout_.columns[column].name));
+  }
 }
 
 std::string_view TableWalk::time_text(const Row& row) {

@@ -38,6 +38,8 @@ class TableWalk {
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
   bool has_key(const Row& row, const Key& key) const;
   Result<size_t> find_key(const Row& row);
+  void doubt_sensor_names(const Row& row);
+  void doubt_quotes(const Row& row);
   std::string_view time_text(const Row& row);
   bool is_decoration(const Row& row) const;
   void reject(const Row& row, std::string_view cause);

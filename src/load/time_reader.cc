@@ -52,6 +52,11 @@ int64_t likely_unit_ns(std::string_view count) {
   return 0;
 }
 
+bool is_surely_since_1970(std::string_view count) {
+  const __int128 seconds = count_to_ns(count, likely_unit_ns(count)).value_or(0) / kSecondNs;
+  return seconds >= 1'000'000'000 && seconds < 2'200'000'000;
+}
+
 Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, DateOrder order) {
   TimeReader reader;
   reader.options_ = &options;
@@ -85,8 +90,21 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cu
     last_midnight_s_ = absl::CivilSecond(*day) - k1970;
   }
   const int64_t local_s = *last_midnight_s_ + date->second_of_day;
+  if (date->offset_s.value_or(0) < 0) doubt_periods(*date, place, doubts);
   if (date->offset_s) return to_ns(local_s - *date->offset_s, date->nanosecond);
   return local_to_ns(local_s, date->nanosecond, place, doubts);
+}
+
+// 01:00-02:00 reads as a time with an offset, but not beside 02:00-03:00.
+void TimeReader::doubt_periods(const DateText& date, const Place& place, Doubts& doubts) {
+  const int start_s = date.second_of_day;
+  const int end_s = -date.offset_s.value_or(0);
+  const auto [last_start_s, last_end_s] = std::exchange(last_period_s_, {start_s, end_s});
+  if (start_s < end_s && end_s - start_s == last_end_s - last_start_s &&
+      (start_s == last_end_s || end_s == last_start_s)) {
+    doubts.raise(Doubt::period, "line {}: {} is a period. Keep only its start, or its end.",
+                 place.line, shown(place.text));
+  }
 }
 
 std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const Place& place) {
@@ -108,6 +126,13 @@ std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const
 std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts) {
   const std::optional<__int128> count_ns = count_to_ns(place.text, unit_ns_);
   if (!count_ns) return std::nullopt;
+  if (*count_ns < 100'000'000 * kSecondNs && options_->precision.empty() &&
+      is_surely_since_1970(place.text)) {
+    doubts.raise(Doubt::time_unit,
+                 "line {}: the time {} seems to have another unit than the others. Correct it, "
+                 "or give the unit of all with --precision.",
+                 place.line, shown(place.text));
+  }
   if (unit_ns_ != kDayNs) return if_in_range(*count_ns);
   // A spreadsheet holds about a microsecond, and shows milliseconds.
   const std::optional<int64_t> since_1900_ns = if_in_range(*count_ns + 500'000);

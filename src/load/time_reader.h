@@ -16,6 +16,9 @@ inline constexpr int64_t kDayNs = 86'400'000'000'000;
 
 // The unit in which a count since 1970 means a year from 1973 to 2262, or zero if there is none.
 int64_t likely_unit_ns(std::string_view count);
+// Whether that year is from 2001 to 2039. Other ways to write a time as a number, such as Windows'
+// and LabVIEW's counts or a date with a short year, give today's times a year outside these.
+bool is_surely_since_1970(std::string_view count);
 
 // For one pass over one file.
 class TimeReader {
@@ -47,6 +50,7 @@ class TimeReader {
   };
 
   std::optional<absl::CivilDay> settle_day(const DateText& date, const Place& place);
+  void doubt_periods(const DateText& date, const Place& place, Doubts& doubts);
   std::optional<int64_t> read_count(const Place& place, Doubts& doubts);
   // The zone's offset, if it holds for all of that local day.
   std::optional<int64_t> steady_offset_s(int64_t local_s);
@@ -68,6 +72,7 @@ class TimeReader {
   // A long file often has a row for each sensor at one time.
   std::string last_text_;
   std::optional<DateText> last_parsed_;
+  std::pair<int, int> last_period_s_;
   // Rows come thousands to a day, and checking a date against the calendar is slow.
   DateText last_date_;
   std::optional<int64_t> last_midnight_s_;
