@@ -2,6 +2,7 @@
 
 #include "base/bytes.h"
 #include "plant/line_protocol.h"
+#include "span/rows.h"
 
 namespace weir {
 namespace {
@@ -54,8 +55,6 @@ void resize(Rows& rows, size_t size) {
   rows.type.resize(size);
   rows.bits.resize(size);
 }
-
-uint64_t widened_bits(float narrow) { return std::bit_cast<uint64_t>(double{narrow}); }
 
 uint64_t read_value(ByteReader& in, uint64_t form) {
   if (form == kNarrowFloat) return widened_bits(in.fixed<float>());
@@ -127,15 +126,13 @@ void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, uint64_
   if (rows_.size() - rows_size_ < kRowBytesMax) rows_.resize(rows_.size() * 2 + 16'384);
   char* out = rows_.data() + rows_size_;
   const uint64_t step = zigzag(static_cast<int64_t>(series.code - last_code_));
-  const auto narrow = static_cast<float>(std::bit_cast<double>(bits));
-  const bool is_narrow = type == ValueType::float64 && widened_bits(narrow) == bits;
-  out =
-      put_varint(out, step << kTypeBits | (is_narrow ? kNarrowFloat : static_cast<uint64_t>(type)));
+  const bool narrow = type == ValueType::float64 && is_narrow(bits);
+  out = put_varint(out, step << kTypeBits | (narrow ? kNarrowFloat : static_cast<uint64_t>(type)));
   out = put_varint(out, zigzag(static_cast<int64_t>(time_ns - last_time_ns_)));
   if (type == ValueType::float64) {
-    const uint64_t stored = is_narrow ? std::bit_cast<uint32_t>(narrow) : bits;
+    const uint64_t stored = narrow ? std::bit_cast<uint32_t>(narrowed(bits)) : bits;
     std::memcpy(out, &stored, sizeof stored);
-    out += is_narrow ? sizeof narrow : sizeof bits;
+    out += narrow ? sizeof(float) : sizeof(double);
   } else {
     out = put_varint(out, type == ValueType::integer ? zigzag(static_cast<int64_t>(bits)) : bits);
   }

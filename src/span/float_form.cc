@@ -5,6 +5,7 @@
 
 #include "span/corrections.h"
 #include "span/decimal.h"
+#include "span/rows.h"
 
 namespace weir::codec {
 namespace {
@@ -17,16 +18,11 @@ constexpr int kFloatDigits = 6;
 
 double as_double(uint64_t bits) { return std::bit_cast<double>(bits); }
 
-uint64_t narrowed(uint64_t bits) {
-  return std::bit_cast<uint64_t>(static_cast<double>(static_cast<float>(as_double(bits))));
-}
-bool is_narrow(uint64_t bits) { return narrowed(bits) == bits; }
-
 // Without a branch for each, so that the loop is vectorised.
 bool all_narrow(std::span<const uint64_t> bits) {
   if (!is_narrow(bits[0])) return false;
   uint64_t lost = 0;
-  for (const uint64_t one : bits) lost |= one ^ narrowed(one);
+  for (const uint64_t one : bits) lost |= one ^ widened_bits(narrowed(one));
   return lost == 0;
 }
 
@@ -46,8 +42,7 @@ uint64_t rank_of(double value, bool narrow) {
 
 uint64_t bits_at_rank(uint64_t rank, bool narrow) {
   if (!narrow) return static_cast<uint64_t>(flip_negative(static_cast<int64_t>(rank)));
-  const double value = std::bit_cast<float>(flip_negative(static_cast<int32_t>(rank)));
-  return std::bit_cast<uint64_t>(value);
+  return widened_bits(std::bit_cast<float>(flip_negative(static_cast<int32_t>(rank))));
 }
 
 // Adding 1.5 * 2^52 leaves the nearest integer in the low bits. NaN and huge values give zero.

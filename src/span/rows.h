@@ -36,6 +36,11 @@ void sort_rows(Rows& rows);
 // For people: 1.5, 2i, 3u, true, or a quoted string with C's escapes.
 std::string value_text(const Rows& rows, size_t row);
 
+// Most devices measure in float32, which rows hold widened.
+inline uint64_t widened_bits(float narrow) { return std::bit_cast<uint64_t>(double{narrow}); }
+inline float narrowed(uint64_t bits) { return static_cast<float>(std::bit_cast<double>(bits)); }
+inline bool is_narrow(uint64_t bits) { return widened_bits(narrowed(bits)) == bits; }
+
 // For any type but string.
 inline double value_as_double(ValueType type, uint64_t bits) {
   if (type == ValueType::float64) return std::bit_cast<double>(bits);
