@@ -46,15 +46,12 @@ void Plant::start(RegisterListener listener) {
 
 Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
   options.series_max = options_.series_max;
-  options.name_bytes_left = kAllNameBytesMax - std::min(kAllNameBytesMax, name_bytes_.load());
+  options.name_bytes_left = kAllNameBytesMax - std::min(kAllNameBytesMax, catalog_.name_bytes());
   return parse_write(body, options, catalog_, spellings_);
 }
 
 void Plant::write(SharedBytes entry, Callback<Status> done) {
-  replica_->submit(std::move(entry), [this, done = std::move(done)](const Status& saved) mutable {
-    count_name_bytes();
-    done(saved);
-  });
+  replica_->submit(std::move(entry), std::move(done));
 }
 
 void Plant::read(Callback<Result<SnapshotPtr>> done) {
@@ -72,12 +69,6 @@ bool Plant::takes_writes() const {
 bool Plant::knows_registers() const {
   const LogStatus log = replica_->log().status();
   return takes_writes() && !log.catching_up && log.applied >= log.floor;
-}
-
-void Plant::count_name_bytes() {
-  for (; names_counted_ < catalog_.size(); ++names_counted_) {
-    name_bytes_ += bytes_of(catalog_.name(names_counted_));
-  }
 }
 
 // ---- Operators ----
@@ -183,7 +174,6 @@ void Plant::keep_house() {
   if (role() == LogRole::leader && now - tick_closed_at_ > 2 * options_.sender.budget.tick()) {
     close_tick([] {});
   }
-  count_name_bytes();
   replica_->heed_retention();
   evict_if_full();
   yield_if_evicted();

@@ -88,7 +88,6 @@ class Plant final : private SenderHost {
   void register_changed(const std::string& name, const std::string& value);
   void act_until_saved(const Act& act);
   void keep_house();
-  void count_name_bytes();
   void evict_if_full();
   bool is_evicted(const Boundary& floor) const;
   void yield_if_evicted();
@@ -104,8 +103,6 @@ class Plant final : private SenderHost {
   Spellings spellings_;
   WriteCounters counters_;
   RegisterListener register_listener_;
-  std::atomic<uint64_t> name_bytes_ = 0;
-  SeriesId names_counted_ = 0;
   Duration leader_known_at_;
   Duration tick_closed_at_;
   std::optional<Duration> evicted_at_;

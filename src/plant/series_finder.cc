@@ -17,11 +17,10 @@ Spellings::Spellings() : ids_(std::make_unique_for_overwrite<SeriesId[]>(kSpelli
 
 void Spellings::add(const SeriesView& spelling, SeriesId id) {
   const std::lock_guard lock(adding_);
-  if (names_.size() == kSpellingsMax || bytes_ >= kSpellingBytesMax) return;
+  if (names_.size() == kSpellingsMax || names_.name_bytes() >= kSpellingBytesMax) return;
   if (names_.find(spelling)) return;
   ids_[names_.size()] = id;
   names_.add(spelling);
-  bytes_ += bytes_of(spelling);
 }
 
 SeriesId SeriesFinder::find(const SeriesView& name) {

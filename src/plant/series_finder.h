@@ -25,7 +25,6 @@ class Spellings {
   std::mutex adding_;
   Catalog names_;
   std::unique_ptr<SeriesId[]> ids_;
-  uint64_t bytes_ = 0;
 };
 
 // For one request. Collectors repeat their order, so it first tries the name after the last found.

@@ -56,7 +56,7 @@ class StateMachine {
 
   Catalog& catalog_;
   ClosedTick open_;
-  uint64_t name_bytes_ = 0;
+  uint64_t name_bytes_ = 0;  // of the series that the log has registered; `catalog_` may be ahead
   uint64_t tick_bytes_ = 0;
   uint64_t seal_bytes_ = 0;
   uint64_t seal_text_bytes_ = 0;

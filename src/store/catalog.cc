@@ -128,6 +128,7 @@ SeriesId Catalog::add(const SeriesView& name) {
   if (count * 2 > state_->tables.back()->slots.size()) state_->grow_table();
   const Record* record = state_->keep(id, name);
   state_->place_of(id) = record;
+  name_bytes_.fetch_add(bytes_of(name), std::memory_order_relaxed);
   // First the size, so that `name` accepts every id that `find` can return.
   size_.store(id + 1, std::memory_order_release);
   state_->tables.back()->insert(checksum(name.field, key_hash), record);

@@ -34,6 +34,8 @@ class Catalog {
 
   // The ids are those below this.
   SeriesId size() const { return size_.load(std::memory_order_acquire); }
+  // The sum of `bytes_of` over all names.
+  uint64_t name_bytes() const { return name_bytes_.load(std::memory_order_relaxed); }
   // Names lie in memory in order of id, so guessing the next id and comparing beats `find`.
   SeriesView name(SeriesId id) const;
 
@@ -51,6 +53,7 @@ class Catalog {
   struct State;
   std::unique_ptr<State> state_;
   std::atomic<SeriesId> size_ = 0;
+  std::atomic<uint64_t> name_bytes_ = 0;
 };
 
 }  // namespace weir
