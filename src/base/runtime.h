@@ -7,13 +7,16 @@
 
 #include <absl/functional/any_invocable.h>
 
+#include <concepts>
 #include <cstdint>
 #include <memory>
 #include <optional>
+#include <string>
 #include <string_view>
 #include <type_traits>
 #include <utility>
 
+#include "base/priority.h"
 #include "base/time.h"
 
 namespace weir {
@@ -21,6 +24,16 @@ namespace weir {
 using Task = absl::AnyInvocable<void()>;
 template <class... Args>
 using Callback = absl::AnyInvocable<void(Args...)>;
+
+// One thread's queue of work. A bare name converts to a lane that yields to nobody.
+struct Lane {
+  template <std::convertible_to<std::string_view> Name>
+  Lane(const Name& name, Priority priority = Priority::normal) : name(name), priority(priority) {}
+  auto operator<=>(const Lane&) const = default;
+
+  std::string name;
+  Priority priority;
+};
 
 class Runtime {
  public:
@@ -35,13 +48,12 @@ class Runtime {
   virtual void post(Task task) = 0;
   virtual void after(Duration delay, Task task) = 0;
 
-  // Runs `work` off the loop. Work with one lane name runs in order, one at a time. Lanes whose
-  // name starts with "bulk" yield the processor to the others, and "bulk-tidy" to queries as well.
-  virtual void on_lane(std::string_view lane, Task work) = 0;
+  // Runs `work` off the loop. Work on one lane runs in order, one at a time.
+  virtual void on_lane(const Lane& lane, Task work) = 0;
 
   // Runs `work` on a lane, then `done` on the loop with what `work` returned.
   template <class Work, class Done>
-  void offload(std::string_view lane, Work work, Done done) {
+  void offload(const Lane& lane, Work work, Done done) {
     on_lane(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
       if constexpr (std::is_void_v<std::invoke_result_t<Work&>>) {
         work();

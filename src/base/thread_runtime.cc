@@ -11,8 +11,6 @@
 #include <mutex>
 #include <thread>
 
-#include "base/priority.h"
-
 namespace weir {
 namespace {
 
@@ -20,13 +18,11 @@ namespace asio = boost::asio;
 
 class Worker {
  public:
-  void start(const std::string& name) {
-    thread_ = std::thread([this, name] {
+  void start(const Lane& lane) {
+    thread_ = std::thread([this, lane] {
       constexpr size_t kThreadNameMax = 15;
-      pthread_setname_np(pthread_self(), name.substr(0, kThreadNameMax).c_str());
-      if (name.starts_with("bulk")) {
-        lower_own_thread_to(name.starts_with("bulk-tidy") ? Priority::tidy : Priority::bulk);
-      }
+      pthread_setname_np(pthread_self(), lane.name.substr(0, kThreadNameMax).c_str());
+      if (lane.priority != Priority::normal) lower_own_thread_to(lane.priority);
       const auto keep_running = asio::make_work_guard(context);
       context.run();
     });
@@ -48,7 +44,7 @@ class Worker {
 struct ThreadRuntime::State {
   Worker loop;
   std::mutex mutex;
-  std::map<std::string, Worker, std::less<>> lanes;
+  std::map<Lane, Worker> lanes;
   bool stopped = false;
 };
 
@@ -66,7 +62,7 @@ void ThreadRuntime::stop() {
     state_->stopped = true;
   }
   state_->loop.stop();
-  for (auto& [name, lane] : state_->lanes) lane.stop();
+  for (auto& [lane, worker] : state_->lanes) worker.stop();
 }
 
 Duration ThreadRuntime::now() const { return std::chrono::steady_clock::now().time_since_epoch(); }
@@ -89,14 +85,11 @@ void ThreadRuntime::after(Duration delay, Task task) {
       [timer, task = std::move(task)](const boost::system::error_code&) mutable { task(); });
 }
 
-void ThreadRuntime::on_lane(std::string_view lane, Task work) {
+void ThreadRuntime::on_lane(const Lane& lane, Task work) {
   const std::lock_guard lock(state_->mutex);
   if (state_->stopped) return;
-  auto found = state_->lanes.find(lane);
-  if (found == state_->lanes.end()) {
-    found = state_->lanes.try_emplace(std::string(lane)).first;
-    found->second.start(found->first);
-  }
+  const auto [found, added] = state_->lanes.try_emplace(lane);
+  if (added) found->second.start(lane);
   asio::post(found->second.context, std::move(work));
 }
 

@@ -22,7 +22,7 @@ class ThreadRuntime final : public Runtime {
   uint64_t random() override;
   void post(Task task) override;
   void after(Duration delay, Task task) override;
-  void on_lane(std::string_view lane, Task work) override;
+  void on_lane(const Lane& lane, Task work) override;
 
  private:
   struct State;

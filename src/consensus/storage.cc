@@ -50,7 +50,8 @@ Status Storage::open_records(bool cut_at_damage, Opened& opened) {
     return ok();
   };
   const auto retire = [this](std::shared_ptr<File> file) {
-    runtime_.on_lane("bulk close", [file = std::move(file)]() mutable { file.reset(); });
+    runtime_.on_lane({"log-close", Priority::bulk},
+                     [file = std::move(file)]() mutable { file.reset(); });
   };
   const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage, retire};
   WEIR_ASSIGN(records_, RecordLog::open(fs_, options, visit));

@@ -67,8 +67,8 @@ void Machine::run_due_tasks() {
   if (after_pause && any_due()) scheduler_.at(scheduler_.now(), [this] { run_due_tasks(); });
 }
 
-void Machine::on_lane(std::string_view lane, Task work) {
-  Duration& free_at = lane_free_at_[std::string(lane)];
+void Machine::on_lane(const Lane& lane, Task work) {
+  Duration& free_at = lane_free_at_[lane];
   free_at = std::max(free_at, scheduler_.now()) + scheduler_.between(0ns, lane_delay_max);
   after(free_at - scheduler_.now(), std::move(work));
 }

@@ -73,7 +73,7 @@ class Machine final : public Runtime, public Transport {
   uint64_t random() override { return scheduler_.random(); }
   void post(Task task) override { after(0ns, std::move(task)); }
   void after(Duration delay, Task task) override;
-  void on_lane(std::string_view lane, Task work) override;
+  void on_lane(const Lane& lane, Task work) override;
 
   const NodeName& self() const override { return name_; }
   void send(const NodeName& to, std::string_view channel, std::string message) override;
@@ -96,7 +96,7 @@ class Machine final : public Runtime, public Transport {
   Duration monotonic_origin_{};
   Duration paused_until_{};
   std::multimap<Duration, Task> tasks_;
-  std::map<std::string, Duration, std::less<>> lane_free_at_;
+  std::map<Lane, Duration> lane_free_at_;
   std::map<std::string, Handler, std::less<>> handlers_;
 };
 

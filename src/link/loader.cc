@@ -47,7 +47,7 @@ void Loader::prefetch() {
   if (orders.empty()) return;
   prefetching_ = true;
   runtime_.offload(
-      "bulk-link", [orders = std::move(orders)] { return cut(orders); },
+      {"link-cut", Priority::bulk}, [orders = std::move(orders)] { return cut(orders); },
       lifetime_.guard([this](CutPackets made) { prefetched(std::move(made)); }));
 }
 

@@ -96,7 +96,7 @@ Reassembler::Reassembler(Runtime& runtime, FileSystem& fs, ReassemblerOptions op
       fs_(fs),
       options_(std::move(options)),
       deliver_(std::move(deliver)),
-      lane_(fmt::format("bulk-spool-{}", checksum(options_.folder) % kLanes)) {
+      lane_(fmt::format("spool-{}", checksum(options_.folder) % kLanes), Priority::bulk) {
   // A failure here shows as dropped shards.
   runtime_.on_lane(lane_, [&fs, folder = options_.folder] {
     fs.remove(folder).IgnoreError();

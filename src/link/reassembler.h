@@ -65,7 +65,7 @@ class Reassembler {
   FileSystem& fs_;
   ReassemblerOptions options_;
   Deliver deliver_;
-  std::string lane_;
+  Lane lane_;
   std::map<SpanLabel, PartialPtr> partials_;  // nearest first
   uint64_t files_made_ = 0;
   size_t spools_ = 0;

@@ -5,8 +5,8 @@
 namespace weir::office {
 namespace {
 
-constexpr std::string_view kLiveLane = "office-intake";
-constexpr std::array<std::string_view, 2> kBulkLanes = {"bulk-intake-1", "bulk-intake-2"};
+const Lane kLiveLane("office-intake");
+const std::array kBulkLanes = {Lane("intake-1", Priority::bulk), Lane("intake-2", Priority::bulk)};
 // Of files that wait to have their bulk packets checked.
 constexpr uint64_t kUnpackingBytesMax = 256 << 20;
 constexpr Duration kStrangerShownFor = 1min;

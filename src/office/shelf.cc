@@ -5,7 +5,7 @@
 namespace weir::office {
 namespace {
 
-constexpr std::string_view kLane = "bulk-shelf";
+const Lane kLane("shelf", Priority::bulk);
 constexpr size_t kWritingMax = 16;
 constexpr Duration kRetryAfter = 1s;
 

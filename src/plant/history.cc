@@ -29,9 +29,7 @@ class VirtualRuntime final : public Runtime {
   uint64_t random() override { return threads.random(); }
   void post(Task task) override { threads.post(std::move(task)); }
   void after(Duration delay, Task task) override { threads.after(delay, std::move(task)); }
-  void on_lane(std::string_view lane, Task work) override {
-    threads.on_lane(lane, std::move(work));
-  }
+  void on_lane(const Lane& lane, Task work) override { threads.on_lane(lane, std::move(work)); }
 
   ThreadRuntime threads;
 

@@ -86,7 +86,7 @@ std::shared_ptr<const IdMap> Keeper::known_ids() const {
   return era_.origin().value > 0 ? era_.ids() : nullptr;
 }
 
-const std::string& Keeper::next_install_lane() {
+const Lane& Keeper::next_install_lane() {
   return context_.lanes.install[installs_++ % context_.lanes.install.size()];
 }
 

@@ -17,17 +17,17 @@ namespace weir::storage {
 struct Lanes {
   explicit Lanes(const std::string& source)
       : live("live-" + source),
-        install{"bulk-in0-" + source, "bulk-in1-" + source},
-        seal(fmt::format("bulk-seal{}", checksum(source) % 2)),
-        tidy(fmt::format("bulk-tidy{}", checksum(source) % 2)) {}
+        install{Lane("in0-" + source, Priority::bulk), Lane("in1-" + source, Priority::bulk)},
+        seal(fmt::format("seal{}", checksum(source) % 2), Priority::bulk),
+        tidy(fmt::format("tidy{}", checksum(source) % 2), Priority::tidy) {}
 
-  std::string live;                    // verifies and journals live spans
-  std::array<std::string, 2> install;  // one verifies while the other waits for the disk
-  std::string seal;
-  std::string tidy;                   // compaction, thinning and the scrub
-  std::string overdue_seal = "seal";  // does not yield, since live spans pile up in memory
-  std::string bundle = "bulk-bundle";
-  std::string files = "store-files";  // the small files, and removals
+  Lane live;                    // verifies and journals live spans
+  std::array<Lane, 2> install;  // one verifies while the other waits for the disk
+  Lane seal;
+  Lane tidy;                  // compaction, thinning and the scrub
+  Lane overdue_seal{"seal"};  // does not yield, since live spans pile up in memory
+  Lane bundle{"bundle", Priority::bulk};
+  Lane files{"store-files"};  // the small files, and removals
 };
 
 // What the parts of one store share.
@@ -101,7 +101,7 @@ class Keeper {
   };
 
   std::shared_ptr<const IdMap> known_ids() const;
-  const std::string& next_install_lane();
+  const Lane& next_install_lane();
   Callback<Result<Candidate>> then_admit(Position vouched, Done done);
 
   bool sealing_is_far_behind() const;

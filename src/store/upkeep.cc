@@ -98,8 +98,8 @@ void Upkeep::seal() {
     if (spans.empty()) continue;
     sealing_through_ = spans.back().range().last;
     const bool overdue = era.applied().seals > era.sealed().seals + 1;
-    std::string lane = overdue ? context_.lanes.overdue_seal : context_.lanes.seal;
-    if (slot != sealing_.begin()) lane += fmt::format("-{}", slot - sealing_.begin());
+    Lane lane = overdue ? context_.lanes.overdue_seal : context_.lanes.seal;
+    if (slot != sealing_.begin()) lane.name += fmt::format("-{}", slot - sealing_.begin());
     run(*slot, lane, *keeper, {std::move(spans)});
     return seal();
   }
@@ -149,7 +149,7 @@ void Upkeep::thin() {
   }
 }
 
-void Upkeep::run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merge) {
+void Upkeep::run(Slot& slot, const Lane& lane, Keeper& keeper, Merge merge) {
   slot.busy = true;
   context_.runtime.offload(
       lane,

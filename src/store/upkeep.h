@@ -38,7 +38,7 @@ class Upkeep {
   void bundle();
   void compact();
   void thin();
-  void run(Slot& slot, const std::string& lane, Keeper& keeper, Merge merge);
+  void run(Slot& slot, const Lane& lane, Keeper& keeper, Merge merge);
   void expire();
   void keep_reserve();
 
