@@ -14,7 +14,7 @@ These were judged on the cases in `src/office/lag_test.cc`; only the last was bu
 |---|---|
 | Wall clock less wall clock | either clock is wrong or steps; lag can be negative |
 | Least delay between the monotonic clocks, alone | the baseline begins while a queue drains: after a restart, files 8 h old would show no lag |
-| The same, stored | a monotonic clock breaks off at each restart and failover, so the stored number means nothing |
+| The same, stored | a monotonic clock breaks off at each boot and failover, and the stored number then means nothing |
 | Least delay, with a new baseline believed only on evidence | files are steadily over 30 min late from the very first |
 
 ## The choice
@@ -59,6 +59,34 @@ reports their reckoning also stands in for a baseline that nothing else vouches 
 One seed in 18,000 then had a node whose clock was 1,000 hours ahead at first contact, behind a queue
 that was 10 s long and growing. "Steady" had only meant that the least delay no longer fell. It now
 also means that the present file is near it.
+
+## What the figure rests on
+
+A steady delay could still hide behind a wrong clock, and the status showed that figure like any other.
+Going through every way in which a baseline is made or moved gave these:
+
+| Case | Shown, and true | Now |
+|---|---|---|
+| An election brings a leader whose clock is an hour ahead | 0 s, 60 s | The delay is carried over, if it had held for 3 s and log time leaves room only for an election |
+| The plant's clock steps while all replicas restart | 0 s, 60 s | The last file with a known delay is stored. If the office's two clocks have kept together since, there was no boot and the baseline stands. After a boot, log time still shows the plant's step |
+| A queue drains by less than 0.25 s a file | 0 s, 8 h | Steadiness is judged from where the delay last settled, not from the file before |
+| A draining queue passes the clocks' offset | 0 s, 50 s | "Someone has set the clock" is believed only at a settled delay |
+| A delay of 20 s lasts for a day | 15.7 s, 20 s | The allowance for drift had been eating it. While all files are late, the baseline moves only as the least of them does |
+
+Carrying any last delay through a failover was a wrong guess: a diode that keeps its files through a power cut
+delivers them as late as the plant was down, which looks like an election behind a slow diode. Hence the 3 s.
+
+The rest cannot be removed: clocks that disagree from the first, an office clock that comes back slow from a
+boot, and a delay that grows no faster than quartz drifts.
+
+| Option | Verdict |
+|---|---|
+| Null | A site with a clock in the wrong time zone would never see its lag grow |
+| An alarm | The same site would have it for ever, and learn to ignore alarms |
+| The figure, marked as a lower bound wherever it is shown | Chosen: `lag_basis` |
+
+The mark must survive what the baseline does, or a guess would be stored as an offset and vouch for itself after
+a restart. So each baseline carries how far it has moved since the wall clocks agreed with it, to disk and to peers.
 
 ## A silence that flickered
 

@@ -80,6 +80,14 @@ function linkFacts(chain) {
 }
 
 /** @param {Chain} chain */
+function lagSentence(chain) {
+  if (chain.lag_unknown) return `Lag is unknown: ${chain.lag_unknown}`;
+  const lag = duration(chain.lag_s);
+  if (chain.lag_basis !== "least_delay") return `Lag is ${lag}.`;
+  return `Lag is at least ${lag}: the clocks disagree, so a steady delay would not show.`;
+}
+
+/** @param {Chain} chain */
 function plantFacts(chain) {
   const { plant, clock_offset_s: offset } = chain;
   if (!plant) return el("p.dim", "Nothing has been heard from this plant.");
@@ -104,13 +112,7 @@ export function showDetail(chain, now) {
   fill("detail-top", [
     el("h2", `${chain.source} `, statePill(chain)),
     ...chain.alarms.map(alarmCard),
-    el(
-      "p",
-      `Complete through ${moment(chain.complete_through)}. `,
-      chain.lag_unknown
-        ? `Lag is unknown: ${chain.lag_unknown}`
-        : `Lag is ${duration(chain.lag_s)}.`,
-    ),
+    el("p", `Complete through ${moment(chain.complete_through)}. `, lagSentence(chain)),
     ...chain.breaks.map((split) =>
       el(
         "p.toned.warn",

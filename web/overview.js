@@ -70,7 +70,10 @@ function picking(element, chain) {
  * @param {boolean} selected
  */
 function chainRow(chain, selected) {
-  const lag = el("span", duration(chain.lag_s));
+  const lag = el(
+    "span",
+    `${chain.lag_basis === "least_delay" ? "≥ " : ""}${duration(chain.lag_s)}`,
+  );
   const cells = [
     el("strong", chain.source),
     statePill(chain),

@@ -20,6 +20,7 @@ interface Chain {
   source: string;
   state: string;
   lag_s: number | null;
+  lag_basis: "clocks" | "least_delay" | null;
   lag_unknown: string | null;
   clock_offset_s: number | null;
   applied: number;

@@ -18,6 +18,12 @@ std::string length(const json::value& seconds) {
   return seconds.is_null() ? "unknown" : format_duration(from_seconds(seconds.to_number<double>()));
 }
 
+bool lag_is_unconfirmed(const json::value& chain) { return chain.at("lag_basis") == "least_delay"; }
+
+std::string lag_summary(const json::value& chain) {
+  return (lag_is_unconfirmed(chain) ? ">=" : "") + length(chain.at("lag_s"));
+}
+
 std::string percent(const json::value& share) {
   return share.is_null() ? "?" : fmt::format("{:.2f}%", 100 * share.to_number<double>());
 }
@@ -47,10 +53,14 @@ void print_chains(const json::array& chains) {
                           length(up.at("left_s")));
     }
     const json::value& budget = chain.at("budget");
-    fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), length(chain.at("lag_s")),
+    fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), lag_summary(chain),
                text(chain.at("applied")), percent(chain.at("link").at("loss")),
                percent(budget.is_null() ? budget : budget.at("loss")),
                plant_summary(chain.at("plant")), gaps);
+  }
+  if (std::ranges::any_of(chains, lag_is_unconfirmed)) {
+    fmt::print(
+        "\n>= The plant's clock and the office's disagree, so a steady delay would not show.\n");
   }
 }
 

@@ -206,7 +206,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
   const std::vector<Gap> gaps = gaps_of(facts);
   track(gaps, facts, long_silent || !manifest);
 
-  ChainReport report{.clock_offset = hearing.memory().clock_offset,
+  ChainReport report{.clock_offset = hearing.memory().lag.clock_offset,
                      .plant_clock = hearing.plant_clock(facts.now),
                      .newest = store.position(),
                      .complete_through_ns = hearing.complete_through_ns(),
@@ -215,6 +215,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
                      .plant_has_quorum = hearing.plant_has_quorum()};
   if (const Result<Duration> lag = hearing.lag(facts.now); lag.ok()) {
     report.lag = *lag;
+    report.lag_basis = hearing.lag_basis();
   } else {
     report.lag_unknown = message_of(lag.status());
   }

@@ -77,6 +77,34 @@ TEST(Diagnosis, AnIdleChainIsLiveAndItsCompletenessAdvances) {
   EXPECT_LT(Duration(behind_ns), 3s);
 }
 
+TEST(Diagnosis, StatusAndReadsSayWhenTheWallClocksDoNotConfirmTheLag) {
+  World world({});
+  world.link().delay = 20s;
+  world.plant().machine().wall_origin_ns += Duration(3h).count();
+  world.run_for(30s);
+  EXPECT_EQ(world.read().value().status.lag_basis, "least_delay");
+  EXPECT_EQ(world.chain().report.lag_basis, LagBasis::least_delay);
+
+  world.plant().machine().wall_origin_ns = fake::kWallOriginNs;
+  world.link().delay = 1ms;
+  world.run_for(2s);
+  EXPECT_EQ(world.read().value().status.lag_basis, "clocks");
+  EXPECT_EQ(world.chain().report.lag_basis, LagBasis::clocks);
+}
+
+TEST(Diagnosis, APlantClockThatJumpsWhileAllReplicasAreDownHidesNoDelay) {
+  World world({});
+  world.run_for(7s);
+  world.link().delay = 20s;
+  world.plant().machine().wall_origin_ns += Duration(3h).count();
+  const std::vector<NodeName> replicas = world.replicas();
+  for (const NodeName& node : replicas) world.crash(node);
+  world.run_for(21s);
+  for (const NodeName& node : replicas) world.start(node);
+  world.run_for(10s);
+  EXPECT_THAT(world.chain().report.lag_unknown, testing::HasSubstr("files seem 20s late"));
+}
+
 TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
   World world({.sources = {"s01", "s02"}});
   world.run_for(3s);

@@ -15,7 +15,7 @@ constexpr Duration kHeartbeatMargin = 1s;
 }  // namespace
 
 Hearing::Hearing(Duration transit, HearingMemory memory)
-    : estimator_(transit, memory.clock_offset), sessions_(std::move(memory.sessions)) {}
+    : estimator_(transit, memory.lag), sessions_(std::move(memory.sessions)) {}
 
 Hearing::Novelty Hearing::note(const Manifest& manifest) {
   const auto mark = std::ranges::find(sessions_, manifest.session, &SessionMark::session);
@@ -69,7 +69,8 @@ void Hearing::overheard(const Manifest& manifest, Duration now) {
 
 Hearing::Moment Hearing::moment_at(Position head, Instant plant, Duration now) const {
   const Result<Duration> office_time = estimator_.office_time_of(plant);
-  return {head, plant, office_time.ok() ? std::optional(*office_time) : std::nullopt, now};
+  return {head, plant, office_time.ok() ? std::optional(*office_time) : std::nullopt,
+          estimator_.basis(), now};
 }
 
 void Hearing::complete(const Moment& moment, Duration margin) {
@@ -97,6 +98,10 @@ void Hearing::applied(const Boundary& boundary) {
 std::optional<Duration> Hearing::behind_since() const {
   if (awaited_.empty()) return std::nullopt;
   return awaited_.front().heard_at;
+}
+
+LagBasis Hearing::lag_basis() const {
+  return complete_ && complete_->office_time ? complete_->basis : estimator_.basis();
 }
 
 Result<Duration> Hearing::lag(Duration now) const {

@@ -18,7 +18,7 @@ struct SessionMark {
 
 // What is worth keeping through a restart.
 struct HearingMemory {
-  std::optional<Duration> clock_offset;
+  LagMemory lag;
   std::vector<SessionMark> sessions;  // the last few, oldest first
 };
 
@@ -47,9 +47,13 @@ class Hearing {
   std::optional<Duration> behind_since() const;
 
   Result<Duration> lag(Duration now) const;
+  // Of a lag that is known.
+  LagBasis lag_basis() const;
   std::optional<int64_t> complete_through_ns() const { return complete_through_ns_; }
   const LossMeter& loss() const { return loss_; }
-  HearingMemory memory() const { return {estimator_.clock_offset(), sessions_}; }
+  HearingMemory memory() const { return {estimator_.memory(), sessions_}; }
+  // For hearing another history, whose log time is its own.
+  LagMemory clock_offset_alone() const { return {estimator_.memory().clock_offset}; }
 
  private:
   // A moment at which the plant's history ended at `head`.
@@ -57,6 +61,7 @@ class Hearing {
     Position head;
     Instant plant;
     std::optional<Duration> office_time;
+    LagBasis basis{};
     Duration heard_at{};
   };
 

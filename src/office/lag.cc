@@ -15,122 +15,218 @@ constexpr Duration kPacedFor = 1s;
 constexpr Duration kFailoverMax = 3s;
 // At first contact, a plant that seems up to this far behind may as well have a slow diode.
 constexpr Duration kSteadyDelayMax = 30min;
-// Quartz clocks drift apart by up to 50 parts in a million, so the baseline may rise that fast.
+// Quartz clocks drift apart by up to 50 parts in a million, so the baseline may move that fast.
 constexpr int64_t kDriftDivisor = 20'000;
+// That is 30 ms in this time, and the least delay of so many files varies by less.
+constexpr Duration kDriftWindow = 10min;
 
 // Wall clocks may hold anything, and sums of them must not overflow.
 Duration wall_difference(int64_t later_ns, int64_t earlier_ns) {
-  constexpr int64_t kLimit = int64_t{1} << 61;
-  return Duration(std::clamp(later_ns, -kLimit, kLimit) - std::clamp(earlier_ns, -kLimit, kLimit));
+  constexpr int64_t kLimit = (int64_t{1} << 61) + (int64_t{1} << 59);  // in 2061
+  return Duration(std::clamp<int64_t>(later_ns, 0, kLimit) -
+                  std::clamp<int64_t>(earlier_ns, 0, kLimit));
 }
 
+// How far one side's wall clock has gained on its monotonic one.
+Duration step_between(Instant earlier, Instant later) {
+  return wall_difference(later.wall_ns, earlier.wall_ns) - (later.monotonic - earlier.monotonic);
+}
+
+bool agree(Duration one, Duration other) { return abs(one - other) <= kTolerance; }
+
+Shift plus(Shift shift, Duration change) { return shift ? Shift(*shift + change) : shift; }
+
 }  // namespace
+
+void LagEstimator::Baseline::move_to(Duration other) {
+  shift = plus(shift, other - difference);
+  difference = other;
+}
+
+LagEstimator::LagEstimator(Duration transit, const LagMemory& memory)
+    : transit_(transit), offset_(memory.clock_offset) {
+  if (memory.landmark && memory.landmark->transit == transit) landmark_ = memory.landmark;
+}
 
 // Beyond the configured transit, if the wall clocks agree.
 Duration LagEstimator::wall_delay(Instant sent, Instant arrived) const {
   return wall_difference(arrived.wall_ns, sent.wall_ns) - transit_;
 }
 
-void LagEstimator::begin_session(uint64_t session, Instant sent, Instant arrived) {
-  if (baseline_) earlier_baseline_ = baseline_;
-  baseline_.reset();
-  peers_baseline_.reset();
-  paced_ = false;
-  session_ = session;
-  first_log_time_ = sent.monotonic;
-  least_difference_ = arrived.monotonic - sent.monotonic;
-  steady_since_ = arrived.monotonic;
+// The same, if they are as far apart as they were. Within a session, log time shows the plant's
+// steps.
+Duration LagEstimator::expected_delay(Instant sent, Instant arrived) const {
+  const bool same_session = landmark_ && landmark_->session == session_.id;
+  return wall_delay(sent, arrived) - offset_.value_or(0s) +
+         (same_session ? step_between(landmark_->sent, sent) : 0s);
 }
 
-// An old file looks new to a wall clock that is behind by its age.
-bool LagEstimator::may_be_a_replay(Duration difference) const {
-  return !paced_ && !(earlier_baseline_ && difference - *earlier_baseline_ <= kFailoverMax);
-}
-
-// This file's delay beyond the configured transit, if there are grounds to believe it.
-std::optional<Duration> LagEstimator::vouched_delay(Instant sent, Instant arrived,
-                                                    Duration pick_up) const {
+void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
+  if (session_.baseline) earlier_ = session_.baseline;
   const Duration difference = arrived.monotonic - sent.monotonic;
-  if (may_be_a_replay(difference)) return std::nullopt;
-  const Duration above_least = difference - least_difference_;
-  const Duration by_wall = wall_delay(sent, arrived);
-  const Duration expected = by_wall - offset_.value_or(0s);
+  session_ = {.id = id,
+              .first_log_time = sent.monotonic,
+              .least_difference = difference,
+              .steady_difference = difference,
+              .steady_since = arrived.monotonic};
+  window_ = {arrived.monotonic, difference, difference};
+}
 
-  // The least delay is what the wall clocks say, with their known offset or with none.
-  if (abs(expected - above_least) <= kTolerance || abs(by_wall - above_least) <= kTolerance) {
-    return above_least;
+// For a landmark that was taken on the monotonic clock that still runs.
+void LagEstimator::resume(const Landmark& landmark) {
+  const Duration difference = landmark.arrived.monotonic - landmark.sent.monotonic;
+  earlier_ = {difference - landmark.delay, landmark.shift};
+  if (landmark.session != session_.id) return;
+  session_.baseline = earlier_;
+  window_ = {landmark.arrived.monotonic, difference, difference};
+}
+
+// If there are grounds to believe one.
+auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick_up) const
+    -> std::optional<Baseline> {
+  const Duration difference = arrived.monotonic - sent.monotonic;
+  // The delay and the pause between the leaders together.
+  const Duration at_most = earlier_ ? difference - earlier_->difference : Duration::max();
+  const Duration above_least = difference - session_.least_difference;
+  const Duration expected = expected_delay(sent, arrived);
+  const bool after_election =
+      earlier_ && landmark_ && delay_holds_ && abs(at_most - landmark_->delay) <= kFailoverMax;
+  // An old file looks new to a wall clock that is behind by its age.
+  if (!session_.paced && at_most > kFailoverMax) return std::nullopt;
+  // So does a queue, at one moment while it drains.
+  const Duration steady_for = arrived.monotonic - session_.steady_since;
+  if (!offset_ && steady_for < kPacedFor) return std::nullopt;
+
+  const auto by_wall_clocks = [&](Duration delay) {
+    return Baseline{difference - delay,
+                    plus(landmark_ ? landmark_->shift : Shift(), expected - delay)};
+  };
+  const auto by_log_time = [&](Duration delay) {
+    Baseline baseline = *earlier_;
+    baseline.move_to(difference - delay);
+    return baseline;
+  };
+  if (agree(expected, above_least)) return by_wall_clocks(above_least);
+  if (at_most - above_least <= kTolerance) return by_log_time(above_least);
+  // The diode is slow, and the monotonic clocks or the plant bear that out.
+  if (expected > above_least && ((earlier_ && abs(at_most - expected) <= 2 * kTolerance) ||
+                                 expected - above_least <= pick_up + kTolerance)) {
+    return by_wall_clocks(expected);
   }
-  if (earlier_baseline_) {
-    const Duration at_most = difference - *earlier_baseline_;
-    if (at_most - above_least <= kTolerance) return above_least;
-    // The diode is slow, and the monotonic clocks bear that out.
-    if (expected > above_least && abs(at_most - expected) <= 2 * kTolerance) return expected;
-  }
-  // The diode is slow to take files, and the plant bears that out.
-  if (expected > above_least && expected - above_least <= pick_up + kTolerance) return expected;
+  // The new leader has another clock, and the diode is as slow as it was.
+  if (after_election) return by_log_time(std::clamp(landmark_->delay, above_least, at_most));
+  // A clock has been set right.
+  const Baseline least{session_.least_difference};
+  if (agree(wall_delay(sent, arrived), above_least) && steady_for >= kPacedFor) return least;
   // Files that seem late may be late. Files that seem early, or hours late from the very first at
   // a steady rate, show a wrong clock.
   const bool clock_is_wrong = expected < above_least || (!offset_ && expected > kSteadyDelayMax);
-  const bool steady =
-      arrived.monotonic - steady_since_ >= kSteadyFor && above_least <= kTolerance + pick_up;
-  if (clock_is_wrong && steady) return above_least;
-  return std::nullopt;
+  const bool steady = steady_for >= kSteadyFor && above_least <= kTolerance + pick_up;
+  return clock_is_wrong && steady ? std::optional(least) : std::nullopt;
+}
+
+// While every file is late, the baseline moves only as the least of them does. Otherwise the
+// allowance for drift would swallow a lasting delay.
+void LagEstimator::follow_drift(Baseline& baseline, Duration difference, Duration now) {
+  if (now - window_.began >= kDriftWindow) {
+    const Duration most = (now - window_.began) / kDriftDivisor;
+    const bool on_time = agree(window_.least, baseline.difference);
+    baseline.move_to(
+        baseline.difference +
+        (on_time ? most : std::clamp(window_.least - window_.least_before, -most, most)));
+    window_ = {now, difference, window_.least};
+  }
+  window_.least = std::min(window_.least, difference);
+  baseline.move_to(std::min({baseline.difference, difference, window_.least}));
+}
+
+void LagEstimator::mark(Baseline& baseline, Instant sent, Instant arrived) {
+  const Duration delay = arrived.monotonic - sent.monotonic - baseline.difference;
+  offset_ = wall_delay(sent, arrived) - delay;
+  if (agree(*offset_, 0s)) baseline.shift = offset_;
+  landmark_ = {session_.id, sent, arrived, transit_, delay, baseline.shift};
+  if (sample_ && arrived.monotonic - sample_->arrived.monotonic < kSteadyFor) {
+    delay_holds_ &= agree(delay, sample_->delay);
+    return;
+  }
+  delay_holds_ = sample_ && agree(delay, sample_->delay);
+  sample_ = landmark_;
 }
 
 void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up) {
-  if (session != session_) begin_session(session, sent, arrived);
-  const Duration difference = arrived.monotonic - sent.monotonic;
-  paced_ |= arrived.monotonic - steady_since_ >= kPacedFor &&
-            abs(difference - least_difference_) <= kTolerance + pick_up;
-  if (difference < least_difference_ - kTolerance / 4) steady_since_ = arrived.monotonic;
-  least_difference_ = std::min(least_difference_, difference);
-
-  if (baseline_) {
-    const Duration drift = (arrived.monotonic - last_arrived_.monotonic) / kDriftDivisor;
-    baseline_ = std::min(*baseline_ + drift, difference);
-  } else if (const std::optional<Duration> delay = vouched_delay(sent, arrived, pick_up)) {
-    baseline_ = difference - *delay;
-    if (peers_baseline_ && *peers_baseline_ < *baseline_ - kTolerance) baseline_ = peers_baseline_;
-  } else if (peers_baseline_ && arrived.monotonic - steady_since_ >= kPacedFor) {
-    baseline_ = std::min(*peers_baseline_, least_difference_);  // of several reports by now
+  if (!heard_ || session != session_.id) begin_session(session, sent, arrived);
+  // A boot would have parted the office's two clocks.
+  if (!std::exchange(heard_, true) && landmark_ &&
+      abs(step_between(landmark_->arrived, arrived)) <= kTolerance / 4) {
+    resume(*landmark_);
   }
-  if (baseline_) offset_ = wall_delay(sent, arrived) - (difference - *baseline_);
+  const Duration difference = arrived.monotonic - sent.monotonic;
+  if (difference < session_.steady_difference - kTolerance / 4) {
+    session_.steady_difference = difference;
+    session_.steady_since = arrived.monotonic;
+  }
+  session_.least_difference = std::min(session_.least_difference, difference);
+  const bool settled = arrived.monotonic - session_.steady_since >= kPacedFor;
+  session_.paced |= settled && difference - session_.least_difference <= kTolerance + pick_up;
+
+  std::optional<Baseline>& baseline = session_.baseline;
+  const std::optional<Baseline>& peers = session_.peers;
+  if (!baseline) {
+    baseline = vouched_baseline(sent, arrived, pick_up);
+    // Theirs is the least of several reports by now.
+    if (peers && (baseline ? peers->difference < baseline->difference - kTolerance : settled)) {
+      baseline = peers;
+    }
+  }
+  if (baseline) {
+    follow_drift(*baseline, difference, arrived.monotonic);
+    mark(*baseline, sent, arrived);
+  }
   last_sent_ = sent;
   last_arrived_ = arrived;
 }
 
-// A peer that has listened for longer may have seen files cross sooner.
+// A peer that has listened for longer may have seen files cross sooner, or the clocks agree.
 void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
-  if (clock.session != session_) return;
-  const Duration theirs = now - clock.log_time;
-  if (!baseline_) {
-    peers_baseline_ = std::min(theirs, peers_baseline_.value_or(theirs));
-  } else if (theirs < *baseline_ - kTolerance) {
-    baseline_ = theirs;
+  if (!heard_ || clock.session != session_.id) return;
+  const Baseline theirs{now - clock.log_time, clock.shift};
+  std::optional<Baseline>& own = session_.baseline;
+  if (!own) {
+    if (!session_.peers || theirs.difference < session_.peers->difference) session_.peers = theirs;
+  } else if (theirs.difference < own->difference - kTolerance) {
+    own = theirs;
+  } else if (!own->shift && agree(own->difference, theirs.difference)) {
+    own->shift = plus(theirs.shift, own->difference - theirs.difference);
   }
 }
 
 std::optional<PlantClock> LagEstimator::plant_clock(Duration now) const {
-  if (!session_ || !baseline_) return std::nullopt;
-  return PlantClock{*session_, now - *baseline_};
+  const std::optional<Baseline>& baseline = session_.baseline;
+  if (!baseline) return std::nullopt;
+  return PlantClock{session_.id, now - baseline->difference, baseline->shift};
+}
+
+LagBasis LagEstimator::basis() const {
+  const Shift shift = session_.baseline ? session_.baseline->shift : Shift();
+  return shift && agree(*shift, 0s) ? LagBasis::clocks : LagBasis::least_delay;
 }
 
 Result<Duration> LagEstimator::office_time_of(Instant moment) const {
-  if (!session_) return unavailable("nothing new has been heard from the plant");
-  if (!baseline_ && !paced_) return unavailable("files have yet to come at a steady pace");
-  if (!baseline_) {
-    const Duration late = wall_delay(last_sent_, last_arrived_) - offset_.value_or(0s);
+  if (!heard_) return unavailable("nothing new has been heard from the plant");
+  if (!session_.baseline) {
+    if (!session_.paced) return unavailable("files have yet to come at a steady pace");
+    const Duration late = expected_delay(last_sent_, last_arrived_);
     return unavailable("files seem {} {}, which may be the diode or a wall clock",
                        format_duration(round<std::chrono::seconds>(abs(late))),
                        late > 0s ? "late" : "early");
   }
   // Before this session was first heard, the plant may have stood still for any time.
   const Duration by_log = last_sent_.monotonic - moment.monotonic;
-  const Duration by_wall = wall_difference(last_sent_.wall_ns, moment.wall_ns);
-  if (moment.monotonic < first_log_time_ && abs(by_wall - by_log) > kTolerance + by_log / 50) {
+  if (moment.monotonic < session_.first_log_time &&
+      abs(step_between(moment, last_sent_)) > kTolerance + by_log / 50) {
     return unavailable("the plant was down, or its clock stepped, since the last data held");
   }
-  return moment.monotonic + *baseline_ - transit_;
+  return moment.monotonic + session_.baseline->difference - transit_;
 }
 
 }  // namespace weir::office

@@ -3,7 +3,7 @@
 // A file's delay is its arrival on the office's monotonic clock, less its log time, less a
 // baseline: the least such difference seen, which stands for the configured transit. Wall clocks
 // never enter that sum. They only vouch for a new baseline, which is needed whenever a monotonic
-// clock breaks off: with each new sending session, and each start of this node.
+// clock breaks off: with each new sending session, and each boot of this machine.
 #pragma once
 
 #include <optional>
@@ -20,17 +20,42 @@ struct Instant {
   int64_t wall_ns = 0;
 };
 
+// What a lag rests on, from better to worse.
+enum class LagBasis : uint8_t {
+  clocks,       // the two wall clocks have agreed with the baseline
+  least_delay,  // nothing has, so a delay that was always there would not show
+};
+
+// How far a baseline has moved since the wall clocks agreed with it. Empty if they never did.
+using Shift = std::optional<Duration>;
+
 // The plant's log time as one replica reckons it, less the transit.
 struct PlantClock {
   uint64_t session = 0;
   Duration log_time{};
+  Shift shift;
+};
+
+// A file whose delay was known.
+struct Landmark {
+  uint64_t session = 0;
+  Instant sent;
+  Instant arrived;
+  Duration transit{};
+  Duration delay{};  // beyond the transit
+  Shift shift;
+};
+
+// What is worth keeping through a restart.
+struct LagMemory {
+  // The office's wall clock less the plant's, as of the landmark.
+  std::optional<Duration> clock_offset;
+  std::optional<Landmark> landmark;  // the last
 };
 
 class LagEstimator {
  public:
-  // `offset` is what `clock_offset` gave before this node restarted.
-  LagEstimator(Duration transit, std::optional<Duration> offset)
-      : transit_(transit), offset_(offset) {}
+  LagEstimator(Duration transit, const LagMemory& memory);
 
   // A file that is newer than all before it. `pick_up` is how long the plant sees files wait for
   // the diode.
@@ -44,27 +69,57 @@ class LagEstimator {
   // The office's monotonic time at a plant moment no later than the last file, or why it is not
   // known.
   Result<Duration> office_time_of(Instant moment) const;
+  LagBasis basis() const;
 
-  // The office's wall clock less the plant's, as of the last file whose delay was known.
-  std::optional<Duration> clock_offset() const { return offset_; }
+  LagMemory memory() const { return {offset_, landmark_}; }
 
  private:
-  void begin_session(uint64_t session, Instant sent, Instant arrived);
-  std::optional<Duration> vouched_delay(Instant sent, Instant arrived, Duration pick_up) const;
-  bool may_be_a_replay(Duration difference) const;
+  struct Baseline {
+    Duration difference{};
+    Shift shift;
+
+    void move_to(Duration other);
+  };
+
+  // What the files of one sending session have shown.
+  struct Session {
+    uint64_t id = 0;
+    Duration first_log_time{};
+    Duration least_difference{};
+    Duration steady_difference{};  // the least, when it last fell by much
+    Duration steady_since{};
+    bool paced = false;                // the least delay has come again, a while later
+    std::optional<Baseline> baseline;  // once vouched for
+    std::optional<Baseline> peers;     // the least of theirs
+  };
+
+  // The least difference in a stretch of time, and in the stretch before.
+  struct Window {
+    Duration began{};
+    Duration least{};
+    Duration least_before{};
+  };
+
+  void begin_session(uint64_t id, Instant sent, Instant arrived);
+  void resume(const Landmark& landmark);
+  std::optional<Baseline> vouched_baseline(Instant sent, Instant arrived, Duration pick_up) const;
+  void follow_drift(Baseline& baseline, Duration difference, Duration now);
+  void mark(Baseline& baseline, Instant sent, Instant arrived);
   Duration wall_delay(Instant sent, Instant arrived) const;
+  Duration expected_delay(Instant sent, Instant arrived) const;
 
   Duration transit_;
   std::optional<Duration> offset_;
-  std::optional<uint64_t> session_;
-  Duration first_log_time_{};
-  Duration least_difference_{};
-  Duration steady_since_{};                 // when least_difference_ last fell by much
-  bool paced_ = false;                      // the least delay has come again, a while later
-  std::optional<Duration> baseline_;        // once vouched for
-  std::optional<Duration> peers_baseline_;  // the least, until there is one here
+  std::optional<Landmark> landmark_;
+  Session session_;
+  bool heard_ = false;
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
-  std::optional<Duration> earlier_baseline_;
+  std::optional<Baseline> earlier_;
+  Window window_;
+  // A landmark of a few seconds before the last, and whether the delay has held since the one
+  // before that.
+  std::optional<Landmark> sample_;
+  bool delay_holds_ = false;
   Instant last_sent_;
   Instant last_arrived_;
 };

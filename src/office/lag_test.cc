@@ -9,11 +9,12 @@ namespace {
 struct Rig {
   Duration now = 1000h;  // true time
   Duration log_origin = 990h;
+  Duration booted{};
   Duration plant_ahead{};
   Duration office_ahead{};
   Duration pick_up{};
   uint64_t session = 1;
-  LagEstimator estimator{0s, std::nullopt};
+  LagEstimator estimator{0s, {}};
   Instant last_sent;
 
   // A file every 100 ms, whose delay changes by `growth` a second.
@@ -21,7 +22,7 @@ struct Rig {
     for (const Duration end = now + length; now < end; delay += growth / 10) {
       now += 100ms;
       last_sent = {now - delay - log_origin, (now - delay + plant_ahead).count()};
-      estimator.heard(session, last_sent, {now, (now + office_ahead).count()}, pick_up);
+      estimator.heard(session, last_sent, {now - booted, (now + office_ahead).count()}, pick_up);
     }
   }
   void change_leader(Duration pause) {
@@ -29,12 +30,17 @@ struct Rig {
     log_origin += pause;
     ++session;
   }
-  void restart_office() { estimator = LagEstimator(0s, estimator.clock_offset()); }
+  void restart_process() { estimator = LagEstimator(0s, estimator.memory()); }
+  void restart_office() {
+    booted = now;
+    restart_process();
+  }
+  bool is_confirmed() const { return estimator.basis() == LagBasis::clocks; }
 
   // In seconds; -1 if unknown.
   double lag() const {
     const Result<Duration> sent_at = estimator.office_time_of(last_sent);
-    return sent_at.ok() ? to_seconds(now - *sent_at) : -1;
+    return sent_at.ok() ? to_seconds(now - booted - *sent_at) : -1;
   }
 };
 
@@ -45,7 +51,7 @@ TEST(Lag, ClocksHoursApartAreShownAsAnOffset) {
     EXPECT_EQ(rig.lag(), -1);
     rig.send_for(5s, 5ms);
     EXPECT_NEAR(rig.lag(), 0, 0.01);
-    EXPECT_NEAR(to_seconds(rig.estimator.clock_offset().value()), -to_seconds(ahead), 0.01);
+    EXPECT_NEAR(to_seconds(rig.estimator.memory().clock_offset.value()), -to_seconds(ahead), 0.01);
   }
 }
 
@@ -137,7 +143,7 @@ TEST(Lag, ASlowDiodeAtFirstContactIsUnknownUnlessItIsConfigured) {
   Rig rig;
   rig.send_for(60s, 20s);
   EXPECT_EQ(rig.lag(), -1);
-  rig.estimator = LagEstimator(20s, std::nullopt);
+  rig.estimator = LagEstimator(20s, {});
   rig.send_for(2s, 20s);
   EXPECT_NEAR(rig.lag(), 20, 0.01);
 }
@@ -175,6 +181,137 @@ TEST(Lag, AMomentBeforeAnUnseenPlantOutageIsUnknown) {
   rig.now += 10s;
   rig.send_for(2s, 0s);
   EXPECT_FALSE(rig.estimator.office_time_of(last_applied).ok());
+}
+
+TEST(Lag, AFigureThatTheWallClocksNeverAgreedWithSaysSoUntilTheyDo) {
+  for (const Duration ahead : {Duration(3h), Duration(-3h), Duration(70s)}) {
+    Rig rig{.plant_ahead = ahead};
+    rig.send_for(5s, 60s);
+    EXPECT_NEAR(rig.lag(), 0, 0.01);
+    EXPECT_FALSE(rig.is_confirmed());
+    rig.restart_office();
+    rig.change_leader(30s);
+    rig.send_for(5s, 60s);
+    EXPECT_FALSE(rig.is_confirmed());
+    rig.plant_ahead = 0s;
+    rig.send_for(1s, 60s);
+    EXPECT_FALSE(rig.is_confirmed());
+    rig.send_for(1s, 0s);
+    EXPECT_TRUE(rig.is_confirmed());
+  }
+}
+
+TEST(Lag, AConfirmedFigureStaysSoThroughStepsBootsAndFailovers) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.plant_ahead = 3h;
+  rig.send_for(2s, 0s);
+  rig.restart_office();
+  rig.send_for(2s, 0s);
+  rig.change_leader(30s);
+  rig.send_for(2s, 0s);
+  EXPECT_TRUE(rig.is_confirmed());
+
+  // The office's clock comes back slow, and nothing can tell whether the diode did too.
+  rig.restart_office();
+  rig.office_ahead = -1h;
+  rig.send_for(5s, 60s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+  EXPECT_FALSE(rig.is_confirmed());
+}
+
+TEST(Lag, ADelayOutlastsAnElectionThatBringsAnotherClock) {
+  for (const Duration ahead : {Duration(1h), Duration(-1h), Duration(20s)}) {
+    Rig rig;
+    rig.send_for(2s, 0s);
+    rig.send_for(10s, 60s);
+    rig.change_leader(800ms);
+    rig.plant_ahead = ahead;
+    rig.send_for(5s, 60s);
+    EXPECT_NEAR(rig.lag(), 60, 0.01);
+  }
+}
+
+TEST(Lag, FilesThatADiodeKeptThroughAPowerCutAreNoLastingDelay) {
+  Rig rig;
+  rig.send_for(10s, 0s);
+  rig.now += 1h;
+  rig.send_for(200ms, 1h);
+  rig.log_origin += 1h;
+  rig.change_leader(0s);
+  rig.plant_ahead = 5h;
+  rig.send_for(5s, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+  EXPECT_FALSE(rig.is_confirmed());
+}
+
+TEST(Lag, TheBaselineOutlastsTheProcess) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.restart_process();
+  rig.now += 1min;
+  rig.plant_ahead = 1h;
+  rig.send_for(5s, 60s);
+  EXPECT_NEAR(rig.lag(), 60, 0.01);
+  EXPECT_TRUE(rig.is_confirmed());
+}
+
+TEST(Lag, APlantClockThatSteppedDuringABootHidesNoDelay) {
+  for (const Duration step : {Duration(1h), Duration(-1h)}) {
+    Rig rig{.office_ahead = -2h};
+    rig.send_for(5s, 0s);
+    rig.restart_office();
+    rig.plant_ahead = step;
+    rig.send_for(10s, 60s);
+    EXPECT_EQ(rig.lag(), -1);
+    rig.send_for(2s, 0s);
+    EXPECT_NEAR(rig.lag(), 0, 0.01);
+  }
+}
+
+TEST(Lag, AQueueThatDrainsPastTheClocksOffsetIsNotOnTime) {
+  Rig rig{.plant_ahead = 60s};
+  rig.send_for(5s, 0s);
+  rig.restart_office();
+  rig.send_for(5s, 100s);
+  rig.send_for(50s, 100s, -1s);
+  EXPECT_EQ(rig.lag(), -1);
+}
+
+TEST(Lag, AQueueThatDrainsSlowlyIsNotSteady) {
+  Rig rig;
+  rig.send_for(60s, 8h, -500ms);
+  EXPECT_EQ(rig.lag(), -1);
+}
+
+TEST(Lag, ALastingDelayIsNotTakenForDrift) {
+  for (const Duration drift : {Duration(0s), Duration(30us), Duration(-30us)}) {
+    Rig rig;
+    rig.send_for(2s, 0s);
+    for (int second = 0; second < 24 * 3600; second += 10) {
+      rig.log_origin += 10 * drift;
+      rig.send_for(10s, 20s);
+    }
+    EXPECT_NEAR(rig.lag(), 20, 0.1);
+  }
+}
+
+TEST(Lag, ADelayThatGrowsAsSlowlyAsDriftLeavesTheFigureUnconfirmed) {
+  Rig rig;
+  rig.send_for(12h, 0s, 40us);
+  EXPECT_NEAR(rig.lag(), 0, 0.1);
+  EXPECT_FALSE(rig.is_confirmed());
+}
+
+TEST(Lag, APeerPassesOnWhatItsFigureRestsOn) {
+  for (const Duration at_first : {Duration(0s), Duration(3h)}) {
+    Rig peer{.plant_ahead = at_first};
+    peer.send_for(5s, 0s);
+    Rig rig{.now = peer.now, .plant_ahead = 3h};
+    rig.send_for(5s, 0s);
+    rig.estimator.suggest_clock(peer.estimator.plant_clock(rig.now).value(), rig.now);
+    EXPECT_EQ(rig.is_confirmed(), at_first == 0s);
+  }
 }
 
 }  // namespace

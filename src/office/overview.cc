@@ -24,8 +24,11 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
       chain.state = ChainState::forked;
       chain.alarms = report->chain.alarms;
     }
-    if (alike && report->chain.lag && (!chain.lag || *report->chain.lag < *chain.lag)) {
+    if (alike && report->chain.lag &&
+        (!chain.lag || std::pair(report->chain.lag_basis, report->chain.lag) <
+                           std::pair(chain.lag_basis, chain.lag))) {
       chain.lag = report->chain.lag;
+      chain.lag_basis = report->chain.lag_basis;
       chain.clock_offset = report->chain.clock_offset;
     }
     if (report->chain.link.files > chain.link.files) chain.link = report->chain.link;
@@ -144,6 +147,8 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
   }
   if (report.lag) {
     gauge("weir_chain_lag_seconds", "How far behind; absent if unknown.", to_seconds(*report.lag));
+    gauge("weir_chain_lag_unconfirmed", "1 if the wall clocks do not confirm it: it may be more.",
+          report.lag_basis == LagBasis::least_delay);
   }
   if (report.clock_offset) {
     gauge("weir_chain_clock_offset_seconds", "The office's wall clock less the plant's.",

@@ -115,7 +115,7 @@ void Replica::adopt(SourceRecord record) {
   }
   // What was heard or held before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
-    hearing_ = Hearing(options_.transit, {.clock_offset = hearing_.memory().clock_offset});
+    hearing_ = Hearing(options_.transit, {hearing_.clock_offset_alone()});
     if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
   }
   record_ = std::move(record);
@@ -150,7 +150,8 @@ void Replica::store_changed() {
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = hearing_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
-    hearing_ = Hearing(options_.transit, hearing_.memory());
+    hearing_ =
+        Hearing(options_.transit, {hearing_.clock_offset_alone(), hearing_.memory().sessions});
   }
   if (!is_frozen()) hearing_.applied(store_->applied());
   gate_.advance();
@@ -315,7 +316,10 @@ PinnedSource Replica::pin_own() const {
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
                       .complete_through_ns = hearing_.complete_through_ns()};
-  if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) status.lag_s = to_seconds(*lag);
+  if (const Result<Duration> lag = hearing_.lag(now()); lag.ok()) {
+    status.lag_s = to_seconds(*lag);
+    status.lag_basis = name_of(hearing_.lag_basis());
+  }
   return {std::move(status), store_->snapshot()};
 }
 

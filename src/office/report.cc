@@ -25,6 +25,10 @@ std::string_view name_of(ReplicaState state) {
                  state);
 }
 
+std::string_view name_of(LagBasis basis) {
+  return name_in(std::to_array<std::string_view>({"clocks", "least_delay"}), basis);
+}
+
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
   const auto knowledge = [](const Successor& successor) {
     return std::pair(successor.contested, successor.retired_epochs.size());

@@ -31,6 +31,7 @@ enum class ReplicaState : uint8_t {
   failed,    // its store cannot be opened
 };
 std::string_view name_of(ReplicaState state);
+std::string_view name_of(LagBasis basis);
 
 struct GapReport {
   Position first;  // shown positions
@@ -88,6 +89,7 @@ struct Successor {
 struct ChainReport {
   ChainState state = ChainState::silent;
   std::optional<Duration> lag;
+  LagBasis lag_basis = LagBasis::least_delay;
   std::string lag_unknown;  // why
   std::optional<Duration> clock_offset;
   std::optional<PlantClock> plant_clock;

@@ -28,7 +28,8 @@ TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
       load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();
   EXPECT_EQ(memory.fork, (Fork{1, 2, "x", {3}}));
-  EXPECT_EQ(memory.hearing.clock_offset, -1ns);
+  EXPECT_EQ(memory.hearing.lag.clock_offset, -1ns);
+  EXPECT_EQ(memory.hearing.lag.landmark.value().delay, 6ns);
   EXPECT_EQ(memory.hearing.sessions.at(0).counter, 300);
 }
 

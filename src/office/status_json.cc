@@ -123,6 +123,7 @@ object chain_json(const ChainView& chain) {
       {"source", chain.source},
       {"state", name_of(report.state)},
       {"lag_s", seconds(report.lag)},
+      {"lag_basis", report.lag ? value(name_of(report.lag_basis)) : value()},
       {"lag_unknown", report.lag ? value() : text_or_null(report.lag_unknown)},
       {"clock_offset_s", seconds(report.clock_offset)},
       {"silent_s", seconds(report.silent_for)},

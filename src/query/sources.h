@@ -36,7 +36,8 @@ using Locations = std::shared_ptr<const std::vector<SourceLocation>>;
 struct SourceStatus {
   std::string state = "live";  // live, repairing, halted, silent or forked
   std::optional<double> lag_s;
-  Position newest;  // the highest shown position heard of
+  std::string lag_basis;  // clocks or least_delay; empty without a lag, and at a plant
+  Position newest;        // the highest shown position heard of
   // A plant wall time such that the pinned history has everything saved before it. That is the
   // time of the last boundary, or of a later heartbeat that named no newer position. Absent if
   // nothing has been heard.

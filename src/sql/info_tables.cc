@@ -43,8 +43,9 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
   rows.push_back({snapshot.source(), status.state, number(facts.position.value),
                   number(std::max(status.newest, facts.position).value), timestamp(through_ns),
                   through_ns ? Value::BIGINT(*through_ns) : Value(),
-                  status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(), number(facts.series_count),
-                  number(facts.breaks.size())});
+                  status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(),
+                  status.lag_basis.empty() ? Value() : Value(status.lag_basis),
+                  number(facts.series_count), number(facts.breaks.size())});
 }
 
 void add_breaks(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
@@ -126,6 +127,7 @@ void register_info_tables(ExtensionLoader& loader) {
        {"complete_through", time},
        {"complete_through_ns", whole},
        {"lag_s", LogicalType::DOUBLE},
+       {"lag_basis", text},
        {"series", whole},
        {"breaks", whole}});
   add("read_lineage_breaks", add_breaks,
