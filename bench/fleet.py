@@ -4,12 +4,13 @@
     fleet.py DIR init --data PATH --office O1,O2,O3 --plant P1,P2,P3@R1 --plant P4@P4 ...
     fleet.py DIR start HOST [--history 8h]     on every machine, each with a copy of DIR
     fleet.py DIR drive HOST --at UNIX_TIME     on every machine; prints JSON lines
+    fleet.py DIR check HOST                    the same, after all have ended
     fleet.py DIR report FILE...                on those lines
 
 The links lose everything until --at, while the plants take writes. `drive` times each chain until
 it is current. It then measures lag, first while the office settles and then in the steady state,
-and checks the office against what was acknowledged. DIR holds every secret of every site, so this
-is for trials only.
+and checks the office against what was acknowledged. `check` compares every row of the history with
+the plant's. DIR holds every secret of every site, so this is for trials only.
 """
 
 import argparse
@@ -28,13 +29,10 @@ from dashboard import Dashboard  # noqa: E402
 from fleet_report import print_report  # noqa: E402
 from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
-from trial import Meter  # noqa: E402
+from trial import Meter, check_history  # noqa: E402
 
 PATIENCE_S = 3600
 HISTORIES_AT_ONCE = 4
-# No client acknowledged the history, so both sides are asked for every row of one series in 500.
-HISTORY_SAMPLE = """SELECT count(*), sum(hash(key, field, time_ns, value, text_value)) FROM samples
-    WHERE source = '{}' AND db NOT IN ('load', 'probe', 'harness') AND hash(key, field) % 500 = 0"""
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -43,7 +41,9 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("dir", type=lambda text: Path(text).resolve())
     steps = parser.add_subparsers(dest="step", required=True)
-    init, start, drive, report = map(steps.add_parser, ("init", "start", "drive", "report"))
+    init, start, drive, check, report = map(
+        steps.add_parser, ("init", "start", "drive", "check", "report")
+    )
     init.add_argument("--data", required=True)
     init.add_argument("--office", required=True)
     init.add_argument("--plant", action="append", required=True)
@@ -58,6 +58,7 @@ def parse_arguments() -> argparse.Namespace:
     drive.add_argument("--after", type=int, required=True, help="seconds from --at until that")
     drive.add_argument("--burst", type=float, default=1)
     drive.add_argument("--damage", type=float, default=0, help="as in main_job.py")
+    check.add_argument("host")
     report.add_argument("files", nargs="+", type=Path)
     return parser.parse_args()
 
@@ -157,26 +158,41 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
         report = load.stop()
         result |= {"rate": report["samples"] / report["seconds"], "ack_ms": report["ack_ms"]}
         load.check(fleet, PATIENCE_S)
+    return result | {"checked": report["samples"]}
 
-    query = HISTORY_SAMPLE.format(plant.name)
-    [sampled] = plant.nodes[0].sql(query, PATIENCE_S)["rows"]
-    assert fleet.rows(query, PATIENCE_S) == [sampled], f"{plant.name}: the history differs"
-    return result | {"checked": report["samples"] + sampled[0]}
+
+def driven_here(options: argparse.Namespace, fleet: Cluster) -> list[int]:
+    return [i for i, plant in enumerate(fleet.substations) if host_of(plant.relay) == options.host]
 
 
 def drive(options: argparse.Namespace, fleet: Cluster) -> None:
-    here = [i for i, plant in enumerate(fleet.substations) if host_of(plant.relay) == options.host]
+    here = driven_here(options, fleet)
     with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
         chains = pool.map(drive_one, [options] * len(here), here)
         for result in itertools.chain(measure_nodes(options, fleet), chains):
             print(json.dumps(result), flush=True)
 
 
+def check(options: argparse.Namespace, fleet: Cluster) -> None:
+    def check_one(index: int) -> dict[str, Any]:
+        plant, began = fleet.substations[index], time.monotonic()
+        rows = check_history(fleet, plant, PATIENCE_S)
+        return {"history": plant.name, "checked": rows, "seconds": time.monotonic() - began}
+
+    with concurrent.futures.ThreadPoolExecutor(HISTORIES_AT_ONCE) as pool:
+        for result in pool.map(check_one, driven_here(options, fleet)):
+            print(json.dumps(result), flush=True)
+
+
 def report(options: argparse.Namespace, fleet: Cluster) -> None:
     lines = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
-    chains = [line for line in lines if "source" in line]
+    chains, histories, nodes = (
+        [line for line in lines if kind in line] for kind in ("source", "history", "side")
+    )
     assert len(chains) == len(fleet.substations), f"only {len(chains)} chains finished"
-    print_report(chains, [line for line in lines if "side" in line])
+    assert len(histories) == len(chains), f"only {len(histories)} histories were checked"
+    print_report(chains, nodes)
+    print(f"checked: {sum(line['checked'] for line in chains + histories):,} samples equal")
 
 
 def main() -> None:
@@ -184,9 +200,8 @@ def main() -> None:
     if options.step == "init":
         write_sites(options.dir, options.data, options.office, options.plant, options.set)
     else:
-        {"start": start, "drive": drive, "report": report}[options.step](
-            options, read_fleet(options.dir)
-        )
+        steps = {"start": start, "drive": drive, "check": check, "report": report}
+        steps[options.step](options, read_fleet(options.dir))
 
 
 if __name__ == "__main__":

@@ -49,7 +49,8 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
         for process in [pid, *" ".join(workers).split()]:
             subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
     results = folder / "results"
-    results.write_text(fleet("drive", *common, "--at", time.time() + 10, *drive_options))
+    driven = fleet("drive", *common, "--at", time.time() + 10, *drive_options)
+    results.write_text(driven + fleet("check", HOST))
     print(fleet("report", results), end="")
 
 

@@ -34,4 +34,3 @@ def print_report(chains: list[dict[str, Any]], nodes: list[dict[str, Any]]) -> N
     cores = sum(node["cores"] for node in nodes if node["side"] == "office")
     print(f"{rate:,.0f} samples/s, {rate / cores:,.0f} for each office core in use")
     print(f"{sum(chain['failed_reads'] for chain in chains)} queries failed")
-    print(f"checked: {sum(chain['checked'] for chain in chains):,} samples equal bit for bit")

@@ -22,11 +22,14 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import Cluster, Load, Probe, Substation, small_volume, wait_until, weir  # noqa: E402
-from trial import Meter, add_cluster_arguments, link_total, print_lag, run_on_cluster  # noqa: E402
-
-# Every row, in a form that the order of reading does not change.
-DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
-            FROM samples WHERE source = '{}' AND db = ''"""
+from trial import (  # noqa: E402
+    Meter,
+    add_cluster_arguments,
+    check_history,
+    link_total,
+    print_lag,
+    run_on_cluster,
+)
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -200,10 +203,8 @@ def run(options: argparse.Namespace, cluster: Cluster, stack: contextlib.ExitSta
         load.stop()
     for plant, load in zip(plants, loads):
         load.check(cluster, timeout=600)
-        query = DIGEST.format(plant.name)
-        written = plant.leader().sql(query, timeout=900)["rows"]
-        assert cluster.rows(query, timeout=900) == written, f"{plant.name} differs"
-        print(f"checked: {plant.name} has the same {written[0][0]:,} rows on both sides")
+        rows = check_history(cluster, plant, timeout=900)
+        print(f"checked: {plant.name} has the same {rows:,} rows on both sides")
 
 
 if __name__ == "__main__":

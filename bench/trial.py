@@ -1,14 +1,22 @@
 """For the benchmarks that run a whole cluster: starting it, and measuring what it uses."""
 
 import argparse
+import concurrent.futures
 import contextlib
 import os
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
-from harness import Cluster, Node
+from harness import Cluster, Node, Substation
 from harness.probe import ProbeResult
+
+# Every row that `weir history` made, in a form that the order of reading does not change.
+HISTORY_DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
+    FROM samples WHERE source = '{}' AND db = ''"""
+# Names and texts cost more to hash, so those are of one series in 500.
+NAMED_DIGEST = """SELECT count(*), sum(hash(key, field, time_ns, value, text_value))
+    FROM samples WHERE source = '{}' AND db = '' AND hash(key, field) % 500 = 0"""
 
 
 def add_cluster_arguments(parser: argparse.ArgumentParser, substations: int) -> None:
@@ -78,6 +86,19 @@ class Meter:
             f"{sum(used_s) / samples * 1e9:.0f} CPU ns a sample; "
             f"busiest node {max(used_s) / seconds:.2f} cores, largest {own_mb:.0f} MB{workers}"
         )
+
+
+def check_history(cluster: Cluster, plant: Substation, timeout: float) -> int:
+    """No client acknowledged a built history, so the plant is asked. Returns the count of rows."""
+
+    def digests(node: Node) -> list[list[int]]:
+        queries = (HISTORY_DIGEST, NAMED_DIGEST)
+        return [node.sql(query.format(plant.name), timeout)["rows"][0] for query in queries]
+
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        written, arrived = pool.map(digests, (plant.nodes[0], cluster.replicas(plant.name)[0]))
+    assert written == arrived, f"{plant.name}: the plant has {written}, the office {arrived}"
+    return written[0][0]
 
 
 def link_total(cluster: Cluster, key: str) -> int:
