@@ -56,6 +56,7 @@ def parse_arguments() -> argparse.Namespace:
     drive.add_argument("--at", type=float, required=True)
     drive.add_argument("--seconds", type=int, default=120, help="of the steady state")
     drive.add_argument("--after", type=int, required=True, help="seconds from --at until that")
+    drive.add_argument("--marks", type=float, default=20, help="lag readings a second, each chain")
     drive.add_argument("--burst", type=float, default=1)
     drive.add_argument("--damage", type=float, default=0, help="as in main_job.py")
     check.add_argument("host")
@@ -83,22 +84,23 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
         launch(relay, options.logs)
         wait_until(lambda: relay.post("/faults", '{"mode": "blackhole"}').ok(), "the relay")
 
-    def start_plant(seed: int, plant: Substation) -> None:
-        for node in here(plant.nodes):
-            # The other two nodes fetch the history from the first.
-            if options.history and node is plant.nodes[0]:
-                built = weir(
-                    *("history", node.data, "--source", plant.name, "--length", options.history),
-                    *("--rate", options.rate, "--seed", seed),
-                    *("--config", node.folder / "weir.toml"),
-                    timeout=PATIENCE_S,
-                )
-                print(plant.name, built.stdout, end="", flush=True)
-            wait_until(lambda: "blackhole" in plant.relay.get("/faults").text, "the outage")
-            launch(node, options.logs)
+    def build_history(seed: int, plant: Substation) -> None:
+        # Nodes on other machines fetch the history from the first.
+        if options.history and here(plant.nodes[:1]):
+            built = weir(
+                *("history", *(node.data for node in here(plant.nodes)), "--source", plant.name),
+                *("--length", options.history, "--rate", options.rate, "--seed", seed),
+                *("--config", plant.nodes[0].folder / "weir.toml"),
+                timeout=PATIENCE_S,
+            )
+            print(plant.name, built.stdout, end="", flush=True)
 
     with concurrent.futures.ThreadPoolExecutor(HISTORIES_AT_ONCE) as pool:
-        list(pool.map(start_plant, itertools.count(1), fleet.substations))
+        list(pool.map(build_history, itertools.count(1), fleet.substations))
+    for plant in fleet.substations:
+        for node in here(plant.nodes):
+            wait_until(lambda: "blackhole" in plant.relay.get("/faults").text, "the outage")
+            launch(node, options.logs)
 
 
 def measure_nodes(options: argparse.Namespace, fleet: Cluster) -> list[dict[str, Any]]:
@@ -144,7 +146,7 @@ def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
         wait_until_current(fleet, plant, fleet.office[0])
         result: dict[str, Any] = {"source": plant.name, "catch_up_s": time.time() - options.at}
         print(result, file=sys.stderr, flush=True)
-        with Probe(fleet, plant) as probe, Dashboard(fleet, plant) as dashboard:
+        with Probe(fleet, plant, options.marks) as probe, Dashboard(fleet, plant) as dashboard:
             time.sleep(options.at + options.after - time.time())
             steady_from, sent = time.monotonic(), plant.stats()["bytes_in"]
             time.sleep(options.seconds)

@@ -1,7 +1,9 @@
 #!/usr/bin/python3
-"""fleet.py on one machine: one-node plants, and office nodes with cores of their own.
+"""fleet.py on one machine: a blind outage, and then the main job with full carousels.
 
-Further options go to `fleet.py drive`.
+The budget heals the --outage in a 48th of its length, as the default one does with 8 hours, so the
+links carry what they would then. The defaults need 16 cores and 35 GB of disk. Further options go
+to `fleet.py drive`.
 """
 
 import argparse
@@ -14,15 +16,17 @@ import time
 from pathlib import Path
 
 HOST = "127.0.0.1"
+RUNNING_S = 20  # the outage's last part passes in real time
 
 
 def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--chains", type=int, default=35)
+    parser.add_argument("--chains", type=int, default=14)
+    parser.add_argument("--plant-nodes", type=int, default=3, choices=(1, 3))
     parser.add_argument("--office", type=int, default=6)
     parser.add_argument("--office-cores", type=int, default=0, help="each; 0 shares all cores")
     parser.add_argument("--rate", default="150000")
-    parser.add_argument("--history", default="8m")
+    parser.add_argument("--outage", type=int, default=1200, help="seconds")
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     return parser.parse_known_args()
@@ -36,20 +40,21 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
     cores = sorted(os.sched_getaffinity(0))
     each = options.office_cores
     os.sched_setaffinity(0, cores[options.office * each :])
+    budget = [f"budget.outage={options.outage}s", f"budget.catch_up={options.outage // 48}s"]
     fleet(
         *("init", "--data", folder / "data", "--office", ",".join([HOST] * options.office)),
-        *[f"--plant={HOST}@{HOST}"] * options.chains,
-        *(f"--set={assignment}" for assignment in options.set),
+        *[f"--plant={','.join([HOST] * options.plant_nodes)}@{HOST}"] * options.chains,
+        *(f"--set={assignment}" for assignment in budget + options.set),
     )
     common = (HOST, "--rate", options.rate, "--logs", folder)
-    fleet("start", *common, "--history", options.history)
+    fleet("start", *common, "--history", f"{options.outage - RUNNING_S}s")
     for i, pid_file in enumerate(folder.glob("office-*.pid") if each else ()):
         pid, own = pid_file.read_text(), ",".join(map(str, cores[i * each : (i + 1) * each]))
         workers = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
         for process in [pid, *" ".join(workers).split()]:
             subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
     results = folder / "results"
-    driven = fleet("drive", *common, "--at", time.time() + 10, *drive_options)
+    driven = fleet("drive", *common, "--at", time.time() + RUNNING_S, *drive_options)
     results.write_text(driven + fleet("check", HOST))
     print(fleet("report", results), end="")
 
