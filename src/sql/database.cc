@@ -7,6 +7,7 @@
 
 #include "sql/containment.h"
 #include "sql/conversion.h"
+#include "sql/fractions.h"
 #include "sql/planning.h"
 #include "sql/query.h"
 #include "sql/runner.h"
@@ -124,7 +125,7 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 }
 
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
-  const QueryResult& result = runner->start(request);
+  const QueryResult& result = runner->start(with_fractions_as_numbers(runner->context(), request));
   unique_ptr<DataChunk> chunk = runner->fetch();
   sent = true;
   WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result.names, result.types))));
@@ -162,6 +163,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     state->database = make_uniq<DuckDB>(nullptr, &config);
     // The constructor would drop optimizer extensions from `config`.
     add_plan_checks(state->database->instance->config);
+    refuse_rounded_texts(state->database->instance->config);
     add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);

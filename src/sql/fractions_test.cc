@@ -1,0 +1,44 @@
+#include <gmock/gmock.h>
+
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+using testing::HasSubstr;
+
+TEST_F(DatabaseTest, AParameterWithoutATypeKeepsItsFraction) {
+  for (const char* shape :
+       {"SELECT round(sum(int_value * {}), 3) FROM samples",
+        "SELECT max(int_value + {}) FROM samples",
+        "SELECT count(*) FROM samples WHERE int_value > {}",
+        "SELECT count(*) FROM samples WHERE int_value IN (7, {})",
+        "SELECT count(*) FROM samples WHERE time_ns BETWEEN {} AND 1",
+        "SELECT (SELECT min(coalesce(int_value, {})) FROM samples WHERE key = s.key) "
+        "FROM series s ORDER BY ALL"}) {
+    // A whole number comes first, since its plan may be kept.
+    for (const char* number : {"2", "0.001", "6.6", "-0.4", "1e-3"}) {
+      const auto as_literal = fmt::format(fmt::runtime(shape), number);
+      for (const SqlType type : {SqlType::unknown, SqlType::text}) {
+        EXPECT_EQ(run(fmt::format(fmt::runtime(shape), "$1"), {{number, type}}), run(as_literal))
+            << as_literal;
+      }
+    }
+  }
+}
+
+TEST_F(DatabaseTest, AFractionThatMeetsATextStaysOne) {
+  EXPECT_THAT(run("SELECT '0.5' = $1, 3::HUGEINT * $2", {{"0.50"}, {"0.50"}}),
+              HasSubstr("[false,1.50]"));
+}
+
+TEST_F(DatabaseTest, AQuotedFractionIsRefusedAndNotRounded) {
+  for (const char* statement :
+       {"SELECT sum(int_value * '0.5') FROM samples", "FROM samples WHERE int_value > '0.5'"}) {
+    EXPECT_THAT(message_of(try_run(statement).status()), HasSubstr("'0.5' would be rounded"));
+  }
+  EXPECT_THAT(run("SELECT 3::HUGEINT * '2.0'"), HasSubstr("[6]"));
+}
+
+}  // namespace
+}  // namespace weir::test_query
