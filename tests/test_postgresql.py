@@ -1,5 +1,6 @@
 """PostgreSQL's own clients, unmodified, against the office."""
 
+import asyncio
 import csv
 import datetime
 import decimal
@@ -12,6 +13,7 @@ import threading
 import urllib.parse
 import zoneinfo
 
+import asyncpg
 import pandas
 import psycopg
 import psycopg2
@@ -243,6 +245,37 @@ def test_oversized_message_is_refused_at_once(url):
         assert b"past the limit" in raw.recv(1000)
 
 
+def test_parameters_without_a_type_mean_what_they_do_in_postgresql(url):
+    """As node-postgres sends all of them."""
+    query = rb"""SELECT 1000::HUGEINT * $1, 'b' = ANY($2::text[]), 7 = ANY($3::int[]),
+        'power_kw' LIKE $4 || '%'"""
+    with psycopg.connect(url) as connection:
+        result = connection.pgconn.exec_params(query, [b"0.25", b'{a,"b"}', b"{7}", rb"power\_"])
+        assert result.error_message == b""
+        assert [result.get_value(0, n) for n in range(4)] == [b"250.00", b"t", b"t", b"t"]
+
+
+def test_asyncpg_pools_connections_and_passes_lists(url):
+    query = """SELECT time, int_value FROM samples
+        WHERE field = ANY($1::text[]) AND time_ns = $2 AND time >= $3 AND key LIKE $4"""
+
+    async def read_twice():
+        async with asyncpg.create_pool(url, min_size=1, max_size=1) as pool:
+            return [await pool.fetch(query, ["wh"], NOON_NS, NOON, "bay%") for _ in range(2)]
+
+    for rows in asyncio.run(read_twice()):
+        assert [tuple(row) for row in rows] == [(NOON, 2**64 - 1)]
+
+
+def test_the_kinds_of_statement_that_jdbc_sends(url):
+    """It looks up the type of a column such as `age`, and asks each table for its keys."""
+    kind = """SELECT typname, typinput = 'array_in'::regproc FROM pg_type
+        JOIN pg_namespace n ON n.oid = typnamespace AND nspname = ANY(current_schemas(true))
+        WHERE pg_type.oid = 1186 AND array_upper(current_schemas(false), 1) = 1"""
+    assert psql(url, kind) == "interval|f\n"
+    assert psql(url, "SELECT (information_schema._pg_expandarray(indkey)).n FROM pg_index") == ""
+
+
 def test_pandas_reads_through_sqlalchemy(url):
     engine = sqlalchemy.create_engine(url)
     query = "SELECT time, time_ns, value FROM samples WHERE db = %(db)s AND field = 'volts'"
@@ -318,6 +351,12 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         ("'FEEDER' ~ '(?i)eed'", "t"),
         ("'a ~ ''b''::float'", "a ~ 'b'::float"),
         ("~5", "-6"),
+        (r"'power_kw' LIKE 'power\_%'", "t"),
+        (r"'powerXkw' NOT ILIKE 'POWER' || '\_%'::text AND true", "t"),
+        (r"'5%' LIKE concat('_', '\%')", "t"),
+        (r"'a\ b' LIKE 'a\\ b'", "t"),
+        (r"'a\ b' LIKE 'a\ %'", "t"),
+        (r"'a\b' LIKE 'a\_' ESCAPE '!'", "t"),
     ],
 )
 def test_casts_and_patterns_mean_what_they_do_in_postgresql(url, expression, expected):

@@ -42,7 +42,7 @@ const std::vector<CatalogTable>& catalog_tables() {
       {"pg_type", R"(
          SELECT *, 11 AS typnamespace, 'b' AS typtype, 0 AS typbasetype, -1 AS typtypmod,
            0 AS typelem, 0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim,
-           NULL::TEXT AS typdefault
+           NULL::TEXT AS typdefault, typname || 'in' AS typinput
          FROM (VALUES )" +
                       type_rows() + ") t(oid, typname, long_name, pattern, typarray, typlen)"},
       {"pg_class", R"(

@@ -46,6 +46,7 @@ const Rules& general_rules() {
       {"current_schema()", "'public'"},
       {"current_database()", "'weir'"},
       {"pg_client_encoding()", "'UTF8'"},
+      {"pg_advisory_unlock_all()", "NULL::TEXT"},
   });
   return rules;
 }
@@ -58,6 +59,7 @@ const Rules& catalog_rules() {
       {"collate default", ""},
       {"::regtype", ""},
       {"::regclass", ""},
+      {"::regproc", ""},
       {"::oid", "::INT"},
       {"format_type(_, _)", "(SELECT long_name FROM pg_type f WHERE f.oid = {0})"},
       {"pg_get_userbyid(_)", "'weir'"},
@@ -69,6 +71,9 @@ const Rules& catalog_rules() {
       {"pg_size_pretty(_)", "NULL::TEXT"},
       {"array_to_string(c.reloptions || array(_), _)", "''"},
       {"to_regtype(_)", "(SELECT oid FROM pg_type f WHERE {0} IN (f.typname, f.long_name))"},
+      {"current_schemas(true)", "['pg_catalog', 'public']"},
+      {"current_schemas(false)", "['public']"},
+      {"array_upper(_, _)", "len({0})"},
       {"quote_ident(_)", "({0})"},
       {"parse_ident(_)", "string_split({0}, '.')"},
       // Grafana unpacks the search path with a scalar function in FROM.
@@ -77,9 +82,9 @@ const Rules& catalog_rules() {
   return rules;
 }
 
-// psql asks these about every table, in syntax that DuckDB lacks. Weir has none of them.
+// psql and JDBC ask these about every table, in syntax that DuckDB lacks. Weir has none of them.
 constexpr std::array kAbsentCatalogs = {"pg_policy", "pg_publication", "pg_statistic_ext",
-                                        "pg_constraint"};
+                                        "pg_constraint", "_pg_expandarray"};
 
 constexpr const char* kBareNumeric = "DECIMAL(38, 10)";
 
@@ -172,6 +177,34 @@ std::string unanchor_patterns(const std::string& query) {
   });
 }
 
+// The number of words in the terms, joined by `||`, `::` or `.`, with which `words` begins.
+size_t operand_size(Words words) {
+  size_t end = 0;
+  for (bool more = true; more && end < words.size(); end += more ? 1 : 0) {
+    if (!words[end].is("(")) ++end;
+    if (end < words.size() && words[end].is("(")) end = closing_bracket(words, end) + 1;
+    more = end + 1 < words.size() &&
+           (words[end].is("||") || words[end].is("::") || words[end].is("."));
+  }
+  return std::min(end, words.size());
+}
+
+// DuckDB's LIKE has no escape unless it is given one. Here a backslash escapes `_`, `%` and itself.
+// Any other stays a backslash, so that a key such as `North\ Bay` can be pasted into a pattern.
+std::string escape_likes(const std::string& query) {
+  return rewrite(query, [](Words rest) -> Replacement {
+    if (!rest[0].is("like") && !rest[0].is("ilike")) return {};
+    const Words pattern = rest.subspan(1, operand_size(rest.subspan(1)));
+    const size_t count = pattern.size() + 1;
+    const bool may_escape = text_of(pattern).find_first_of("\\$") != std::string_view::npos;
+    if (!may_escape || (count < rest.size() && (rest[count].is("escape") || rest[count].is("["))))
+      return {};
+    return {count,
+            fmt::format(R"({} regexp_replace({}, '(\\[_%\\])|(\\)', '\1\2\2', 'g') ESCAPE '\')",
+                        rest[0].text, text_of(pattern))};
+  });
+}
+
 // "SHOW TIME ZONE" as a query, or nothing for DuckDB's own SHOW.
 std::optional<std::string> translate_show(Words words, const Variables& variables) {
   if (words.size() < 2 || !words[0].is("show")) return {};
@@ -217,36 +250,49 @@ std::optional<std::string> with_catalog(const std::string& query) {
                      fmt::join(definitions, ", "), renamed);
 }
 
+// Of "$1" and its like, and otherwise 0.
+size_t parameter_number(const Word& word) {
+  uint32_t number = 0;
+  const bool parsed =
+      word.text.starts_with('$') && absl::SimpleAtoi(std::string(word.text.substr(1)), &number);
+  return parsed && number <= UINT16_MAX ? number : 0;
+}
+
+// Whether `words[at]` is cast to an array, or stands alone inside ANY or ALL.
+bool is_used_as_array(Words words, size_t at) {
+  const auto is = [&](size_t index, std::string_view text) {
+    return index < words.size() && words[index].is(text);
+  };
+  return (is(at + 1, "::") && is(at + 3, "[") && is(at + 4, "]")) ||
+         ((is(at - 2, "any") || is(at - 2, "all")) && is(at - 1, "(") && is(at + 1, ")"));
+}
+
 }  // namespace
 
 std::string cast_arrays(const std::string& query, std::vector<int32_t>& parameter_oids) {
+  const std::vector<Word> words = words_of(query);
+  for (size_t at = 0; at < words.size(); ++at) {
+    const size_t number = parameter_number(words[at]);
+    if (number == 0 || !is_used_as_array(words, at)) continue;
+    parameter_oids.resize(std::max(parameter_oids.size(), number));
+    if (int32_t& oid = parameter_oids[number - 1]; oid == 0)
+      oid = type_for(SqlType::text).array_oid;
+  }
   return rewrite(query, [&](Words rest) -> Replacement {
-    const bool quantified = rest.size() > 3 && (rest[0].is("any") || rest[0].is("all")) &&
-                            rest[1].is("(") && rest[3].is(")");
-    const std::string_view word = rest[quantified ? 2 : 0].text;
-    uint32_t number = 0;
-    if (!word.starts_with('$') || !absl::SimpleAtoi(std::string(word.substr(1)), &number) ||
-        number == 0 || number > UINT16_MAX)
-      return {};
-    if (quantified) {
-      parameter_oids.resize(std::max<size_t>(parameter_oids.size(), number));
-      if (int32_t& oid = parameter_oids[number - 1]; oid == 0)
-        oid = type_for(SqlType::text).array_oid;
-      return {};
-    }
-    const Type* element =
-        number <= parameter_oids.size() ? type_with_array_oid(parameter_oids[number - 1]) : nullptr;
+    const size_t number = parameter_number(rest[0]);
+    if (number == 0 || number > parameter_oids.size()) return {};
+    const Type* element = type_with_array_oid(parameter_oids[number - 1]);
     if (element == nullptr) return {};
     const char* name =
         element->type == SqlType::numeric ? kBareNumeric : type_for(element->type).name;
-    return {1, fmt::format("CAST({}::VARCHAR AS {}[])", word, name)};
+    return {1, fmt::format("CAST({}::VARCHAR AS {}[])", rest[0].text, name)};
   });
 }
 
 std::string translate(const std::string& query, const Variables& variables) {
   if (auto shown = translate_show(words_of(query), variables)) return *shown;
   std::string plain = apply_rules(general_rules(), apply_rules(general_rules(), query));
-  plain = unanchor_patterns(widen_casts(fill_in_variables(plain, variables)));
+  plain = escape_likes(unanchor_patterns(widen_casts(fill_in_variables(plain, variables))));
   return with_catalog(plain).value_or(plain);
 }
 
