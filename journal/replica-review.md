@@ -74,9 +74,21 @@ In seed 906418 a plant was cloned. One replica was emptied and took the clone's 
 which was behind, copied it. The second took a floor from the third, passed that position on the wrong
 history, and had the gated one confirm it: a read lost requests that an earlier one had shown. Now only
 an open replica completes a read. The price is that a chain with one replica gated and another stuck on
-a full disk answers no read until the gate opens. No scripted test covers this yet.
+a full disk answers no read until the gate opens. `majority_test.cc` has the story as a script.
 
 The log alone passed seeds 3,000,000 to 3,029,999 at 2fd525c.
+
+## One replica down and one full
+
+Reads then give 503, and the alarm only counted dead nodes. Listing more states would have missed the next one,
+such as replicas that reach every node but each other. The comparison that each replica made once a second is now
+a real read, and the alarm is raised when it has failed for 5 s on all that are up.
+
+| Could such a read be answered? | |
+|---|---|
+| At the full replica's position | No: the dead one may have confirmed more to a read on the other |
+| At the other's position | No: one disk has it. If that node dies and the first returns, the next read goes back |
+| At the full one's, if the other has neither served nor confirmed more | Sound on paper, but only if the node died before the disk filled, and it shows a chain frozen while newer rows lie on disk. Each replica would track a second position through boots, moves and breaks. Not built: it takes two faults, and no model has checked it |
 
 ## Read and found sound
 

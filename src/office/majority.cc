@@ -10,10 +10,19 @@ constexpr Duration kConfirmTimeout = 1s;
 constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
 constexpr uint64_t kNoRead = 0;
 
+// What keeps an answer from completing a read, if the read fails.
+std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
+  if (!reply.ok()) return "does not answer";
+  if (!reply->open_at) return "is not open";
+  if (reply->stuck_at) return "is stuck behind it";
+  return reply->agrees ? "is ahead of it" : "holds another history";
+}
+
 }  // namespace
 
 Majority::~Majority() {
   for (auto& [id, read] : reads_) {
+    if (!read.done) continue;
     runtime_.post([done = std::move(read.done)]() mutable {
       done(unavailable("the chain has moved to another node"));
     });
@@ -27,7 +36,21 @@ void Majority::read(Callback<Result<PinnedSource>> done) {
 }
 
 void Majority::finish(uint64_t id, Result<PinnedSource> outcome) {
-  if (auto read = reads_.extract(id)) read.mapped().done(std::move(outcome));
+  auto read = reads_.extract(id);
+  if (!read) return;
+  failure_ = message_of(outcome.status());
+  if (read.mapped().done) read.mapped().done(std::move(outcome));
+}
+
+std::string Majority::why_unfinished(const Read& read) const {
+  if (reader_.is_frozen()) return "a new lineage is being started";
+  std::vector<std::string> parts;
+  for (const NodeName& peer : reader_.peers()) {
+    const auto obstacle = read.obstacles.find(peer);
+    parts.push_back(fmt::format(
+        "{} {}", peer, obstacle == read.obstacles.end() ? "does not answer" : obstacle->second));
+  }
+  return fmt::format("{}", fmt::join(parts, " and "));
 }
 
 void Majority::advance_read(uint64_t id) {
@@ -37,7 +60,8 @@ void Majority::advance_read(uint64_t id) {
   const std::string source = reader_.chain().source;
   if (!reader_.is_open()) return finish(id, unavailable("this copy of {} is not open", source));
   if (runtime_.now() >= read.deadline) {
-    return finish(id, unavailable("no second replica of {} confirms this one", source));
+    return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
+                                  why_unfinished(read)));
   }
   if (reader_.is_frozen()) return;
 
@@ -59,6 +83,7 @@ void Majority::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned
     if (found == reads_.end()) return;
     Read& read = found->second;
     read.asking.erase(peer);
+    read.obstacles[peer] = obstacle_in(reply);
     if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
@@ -92,11 +117,13 @@ void Majority::lower_floor(uint64_t id, Position open_at) {
 
 bool Majority::is_awaited() const {
   return !questions_.empty() || std::ranges::any_of(reads_, [](const auto& read) {
-    return read.second.floor.has_value();
+    return read.second.done && read.second.floor.has_value();
   });
 }
 
-void Majority::compare_with_peers() {
+void Majority::try_a_read() {
+  read({});
+  if (reader_.is_open() || reader_.is_frozen()) return;
   const PinnedSource pinned = reader_.pin_own();
   for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, false);
 }

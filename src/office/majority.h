@@ -46,18 +46,21 @@ class Majority {
 
   // Whether a read, here or on a peer, waits for this replica to advance.
   bool is_awaited() const;
-  // Asks as a read would, only to bring `dissenters` up to date.
-  void compare_with_peers();
+  // Reads for nobody, or asks as a read would, to bring `dissenters` and `failure` up to date.
+  void try_a_read();
+  // Why the last read failed. Empty if it did not.
+  const std::string& failure() const { return failure_; }
   // Those whose hash differed from this replica's at the last comparison.
   const std::set<NodeName>& dissenters() const { return dissenters_; }
 
  private:
   struct Read {
-    Callback<Result<PinnedSource>> done;
+    Callback<Result<PinnedSource>> done;  // empty for a trial
     Duration deadline{};
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
     std::set<NodeName> asking;
+    std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
   };
   struct Question {
     NodeName from;
@@ -68,6 +71,7 @@ class Majority {
   };
 
   void advance_read(uint64_t id);
+  std::string why_unfinished(const Read& read) const;
   void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
@@ -84,6 +88,7 @@ class Majority {
   std::list<Question> questions_;
   std::set<NodeName> dissenters_;
   std::map<NodeName, Position> differed_at_;
+  std::string failure_;
   Lifetime lifetime_;
 };
 

@@ -4,6 +4,21 @@ namespace weir::office {
 namespace {
 
 using testing::Contains;
+using testing::HasSubstr;
+
+// The message of the alarm, once it is raised.
+std::string why_unreadable(World& world) {
+  std::string message;
+  world.eventually(
+      [&] {
+        for (const ChainAlarm& raised : world.chain().report.alarms) {
+          if (raised.alarm.code == "chain_unreadable") message = raised.alarm.message;
+        }
+        return !message.empty();
+      },
+      12s);
+  return message;
+}
 
 TEST(Majority, AnyOneNodeMayDieOrPause) {
   for (const bool pause : {false, true}) {
@@ -44,6 +59,83 @@ TEST(Majority, ReplicasWhoseDisksFillOneAfterAnotherStillAnswer) {
   ASSERT_LT(applied("o1"), applied("o2"));
   ASSERT_LT(applied("o2"), applied("o3"));
   EXPECT_EQ(world.read_on("o2").value().snapshot->position(), applied("o2"));
+}
+
+TEST(Majority, OneReplicaDownAndOneFullRaiseAnAlarmThoughNobodyReads) {
+  World world({});
+  world.run_for(2s);
+  const auto room = std::exchange(world.machine("o2").disk.faults.capacity_bytes, 1);
+  EXPECT_EQ(why_unreadable(world), "");
+
+  world.crash("o1");
+  EXPECT_EQ(why_unreadable(world),
+            "s01 cannot be read: o1 is down; "
+            "on o2, no second replica of s01 confirms this one, "
+            "since o1 does not answer and o3 is ahead of it; "
+            "on o3, no second replica of s01 confirms this one, "
+            "since o1 does not answer and o2 is stuck behind it");
+  EXPECT_FALSE(world.read().ok());
+
+  world.machine("o2").disk.faults.capacity_bytes = room;
+  EXPECT_TRUE(world.catches_up());
+  world.run_for(1s);
+  EXPECT_EQ(why_unreadable(world), "");
+}
+
+TEST(Majority, OneReplicaGatedAndOneFullRaiseAnAlarm) {
+  World world({});
+  world.run_for(2s);
+  for (const char* name : {"o1", "o2"}) {
+    world.machine(name).disk.faults.capacity_bytes = 1;
+    world.run_for(1s);
+  }
+  world.restart("o1");
+  EXPECT_THAT(why_unreadable(world), HasSubstr("o2 is stuck behind it"));
+  EXPECT_FALSE(world.read().ok());
+}
+
+TEST(Majority, ReplicasThatAreCutOffOnlyFromEachOtherRaiseAnAlarm) {
+  World world({});
+  world.run_for(2s);
+  world.network.faults.cut = {{"o1", "o2"}, {"o2", "o3"}, {"o3", "o1"}};
+  EXPECT_THAT(why_unreadable(world), HasSubstr("o1 does not answer and o2 does not answer"));
+}
+
+TEST(Majority, AGatedReplicaConfirmsNoFloorThatWasPassedOnAClonesHistory) {
+  World world({});
+  world.run_for(2s);
+  world.plant().idle = true;
+  world.run_for(1s);
+  const std::vector<SpanPtr> shared = world.plant().history();
+  const fake::Disk::Image old_disk = world.machine("o2").disk.image();
+
+  // A read shows what only o1 and o2 have, and then o2 goes back to its old disk.
+  world.network.isolate("o3");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.plant().idle = false;
+  world.run_for(500ms);
+  world.plant().stop();
+  world.run_for(1s);
+  const Position shown = world.read_on("o1").value().snapshot->position();
+  world.network.isolate("o1");
+  world.restart_from("o2", old_disk);
+  world.run_for(1s);
+
+  // o3 hears from o1 how far it must come, but gets no span from it.
+  world.network.faults.cut.clear();
+  std::optional<Result<PinnedSource>> outcome;
+  world.begin_read("o3", "s01", [&](const auto& pinned) { outcome = pinned; });
+  world.run_for(5ms);
+  world.network.isolate("o1");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o3"); };
+  world.start_plant("s01", shared);
+  world.run_for(Majority::kReadTimeout + 200ms);
+
+  for (const char* name : {"o2", "o3"}) {
+    ASSERT_GT(world.office(name).replica("s01")->store().position(), shown);
+  }
+  ASSERT_EQ(world.office("o2").replica("s01")->report().state, ReplicaState::gated);
+  EXPECT_THAT(message_of(outcome.value().status()), HasSubstr("o2 is not open"));
 }
 
 TEST(Majority, ReplicasFillEachOthersHoles) {

@@ -125,7 +125,8 @@ void Office::send_report() {
                     .disk_days_left = replicas_.disk_days_left(),
                     .landing_files = landing_.waiting_files(),
                     .files = intake_.files(),
-                    .replicas = replicas_.reports()};
+                    .replicas = replicas_.reports(),
+                    .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms : {intake_.alarms(), shelf_.alarms(), landing_.alarms(),
                                            log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));

@@ -56,17 +56,30 @@ const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, s
   });
 }
 
-std::optional<Alarm> majority_alarm(const ChainView& chain, const Placement& placement,
-                                    const Roster& roster) {
+std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement& placement,
+                                      const Roster& roster) {
   std::vector<NodeName> down;
+  std::vector<std::string> reasons;
   for (const NodeName& node : placement.replicas) {
-    if (roster.silent_for(node) >= kAlarmAfter) down.push_back(node);
+    const NodeReport* report = roster.report_of(node);
+    if (roster.silent_for(node) >= kAlarmAfter) {
+      down.push_back(node);
+      reasons.push_back(node + " is down");
+    } else if (report != nullptr && report->failing_reads.contains(source)) {
+      reasons.push_back(fmt::format("on {}, {}", node, report->failing_reads.at(source)));
+    }
   }
-  if (placement.replicas.size() - down.size() >= placement.majority()) return std::nullopt;
-  return Alarm{
-      "chain_unreadable",
-      fmt::format("{} cannot be read while {} are down", chain.source, fmt::join(down, " and ")),
-      "Bring one of them back. If both are lost, see the runbook."};
+  if (placement.replicas.size() - down.size() < placement.majority()) {
+    return Alarm{
+        "chain_unreadable",
+        fmt::format("{} cannot be read while {} are down", source, fmt::join(down, " and ")),
+        "Bring one of them back. If both are lost, see the runbook."};
+  }
+  if (reasons.size() < placement.replicas.size()) return std::nullopt;
+  return Alarm{"chain_unreadable",
+               fmt::format("{} cannot be read: {}", source, fmt::join(reasons, "; ")),
+               "Two open replicas must reach each other and one position. Start a node that is "
+               "down, make room on one that is stuck, and see the chain's other alarms."};
 }
 
 ChainView chain_view(const std::string& source, const SourceRecord& record,
@@ -94,7 +107,7 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best);
   }
-  if (std::optional<Alarm> alarm = majority_alarm(chain, record.placement, roster)) {
+  if (std::optional<Alarm> alarm = unreadable_alarm(source, record.placement, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
   }
   if (chain.report.state == ChainState::silent && chain.report.alarms.empty()) {

@@ -277,12 +277,12 @@ void Replica::give_up_lone_damage() {
   store_->give_up_damage(*after, [this](const Status& removed) { must_reopen_ = removed.ok(); });
 }
 
-// Even when nobody reads, so that a replica that went astray finds out.
+// Even when nobody reads, so that a replica that went astray finds out, and reads that
+// would fail raise their alarm.
 void Replica::compare_histories() {
-  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self()) &&
-      !is_frozen()) {
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self())) {
     compared_at_ = now();
-    majority_.compare_with_peers();
+    majority_.try_a_read();
   }
   outvoted_since_ = is_outvoted() ? outvoted_since_.value_or(now()) : std::optional<Duration>();
 }

@@ -56,6 +56,8 @@ class Replica final : Majority::Reader {
   void take(LiveDelivery delivery);
   void take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done);
   void read(Callback<Result<PinnedSource>> done) { majority_.read(std::move(done)); }
+  // Why the last read here failed, or empty. There is one each second at least.
+  const std::string& read_failure() const { return majority_.failure(); }
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
   Status force_gate();

@@ -11,6 +11,8 @@ namespace {
 constexpr Duration kReopenAfter = 3s;
 // Time for queries to finish with a copy that has moved away.
 constexpr Duration kRemoveAfter = 10min;
+// Longer than a restart keeps a replica from answering.
+constexpr Duration kFailingAfter = 5s;
 
 Status not_here(const std::string& source) {
   return unavailable("this node has no open copy of {}", source);
@@ -87,6 +89,11 @@ void ReplicaSet::tick(bool directory_is_current) {
   const Duration now = node_.environment.runtime.now();
   for (const auto& [source, record] : directory_.sources) {
     Slot& slot = slots_[source];
+    if (!holds(record) || read_failure(slot).empty()) {
+      failing_since_.erase(source);
+    } else {
+      failing_since_.try_emplace(source, now);
+    }
     if (slot.replica && slot.replica->must_start_over()) {
       log::warning("this copy of {} differs from both others, and is fetched again", source);
       slot = {.start_empty = true, .closed_at = now};
@@ -156,6 +163,21 @@ std::map<std::string, ReplicaReport> ReplicaSet::reports() const {
     }
   }
   return reports;
+}
+
+std::string ReplicaSet::read_failure(const Slot& slot) {
+  if (slot.replica) return slot.replica->read_failure();
+  return slot.failure.ok() ? "its copy is being opened" : "its copy cannot be opened";
+}
+
+std::map<std::string, std::string> ReplicaSet::failing_reads() const {
+  std::map<std::string, std::string> failing;
+  for (const auto& [source, since] : failing_since_) {
+    if (node_.environment.runtime.now() - since < kFailingAfter) continue;
+    failing[source] = read_failure(slots_.at(source));
+  }
+  std::erase_if(failing, [](const auto& entry) { return entry.second.empty(); });
+  return failing;
 }
 
 std::optional<double> ReplicaSet::disk_days_left() const {

@@ -22,6 +22,7 @@ class ReplicaSet {
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
   std::map<std::string, ReplicaReport> reports() const;
+  std::map<std::string, std::string> failing_reads() const;
   std::optional<double> disk_days_left() const;
   void report(Metrics& metrics) const;
 
@@ -36,6 +37,7 @@ class ReplicaSet {
     std::optional<Duration> unneeded_since;
   };
 
+  static std::string read_failure(const Slot& slot);
   void serve(Calls& bulk_calls);
   bool holds(const SourceRecord& record) const;
   void open(const std::string& source, Slot& slot);
@@ -47,6 +49,7 @@ class ReplicaSet {
   const OfficeOptions& options_;
   const Directory& directory_;
   std::map<std::string, Slot> slots_;
+  std::map<std::string, Duration> failing_since_;  // of reads, by source
 };
 
 }  // namespace weir::office

@@ -137,7 +137,8 @@ struct NodeReport {
   uint64_t landing_files = 0;
   std::map<std::string, uint64_t> files;  // by outcome
   std::vector<Alarm> alarms;
-  std::map<std::string, ReplicaReport> replicas;  // by source
+  std::map<std::string, ReplicaReport> replicas;     // by source
+  std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
 };
 
 }  // namespace weir::office
