@@ -32,4 +32,19 @@ class Transport {
   virtual void locate(const NodeName& peer, const std::string& url) = 0;
 };
 
+// For a program that runs a node's parts alone, and so has nobody to talk to.
+class NoTransport final : public Transport {
+ public:
+  explicit NoTransport(NodeName name) : name_(std::move(name)) {}
+
+  const NodeName& self() const override { return name_; }
+  void send(const NodeName& /*to*/, std::string_view /*channel*/,
+            std::string /*message*/) override {}
+  void listen(std::string_view /*channel*/, Handler /*handler*/) override {}
+  void locate(const NodeName& /*peer*/, const std::string& /*url*/) override {}
+
+ private:
+  NodeName name_;
+};
+
 }  // namespace weir

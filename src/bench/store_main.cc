@@ -59,17 +59,6 @@ struct Built {
   }
 };
 
-class NoPeers final : public Transport {
- public:
-  const NodeName& self() const override { return name_; }
-  void send(const NodeName&, std::string_view, std::string) override {}
-  void listen(std::string_view, Handler) override {}
-  void locate(const NodeName&, const std::string&) override {}
-
- private:
-  NodeName name_;
-};
-
 class Bench {
  public:
   Bench(const std::string& folder, bool compact) {
@@ -106,7 +95,7 @@ class Bench {
 
  private:
   ThreadRuntime runtime_;
-  NoPeers transport_;
+  NoTransport transport_{"bench"};
   std::unique_ptr<Store> store_;
 };
 

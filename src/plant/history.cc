@@ -38,19 +38,6 @@ class VirtualRuntime final : public Runtime {
   std::atomic<Duration> now_{};
 };
 
-// A log of one voter has nobody to talk to.
-class NoTransport final : public Transport {
- public:
-  const NodeName& self() const override { return name_; }
-  void send(const NodeName& /*to*/, std::string_view /*channel*/,
-            std::string /*message*/) override {}
-  void listen(std::string_view /*channel*/, Handler /*handler*/) override {}
-  void locate(const NodeName& /*peer*/, const std::string& /*url*/) override {}
-
- private:
-  NodeName name_ = "history";
-};
-
 struct PreparedTick {
   Duration end{};
   SharedBytes samples;
@@ -191,7 +178,7 @@ class Builder {
 
   const HistoryOptions& options_;
   VirtualRuntime runtime_;
-  NoTransport transport_;
+  NoTransport transport_{"history"};
   std::unique_ptr<Replica> replica_;
   std::deque<std::pair<std::future<Status>, size_t>> unsaved_;
   size_t unsaved_bytes_ = 0;
