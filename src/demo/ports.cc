@@ -1,10 +1,10 @@
 #include "demo/ports.h"
 
-#include <netinet/in.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include <random>
+
+#include "net/listener.h"
 
 namespace weir {
 namespace {
@@ -14,24 +14,11 @@ constexpr uint16_t kBlockPorts = 40;
 constexpr uint16_t kFirstPort = 10'000;
 constexpr uint16_t kBlocks = (32'000 - kFirstPort) / kBlockPorts;
 
-// A listening socket, or -1.
-int listen_on(uint16_t port) {
-  const int descriptor = ::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
-  const int on = 1;
-  ::setsockopt(descriptor, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  const sockaddr_in address = {
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
-  if (::bind(descriptor, reinterpret_cast<const sockaddr*>(&address), sizeof address) == 0 &&
-      ::listen(descriptor, 1) == 0) {
-    return descriptor;
-  }
-  ::close(descriptor);
-  return -1;
-}
+Result<int> listen_locally(uint16_t port) { return listen_on(fmt::format("127.0.0.1:{}", port)); }
 
 bool is_free(uint16_t port) {
-  const int descriptor = listen_on(port);
-  return descriptor >= 0 && ::close(descriptor) == 0;
+  const Result<int> descriptor = listen_locally(port);
+  return descriptor.ok() && ::close(*descriptor) == 0;
 }
 
 }  // namespace
@@ -41,9 +28,9 @@ PortReservation::~PortReservation() {
 }
 
 bool PortReservation::guard(uint16_t block) {
-  const int descriptor = listen_on(block);
-  if (descriptor >= 0) guards_[block] = descriptor;
-  return descriptor >= 0;
+  const Result<int> descriptor = listen_locally(block);
+  if (descriptor.ok()) guards_[block] = *descriptor;
+  return descriptor.ok();
 }
 
 Result<std::vector<uint16_t>> PortReservation::choose(size_t count) {

@@ -17,8 +17,10 @@ namespace {
 
 constexpr size_t kRefusalsMax = 16;
 
-Result<int> listen_on(const std::string& text) {
-  WEIR_ASSIGN(const Address address, parse_address(text));
+}  // namespace
+
+Result<int> listen_on(const std::string& host_and_port) {
+  WEIR_ASSIGN(const Address address, parse_address(host_and_port));
   WEIR_ASSIGN(const auto local, resolve(address.host, address.port));
   const int descriptor = ::socket(local->ai_family, SOCK_STREAM | SOCK_CLOEXEC, 0);
   const int on = 1;
@@ -28,12 +30,10 @@ Result<int> listen_on(const std::string& text) {
     return descriptor;
   }
   Status error =
-      unavailable("cannot listen on {}: {}", text, std::generic_category().message(errno));
+      unavailable("cannot listen on {}: {}", host_and_port, std::generic_category().message(errno));
   ::close(descriptor);
   return error;
 }
-
-}  // namespace
 
 struct Listener::State {
   int descriptor;

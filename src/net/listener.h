@@ -8,6 +8,9 @@
 
 namespace weir {
 
+// The descriptor of a listening socket, which the caller closes.
+Result<int> listen_on(const std::string& host_and_port);
+
 struct ListenOptions {
   std::string address;  // "HOST:PORT"; port 0 takes a free one
   TlsContext tls;       // null for plain text; the protocol above starts the handshake
