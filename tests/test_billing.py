@@ -116,6 +116,13 @@ def test_the_invoice_adds_up_and_shows_what_is_missing(node):
     ]
 
 
+def test_a_mark_that_was_cut_or_mistyped_is_refused(node):
+    [[mark]] = EXAMPLES.rows(node, "Take a mark")
+    for text in (mark.split(",")[0], mark.split(",")[1], mark.replace("s01:", "s01:0"), mark[:-1]):
+        refusal = node.post("/sql", f"FROM energy('2024-10-01', '2024-10-02', as_of := '{text}')")
+        assert refusal.status == 400 and "whole and unchanged" in refusal.text
+
+
 def test_a_wild_last_reading_is_to_be_settled(cluster):
     registers = [*register(1, 7000)[:-1], 4_294_967_295]
     lines = (f"meter,id=1 wh={value}u {edge}" for value, edge in zip(registers, EDGES))

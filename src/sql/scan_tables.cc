@@ -3,6 +3,7 @@
 #include <absl/strings/str_split.h>
 
 #include <cmath>
+#include <duckdb/common/crypto/md5.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/main/extension/extension_loader.hpp>
@@ -99,10 +100,17 @@ Result<std::vector<int64_t>> edges_of(const Call& call, interval_t step) {
 }
 
 // What mark() gives: SOURCE:POSITION:SERIES:COMPLETE_THROUGH_NS for each source, with commas
-// between.
+// between, then a slash and check digits. Without those, a mark that was cut at a comma would
+// silently leave sources out.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
+  const std::string entries = text.substr(0, text.rfind('/'));
+  MD5Context digest;
+  digest.Add(entries);
+  if (text != entries + '/' + digest.FinishHex().substr(0, 8)) {
+    return invalid("as_of takes a text that mark() gave, whole and unchanged");
+  }
   std::map<std::string, Delivered> mark;
-  for (const absl::string_view entry : absl::StrSplit(text, ',')) {
+  for (const absl::string_view entry : absl::StrSplit(entries, ',')) {
     const std::vector<std::string> parts = absl::StrSplit(entry, ':');
     Delivered& delivered = mark[parts[0]];
     if (parts.size() < 3 || parts.size() > 4 ||

@@ -3,6 +3,7 @@
 
 #include <duckdb/execution/partition_info.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
+#include <ranges>
 
 #include "query/parts.h"
 #include "sql/cells.h"
@@ -99,6 +100,22 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
   }
 }
 
+// A source that a mark does not name was enrolled after it.
+std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
+                                         const Filters& filters) {
+  Query& query = Query::of(context);
+  const std::vector<std::string> known = query.source_names();
+  if (!use.mark) return filters.select_sources(context, known);
+  const auto names = std::views::keys(*use.mark);
+  std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
+  for (const std::string& source : marked) {
+    if (std::ranges::count(known, source) == 0) {
+      query.fail(refused("the mark names {}, which is not a source here", source));
+    }
+  }
+  return marked;
+}
+
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
   const auto& use = input.bind_data->Cast<ScanUse>();
@@ -109,9 +126,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   std::vector<LogicalType> types;
   std::ranges::transform(use.columns, std::back_inserter(types), type_of);
   filters.absorb_hints(input, types);
-  std::vector<std::string> sources = filters.select_sources(context, query.source_names());
-  // A source that a mark does not name was enrolled after it.
-  if (use.mark) std::erase_if(sources, [&](const auto& name) { return !use.mark->contains(name); });
+  const std::vector<std::string> sources = sources_to_read(context, use, filters);
 
   auto shared = make_uniq<SharedScan>();
   shared->column_ids = input.column_ids;

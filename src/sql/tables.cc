@@ -28,8 +28,9 @@ CREATE VIEW lineage_breaks AS FROM read_lineage_breaks();
 CREATE VIEW audit AS FROM read_audit();
 
 CREATE MACRO mark() AS (
-  SELECT string_agg(concat_ws(':', source, position, series, complete_through_ns), ',' ORDER BY source)
-  FROM chains);
+  SELECT entries || '/' || left(md5(entries), 8) FROM (
+    SELECT string_agg(concat_ws(':', source, position, series, complete_through_ns), ',' ORDER BY source)
+    FROM chains) AS listed(entries));
 )sql";
 
 void adopt(TableFunction& function) {
