@@ -16,7 +16,6 @@
 #include "demo/generator.h"
 #include "query/scans.h"
 #include "span/encode.h"
-#include "span/rows.h"
 #include "store/keeper.h"
 #include "store/store.h"
 #include "store/test_selection.h"

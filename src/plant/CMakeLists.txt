@@ -1,4 +1,4 @@
-weir_module(plant weir_link weir_consensus weir_store weir_node)
+weir_module(plant weir_link weir_consensus weir_query weir_store weir_node)
 # Every sample passes through the parser's and the batch's loops. See span for the warning.
 target_compile_options(weir_plant PRIVATE -O3 -Wno-stringop-overflow)
 if(TARGET plant_test)

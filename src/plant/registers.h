@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "base/file_system.h"
+#include "base/status.h"
 #include "consensus/model.h"
 
 namespace weir {

@@ -8,7 +8,6 @@
 #include <map>
 
 #include "base/hash.h"
-#include "span/rows.h"
 
 namespace weir {
 namespace {

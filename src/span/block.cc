@@ -3,6 +3,7 @@
 #include <cmath>
 #include <utility>
 
+#include "base/all_equal.h"
 #include "span/numbers.h"
 #include "span/rows.h"
 

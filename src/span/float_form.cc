@@ -3,6 +3,7 @@
 #include <cmath>
 #include <optional>
 
+#include "base/all_equal.h"
 #include "span/corrections.h"
 #include "span/decimal.h"
 #include "span/rows.h"

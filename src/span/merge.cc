@@ -5,7 +5,6 @@
 #include <optional>
 
 #include "span/interleave.h"
-#include "span/rows.h"
 #include "span/writer.h"
 
 namespace weir {

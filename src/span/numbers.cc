@@ -1,5 +1,6 @@
 #include "span/numbers.h"
 
+#include "base/all_equal.h"
 #include "span/compress.h"
 
 namespace weir::codec {

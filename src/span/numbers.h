@@ -10,7 +10,6 @@
 #include <span>
 #include <vector>
 
-#include "base/all_equal.h"
 #include "base/bytes.h"
 #include "base/status.h"
 
