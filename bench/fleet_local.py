@@ -15,6 +15,10 @@ import tempfile
 import time
 from pathlib import Path
 
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from harness.process import children_of  # noqa: E402
+
 HOST = "127.0.0.1"
 RUNNING_S = 20  # the outage's last part passes in real time
 
@@ -50,8 +54,7 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
     fleet("start", *common, "--history", f"{options.outage - RUNNING_S}s")
     for i, pid_file in enumerate(folder.glob("office-*.pid") if each else ()):
         pid, own = pid_file.read_text(), ",".join(map(str, cores[i * each : (i + 1) * each]))
-        workers = [path.read_text() for path in Path(f"/proc/{pid}/task").glob("*/children")]
-        for process in [pid, *" ".join(workers).split()]:
+        for process in [pid, *map(str, children_of(int(pid)))]:
             subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
     results = folder / "results"
     driven = fleet("drive", *common, "--at", time.time() + RUNNING_S, *drive_options)

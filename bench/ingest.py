@@ -10,7 +10,6 @@ Needs 16 cores (8 for the first three cases), and the packages in tools/packages
 import argparse
 import concurrent.futures
 import contextlib
-import datetime
 import functools
 import gzip
 import json
@@ -29,7 +28,8 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from harness import BINARY, Connection, wait_until, weir  # noqa: E402
 from harness.lone_plant import LonePlant  # noqa: E402
-from peers import influx, influx_path, pinned, victoria  # noqa: E402
+from harness.process import peak_memory_bytes, process_stat  # noqa: E402
+from peers import generated, influx, influx_path, pinned, victoria  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))[-16:]
 CLIENT_CORES = CORES[-4:]
@@ -37,12 +37,8 @@ Figures = dict[str, float]
 
 
 def cpu_seconds(pid: int | None) -> float:
-    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
-
-
-def peak_megabytes(pid: int | None) -> float:
-    return int(Path(f"/proc/{pid}/status").read_text().split("VmHWM:")[1].split()[0]) / 1024
+    stat = process_stat(pid)
+    return stat.user_s + stat.system_s
 
 
 def generate(urls: list[str], token: str, **options: object) -> Any:
@@ -55,20 +51,14 @@ def generate(urls: list[str], token: str, **options: object) -> Any:
 class Recording:
     """The generator's samples as ready requests, which eight connections send at full speed.
 
-    InfluxDB 1.6 has no unsigned type, so those become integers. The shape `narrow` gives each
-    numeric field a line of its own, as many collectors do, and `gzip` also compresses that.
+    The shape `narrow` gives each numeric field a line of its own, as many collectors do, and `gzip`
+    also compresses that.
     """
 
     def __init__(self, shape: str):
-        start = f"{datetime.datetime.now(datetime.UTC) - datetime.timedelta(hours=1):%FT%TZ}"
-        script = f"{BINARY} generate --url - --start {start} --duration 240s | sed 's/u,/i,/'"
-        if shape != "mixed":
-            split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
-            script += f" | awk '/\"/ {{ print; next }} {{ {split} }}'"
-        with subprocess.Popen(script, shell=True, stdout=subprocess.PIPE) as process:
-            assert process.stdout
-            lines = process.stdout
-            self.bodies = list(iter(lambda: lines.read(300_000) + lines.readline(), b""))
+        split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
+        reshape = "cat" if shape == "mixed" else f"awk '/\"/ {{ print; next }} {{ {split} }}'"
+        self.bodies = list(generated(time.time() - 3600, "--duration 240s", 300_000, reshape))
         self.headers = {"Content-Encoding": "gzip"} if shape == "gzip" else {}
         if self.headers:
             with concurrent.futures.ThreadPoolExecutor(8) as pool:
@@ -108,7 +98,7 @@ def measure(pids: list[int | None], write: Callable[[], Any], settle: Callable[[
         "ack p50 ms": report["ack_ms"]["p50"],
         "ack p99 ms": report["ack_ms"]["p99"],
         "cores, busiest node": busy,
-        "MB, largest node": max(map(peak_megabytes, pids)),
+        "MB, largest node": max(map(peak_memory_bytes, pids)) / 2**20,
     }
     return report
 

@@ -12,13 +12,11 @@ import argparse
 import collections
 import concurrent.futures
 import contextlib
-import datetime
 import json
 import math
 import os
 import random
 import statistics
-import subprocess
 import sys
 import tempfile
 import threading
@@ -94,20 +92,6 @@ def race(title: str, contestants: Contestants, repeats: int) -> dict[str, Any]:
 
 def asking(http: Connection, path: str, body: str | None = None) -> Callable[[], bytes]:
     return lambda: http.request("GET" if body is None else "POST", path, body).ok().body
-
-
-def generated(start_s: int) -> Iterator[bytes]:
-    """InfluxDB 1.6 has no unsigned type, so those become integers."""
-    start = f"{datetime.datetime.fromtimestamp(start_s, datetime.UTC):%FT%TZ}"
-    options = f"--start {start} --duration 1h --rate {ARGUMENTS.rate} --series 40000"
-    script = f"{BINARY} generate --url - {options} --seed {ARGUMENTS.seed} | sed 's/u,/i,/'"
-    with subprocess.Popen(
-        ["/bin/bash", "-o", "pipefail", "-c", script], stdout=subprocess.PIPE
-    ) as process:
-        assert process.stdout
-        while body := process.stdout.read(4_000_000) + process.stdout.readline():
-            yield body
-    assert process.returncode == 0
 
 
 class Contest:
@@ -234,7 +218,9 @@ def against_peers(folder: Path) -> None:
     ):
         if not loaded.exists():
             plant = (cluster.substations[0].leader().http, cluster.token)
-            send(generated(start_s), [plant, (victoria.url, None), (influx.url, None)])
+            hour = f"--duration 1h --rate {ARGUMENTS.rate} --series 40000 --seed {ARGUMENTS.seed}"
+            bodies = peers.generated(start_s, hour, 4_000_000)
+            send(bodies, [plant, (victoria.url, None), (influx.url, None)])
             victoria.http.close()  # idle for too long by now
             victoria.http.request("GET", "/internal/force_flush").ok()
             settle(cluster)

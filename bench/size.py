@@ -24,7 +24,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 import peers  # noqa: E402
 
-from harness import BINARY, SHARED_DATA, Connection, free_hosts, wait_until, weir  # noqa: E402
+from harness import BINARY, SHARED_DATA, Connection, wait_until, weir  # noqa: E402
 
 CORES = sorted(os.sched_getaffinity(0))[-4:]
 OPTIONS = {
@@ -117,17 +117,8 @@ def read_victoria(http: Connection) -> Iterator[Sample]:
 
 
 def weigh_influx(folder: Path, lines: list[str]) -> Weight:
-    address, backup_address = free_hosts(2).split(",")
-    (folder / "influxdb.conf").write_text(
-        f'reporting-enabled = false\nbind-address = "{backup_address}"\n'
-        f'[meta]\ndir = "{folder}/meta"\n[data]\ndir = "{folder}/tsm"\nwal-dir = "{folder}/wal"\n'
-        'cache-snapshot-write-cold-duration = "3s"\n'
-        f'[monitor]\nstore-enabled = false\n[http]\nbind-address = "{address}"\n'
-    )
-    command = ["/usr/bin/influxd", "-config", str(folder / "influxdb.conf")]
-    with peers._server(command, address, CORES) as peer:
-        create = peers.influx_path("CREATE DATABASE load WITH SHARD DURATION 5200w")
-        peer.http.request("POST", create).ok()
+    flush_soon = 'cache-snapshot-write-cold-duration = "3s"'
+    with peers.influx(folder, CORES, flush_soon, "WITH SHARD DURATION 5200w") as peer:
         post(peer.http, lines)
         wait_until(lambda: not any(log.stat().st_size for log in folder.rglob("*.wal")), "flush")
         data = folder / "tsm"
@@ -135,10 +126,7 @@ def weigh_influx(folder: Path, lines: list[str]) -> Weight:
 
 
 def weigh_victoria(folder: Path, lines: list[str], samples: int) -> Weight:
-    address = free_hosts(1)
-    command = ["/usr/bin/victoria-metrics", f"-storageDataPath={folder}/victoria"]
-    command += ["-retentionPeriod=99y", f"-httpListenAddr={address}"]
-    with peers._server(command, address, CORES) as peer:
+    with peers.victoria(folder, CORES, "-retentionPeriod=99y") as peer:
         http = peer.http
 
         def total(metric: str, part: str = "storage") -> int:

@@ -3,13 +3,13 @@
 import argparse
 import concurrent.futures
 import contextlib
-import os
 import tempfile
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from harness import Cluster, Node, Substation
 from harness.probe import ProbeResult
+from harness.process import ProcessStat, process_stat
 
 # Every row that `weir history` made, in a form that the order of reading does not change.
 HISTORY_DIGEST = """SELECT count(*), bit_xor(hash(time_ns, value, int_value))
@@ -53,20 +53,19 @@ class Meter:
         self._cpu_before_s = dict(self._cpu_s)
 
     @staticmethod
-    def _processes() -> Iterator[tuple[int, list[str]]]:
-        """Each process's id, and the fields of its stat file from the third on."""
-        for path in Path("/proc").glob("[0-9]*/stat"):
+    def _processes() -> Iterator[tuple[int, ProcessStat]]:
+        for folder in Path("/proc").glob("[0-9]*"):
             with contextlib.suppress(OSError):
-                yield int(path.parent.name), path.read_text().rpartition(")")[2].split()
+                yield int(folder.name), process_stat(int(folder.name))
 
     def look(self) -> None:
         by_pid = {node.pid: node for node in self.nodes}
         resident = dict.fromkeys(self.nodes, 0)
         self._cpu_s |= {(node, node.pid): 0.0 for node in self.nodes}
         for pid, stat in self._processes():
-            if node := by_pid.get(pid) or by_pid.get(int(stat[1])):
-                self._cpu_s[node, node.pid] += sum(map(int, stat[11:15])) / os.sysconf("SC_CLK_TCK")
-                size = int(stat[21]) * os.sysconf("SC_PAGE_SIZE")
+            if node := by_pid.get(pid) or by_pid.get(stat.parent):
+                self._cpu_s[node, node.pid] += stat.user_s + stat.system_s + stat.ended_children_s
+                size = stat.resident_bytes
                 resident[node] += size
                 if pid == node.pid:
                     self.own_peak_bytes[node] = max(self.own_peak_bytes[node], size)

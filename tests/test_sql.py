@@ -6,11 +6,11 @@ import json
 import random
 import struct
 import urllib.parse
-from pathlib import Path
 
 import pytest
 
 from harness import wait_until, weir
+from harness.process import children_of, process_stat
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
 GREEDY = [
@@ -20,17 +20,12 @@ GREEDY = [
 
 
 def workers(node):
-    tasks = Path(f"/proc/{node.pid}/task").glob("*/children")
-    return [int(pid) for task in tasks for pid in task.read_text().split()]
-
-
-def cpu_ticks(pid):
-    return int(Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[11])
+    return children_of(node.pid)
 
 
 def ended(pid):
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0] == "Z"
+        return process_stat(pid).zombie
     except (FileNotFoundError, ProcessLookupError):
         return True
 
@@ -42,7 +37,10 @@ def send(node, statement):
 
 
 def busy_worker(node):
-    return wait_until(lambda: next((p for p in workers(node) if cpu_ticks(p) > 50), None), "work")
+    def busy():
+        return next((pid for pid in workers(node) if process_stat(pid).user_s > 0.5), None)
+
+    return wait_until(busy, "work")
 
 
 def query(node, statement, *options, check=True):

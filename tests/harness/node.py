@@ -13,6 +13,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from harness.process import peak_memory_bytes
 from harness.program import wait_until
 
 
@@ -159,8 +160,7 @@ class Node:
         return self.pid is not None and Path(f"/proc/{self.pid}").exists()
 
     def peak_memory_bytes(self) -> int:
-        status = Path(f"/proc/{self.pid}/status").read_text()
-        return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+        return peak_memory_bytes(self.pid)
 
     def pause(self) -> None:
         assert self.pid is not None

@@ -1,0 +1,35 @@
+"""What the kernel says about a process. One that has gone raises an OSError."""
+
+import os
+from dataclasses import dataclass
+from pathlib import Path
+
+
+@dataclass
+class ProcessStat:
+    zombie: bool
+    parent: int
+    user_s: float
+    system_s: float
+    ended_children_s: float
+    resident_bytes: int
+
+
+def process_stat(pid: int | None) -> ProcessStat:
+    # The name, in brackets, may hold spaces and brackets itself.
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    user_s, system_s, *children_s = (int(t) / os.sysconf("SC_CLK_TCK") for t in fields[11:15])
+    resident_bytes = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
+    return ProcessStat(
+        fields[0] == "Z", int(fields[1]), user_s, system_s, sum(children_s), resident_bytes
+    )
+
+
+def peak_memory_bytes(pid: int | None) -> int:
+    status = Path(f"/proc/{pid}/status").read_text()
+    return int(status.partition("VmHWM:")[2].split()[0]) * 1024
+
+
+def children_of(pid: int | None) -> list[int]:
+    tasks = Path(f"/proc/{pid}/task").glob("*/children")
+    return [int(child) for task in tasks for child in task.read_text().split()]
