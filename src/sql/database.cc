@@ -163,7 +163,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     state->database = make_uniq<DuckDB>(nullptr, &config);
     // The constructor would drop optimizer extensions from `config`.
     add_plan_checks(state->database->instance->config);
-    refuse_rounded_texts(state->database->instance->config);
+    add_fraction_rules(state->database->instance->config);
     add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);

@@ -16,7 +16,9 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
-using Visit = std::function<void(const std::string& text)>;
+using ExpressionPtr = unique_ptr<Expression>;
+// `constant` is what `cast` casts.
+using Visit = std::function<void(ExpressionPtr& cast, const Value& constant)>;
 
 bool is_fraction(const std::string& text) {
   double number = 0;
@@ -28,25 +30,36 @@ bool is_untyped_fraction(const Parameter& parameter) {
   return untyped && parameter.text && is_fraction(*parameter.text);
 }
 
-void visit_rounded(const Expression& expression, const Visit& visit) {
+void visit_casts_of_constants(ExpressionPtr& expression, const Visit& visit) {
   ExpressionIterator::EnumerateChildren(
-      expression, [&](const Expression& child) { visit_rounded(child, visit); });
-  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
-  const auto& cast = expression.Cast<BoundCastExpression>();
-  if (cast.try_cast || !cast.return_type.IsIntegral() ||
-      cast.child->GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) {
-    return;
-  }
-  const Value& value = cast.child->Cast<BoundConstantExpression>().value;
-  if (value.type().id() == LogicalTypeId::VARCHAR && is_fraction(value.ToString())) {
-    visit(value.ToString());
-  }
+      *expression, [&](ExpressionPtr& child) { visit_casts_of_constants(child, visit); });
+  if (expression->GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
+  const Expression& child = *expression->Cast<BoundCastExpression>().child;
+  if (child.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return;
+  const Value constant = child.Cast<BoundConstantExpression>().value;
+  if (!constant.IsNull()) visit(expression, constant);
 }
 
-void visit_rounded(LogicalOperator& plan, const Visit& visit) {
+void visit_casts_of_constants(LogicalOperator& plan, const Visit& visit) {
   LogicalOperatorVisitor::EnumerateExpressions(
-      plan, [&](unique_ptr<Expression>* expression) { visit_rounded(**expression, visit); });
-  for (const auto& child : plan.children) visit_rounded(*child, visit);
+      plan, [&](ExpressionPtr* expression) { visit_casts_of_constants(*expression, visit); });
+  for (const auto& child : plan.children) visit_casts_of_constants(*child, visit);
+}
+
+bool rounds_text(const Expression& cast, const Value& constant) {
+  return cast.return_type.IsIntegral() && !cast.Cast<BoundCastExpression>().try_cast &&
+         constant.type().id() == LogicalTypeId::VARCHAR && is_fraction(constant.ToString());
+}
+
+void mend(ExpressionPtr& cast, const Value& constant) {
+  if (rounds_text(*cast, constant)) {
+    throw BinderException("%s would be rounded to a whole number: leave out its quotes",
+                          constant.ToSQLString());
+  }
+  if (constant.type().id() == LogicalTypeId::DECIMAL && cast->return_type == LogicalType::DOUBLE) {
+    const Value nearest = Value(constant.ToString()).DefaultCastAs(LogicalType::DOUBLE);
+    cast = make_uniq<BoundConstantExpression>(nearest);
+  }
 }
 
 }  // namespace
@@ -73,19 +86,19 @@ WorkerRequest with_fractions_as_numbers(ClientContext& context, WorkerRequest re
     return request;  // running it gives the error, with the true values in it
   }
   if (!planner.plan) return request;
-  visit_rounded(*planner.plan, [&](const std::string& text) {
-    if (index_of_probe.contains(text)) parameters[index_of_probe[text]].type = SqlType::numeric;
+  visit_casts_of_constants(*planner.plan, [&](const ExpressionPtr& cast, const Value& constant) {
+    const auto probe = index_of_probe.find(constant.ToString());
+    if (probe == index_of_probe.end() || !rounds_text(*cast, constant)) return;
+    parameters[probe->second].type = SqlType::numeric;
   });
   return request;
 }
 
-void refuse_rounded_texts(DBConfig& config) {
+void add_fraction_rules(DBConfig& config) {
   OptimizerExtension extension;
   extension.pre_optimize_function = [](OptimizerExtensionInput&,
                                        unique_ptr<LogicalOperator>& plan) {
-    visit_rounded(*plan, [](const std::string& text) {
-      throw BinderException("'%s' would be rounded to a whole number: leave out its quotes", text);
-    });
+    visit_casts_of_constants(*plan, mend);
   };
   config.optimizer_extensions.push_back(extension);
 }

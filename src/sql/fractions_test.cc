@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "sql/test_database.h"
 
 namespace weir::test_query {
@@ -30,6 +32,18 @@ TEST_F(DatabaseTest, AParameterWithoutATypeKeepsItsFraction) {
 TEST_F(DatabaseTest, AFractionThatMeetsATextStaysOne) {
   EXPECT_THAT(run("SELECT '0.5' = $1, 3::HUGEINT * $2", {{"0.50"}, {"0.50"}}),
               HasSubstr("[false,1.50]"));
+}
+
+TEST_F(DatabaseTest, AValuePastedFromAnAnswerEqualsItself) {
+  std::mt19937_64 random(1);
+  for (int round = 0; round < 200; ++round) {
+    const std::string value = fmt::to_string(static_cast<int64_t>(random()) / 1e19);
+    const std::string statement = fmt::format(
+        "SELECT count(*) FROM (SELECT '{0}'::DOUBLE AS v FROM range(2)) "
+        "WHERE v = {0} AND v IN (1, {0}) AND v BETWEEN $1 AND $1",
+        value);
+    EXPECT_EQ(run(statement, {{value, SqlType::numeric}}), "[2]") << value;
+  }
 }
 
 TEST_F(DatabaseTest, AQuotedFractionIsRefusedAndNotRounded) {
