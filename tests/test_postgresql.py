@@ -351,6 +351,7 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         ("'FEEDER' ~ '(?i)eed'", "t"),
         ("'a ~ ''b''::float'", "a ~ 'b'::float"),
         ("~5", "-6"),
+        ("'a' = ANY('{}') OR NOT 1 <> ALL('{}')", "f"),
         (r"'power_kw' LIKE 'power\_%'", "t"),
         (r"'powerXkw' NOT ILIKE 'POWER' || '\_%'::text AND true", "t"),
         (r"'5%' LIKE concat('_', '\%')", "t"),

@@ -46,6 +46,9 @@ const Rules& general_rules() {
       {"current_schema()", "'public'"},
       {"current_database()", "'weir'"},
       {"pg_client_encoding()", "'UTF8'"},
+      // How psycopg2 writes an empty list.
+      {"any('{}')", "ANY([])"},
+      {"all('{}')", "ALL([])"},
       {"pg_advisory_unlock_all()", "NULL::TEXT"},
   });
   return rules;
