@@ -17,6 +17,7 @@ from harness import ROOT, SHARED_DATA, wait_until
 from harness.lone_plant import LonePlant
 
 COLUMNS = "key, field, time_ns, type, value, int_value, text_value"
+TELEGRAF = "Telegraf/1.39.3 Go/1.26.0"
 
 
 @pytest.fixture
@@ -86,7 +87,7 @@ def test_retention_policies_keep_series_apart(plant):
 def test_telegrafs_requests(plant):
     node = plant.nodes[1]
     basic = base64.b64encode(f"telegraf:{node.token}".encode()).decode()
-    headers = {"Authorization": f"Basic {basic}"}
+    headers = {"Authorization": f"Basic {basic}", "User-Agent": TELEGRAF}
     form = {**headers, "Content-Type": "application/x-www-form-urlencoded"}
     created = node.post("/query", "q=CREATE+DATABASE+%22telegraf%22", headers=form)
     assert (created.status, created.json()) == (200, {"results": [{"statement_id": 0}]})
@@ -123,7 +124,7 @@ def test_a_default_batch_of_telegrafs_is_saved_where_another_would_be_refused(tm
         assert node.post("/write?db=telegraf", body, headers=headers).status == 413
         assert node.sql(query)["rows"] == [[0, 0]]
 
-        headers["User-Agent"] = "Telegraf/1.39.3 Go/1.26.0"
+        headers["User-Agent"] = TELEGRAF
         wait_until(lambda: node.post("/write?db=telegraf", body, headers=headers).status == 204)
         assert wait_until(lambda: node.sql(query)["rows"]) == [[1000 * samples, 1000]]
 

@@ -28,17 +28,19 @@ Inflater::Inflater(std::string_view compressed)
 Inflater::~Inflater() = default;
 
 Status Inflater::step(std::string& plain) {
-  const size_t room = kStepBytes - plain.size() % kStepBytes;
-  plain.resize(plain.size() + room);
-  stream_->next_out = reinterpret_cast<uint8_t*>(plain.data() + plain.size() - room);
-  stream_->avail_out = room;
-  if (isal_inflate(stream_.get()) != ISAL_DECOMP_OK) return invalid("the body is not valid gzip");
-  plain.resize(plain.size() - stream_->avail_out);
-  if (stream_->block_state != ISAL_BLOCK_FINISH) {
-    return stream_->avail_out == 0 ? ok() : invalid("the body is not gzip: it ends early");
+  plain.resize(plain.size() + kStepBytes);
+  stream_->next_out = reinterpret_cast<uint8_t*>(plain.data() + plain.size() - kStepBytes);
+  stream_->avail_out = kStepBytes;
+  while (!finished_ && stream_->avail_out > 0) {
+    if (isal_inflate(stream_.get()) != ISAL_DECOMP_OK) return invalid("the body is not valid gzip");
+    if (stream_->block_state == ISAL_BLOCK_FINISH) {
+      finished_ = stream_->avail_in == 0;
+      isal_inflate_reset(stream_.get());
+    } else if (stream_->avail_out > 0) {
+      return invalid("the body is not gzip: it ends early");
+    }
   }
-  finished_ = stream_->avail_in == 0;
-  isal_inflate_reset(stream_.get());
+  plain.resize(plain.size() - stream_->avail_out);
   return ok();
 }
 
