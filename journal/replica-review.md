@@ -98,7 +98,7 @@ a real read, and the alarm is raised when it has failed for 5 s on all that are 
 | `series_max` in the log | The limit travels in the batch, so nodes with different settings judge alike |
 | Retention by majority | A replica that cannot open its store casts no vote, and none expires before it has heard a majority |
 | An era's running totals | The crash test recounts them |
-| The new refusals | All that is temporary is 503, with none of the words on which Telegraf drops a batch. Its first output drops a batch on 413, which takes over 250,000 new series or 8 MiB of strings in one request |
+| The new refusals | All that is temporary is 503, with none of the words on which Telegraf drops a batch. For 413, see [its batches](plant-limits.md#telegrafs-batches) |
 
 ## Changes to fault tests
 

@@ -45,7 +45,7 @@ build of it refuses them.
 
 - A streamed answer is chunked even for an HTTP/1.0 client, since nothing else can show that it was cut.
 - A 401 has no `WWW-Authenticate`, which would open a browser's own dialog over the console.
-- Telegraf's `influxdb` output still drops a batch on a true 401, and on 413.
+- Telegraf's `influxdb` output still drops a batch on a true 401.
 
 ## Two of the store's tests
 
@@ -132,3 +132,44 @@ Its state is `repairing`, with the disks' alarms.
 `test_a_runaway_is_killed_and_replication_goes_on` set 200 MiB and 4 s together. With four copies on two busy
 cores, three stopped a greedy query at the time limit, where the test expected the memory's. Each limit now
 has its own cluster, with the same values, statements and assertions.
+
+## A third reading: real clients
+
+Telegraf's source (1.40) was read. The same statements then went to PostgreSQL 15 and to Weir, over the same
+rows, from JDBC 42.5, asyncpg, node-postgres, postgres.js, psqlODBC, psycopg 2 and libpq. pg8000, DBD::Pg and
+psycopg 3.2's pipeline ran against Weir alone. Each fix has a test.
+
+| Where | Fault | Fix |
+|---|---|---|
+| Telegraf | A default batch could get 413, and was dropped | [Saved in parts](plant-limits.md#telegrafs-batches) |
+| Line protocol | A file with a byte order mark got 204, and its first sample went to another measurement | The mark is skipped |
+| Parameters | DuckDB casts an untyped one to the type beside it, and rounds. `sum(int_value * $1)` with 0.001 gave 0, and `int_value = $1` with 1006.6 found 1007: from node-postgres, and wherever else parameters go as text, as over HTTP | Such a parameter becomes a number. A quoted literal is refused |
+| Literals | DuckDB's cast from DECIMAL to DOUBLE rounds twice. 14 of 500 random doubles, written as psycopg 2 writes them, did not equal themselves | A constant is read from its digits |
+| `LIKE` | DuckDB has no default escape, so `'power\_%'` matched nothing, and JDBC did not find `lineage_breaks` | A backslash escapes `_`, `%` and itself. Escaping any character, as PostgreSQL does, would silently break pasted keys |
+| Arrays | `$1::text[]` without a stated type, and psycopg 2's empty list, were errors | Both are read |
+| Catalogs | JDBC could not read an interval as an object, nor list keys. asyncpg's pool calls `pg_advisory_unlock_all()` | Answered |
+
+A wrong guess: a parameter's constant does not keep `$1` as its alias, so a trial binding marks each by its value.
+Another: DuckDB would shift a `timestamp` parameter by the offset that JDBC adds. It ignores it, as PostgreSQL does.
+
+What Telegraf does with each answer:
+
+| Answer | `influxdb` | `influxdb_v2` |
+|---|---|---|
+| 503, or none in 5 s | tries the other nodes, and keeps the batch | keeps the batch, and waits for `Retry-After` |
+| 400 | drops it; Weir has saved the good lines | the same |
+| 401, 403 | drops it | keeps it |
+| 413 | drops it | halves it |
+
+ISA-L's erasure calls, the file-server outbox, the record log, SCRAM and the changes to sockets and files since the
+baseline were read again, and nothing was found.
+
+What is left:
+
+- Telegraf itself has not been run: neither Debian nor conda-forge has it.
+- A line with a string that is not UTF-8 is refused whole, with its numbers. InfluxDB keeps it.
+- If a refused line's first 120 bytes hold the words "database not found", Telegraf's `influxdb` output sends that
+  batch again and again. InfluxDB quotes such a line too.
+- These fail with an error: JDBC's `setDate` beside a time, a JVM whose zone is an offset, asyncpg's lists of
+  numbers, `value * $1` without a type, and ADBC, which asks more of `pg_type`.
+- `int_value` times a four-byte float is computed in four bytes, where PostgreSQL uses eight.
