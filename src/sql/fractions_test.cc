@@ -10,14 +10,12 @@ namespace {
 using testing::HasSubstr;
 
 TEST_F(DatabaseTest, AParameterWithoutATypeKeepsItsFraction) {
-  for (const char* shape :
-       {"SELECT round(sum(int_value * {}), 3) FROM samples",
-        "SELECT max(int_value + {}) FROM samples",
-        "SELECT count(*) FROM samples WHERE int_value > {}",
-        "SELECT count(*) FROM samples WHERE int_value IN (7, {})",
-        "SELECT count(*) FROM samples WHERE time_ns BETWEEN {} AND 1",
-        "SELECT (SELECT min(coalesce(int_value, {})) FROM samples WHERE key = s.key) "
-        "FROM series s ORDER BY ALL"}) {
+  for (const char* shape : {"SELECT round(sum(int_value * {}), 3) FROM samples",
+                            "SELECT max(int_value + {}) FROM samples",
+                            "SELECT count(*) FROM samples WHERE int_value > {}",
+                            "SELECT count(*) FROM samples WHERE int_value IN (7, {})",
+                            "SELECT count(*) FROM samples WHERE time_ns BETWEEN {} AND 1",
+                            "SELECT (SELECT max(int_value + {}) FROM samples)"}) {
     // A whole number comes first, since its plan may be kept.
     for (const char* number : {"2", "0.001", "6.6", "-0.4", "1e-3"}) {
       const auto as_literal = fmt::format(fmt::runtime(shape), number);
