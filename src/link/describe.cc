@@ -5,8 +5,28 @@
 namespace weir {
 namespace {
 
-// About 12 bytes each. After a restore, the office needs one that both histories share.
+// About 26 bytes each. The first that a restored plant opened says just where it parted.
 constexpr size_t kEpochsListed = 256;
+
+// For each power of two, the ends of spans just before its last two multiples. So any position has
+// one on each side that is no further from it than it is from the head, and successive manifests
+// have most of them in common.
+std::vector<Landmark> landmarks_of(const Store& store) {
+  const uint64_t head = store.applied().position.value;
+  std::vector<Landmark> landmarks;
+  for (uint64_t step = 1; step < head; step *= 2) {
+    const uint64_t multiple = (head - 1) / step * step;
+    for (const Position target : {Position{multiple}, Position{multiple - step}}) {
+      for (const SpanPtr& span : store.spans_after(target, 1)) {
+        const Boundary& end = span->header().after;
+        if (landmarks.empty() || end.position < landmarks.back().position) {
+          landmarks.push_back(end.landmark());
+        }
+      }
+    }
+  }
+  return landmarks;
+}
 
 }  // namespace
 
@@ -15,6 +35,7 @@ Manifest describe(const Store& store) {
   return {.lineage = store.lineage(),
           .epochs = {epochs.end() - std::min(epochs.size(), kEpochsListed), epochs.end()},
           .head = store.applied(),
+          .landmarks = landmarks_of(store),
           .sending_after = store.applied().position,
           .kept_after = store.floor()};
 }

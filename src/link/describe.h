@@ -6,7 +6,7 @@
 
 namespace weir {
 
-// A manifest with the lineage, epochs, head and oldest position of `store`.
+// A manifest with the lineage, epochs, head, landmarks and oldest position of `store`.
 Manifest describe(const Store& store);
 
 // The part of the range in `code` that `store` has. `invalid` for a mistyped code or another

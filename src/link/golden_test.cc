@@ -20,6 +20,7 @@ TEST(Golden, DiodeFileOfVersion1Opens) {
   EXPECT_EQ(manifest.epochs, (std::vector<Epoch>{{{1}, 7}}));
   EXPECT_EQ(manifest.counter, 42);
   EXPECT_EQ(manifest.head.position, Position{3});
+  EXPECT_EQ(manifest.landmarks, (std::vector<Landmark>{{{1}, 9}}));
   EXPECT_EQ(manifest.resending, (std::vector<Range>{{{0}, {3}}}));
   EXPECT_EQ(manifest.budget.outage, 8h);
   EXPECT_EQ(manifest.health.alarms.at(0).code, "disk_low");

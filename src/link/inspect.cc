@@ -121,6 +121,9 @@ class Inspector {
       line("epoch", "{:016x} from {}", epoch.id, epoch.first);
     }
     line("newest", "{}", text_of(manifest.head));
+    for (const Landmark& landmark : manifest.landmarks) {
+      line("landmark", "position {}, hash {:016x}", landmark.position, landmark.hash);
+    }
     line("sending", "from position {}", manifest.sending_after + 1);
     for (const Range& range : manifest.resending) line("resending", "{}", text_of(range));
     line("kept", "from position {}", manifest.kept_after.position + 1);

@@ -50,7 +50,7 @@ struct PacketLabel {
 enum class Standing : uint8_t {
   leading,
   no_quorum,  // only the times, the counter and `health` mean anything
-  exported,   // made by `weir export`: only the lineage, epochs, head and packets mean anything
+  exported,   // made by `weir export`: only the history and the packets mean anything
 };
 
 struct SealSum {
@@ -105,7 +105,8 @@ struct Manifest {
   Duration log_time{};
   int64_t wall_ns = 0;
 
-  Boundary head;  // the end of the newest span
+  Boundary head;                    // the end of the newest span
+  std::vector<Landmark> landmarks;  // earlier ends, newest first, ever further apart
   // What follows this position is sent again unasked, or is still to be sent for the first time.
   Position sending_after;
   std::vector<Range> resending;  // older ranges that an operator has asked for

@@ -5,6 +5,7 @@
 #include "base/name.h"
 #include "link/keys.h"
 #include "office/options.h"
+#include "office/requests.h"
 #include "office/steward.h"
 
 namespace weir::office {
@@ -194,13 +195,19 @@ class Planner {
           "to keep the old one, use dismiss-fork",
           name);
     }
-    if (successor->parting_unknown && !forced()) {
+    if (successor->may_be_own && !forced()) {
       return refused(
-          "the plant's files do not say where it parted from {}, if it did. Try dismiss-fork "
-          "first. "
-          "With a new lineage, what it sends again would count as new, and could "
-          "undo later corrections and deletions. To accept that, add --force",
+          "the plant that is sending seems to have the history of {} already. Try dismiss-fork "
+          "first. If the fork comes back, add --force",
           name);
+    }
+    if (successor->parting_unseen && !forced()) {
+      return refused(
+          "the plant may have parted from {} in a range that has expired here or was given up, so "
+          "the office cannot check what it repeats. What it saved up to position {} may be left "
+          "out if it was resumed with its memory, and rows from a range that was given up may undo "
+          "later corrections. To accept that, add --force",
+          name, successor->facts.doubted_through);
     }
     if (successor->plant_has_gap && !forced()) {
       return refused(
@@ -210,19 +217,15 @@ class Planner {
     }
     source->retired_epochs.insert(successor->retired_epochs.begin(),
                                   successor->retired_epochs.end());
-    source->pending_break = BreakRecord{{.lineage = successor->lineage,
-                                         .new_after = successor->after,
-                                         .wall_ns = wall_ns_,
-                                         .actor = command_.actor,
-                                         .reason = argument("reason"),
-                                         .shared_through = successor->shared_through,
-                                         .doubted_through = successor->doubted_through},
-                                        {},
-                                        successor->rival_epoch.has_value()};
-    if (successor->rival_epoch) source->retired_epochs.erase(*successor->rival_epoch);
+    LineageBreak facts = successor->facts;
+    facts.wall_ns = wall_ns_;
+    facts.actor = command_.actor;
+    facts.reason = argument("reason");
+    source->pending_break = BreakRecord{.facts = facts, .followed = successor->rival};
+    if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}: {}", name,
-                       successor->lineage, successor->after, argument("reason"));
+                       facts.lineage, facts.new_after, argument("reason"));
   }
 
   Result<std::string> dismiss_fork() {

@@ -11,6 +11,7 @@
 #include "base/transport.h"
 #include "node/tokens.h"
 #include "office/report.h"
+#include "store/descent.h"
 #include "store/holdings.h"
 
 namespace weir::office {
@@ -47,8 +48,8 @@ struct Placement {
 
 struct BreakRecord {
   LineageBreak facts;
-  Position ended_at;           // `facts.old_last` as a shown position
-  bool other_history = false;  // and not the same one, past a gap
+  Position ended_at;                // `facts.old_last` as a shown position
+  std::optional<Descent> followed;  // if it is another history, and not the same one past a gap
 };
 
 struct SourceRecord {

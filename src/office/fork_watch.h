@@ -3,9 +3,17 @@
 
 #include "office/directory.h"
 #include "office/hearing.h"
-#include "store/store.h"
+#include "office/parting_search.h"
 
 namespace weir::office {
+
+struct ForkMemory {
+  std::optional<Fork> fork;
+  // The plant that has come the furthest since this many rulings, as far as files tell. The store
+  // may lack its epochs, which are then all that shows another plant to be a rival.
+  uint64_t rulings = 0;
+  Descent furthest;
+};
 
 class ForkWatch {
  public:
@@ -17,15 +25,21 @@ class ForkWatch {
 
   // The references are the replica's own members.
   ForkWatch(Runtime& runtime, const Store& store, const SourceRecord& record,
-            const Hearing& hearing, std::optional<Fork> fork)
+            const Hearing& hearing, ForkMemory memory)
       : runtime_(runtime),
         store_(store),
         record_(record),
         hearing_(hearing),
-        fork_(std::move(fork)) {}
+        fork_(std::move(memory.fork)),
+        rulings_(memory.rulings),
+        furthest_(std::move(memory.furthest)),
+        own_search_(runtime, store),
+        rival_search_(runtime, store) {}
 
   // Declares a fork for a rival.
   Claim judge(const Manifest& manifest);
+  // Not while the store is between two lineages.
+  void tick();
   void declare(std::string evidence);
   void adopt(const std::optional<Fork>& peers_fork);
   // Call it when the record has changed.
@@ -35,7 +49,8 @@ class ForkWatch {
   void heed_store();
 
   const std::optional<Fork>& fork() const { return fork_; }
-  // Empty without a fork, or if no plant has been heard.
+  ForkMemory memory() const { return {fork_, rulings_, furthest_}; }
+  // Empty without a fork, or until a plant has been heard and its landmarks checked.
   std::optional<Successor> successor() const;
 
  private:
@@ -46,6 +61,7 @@ class ForkWatch {
   };
 
   bool is_still_sent(const Manifest& retired);
+  std::optional<std::string> evidence_against(const Manifest& manifest) const;
   void note_rival(const Manifest& manifest);
 
   Runtime& runtime_;
@@ -53,7 +69,12 @@ class ForkWatch {
   const SourceRecord& record_;
   const Hearing& hearing_;
   std::optional<Fork> fork_;
+  uint64_t rulings_;
+  Descent furthest_;
+  std::optional<Manifest> own_;    // the last to arrive that passed for the chain's own
   std::optional<Manifest> rival_;  // its newest
+  PartingSearch own_search_;
+  PartingSearch rival_search_;
   Duration rival_heard_at_{};
   std::optional<Heard> retired_since_;
 };

@@ -45,7 +45,7 @@ void LagEstimator::Baseline::move_to(Duration other) {
 
 LagEstimator::LagEstimator(Duration transit, const LagMemory& memory)
     : transit_(transit), offset_(memory.clock_offset) {
-  if (memory.landmark && memory.landmark->transit == transit) landmark_ = memory.landmark;
+  if (memory.anchor && memory.anchor->transit == transit) anchor_ = memory.anchor;
 }
 
 // Beyond the configured transit, if the wall clocks agree.
@@ -56,9 +56,9 @@ Duration LagEstimator::wall_delay(Instant sent, Instant arrived) const {
 // The same, if they are as far apart as they were. Within a session, log time shows the plant's
 // steps.
 Duration LagEstimator::expected_delay(Instant sent, Instant arrived) const {
-  const bool same_session = landmark_ && landmark_->session == session_.id;
+  const bool same_session = anchor_ && anchor_->session == session_.id;
   return wall_delay(sent, arrived) - offset_.value_or(0s) +
-         (same_session ? step_between(landmark_->sent, sent) : 0s);
+         (same_session ? step_between(anchor_->sent, sent) : 0s);
 }
 
 void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
@@ -72,13 +72,13 @@ void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
   window_ = {arrived.monotonic, difference, difference};
 }
 
-// For a landmark that was taken on the monotonic clock that still runs.
-void LagEstimator::resume(const Landmark& landmark) {
-  const Duration difference = landmark.arrived.monotonic - landmark.sent.monotonic;
-  earlier_ = {difference - landmark.delay, landmark.shift};
-  if (landmark.session != session_.id) return;
+// For an anchor that was taken on the monotonic clock that still runs.
+void LagEstimator::resume(const Anchor& anchor) {
+  const Duration difference = anchor.arrived.monotonic - anchor.sent.monotonic;
+  earlier_ = {difference - anchor.delay, anchor.shift};
+  if (anchor.session != session_.id) return;
   session_.baseline = earlier_;
-  window_ = {landmark.arrived.monotonic, difference, difference};
+  window_ = {anchor.arrived.monotonic, difference, difference};
 }
 
 // If there are grounds to believe one.
@@ -90,7 +90,7 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
   const Duration above_least = difference - session_.least_difference;
   const Duration expected = expected_delay(sent, arrived);
   const bool after_election =
-      earlier_ && landmark_ && delay_holds_ && abs(at_most - landmark_->delay) <= kFailoverMax;
+      earlier_ && anchor_ && delay_holds_ && abs(at_most - anchor_->delay) <= kFailoverMax;
   // An old file looks new to a wall clock that is behind by its age.
   if (!session_.paced && at_most > kFailoverMax) return std::nullopt;
   // So does a queue, at one moment while it drains.
@@ -99,7 +99,7 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
 
   const auto by_wall_clocks = [&](Duration delay) {
     return Baseline{difference - delay,
-                    plus(landmark_ ? landmark_->shift : Shift(), expected - delay)};
+                    plus(anchor_ ? anchor_->shift : Shift(), expected - delay)};
   };
   const auto by_log_time = [&](Duration delay) {
     Baseline baseline = *earlier_;
@@ -114,7 +114,7 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
     return by_wall_clocks(expected);
   }
   // The new leader has another clock, and the diode is as slow as it was.
-  if (after_election) return by_log_time(std::clamp(landmark_->delay, above_least, at_most));
+  if (after_election) return by_log_time(std::clamp(anchor_->delay, above_least, at_most));
   // A clock has been set right.
   const Baseline least{session_.least_difference};
   if (agree(wall_delay(sent, arrived), above_least) && steady_for >= kPacedFor) return least;
@@ -144,21 +144,21 @@ void LagEstimator::mark(Baseline& baseline, Instant sent, Instant arrived) {
   const Duration delay = arrived.monotonic - sent.monotonic - baseline.difference;
   offset_ = wall_delay(sent, arrived) - delay;
   if (agree(*offset_, 0s)) baseline.shift = offset_;
-  landmark_ = {session_.id, sent, arrived, transit_, delay, baseline.shift};
+  anchor_ = {session_.id, sent, arrived, transit_, delay, baseline.shift};
   if (sample_ && arrived.monotonic - sample_->arrived.monotonic < kSteadyFor) {
     delay_holds_ &= agree(delay, sample_->delay);
     return;
   }
   delay_holds_ = sample_ && agree(delay, sample_->delay);
-  sample_ = landmark_;
+  sample_ = anchor_;
 }
 
 void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up) {
   if (!heard_ || session != session_.id) begin_session(session, sent, arrived);
   // A boot would have parted the office's two clocks.
-  if (!std::exchange(heard_, true) && landmark_ &&
-      abs(step_between(landmark_->arrived, arrived)) <= kTolerance / 4) {
-    resume(*landmark_);
+  if (!std::exchange(heard_, true) && anchor_ &&
+      abs(step_between(anchor_->arrived, arrived)) <= kTolerance / 4) {
+    resume(*anchor_);
   }
   const Duration difference = arrived.monotonic - sent.monotonic;
   if (difference < session_.steady_difference - kTolerance / 4) {

@@ -37,7 +37,7 @@ struct PlantClock {
 };
 
 // A file whose delay was known.
-struct Landmark {
+struct Anchor {
   uint64_t session = 0;
   Instant sent;
   Instant arrived;
@@ -48,9 +48,9 @@ struct Landmark {
 
 // What is worth keeping through a restart.
 struct LagMemory {
-  // The office's wall clock less the plant's, as of the landmark.
+  // The office's wall clock less the plant's, as of the anchor.
   std::optional<Duration> clock_offset;
-  std::optional<Landmark> landmark;  // the last
+  std::optional<Anchor> anchor;  // the last
 };
 
 class LagEstimator {
@@ -71,7 +71,7 @@ class LagEstimator {
   Result<Duration> office_time_of(Instant moment) const;
   LagBasis basis() const;
 
-  LagMemory memory() const { return {offset_, landmark_}; }
+  LagMemory memory() const { return {offset_, anchor_}; }
 
  private:
   struct Baseline {
@@ -101,7 +101,7 @@ class LagEstimator {
   };
 
   void begin_session(uint64_t id, Instant sent, Instant arrived);
-  void resume(const Landmark& landmark);
+  void resume(const Anchor& anchor);
   std::optional<Baseline> vouched_baseline(Instant sent, Instant arrived, Duration pick_up) const;
   void follow_drift(Baseline& baseline, Duration difference, Duration now);
   void mark(Baseline& baseline, Instant sent, Instant arrived);
@@ -110,15 +110,15 @@ class LagEstimator {
 
   Duration transit_;
   std::optional<Duration> offset_;
-  std::optional<Landmark> landmark_;
+  std::optional<Anchor> anchor_;
   Session session_;
   bool heard_ = false;
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
   std::optional<Baseline> earlier_;
   Window window_;
-  // A landmark of a few seconds before the last, and whether the delay has held since the one
+  // A anchor of a few seconds before the last, and whether the delay has held since the one
   // before that.
-  std::optional<Landmark> sample_;
+  std::optional<Anchor> sample_;
   bool delay_holds_ = false;
   Instant last_sent_;
   Instant last_arrived_;

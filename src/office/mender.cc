@@ -8,6 +8,8 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kRetryAfter = 1s;
+// Ten reports. A pull would wait longer by itself, which is right only if no other peer can help.
+constexpr Duration kSilenceMax = 1s;
 
 }  // namespace
 
@@ -41,8 +43,16 @@ void Mender::tick(const std::map<NodeName, Peer>& peers, Duration patience) {
   for (const auto& [name, peer] : peers) {
     if (lacks_from(name)) needs_.try_emplace(name, Need{peer.holdings, runtime_.now()});
   }
-  if (exchange_.pulling(store_.source())) return;
   const std::vector<NodeName> due = due_peers(peers, patience);
+  if (exchange_.pulling(store_.source())) {
+    const auto answers = [&](const NodeName& peer) {
+      return peers.contains(peer) && peers.at(peer).silent_for < kSilenceMax;
+    };
+    if (!answers(pulling_from_) && std::ranges::any_of(due, answers)) {
+      exchange_.abandon(store_.source());
+    }
+    return;
+  }
   if (due.empty()) return;
   const NodeName& peer = due[runtime_.random() % due.size()];
   pull(peer, peers.at(peer).holdings);
@@ -61,6 +71,7 @@ void Mender::pull(const NodeName& peer, const Holdings& holdings) {
     if (own.held.empty()) contradicting_.insert(peer);
     store_.drop_held();
   };
+  pulling_from_ = peer;
   exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
 }
 

@@ -13,6 +13,7 @@ class Mender {
   struct Peer {
     Holdings holdings;
     bool open = false;
+    Duration silent_for{};
   };
 
   Mender(Runtime& runtime, SpanExchange& exchange, Store& store)
@@ -39,6 +40,7 @@ class Mender {
   Store& store_;
   std::map<NodeName, Need> needs_;
   std::map<NodeName, Duration> failed_at_;
+  NodeName pulling_from_;
   std::set<NodeName> contradicting_;
   Lifetime lifetime_;
 };

@@ -54,7 +54,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       gate_(node.calls, *store_),
       majority_(node.environment.runtime, node.calls, *this),
       hearing_(options.transit, std::move(disk.memory.hearing)),
-      forks_(node.environment.runtime, *store_, record_, hearing_, std::move(disk.memory.fork)),
+      forks_(node.environment.runtime, *store_, record_, hearing_, std::move(disk.memory.forks)),
       diagnosis_(options.silence, now()),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
@@ -135,7 +135,7 @@ void Replica::start_next_lineage() {
   const size_t made = store_->breaks().size();
   if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
   // What is held beyond the old history's end belongs to it, unless only a gap is skipped.
-  if (record_.breaks[made].other_history) store_->drop_held();
+  if (record_.breaks[made].followed) store_->drop_held();
   store_->start_lineage(
       made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
         starting_lineage_ = false;
@@ -164,6 +164,7 @@ void Replica::tick(bool may_open) {
   compare_histories();
   give_up_lone_damage();
   heed_retention();
+  if (!is_frozen()) forks_.tick();
   heed_peers();
   start_next_lineage();
   installer_.tick();
@@ -183,7 +184,10 @@ void Replica::mend() {
         report->state == ReplicaState::failed || majority_.dissenters().contains(peer)) {
       continue;
     }
-    holdings[peer] = {report->holdings, report->state == ReplicaState::open};
+    holdings[peer] = {report->holdings, report->state == ReplicaState::open,
+                      node_.roster.silent_for(peer)};
+    // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.
+    if (forked_ || record_.pending_break) holdings[peer].holdings.held.clear();
   }
   const Duration while_filling = majority_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
   mender_.tick(holdings, installer_.filling_after() && is_open() ? while_filling : kLivePatience);
@@ -295,7 +299,7 @@ std::optional<Successor> Replica::successor() const {
 
 void Replica::remember() {
   remembered_at_ = now();
-  ReplicaMemory memory{forks_.fork(), hearing_.memory()};
+  ReplicaMemory memory{forks_.memory(), hearing_.memory()};
   std::string bytes = wire::encode(memory);
   if (bytes == remembered_) return;
   remembered_ = std::move(bytes);

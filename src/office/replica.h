@@ -18,7 +18,7 @@ namespace weir::office {
 struct ReplicaMemory {
   static constexpr std::string_view kMagic = "WEIROREP";
 
-  std::optional<Fork> fork;
+  ForkMemory forks;
   HearingMemory hearing;
 };
 

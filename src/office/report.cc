@@ -31,7 +31,8 @@ std::string_view name_of(LagBasis basis) {
 
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
   const auto knowledge = [](const Successor& successor) {
-    return std::pair(successor.contested, successor.retired_epochs.size());
+    return std::tuple(successor.contested, !successor.may_be_own, successor.retired_epochs.size(),
+                      successor.facts.shared_through);
   };
   std::optional<Successor> best;
   for (const ReplicaReport* report : reports) {

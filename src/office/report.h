@@ -13,6 +13,7 @@
 #include "base/transport.h"
 #include "link/manifest.h"
 #include "office/lag.h"
+#include "store/descent.h"
 #include "store/holdings.h"
 #include "store/options.h"
 
@@ -74,15 +75,13 @@ struct Fork {
 
 // The history that a new lineage would follow.
 struct Successor {
-  uint64_t lineage = 0;
-  Position after;                        // a plant position
-  Position shared_through;               // as in LineageBreak
-  Position doubted_through;              // likewise
-  std::optional<uint64_t> rival_epoch;   // its newest, if it is another history
+  LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
+  std::optional<Descent> rival;          // if it is another history
   std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
-  bool parting_unknown = false;  // it repeats some of the chain, but its files cannot say how much
-  bool plant_has_gap = false;    // so that a resend would make the break needless
-  bool contested = false;        // the old history is still being sent as well
+  bool may_be_own = false;               // none of its manifests contradicts the chain
+  bool parting_unseen = false;  // it may have parted in a range that has expired or was given up
+  bool plant_has_gap = false;   // so that a resend would make the break needless
+  bool contested = false;       // the old history is still being sent as well
 };
 
 // A chain as one replica sees it.

@@ -74,8 +74,9 @@ struct BulkDelivery {
   Parcel parcel;
 };
 
-inline uint64_t newest_epoch(const Manifest& manifest) {
-  return manifest.epochs.empty() ? 0 : manifest.epochs.back().id;
+// Of a Manifest or a Descent.
+uint64_t newest_epoch(const auto& history) {
+  return history.epochs.empty() ? 0 : history.epochs.back().id;
 }
 
 inline constexpr std::string_view kLiveChannel = "office-live";

@@ -19,6 +19,7 @@ TEST(StateFile, ADirectoryOfVersion1Opens) {
   const SourceRecord& source = directory.sources.at("s01");
   EXPECT_EQ(source.placement.holders(), (std::vector<NodeName>{"o1", "o2"}));
   EXPECT_EQ(source.breaks.at(0).facts.reason, "rebuilt");
+  EXPECT_EQ(source.breaks.at(0).followed.value().lineage, 8);
   EXPECT_TRUE(source.retired_epochs.contains(7));
   EXPECT_EQ(directory.tokens.at("ada")->role, Role::read);
   EXPECT_EQ(directory.audit.at(0).action, "enrol");
@@ -27,9 +28,10 @@ TEST(StateFile, ADirectoryOfVersion1Opens) {
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
       load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();
-  EXPECT_EQ(memory.fork, (Fork{1, 2, "x", {3}}));
+  EXPECT_EQ(memory.forks.fork, (Fork{1, 2, "x", {3}}));
+  EXPECT_EQ(memory.forks.furthest, (Descent{7, {{{1}, 7}}, {{9}, 5}}));
   EXPECT_EQ(memory.hearing.lag.clock_offset, -1ns);
-  EXPECT_EQ(memory.hearing.lag.landmark.value().delay, 6ns);
+  EXPECT_EQ(memory.hearing.lag.anchor.value().delay, 6ns);
   EXPECT_EQ(memory.hearing.sessions.at(0).counter, 300);
 }
 
@@ -41,7 +43,7 @@ TEST(StateFile, AnyDamageCountsAsMissing) {
   for (uint64_t bit = 0; bit < 8 * bytes.size(); ++bit) {
     ASSERT_EQ(publish_file(disk, "/data/replica", bytes), ok());
     disk.flip_bit("/data/replica", bit);
-    EXPECT_EQ(load_state<ReplicaMemory>(disk, "/data/replica").value().fork, std::nullopt);
+    EXPECT_EQ(load_state<ReplicaMemory>(disk, "/data/replica").value().forks.fork, std::nullopt);
   }
 }
 

@@ -2,84 +2,76 @@
 
 #include <algorithm>
 
-#include "office/requests.h"
-
 namespace weir::office {
 namespace {
-
-bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
-  return std::ranges::count(epochs, epoch) > 0;
-}
-
-// Where a rival parted from one history, going by the last epoch that they have in common.
-struct Parting {
-  Position same_through;     // both logs are certainly the same up to here
-  Position doubted_through;  // as in LineageBreak
-};
 
 // A backup may hold entries that the old history dropped at its next election, and then took again
 // when they were retried. Each writer waits for its answer, so these are few. If the rival has more
 // of that epoch, it is the office's own history that began from a copy, and they are saved writes.
 // If it has fewer, they may be either.
 constexpr uint64_t kDroppedEntriesMax = 256;
+constexpr Position kNoEnd{UINT64_MAX};
 
-Parting parting_from(const LineageExtent& own, const Manifest& rival) {
-  std::optional<Position> rival_end;
-  for (auto epoch = rival.epochs.rbegin(); epoch != rival.epochs.rend(); ++epoch) {
-    auto next = std::ranges::find(own.epochs, *epoch);
-    if (next == own.epochs.end()) {
-      rival_end = epoch->first - 1;
-      continue;
-    }
-    // A rival that is still in it may be a copy of running machines, from anywhere in it.
-    const Position end = rival_end.value_or(epoch->first);
-    const bool ended = ++next != own.epochs.end() && next->first <= own.last;
-    const Position same = std::min(end, ended ? next->first - 1 : own.last);
-    if (!ended || end == same) return {same};
-    return {same, end - same <= kDroppedEntriesMax ? end : same};
-  }
-  return {};
+bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
+  return std::ranges::count(epochs, epoch) > 0;
 }
 
-bool skips_a_gap(const LineageBreak& facts) {
-  return facts.new_after > facts.old_last && facts.shared_through == Position{};
+bool has(const std::vector<LineageExtent>& lineages, const Epoch& epoch) {
+  return std::ranges::any_of(lineages, [&](const auto& one) { return has(one.epochs, epoch); });
 }
 
-// Each history that the store has, in one piece: an epoch goes on across a skipped gap.
-std::vector<LineageExtent> histories_of(const Store& store) {
+// Of the store's histories that may be the rival's, the one that may be so the longest ends with
+// this election, which the rival never had. Empty if one of them has had no such election.
+std::optional<EraPosition> last_own_election(const Store& store, const Manifest& rival) {
   const std::vector<LineageExtent> lineages = store.lineages();
-  std::vector<LineageExtent> histories{lineages.front()};
-  for (size_t era = 1; era < lineages.size(); ++era) {
-    const LineageBreak& facts = store.breaks()[era - 1];
-    if (!skips_a_gap(facts)) histories.emplace_back();
-    std::ranges::copy(lineages[era].epochs, std::back_inserter(histories.back().epochs));
-    histories.back().last = lineages[era].last;
+  std::vector<std::optional<EraPosition>> by_history;
+  for (size_t era = 0; era < lineages.size(); ++era) {
+    const LineageExtent& own = lineages[era];
+    if (own.lineage != rival.lineage) continue;
+    if (by_history.empty() || !store.breaks()[era - 1].skips_a_gap()) by_history.emplace_back();
+    const auto lacked = std::ranges::find_if(own.epochs, [&](const Epoch& epoch) {
+      return epoch.first >= rival.epochs.front().first && epoch.first <= own.last &&
+             !has(rival.epochs, epoch);
+    });
+    if (lacked != own.epochs.end() && !by_history.back()) by_history.back() = {era, lacked->first};
   }
-  return histories;
-}
-
-// An epoch that began in a skipped gap may be the chain's own, or the rival's first.
-bool parted_in_a_gap(const Store& store, const Manifest& rival, Position shared) {
-  return std::ranges::any_of(store.breaks(), [&](const LineageBreak& facts) {
-    return skips_a_gap(facts) && facts.lineage == rival.lineage && facts.old_last <= shared &&
-           shared < facts.new_after;
+  return std::ranges::max(by_history, {}, [](const std::optional<EraPosition>& election) {
+    return election ? election->position : kNoEnd;
   });
 }
 
-bool has_epoch_of(const std::vector<LineageExtent>& lineages, const Manifest& rival) {
-  return !rival.epochs.empty() && std::ranges::any_of(lineages, [&](const LineageExtent& lineage) {
-    return has(lineage.epochs, rival.epochs.back());
+// Fills in the stretch in which the two parted.
+void bound_doubt(const Store& store, const Manifest& rival, const Parting& parting,
+                 LineageBreak& facts) {
+  const std::vector<LineageExtent> lineages = store.lineages();
+  const auto foreign = std::ranges::find_if(rival.epochs, [&](const Epoch& epoch) {
+    return epoch.first > parting.shared.position && !has(lineages, epoch);
   });
-}
+  const Position rival_end = foreign == rival.epochs.end() ? kNoEnd : foreign->first - 1;
+  facts.doubted_through = std::min(rival_end, parting.apart ? parting.apart->position : kNoEnd);
 
-Position seal_at_or_before(const Store& store, Position position) {
-  if (position >= store.sealed().position) return store.sealed().position;
-  const std::vector<SpanPtr> spans = store.spans_after(position, 1);
-  if (spans.empty() || spans.front()->header().after.position > position) return {};
-  return spans.front()->header().after.position;
+  const std::optional<EraPosition> election = last_own_election(store, rival);
+  if (!election || election->position <= parting.shared.position ||
+      election->position > facts.doubted_through) {
+    return;
+  }
+  facts.election = *election;
+  const Position ended = election->position - 1;
+  facts.doubted_through = rival_end - ended <= kDroppedEntriesMax ? rival_end : ended;
 }
 
 }  // namespace
+
+Descent descent_of(const Manifest& manifest) {
+  return {manifest.lineage, manifest.epochs, manifest.head};
+}
+
+std::vector<Landmark> landmarks_in(const Manifest& manifest) {
+  std::vector<Landmark> landmarks = manifest.landmarks;
+  landmarks.push_back(manifest.head.landmark());
+  for (const Epoch& epoch : manifest.epochs) landmarks.push_back(epoch.follows);
+  return landmarks;
+}
 
 std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest) {
   std::vector<uint64_t> ids;
@@ -89,23 +81,24 @@ std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifes
   return ids;
 }
 
-Successor successor_of_fork(const Store& store, const Manifest& rival,
+bool knows_epoch_of(const Store& store, const Manifest& manifest) {
+  return !manifest.epochs.empty() && has(store.lineages(), manifest.epochs.back());
+}
+
+Successor successor_of_fork(const Store& store, const Manifest& rival, const Parting& parting,
                             const std::optional<Manifest>& old) {
-  const std::vector<LineageExtent> lineages = histories_of(store);
-  const Position same = parting_from(lineages.back(), rival).same_through;
-  Successor successor{.lineage = rival.lineage,
-                      .after = std::max(seal_at_or_before(store, same), rival.kept_after.position)};
-  for (const LineageExtent& lineage : lineages) {
-    const Parting parting = parting_from(lineage, rival);
-    if (parting.same_through < successor.shared_through) continue;
-    successor.shared_through = parting.same_through;
-    successor.doubted_through = parting.doubted_through;
+  Successor successor{.facts = {.lineage = rival.lineage,
+                                .new_after = std::max(parting.seal, rival.kept_after.position),
+                                .shared_through = parting.shared.position,
+                                .shared_era = parting.era},
+                      .rival = descent_of(rival)};
+  if (!rival.epochs.empty() &&
+      std::ranges::count(store.lineages(), rival.lineage, &LineageExtent::lineage) > 0) {
+    bound_doubt(store, rival, parting, successor.facts);
   }
-  const bool lists_all = rival.epochs.empty() || rival.epochs.front().id == rival.lineage;
-  successor.parting_unknown =
-      has_epoch_of(lineages, rival) || parted_in_a_gap(store, rival, successor.shared_through) ||
-      (rival.lineage == store.lineage() && !lists_all && successor.shared_through == Position{});
-  successor.rival_epoch = newest_epoch(rival);
+  successor.parting_unseen =
+      parting.unseen_after.value_or(kNoEnd) < successor.facts.doubted_through;
+
   std::vector<Epoch> left_behind = store.epochs();
   if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
@@ -122,8 +115,8 @@ Successor successor_of_gap(const Store& store, const Manifest& newest) {
   const bool plant_has_gap = kept_after <= store.applied().position;
   const Position arriving = store.first_held_seal().value_or(newest.sending_after);
   // As little as possible is given up: a resend can bring what the plant still has.
-  return {.lineage = newest.lineage,
-          .after = plant_has_gap ? arriving : std::min(arriving, kept_after),
+  return {.facts = {.lineage = newest.lineage,
+                    .new_after = plant_has_gap ? arriving : std::min(arriving, kept_after)},
           .plant_has_gap = plant_has_gap};
 }
 

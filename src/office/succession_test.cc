@@ -51,50 +51,158 @@ TEST(Fork, ARestoredPlantIsFoundThoughItsPositionsLookLikeDuplicates) {
   expect_follows_after_new_lineage(world);
 }
 
-TEST(Fork, ARivalThatNoLongerListsASharedEpochPartedNobodyKnowsWhere) {
-  World world({});
-  world.run_for(8s);
-  const Store& store = world.plant().store();
-  Manifest rival{.lineage = store.lineage(),
-                 .epochs = {store.epochs().front(), {{9}, 5}},
-                 .head = {.position = {20}}};
-  EXPECT_FALSE(successor_of_fork(store, rival, {}).parting_unknown);
-  rival.epochs.erase(rival.epochs.begin());
-  EXPECT_TRUE(successor_of_fork(store, rival, {}).parting_unknown);
+constexpr auto kWithMemory = TestPlant::Start::with_memory;
+
+void expect_shows_all_of(World& world, const test_store::Table& saved) {
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  ASSERT_FALSE(saved.empty());
+  for (const auto& [sample, write] : saved) {
+    ASSERT_TRUE(shown.contains(sample)) << write;
+    ASSERT_EQ(shown.at(sample).bits, write.bits) << write;
+  }
 }
 
-TEST(Fork, ACopyOfRunningMachinesPartedAnywhereInItsEpoch) {
-  World world({});
+// Gives the break. The plant's samples rewrite those that the old history has for the same times.
+LineageBreak expect_new_lineage_loses_nothing(World& world) {
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+  EXPECT_TRUE(world.catches_up());
+  expect_shows_all_of(world, saved);
+  return world.read().value().snapshot->breaks().back().facts;
+}
+
+// Gives the position of the snapshot.
+Position resume_a_snapshot(World& world) {
   world.run_for(8s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(60s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, kWithMemory);
+  return snapshot.back()->header().last.position;
+}
+
+void elect(World& world) {
   world.plant().stop();
   world.start_plant("s01", std::vector(world.plant().history()));
+}
+
+TEST(Fork, APlantResumedWithItsMemoryIsFoundAtOnceAndLosesNothing) {
+  World world({});
+  const Position parted = resume_a_snapshot(world);
+  EXPECT_TRUE(
+      world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 2s));
+  world.run_for(15s);
+  const LineageBreak facts = expect_new_lineage_loses_nothing(world);
+  EXPECT_LE(facts.shared_through, parted);
+  EXPECT_LT(facts.doubted_through - facts.shared_through, 56);  // 2 s of ticks
+}
+
+TEST(Fork, AResumedPlantLosesNothingThatItSavedUnheardBeforeAnElection) {
+  World world({});
+  resume_a_snapshot(world);
+  world.link().loss = 1;
+  world.run_for(9s);
+  elect(world);
   world.run_for(3s);
+  world.link().loss = 0;
+  expect_new_lineage_loses_nothing(world);
+}
+
+TEST(Fork, ARestoreThatIsHeardLateIsStillPlacedExactly) {
+  World world({});
+  world.run_for(8s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(30s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(12s);
+  world.link().loss = 0;
+  const LineageBreak facts = expect_new_lineage_loses_nothing(world);
+  EXPECT_EQ(facts.shared_through, backup.back()->header().last.position);
+  EXPECT_EQ(facts.doubted_through, facts.shared_through);
+}
+
+TEST(Fork, ASecondRestoreJustAfterTheRulingIsAnotherFork) {
+  World world({});
+  world.run_for(4s);
+  const std::vector<SpanPtr> older = world.plant().history();
+  world.run_for(1s);
+  const std::vector<SpanPtr> newer = world.plant().history();
+  world.run_for(2s);
+  world.plant().stop();
+  world.start_plant("s01", newer);
+  world.run_for(3s);
+  world.plant().stop();
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(2s);
+  TestPlant& second = world.start_plant("s01", older);
+  world.run_for(300ms);
+  second.idle = true;
+  expect_new_lineage_loses_nothing(world);
+}
+
+TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.plant().idle = true;
+  world.run_for(1s);
+  world.plant().stop();
+  const std::vector<SpanPtr> original = world.plant().history();
+  world.link().loss = 1;
+  world.start_plant("s01", original);
+  world.run_for(60s);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.plant().stop();
+  world.run_for(6s);
+  for (const NodeName& node : world.replicas()) world.restart(node);
+
+  world.start_plant("s01", original).idle = true;
+  EXPECT_TRUE(world.reaches(ChainState::forked));
+  expect_new_lineage_loses_nothing(world);
+  EXPECT_TRUE(world.reaches(ChainState::live));
+}
+
+Successor successor_in(const Store& store, const Manifest& rival) {
+  return successor_of_fork(
+      store, rival, store.snapshot()->parting_from(rival.lineage, landmarks_in(rival)).value(), {});
+}
+
+TEST(Fork, ARivalThatNoLongerListsASharedEpochIsPlacedByItsLandmarks) {
+  World world({});
+  world.run_for(8s);
   const Store& store = world.plant().store();
-  const Manifest rival{
-      .lineage = store.lineage(), .epochs = {store.epochs().front()}, .head = store.applied()};
-  const Successor successor = successor_of_fork(store, rival, {});
-  EXPECT_EQ(successor.shared_through, store.epochs().front().first);
-  EXPECT_TRUE(successor.parting_unknown);
+  const Landmark shared = world.plant().history().at(20)->header().last.landmark();
+  const Manifest rival{.lineage = store.lineage(),
+                       .epochs = {{{90}, 5, {{88}, 1}}},
+                       .head = {.position = {120}},
+                       .landmarks = {{{60}, 1}, shared}};
+  const LineageBreak facts = successor_in(store, rival).facts;
+  EXPECT_EQ(facts.shared_through, shared.position);
+  EXPECT_EQ(facts.doubted_through, Position{60});
 }
 
 TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   World world({});
   world.run_for(3s);
-  world.plant().stop();
-  const Store& store = world.start_plant("s01", std::vector(world.plant().history())).store();
+  elect(world);
   world.run_for(3s);
-  const Position ended = store.epochs().back().first - 1;
-  const auto doubted_if_rival_has = [&](uint64_t more) {
-    const Manifest rival{.lineage = store.lineage(),
-                         .epochs = {store.epochs().front(), {ended + more + 1, 5}},
-                         .head = {.position = ended + 9000}};
-    const Successor successor = successor_of_fork(store, rival, {});
-    EXPECT_EQ(successor.shared_through, ended);
-    return successor.doubted_through;
+  const Store& store = world.plant().store();
+  const Epoch election = store.epochs().back();
+  const Position ended = election.first - 1;
+  const auto doubt_if_rival_has = [&](uint64_t more) {
+    const Manifest rival{
+        .lineage = store.lineage(),
+        .epochs = {store.epochs().front(), {ended + more + 1, 5, election.follows}},
+        .head = {.position = ended + 9000}};
+    const LineageBreak facts = successor_in(store, rival).facts;
+    EXPECT_EQ(facts.shared_through, ended);
+    return std::pair(facts.election.position, facts.doubted_through);
   };
-  EXPECT_EQ(doubted_if_rival_has(0), Position{});
-  EXPECT_EQ(doubted_if_rival_has(9), ended + 9);
-  EXPECT_EQ(doubted_if_rival_has(5000), ended);
+  EXPECT_EQ(doubt_if_rival_has(0), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(9), std::pair(election.first, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(5000), std::pair(election.first, ended));
 }
 
 TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {
@@ -118,7 +226,7 @@ TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {
   for (const auto& [sample, write] : saved) EXPECT_TRUE(shown.contains(sample)) << write;
 }
 
-TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
+TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
   test_store::World world;
   test_store::Node node(world, "a");
   test_store::Chain chain(1);
@@ -128,13 +236,16 @@ TEST(Fork, AnEpochIsSharedOnBothSidesOfASkippedGap) {
   ASSERT_EQ(node.start_lineage({node.store->position(), chain.lineage(), resumed}), ok());
   node.offer(test_store::part(chain.sealed, 3, 6));
 
-  Manifest rival{.lineage = chain.lineage(),
-                 .epochs = {chain.epochs[0], {resumed + 8, 5}},
-                 .head = chain.last()};
-  EXPECT_EQ(successor_of_fork(*node.store, rival, {}).shared_through, resumed + 7);
-  EXPECT_FALSE(successor_of_fork(*node.store, rival, {}).parting_unknown);
-  rival.epochs.back().first = resumed - 2;
-  EXPECT_TRUE(successor_of_fork(*node.store, rival, {}).parting_unknown);
+  const auto successor_if_restored_to = [&](const SpanPtr& last) {
+    const Landmark follows = last->header().last.landmark();
+    return successor_in(*node.store,
+                        {.lineage = chain.lineage(),
+                         .epochs = {chain.epochs[0], {follows.position + 2, 5, follows}},
+                         .head = {.position = {900}}});
+  };
+  EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.shared_through, resumed + 6);
+  EXPECT_FALSE(successor_if_restored_to(chain.sealed[3]).parting_unseen);
+  EXPECT_TRUE(successor_if_restored_to(chain.sealed[1]).parting_unseen);
 }
 
 World::Options three_that_scrub() {

@@ -16,9 +16,12 @@ class TestPlant final : SenderHost {
  public:
   using Diode = std::function<void(SharedBytes file)>;
 
+  enum class Start : uint8_t { from_disk, with_memory };
+
   // `past` is the history to start from, as in a restore; none makes a new lineage.
   TestPlant(fake::Network& network, const std::string& machine, std::string source, Budget budget,
-            Diode diode, const std::vector<SpanPtr>& past = {}, Duration retention = {})
+            Diode diode, const std::vector<SpanPtr>& past = {}, Duration retention = {},
+            Start start = Start::from_disk)
       : machine_(network, machine),
         source_(std::move(source)),
         budget_(budget),
@@ -31,7 +34,7 @@ class TestPlant final : SenderHost {
     sender_ = std::make_unique<Sender>(
         machine_, *store_, static_cast<SenderHost&>(*this),
         SenderOptions{budget, {key_of(source_)}, std::make_shared<DiodeOutbox>(std::move(diode))});
-    write_tick(true);
+    write_tick(start == Start::from_disk);
     sender_->start();
     sender_->lead();
   }
@@ -85,7 +88,8 @@ class TestPlant final : SenderHost {
                    .seals_after = store_->seal_count() + (seal_due() ? 1 : 0),
                    .series_before = store_->series_count(),
                    .series_after = 1}};
-    if (opens_epoch) contents.notes.epochs.push_back({after.position + 1, epoch_});
+    if (opens_epoch)
+      contents.notes.epochs.push_back({after.position + 1, epoch_, after.landmark()});
     if (first) contents.names.push_back({0, {"", "volts", "value"}});
     Rows rows;
     for (size_t row = 0; row < rows_per_tick && !idle; ++row) {

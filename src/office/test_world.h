@@ -68,11 +68,12 @@ class World {
     start(name);
   }
 
-  TestPlant& start_plant(const std::string& source, const std::vector<SpanPtr>& past = {}) {
+  TestPlant& start_plant(const std::string& source, const std::vector<SpanPtr>& past = {},
+                         TestPlant::Start start = TestPlant::Start::from_disk) {
     plants_.push_back(std::make_unique<TestPlant>(
         network, fmt::format("plant{}", plants_.size()), source, kSmallBudget,
         [this, source](const SharedBytes& file) { carry(source, file); }, past,
-        options_.plant_retention));
+        options_.plant_retention, start));
     return *(newest_plants_[source] = plants_.back().get());
   }
 

@@ -79,7 +79,8 @@ Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
 bool StateMachine::begin_epoch(const CommittedEntry& entry) {
   if (!entry.epoch) return false;
   if (open_.contents.header.lineage == 0) open_.contents.header.lineage = *entry.epoch;
-  open_.contents.notes.epochs.push_back({entry.position, *entry.epoch});
+  open_.contents.notes.epochs.push_back(
+      {entry.position, *entry.epoch, open_.contents.header.after.landmark()});
   return true;
 }
 

@@ -31,7 +31,7 @@ TEST_F(Machine, TheFirstEpochNamesTheLineage) {
   EXPECT_EQ(open_epoch(77)->contents.header.lineage, 77);
   const ClosedTick second = *open_epoch(88);
   EXPECT_EQ(second.contents.header.lineage, 77);
-  EXPECT_EQ(second.contents.notes.epochs, (std::vector<Epoch>{{{2}, 88}}));
+  EXPECT_EQ(second.contents.notes.epochs, (std::vector<Epoch>{{{2}, 88, {{1}, 0}}}));
 }
 
 TEST_F(Machine, TwoNodesThatNameOneNewSeriesGetOneId) {

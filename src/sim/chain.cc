@@ -107,7 +107,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
   shown_through_ = std::max(shown_through_, view->position);
   if (!pinned.snapshot->breaks().empty()) {
     run_.mark(has_rival() ? "office read after a fork" : "office read after a lost range");
-    if (pinned.snapshot->breaks().front().facts.doubted_through > Position{}) {
+    if (pinned.snapshot->breaks().front().facts.election.position > Position{}) {
       run_.mark("office read with a doubted stretch");
     }
     if (!break_allowed_) fail("a new lineage began that no operator asked for");
@@ -131,19 +131,15 @@ void Chain::require_recovery() {
   require_convergence();
 }
 
-// It is restarted, as an election is what lets the office tell where the two parted. And it writes
-// until it has passed the copy, whose spans beyond a gap would keep the chain halted until then.
+// Without a restart, the original may still be in the epoch in which the two parted.
 void Chain::return_to_original() {
   plant().site().heal();
-  const std::optional<View> copy = settle_plant();
+  settle_plant();
   plant().site().shut_down();
   std::swap(plants_.front(), plants_.back());
-  plant().site().shut_down();
+  if (run_.chance(0.5)) plant().site().shut_down();
   plant().ledger().doubt_since(backup_.taken_at);
   crossing_.plug_in();
-  plant().site().heal();
-  std::optional<View> original = settle_plant();
-  while (copy && original && original->position <= copy->position) original = settle_plant();
 }
 
 void Chain::run_out_of_disk() {
@@ -223,7 +219,7 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   if (state == office::ChainState::forked && break_allowed_) {
     // One plant is left. If the office still hears its own history, it is on that plant's already.
     const std::optional<office::Successor>& next = chain.report.successor;
-    const bool keep = next && (next->contested || next->parting_unknown);
+    const bool keep = next && (next->contested || next->may_be_own);
     office_.command({keep ? "dismiss-fork" : "new-lineage",
                      {{"source", source_}, {"reason", "the plant was restored"}}});
     run_.run_for(kOperatorPatience);

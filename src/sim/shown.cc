@@ -35,7 +35,7 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
                      shown.facts.new_after, lost);
   }
   Origin& origin = lineages_[shown.position].origin = {base, skips};
-  if (shown.facts.doubted_through == Position{}) return ok();
+  if (shown.facts.election.position == Position{}) return ok();
   for (const auto& plant : plants_) {
     origin.overruled.merge(
         plant->ledger().touched_since(plants_.back()->ledger().parted_at(), base));

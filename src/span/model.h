@@ -37,6 +37,14 @@ struct Rows {
   size_t size() const { return series.size(); }
 };
 
+// As much of a boundary as tells whether two histories are the same up to there.
+struct Landmark {
+  Position position;
+  uint64_t hash = 0;
+
+  auto operator<=>(const Landmark&) const = default;
+};
+
 // A log entry that closes a tick. Spans begin and end only here, and so do reads.
 struct Boundary {
   Position position;
@@ -44,6 +52,7 @@ struct Boundary {
   Duration log_time{};  // monotonic time, summed over all leaders
   int64_t wall_ns = 0;  // the leader's wall clock, for people only
 
+  Landmark landmark() const { return {position, hash}; }
   bool operator==(const Boundary&) const = default;
 };
 
@@ -51,6 +60,7 @@ struct Boundary {
 struct Epoch {
   Position first;
   uint64_t id = 0;
+  Landmark follows;  // the last boundary before it
 
   bool operator==(const Epoch&) const = default;
 };

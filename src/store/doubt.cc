@@ -1,76 +1,137 @@
 #include "store/doubt.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
-#include <map>
+
+#include "store/versions.h"
 
 namespace weir::storage {
 namespace {
 
-// Indexes of rows, by store id and time.
-using Samples = std::multimap<std::pair<SeriesId, int64_t>, size_t>;
+using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
 
-Selection selection_of(const Samples& samples) {
-  Selection selection{.from_ns = samples.begin()->first.second,
-                      .to_ns = samples.begin()->first.second};
-  for (const auto& [sample, row] : samples) {
-    const auto [series, time_ns] = sample;
-    if (selection.series.empty() || selection.series.back() != series) {
-      selection.series.push_back(series);
+// One sample's writes since the last shared boundary, given in order: the earlier history's, then
+// the new one's. Those of the new one are repeats until one has a value that the earlier history
+// does not have next, or later.
+class Trail {
+ public:
+  void add(const Doubt& doubt, const Rows& rows, size_t row) {
+    const Position position = rows.position[row];
+    if (position <= doubt.parted || first_new_) return;
+    const bool text = rows.type[row] == ValueType::string;
+    Value value{rows.type[row], text ? 0 : rows.bits[row], text ? rows.texts[rows.bits[row]] : ""};
+    if (position < doubt.era_begins) {
+      earlier_.push_back(std::move(value));
+      last_earlier_ = position;
+      return;
     }
-    selection.from_ns = std::min(selection.from_ns, time_ns);
-    selection.to_ns = std::max(selection.to_ns, time_ns);
+    const auto same = std::ranges::find(earlier_, value);
+    if (same == earlier_.end()) {
+      first_new_ = position;
+    } else {
+      earlier_.erase(earlier_.begin(), same + 1);
+    }
   }
+
+  bool repeats(Position position) const { return !first_new_ || position < *first_new_; }
+  Position last_earlier() const { return last_earlier_; }
+
+ private:
+  using Value = std::tuple<ValueType, uint64_t, std::string>;
+
+  std::vector<Value> earlier_;  // not yet matched
+  Position last_earlier_;
+  std::optional<Position> first_new_;
+};
+
+using Trails = absl::flat_hash_map<SampleId, Trail>;
+
+Selection selection_of(const Trails& trails) {
+  Selection selection{.from_ns = INT64_MAX, .to_ns = INT64_MIN};
+  for (const auto& [sample, trail] : trails) {
+    selection.series.push_back(sample.first);
+    selection.from_ns = std::min(selection.from_ns, sample.second);
+    selection.to_ns = std::max(selection.to_ns, sample.second);
+  }
+  std::ranges::sort(selection.series);
+  selection.series.erase(std::ranges::unique(selection.series).begin(), selection.series.end());
   return selection;
 }
 
-bool erases(const Deletion& deletion, SeriesId series, int64_t time_ns) {
-  return deletion.from_ns <= time_ns && time_ns <= deletion.to_ns &&
-         std::ranges::binary_search(deletion.series, series);
-}
-
-// The stretch's own deletions rank at the parting, so no other reader applies them to its rows.
-bool is_erased_in_stretch(const EraView& era, const Rows& rows, size_t row) {
-  return std::ranges::any_of(era.notes->deletions, [&](const Deletion& deletion) {
-    return era.doubts(deletion.position) && era.shown(deletion.position) >= rows.position[row] &&
-           erases(deletion, rows.series[row], rows.time_ns[row]);
-  });
-}
-
-Status find_rewritten(const Doubt& doubt, const Samples& samples, std::vector<size_t>& found) {
-  const std::unique_ptr<Scan> scan =
-      Snapshot(doubt.since).scan(selection_of(samples), {.positions = true, .values = false});
-  for (Rows rows;;) {
-    WEIR_ASSIGN(const bool more, scan->next(rows));
-    if (!more) return ok();
+Status follow(const Doubt& doubt, Trails& trails) {
+  Versions versions(doubt.since, selection_of(trails), {.positions = true}, {});
+  for (std::vector<RunSummary> none; !versions.finished();) {
+    Rows rows;
+    WEIR_TRY(versions.fill(rows, none));
     for (size_t row = 0; row < rows.size(); ++row) {
-      if (rows.position[row] <= doubt.parted) continue;
-      const auto [begin, end] = samples.equal_range({rows.series[row], rows.time_ns[row]});
-      for (auto same = begin; same != end; ++same) found.push_back(same->second);
+      const auto trail = trails.find({rows.series[row], rows.time_ns[row]});
+      if (trail != trails.end()) trail->second.add(doubt, rows, row);
     }
   }
+  return ok();
+}
+
+// The earlier history's deletions overrule the rows that may have been dropped. Such a deletion of
+// the era's own ranks at the election, so no other reader applies it to the era's rows.
+bool is_erased(const EraView& era, const Deletion& deletion, SampleId sample, Position position) {
+  const Doubt& doubt = era.doubt.value();
+  const bool ranks_above =
+      deletion.position < doubt.era_begins
+          ? deletion.position > doubt.elected && era.may_be_dropped(position - era.offset)
+          : position <= deletion.position && deletion.position <= era.shown(era.limit);
+  return ranks_above && deletion.from_ns <= sample.second && sample.second <= deletion.to_ns &&
+         std::ranges::binary_search(deletion.series, sample.first);
+}
+
+// An act closes its tick, so one that an earlier era has too is a shared boundary.
+EraPosition last_shared(const SnapshotParts& parts, const LineageBreak& facts) {
+  EraPosition shared{facts.shared_era, facts.shared_through};
+  for (const AuditEvent& event : parts.eras.back().notes->audit) {
+    if (event.position <= facts.shared_through || event.position > facts.doubted_through) continue;
+    for (size_t era = 0; era + 1 < parts.eras.size() && shared.position < event.position; ++era) {
+      const EraView& old = parts.eras[era];
+      if (old.repeated < event.position && event.position <= old.limit &&
+          std::ranges::count(old.notes->audit, event) > 0) {
+        shared = {era, event.position};
+      }
+    }
+  }
+  return shared;
 }
 
 }  // namespace
 
-void add_doubt(EraView& era, const LineageBreak& facts, const SnapshotParts& earlier) {
-  if (facts.doubted_through == Position{}) return;
-  // The earlier lineage went on with an election, which closed the last tick of shared rows.
-  const Position election = facts.shared_through + 1;
-  const auto parent =
-      std::find_if(earlier.eras.rbegin(), earlier.eras.rend(), [&](const auto& old) {
-        return election <= old.limit &&
-               std::ranges::count(old.notes->epochs, election, &Epoch::first);
-      });
-  if (parent == earlier.eras.rend() || parent->floor.position > election) {
-    era.repeated = facts.doubted_through;  // as old as what has expired, which overruled it
-    return;
+void add_doubt(SnapshotParts& parts, const LineageBreak& facts) {
+  EraView& era = parts.eras.back();
+  const size_t index = parts.eras.size() - 1;
+  Position earlier_end;
+  for (const EraView& old : std::span(parts.eras).first(index)) {
+    if (old.lineage == era.lineage) earlier_end = std::max(earlier_end, old.limit);
   }
-  const Position parted = parent->shown(election);
-  auto since = std::make_shared<SnapshotParts>(earlier);
+  const Position through = std::min(facts.doubted_through, earlier_end);
+  if (through <= era.repeated) return;
+  const EraPosition shared = last_shared(parts, facts);
+  const EraView& parent = parts.eras.at(shared.era);
+  // Once what it may repeat has expired, so has the stretch.
+  era.repeated = parent.floor.position > shared.position ? through : shared.position;
+  if (through <= era.repeated) return;
+
+  Doubt doubt{.through = through,
+              .parted = parent.shown(shared.position),
+              .era_begins = parts.breaks.back().position};
+  if (facts.election.position > Position{}) {
+    doubt.election = facts.election.position;
+    doubt.elected = parts.eras.at(facts.election.era).shown(facts.election.position);
+  }
+  auto since = std::make_shared<SnapshotParts>(parts);
   std::erase_if(since->pieces, [&](const Piece& piece) {
-    return earlier.eras[piece.era].shown(piece.stored.range().last) <= parted;
+    const Range range = piece.stored.range();
+    if (piece.era == index) return range.last <= era.repeated || range.after >= through;
+    return parts.eras[piece.era].shown(range.last) <= doubt.parted;
   });
-  era.doubt = {facts.doubted_through, parted, std::move(since)};
+  doubt.since = std::move(since);
+  era.doubt = std::move(doubt);
 }
 
 Result<std::vector<size_t>> overruled_rows(const EraView& era, const Rows& rows,
@@ -78,28 +139,36 @@ Result<std::vector<size_t>> overruled_rows(const EraView& era, const Rows& rows,
   std::vector<size_t> found;
   if (doubted.empty()) return found;
   const Doubt& doubt = era.doubt.value();
-  std::vector<Deletion> deletions = deletions_of(*doubt.since, nullptr);
-  std::erase_if(deletions, [&](const Deletion& one) { return one.position <= doubt.parted; });
-  Samples samples;
+  const auto sample_at = [&](size_t row) {
+    return SampleId(era.ids->to_store(rows.series[row]).value(), rows.time_ns[row]);
+  };
+  Trails trails;
+  for (const size_t row : doubted) trails.try_emplace(sample_at(row));
+  WEIR_TRY(follow(doubt, trails));
+
+  const std::vector<Deletion> deletions =
+      doubt.election ? deletions_of(*doubt.since, nullptr) : std::vector<Deletion>();
   for (const size_t row : doubted) {
-    const std::optional<SeriesId> series = era.ids->to_store(rows.series[row]);
-    if (!series) continue;
-    const auto hides = [&](const Deletion& one) { return erases(one, *series, rows.time_ns[row]); };
-    if (std::ranges::any_of(deletions, hides) || is_erased_in_stretch(era, rows, row)) {
+    const SampleId sample = sample_at(row);
+    const Trail& trail = trails.at(sample);
+    const Position position = rows.position[row];
+    if (trail.repeats(position) || (doubt.expired && doubt.expired(sample.first)) ||
+        (era.may_be_dropped(position - era.offset) && trail.last_earlier() > doubt.elected) ||
+        std::ranges::any_of(deletions, [&](const Deletion& deletion) {
+          return is_erased(era, deletion, sample, position);
+        })) {
       found.push_back(row);
-    } else {
-      samples.emplace(std::pair(*series, rows.time_ns[row]), row);
     }
   }
-  if (!samples.empty()) WEIR_TRY(find_rewritten(doubt, samples, found));
   return found;
 }
 
 bool was_retried(const EraView& era, const AuditEvent& event) {
-  if (!era.doubt || !era.doubts(event.position)) return false;
-  const Position parted = era.doubt->parted;
-  return std::ranges::any_of(Snapshot(era.doubt->since).audit(), [&](const AuditEvent& other) {
-    return other.position > parted && other.actor == event.actor && other.action == event.action &&
+  if (!era.may_be_dropped(event.position) || event.position > era.doubt->through) return false;
+  const Doubt& doubt = *era.doubt;
+  return std::ranges::any_of(Snapshot(doubt.since).audit(), [&](const AuditEvent& other) {
+    return other.position > doubt.elected && other.position < doubt.era_begins &&
+           other.actor == event.actor && other.action == event.action &&
            other.detail == event.detail;
   });
 }

@@ -1,5 +1,5 @@
 // The stretch in which a new lineage parted from an earlier one (LineageBreak::doubted_through).
-// It is read as if written at the parting: over all before, and under all that was written since.
+// No hash tells which of its rows are repeats, so each is looked up in the earlier history.
 #pragma once
 
 #include <span>
@@ -8,11 +8,11 @@
 
 namespace weir::storage {
 
-// Gives `era`, which is to follow all of `earlier`, its doubt if `facts` has one.
-void add_doubt(EraView& era, const LineageBreak& facts, const SnapshotParts& earlier);
+// Gives the last era of `parts` its doubt, if `facts` has one. The era's pieces must be there.
+void add_doubt(SnapshotParts& parts, const LineageBreak& facts);
 
-// Those of the `doubted` indexes into `rows` that a later write or deletion overrules. The rows
-// have the era's own ids and shown positions.
+// Those of the `doubted` indexes into `rows` that are not to be read. The rows have the era's own
+// ids and shown positions.
 Result<std::vector<size_t>> overruled_rows(const EraView& era, const Rows& rows,
                                            std::span<const size_t> doubted);
 

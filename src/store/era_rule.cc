@@ -1,6 +1,7 @@
 // The receiver rule: what an Era makes of a span or of a plant's claims. Changes nothing.
 #include <algorithm>
 
+#include "store/descent.h"
 #include "store/era.h"
 
 namespace weir::storage {
@@ -29,10 +30,6 @@ bool conflict(const SpanHeader& offered, std::span<const Boundary> inner, const 
     if (passes_over(offered, inner, mark.boundary)) return true;
   }
   return straddle(range_of(offered), range_of(known));
-}
-
-bool has(std::span<const Epoch> epochs, const Epoch& epoch) {
-  return std::ranges::find(epochs, epoch) != epochs.end();
 }
 
 }  // namespace
@@ -151,14 +148,8 @@ bool Era::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
 
   // Where both sides know every epoch, they must know the same ones.
   const Position from = std::max(origin_ + 1, epochs.front().first);
-  const std::vector<Epoch>& own = notes_->epochs;
-  const auto lacked_by = [&](std::span<const Epoch> other, Position through) {
-    return [=](const Epoch& epoch) {
-      return epoch.first >= from && epoch.first <= through && !has(other, epoch);
-    };
-  };
-  return std::ranges::any_of(epochs, lacked_by(own, applied_.position())) ||
-         std::ranges::any_of(own, lacked_by(epochs, newest.position));
+  return lacks_an_epoch(notes_->epochs, epochs, from, applied_.position()) ||
+         lacks_an_epoch(epochs, notes_->epochs, from, newest.position);
 }
 
 }  // namespace weir::storage

@@ -149,6 +149,10 @@ void SpanExchange::copy_seals(const std::string& source, const NodeName& peer, P
   state_->pull(source, {.peer = peer, .through = through, .copies_seals = true}, std::move(done));
 }
 
+void SpanExchange::abandon(const std::string& source) {
+  if (pulling(source)) state_->attached.at(source).pull->finish(unavailable("it was abandoned"));
+}
+
 bool SpanExchange::pulling(const std::string& source) const {
   const auto found = state_->attached.find(source);
   return found != state_->attached.end() && found->second.pulling();

@@ -30,6 +30,8 @@ class SpanExchange {
   // decoded in full, and taken only if it holds what the store's live spans do; else `refused`.
   void copy_seals(const std::string& source, const NodeName& peer, Position through,
                   Callback<Status> done);
+  // Ends a pull in progress with `unavailable`.
+  void abandon(const std::string& source);
   bool pulling(const std::string& source) const;
 
  private:

@@ -169,7 +169,8 @@ Position History::position() const {
 
 EraView History::view_of(size_t era) const {
   const Era& spans = keepers_[era]->era();
-  EraView view{.offset = offsets_[era],
+  EraView view{.lineage = spans.lineage(),
+               .offset = offsets_[era],
                .floor = spans.floor().boundary,
                .repeated = era > 0 ? breaks_[era - 1].shared_through : Position{},
                .limit = spans.read_through(),
@@ -204,6 +205,16 @@ std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
   return overdue ? lapses : std::vector<Lapse>();
 }
 
+// Or a row would come back when the one that it repeats, or that corrected it, is thinned out.
+void History::expire_with_parting(Doubt& doubt) const {
+  if (context_.options.retention_rules.empty() || doubt.since->pieces.empty()) return;
+  const Piece& oldest = doubt.since->pieces.front();
+  doubt.expired = [retention = Retention(context_.options), catalog = context_.catalog,
+                   age = age_of(oldest.era, oldest.stored.header())](SeriesId series) {
+    return retention.expired(catalog->name(series), age);
+  };
+}
+
 SnapshotPtr History::snapshot() const {
   if (snapshot_) return snapshot_;
   const size_t working = working_era();
@@ -212,14 +223,15 @@ SnapshotPtr History::snapshot() const {
   uint64_t rewrites = working;
   for (size_t era = 0; era <= working; ++era) {
     const Era& spans = keepers_[era]->era();
-    EraView view = view_of(era);
-    if (era > 0) add_doubt(view, breaks_[era - 1], *parts);
+    const EraView view = view_of(era);
     parts->eras.push_back(view);
     if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
     for (Era::Readable& readable : spans.readable_after(Position{})) {
       if (readable.stored.range().after >= view.limit || view.floor.position == view.limit) break;
       parts->pieces.push_back({std::move(readable.stored), era});
     }
+    if (era > 0) add_doubt(*parts, breaks_[era - 1]);
+    if (std::optional<Doubt>& doubt = parts->eras.back().doubt) expire_with_parting(*doubt);
     rewrites += spans.rewrites();
   }
   if (!memo_ || rewrites != memo_rewrites_) memo_ = std::make_shared<NewestMemo>();

@@ -46,6 +46,7 @@ class History {
   void announce_change();
   EraView view_of(size_t era) const;
   std::vector<Lapse> lapses_of(const SnapshotParts& parts) const;
+  void expire_with_parting(Doubt& doubt) const;
 
   StoreContext context_;
   std::vector<LineageBreak> breaks_;

@@ -72,7 +72,7 @@ TEST_F(LineageTest, ATickThatWasOpenAtTheBackupUndoesNoLaterCorrection) {
   const Tick open_tick{.writes = {{"corrected", 1, ValueType::integer, 1}, {"deleted", 1}}};
   old.add_seals(1);
   Chain restored = old;
-  const Position backup = old.last().position + 1;
+  const Position shared = old.last().position;
   old.add(open_tick);
   old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}});
   old.add({.erasure = Erasure{{"deleted"}, 0, 9}});
@@ -85,8 +85,10 @@ TEST_F(LineageTest, ATickThatWasOpenAtTheBackupUndoesNoLaterCorrection) {
   restored.play({repeated, restored.last().position}, expected, before.value + 1);
   for (Node* node : {&a, &b}) {
     node->offer(old.live);
-    ASSERT_EQ(node->start_lineage(
-                  {.old_last = before, .lineage = old.lineage(), .shared_through = backup}),
+    ASSERT_EQ(node->start_lineage({.old_last = before,
+                                   .lineage = old.lineage(),
+                                   .shared_through = shared,
+                                   .doubted_through = shared + 1}),
               ok());
     node->offer(node == &a ? restored.live : restored.sealed);
     EXPECT_EQ(node->table(), expected);
@@ -103,7 +105,6 @@ TEST_F(LineageTest, ADoubtedStretchLosesNoWriteAndUndoesNoLaterOne) {
   Tick open_tick{.writes = {write("corrected", 1), write("deleted", 1), write("shared", 1)}};
   old.add(open_tick);
   old.add({.opens_epoch = true});
-  const Position parting = old.epochs.back().first - 1;
   old.add({.writes = {write("corrected", 2), write("rewritten", 2)}});
   old.add({.erasure = Erasure{{"deleted"}, 0, 9}});
   for (const char* key : {"early", "shared", "saved", "brief"}) {
@@ -114,8 +115,9 @@ TEST_F(LineageTest, ADoubtedStretchLosesNoWriteAndUndoesNoLaterOne) {
   rival.add({.erasure = Erasure{{"erased", "rewritten", "brief"}, 0, 9}});
   const LineageBreak facts{.old_last = old.last().position,
                            .lineage = old.lineage(),
-                           .shared_through = parting,
-                           .doubted_through = rival.last().position};
+                           .shared_through = end_of(old.live[0]),
+                           .doubted_through = rival.last().position,
+                           .election = {0, old.epochs.back().first}};
   rival.add({.writes = {write("new", 4)}, .closes_seal = true});
 
   const std::map<std::string, uint64_t> expected{{"corrected", 2}, {"rewritten", 2}, {"early", 3},
@@ -135,6 +137,99 @@ TEST_F(LineageTest, ADoubtedStretchLosesNoWriteAndUndoesNoLaterOne) {
     }
     EXPECT_EQ(newest, expected);
   }
+}
+
+// The copy begins with part of the tick that was open, and its values are its own from then on.
+TEST(Lineage, ACopyOfRunningMachinesAddsJustWhatItWroteWhereverTheStretchBeginsAndEnds) {
+  for (uint64_t seed = 1; seed <= 150; ++seed) {
+    World world(seed);
+    Chain old(seed);
+    old.add_random(30);
+    Chain copy = old;
+    copy.random.seed(seed + 1000);
+    const Position parted = old.last().position;
+    old.add_random(25);
+    Chain script = copy;
+    script.add_random(20);
+    std::vector<Write> open = old.ticks().at(30).writes;
+    open.resize(seed % (open.size() + 1));
+    std::vector<Tick> own(script.ticks().begin() + 30, script.ticks().end());
+    Table expected = old.table_at(old.last().position);
+    for (Tick& tick : own) {
+      for (Write& write : tick.writes) write = {write.key, write.time_ns, {}, copy.random() >> 4};
+      Chain::play(tick, expected);
+      if (tick.erasure) tick.erasure->detail = "by the copy";
+      tick.writes.insert(tick.writes.begin(), open.begin(), open.end());
+      open.clear();
+      copy.add(tick);
+    }
+    copy.add({.closes_seal = true});
+
+    Node node(world, "a");
+    node.offer(old.live);
+    ASSERT_EQ(node.start_lineage({.old_last = old.last().position,
+                                  .lineage = old.lineage(),
+                                  .shared_through = parted - 3 * (copy.random() % 30),
+                                  .doubted_through = parted + 1 + copy.random() % 60}),
+              ok());
+    node.offer(seed % 2 == 0 ? copy.live : copy.sealed);
+    const SnapshotPtr snapshot = node.store->snapshot();
+    for (auto& [sample, write] : expected) write.position = {};
+    ASSERT_EQ(must(read_table(*snapshot, everything(*snapshot), false)), expected) << seed;
+  }
+}
+
+TEST_F(LineageTest, ACopyMayWriteAgainAValueThatWasCorrectedOrDeletedBeforeItParted) {
+  const auto write = [](const char* key, uint64_t value) {
+    return Write{key, 1, ValueType::integer, value};
+  };
+  old.add({.writes = {write("deleted", 1)}});
+  old.add({.erasure = Erasure{{"deleted"}, 0, 9}});
+  old.add({.writes = {write("corrected", 1), write("corrected", 2)}});
+  Chain copy = old;
+  old.add_seals(1);
+  copy.add({.writes = {write("corrected", 1), write("deleted", 1)}});
+  a.offer(old.live);
+  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                             .lineage = old.lineage(),
+                             .doubted_through = copy.last().position}),
+            ok());
+  a.offer(copy.live);
+  EXPECT_EQ(a.table().at({"corrected", 1}).bits, 1);
+  EXPECT_EQ(a.table().at({"deleted", 1}).bits, 1);
+  EXPECT_EQ(a.store->snapshot()->audit().size(), 1);
+}
+
+TEST(Lineage, ARetentionRuleDoesNotBringBackARowThatItsCorrectionOverruled) {
+  StoreOptions options = office_options();
+  options.retention_rules = {{"brief*", 60s}};
+  World world;
+  Node node(world, "a", options);
+  Chain old(1);
+  old.add_seals(1);
+  Chain restored = old;
+  const Tick open_tick{.writes = {{"brief", 1, ValueType::integer, 1}}};
+  old.add(open_tick);
+  old.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .closes_seal = true});
+  old.add_seals(20);
+  restored.add(open_tick);
+  node.offer(old.live);
+  ASSERT_EQ(node.start_lineage({.old_last = old.last().position,
+                                .lineage = old.lineage(),
+                                .shared_through = end_of(old.live[1]),
+                                .doubted_through = restored.last().position}),
+            ok());
+  node.offer(restored.live);
+  std::set<std::optional<uint64_t>> values;
+  for (int seal = 0; seal < 60; ++seal) {
+    restored.add_seals(1);
+    node.offer(restored.sealed.back());
+    world.scheduler.run_for(2s);
+    const Table table = node.table();
+    const auto row = table.find({"brief", 1});
+    values.insert(row == table.end() ? std::nullopt : std::optional(row->second.bits));
+  }
+  EXPECT_EQ(values, (std::set<std::optional<uint64_t>>{2, std::nullopt}));
 }
 
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {

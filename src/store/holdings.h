@@ -5,6 +5,7 @@
 // break the two are equal.
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -41,6 +42,13 @@ enum class Verdict : uint8_t {
   fork,  // from another history
 };
 
+struct EraPosition {
+  uint64_t era = 0;   // how many breaks come before its lineage
+  Position position;  // a plant position
+
+  bool operator==(const EraPosition&) const = default;
+};
+
 // An operator's decision to go on with another history of the source, or past a gap for good.
 struct LineageBreak {
   Position old_last;     // the earlier lineage is read up to this plant position
@@ -49,26 +57,35 @@ struct LineageBreak {
   int64_t wall_ns = 0;
   std::string actor;
   std::string reason;
-  // A restored plant repeats what earlier lineages hold, up to this plant position. That part is
-  // not read again, since it would undo their later corrections and deletions. Nor is the rest of
-  // a tick that was open here: a row does not say which entry of its tick wrote it.
+  // A restored plant repeats what earlier lineages hold, at least up to this boundary. That part is
+  // not read again, since it would undo their later corrections and deletions.
   Position shared_through;
-  // Unless 0: the earlier lineage went on with an election there, and the new one did not. Its
-  // ticks from there to the one that was open here may hold saved writes, and may hold requests
-  // that the earlier lineage dropped and took again. So they are read, but overrule nothing that
-  // was written since the two parted.
+  uint64_t shared_era = 0;  // the first that has that boundary
+  // The two parted after it, and no later than the tick that was open here. In this stretch each
+  // row is compared with the earlier history (doubt.h).
   Position doubted_through;
+  // Unless at 0: an earlier lineage had this election in the stretch. It may have dropped what the
+  // new one has from there on, so that overrules nothing written since.
+  EraPosition election;
 
+  bool skips_a_gap() const { return new_after > old_last && doubted_through == Position{}; }
   bool operator==(const LineageBreak&) const = default;
 };
 
-struct EraPosition {
-  uint64_t era = 0;   // how many breaks come before its lineage
-  Position position;  // a plant position
+// What a history's landmarks say of where it parted from a store's.
+struct Parting {
+  Landmark shared;                // the last that both have, or none
+  uint64_t era = 0;               // the first that has it
+  Position seal;                  // at or before it, where a sealed span begins
+  std::optional<Landmark> apart;  // the first that the store does not have, although it would
+  bool from_newest = false;       // one of those is missing from its newest lineage
+  // Past `shared`, where a range begins that has expired or was given up.
+  std::optional<Position> unseen_after;
 };
 
 // What is read of one lineage.
 struct LineageExtent {
+  uint64_t lineage = 0;
   std::vector<Epoch> epochs;  // that begin in it
   Position last;              // a plant position
 };

@@ -12,7 +12,7 @@ namespace {
 TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
   const Ledger ledger{.lineage = 7,
                       .floor = {{Position{9}, 5, 3ns, 4}, 2, 1},
-                      .notes = {.epochs = {{Position{1}, 7}},
+                      .notes = {.epochs = {{Position{4}, 7, {Position{3}, 8}}},
                                 .deletions = {{Position{6}, {0}, 1, 2}},
                                 .audit = {{Position{6}, 3, "a", "b", "c"}}},
                       .names = {{0, {"d", "m", "v"}}}};
@@ -24,7 +24,16 @@ TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
 }
 
 TEST(StoreFormat, TheDocumentedBreakIsWrittenAndRead) {
-  const std::vector<LineageBreak> breaks{{Position{9}, 8, Position{0}, 4, "ann", "new"}};
+  const std::vector<LineageBreak> breaks{{Position{9},
+                                          8,
+                                          Position{0},
+                                          4,
+                                          "ann",
+                                          "new",
+                                          Position{3},
+                                          0,
+                                          Position{7},
+                                          {0, Position{5}}}};
   EXPECT_EQ(to_hex(encode_breaks(breaks)), to_hex(golden("store-breaks-1.bin")));
   EXPECT_EQ(decode_breaks(golden("store-breaks-1.bin")).value(), breaks);
 }

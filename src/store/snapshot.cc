@@ -21,13 +21,6 @@ size_t era_at(const SnapshotParts& parts, Position position) {
          parts.breaks.begin();
 }
 
-// The first piece that is in `era` and ends at or after `plant_position`, or is in a later era.
-auto piece_at(const SnapshotParts& parts, size_t era, Position plant_position) {
-  return std::ranges::lower_bound(
-      parts.pieces, std::pair(era, plant_position), {},
-      [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });
-}
-
 // Reads a piece's boundaries only when a position lies inside it, and once for a run of these.
 class BoundaryFinder {
  public:

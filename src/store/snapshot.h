@@ -118,6 +118,9 @@ class Snapshot {
   // One that has expired comes back with only its position.
   Result<std::vector<Boundary>> boundaries_at(const std::vector<Position>& positions) const;
 
+  // `landmarks` are of one history of `lineage`, in plant positions and any order.
+  Result<Parting> parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const;
+
  private:
   std::shared_ptr<const storage::SnapshotParts> parts_;
 };

@@ -12,6 +12,13 @@ Result<std::vector<Boundary>> all_boundaries(const Stored& stored) {
   return boundaries;
 }
 
+std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t era,
+                                            Position plant_position) {
+  return std::ranges::lower_bound(
+      parts.pieces, std::pair(era, plant_position), {},
+      [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });
+}
+
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection) {
   std::vector<Deletion> found;
   for (const EraView& era : parts.eras) {
@@ -23,8 +30,9 @@ std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* 
         continue;
       }
       Deletion kept{era.shown(deletion.position), {}, deletion.from_ns, deletion.to_ns};
-      if (selection && era.doubt && era.doubts(deletion.position)) {
-        kept.position = era.doubt->parted;
+      if (selection && era.may_be_dropped(deletion.position) &&
+          deletion.position <= era.new_after()) {
+        kept.position = era.doubt->elected;
       }
       for (const SeriesId lineage_id : deletion.series) {
         const std::optional<SeriesId> id = era.ids->to_store(lineage_id);

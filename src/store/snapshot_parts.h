@@ -10,13 +10,20 @@ namespace weir::storage {
 
 // See doubt.h.
 struct Doubt {
-  Position through;                            // a plant position
-  Position parted;                             // a shown position in an earlier era
-  std::shared_ptr<const SnapshotParts> since;  // the earlier eras, from there on
+  Position through;                  // a plant position
+  Position parted;                   // the last shared boundary, as an earlier era shows it
+  Position era_begins;               // a shown position
+  std::optional<Position> election;  // LineageBreak::election, as a plant position
+  Position elected;                  // and as shown
+  // The earlier eras from `parted` on, and the stretch itself with all its rows.
+  std::shared_ptr<const SnapshotParts> since;
+  // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
+  std::function<bool(SeriesId)> expired;
 };
 
 // One lineage, in its own plant positions.
 struct EraView {
+  uint64_t lineage = 0;
   uint64_t offset = 0;  // from plant positions to shown ones
   Boundary floor;
   Position repeated;  // rows and notes up to here are read from an earlier era instead
@@ -28,7 +35,11 @@ struct EraView {
   Position shown(Position position) const { return position + offset; }
   // The last position that is repeated or doubted.
   Position new_after() const { return doubt ? doubt->through : repeated; }
-  bool doubts(Position position) const { return repeated < position && position <= new_after(); }
+  // Of a position in the doubted stretch: whether an earlier lineage's election may have dropped
+  // it.
+  bool may_be_dropped(Position position) const {
+    return doubt && doubt->election && position >= *doubt->election;
+  }
 };
 
 struct Piece {
@@ -81,6 +92,10 @@ struct SnapshotParts {
 // In shown positions and store ids, and cut down to `selection` if one is given. For a
 // selection, lapses count as deletions too, and a doubted one stands where it ranks.
 std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection);
+
+// The first piece that is in `era` and ends at or after `plant_position`, or is in a later era.
+std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t era,
+                                            Position plant_position);
 
 // The span's boundaries from `after` to `last`, in plant positions.
 Result<std::vector<Boundary>> all_boundaries(const Stored& stored);

@@ -168,7 +168,8 @@ std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
 std::vector<LineageExtent> Store::lineages() const {
   std::vector<LineageExtent> extents;
   for (const auto& keeper : state_->history->keepers()) {
-    extents.push_back({keeper->era().notes()->epochs, keeper->era().read_through()});
+    const Era& era = keeper->era();
+    extents.push_back({era.lineage(), era.notes()->epochs, era.read_through()});
   }
   return extents;
 }

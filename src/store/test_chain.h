@@ -34,6 +34,7 @@ struct Erasure {
   std::vector<std::string> keys;
   int64_t from_ns = 0;
   int64_t to_ns = 0;
+  std::string detail;  // for the audit trail
 };
 
 // By key and time.
@@ -107,19 +108,22 @@ class Chain {
   const Boundary& last() const { return live.back()->header().last; }
   int64_t now_ns() const { return kStartNs + static_cast<int64_t>(live.size() + 1) * kSecondNs; }
 
-  // Plays the ticks in `range` onto `table`, with `offset` added to their positions.
+  // Plays a tick onto `table`, with `offset` added to its positions.
+  static void play(const Tick& tick, Table& table, uint64_t offset = 0) {
+    for (Write write : tick.writes) {
+      write.position = write.position + offset;
+      table[{write.key, write.time_ns}] = write;
+    }
+    if (!tick.erasure) return;
+    for (const std::string& key : tick.erasure->keys) {
+      table.erase(table.lower_bound({key, tick.erasure->from_ns}),
+                  table.upper_bound({key, tick.erasure->to_ns}));
+    }
+  }
+
   void play(Range range, Table& table, uint64_t offset = 0) const {
     for (size_t i = range.after.value / 3; i < std::min(ticks_.size(), range.last.value / 3); ++i) {
-      for (Write write : ticks_[i].writes) {
-        write.position = write.position + offset;
-        table[{write.key, write.time_ns}] = write;
-      }
-      if (const auto& erasure = ticks_[i].erasure) {
-        for (const std::string& key : erasure->keys) {
-          table.erase(table.lower_bound({key, erasure->from_ns}),
-                      table.upper_bound({key, erasure->to_ns}));
-        }
-      }
+      play(ticks_[i], table, offset);
     }
   }
 
@@ -149,7 +153,8 @@ class Chain {
 
   void add_notes(const Tick& tick, Position position, SpanNotes& notes) {
     if (live.empty() || tick.opens_epoch) {
-      epochs.push_back({position - 2, live.empty() ? lineage_ : random()});
+      epochs.push_back({position - 2, live.empty() ? lineage_ : random(),
+                        live.empty() ? Landmark() : last().landmark()});
       notes.epochs.push_back(epochs.back());
     }
     if (!tick.erasure) return;
@@ -157,7 +162,7 @@ class Chain {
     for (const std::string& key : tick.erasure->keys) deletion.series.push_back(ids_.at(key));
     std::ranges::sort(deletion.series);
     notes.deletions.push_back(deletion);
-    notes.audit.push_back({position, now_ns(), "admin", "delete", ""});
+    notes.audit.push_back({position, now_ns(), "admin", "delete", tick.erasure->detail});
   }
 
   void seal() {
