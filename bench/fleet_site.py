@@ -10,9 +10,10 @@ FIRST_PORT = 8086
 
 
 def write_sites(
-    folder: Path, data: str, office: str, plants: list[str], settings: list[str]
+    folder: Path, data: str, office: str, plants: list[str], settings: list[str], late: int = 0
 ) -> None:
-    """Each of `plants` is HOST[,HOST,HOST]@RELAY_HOST. A host may be named any number of times."""
+    """Each of `plants` is HOST[,HOST,HOST]@RELAY_HOST. A host may be named any number of times.
+    The office is not told of the last `late`. Sites that exist are updated."""
     used: collections.Counter[str] = collections.Counter()
 
     def with_ports(hosts: str) -> list[str]:
@@ -29,6 +30,7 @@ def write_sites(
         weir(
             *("init", role, "--dir", folder / site, "--hosts", ",".join(addresses)),
             *("--data", f"{data}/{site}", *options),
+            *(["--update"] if (folder / site).exists() else []),
             *(part for assignment in assignments for part in ("--set", assignment)),
         )
         (folder / site / "addresses").write_text(" ".join(addresses))
@@ -59,7 +61,8 @@ def write_sites(
             link_outbox_token_file=folder / f"{name}-relay/write.token",
             link_outbox_authority=folder / f"{name}-relay/authority.crt",
         )
-        sources += ["--source", str(folder / name / f"{name}.pub")]
+        if number <= len(plants) - late:
+            sources += ["--source", str(folder / name / f"{name}.pub")]
     init("office", "office", office_addresses, *sources)
 
 

@@ -15,12 +15,14 @@ from pathlib import Path
 
 sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests", "bench")]
 
+from checker import extras  # noqa: E402
 from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
 from checker.history import Recorder, read_history  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
 from checker.promises import check, summary  # noqa: E402
 from checker.run import CALM_S, Plan, record_run  # noqa: E402
 from fleet_site import read_fleet  # noqa: E402
+from harness import Cluster  # noqa: E402
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,22 +43,41 @@ def parse_arguments() -> argparse.Namespace:
         step.add_argument(
             "--spare", action="append", default=[], help="'office', 's01' or 's01 link': no faults"
         )
+    for step, known in (
+        (record, extras.ANYWHERE | extras.ON_ONE_MACHINE),
+        (watch, extras.ANYWHERE),
+    ):
+        described = "\n".join(f"{name}: {what}" for name, what in known.items())
+        step.add_argument(
+            "--also", nargs="+", default=[], choices=known, metavar="NAME", help=described
+        )
     record.add_argument("--substations", type=int, default=1)
     record.add_argument("--fill", action="store_true", help="disks are in memory, and get full")
     record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     for step in (watch, checking):
         step.add_argument("history", type=Path)
-    return parser.parse_args()
+    options = parser.parse_args()
+    if {"replace", "restore"} <= set(getattr(options, "also", [])):
+        parser.error("a backup does not know of later replacements: choose replace or restore")
+    return options
 
 
 def plan_of(o: argparse.Namespace) -> Plan:
     return Plan(o.seed, o.seconds, o.rate, o.writers, o.readers, o.patience)
 
 
-def link_storms(plants: list, options: argparse.Namespace) -> list[Storm]:
-    chance = plan_of(options).chance
-    storms = [LinkStorm(plant, chance(f"{plant.name} link"), options.longest) for plant in plants]
-    return [storm for storm in storms if storm.where not in options.spare]
+def run(
+    cluster: Cluster, storms: list[Storm], options: argparse.Namespace, recorder: Recorder
+) -> None:
+    """Adds a storm for each link."""
+    plan = plan_of(options)
+    for plant in cluster.substations:
+        storms.append(LinkStorm(plant, plan.chance(f"{plant.name} link"), options.longest))
+    for storm in storms:
+        storm.blows = storm.where not in options.spare
+    named = {storm.where: storm for storm in storms}
+    script = extras.write_script(cluster, named, options.also, plan, recorder)
+    record_run(cluster, script, plan, recorder)
 
 
 def record(options: argparse.Namespace) -> None:
@@ -64,25 +85,28 @@ def record(options: argparse.Namespace) -> None:
     if not isolated:
         print("This system allows no namespaces, so the run has no partitions or full disks.")
     options.dir.mkdir(parents=True)
-    machines = Machines(options.dir, options.substations, options.set, isolated)
+    late, settings = int("enrol" in options.also), extras.settings_for(options.also) + options.set
+    machines = Machines(options.dir, options.substations + late, late, settings, isolated)
+    machines.add_spares(to_office="moves" in options.also, to_plants="replace" in options.also)
+    if "folders" in options.also:
+        machines.use_folders()
     if options.fill and isolated:
         machines.use_volumes()
     with contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder, machines:
         cluster = machines.cluster
         groups = {"office": cluster.office} | {p.name: p.nodes for p in cluster.substations}
-        storms = link_storms(cluster.substations, options) + [
+        storms = [
             ClusterStorm(name, nodes, machines, plan.chance(name), options.longest)
             for name, nodes in groups.items()
-            if name not in options.spare
         ]
         try:
-            record_run(cluster, storms, plan, recorder)
+            run(cluster, storms, options, recorder)
         finally:
             for node in cluster.crashed():
                 recorder.add("crash", node=repr(node), log=node.log_tail())
     if not machines.volumes:
         shutil.rmtree(options.dir / "data")
-    for copy in options.dir.glob("*/*/old-disk"):
+    for copy in list(options.dir.glob("**/*-disk")):
         shutil.rmtree(copy)
 
 
@@ -92,7 +116,7 @@ def watch(options: argparse.Namespace) -> None:
         for where in {"office", *(plant.name for plant in cluster.substations)} - {*options.spare}:
             end = start + CALM_S + options.seconds
             recorder.add("fault", where=where, what=[], start=start, end=end)
-        record_run(cluster, link_storms(cluster.substations, options), plan_of(options), recorder)
+        run(cluster, [], options, recorder)
 
 
 def report(options: argparse.Namespace) -> None:

@@ -6,7 +6,7 @@ import urllib.parse
 from threading import Event as Flag
 
 from checker.books import PAGES, QUESTIONS, TIMES
-from checker.clients import Roamer
+from checker.clients import Roamer, position_in
 from checker.history import Event, Recorder, value_of
 from harness import Node, Substation
 
@@ -62,6 +62,7 @@ class Shelf:
             if not saved or number > ENTRIES_MAX:
                 self._books.append(str(next(_books)))
                 number = 1
+        self._books.append(str(next(_books)))
 
     def look_up(
         self, node: Node, side: str, record: Recorder, stop: Flag, chance: random.Random
@@ -87,14 +88,16 @@ class Shelf:
             event, response = roamer.ask("POST", "/sql", statement)
             if response:
                 answer = response.json()
-                event |= {"rows": answer["rows"], "position": answer["sources"][source]["position"]}
+                event |= {"rows": answer["rows"], "position": position_in(answer, source)}
             record.add("lookup", source=source, side=side, **event | asked)
 
     def _take_mark(self, roamer: Roamer, book: str) -> list[Event]:
-        """None if it fails. A lookup as of it takes its position."""
+        """None if it fails or lacks the source. A lookup as of it takes its position."""
         _, response = roamer.ask("POST", "/sql", "SELECT mark()")
         if not response:
             return []
         answer = response.json()
-        position = answer["sources"][self._plant.name]["position"]
+        if self._plant.name not in answer["sources"]:
+            return []
+        position = position_in(answer, self._plant.name)
         return [{"mark": answer["rows"][0][0], "position": position, "book": book}]

@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable
 from threading import Event as Flag
+from typing import Any
 
 from checker.history import Event, Recorder, value_of
 from harness import Node, Response, Substation
@@ -18,7 +19,7 @@ SELECT 'receipt', key, count(*), max(time_ns), sum(int_value), NULL::DOUBLE FROM
 WHERE source = '{0}' AND db = 'check' AND measurement = 'receipt' GROUP BY key
 UNION ALL SELECT 'cell', key, time_ns, int_value, NULL, NULL FROM samples
 WHERE source = '{0}' AND db = 'check' AND measurement = 'hot'
-UNION ALL SELECT 'chain', state, complete_through_ns, NULL, NULL, lag_s FROM chains
+UNION ALL SELECT 'chain', state, complete_through_ns, position, NULL, lag_s FROM chains
 WHERE source = '{0}'"""
 
 _sessions = itertools.count(1)
@@ -77,19 +78,31 @@ def write(plant: Substation, record: Recorder, stop: Flag, chance: random.Random
         session, number = (session, number + 1) if saved else (str(next(_sessions)), 1)
 
 
+def position_in(answer: Any, source: str) -> int:
+    """An office that has not enrolled the source shows its empty prefix."""
+    return int(answer["sources"].get(source, {"position": 0})["position"])
+
+
+def shown_by(rows: list[Any]) -> Event:
+    """What an answer to QUERY shows."""
+    shown: Event = dict(position=0, receipts={}, cells=[], lag_s=None, complete_through=0)
+    for kind, key, *values, lag_s in rows:
+        name, numbers = key.partition("=")[2], [int(value or 0) for value in values]
+        if kind == "receipt":
+            shown["receipts"][name] = numbers
+        elif kind == "cell":
+            shown["cells"].append([f"{name}@{numbers[0]}", numbers[1]])
+        else:
+            shown.update(state=key, lag_s=lag_s, complete_through=numbers[0] / 1e9)
+            shown["position"] = numbers[1]
+    return shown
+
+
 def read_once(roamer: Roamer, source: str, side: str, record: Recorder) -> bool:
     event, response = roamer.ask("POST", "/sql", QUERY.format(source))
     if response:
         answer = response.json()
-        event.update(position=answer["sources"][source]["position"], receipts={}, cells=[])
-        for kind, key, *numbers, lag_s in answer["rows"]:
-            name = key.partition("=")[2]
-            if kind == "receipt":
-                event["receipts"][name] = numbers
-            elif kind == "cell":
-                event["cells"].append([f"{name}@{numbers[0]}", numbers[1]])
-            else:
-                event.update(state=key, lag_s=lag_s, complete_through=(numbers[0] or 0) / 1e9)
+        event |= shown_by(answer["rows"]) | {"position": position_in(answer, source)}
     record.add("read", source=source, side=side, **event)
     return response is not None
 
@@ -103,15 +116,21 @@ def reader(nodes: list[Node], side: str) -> Callable[..., None]:
     return read
 
 
+def read_status(roamer: Roamer, record: Recorder) -> list[Event]:
+    """Returns the chains."""
+    event, response = roamer.ask("GET", "/status")
+    if response:
+        kept = ("source", "state", "lag_s", "lag_unknown", "applied", "gaps", "alarms")
+        status = response.json()
+        if "chains" in status:
+            event["chains"] = [{key: chain[key] for key in kept} for chain in status["chains"]]
+        parts = [status, *status.get("chains", [])]
+        codes = {alarm["code"] for part in parts for alarm in part["alarms"]}
+        record.add("status", alarms=sorted(codes), **event)
+    return event.get("chains", [])
+
+
 def watch_status(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
     roamer = Roamer(nodes, chance)
     while not stop.wait(0.2):
-        event, response = roamer.ask("GET", "/status")
-        if response:
-            kept = ("source", "state", "lag_s", "lag_unknown", "applied", "gaps", "alarms")
-            status = response.json()
-            if "chains" in status:
-                event["chains"] = [{key: chain[key] for key in kept} for chain in status["chains"]]
-            parts = [status, *status.get("chains", [])]
-            codes = {alarm["code"] for part in parts for alarm in part["alarms"]}
-            record.add("status", alarms=sorted(codes), **event)
+        read_status(roamer, record)

@@ -3,19 +3,24 @@
 import contextlib
 import random
 import shutil
+import threading
 import time
 from collections.abc import Iterator
+from pathlib import Path
 from threading import Event as Flag
 
 from checker.history import Recorder
 from checker.machines import VOLUME_BYTES, Machines
-from harness import Node, Substation
+from harness import Node, Substation, wait_until
 
 Fault = Iterator[str]
 
 FALLING_BEHIND_S = 2
+SCRUB_PERIOD_S = 5
+MENDING_MAX_S = 120
 CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
 CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
+CLEAN_LINK |= {"rename": False, "slow_write_ms": 0, "scan_s": 0}
 LINK_FAULTS = [
     {"drop": 0.1, "burst": 5},
     {"drop": 0.5},
@@ -26,6 +31,7 @@ LINK_FAULTS = [
     {"mode": "stall"},
     {"mode": "queue", "queue_mb": 20},
 ]
+FOLDER_FAULTS = [{"rename": True, "slow_write_ms": 300}, {"scan_s": 3}]
 
 
 class Storm:
@@ -35,6 +41,8 @@ class Storm:
         self.where = where
         self.chance = chance
         self.longest_s = longest_s
+        self.blows = True  # false for a part that is spared
+        self.turn = threading.RLock()  # held during a fault, and while an operator handles a node
 
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
         raise NotImplementedError
@@ -43,21 +51,33 @@ class Storm:
         """Wrong clocks outlast the storm, since the system must heal without this."""
 
     def run(self, record: Recorder, stop: Flag) -> None:
-        while not stop.wait(self.chance.uniform(0, self.longest_s * 0.7)):
-            start = time.monotonic()
-            with contextlib.ExitStack() as healing:
-                what = [healing.enter_context(fault) for fault in self.draw()]
-                stop.wait(self.chance.uniform(0, self.longest_s))
-            record.add("fault", where=self.where, what=what, start=start, end=time.monotonic())
+        while self.blows and not stop.wait(self.chance.uniform(0, self.longest_s * 0.7)):
+            self.strike(record, stop)
+
+    def strike(self, record: Recorder, stop: Flag) -> None:
+        with self.own_turn(record) as what, contextlib.ExitStack() as healing:
+            what += [healing.enter_context(fault) for fault in self.draw()]
+            stop.wait(self.chance.uniform(0, self.longest_s))
+
+    @contextlib.contextmanager
+    def own_turn(self, record: Recorder) -> Iterator[list[str]]:
+        """Keeps other faults off this part, and records what the caller adds to the list."""
+        with self.turn:
+            start, what = time.monotonic(), []
+            try:
+                yield what
+            finally:
+                record.add("fault", where=self.where, what=what, start=start, end=time.monotonic())
 
 
 class LinkStorm(Storm):
     def __init__(self, plant: Substation, chance: random.Random, longest_s: float):
         super().__init__(f"{plant.name} link", chance, longest_s)
         self.plant = plant
+        self.faults = list(LINK_FAULTS)
 
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
-        return [self.spoil(self.chance.choice(LINK_FAULTS))]
+        return [self.spoil(self.chance.choice(self.faults))]
 
     @contextlib.contextmanager
     def spoil(self, changes: dict[str, object]) -> Fault:
@@ -78,10 +98,12 @@ class ClusterStorm(Storm):
         longest_s: float,
     ):
         super().__init__(where, chance, longest_s)
-        self.nodes = nodes
+        self.nodes = [node for node in nodes if node not in machines.spares]
         self.machines = machines
         self.lost: Node | None = None
         self.deck: list[str] = []
+        self.further_kinds: list[str] = []
+        self.directory_changes = False
 
     def draw(self) -> list[contextlib.AbstractContextManager[str]]:
         if not self.deck:
@@ -90,7 +112,10 @@ class ClusterStorm(Storm):
                 self.deck += ["cut", "cut_one_way", "cut_pair", "amnesia"]
             if self.machines.volumes:
                 self.deck += ["fill", "fill_all", "fill_and_restart"] * 2
+            self.deck += self.further_kinds
             self.chance.shuffle(self.deck)
+        if len(self.nodes) < 3:  # one has been destroyed
+            return [self.chance.choice([self.kill, self.pause])(self.chance.choice(self.nodes))]
         kinds = [self.deck.pop()]
         if kinds[0] not in ("blackout", "amnesia") and self.chance.random() < 0.3:
             kinds.append(self.chance.choice(["kill", "pause", "cut"][: 2 + self.machines.isolated]))
@@ -115,11 +140,25 @@ class ClusterStorm(Storm):
         return [r["state"] for r in details if r["node"] == node.name] if details else ["down"]
 
     def matters(self, node: Node) -> bool:
-        return bool({"leader", "open"} & set(self.own_states(node)))
+        return bool({"leader", "open", "joining", "leaving"} & set(self.own_states(node)))
+
+    def has_recovered(self, node: Node) -> bool:
+        if not set(self.own_states(node)) <= {"leader", "follower", "open"}:
+            return False
+        try:
+            return not self.directory_changes or bool(node.status()["directory"]["leader"])
+        except (OSError, AssertionError):
+            return False
+
+    def take_turn_if_whole(self, holder: contextlib.ExitStack) -> bool:
+        with self.turn:
+            time.sleep(0.5)
+            if whole := all(map(self.has_recovered, {*self.nodes, self.lost} - {None})):
+                holder.enter_context(self.turn)
+            return whole
 
     def may_lose_disk(self, node: Node) -> bool:
-        recovered = {"leader", "follower", "open"}
-        if self.lost in (None, node) or set(self.own_states(self.lost)) <= recovered:
+        if self.lost in (None, node) or self.has_recovered(self.lost):
             self.lost = node
         return self.lost is node
 
@@ -172,6 +211,53 @@ class ClusterStorm(Storm):
             with self.down([node]):
                 node.restore(copy)
 
+    def flip_a_bit(self, path: Path) -> None:
+        with path.open("r+b") as file:
+            offset = self.chance.randrange(file.seek(0, 2))
+            file.seek(offset)
+            byte = file.read(1)[0]
+            file.seek(offset)
+            file.write(bytes([byte ^ 1 << self.chance.randrange(8)]))
+
+    @contextlib.contextmanager
+    def rot(self, node: Node) -> Fault:
+        """Of a span file, under a running node. Its disk counts as lost until that file is gone."""
+        allowed = self.may_lose_disk(node) and self.has_recovered(node)
+        folders = [node.data / "store"]
+        with contextlib.suppress(OSError, AssertionError):
+            chains = node.status().get("chains", [])
+            kept = [chain["source"] for chain in chains if node.http in chain["replicas"]]
+            folders += [node.data / "chains" / source for source in kept]
+        node.pause()
+        spans = sorted(path for folder in folders for path in folder.rglob("*.span"))
+        rotten = self.chance.choice(spans) if allowed and spans else None
+        if rotten:
+            self.flip_a_bit(rotten)
+            damaged = rotten.read_bytes()
+        node.resume()
+        yield f"rot {node} {rotten.name}" if rotten else f"pause {node}"
+
+        def mended() -> bool:
+            """Or left behind, by a chain that has moved."""
+            if not rotten or not rotten.exists() or rotten.read_bytes() != damaged:
+                return True
+            chains = [c for c in node.status().get("chains", []) if c["source"] in rotten.parts]
+            return any(node.http not in chain["replicas"] for chain in chains)
+
+        wait_until(mended, f"mending of {rotten}", MENDING_MAX_S)
+
+    @contextlib.contextmanager
+    def damage(self, node: Node) -> Fault:
+        """Of a file that is read at the start: a log, a journal, or a node's or a chain's state."""
+        allowed = self.may_lose_disk(node)
+        with self.down([node]):
+            files = [path for path in sorted(node.data.rglob("*")) if path.is_file()]
+            files = [path for path in files if path.suffix != ".span" and path.stat().st_size]
+            damaged = self.chance.choice(files) if allowed and files else None
+            if damaged:
+                self.flip_a_bit(damaged)
+        yield f"damage {node} {damaged.relative_to(node.data)}" if damaged else f"restart {node}"
+
     @contextlib.contextmanager
     def clock(self, node: Node) -> Fault:
         offset_s = self.chance.choice([-1, 1]) * self.chance.choice([3, 90, 7200, 400 * 86400])
@@ -222,13 +308,16 @@ class ClusterStorm(Storm):
         for senders, receivers in directions:
             self.machines.rules("delete", senders, receivers)
 
+    def apart(self, side: list[Node]) -> contextlib.AbstractContextManager[None]:
+        rest = [other for other in self.nodes if other not in side]
+        return self.losing((side, rest), (rest, side))
+
     @contextlib.contextmanager
     def cut(self, node: Node) -> Fault:
         """In a large cluster, it may take some others with it."""
         side = [node, *self.chance.sample(self.others(node), self.chance.randrange(3))]
         side = side[: len(self.nodes) // 2]
-        rest = [other for other in self.nodes if other not in side]
-        with self.losing((side, rest), (rest, side)):
+        with self.apart(side):
             yield f"cut {side}"
 
     @contextlib.contextmanager
@@ -248,7 +337,7 @@ class ClusterStorm(Storm):
         """Leaves a majority that has forgotten: one node that was cut off, and one just wiped."""
         peers = self.chance.sample(self.others(node), len(self.nodes) - 1)
         behind, witness, *_ = sorted(peers, key=lambda peer: not self.matters(peer))
-        with self.losing(([behind], self.others(behind)), (self.others(behind), [behind])):
+        with self.apart([behind]):
             time.sleep(FALLING_BEHIND_S)
             allowed = self.may_lose_disk(node)
             witness.pause()

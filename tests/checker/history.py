@@ -14,8 +14,13 @@
 | load   | source, acknowledged (a count and a checksum for each series), found: each         |
 |        | distinct answer, as [nodes, series]                                                |
 | clock  | source, node, ahead_s: its wall clock less this record's clock, at most            |
+| order  | where, verb (as audited), words, start, end, tries [[node, exit code, output]]     |
+| roster | node, and what it says in the end: nodes {name: state}, keys and replicas          |
+|        | {source: [...]}, audit [[source, action, count]]                                   |
+| outage | source, start, end: of one beyond the budget; alarm_within_s                       |
 | mark   | name, at. "settled": the faults are over and the office has caught up.             |
-|        | "stopped": so have the writers, and later reads are final.                         |
+|        | "stopped": so have the writers, and later reads are final. "restored", with source:|
+|        | that plant now runs on old disks, and the other two marks come again.              |
 
 A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any
 other outcome ends the session. A request leaves its number as a receipt, so every read tells

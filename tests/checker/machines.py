@@ -1,11 +1,13 @@
 """A machine for each node, on this one: an address, a network that can be cut, and a clock."""
 
+import itertools
 import os
 import random
 import shutil
 import struct
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
 from fleet_site import host_of, read_fleet, write_sites
@@ -14,6 +16,7 @@ from harness import Cluster, Node, wait_until
 ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
 ISOLATED = "WEIR_CHECKER_ISOLATED"
 OFFICE_NODES = 6
+SPARES = 4
 VOLUME_BYTES = 4 << 30
 
 
@@ -38,24 +41,72 @@ class Machines:
     them, which never passes a packet between a plant and the office. If not, each has a loopback
     address, and nothing can be cut."""
 
-    def __init__(self, folder: Path, substations: int, settings: list[str], isolated: bool):
+    def __init__(
+        self, folder: Path, substations: int, late: int, settings: list[str], isolated: bool
+    ):
         self.isolated = isolated
+        self.spares: list[Node] = []  # switched off, until an operator needs them
         self.volumes: dict[Node, Path] = {}
         self._holders: list[subprocess.Popen[bytes]] = []
         self._clock_library = folder / "wrong_clock.so"
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
-        hosts = [f"{network}.{n}.2" for n in range(1, OFFICE_NODES + 4 * substations + 1)]
-        plants = [
-            f"{','.join(hosts[first : first + 3])}@{hosts[first + 3]}"
-            for first in range(OFFICE_NODES, len(hosts), 4)
-        ]
-        write_sites(folder, str(folder / "data"), ",".join(hosts[:OFFICE_NODES]), plants, settings)
-        self.cluster: Cluster = read_fleet(folder)
-        for node in self.cluster.nodes():
-            node.pid = None
-            (node.folder / "clock").write_bytes(bytes(8))
+        self._hosts = (f"{network}.{n}.2" for n in itertools.count(1))
+        self._office_hosts = list(itertools.islice(self._hosts, OFFICE_NODES))
+        self._plant_hosts = [list(itertools.islice(self._hosts, 4)) for _ in range(substations)]
+        self._data, self._late, self._settings = folder / "data", late, settings
+        self.cluster = self._write_sites(folder)
         source = Path(__file__).with_name("wrong_clock.c")
         subprocess.run(["gcc", "-shared", "-fPIC", "-o", self._clock_library, source], check=True)
+
+    def _write_sites(self, folder: Path) -> Cluster:
+        office = ",".join(self._office_hosts)
+        plants = [f"{','.join(hosts[:3])}@{hosts[3]}" for hosts in self._plant_hosts]
+        write_sites(folder, str(self._data), office, plants, self._settings, self._late)
+        return read_fleet(folder)
+
+    def add_spares(self, to_office: bool, to_plants: bool) -> None:
+        """Before the start. Each spare's folder is from one more `weir init --update`, of a copy
+        of the sites, since the manual has only the new folder installed."""
+        folder = self.cluster.folder
+        for turn in range(SPARES if to_office or to_plants else 0):
+            earlier, folder = folder, self.cluster.folder / f"spares{turn + 1}"
+            for site in earlier.glob("*/addresses"):
+                shutil.copytree(site.parent, folder / site.parent.name)
+            self._office_hosts.append(next(self._hosts))
+            for hosts in self._plant_hosts:
+                hosts[turn % 3] = next(self._hosts)
+            updated = self._write_sites(folder)
+            if to_office:
+                self._add_spare(self.cluster.office, updated.office[-1])
+            for plant, later in zip(self.cluster.substations, updated.substations):
+                if to_plants:
+                    self._add_spare(plant.nodes, later.nodes[turn % 3])
+        for plant in self.cluster.substations if to_office else []:
+            # The three nodes that it knows may all be retired.
+            config = tomllib.loads((plant.relay.folder / "weir.toml").read_text())
+            urls = [node.http for node in self.cluster.office if node in self.spares]
+            urls.insert(0, config["relay"]["deliver"])
+            plant.relay.command += ["--set", f"relay.deliver={','.join(urls)}"]
+
+    def _add_spare(self, nodes: list[Node], spare: Node) -> None:
+        spare.data = self._data / f"spare{len(self.spares)}"
+        spare.command += ["--set", f"node.data={spare.data}"]
+        nodes.append(spare)
+        self.spares.append(spare)
+
+    def use_folders(self) -> None:
+        """Before the start: each plant's nodes share an outbox, and the office's a landing."""
+        landing = self._data / "landing"
+        landing.mkdir(parents=True)
+        for node in self.cluster.office:
+            node.command += ["--set", f"office.landing={landing}"]
+        for plant in self.cluster.substations:
+            outbox = self._data / f"{plant.name}-outbox"
+            outbox.mkdir()
+            for node in plant.nodes:
+                node.command += ["--set", f"link.outbox={outbox}"]
+            plant.relay.command += ["--set", f"relay.inbox={outbox}"]
+            plant.relay.command += ["--set", f"relay.deliver={landing}"]
 
     def use_volumes(self) -> None:
         """Before the start: gives each node a disk in memory, which can be filled."""
@@ -81,7 +132,10 @@ class Machines:
         if self.isolated:
             self._wire()
         for node in self.cluster.nodes():
-            self.start(node)
+            node.pid = None
+            (node.folder / "clock").write_bytes(bytes(8))
+            if node not in self.spares:
+                self.start(node)
         return self
 
     def __exit__(self, *_: object) -> None:

@@ -10,16 +10,18 @@ from checker.books import Moments, check_books
 from checker.history import Event
 from checker.order import Violation, Writes, check_alone, check_order, describe
 from checker.order import prefix_of, saved_at, size_of
+from checker.orders import check_orders
 
 Measure = Callable[[Event], int]
 
 LAG_MAX_S = 10
 LAG_UNDERSTATED_MAX_S = 2
 PLANT_RECOVERY_S = 15
+NEWS_SPREADS_S = 2
 CLOCK_DRIFT_MAX_S = 0.01
 CLOCKS_APART_MAX_S = 0.09  # within one plant
-# No fault of the checker's damages a file or outlasts the budget. A node that raises one of these
-# may have mended the harm, and so hidden a bug from every other rule.
+# A node that raises one of these may have mended the harm, and so hidden a bug from every other
+# rule. The checker gives cause only for `span_damaged`, by the fault `rot`.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
 HARM |= {"spans_evicted", "gap_lost"}
 
@@ -30,6 +32,7 @@ class Record:
         for event in events:
             self.of[event["kind"]].append(event)
         self.marks = {mark["name"]: mark["at"] for mark in self.of["mark"]}
+        self.restored = {mark["source"] for mark in self.of["mark"] if mark["name"] == "restored"}
         self.sources = sorted({write["source"] for write in self.of["write"]})
 
     def disturbed(self, places: tuple[str, ...], start: float, end: float, after_s: float) -> bool:
@@ -37,6 +40,30 @@ class Record:
         return start < self.marks.get("settled", math.inf) and any(
             fault["where"] in places and fault["start"] < end and start < fault["end"] + after_s
             for fault in self.of["fault"]
+        )
+
+    def may_be_forked(self, source: str, event: Event) -> bool:
+        settled = self.marks.get("settled", math.inf)
+        return source in self.restored and self.marks["restored"] < event["end"] < settled
+
+    def may_be_unknown(self, source: str, status: Event) -> bool:
+        """A node that is cut off, or back on an old disk, has yet to hear of an enrolment."""
+        start, end = status["start"], status["end"]
+        return any(
+            start < order["end"] + NEWS_SPREADS_S
+            or self.disturbed(("office",), start, end, PLANT_RECOVERY_S)
+            for order in self.of["order"]
+            if order["words"][:3] == ["source", "enrol", source]
+        )
+
+    def rotted(self, status: Event) -> bool:
+        """Whether a span rotted at that site a moment ago. The office also hears of a plant's."""
+        return any(
+            fault["start"] < status["end"]
+            and status["start"] < fault["end"] + PLANT_RECOVERY_S
+            and ("chains" in status or status["node"].startswith(fault["where"]))
+            for fault in self.of["fault"]
+            if any(what.startswith("rot ") for what in fault["what"])
         )
 
     def answered(self, kind: str, source: str) -> list[Event]:
@@ -84,7 +111,7 @@ def check_lookups(
 
 
 def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation]:
-    if read.get("state") == "forked":
+    if read.get("state") == "forked" and not record.may_be_forked(read["source"], read):
         yield "forked", f"{describe(read)} claims a fork"
     final = read["start"] > record.marks.get("stopped", math.inf)
     if final and read["side"] == "office" and read["lag_s"] is None:
@@ -113,6 +140,39 @@ def freshness(record: Record, read: Event, writes: Writes) -> Iterator[Violation
             yield "late", f"{evidence}, with no fault on its way"
 
 
+def check_outage(
+    record: Record, outage: Event, reads: list[Event], writes: Writes
+) -> Iterator[Violation]:
+    """Its chain must soon halt with a resend code, unless it has all that was sent in vain."""
+    source, end = outage["source"], outage["end"]
+    signs = [
+        status["start"]
+        for status in record.of["status"]
+        for chain in status.get("chains", [])
+        if status["end"] > end and chain["source"] == source and chain["state"] == "halted"
+        if any(alarm.get("resend_code") for alarm in chain["alarms"])
+    ]
+    for read in (read for read in reads if read["side"] == "office" and read["end"] > end):
+        if not (missing := writes.first_missing(prefix_of(read))) or saved_at(missing) > end:
+            signs.append(read["start"])
+    due = end + outage["alarm_within_s"]
+    excused = record.disturbed((source, "office"), end, due, PLANT_RECOVERY_S)
+    excused |= record.disturbed((f"{source} link",), end, due, 0)
+    if not signs or (min(signs) > due and not excused):
+        yield "unalarmed", f"{source} had neither its data nor a resend code by {due:.3f}"
+
+
+def check_fork(record: Record, reads: list[Event], writes: Writes) -> Iterator[Violation]:
+    """Until the ruling, the office shows the fork, and nothing of the restored plant's."""
+    rulings = [order["start"] for order in record.of["order"] if order["verb"] == "new-lineage"]
+    ruled, restored = min(rulings, default=math.inf), record.marks["restored"]
+    for read in reads:
+        if read["end"] < ruled and writes.newest_start(prefix_of(read)) > restored:
+            yield "mixed", f"{describe(read)} has a write of the restored plant, with no ruling"
+    if not any(s["start"] > restored and "forked" in s["alarms"] for s in record.of["status"]):
+        yield "unalarmed", "no status had the alarm of a fork"
+
+
 def check_source(record: Record, source: str) -> Iterator[Violation]:
     writes = Writes([write for write in record.of["write"] if write["source"] == source])
     reads = []
@@ -125,8 +185,13 @@ def check_source(record: Record, source: str) -> Iterator[Violation]:
     yield from check_lookups(record, source, reads, writes)
     for read in reads:
         yield from freshness(record, read, writes)
+    for outage in (outage for outage in record.of["outage"] if outage["source"] == source):
+        yield from check_outage(record, outage, reads, writes)
+    if source in record.restored:
+        yield from check_fork(record, reads, writes)
+    sides = {"office"} if source in record.restored else {"office", "plant"}
     final = [read for read in reads if read["start"] > record.marks.get("stopped", math.inf)]
-    if {read["side"] for read in final if size_of(read)} != {"office", "plant"}:
+    if {read["side"] for read in final if size_of(read)} != sides:
         yield "unfinished", f"{source} has no final read with data on one side"
 
 
@@ -146,19 +211,22 @@ def check_answers(record: Record) -> Iterator[Violation]:
 def check_status(record: Record) -> Iterator[Violation]:
     for status in record.of["status"]:
         where = f"status on {status['node']} at {status['start']:.3f}"
-        if harm := HARM & set(status["alarms"]):
+        harm = HARM & set(status["alarms"])
+        if harm and not (harm == {"span_damaged"} and record.rotted(status)):
             yield "harm", f"{where} raises {harm}"
         if "chains" not in status:
             continue
-        if set(record.sources) - {chain["source"] for chain in status["chains"]}:
+        absent = set(record.sources) - {chain["source"] for chain in status["chains"]}
+        if not all(record.may_be_unknown(source, status) for source in absent):
             yield "invisible", f"{where} leaves out a chain"
         for chain in status["chains"]:
             state = chain["state"]
-            if state == "forked":
+            if state == "forked" and not record.may_be_forked(chain["source"], status):
                 yield "forked", f"{where}: {chain}"
-            if state in ("halted", "silent") and not chain["alarms"]:
+            if state in ("halted", "silent", "forked") and not chain["alarms"]:
                 yield "invisible", f"{where} has no alarm: {chain}"
-            if state != "silent" and (state in ("halted", "repairing")) != bool(chain["gaps"]):
+            gapped = state in ("halted", "repairing")
+            if state not in ("silent", "forked") and gapped != bool(chain["gaps"]):
                 yield "invisible", f"{where} has gaps that contradict its state: {chain}"
             if chain["lag_s"] is None and not chain["lag_unknown"]:
                 yield "invisible", f"{where} has no lag, and no reason: {chain}"
@@ -176,12 +244,50 @@ def check_loads(record: Record) -> Iterator[Violation]:
         yield "unfinished", "a load was never compared"
 
 
-def check(events: list[Event]) -> list[Violation]:
-    record = Record(events)
-    violations = [*check_answers(record), *check_status(record), *check_loads(record)]
+def check_record(record: Record) -> Iterator[Violation]:
+    yield from check_answers(record)
+    yield from check_status(record)
+    yield from check_loads(record)
+    yield from check_orders(record.of["order"], record.of["roster"])
     for source in record.sources:
-        violations += check_source(record, source)
-    return violations
+        yield from check_source(record, source)
+
+
+def across_the_break(before: list[Event], after: list[Event]) -> list[Event]:
+    """The one history that the office must show of a restored plant: the old, and then the new.
+
+    The plant's own reads do not belong to it. A request that the old history dropped may come back
+    with the backup. It then ranks where the two parted, and its cells have since been rewritten.
+    """
+    source = after[0]["source"]
+    own = [event for event in before if event.get("source") == source]
+    last = max((e for e in own if e["kind"] == "read" and e["status"] == 200), key=size_of)
+    kept, ended = prefix_of(last), ("mark", "roster", "load")
+
+    def as_ranked(event: Event) -> Event:
+        if event["kind"] == "write" and event["source"] == source:
+            return event | (
+                {"cells": []} if event["number"] > kept.get(event["session"], 0) else {}
+            )
+        return event
+
+    return [
+        as_ranked(event)
+        for event in before
+        if event["kind"] not in ended
+        and (event.get("source"), event.get("side")) != (source, "plant")
+    ] + after
+
+
+def check(events: list[Event]) -> list[Violation]:
+    """Up to a plant's restore, the record must pass as a run of its own."""
+    end = next(
+        (n for n, event in enumerate(events) if event.get("name") == "restored"), len(events)
+    )
+    violations = list(check_record(Record(events[:end])))
+    if events[end:]:
+        violations += check_record(Record(across_the_break(events[:end], events[end:])))
+    return list(dict.fromkeys(violations))
 
 
 def summary(events: list[Event]) -> str:
@@ -193,9 +299,13 @@ def summary(events: list[Event]) -> str:
     samples = sum(series[3] for load in of["load"] for series in load["acknowledged"])
     deletes = sum(entry["status"] == 200 for entry in of["entry"])
     lookups = sum(lookup["status"] == 200 for lookup in of["lookup"])
+    orders = collections.Counter(order["verb"] or order["words"][0] for order in of["order"])
+    postgresql = sum("protocol" in read and read["status"] == 200 for read in of["read"])
     return (
         f"{saved} writes saved, {len(of['write']) - saved} unknown; {answered['office']} office "
-        f"reads, {answered['plant']} plant reads, {len(of['read']) - answered.total()} failed; "
+        f"reads ({postgresql} by PostgreSQL), {answered['plant']} plant reads, "
+        f"{len(of['read']) - answered.total()} failed; "
         f"{deletes} deletes; {lookups} lookups, {len(of['lookup']) - lookups} failed; "
-        f"{samples} load samples; {faults.total()} faults {dict(sorted(faults.items()))}"
+        f"{samples} load samples; {faults.total()} faults {dict(sorted(faults.items()))}; "
+        f"{orders.total()} commands {dict(sorted(orders.items()))}"
     )

@@ -7,14 +7,15 @@ import threading
 import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import partial
 
 from checker import clients
 from checker.bookkeepers import Shelf
 from checker.faults import CLEAN_LINK, Storm
 from checker.history import Recorder
-from harness import Cluster, Load, wait_until
+from checker.orders import states_in
+from harness import Cluster, Load, Node, Substation, wait_until
 
 Job = Callable[[Recorder, threading.Event], None]
 CALM_S = 3
@@ -33,6 +34,16 @@ class Plan:
         return random.Random(f"{self.seed} {purpose}")
 
 
+@dataclass
+class Script:
+    storms: list[Storm]
+    in_storm: list[Job] = field(default_factory=list)
+    clients: list[Callable[..., None]] = field(default_factory=list)  # jobs that take `chance`
+    unenrolled: Substation | None = None  # at the start
+    restore: Callable[[Recorder], None] | None = None  # the first plant, after the last read
+    rule: Callable[[], None] | None = None  # on the fork that follows
+
+
 @contextlib.contextmanager
 def running(jobs: list[Job], record: Recorder) -> Iterator[None]:
     stop = threading.Event()
@@ -46,27 +57,45 @@ def running(jobs: list[Job], record: Recorder) -> Iterator[None]:
         future.result()
 
 
-def client_jobs(cluster: Cluster, plan: Plan) -> list[Job]:
+def running_of(nodes: list[Node]) -> list[Node]:
+    """Once a storm is over: all but the spares and the retired."""
+    return [node for node in nodes if node.up]
+
+
+def sides_of(plant: Substation, restored: Substation | None) -> list[str]:
+    """A restored plant has forgotten writes that the office keeps, so it is read no more."""
+    return ["office"] if plant is restored else ["office", "plant"]
+
+
+def client_jobs(
+    cluster: Cluster,
+    shelves: list[Shelf],
+    script: Script,
+    plan: Plan,
+    restored: Substation | None = None,
+) -> list[Job]:
     jobs = [partial(clients.watch_status, cluster.office)]
-    for plant in cluster.substations:
+    for plant, shelf in zip(cluster.substations, shelves):
         jobs += [partial(clients.write, plant)] * plan.writers
         jobs += [partial(clients.reader(cluster.office, "office"), plant)] * plan.readers
-        jobs += [partial(clients.reader(plant.nodes, "plant"), plant)] * -(-plan.readers // 3)
-        shelf = Shelf(plant)
         jobs += [shelf.keep, partial(clients.watch_status, plant.nodes)]
         jobs += [partial(shelf.look_up, node, "office") for node in cluster.office]
-        jobs += [partial(shelf.look_up, node, "plant") for node in plant.nodes]
+        if "plant" in sides_of(plant, restored):
+            jobs += [partial(clients.reader(plant.nodes, "plant"), plant)] * -(-plan.readers // 3)
+            jobs += [partial(shelf.look_up, node, "plant") for node in plant.nodes]
+    jobs += script.clients
     return [partial(job, chance=plan.chance(f"client {n}")) for n, job in enumerate(jobs)]
 
 
-def settle(cluster: Cluster, timeout_s: float) -> None:
-    """Waits until every node serves and every chain is current. No operator helps."""
+def settle(cluster: Cluster, timeout_s: float, unenrolled: Substation | None = None) -> None:
+    """Waits until every node serves and every chain is current, and gives no command."""
     for plant in cluster.substations:
         wait_until(lambda: plant.faults(**CLEAN_LINK) or True, f"answer from {plant.relay}")
-        for node in plant.nodes:
+        for node in running_of(plant.nodes):
             wait_until(lambda: node.get("/health").ok(), f"health of {node}", timeout_s)
-        cluster.wait_current(plant, timeout_s)
-    for node in cluster.office:
+        if plant is not unenrolled:
+            cluster.wait_current(plant, timeout_s)
+    for node in running_of(cluster.office):
 
         def all_open() -> bool:
             for chain in node.status()["chains"]:
@@ -76,18 +105,19 @@ def settle(cluster: Cluster, timeout_s: float) -> None:
         wait_until(all_open, f"open replicas at {node}", timeout_s)
 
 
-def read_everywhere(cluster: Cluster, plan: Plan, record: Recorder) -> None:
-    for plant in cluster.substations:
-        for side, nodes in (("office", cluster.office), ("plant", plant.nodes)):
-            for node in nodes:
-                roamer = clients.Roamer([node], plan.chance("last"))
-                wait_until(lambda: clients.read_once(roamer, plant.name, side, record), str(node))
+def read_everywhere(
+    plant: Substation, sides: dict[str, list[Node]], plan: Plan, record: Recorder
+) -> None:
+    for side, nodes in sides.items():
+        for node in nodes:
+            roamer = clients.Roamer([node], plan.chance("last"))
+            wait_until(lambda: clients.read_once(roamer, plant.name, side, record), str(node))
 
 
 def record_clocks(cluster: Cluster, record: Recorder) -> None:
     """Separate machines' clocks differ, so each plant node's is measured against this one."""
     for plant in cluster.substations:
-        for node in plant.nodes:
+        for node in running_of(plant.nodes):
             connection = node.connect()
 
             def ahead_at_most_s() -> float:
@@ -99,41 +129,78 @@ def record_clocks(cluster: Cluster, record: Recorder) -> None:
             record.add("clock", source=plant.name, node=repr(node), ahead_s=ahead_s)
 
 
-def record_load(cluster: Cluster, load: Load, record: Recorder) -> None:
+def record_load(load: Load, nodes: list[Node], record: Recorder) -> None:
     """Asks every node, since each plant node has spans of its own, or ones that it adopted."""
     query = load.report["query"].replace("{where}", f"source = '{load.plant.name}' AND db = 'load'")
     askers = collections.defaultdict(list)
-    for node in cluster.office + load.plant.nodes:
+    for node in nodes:
         answer = wait_until(lambda: node.sql(query, timeout=300), f"load on {node}", 300)
         askers[tuple(sorted(map(tuple, answer["rows"])))].append(repr(node))
-    found = [[nodes, series] for series, nodes in askers.items()]
+    found = [[names, series] for series, names in askers.items()]
     record.add("load", source=load.plant.name, acknowledged=load.report["series"], found=found)
 
 
-def record_run(cluster: Cluster, storms: list[Storm], plan: Plan, record: Recorder) -> None:
+def record_rosters(cluster: Cluster, record: Recorder) -> None:
+    for node in running_of(cluster.office):
+        query = "SELECT source, action, count(*) FROM audit GROUP BY ALL"
+        audit, status = wait_until(lambda: (node.sql(query), node.status()), f"audit on {node}")
+        chains = {chain["source"]: chain for chain in status["chains"]}
+        record.add(
+            "roster",
+            node=repr(node),
+            audit=audit["rows"],
+            nodes=states_in(status),
+            keys={source: chain["keys"] for source, chain in chains.items()},
+            replicas={s: [r["node"] for r in c["replica_details"]] for s, c in chains.items()},
+        )
+
+
+def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -> None:
     """Raises AssertionError if the system does not heal, and the record then lacks its end."""
-    settle(cluster, plan.patience_s)
+
+    def settle_and_mark(name: str) -> None:
+        settle(cluster, plan.patience_s)
+        record.add("mark", name=name, at=time.monotonic())
+
+    def record_the_end(loads: list[Load], restored: Substation | None = None) -> None:
+        settle_and_mark("stopped")
+        record_clocks(cluster, record)
+        for load in loads:
+            nodes = {"office": cluster.office, "plant": load.plant.nodes}
+            sides = {side: running_of(nodes[side]) for side in sides_of(load.plant, restored)}
+            read_everywhere(load.plant, sides, plan, record)
+            record_load(load, sum(sides.values(), []), record)
+        record_rosters(cluster, record)
+
+    settle(cluster, plan.patience_s, script.unenrolled)
     record_clocks(cluster, record)
+    shelves = [Shelf(plant) for plant in cluster.substations]
     with contextlib.ExitStack() as stack:
         loads = [
             stack.enter_context(Load(plant, rate=plan.rate, seed=plan.seed))
             for plant in cluster.substations
         ]
-        with running(client_jobs(cluster, plan), record):
+        with running(client_jobs(cluster, shelves, script, plan), record):
             time.sleep(CALM_S)
-            with running([storm.run for storm in storms], record):
+            with running([storm.run for storm in script.storms] + script.in_storm, record):
                 time.sleep(plan.seconds)
-            settle(cluster, plan.patience_s)
-            record.add("mark", name="settled", at=time.monotonic())
+            settle_and_mark("settled")
             time.sleep(CALM_S)
-            for storm in storms:
+            for storm in script.storms:
                 storm.set_clocks_right()
             time.sleep(CALM_S)
         for load in loads:
             load.stop()
-        settle(cluster, plan.patience_s)
-        record.add("mark", name="stopped", at=time.monotonic())
-        record_clocks(cluster, record)
-        read_everywhere(cluster, plan, record)
-        for load in loads:
-            record_load(cluster, load, record)
+        record_the_end(loads)
+    if script.restore:
+        restored = cluster.substations[0]
+        script.restore(record)
+        with running(client_jobs(cluster, shelves, script, plan, restored), record):
+            with running([s.run for s in script.storms if s.where != restored.name], record):
+                script.rule()
+                time.sleep(plan.seconds / 10)
+            settle_and_mark("settled")
+            for storm in script.storms:
+                storm.set_clocks_right()
+            time.sleep(CALM_S)
+        record_the_end(loads, restored)

@@ -1,0 +1,77 @@
+"""What `--also` adds to a run."""
+
+from functools import partial
+
+from checker import disasters
+from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
+from checker.history import Recorder
+from checker.operators import Desk, OfficeOperator, PlantOperator
+from checker.run import Plan, Script
+from harness import Cluster
+
+ENROL_WITHIN_S = 3  # any later, and a slow carousel must bring the start of its history
+ANYWHERE = {
+    "moves": "office nodes are drained and added back; by `record` also added and replaced",
+    "outage": "s01's link outlasts the budget, which must be small; codes are passed on",
+    "postgresql": "each office node is also read over PostgreSQL's protocol",
+}
+ON_ONE_MACHINE = {
+    "enrol": "one more substation, which the office is told of in the storm",
+    "keys": "signing keys are rotated",
+    "replace": "plant nodes are destroyed, and replaced at other addresses",
+    "restore": "in the end s01 is restored from a backup, and gets a new lineage",
+    "rot": "bits flip in stored files",
+    "folders": "the diode takes files from a folder, and puts them in one",
+}
+
+
+def settings_for(also: list[str]) -> list[str]:
+    sides = ("plant", "office") if "rot" in also else ()
+    return [f"{side}.scrub_period={SCRUB_PERIOD_S}s" for side in sides]
+
+
+def write_script(
+    cluster: Cluster, storms: dict[str, Storm], also: list[str], plan: Plan, record: Recorder
+) -> Script:
+    """`storms` has those of spared parts too, but none for machines that are out of reach."""
+    script = Script(list(storms.values()))
+    office = Desk("office", cluster.office, record, plan.patience_s)
+    desks = [Desk(p.name, p.nodes, record, plan.patience_s) for p in cluster.substations]
+    first = cluster.substations[0]
+
+    operator = OfficeOperator(office, storms.get("office"), plan.chance("operator"))
+    script.in_storm.append(operator.run)
+    if "moves" in also:
+        operator.allow_moves()
+    if "enrol" in also:
+        script.unenrolled = cluster.substations[-1]
+        script.in_storm.append(partial(operator.enrol, script.unenrolled, ENROL_WITHIN_S))
+    if storms.get("office") and {"enrol", "keys", "restore"} & set(also):
+        storms["office"].directory_changes = True
+    for desk in desks if {"keys", "replace"} & set(also) else []:
+        local = PlantOperator(desk, office, storms[desk.where], plan.chance(f"{desk.where} staff"))
+        local.chores += [local.rotate_key] * ("keys" in also) + [local.replace] * (
+            "replace" in also
+        )
+        script.in_storm.append(local.run)
+
+    if "outage" in also:
+        script.in_storm.append(partial(disasters.outlast_budget, storms["s01 link"], office))
+        for desk in desks:
+            disk = cluster.folder / f"{desk.where}-export"
+            script.clients.append(partial(disasters.pass_codes_on, office, desk, disk))
+    if "restore" in also:
+        script.in_storm.append(partial(disasters.back_up_plant, storms["s01"], plan.seconds))
+        script.restore = partial(disasters.restore_plant, first, storms["s01"])
+        script.rule = partial(disasters.follow_new_lineage, "s01", office, plan.chance("ruling"))
+    if "postgresql" in also:
+        from checker import postgresql  # the only part that needs more than the standard library
+
+        for plant in cluster.substations:
+            script.clients += [partial(postgresql.read, node, plant) for node in cluster.office]
+    for storm in storms.values():
+        if isinstance(storm, ClusterStorm) and "rot" in also:
+            storm.further_kinds += ["rot", "rot", "damage", "damage"]
+        if isinstance(storm, LinkStorm) and "folders" in also:
+            storm.faults += FOLDER_FAULTS
+    return script
