@@ -36,14 +36,8 @@ seeds had four failures, none a wrong answer:
 
 After that, none of 4,000 failed (720,000 on), with 14,971 reads of a doubted stretch.
 
-What is left:
-
-- If the copy and the original both wrote one series and timestamp, and the original did so in the
-  stretch, the copy's value shows.
-- A retention rule may remove the old lineage's correction before the doubted row that it overruled.
-- A plant resumed with its memory, which then has an election, is taken to have parted at that
-  election. This is from reading. The cure is for each epoch to name the boundary that it follows,
-  which changes the formats of spans and manifests.
+That left a plant resumed with its memory, and retention inside the stretch. [Partings](partings.md) has their cure, and
+takes back the second change above.
 
 ## A leader that never committed
 

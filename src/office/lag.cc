@@ -98,8 +98,7 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
   if (!offset_ && steady_for < kPacedFor) return std::nullopt;
 
   const auto by_wall_clocks = [&](Duration delay) {
-    return Baseline{difference - delay,
-                    plus(anchor_ ? anchor_->shift : Shift(), expected - delay)};
+    return Baseline{difference - delay, plus(anchor_ ? anchor_->shift : Shift(), expected - delay)};
   };
   const auto by_log_time = [&](Duration delay) {
     Baseline baseline = *earlier_;

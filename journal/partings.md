@@ -1,0 +1,59 @@
+# Where two histories parted
+
+When a plant is restored, the office must read what it saves from then on, and must not read again what it repeats: that
+would undo later corrections and deletions. Both depend on knowing where the two histories parted.
+
+## The problem
+
+The office went by epochs. A plant that starts from its disks holds an election at once, so its first foreign epoch marks
+the parting. A plant that is resumed with its memory does not. Reading the rule showed three faults, and tests confirmed them:
+
+- With an election before the ruling, the office took that for the parting, and silently left out all that the plant had saved before it.
+- Without one, the ruling needed `--force`, and then everything since the epoch began counted as new.
+- Until the plant passed the old position, which takes as long as the snapshot is old, its files passed for replays.
+
+The manual warned against such snapshots. But reverting a virtual machine is what an operator does after a bad upgrade.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Each epoch names the boundary before it | Kept. It proves that a restore from disk is one, however late the office hears of it. Alone it only turns the silent loss into a refusal |
+| The plant notices that it was resumed | No signal is reliable: clocks need not jump |
+| A sketch in the manifest that gives the exact parting | None exists. Finding a common prefix one way takes bits in proportion to the history |
+| Settle the parting after the ruling, when the new spans arrive | Exact, but a break would change after it is recorded, in three replicas, the directory and backups |
+| Compare boundaries at each read | The old spans expire first, and the repeats would come back |
+| A ladder of boundaries in each manifest, and compare values inside the bracket | Chosen |
+
+The ladder brackets the parting to within its own age. The bracket's length then decides only how much is slow to read, and
+not whether an answer is right: a write is a repeat while the earlier history has the same values in the same order. A
+first version took any equal value for a repeat. That loses a file that is loaded again after a deletion, so each old write
+now excuses one new one.
+
+Rungs sit at multiples of powers of two, not at distances from the head. So successive manifests share most of them, and a
+shared hash proves that two manifests are of one history. That lets a replica keep the tight bracket of its first look. Keeping it by
+session was rejected: a second snapshot of the same leader has the same session. In the scripted test the bracket is 16 ticks.
+
+Comparing values does not replace the older rule for entries that an election may have dropped. Such an entry, if never retried,
+is in neither history's rows, and would overrule a saved correction. It was written before that election, so ranking it there is
+also the true order.
+
+## What else came out
+
+| Fault | Cure |
+|---|---|
+| An original returned while the office held a dead copy's spans beyond a gap. The chain showed `halted`, with a resend code that no plant could serve | A replica keeps the epochs of the furthest plant that it has heard, and compares manifests with them too. Judging by pace was rejected: after an import, a slow diode would look like a rival |
+| A second restore just after a ruling was applied under the first one's parting | The ruling records the epochs of the history that it chose |
+| A retention rule could remove a correction before the doubted row that it overruled | The stretch expires with the old rows at its beginning. That is early for its few new rows, by up to the length of the old history's tail |
+| Seed 1111984: replicas held spans of both histories, pulled them from each other for ever, and so never came to rest for the ruling | A forked replica pulls only what a peer has applied |
+| A scripted test failed once the random draws shifted: a pull from a peer that had just been cut off blocked the other for 3 s | A pull from a peer that is silent for 1 s gives way. The test is unchanged |
+
+The simulator's original no longer has to restart or to outrun its copy, which had been added to avoid the first of these.
+It still cannot resume a plant with its memory. A property test at the store stands in: 150 seeds, with the open tick cut anywhere
+and the bracket placed anywhere.
+
+## What is left
+
+- A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.
+- If the old history has the same value for a sample after the parting, and then corrected it, the correction stays.
+- A parting in a range that the office has expired or given up cannot be checked, and needs `--force`.
