@@ -120,6 +120,31 @@ TEST(Landing, OtherProgramsFilesAreLeftAlone) {
   EXPECT_THAT(landed(world), ElementsAre("report.csv", "short"));
 }
 
+TEST(Landing, AFileThatCannotBeOpenedOrRemovedRaisesAnAlarm) {
+  World world({.office = kWithLanding});
+  fake::Disk& disk = world.machine("o6").disk;
+  const auto alarm_after_settling = [&] {
+    world.run_for(5s);
+    const std::vector<Alarm> alarms = world.any().overview().alarms;
+    const auto found = std::ranges::find(alarms, "landing_unreadable", &Alarm::code);
+    return found == alarms.end() ? "" : found->message;
+  };
+  world.run_for(1s);
+  ASSERT_EQ(disk.make_folder("/landing/lost+found"), ok());
+  EXPECT_EQ(alarm_after_settling(), "");
+  ASSERT_EQ(disk.make_folder("/landing/closed.weir"), ok());
+  EXPECT_THAT(alarm_after_settling(), testing::HasSubstr("closed.weir"));
+  ASSERT_EQ(disk.remove("/landing/closed.weir"), ok());
+  EXPECT_EQ(alarm_after_settling(), "");
+
+  land(world, "stuck", signed_head("s01", "s01"));
+  disk.freeze();
+  EXPECT_NE(alarm_after_settling(), "");
+  disk.thaw();
+  ASSERT_EQ(disk.remove("/landing/stuck"), ok());
+  EXPECT_EQ(alarm_after_settling(), "");
+}
+
 TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
   World world({.office = kWithLanding});
   world.run_for(1s);

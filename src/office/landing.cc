@@ -34,7 +34,7 @@ bool may_be_ours(const std::string& name, std::string_view start) {
 }  // namespace
 
 struct Landing::Scan {
-  Status status;
+  Status status;  // of the folder, or of a file that is stuck in it
   std::vector<std::string> fresh;
   std::vector<std::string> backlog;
   Duration took{};
@@ -59,6 +59,8 @@ class Landing::Scanner {
     size_t looks = 0;
     for (const std::string& name : *names) {
       Entry& entry = entries_.try_emplace(name, Entry{.backlog = pile}).first->second;
+      if (!entry.fault.ok() && began - entry.failed_at >= options_.settle)
+        scan.status = entry.fault;
       if (entry.passed_on || entry.foreign || name.starts_with('.')) continue;
       if (entry.backlog && ++looks > kLooksPerScanMax) continue;
       entry.passed_on = is_ready(name, entry);
@@ -70,6 +72,11 @@ class Landing::Scanner {
   // A diode may use the name again.
   void forget(const std::string& name) { entries_.erase(name); }
 
+  // It stays known, so that it is taken only once.
+  void could_not_remove(const std::string& name, const Status& why) {
+    if (const auto found = entries_.find(name); found != entries_.end()) note(found->second, why);
+  }
+
  private:
   struct Entry {
     bool backlog = false;
@@ -77,11 +84,19 @@ class Landing::Scanner {
     bool foreign = false;
     std::optional<uint64_t> size;
     Duration grew_at{};
+    Status fault;
+    Duration failed_at{};
   };
+
+  void note(Entry& entry, const Status& outcome) {
+    if (entry.fault.ok()) entry.failed_at = runtime_.now();
+    entry.fault = outcome;
+  }
 
   // What cannot be read, such as a folder, is never ready, and so is never removed.
   bool is_ready(const std::string& name, Entry& entry) {
     const auto file = fs_.open(options_.folder + "/" + name, OpenMode::read);
+    if (name.ends_with(kDiodeFileSuffix)) note(entry, file.status());
     if (!file.ok()) return false;
     const Result<uint64_t> size = (*file)->size();
     const Result<std::string> start = read_start(**file);
@@ -158,9 +173,10 @@ void Landing::take(Queue& queue, const std::string& name) {
 void Landing::finish(Queue& queue, const std::string& name, bool remove) {
   environment_.runtime.on_lane(kFileLane, [environment = environment_, scanner = scanner_, name,
                                            path = options_.folder + "/" + name, remove] {
-    // A file that cannot be removed stays known, so that it is taken only once.
-    if (remove && !environment.fs.remove(path).ok()) return;
-    environment.runtime.on_lane(kScanLane, [scanner, name] { scanner->forget(name); });
+    const Status removed = remove ? environment.fs.remove(path) : ok();
+    environment.runtime.on_lane(kScanLane, [scanner, name, removed] {
+      removed.ok() ? scanner->forget(name) : scanner->could_not_remove(name, removed);
+    });
   });
   --queue.taking;
   pump(queue);
@@ -168,8 +184,9 @@ void Landing::finish(Queue& queue, const std::string& name, bool remove) {
 
 std::vector<Alarm> Landing::alarms() const {
   if (error_.ok()) return {};
-  return {{"landing_unreadable", "the landing folder cannot be read: " + message_of(error_),
-           "Mount it again, or correct office.landing."}};
+  return {{"landing_unreadable", "the landing folder cannot be emptied: " + message_of(error_),
+           "Mount office.landing, and let the node's user read and remove the diode's files. "
+           "A restart clears away those that it could not remove."}};
 }
 
 }  // namespace weir::office

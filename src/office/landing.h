@@ -44,7 +44,7 @@ class Landing {
   std::shared_ptr<Scanner> scanner_;  // used on its lane alone
   Queue fresh_{Intake::Pace::live};
   Queue backlog_{Intake::Pace::patient};
-  Status error_;
+  Status error_;  // of the last scan
 };
 
 }  // namespace weir::office
