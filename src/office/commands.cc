@@ -65,8 +65,10 @@ class Planner {
       return invalid("'{}' is no http or https URL", url);
     }
     for (const auto& [other, known] : directory_.nodes) {
-      if (other == name || known.url != record.url || directory_.is_retired(other)) continue;
-      if (other != argument("old")) return refused("{} already listens at {}", other, record.url);
+      if (other == argument("old") || directory_.is_retired(other)) continue;
+      if ((other == name) == (known.url == record.url)) continue;
+      return refused("{} already listens at {}. To move it, replace it with itself", other,
+                     known.url);
     }
     patch_.nodes[name] = record;
     for (const auto& [source, known] : directory_.sources) {

@@ -91,6 +91,16 @@ TEST(Steward, ANewNodeTakesItsShare) {
       world, [&] { return world.any().directory().load_of("a0") == 3 && settled(world); }));
 }
 
+TEST(Steward, AddingANodeUnderATakenNameMovesNoAddress) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  auto arguments = new_node("o7");
+  arguments["node"] = "o2";
+  EXPECT_TRUE(absl::IsFailedPrecondition(world.run("add-node", arguments).status()));
+  arguments["old"] = "o2";
+  EXPECT_EQ(world.run("replace-node", arguments).status(), ok());
+}
+
 TEST(Steward, AOneNodeOfficeGrowsToThreeReplicas) {
   World world({.nodes = 1});
   world.run_for(3s);
