@@ -31,8 +31,10 @@ def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
     )
     node, plant = cluster.office[0], cluster.substations[1]
     page.driver.get(node.http)
-    page.type("#token", "wrong\n")
-    page.wait_for("#sign-in-problem", "unknown")
+    for wrong in ("wrong", f"“{cluster.token}”"):
+        page.driver.refresh()
+        page.type("#token", wrong + "\n")
+        page.wait_for("#sign-in-problem", "unknown")
     page.type("#token", cluster.token + "\n")
     page.wait_for("#headline", "All 2 chains are live")
     assert status(node)[0] == 0
@@ -92,3 +94,31 @@ def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_pat
         "return performance.getEntriesByType('resource').map(r => r.name)"
     )
     assert fetched and all(address.startswith(node.http) for address in fetched)
+
+
+RECORD_LABELS = """
+    window.labels = [];
+    const draw = CanvasRenderingContext2D.prototype.fillText;
+    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
+      if (this.textAlign === "right") labels.push([text, x - this.measureText(text).width]);
+      draw.call(this, text, x, y);
+    };
+"""
+
+
+@pytest.mark.parametrize("first, step", [(71_000_000_000, 7), (1e-6, 1e-7)])
+def test_a_trend_labels_its_axis_whole_and_distinctly(cluster, page, first, step):
+    now_ns, plant = time.time_ns(), cluster.substations[0]
+    plant.write("\n".join(f"meter wh={first + i * step} {now_ns - i * 10**9}" for i in range(9)))
+    cluster.wait_current(plant)
+    page.driver.get(f"{cluster.office[0].http}/#token={cluster.token}")
+    page.driver.execute_script(RECORD_LABELS)
+    page.find("a[href='#data']").click()
+    page.type("#search", "meter")
+    page.wait_for("#search-note", "1 found")
+    page.driver.execute_script("labels.length = 0")
+    page.find("#sensors input").click()
+    page.wait_for("#trend-note", "9 samples")
+    labels = wait_until(lambda: page.driver.execute_script("return labels"), "labels")
+    assert len({text for text, _ in labels}) > 2
+    assert min(left for _, left in labels) >= 0

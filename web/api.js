@@ -39,7 +39,10 @@ function exactly(_key, value, context) {
  * @param {RequestInit} options
  */
 async function call(path, options) {
-  const headers = { Authorization: `Token ${sessionStorage.getItem("token")}` };
+  const token = sessionStorage.getItem("token") ?? "";
+  // The browser would refuse to send it, which looks like a node that does not answer.
+  if (/[^ -~]/.test(token)) throw new Refusal(401, "no token has such letters");
+  const headers = { Authorization: `Token ${token}` };
   const response = await fetch(path, { ...options, headers });
   const body = JSON.parse(await response.text(), exactly);
   if (!response.ok || body.error) throw new Refusal(response.status, body.error);
