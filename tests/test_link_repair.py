@@ -38,7 +38,7 @@ def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
     refused = weir("resend", mistyped, *follower.target, check=False)
     assert refused.returncode == 1 and "mistyped" in refused.stderr
 
-    assert "Sending positions" in weir("resend", code.replace("-", " "), *follower.target).stdout
+    assert "Sending positions" in weir("resend", *code.split("-"), *follower.target).stdout
     load.check(cluster)
     cluster.wait_for_state("s01", "live")
 
@@ -46,7 +46,9 @@ def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
 def test_a_disk_ends_a_halt(start_cluster, start_load, tmp_path):
     cluster = start_cluster(settings=TINY)
     load, code = halt(cluster, start_load)
-    weir("export", code, tmp_path / "disk", *cluster.substations[0].followers()[0].target)
+    weir(
+        "export", *code.split("-"), tmp_path / "disk", *cluster.substations[0].followers()[0].target
+    )
     stranger = next(node for node in cluster.office if node not in cluster.replicas())
 
     torn = shutil.copytree(tmp_path / "disk", tmp_path / "torn")

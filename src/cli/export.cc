@@ -1,4 +1,7 @@
 // `weir export` and `weir import`: a gap crosses on a disk, as a folder of diode files.
+#include <fmt/ranges.h>
+
+#include <span>
 #include <thread>
 
 #include "cli/command.h"
@@ -27,6 +30,7 @@ class FileSplitter {
       // Exports of several plants or gaps may share a folder.
       const std::string name = fmt::format("{:016x}-{:06}{}", head.manifest.session,
                                            head.manifest.counter, kDiodeFileSuffix);
+      if (files == 0) WEIR_TRY(posix_file_system().make_folder(folder_));
       WEIR_TRY(publish_file(posix_file_system(), folder_ + "/" + name,
                             std::string_view(pending_).substr(0, needed_)));
       ++files;
@@ -45,8 +49,11 @@ class FileSplitter {
   uint64_t needed_ = kPreambleBytes;
 };
 
-Status export_to(const Target& plant, const std::string& code, const std::string& folder) {
-  WEIR_TRY(posix_file_system().make_folder(folder));
+// The code's groups may have been typed with spaces between them.
+Status export_to(const Target& plant, std::span<const std::string> words) {
+  if (words.size() < 2) return invalid("give the office's code, and then a folder");
+  const std::string code = fmt::to_string(fmt::join(words.first(words.size() - 1), "-"));
+  const std::string& folder = words.back();
   FileSplitter splitter(folder);
   const Target::Call call{.path = "/export",
                           .parameters = {{"code", code}},
@@ -91,11 +98,10 @@ Status import_from(const Target& office, const std::string& folder) {
 
 const Command kExport("export", "At a plant: save a gap to a folder, by the office's code",
                       [](Arguments& arguments) {
-                        auto code = arguments.required<std::string>(
-                            "code", "The code that the office shows");
-                        auto folder = arguments.required<std::string>("folder", "Where to save it");
+                        auto words = arguments.required<std::vector<std::string>>(
+                            "code_and_folder", "The code that the office shows, and where to save");
                         auto target = arguments.target();
-                        return [=] { return export_to(*target, *code, *folder); };
+                        return [=] { return export_to(*target, *words); };
                       });
 
 const Command kImport("import", "At the office: take in what `weir export` saved",

@@ -1,14 +1,18 @@
+#include <fmt/ranges.h>
+
 #include "cli/command.h"
 
 namespace weir {
 namespace {
 
 Action declare(Arguments& arguments) {
-  auto code = arguments.required<std::string>("code", "The code that the office shows for the gap");
+  auto groups =
+      arguments.required<std::vector<std::string>>("code", "The code that the office shows");
   auto target = arguments.target();
   return [=]() -> Status {
+    const std::string code = fmt::to_string(fmt::join(*groups, "-"));
     WEIR_ASSIGN(const boost::json::object range,
-                target->fetch_json({"POST", "/resend", {{"code", *code}}}));
+                target->fetch_json({"POST", "/resend", {{"code", code}}}));
     fmt::print("Sending positions {} to {} again. The office resumes by itself.\n",
                range.at("first").as_int64(), range.at("last").as_int64());
     return ok();
