@@ -110,4 +110,7 @@ def test_dead_link_alerts_and_repaired_loss_does_not(start_cluster, tmp_path):
         assert (notice["state"], notice["subject"], notice["code"]) == ("firing", "s01", "silent")
         plant.faults(mode="pass")
         wait_until(lambda: notices.get(timeout=60)["state"] == "resolved", "the alarm's end")
-        assert any("alarm silent on s01" in node.log.read_text() for node in cluster.office)
+        assert any(
+            re.search(r"alarm silent on s01: .*\. Check", node.log.read_text())
+            for node in cluster.office
+        )

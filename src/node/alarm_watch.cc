@@ -55,7 +55,7 @@ void AlarmWatch::poll() {
 
 void AlarmWatch::announce(const Key& key, const Alarm& alarm, bool firing) {
   const std::string& subject = key.first.empty() ? node_ : key.first;
-  const std::string text = firing ? fmt::format("alarm {} on {}: {} {}", alarm.code, subject,
+  const std::string text = firing ? fmt::format("alarm {} on {}: {}. {}", alarm.code, subject,
                                                 alarm.message, alarm.action)
                                   : fmt::format("alarm {} on {} has ended", alarm.code, subject);
   log::write(firing ? log::Level::error : log::Level::info, text);
