@@ -6,17 +6,18 @@ namespace {
 constexpr const char* kRisk =
     "An override lets this node go on without hearing from a silent peer. If this node's disk was\n"
     "emptied or restored, then what only the silent peer still holds is lost at a plant, and at\n"
-    "the office a read may go backward. Bring the peer back instead if you can. If you go on,\n"
-    "empty the peer's data folder before it starts again.\n";
+    "the office a read may go backward. Bring the peer back instead if you can.\n";
 
 Action declare(Arguments& arguments) {
   auto source = arguments.option<std::string>("source", "At the office, the chain that waits");
   auto confirm = arguments.flag("--confirm", "Accept the risk");
   auto target = arguments.target();
-  return [=] {
+  return [=]() -> Status {
     fmt::print("{}", kRisk);
     if (!*confirm) return refused("nothing was changed; add --confirm to accept this");
-    return target->fetch({"POST", "/admin/override", {{"source", *source}}}).status();
+    WEIR_TRY(target->fetch({"POST", "/admin/override", {{"source", *source}}}).status());
+    fmt::print("Overridden. `weir status` shows whether anything still waits.\n");
+    return ok();
   };
 }
 
