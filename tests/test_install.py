@@ -1,10 +1,13 @@
 """From the package and `weir init` to a first sample, as docs/install.md tells it."""
 
 import contextlib
+import os
 import shutil
 import ssl
 import subprocess
 import tarfile
+import tempfile
+from pathlib import Path
 
 import pytest
 
@@ -33,9 +36,9 @@ def packages(tmp_path_factory):
     shutil.rmtree(folder)
 
 
-def init_plant(site, *options, hosts="p1,p2,10.0.0.3", check=True):
+def init_plant(site, *options, hosts="p1,p2,10.0.0.3", source="s01", check=True):
     return weir(
-        *("init", "plant", "--dir", site, "--source", "s01", "--hosts", hosts),
+        *("init", "plant", "--dir", site, "--source", source, "--hosts", hosts),
         *("--outbox", site.parent / "outbox", "--data", site.parent / "data", *options),
         check=check,
     )
@@ -77,6 +80,11 @@ def test_the_tarball_carries_the_main_job_under_tls(packages, tmp_path):
         stack.enter_context(Load(plant, rate=2000, duration="3s")).check(cluster)
 
         assert cluster.office[0].get("/status", token=plant.nodes[0].token).status == 401
+        asked = ("status", "--url", plant.nodes[0].http, "--ca", plant_site / "authority.crt")
+        assert "WEIR_TOKEN" in weir(*asked, "--token", relay.token, check=False).stderr
+        assert "--ca" in weir(*asked[:-1], tmp_path / "mistyped.crt", check=False).stderr
+        shown = weir(*asked, "--token", plant.nodes[0].token, check=False).stdout
+        assert ["link.outage_s", "28800"] in map(str.split, shown.splitlines())
         reader = (plant_site / "read.token").read_text().strip()
         assert plant.nodes[0].post("/write", "a b=1", token=reader).status == 403
         relay.authority = office_site / "authority.crt"
@@ -113,12 +121,48 @@ def test_a_dead_plant_node_is_replaced_on_another_host_under_tls(tmp_path):
         assert values["rows"] == [[1], [2]]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can act as another user")
+def test_what_root_types_is_done_as_the_nodes_user(packages):
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+        folder.chmod(0o755)
+        run("tar", "-xzf", next(packages.glob("*.tar.gz")), "-C", folder, "--strip-components=1")
+        site, volume, landing = folder / "site", folder / "volume", folder / "landing"
+        init_plant(folder / "s01")
+        weir(
+            *("init", "office", "--dir", site, "--hosts", free_hosts(1), "--data", volume),
+            *("--source", folder / "s01/s01.pub", "--set", f"office.landing={landing}"),
+        )
+        run("install", "-d", "-o", "nobody", volume)
+        run("chown", "-R", "nobody", site)
+        config = ("--config", site / "office1/weir.toml")
+        assert "office.landing" in weir("check", *config, check=False).stderr
+        run("install", "-d", "-o", "nobody", landing)
+        weir("check", *config)
+
+        [node] = site_nodes(site, "office", folder / "bin/weir")
+        stack.callback(node.kill)
+        node.start()
+        authority = shutil.copy(node.authority, packages)  # where only root can read it
+        backup = ("backup", volume / "backup", *node.target, "--ca", authority)
+        wait_until(lambda: weir(*backup))
+        assert node.sql("SELECT 1")["rows"] == [[1]]
+        assert {path.owner() for path in volume.rglob("*")} == {"nobody"}
+        node.kill()
+        shutil.rmtree(node.data)
+        weir("restore", volume / "backup", *config)
+        assert {path.owner() for path in node.data.rglob("*")} == {"nobody"}
+
+
 def test_the_deb_has_the_program_its_services_and_its_licences(packages):
     [deb] = packages.glob("*.deb")
     run("dpkg-deb", "--extract", deb, packages / "root")
     tree = packages / "root/opt/weir"
     assert run(tree / "bin/weir", "--version") == weir("--version").stdout
-    assert "User=weir" in (packages / "root/lib/systemd/system/weir-plant.service").read_text()
+    unit = (packages / "root/lib/systemd/system/weir-plant.service").read_text()
+    assert "User=weir" in unit
+    # These would hide an outbox in /home, and erase a data folder in /tmp at each restart.
+    assert "ProtectHome" not in unit and "PrivateTmp" not in unit
     listed = [line.split("\t")[0] for line in (tree / "DEPENDENCIES").read_text().splitlines()]
     assert {"duckdb", "libssl3", "libisal2"} <= set(listed)
     assert all((tree / "licenses" / name).stat().st_size > 0 for name in listed)
@@ -145,6 +189,10 @@ def test_an_update_drops_no_setting_and_moves_no_data(tmp_path):
     assert "budget.outage = 24h would be lost" in init_plant(site, "--update", check=False).stderr
     moved = init_plant(site, "--update", *budget, "--set", "node.data=/other", check=False)
     assert "node.data" in moved.stderr
+    swapped = init_plant(site, "--update", *budget, hosts="p2,p1,10.0.0.3", check=False)
+    assert "p1 is plant1, and would become plant2" in swapped.stderr
+    renamed = init_plant(site, "--update", *budget, source="s02", check=False)
+    assert "plant.source = s01" in renamed.stderr and not (site / "s02.pub").exists()
     assert (site / "plant1/weir.toml").read_text() == config
     init_plant(site, "--update", "--set", "budget.outage=12h")
     assert '"12h"' in (site / "plant1/weir.toml").read_text()
@@ -161,6 +209,7 @@ def test_usual_mistakes_are_named(tmp_path):
     assert "Subcommands" in said() and "new-lineage" in said("source")
     assert "stauts" in said("stauts")
     assert "https://" in said("status", "--url", free_hosts(1), "--token", "secret")
+    assert "No such file" in said("check", "--config", site / "weir.toml")
     assert "weir plant" in said("office", "--config", site / "plant1/weir.toml")
     enrol = ("source", "enrol", "s02", site / "s01.pub", "--url", "http://" + free_hosts(1))
     assert "is the key of s01" in said(*enrol)

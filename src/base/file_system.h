@@ -73,5 +73,7 @@ Status publish_written(FileSystem& fs, File& file, const std::string& temporary_
                        const std::string& path);
 
 std::string folder_of(const std::string& path);
+// On the real disk: `path` if it is there, or else the nearest folder above it that is.
+std::string nearest_existing(const std::string& path);
 
 }  // namespace weir

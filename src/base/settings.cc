@@ -11,6 +11,8 @@
 #include <filesystem>
 #include <set>
 
+#include "base/file_system.h"
+
 namespace weir {
 namespace {
 
@@ -111,9 +113,11 @@ Result<Settings> Settings::load(const std::string& path,
                                 const std::vector<std::string>& overrides) {
   Settings settings;
   settings.file_ = path;
+  WEIR_ASSIGN(const std::string text,
+              path.empty() ? std::string() : read_file(posix_file_system(), path));
   toml::table table;
   try {
-    if (!path.empty()) table = toml::parse_file(path);
+    table = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return invalid("{}:{}: {}", path, error.source().begin.line, error.description());
   }

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "cli/command.h"
+#include "cli/owner.h"
 #include "node/host.h"
 
 namespace weir {
@@ -36,7 +37,11 @@ Status back_up(const Target& target, const std::string& relative_folder) {
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
 
   const std::string folder = std::filesystem::absolute(relative_folder).string();
-  WEIR_ASSIGN(const std::string word, office::mark_backup_folder(posix_file_system(), folder));
+  std::string word;
+  WEIR_TRY(as_owner_of(folder, [&]() -> Status {
+    WEIR_ASSIGN(word, office::mark_backup_folder(posix_file_system(), folder));
+    return ok();
+  }));
   size_t failed = 0;
   for (const json::value& chain : status["chains"].get_array()) {
     const Status saved = back_up_chain(target.credentials, chain, folder, word);
@@ -76,7 +81,7 @@ const Command kBackup("backup", "Bring a backup of the running office up to date
 const Command kRestore("restore", "Fill a stopped office node's data folder from a backup",
                        [](Arguments& arguments) {
                          auto folder = arguments.required<std::string>("folder", "The backup");
-                         auto settings = arguments.settings();
+                         auto settings = arguments.node_settings();
                          return [=] { return restore(settings(), *folder); };
                        });
 

@@ -25,7 +25,7 @@ std::vector<NodeKind> node_kinds() {
 }
 
 const Command kCheck("check", "Find the mistakes in a node's config", [](Arguments& arguments) {
-  return [load = arguments.settings()]() -> Status {
+  return [load = arguments.node_settings()]() -> Status {
     WEIR_ASSIGN(const Settings settings, load());
     WEIR_ASSIGN(const std::string verdict, check_node(settings, node_kinds()));
     fmt::print("{}\n", verdict);

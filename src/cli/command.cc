@@ -4,9 +4,13 @@
 #include <map>
 
 #include "base/version.h"
+#include "cli/owner.h"
 
 namespace weir {
 namespace {
+
+constexpr const char* kInstalledConfig = "/etc/weir/weir.toml";
+constexpr const char* kSetHelp = "KEY=VALUE, overriding the file";
 
 struct Declared {
   std::string help;
@@ -67,9 +71,17 @@ std::shared_ptr<bool> Arguments::flag(const std::string& name, const std::string
 
 std::function<Result<Settings>()> Arguments::settings() {
   auto file = option<std::string>("--config", "The node's TOML file");
-  auto overrides = option<std::vector<std::string>>("--set", "KEY=VALUE, overriding the file");
-
+  auto overrides = option<std::vector<std::string>>("--set", kSetHelp);
   return [=] { return Settings::load(*file, *overrides); };
+}
+
+std::function<Result<Settings>()> Arguments::node_settings() {
+  auto file = option<std::string>("--config", "The node's TOML file", kInstalledConfig);
+  auto overrides = option<std::vector<std::string>>("--set", kSetHelp);
+  return [=]() -> Result<Settings> {
+    WEIR_TRY(become_owner_of(*file));
+    return Settings::load(*file, *overrides);
+  };
 }
 
 std::shared_ptr<Target> Arguments::target() {

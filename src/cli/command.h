@@ -39,6 +39,9 @@ class Arguments {
 
   // --config FILE and --set KEY=VALUE.
   std::function<Result<Settings>()> settings();
+  // The same for a command that acts as a node: the file is the installed one unless another is
+  // named, and root becomes its owner.
+  std::function<Result<Settings>()> node_settings();
   // --url, --token and --ca, or WEIR_URL, WEIR_TOKEN and WEIR_CA.
   std::shared_ptr<Target> target();
 

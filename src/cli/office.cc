@@ -22,7 +22,7 @@ Status run_office(const Result<Settings>& settings) {
 }
 
 const Command kOffice("office", "Run one node of the office's cluster", [](Arguments& arguments) {
-  auto settings = arguments.settings();
+  auto settings = arguments.node_settings();
   return [=] { return run_office(settings()); };
 });
 

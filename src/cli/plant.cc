@@ -21,7 +21,7 @@ Status run_plant(const Result<Settings>& settings) {
 }
 
 const Command kPlant("plant", "Run one node of a substation's historian", [](Arguments& arguments) {
-  auto settings = arguments.settings();
+  auto settings = arguments.node_settings();
   return [=] { return run_plant(settings()); };
 });
 

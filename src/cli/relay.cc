@@ -6,7 +6,7 @@ namespace {
 
 const Command kRelay("relay", "Run a stand-in diode, with faults on command",
                      [](Arguments& arguments) {
-                       return [load = arguments.settings()]() -> Status {
+                       return [load = arguments.node_settings()]() -> Status {
                          WEIR_ASSIGN(Settings settings, load());
                          return run_relay(std::move(settings));
                        };

@@ -11,6 +11,7 @@ namespace json = boost::json;
 enum Health { kWell = 0, kRepairing = 1, kAlarmed = 2, kUnknown = 3 };
 
 std::string text(const json::value& value) {
+  if (value.is_double()) return fmt::to_string(value.get_double());
   return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
 }
 
@@ -86,14 +87,23 @@ std::vector<std::pair<std::string, json::value>> alarms_in(const json::object& s
   return found;
 }
 
+void print_values(const json::object& values, const std::string& prefix) {
+  for (const auto& [key, value] : values) {
+    const std::string name = prefix + std::string(key);
+    if (value.is_object()) {
+      print_values(value.get_object(), name + ".");
+    } else if (name != "alarms") {
+      fmt::print("{:<20} {}\n", name, text(value));
+    }
+  }
+}
+
 void print_status(const json::object& status) {
   if (status.contains("chains")) {
     print_chains(status.at("chains").as_array());
     print_nodes(status.at("nodes").as_array());
   } else {
-    for (const auto& [key, value] : status) {
-      if (key != "alarms") fmt::print("{:<18} {}\n", std::string_view(key), text(value));
-    }
+    print_values(status, "");
   }
   for (const auto& [subject, alarm] : alarms_in(status)) {
     fmt::print("\nALARM {}{}: {}\n  Next: {}\n", text(alarm.at("code")), subject,

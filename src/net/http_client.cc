@@ -117,7 +117,8 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   WEIR_TRY(exchange.sink_error);
   if (outcome == CURLE_OK) return std::move(exchange.response);
   const bool untrusted =
-      outcome == CURLE_PEER_FAILED_VERIFICATION && credentials_.tls.authority.empty();
+      outcome == CURLE_SSL_CACERT_BADFILE ||
+      (outcome == CURLE_PEER_FAILED_VERIFICATION && credentials_.tls.authority.empty());
   return unavailable("{}: {}{}", call.url.substr(0, call.url.find('?')),
                      reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome),
                      untrusted ? "; name the site's authority.crt (for a command, with --ca)" : "");

@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "base/file_system.h"
 #include "net/address.h"
 #include "site/certificates.h"
 
@@ -25,11 +26,11 @@ class Checker {
     const Result<NodeConfig> node = read_node_config(settings_);
     note(node.status());
     if (node.ok()) {
-      check_data_folder(node->data_folder);
       check_ports(*node);
       check_own_certificate(*node);
       if (kind != nullptr) note(kind->check(settings_, *node));
     }
+    check_folders_are_writable();
     check_secrets_are_private();
     if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
     return fmt::format("{} is a sound {} node on {}, {} TLS", node->name, kind->name,
@@ -65,12 +66,16 @@ class Checker {
     return found;
   }
 
-  void check_data_folder(const std::string& folder) {
-    std::error_code error;
-    stdfs::path existing = stdfs::absolute(folder);
-    while (!stdfs::exists(existing, error)) existing = existing.parent_path();
-    if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
-      note("node.data", invalid("{} is not a folder that this user can write", existing.string()));
+  // A node makes those that are missing.
+  void check_folders_are_writable() {
+    for (const char* key : {"node.data", "link.outbox", "link.staging", "office.landing"}) {
+      const std::string place = settings_.text_of(key);
+      if (place.empty() || place.find("://") != std::string::npos) continue;
+      const std::string existing = nearest_existing(settings_.resolve(place));
+      std::error_code error;
+      if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
+        note(key, invalid("{} is not a folder that the node's user can write", existing));
+      }
     }
   }
 

@@ -94,7 +94,7 @@ Result<std::string> write_site(const InitOptions& options, SitePlan plan, const 
     text += fmt::format("  {}/{}  {}\n", options.folder, node.name, plan.url(node));
   }
   text += fmt::format(
-      "Then, on each:  chown -R weir: /etc/weir && systemctl enable --now weir-{}\n"
+      "Then, on each:  chown -R weir: /etc/weir && weir check && systemctl enable --now weir-{}\n"
       "Tokens are in {}/{{admin,write,read}}.token.{}\n"
       "Keep that folder safe and off the nodes: it holds every secret of this site.\n",
       role, options.folder, plan.tls ? " Clients also need authority.crt." : "");
@@ -130,8 +130,8 @@ Result<std::string> init_plant(const InitOptions& options, const std::string& so
   for (NodePlan& node : plan.nodes) node.settings["link.outbox"] = outbox;
   const SiteFolder site(options.folder);
   WEIR_ASSIGN(const PublicKey key, site.add_signing_key(source, plan));
-  WEIR_TRY(site.write(source + ".pub", fmt::format("{}={}\n", source, key.hex())));
   WEIR_ASSIGN(const std::string text, write_site(options, std::move(plan), "plant"));
+  WEIR_TRY(site.write(source + ".pub", fmt::format("{}={}\n", source, key.hex())));
   return text + fmt::format("Carry only {}.pub to the office. It is not secret:\n  {}={}\n", source,
                             source, key.hex());
 }

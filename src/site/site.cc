@@ -51,6 +51,18 @@ SettingValues settings_of(const SitePlan& plan, const NodePlan& node) {
   return values;
 }
 
+// Under another name a machine would start on an empty data folder.
+Status check_keeps_name(const SitePlan& plan, const NodePlan& node, const Settings& earlier) {
+  const auto url = earlier.values().find("peers." + node.name + ".http");
+  for (const NodePlan& other : plan.nodes) {
+    if (url == earlier.values().end() || other.name == node.name) continue;
+    if (!url->second.ends_with("//" + other.address(other.port))) continue;
+    return refused("--hosts: {} is {}, and would become {}. Keep each host's place in the list",
+                   other.host, node.name, other.name);
+  }
+  return ok();
+}
+
 // JSON spells strings and lists of them as TOML does.
 std::string toml_of(const SettingValues& values) {
   std::map<std::string, std::string> sections;
@@ -109,8 +121,10 @@ Status SiteFolder::check_keeps_settings(const SitePlan& plan) const {
     if (absl::IsNotFound(read_file(posix_file_system(), path).status())) continue;
     WEIR_ASSIGN(const Settings earlier, Settings::load(path, {}));
     const SettingValues next = settings_of(plan, node);
+    WEIR_TRY(check_keeps_name(plan, node, earlier));
     for (const auto& [key, value] : earlier.values()) {
-      if (next.contains(key) && (key != "node.data" || next.at(key).as_string() == value)) continue;
+      const bool fixed = key == "node.data" || key == "plant.source";
+      if (next.contains(key) && (!fixed || next.at(key).as_string() == value)) continue;
       return refused(
           "{} = {} would be lost. Repeat the options that made the site, or delete that line",
           earlier.where(key), value);

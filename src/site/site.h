@@ -55,7 +55,8 @@ class SiteFolder {
   // Makes `plan` a plant that sends as `source`. The key returned is all that the office needs.
   Result<PublicKey> add_signing_key(const std::string& source, SitePlan& plan) const;
 
-  // Refuses a plan that would drop a setting from a node that is here already, or move its data.
+  // Refuses a plan that would drop a setting from a node that is here already, move its data,
+  // or rename it or its source.
   Status check_keeps_settings(const SitePlan& plan) const;
   Status write_nodes(SitePlan plan) const;
   Status write(const std::string& name, std::string_view contents) const;
