@@ -38,7 +38,8 @@ def test_without_a_quorum_writes_get_503_and_health_fails(plant):
     wait_until(lambda: survivor.get("/health").status == 503)
 
 
-def test_a_dead_node_is_replaced_at_a_new_address(plant):
+@pytest.mark.parametrize("starts_first", [False, True])
+def test_a_dead_node_is_replaced_at_a_new_address(plant, starts_first):
     plant.start()
     plant.write("m v=1 1")
     leader = plant.leader()
@@ -51,10 +52,13 @@ def test_a_dead_node_is_replaced_at_a_new_address(plant):
     dead.wipe()
     plant.write("m v=2 2")
     replace = ("replace", dead.name, f"http://{new_port}")
-    wait_until(lambda: command(leader, *replace))
     dead.command += ["--set", f"node.peer_listen={new_port}"]
     dead.command += ["--set", f"peers.{dead.name}.url=http://{new_port}"]
-    dead.start()
+    if starts_first:
+        dead.start()
+    wait_until(lambda: command(leader, *replace))
+    if not starts_first:
+        dead.start()
     wait_until(lambda: dead.status()["role"] == "follower")
 
     # The new address outlives a restart, and the new node makes a quorum.

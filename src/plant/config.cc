@@ -32,7 +32,10 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
   if (node.peers.size() != 1 && node.peers.size() != 3) {
     return invalid("a plant has three nodes (or one), but `peers` lists {}", node.peers.size());
   }
-  for (const Peer& peer : node.peers) options.replica.log.voters.push_back(peer.name);
+  for (const Peer& peer : node.peers) {
+    options.replica.log.voters.push_back(peer.name);
+    if (peer.name == node.name) options.own_url = peer.url;
+  }
   WEIR_ASSIGN(options.sender, SenderOptions::from(settings, posix_file_system(), node.name));
   return options;
 }

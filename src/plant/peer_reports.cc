@@ -12,14 +12,16 @@ constexpr Duration kFreshFor = 3s;
 
 PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
                          std::function<void(const NodeReport&)> heard)
-    : environment_(environment), peers_(std::move(peers)) {
-  for (const NodeName& peer : peers_) heard_[peer].at = environment_.runtime.now();
+    : environment_(environment), peers_(std::move(peers)), started_at_(environment.runtime.now()) {
+  for (const NodeName& peer : peers_) heard_[peer].at = started_at_;
   const auto receive = [this, heard = std::move(heard)](const NodeName& from,
                                                         const std::string& message) {
     Result<NodeReport> report = wire::decode<NodeReport>(message);
     if (!report.ok() || !heard_.contains(from)) return;
-    heard_[from] = {environment_.runtime.now(), *std::move(report)};
-    heard(*heard_[from].report);
+    Heard& peer = heard_[from];
+    peer.at = peer.at_by_url[report->url] = environment_.runtime.now();
+    peer.report = *std::move(report);
+    heard(*peer.report);
   };
   environment_.transport.listen(kChannel, lifetime_.guard(receive));
 }
@@ -35,7 +37,15 @@ const NodeReport* PeerReports::fresh(const NodeName& peer) const {
   return &*heard->second.report;
 }
 
-bool PeerReports::may_be_running(const NodeName& peer) const { return silence(peer) <= kFreshFor; }
+Status PeerReports::check_only_at(const NodeName& peer, const std::string& url) const {
+  const Duration since = environment_.runtime.now() - kFreshFor;
+  if (started_at_ >= since) return refused("{} may be running; try again in 3 s", peer);
+  for (const auto& [other_url, heard_at] : heard_.at(peer).at_by_url) {
+    if (other_url == url || heard_at < since) continue;
+    return refused("{} is running at {}; stop it, and try again in 3 s", peer, other_url);
+  }
+  return ok();
+}
 
 Duration PeerReports::silence(const NodeName& peer) const {
   return environment_.runtime.now() - heard_.at(peer).at;

@@ -13,6 +13,7 @@ namespace weir {
 
 struct NodeReport {
   std::string version;
+  std::string url;  // tells a node from the heir of its name
   Boundary floor;
   Position sealed;
   RetentionSetting retention;
@@ -37,8 +38,9 @@ class PeerReports {
   void broadcast(const NodeReport& own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
-  // As `fresh`, but also while this node has listened for less than 3 s.
-  bool may_be_running(const NodeName& peer) const;
+  // Refuses if a node of that name has reported from another URL than `url` in the last 3 s, or if
+  // this node has listened for less than that.
+  Status check_only_at(const NodeName& peer, const std::string& url) const;
   // How long since `peer` was heard, or since this node started.
   Duration silence(const NodeName& peer) const;
 
@@ -46,10 +48,12 @@ class PeerReports {
   struct Heard {
     Duration at{};
     std::optional<NodeReport> report;
+    std::map<std::string, Duration> at_by_url;
   };
 
   Environment environment_;
   std::vector<NodeName> peers_;
+  Duration started_at_;
   std::map<NodeName, Heard> heard_;
   Lifetime lifetime_;
 };

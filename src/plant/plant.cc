@@ -105,9 +105,11 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
   if (std::ranges::find(voters, node) == voters.end()) {
     return done(not_found("this plant has no node of that name"));
   }
-  if (node == environment_.transport.self() || replica_->reports().may_be_running(node)) {
-    return done(refused("{} may be running; stop it, and try again in 3 s", node));
+  if (node == environment_.transport.self()) {
+    return done(refused("{} is running here; give the command to another node", node));
   }
+  if (const Status gone = replica_->reports().check_only_at(node, url); !gone.ok())
+    return done(gone);
   act({actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
        Note{std::string(kPeerPrefix) + node, url}},
       std::move(done));
@@ -169,7 +171,9 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
 
 void Plant::keep_house() {
   const Duration now = environment_.runtime.now();
-  if (!replica_->log().status().leader.empty()) leader_known_at_ = now;
+  // A winner of an election calls itself the leader, but sends nothing until it has committed.
+  const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
+  if (is_led) leader_known_at_ = now;
   // Whatever becomes of the sender, seals close and the log is trimmed.
   if (role() == LogRole::leader && now - tick_closed_at_ > 2 * options_.sender.budget.tick()) {
     close_tick([] {});

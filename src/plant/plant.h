@@ -22,6 +22,7 @@ struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
   SenderOptions sender;
   uint64_t series_max = 1'000'000;
+  std::string own_url;  // of this node's peer port, by its own config
 };
 
 // Of the writes that came to this node since it started. Any thread may count.

@@ -26,6 +26,7 @@ class Substation : public testing::Test {
     fake::Machine machine;
     std::unique_ptr<Plant> plant;
     std::map<std::string, std::string> registers;
+    std::string url = "http://old";
     bool outbox_works = true;
     bool diode_stalled = false;
     uint64_t files = 0;
@@ -55,6 +56,7 @@ class Substation : public testing::Test {
                                     .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
+    options.own_url = node.url;
     options.replica.log.voters = names;
     options.replica.log.segment_bytes = 4096;
     node.plant = Plant::open(node.machine.environment(), options).value();
@@ -323,6 +325,46 @@ TEST_F(Substation, ANodeThatHasJustStartedDoesNotTakeItsPeersForDead) {
     node.plant->replace("admin", leader().machine.self(), "http://elsewhere", std::move(done));
   });
   EXPECT_THAT(message_of(replaced), testing::HasSubstr("running"));
+}
+
+TEST_F(Substation, AnHeirThatHasStartedIsNotTakenForTheNodeThatItReplaces) {
+  Node& node = follower();
+  const auto replace = [&](const std::string& url) {
+    return outcome_of<Status>([&](auto done) {
+      leader().plant->replace("admin", node.machine.self(), url, std::move(done));
+    });
+  };
+  scheduler.run_for(4s);
+  stop(node);
+  node.url = "http://new";
+  start(node);
+  scheduler.run_for(1s);
+  EXPECT_THAT(message_of(replace("http://new")), testing::HasSubstr("running at http://old"));
+  scheduler.run_for(3s);
+  EXPECT_THAT(message_of(replace("http://typo")), testing::HasSubstr("running at http://new"));
+  EXPECT_EQ(replace("http://new"), ok());
+}
+
+TEST_F(Substation, AWinnerOfElectionsThatCannotCommitStillSendsItsHealth) {
+  write_for(8s);
+  Node& survivor = leader();
+  for (Node& node : nodes) {
+    if (&node != &survivor) stop(node);
+  }
+  scheduler.run_for(5s);
+  for (Node& node : nodes) {
+    if (&node == &survivor) continue;
+    node.machine.disk.restore({});
+    start(node);
+    // They vote, but their fetching of the history never ends.
+    node.machine.listen("span-data", [](const NodeName&, const std::string&) {});
+  }
+  scheduler.run_for(10s);
+  const uint64_t files_before = survivor.files;
+  scheduler.run_for(20s);
+  ASSERT_EQ(survivor.plant->role(), LogRole::candidate);
+  ASSERT_EQ(survivor.plant->replica().log().status().leader, survivor.machine.self());
+  EXPECT_GE(survivor.files - files_before, 10);
 }
 
 TEST_F(Substation, AResendIsAudited) {
