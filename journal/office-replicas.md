@@ -131,3 +131,15 @@ that the scan began with count. And a read as of a position before the break has
 claimed the plant's numbering, although a replica that came back empty may have learned the new
 lineage's names first. A worker's cached names, or a failover, would then have put rows under other
 sensors' names. The snapshot now says whose numbers it has.
+
+A scan still could not move between replicas that number differently, and every pin after a break hashed all names.
+
+| Option | Verdict |
+|---|---|
+| Number alike everywhere | Past a skipped gap, names come from held spans, in whatever order those arrive. No order is both common and stable |
+| Start the statement again | Was done, but only until the first rows have left |
+| Send the names with a scan that moves | Chosen. A catalog's id is then just a random number |
+
+That work showed a wrong answer. A mark held a count of series, and a bill as of it took the ids below that count.
+On a replica that had learned the new lineage's names first, that left out a meter and added another. The count
+is now the lineage's own, and the replica applies it.

@@ -21,6 +21,10 @@ struct ScanRequest {
   Selection selection;
   ScanKind kind;
   uint32_t wanted_cells = 0;
+  // With `as_of`: the PinReply's `registered` at that position. Later series are left out.
+  std::optional<SeriesId> registered;
+  // Of the selection's series, as in Names, if its ids are another catalog's. Pages keep those ids.
+  std::optional<std::string> names;
 };
 
 // The series whose db, key and field are each in their list, where there is one.
@@ -45,6 +49,8 @@ struct Names {
   std::optional<std::vector<SeriesId>> matches;
   SeriesId first = 0;  // without matches, these are all from here on
   std::string bytes;   // for each: db, key and field, each after its length
+  // Catalogs with one id give the same names to the ids that both have.
+  uint64_t catalog_id = 0;
 };
 
 // Answered by a `head` with a PinReply, the pages of the early scan if any, and an empty `end`.
@@ -59,8 +65,6 @@ struct PinRequest {
   // The scan that the worker expects to ask for next. If it lists series, it runs unless the worker
   // lacks some names. If it lists none, it runs over the matches, if those are few.
   std::optional<ScanRequest> early_scan;
-  // When continuing: only so many series count for the `catalog_id`, since names go on arriving.
-  std::optional<SeriesId> series_count;
 };
 
 struct PinReply {
@@ -69,8 +73,8 @@ struct PinReply {
   SourceStatus status;
   std::vector<ShownBreak> breaks;
   SeriesId series_count = 0;
-  // Catalogs with one id give the same names to the ids that both have.
-  uint64_t catalog_id = 0;
+  SeriesId registered = 0;  // by the newest lineage, which is the same on every replica
+  uint64_t catalog_id = 0;  // as in Names
   Names names;
   std::vector<SeriesId> scanned;  // by the early scan
 };

@@ -38,7 +38,6 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
       new RemoteSnapshot(links, std::move(location), std::move(request)));
   WEIR_ASSIGN(snapshot->facts_, snapshot->pin_somewhere({}));
   snapshot->request_.as_of = snapshot->facts_.position;
-  snapshot->request_.series_count = snapshot->facts_.series_count;
   snapshot->request_.names.reset();
   snapshot->request_.early_scan.reset();
   return snapshot;
@@ -57,7 +56,8 @@ Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   }
   ScanRequest scan = *request_.early_scan;
   scan.selection.series = reply.scanned;
-  early_.emplace(wire::encode(scan), Holder{replica, reply.lease}, std::move(call));
+  early_.emplace(wire::encode(scan), Holder{replica, reply.lease, reply.catalog_id},
+                 std::move(call));
   return reply;
 }
 
@@ -73,12 +73,8 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
     std::string reasons;
     for (const size_t replica : order) {
       auto reply = pin_at(replica, patience);
-      if (reply.ok() && holder_ && reply->catalog_id != facts_.catalog_id) {
-        links_.release(replicas[replica].url, reply->lease);
-        reply = unavailable("it numbers the series differently");
-      }
       if (reply.ok()) {
-        holder_ = {replica, reply->lease};
+        holder_ = {replica, reply->lease, reply->catalog_id};
         return reply;
       }
       reasons += fmt::format("; {}: {}", replicas[replica].node, message_of(reply.status()));
@@ -128,19 +124,21 @@ Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
   return ask_holder<std::vector<AuditEvent>>(AuditRequest{});
 }
 
-bool RemoteSnapshot::has_begun(const ScanRequest& request) {
+bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
   const std::scoped_lock lock(mutex_);
-  return early_ && early_->request == wire::encode(request);
+  return early_ && early_->holder.catalog_id == catalog_id &&
+         early_->request == wire::encode(request);
 }
 
-auto RemoteSnapshot::take_early_scan(const ScanRequest& request) -> std::optional<EarlyScan> {
-  if (!has_begun(request)) return {};
+auto RemoteSnapshot::take_early_scan(const ScanRequest& request, uint64_t catalog_id)
+    -> std::optional<EarlyScan> {
+  if (!has_begun(request, catalog_id)) return {};
   const std::scoped_lock lock(mutex_);
   return std::exchange(early_, std::nullopt);
 }
 
 Status RemoteScan::begin() {
-  if (auto early = snapshot_.take_early_scan(request_)) {
+  if (auto early = snapshot_.take_early_scan(request_, numbering_.catalog_id)) {
     holder_ = early->holder;
     request_.lease = holder_.lease;
     call_ = std::move(early->call);
@@ -151,6 +149,10 @@ Status RemoteScan::begin() {
   if (last_) series.erase(series.begin(), std::ranges::lower_bound(series, last_->first));
   holder_ = snapshot_.holder();
   request_.lease = holder_.lease;
+  request_.names.reset();
+  if (holder_.catalog_id != numbering_.catalog_id) {
+    request_.names = encode_names(series, numbering_.name);
+  }
   WEIR_ASSIGN(call_, snapshot_.links_.call(snapshot_.url_of(holder_), request_,
                                            kPatience * (1 << failures_)));
   return ok();
@@ -164,7 +166,8 @@ Result<bool> RemoteScan::read(Page& page) {
   WEIR_TRY(call_->next(frame_));
   if (frame_.kind == FrameKind::end) return false;
   WEIR_TRY(decode_page(frame_.body, request_.wanted_cells, page));
-  const auto unknown = [&](SeriesId id) { return id >= snapshot_.facts().series_count; };
+  const std::vector<SeriesId>& asked = request_.selection.series;
+  const auto unknown = [&](SeriesId id) { return asked.empty() || id > asked.back(); };
   if (std::ranges::any_of(page.series, unknown)) return corrupt("a row of an unknown series");
   return true;
 }

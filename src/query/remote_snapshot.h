@@ -4,6 +4,7 @@
 
 #include <mutex>
 
+#include "query/numbering.h"
 #include "query/replica_links.h"
 
 namespace weir {
@@ -23,11 +24,12 @@ class RemoteSnapshot {
   // The names that came with the pin, once.
   Names take_names() { return std::move(facts_.names); }
 
+  // After a move, they may be of another catalog than that of `facts`.
   Result<Names> names(const NamesWanted& wanted);
   Result<std::vector<AuditEvent>> audit();
 
   // Whether the answer to `request` is on its way already, for the first RemoteScan that asks.
-  bool has_begun(const ScanRequest& request);
+  bool has_begun(const ScanRequest& request, uint64_t catalog_id);
 
  private:
   friend class RemoteScan;
@@ -35,6 +37,7 @@ class RemoteSnapshot {
   struct Holder {
     size_t replica = 0;
     LeaseId lease = 0;
+    uint64_t catalog_id = 0;
   };
 
   struct EarlyScan {
@@ -51,7 +54,7 @@ class RemoteSnapshot {
   Status move_from(const Holder& failed);
   Result<PinReply> pin_somewhere(std::optional<size_t> try_last);
   Result<PinReply> pin_at(size_t replica, Duration patience);
-  std::optional<EarlyScan> take_early_scan(const ScanRequest& request);
+  std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
   // Tries a second replica if the first fails.
   template <class Reply, class Request>
   Result<Reply> ask_holder(Request request);
@@ -68,9 +71,10 @@ class RemoteSnapshot {
 // Gives each row of a scan exactly once, or an error, whatever happens to the replicas.
 class RemoteScan {
  public:
-  // The request's lease is filled in here.
-  RemoteScan(RemoteSnapshot& snapshot, ScanRequest request)
-      : snapshot_(snapshot), request_(std::move(request)) {}
+  // The request's lease and names are filled in here. Its series, and those of the pages, are in
+  // `numbering`.
+  RemoteScan(RemoteSnapshot& snapshot, ScanRequest request, Numbering numbering)
+      : snapshot_(snapshot), request_(std::move(request)), numbering_(std::move(numbering)) {}
 
   // Has the replica start before `next` is called. If that fails, `next` tries again.
   bool ask_ahead() { return asked_ahead_ = begin().ok(); }
@@ -84,6 +88,7 @@ class RemoteScan {
 
   RemoteSnapshot& snapshot_;
   ScanRequest request_;
+  Numbering numbering_;
   RemoteSnapshot::Holder holder_;
   std::optional<ReplicaLinks::Call> call_;
   bool asked_ahead_ = false;

@@ -35,7 +35,7 @@ struct RemoteSnapshotTest : testing::Test {
 
   // Calls `fault` after the first page, and checks every row.
   static Result<int64_t> count_rows(RemoteSnapshot& snapshot, std::function<void()> fault) {
-    RemoteScan scan(snapshot, all_rows());
+    RemoteScan scan(snapshot, all_rows(), {snapshot.facts().catalog_id});
     int64_t count = 0;
     for (Page page;; std::exchange(fault, [] {})()) {
       WEIR_ASSIGN(const std::optional<size_t> begin, scan.next(page));
@@ -68,7 +68,7 @@ TEST_F(RemoteSnapshotTest, AScanResumesElsewhereAtItsOwnPosition) {
 
 TEST_F(RemoteSnapshotTest, ScansThatWereAskedForAheadFollowTheFirstToAnotherReplica) {
   const auto snapshot = must(pin());
-  RemoteScan later(*snapshot, all_rows());
+  RemoteScan later(*snapshot, all_rows(), {snapshot->facts().catalog_id});
   EXPECT_TRUE(later.ask_ahead());
   EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
   int64_t count = 0;
@@ -86,7 +86,7 @@ TEST_F(RemoteSnapshotTest, AScanThatCannotResumeFailsRatherThanEnds) {
 TEST_F(RemoteSnapshotTest, AScanThatBeganWithItsPinResumesElsewhere) {
   ask_for_an_early_scan();
   const auto snapshot = must(pin());
-  EXPECT_TRUE(snapshot->has_begun(all_rows()));
+  EXPECT_TRUE(snapshot->has_begun(all_rows(), snapshot->facts().catalog_id));
   EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
   EXPECT_EQ(second.pin_count, 1);
 }
@@ -96,7 +96,7 @@ TEST_F(RemoteSnapshotTest, NothingIsSentFromASnapshotOtherThanTheConfirmed) {
   first.guess = ahead.snapshot();
   const auto snapshot = must(pin());
   EXPECT_EQ(snapshot->facts().position, behind.snapshot()->position());
-  EXPECT_TRUE(snapshot->has_begun(all_rows()));
+  EXPECT_TRUE(snapshot->has_begun(all_rows(), snapshot->facts().catalog_id));
   EXPECT_EQ(must(count_rows(*snapshot, [] {})), 3 * kRowsPerSeries);
 }
 

@@ -1,42 +1,16 @@
 #include "query/scan_service.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "base/await.h"
-#include "base/hash.h"
 #include "base/priority.h"
 #include "query/answer_writer.h"
+#include "query/numbering.h"
 #include "query/pinning.h"
 
 namespace weir {
 namespace {
-
-std::string encode_names(const Snapshot& snapshot, const std::vector<SeriesId>& series) {
-  std::string bytes;
-  ByteWriter out(bytes);
-  for (const SeriesId id : series) {
-    const SeriesView name = snapshot.catalog().name(id);
-    out.sized(name.db);
-    out.sized(name.key);
-    out.sized(name.field);
-  }
-  return bytes;
-}
-
-std::string encode_names_from(const Snapshot& snapshot, SeriesId first) {
-  std::vector<SeriesId> series(snapshot.series_count() - std::min(first, snapshot.series_count()));
-  std::iota(series.begin(), series.end(), first);
-  return encode_names(snapshot, series);
-}
-
-// A lineage assigns the ids. After a break each replica numbers the series in its own way.
-uint64_t catalog_id_of(const Snapshot& snapshot, std::optional<SeriesId> count_max = {}) {
-  if (snapshot.has_plant_ids()) return snapshot.lineage();
-  std::vector<SeriesId> series(std::min(snapshot.series_count(), count_max.value_or(UINT32_MAX)));
-  std::iota(series.begin(), series.end(), 0);
-  return checksum(encode_names(snapshot, series));
-}
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -58,8 +32,16 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
     return invalid("a scan's series must be sorted");
   }
-  series.erase(std::ranges::lower_bound(series, snapshot->series_count()), series.end());
-  return run_scan(*snapshot, request.selection, request.kind, sink);
+  const auto scan = [&](std::vector<SeriesId> own, PageSink& pages) {
+    std::erase_if(own, [&](SeriesId id) {
+      return id >= snapshot->series_count() ||
+             (request.registered && !snapshot->had_series(id, *request.registered));
+    });
+    const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
+    return run_scan(*snapshot, selection, request.kind, pages);
+  };
+  if (!request.names) return scan(std::move(series), sink);
+  return scan_by_name(snapshot->catalog(), series, *request.names, scan, sink);
 }
 
 }  // namespace
@@ -93,15 +75,30 @@ void ScanService::serve(Socket& socket) {
   }
 }
 
+// A lineage assigns the ids. After a break, no two catalogs are known to agree.
+uint64_t ScanService::catalog_id_of(const Snapshot& snapshot) {
+  if (snapshot.has_plant_ids()) return snapshot.lineage();
+  const std::scoped_lock lock(mutex_);
+  const auto [entry, added] = catalog_ids_.try_emplace(snapshot.shared_catalog());
+  if (added) {
+    entry->second = runtime_.random();
+    std::erase_if(catalog_ids_, [](const auto& other) { return other.first.expired(); });
+  }
+  return entry->second;
+}
+
 Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
-                            uint64_t catalog_id, const NamesWanted& wanted) {
+                            const NamesWanted& wanted) {
   std::unique_lock lock(mutex_);
   NameIndex& index = indexes_[source];
   lock.unlock();
-  Names names{index.find(snapshot, wanted.match)};
-  if (!names.matches && wanted.catalog_id == catalog_id) names.first = wanted.known;
-  names.bytes = names.matches ? encode_names(snapshot, *names.matches)
-                              : encode_names_from(snapshot, names.first);
+  Names names{.matches = index.find(snapshot, wanted.match), .catalog_id = catalog_id_of(snapshot)};
+  if (!names.matches && wanted.catalog_id == names.catalog_id) names.first = wanted.known;
+  const auto name_of = std::bind_front(&Catalog::name, &snapshot.catalog());
+  const SeriesId count = snapshot.series_count();
+  names.bytes = names.matches
+                    ? encode_names(*names.matches, name_of)
+                    : encode_names(std::views::iota(std::min(names.first, count), count), name_of);
   return names;
 }
 
@@ -109,10 +106,9 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
   PinReply reply{.position = snapshot.position(),
                  .breaks = snapshot.breaks(),
                  .series_count = snapshot.series_count(),
-                 .catalog_id = catalog_id_of(snapshot, request.series_count)};
-  if (request.names) {
-    reply.names = names_of(request.source, snapshot, reply.catalog_id, *request.names);
-  }
+                 .registered = snapshot.registered(),
+                 .catalog_id = catalog_id_of(snapshot)};
+  if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);
   return reply;
 }
@@ -171,8 +167,7 @@ Result<std::string> ScanService::answer(ScanRequest& request, AnswerWriter& writ
 
 Result<std::string> ScanService::answer(const NamesRequest& request, AnswerWriter&) {
   WEIR_ASSIGN(const Lease lease, leased(request.lease));
-  const Snapshot& snapshot = *lease.snapshot;
-  return wire::encode(names_of(lease.source, snapshot, catalog_id_of(snapshot), request.wanted));
+  return wire::encode(names_of(lease.source, *lease.snapshot, request.wanted));
 }
 
 Result<std::string> ScanService::answer(const AuditRequest& request, AnswerWriter&) {

@@ -36,8 +36,8 @@ class ScanService {
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
                                     const PinRequest& request, AnswerWriter& writer);
   PinReply describe(const Snapshot& snapshot, const PinRequest& request);
-  Names names_of(const std::string& source, const Snapshot& snapshot, uint64_t catalog_id,
-                 const NamesWanted& wanted);
+  uint64_t catalog_id_of(const Snapshot& snapshot);
+  Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
 
   Result<LeaseId> grant(const std::string& source, SnapshotPtr snapshot, Duration length);
   Result<Lease> leased(LeaseId lease);
@@ -49,6 +49,7 @@ class ScanService {
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
   std::map<std::string, NameIndex> indexes_;  // by source
+  std::map<std::weak_ptr<const Catalog>, uint64_t, std::owner_less<>> catalog_ids_;
 };
 
 }  // namespace weir

@@ -67,7 +67,7 @@ TEST_F(DatabaseTest, ARepeatedSearchFindsNewSeriesAndFollowsTheTimeZone) {
   chain.add({.writes = {whole("other,bay=2x", 1, 1)}});
   const Holding grown(chain);
   const Replica other(grown.snapshot());
-  address = other.address();
+  addresses = {other.address()};
   EXPECT_EQ(run(search), R"(["old,bay=29"],["other,bay=2x"])");
   time_zone = "Europe/Stockholm";
   EXPECT_EQ(run(search), "");
@@ -133,7 +133,7 @@ TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
   chain.add(std::move(long_runs));
   const Holding extremes(chain);
   const Replica other(extremes.snapshot());
-  address = other.address();
+  addresses = {other.address()};
   const std::string statement =
       "SELECT key, count(int_value), sum(int_value), min(int_value), max(int_value) "
       "FROM samples GROUP BY ROLLUP (key)";
@@ -150,7 +150,7 @@ TEST_F(DatabaseTest, AnEpochTooLargeForItsMicrosecondsIsGroupedAsDuckDbRoundsIt)
   }
   const Holding far(chain);
   const Replica other(far.snapshot());
-  address = other.address();
+  addresses = {other.address()};
   for (const int seconds : {1, 3, 600}) {
     expect_same_as_plain(
         fmt::format("SELECT floor(epoch(time) / {}), count(*) FROM samples GROUP BY ALL", seconds));

@@ -8,11 +8,10 @@ std::shared_ptr<NameTable> NameCache::find(const std::string& source) {
   return found == tables_.end() ? nullptr : found->second;
 }
 
-Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, uint64_t catalog_id,
-                                                  Names names) {
+Result<std::shared_ptr<NameTable>> NameCache::add(const std::string& source, Names names) {
   const bool whole = !names.matches;
   std::shared_ptr<NameTable> table = whole && names.first > 0 ? find(source) : nullptr;
-  if (!table) table = std::make_shared<NameTable>(source, catalog_id);
+  if (!table) table = std::make_shared<NameTable>(source, names.catalog_id);
   if (whole && names.first != table->size()) return corrupt("{}: series names are missing", source);
   const Status extended = table->extend(std::move(names));
   if (whole) {

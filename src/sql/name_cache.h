@@ -15,8 +15,7 @@ class NameCache {
   // Null if it has none.
   std::shared_ptr<NameTable> find(const std::string& source);
   // The source's whole table, brought up to date; or, for matches, a table that is not kept.
-  Result<std::shared_ptr<NameTable>> add(const std::string& source, uint64_t catalog_id,
-                                         Names names);
+  Result<std::shared_ptr<NameTable>> add(const std::string& source, Names names);
   // Between statements: drops the tables that were used longest ago, down to the limit.
   void trim();
 

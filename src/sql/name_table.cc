@@ -68,6 +68,14 @@ Status NameTable::extend(Names names) {
   return matches_ && matches_->size() != size() ? corrupt("series names are missing") : ok();
 }
 
+Numbering NameTable::numbering() const {
+  return {catalog_id_, [this](SeriesId id) {
+            const size_t row =
+                matches_ ? std::ranges::lower_bound(*matches_, id) - matches_->begin() : id;
+            return SeriesView{view_of(dbs_[row]), view_of(keys_[row]), view_of(fields_[row])};
+          }};
+}
+
 void NameTable::show(NameColumn column, std::span<const SeriesId> series, Vector& out) {
   if (!matches_) return show_rows(column, series, out);
   std::vector<SeriesId> rows;

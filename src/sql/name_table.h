@@ -9,6 +9,7 @@
 #include <mutex>
 #include <span>
 
+#include "query/numbering.h"
 #include "query/protocol.h"
 
 namespace weir {
@@ -48,6 +49,9 @@ class NameTable {
 
   // Matches go into a table of their own.
   Status extend(Names names);
+
+  // For a scan of series that it holds, and that it must outlive.
+  Numbering numbering() const;
 
   // Makes `out` show the column for these series, without copying a name.
   void show(NameColumn column, std::span<const SeriesId> series, duckdb::Vector& out);

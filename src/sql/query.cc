@@ -29,6 +29,13 @@ std::string describe_delivery(std::optional<int64_t> complete_through_ns) {
   return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
 }
 
+SeriesId NamedView::series_count() const {
+  const PinReply& facts = snapshot->facts();
+  if (names->catalog_id() == facts.catalog_id) return facts.series_count;
+  // They came from the replica that the snapshot has moved to.
+  return names->matches() ? std::numeric_limits<SeriesId>::max() : names->size();
+}
+
 duckdb::shared_ptr<Query> Query::begin(duckdb::ClientContext& context, World& world,
                                        const std::vector<SourceLocation>& sources) {
   return context.registered_state->GetOrCreate<Query>(kStateName, world, sources);
@@ -68,13 +75,14 @@ Result<NamedView> Query::open_one(PinRequest request, SourceView& view) {
     WEIR_TRY(pin_one(std::move(request), view));
     names = view.snapshot->take_names();
   }
-  const PinReply& facts = view.snapshot->facts();
-  WEIR_ASSIGN(auto table, world_.names.add(source, facts.catalog_id, std::move(names)));
-  if (!table->matches()) {
-    if (table->size() < facts.series_count) return corrupt("{}: series names are missing", source);
-    view.all_names = table;
+  WEIR_ASSIGN(auto table, world_.names.add(source, std::move(names)));
+  const NamedView named{view.snapshot.get(), std::move(table)};
+  if (!named.names->matches()) {
+    if (named.names->size() < named.series_count())
+      return corrupt("{}: series names are missing", source);
+    view.all_names = named.names;
   }
-  return NamedView{view.snapshot.get(), std::move(table)};
+  return named;
 }
 
 void Query::side_by_side(size_t count, const std::function<Status(size_t)>& task) {

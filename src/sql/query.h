@@ -38,6 +38,9 @@ struct Needs {
 struct NamedView {
   RemoteSnapshot* snapshot = nullptr;
   std::shared_ptr<NameTable> names;  // holds at least the snapshot's series that match
+
+  // The snapshot's series are the ids in `names` below this.
+  SeriesId series_count() const;
 };
 
 // Thread-safe. Its methods throw, as DuckDB expects, and keep the Status for the client.

@@ -99,7 +99,7 @@ Result<std::vector<int64_t>> edges_of(const Call& call, interval_t step) {
   return edges_ns;
 }
 
-// What mark() gives: SOURCE:POSITION:SERIES:COMPLETE_THROUGH_NS for each source, with commas
+// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS for each source, with commas
 // between, then a slash and check digits. Without those, a mark that was cut at a comma would
 // silently leave sources out.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
@@ -114,7 +114,7 @@ Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
     const std::vector<std::string> parts = absl::StrSplit(entry, ':');
     Delivered& delivered = mark[parts[0]];
     if (parts.size() < 3 || parts.size() > 4 ||
-        !absl::SimpleAtoi(parts[2], &delivered.series_count) ||
+        !absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) ||
         !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
         (parts.size() == 4 &&
          !absl::SimpleAtoi(parts[3], &delivered.complete_through_ns.emplace()))) {

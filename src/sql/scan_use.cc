@@ -54,17 +54,16 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 const NamedView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Delivered delivered =
-      use.mark ? use.mark->at(view.snapshot->source())
-               : Delivered{{}, facts.series_count, facts.status.complete_through_ns};
+  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
+                                       : Delivered{{}, {}, facts.status.complete_through_ns};
   if (delivered.as_of > facts.position) {
     return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
   }
-  const SeriesId series_count = std::min(delivered.series_count, facts.series_count);
   ScanRequest request{.as_of = delivered.as_of,
-                      .selection = filters.select(context, *view.names, series_count),
-                      .kind = use.kind.value_or(SampleScan{})};
+                      .selection = filters.select(context, *view.names, view.series_count()),
+                      .kind = use.kind.value_or(SampleScan{}),
+                      .registered = delivered.registered};
   if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
   return request;
 }
@@ -95,7 +94,8 @@ void ask_ahead_if_small(SharedScan& shared, size_t threads) {
   if (shared.parts.size() < 2 || shared.parts.size() > threads || rows > kRowsMax) return;
   bool answering = true;
   for (const Part& part : shared.parts) {
-    shared.ahead.push_back(std::make_unique<RemoteScan>(*part.view.snapshot, part.request));
+    shared.ahead.push_back(std::make_unique<RemoteScan>(*part.view.snapshot, part.request,
+                                                        part.view.names->numbering()));
     answering = answering && shared.ahead.back()->ask_ahead();
   }
 }
@@ -140,7 +140,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     Result<ScanRequest> request = plan_source(context, use, filters, view);
     if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
     request->wanted_cells = cells;
-    if (view.snapshot->has_begun(*request)) {
+    if (view.snapshot->has_begun(*request, view.names->catalog_id())) {
       shared->parts.push_back({view, *std::move(request)});
       continue;
     }
@@ -176,7 +176,8 @@ bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan&
       return true;
     }
     thread.scan = shared.ahead.empty()
-                      ? std::make_unique<RemoteScan>(*part.view.snapshot, std::move(part.request))
+                      ? std::make_unique<RemoteScan>(*part.view.snapshot, std::move(part.request),
+                                                     part.view.names->numbering())
                       : std::move(shared.ahead[index]);
   }
 }

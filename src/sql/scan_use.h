@@ -33,7 +33,7 @@ duckdb::LogicalType type_of(const ScanColumn& column);
 // Where one source stood, now or when a mark was taken.
 struct Delivered {
   std::optional<Position> as_of;
-  SeriesId series_count = 0;
+  std::optional<SeriesId> registered;  // with `as_of`
   std::optional<int64_t> complete_through_ns;
 };
 

@@ -46,13 +46,14 @@ class DatabaseTest : public testing::Test {
       Batch batch;
       WEIR_TRY(decode_batch(body, columns, batch));
       format->add(batch, json);
+      after_batch();
       return ok();
     };
     WEIR_ASSIGN(const std::string outcome,
                 database->answer({.statement = statement,
                                   .parameters = std::move(parameters),
                                   .time_zone = time_zone,
-                                  .sources = {{"s01", {address}}, {"s02", {address}}}},
+                                  .sources = {{"s01", addresses}, {"s02", addresses}}},
                                  send));
     seen = must(wire::decode<QueryOutcome>(outcome));
     return json.substr(json.find(R"("rows":[)") + 8);
@@ -86,7 +87,8 @@ class DatabaseTest : public testing::Test {
 
   Holding holding{make_chain()};
   Replica replica{holding.snapshot()};
-  ReplicaAddress address = replica.address();
+  std::vector<ReplicaAddress> addresses{replica.address()};
+  std::function<void()> after_batch = [] {};
   std::unique_ptr<Database> database =
       must(Database::open({.credentials = {.token = Replica::kSecret},
                            .memory_bytes = 1U << 30,

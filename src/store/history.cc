@@ -246,6 +246,7 @@ SnapshotPtr History::snapshot() const {
   parts->catalog = context_.catalog;
   // At a plant the catalog runs ahead of the applied spans.
   parts->series_count = breaks_.empty() ? spans.applied().series : context_.catalog->size();
+  parts->registered = spans.applied().series;
   parts->has_plant_ids = breaks_.empty();
   parts->lapses = lapses_of(*parts);
   if (parts->lapses.empty()) parts->memo = memo_;

@@ -59,8 +59,16 @@ const Catalog& Snapshot::catalog() const { return *parts_->catalog; }
 std::shared_ptr<const Catalog> Snapshot::shared_catalog() const { return parts_->catalog; }
 SeriesId Snapshot::series_count() const { return parts_->series_count; }
 bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
+SeriesId Snapshot::registered() const { return parts_->registered; }
 std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
 std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
+
+bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
+  return std::ranges::any_of(parts_->eras, [&](const EraView& era) {
+    const std::optional<SeriesId> in_lineage = era.ids->to_lineage(id);
+    return in_lineage && (&era != &parts_->eras.back() || *in_lineage < registered);
+  });
+}
 
 Result<SnapshotPtr> Snapshot::as_of(Position position) const {
   if (position > last().position) {

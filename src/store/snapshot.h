@@ -96,6 +96,11 @@ class Snapshot {
   // Whether the ids are the plant's, and so the same on every replica. Once the store has a break
   // they are not, even as of an earlier position.
   bool has_plant_ids() const;
+  // How many series the newest lineage had registered when the store gave this snapshot. Unlike
+  // `series_count`, it is the same on every replica.
+  SeriesId registered() const;
+  // Whether the series existed at this position, given what `registered` was there.
+  bool had_series(SeriesId id, SeriesId registered) const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.

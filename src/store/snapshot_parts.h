@@ -80,6 +80,7 @@ struct SnapshotParts {
   Boundary last;
   std::shared_ptr<const Catalog> catalog;
   SeriesId series_count = 0;
+  SeriesId registered = 0;
   bool has_plant_ids = true;
   std::vector<EraView> eras;
   std::vector<ShownBreak> breaks;  // one before each era but the first
