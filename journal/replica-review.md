@@ -84,6 +84,12 @@ a real read, and the alarm is raised when it has failed for 5 s on all that are 
 | At the other's position | No: one disk has it. If that node dies and the first returns, the next read goes back |
 | At the full one's, if the other has neither served nor confirmed more | Sound on paper, but only if the node died before the disk filled, and it shows a chain frozen while newer rows lie on disk. Each replica would track a second position through boots, moves and breaks. Not built: it takes two faults, and no model has checked it |
 
+## An expired position is no other history
+
+Two replicas on full disks stood still for longer than the retention. The third had no hash left at their position,
+took that for a difference, was outvoted, and set about erasing the only copy of all that had come since. A witness now
+says that it cannot tell. In a script with a retention of 20 s, the old code gave up the good copy after 22 s.
+
 ## Read and found sound
 
 | Part | Why it holds |

@@ -12,6 +12,7 @@ constexpr uint64_t kNoRead = 0;
 
 // What keeps an answer from completing a read, if the read fails.
 std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
+  if (absl::IsFailedPrecondition(reply.status())) return "is ahead by more than it retains";
   if (!reply.ok()) return "does not answer";
   if (!reply->open_at) return "is not open";
   if (reply->stuck_at) return "is stuck behind it";
@@ -146,6 +147,10 @@ void Majority::compare(Question question, SnapshotPtr snapshot) {
   const Position position = question.request.position;
   auto answer = [this, question = std::move(question)](const Result<Boundary>& own) mutable {
     if (!own.ok()) return question.respond(own.status());
+    // Retention has left no hash there. A replica that is merely far behind is no dissenter.
+    if (own->hash == 0 && question.request.hash != 0) {
+      return question.respond(refused("position {} has expired", question.request.position));
+    }
     const bool agrees =
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);

@@ -30,5 +30,18 @@ TEST(Retention, OneNodesMistypedSettingErasesNothingAndASecondMakesItCount) {
   EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
 }
 
+TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {
+  World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                 options.chain.store.retention = 20s;
+               }});
+  world.run_for(3s);
+  for (const char* name : {"o1", "o2"}) world.machine(name).disk.faults.capacity_bytes = 1;
+  for (int second = 0; second < 60; ++second) {
+    world.run_for(1s);
+    ASSERT_EQ(world.open_replicas(), 3) << second;
+  }
+  EXPECT_GT(floor_on(world, "o3"), world.office("o1").replica("s01")->store().position());
+}
+
 }  // namespace
 }  // namespace weir::office
