@@ -23,6 +23,15 @@ def test_the_promises_hold_through_a_short_storm(tmp_path):
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 
+def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
+    run = tmp_path / "run"
+    options = "--seed 2 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()
+    options += "--patience 120 --set budget.outage=5s --set budget.catch_up=2s".split()
+    options += "--also moves outage restore postgresql rot folders".split()
+    subprocess.run([*CHECKER, "record", run, *options], check=True)
+    subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
+
+
 def write(session, number, cells, start, end, status=204):
     keys = dict(session=session, number=number, cells=cells, start=start, end=end, status=status)
     return dict(kind="write", source="s01", node="plant1", **keys)
@@ -171,6 +180,98 @@ def test_a_doctored_history_fails(name):
     rule, event, changes = DOCTORED[name]
     history = sound_history()
     history[event].update(changes)
+    assert rule in broken_rules(history.values())
+
+
+def order(verb, words, start, where="office"):
+    keys = dict(verb=verb, words=words.split(), start=start, end=start + 1, tries=[["o1", 0, ""]])
+    return dict(kind="order", where=where, **keys)
+
+
+def status(start, **changes):
+    alarms = [alarm["code"] for alarm in changes.get("alarms", [])]
+    times = dict(start=start, end=start + 0.1, alarms=alarms)
+    return sound_history()["status"] | chain_with(**changes) | times
+
+
+LOST_IN_ELECTION = write("4", 1, ["x"], 3, 4, status=503)
+ANEW = write("5", 1, ["y"], 82, 83)
+NODES = dict.fromkeys(["o1", "o2", "o4"], "active")
+AUDIT = [["", verb, 1] for verb in ("enrol", "replace-node", "revoke-key")] + [["s01", "resend", 1]]
+HALT = dict(state="halted", gaps=[[1, 2]], alarms=[{"code": "gap_unsent", "resend_code": "1"}])
+
+
+def eventful_history():
+    """With an operator, an outage beyond the budget, rot, and in the end a restored plant."""
+    sound = sound_history()
+    roster = dict(kind="roster", node="o1", nodes=NODES, audit=AUDIT, keys={"s01": ["new"]})
+    roster["replicas"] = {"s01": list(NODES)}
+    anew = read("office", 101, 60, [*ORDER, LOST_IN_ELECTION | {"cells": []}, ANEW])
+    events = sound | {
+        "dropped": LOST_IN_ELECTION,
+        "enrol": order("enrol", "source enrol s01 new", 0),
+        "unenrolled": status(0.5) | {"chains": []},
+        "replace": order("replace-node", "node replace o3 o4 --http U", 10),
+        "revoke": order("revoke-key", "source revoke-key s01 old", 12),
+        "rot": dict(kind="fault", where="office", what=["rot o1 x.span"], start=10, end=12),
+        "mending": status(11) | {"alarms": ["span_damaged"]},
+        "outage": dict(kind="outage", source="s01", start=20, end=43, alarm_within_s=12),
+        "halt": status(44, **HALT),
+        "resend": order("resend", "resend 1", 50, "s01"),
+        "roster": roster,
+        "restored": dict(kind="mark", name="restored", source="s01", at=80),
+        "restart": dict(kind="fault", where="s01", what=["restore_plant"], start=80, end=81),
+        "anew": ANEW,
+        "fork": status(84, state="forked", alarms=[{"code": "forked"}]),
+        "frozen": read("office", 85, 50, ORDER) | {"state": "forked", "lag_s": 5},
+        "ruling": order("new-lineage", "source new-lineage s01", 87),
+        "settled again": sound["settled"] | {"at": 90},
+        "stopped again": sound["stopped"] | {"at": 100},
+        "final again": anew,
+        "load again": sound["load"],
+        "roster again": roster | {"audit": [*AUDIT, ["", "new-lineage", 1]]},
+    }
+    return {name: copy.deepcopy(event) for name, event in events.items()}
+
+
+EVENTFUL = {
+    "a drain forgotten": ("undone", "roster", {"nodes": NODES | {"o3": "active"}}),
+    "a new node forgotten": ("undone", "replace", order("", "node add o5 --http U", 10)),
+    "a replica left behind": ("undone", "roster", {"replicas": {"s01": ["o1", "o2", "o3"]}}),
+    "a revoked key kept": ("undone", "roster", {"keys": {"s01": ["new", "old"]}}),
+    "an enrolment forgotten": ("undone", "roster", {"keys": {}}),
+    "a command not audited": ("undone", "roster", {"audit": AUDIT[:-1]}),
+    "a ruling not audited": ("undone", "roster again", {"audit": AUDIT}),
+    "no roster": ("unfinished", "roster", {"kind": "other"}),
+    "an enrolled chain left out": ("invisible", "unenrolled", {"start": 50, "end": 51}),
+    "an enrolled chain read as empty": ("backward", "late", read("office", 60, 0, [])),
+    "damage long after the rot": ("harm", "mending", {"start": 30, "end": 31}),
+    "damage at another site": ("harm", "mending", {"node": "s01/plant1", "chains": None}),
+    "worse than damage": ("harm", "mending", {"alarms": ["span_damaged", "seal_mismatch"]}),
+    "a halt with no code": ("unalarmed", "halt", status(44, **HALT | {"alarms": [{"code": "x"}]})),
+    "a late alarm": ("unalarmed", "halt", {"start": 56, "end": 57}),
+    "a fork with no alarm": ("unalarmed", "fork", status(84)),
+    "a fork before the restore": ("forked", "fork", {"start": 75, "end": 76}),
+    "a fork that stays": ("forked", "final again", {"state": "forked"}),
+    "two histories with no ruling": ("mixed", "frozen", read("office", 85, 55, [*ORDER, ANEW])),
+    "the backup's values again": ("value", "final again", cells(("1", 2), ("5", 1))),
+    "a dropped request on top": ("value", "final again", cells(("4", 1), ("5", 1))),
+    "a forgotten write gone": ("backward", "frozen", read("office", 85, 50, ORDER[:5])),
+    "a position that starts over": ("backward", "final again", {"position": 5}),
+    "the new history lost": ("lost", "final again", read("office", 101, 60, ORDER)),
+    "no read after the ruling": ("unfinished", "final again", {"status": 503}),
+}
+
+
+def test_an_eventful_history_passes():
+    assert check(list(eventful_history().values())) == []
+
+
+@pytest.mark.parametrize("name", EVENTFUL)
+def test_a_doctored_eventful_history_fails(name):
+    rule, event, changes = EVENTFUL[name]
+    history = eventful_history()
+    history[event] = {k: v for k, v in (history[event] | changes).items() if v is not None}
     assert rule in broken_rules(history.values())
 
 

@@ -22,7 +22,10 @@ def outlast_budget(storm: LinkStorm, office: Desk, record: Recorder, stop: Flag)
     """Loses every file for half as long again as the carousels reach back."""
     stop.wait(storm.chance.uniform(0, storm.longest_s))
     source = storm.plant.name
-    budgets = lambda: [c["budget"] for c in office.chains(source) if c["budget"]]  # noqa: E731
+
+    def budgets() -> list[dict[str, float]]:
+        return [chain["budget"] for chain in office.chains(source) if chain["budget"]]
+
     budget = wait_until(budgets, f"budget of {source}", office.patience_s)[0]
     start, overdue_s = time.monotonic(), 2 * budget["catch_up_s"]
     with storm.own_turn(record) as what, storm.spoil({"mode": "blackhole"}):

@@ -253,6 +253,7 @@ class ClusterStorm(Storm):
         with self.down([node]):
             files = [path for path in sorted(node.data.rglob("*")) if path.is_file()]
             files = [path for path in files if path.suffix != ".span" and path.stat().st_size]
+            files = [path for path in files if not {"spool", "reserve"} & set(path.parts)]
             damaged = self.chance.choice(files) if allowed and files else None
             if damaged:
                 self.flip_a_bit(damaged)

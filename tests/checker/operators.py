@@ -230,6 +230,10 @@ class OfficeOperator(Operator):
 
     def enrol(self, plant: Substation, within_s: float, record: Recorder, stop: Flag) -> None:
         """Behind the back of one node, which stays cut off until the others show the new chain."""
+
+        def is_shown() -> bool:
+            return any(chain["applied"] for chain in self.desk.chains(plant.name))
+
         start, storm = time.monotonic(), self.storm
         stop.wait(self.chance.uniform(0, within_s))
         public = plant.nodes[0].folder.parent / f"{plant.name}.pub"
@@ -245,10 +249,7 @@ class OfficeOperator(Operator):
                 what.append(f"cut [{node}]")
             self.desk.insist("enrol", words, self.chance, done="already enrolled")
             with contextlib.suppress(AssertionError):
-                shown = lambda: any(
-                    c["applied"] for c in self.desk.chains(plant.name)
-                )  # noqa: E731
-                wait_until(shown, timeout=FIRST_SPANS_S)
+                wait_until(is_shown, timeout=FIRST_SPANS_S)
             time.sleep(1)
         link, end = f"{plant.name} link", time.monotonic()
         record.add("fault", where=link, what=["unenrolled"], start=start, end=end)
