@@ -94,6 +94,7 @@ before, 4.5 to 8.7M and 340 to 390 MB after, which is about the pace of CSV.
 - DuckDB copies a plan by binding table functions again, which would drop absorbed filters. Weir's
   scans refuse to be serialized, and a shared CTE is then materialized.
 - A mark without the series count let a meter registered later appear on an old invoice.
+- A mark cut at a comma passed for one from before the other sources were enrolled. It has check digits now.
 - A query that stopped early dropped its connection and could not release its lease. Frequent `LIMIT`
   queries would have filled the lease table.
 - DuckDB spins while another thread has the task. Here that task mostly waits for a replica, so the
