@@ -68,8 +68,8 @@ struct MeanOfSums : AddTotals {
 // One attempt. It changes the plan only in `apply`.
 class Pushdown {
  public:
-  Pushdown(std::vector<LogicalProjection*> projections, LogicalGet& get, bool in_utc)
-      : projections_(std::move(projections)), get_(get), in_utc_(in_utc) {
+  Pushdown(std::vector<LogicalProjection*> projections, LogicalGet& get, std::string time_zone)
+      : projections_(std::move(projections)), get_(get), time_zone_(std::move(time_zone)) {
     const auto& samples = scan_use_of(get)->columns;
     columns_.assign(samples.begin(), samples.begin() + kTimeNsColumn + 1);
   }
@@ -139,7 +139,9 @@ class Pushdown {
                                                      ColumnBinding(get_.table_index, index));
   }
 
-  bool is_steady(const Expression& expression) { return refine_grain(expression, in_utc_, scan_); }
+  bool is_steady(const Expression& expression) {
+    return refine_grain(expression, time_zone_, scan_);
+  }
 
   ExpressionPtr cell(const char* name, Shape shape, PartialScan::Cells index) {
     if (index != PartialScan::rows && index != PartialScan::last_ns) scan_.of_values = true;
@@ -225,7 +227,7 @@ class Pushdown {
 
   std::vector<LogicalProjection*> projections_;  // from the top down
   LogicalGet& get_;
-  bool in_utc_;
+  std::string time_zone_;
   PartialScan scan_{.of_values = false};
   std::vector<ScanColumn> columns_;
   vector<ExpressionPtr> groups_;
@@ -244,8 +246,7 @@ void push_down_aggregate(ClientContext& context, LogicalOperator& aggregate) {
   const auto* samples =
       use != nullptr && use->kind ? std::get_if<SampleScan>(&*use->kind) : nullptr;
   if (samples == nullptr || samples->quality) return;
-  Pushdown pushdown(std::move(projections), below->Cast<LogicalGet>(),
-                    time_zone_of(context) == "UTC");
+  Pushdown pushdown(std::move(projections), below->Cast<LogicalGet>(), time_zone_of(context));
   if (pushdown.translate(aggregate.Cast<LogicalAggregate>())) {
     pushdown.apply(aggregate.Cast<LogicalAggregate>());
   }

@@ -141,6 +141,18 @@ TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
   expect_same_as_plain(statement);
 }
 
+TEST_F(DatabaseTest, AZoneThatChangedItsClocksAtAnOddMinuteIsGroupedByIt) {
+  Chain chain(3);
+  for (const int64_t second : {1'664'640'030, 1'664'640'090}) {
+    chain.add({.writes = {whole("station", second * 1'000'000'000, 1)}});
+  }
+  const Holding holding_two(chain);
+  const Replica other(holding_two.snapshot());
+  addresses = {other.address()};
+  time_zone = "Antarctica/Casey";
+  EXPECT_EQ(run("SELECT hour(time), count(*) FROM samples GROUP BY 1 ORDER BY 1"), "[0,2],[3,2]");
+}
+
 TEST_F(DatabaseTest, AnEpochTooLargeForItsMicrosecondsIsGroupedAsDuckDbRoundsIt) {
   Chain chain(3);
   for (const int64_t second : {-8'000'000'400, 1'800'000'000L, 8'000'000'400, 9'000'000'000}) {

@@ -1,5 +1,7 @@
 #include "sql/grain.h"
 
+#include <absl/strings/match.h>
+
 #include <cmath>
 #include <duckdb/common/enums/date_part_specifier.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
@@ -14,8 +16,10 @@ using namespace duckdb;
 
 // time_bucket counts from Monday, 3 January 2000.
 constexpr Duration kBucketOrigin = 10959 * 24h;
-// Since 2012, every time zone's offset and every change of it has been on a quarter hour.
+// Since 2012, every time zone's offset and every change of it has been on a quarter hour, but
+// for three changes at 00:01 in one zone.
 constexpr Duration kZoneGrain = 15min;
+constexpr const char* kZoneOfMinutes = "Antarctica/Casey";
 constexpr Duration kZonesRegularSince = 15340 * 24h;
 // Further from 1970, rounding can move a second's last microsecond into the next second.
 constexpr Duration kEpochExactWithin = 4'000'000'000s;
@@ -29,14 +33,14 @@ const vector<ExpressionPtr>* arguments_of(const Expression& expression, std::str
 
 class Refiner {
  public:
-  Refiner(bool in_utc, PartialScan& scan) : in_utc_(in_utc), scan_(scan) {}
+  Refiner(const std::string& time_zone, PartialScan& scan) : time_zone_(time_zone), scan_(scan) {}
 
   bool visit(const Expression& expression) {
     if (const auto column = column_of(expression)) return *column < kNameColumnCount;
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_CAST &&
         expression.return_type == LogicalType::DATE &&
         is_time(*expression.Cast<BoundCastExpression>().child)) {
-      return cut_calendar(24h, in_utc_);
+      return cut_calendar(24h, time_zone_);
     }
     if (expression.GetExpressionClass() == ExpressionClass::BOUND_FUNCTION &&
         cut_by(expression.Cast<BoundFunctionExpression>())) {
@@ -74,7 +78,7 @@ class Refiner {
         {Part::MONTH, 24h}, {Part::QUARTER, 24h}, {Part::YEAR, 24h}};
     Part part{};
     return TryGetDatePartSpecifier(name, part) && kUnits.contains(part) &&
-           cut_calendar(kUnits.at(part), in_utc_);
+           cut_calendar(kUnits.at(part), time_zone_);
   }
 
   bool cut_bucket(interval_t width, const vector<ExpressionPtr>& arguments) {
@@ -85,7 +89,7 @@ class Refiner {
     const Duration unit(std::gcd(
         width.micros * 1000, width.micros == 0 ? Duration(24h).count() : kBucketOrigin.count()));
     if (!zoned && width.micros != 0) return cut(unit);
-    return cut_calendar(unit, in_utc_ && !zoned);
+    return cut_calendar(unit, zoned ? constant_of(*arguments[2])->ToString() : time_zone_);
   }
 
   // Division rounds toward zero, so its steps lie otherwise before 1970.
@@ -112,9 +116,10 @@ class Refiner {
     return cut(std::chrono::seconds(std::llround(seconds)), -kEpochExactWithin);
   }
 
-  bool cut_calendar(Duration unit, bool in_utc) {
-    if (in_utc) return cut(unit);
-    return cut(Duration(std::gcd(unit.count(), kZoneGrain.count())), kZonesRegularSince);
+  bool cut_calendar(Duration unit, const std::string& zone) {
+    if (zone == "UTC") return cut(unit);
+    const Duration grain = absl::EqualsIgnoreCase(zone, kZoneOfMinutes) ? 1min : kZoneGrain;
+    return cut(Duration(std::gcd(unit.count(), grain.count())), kZonesRegularSince);
   }
 
   bool cut(Duration grain, Duration since = Duration::min()) {
@@ -123,14 +128,14 @@ class Refiner {
     return true;
   }
 
-  bool in_utc_;
+  const std::string& time_zone_;
   PartialScan& scan_;
 };
 
 }  // namespace
 
-bool refine_grain(const Expression& expression, bool in_utc, PartialScan& scan) {
-  return Refiner(in_utc, scan).visit(expression);
+bool refine_grain(const Expression& expression, const std::string& time_zone, PartialScan& scan) {
+  return Refiner(time_zone, scan).visit(expression);
 }
 
 }  // namespace weir
