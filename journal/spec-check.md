@@ -174,10 +174,14 @@ What is left:
   numbers, `value * $1` without a type, and ADBC, which asks more of `pg_type`.
 - `int_value` times a four-byte float is computed in four bytes, where PostgreSQL uses eight.
 
-Two faults of the plant, found by other runs, were fixed with this reading. Each test failed before its fix.
+Three faults of the plant, found by other runs, were fixed with this reading. Each test failed before its fix.
 
 - A node that won its election but could not commit, because both peers were still fetching the history, counted
   itself as a known leader. It sent no files, so the office said `silent`, not `no_quorum`.
 - `weir replace` took the new machine's reports for the old one's, and refused for ever in the manual's own order. A
   report now names its node's URL. Asking whether the reporter hears its peers was rejected: an old node that is cut
   off one way would pass for the heir.
+- A replaced node's address reached the checkpoint only at the next seal. If all three nodes restarted before that,
+  they waited at the gate for the old address, with the new one in a log that they could not apply. Each node now
+  writes it down when it learns of it, and `weir replace` answers after that. Dialling whatever URL a peer reports
+  was rejected: an old node that woke up would draw the traffic back, and one vote would have two disks.

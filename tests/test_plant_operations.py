@@ -38,6 +38,11 @@ def test_without_a_quorum_writes_get_503_and_health_fails(plant):
     wait_until(lambda: survivor.get("/health").status == 503)
 
 
+def move(node, host):
+    node.command += ["--set", f"node.peer_listen={host}"]
+    node.command += ["--set", f"peers.{node.name}.url=http://{host}"]
+
+
 @pytest.mark.parametrize("starts_first", [False, True])
 def test_a_dead_node_is_replaced_at_a_new_address(plant, starts_first):
     plant.start()
@@ -52,8 +57,7 @@ def test_a_dead_node_is_replaced_at_a_new_address(plant, starts_first):
     dead.wipe()
     plant.write("m v=2 2")
     replace = ("replace", dead.name, f"http://{new_port}")
-    dead.command += ["--set", f"node.peer_listen={new_port}"]
-    dead.command += ["--set", f"peers.{dead.name}.url=http://{new_port}"]
+    move(dead, new_port)
     if starts_first:
         dead.start()
     wait_until(lambda: command(leader, *replace))
@@ -68,6 +72,27 @@ def test_a_dead_node_is_replaced_at_a_new_address(plant, starts_first):
     plant.write("m v=3 3")
     assert rows(dead, VALUES) == [[1], [2], [3]]
     assert rows(dead, AUDIT) == [["replace"]]
+
+
+def test_a_replaced_nodes_address_outlives_a_blackout_and_an_emptied_survivor(plant):
+    plant.start()
+    plant.write("m v=1 1")
+    leader = plant.leader()
+    dead, other = plant.followers()
+    new_port = free_hosts(1)
+    dead.wipe()
+    move(dead, new_port)
+    wait_until(lambda: command(leader, "replace", dead.name, f"http://{new_port}"))
+    for node in plant.nodes:
+        node.kill()
+    for node in plant.nodes:
+        node.start()
+    plant.write("m v=2 2")
+    assert wait_until(lambda: rows(dead, VALUES)) == [[1], [2]]
+
+    other.wipe()
+    other.start()
+    assert wait_until(lambda: rows(other, VALUES)) == [[1], [2]]
 
 
 def test_a_gated_node_says_whom_it_waits_for_and_can_be_overridden(plant):

@@ -112,7 +112,17 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
     return done(gone);
   act({actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
        Note{std::string(kPeerPrefix) + node, url}},
-      std::move(done));
+      [this, done = std::move(done)](const Status& saved) mutable {
+        saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
+      });
+}
+
+// A starting node applies nothing until it has heard its peers, so their addresses cannot wait in
+// the log.
+void Plant::keep_addresses() {
+  replica_->save_registers([this](const Status& saved) {
+    if (!saved.ok()) environment_.runtime.after(1s, lifetime_.guard([this] { keep_addresses(); }));
+  });
 }
 
 std::optional<std::string> Plant::replaced_url(const NodeName& node) const {
@@ -164,6 +174,7 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
     sender_.restore(value);
   } else if (name.starts_with(kPeerPrefix)) {
     environment_.transport.locate(name.substr(kPeerPrefix.size()), value);
+    keep_addresses();
   } else if (register_listener_) {
     register_listener_(name, value);
   }

@@ -88,6 +88,7 @@ class Plant final : private SenderHost {
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void act_until_saved(const Act& act);
+  void keep_addresses();
   void keep_house();
   void evict_if_full();
   bool is_evicted(const Boundary& floor) const;

@@ -345,6 +345,28 @@ TEST_F(Substation, AnHeirThatHasStartedIsNotTakenForTheNodeThatItReplaces) {
   EXPECT_EQ(replace("http://new"), ok());
 }
 
+TEST_F(Substation, ANewAddressOutlivesABlackoutAndIsKnownBehindTheGate) {
+  Node& dead = follower();
+  stop(dead);
+  scheduler.run_for(4s);
+  Node& asked = leader();
+  Node& other = follower();
+  const Status replaced = outcome_of<Status>([&](auto done) {
+    asked.plant->replace("admin", dead.machine.self(), "http://new", std::move(done));
+  });
+  ASSERT_EQ(replaced, ok());
+  for (Node* node : {&asked, &other}) stop(*node);
+  other.machine.disk.restore({});
+  for (Node* node : {&asked, &other}) start(*node);
+  scheduler.run_for(2s);
+
+  // The emptied node has it by hearsay alone, and keeps it.
+  for (Node* node : {&asked, &other}) stop(*node);
+  start(other);
+  ASSERT_EQ(other.plant->role(), LogRole::gated);
+  EXPECT_EQ(other.plant->replaced_url(dead.machine.self()), "http://new");
+}
+
 TEST_F(Substation, AWinnerOfElectionsThatCannotCommitStillSendsItsHealth) {
   write_for(8s);
   Node& survivor = leader();

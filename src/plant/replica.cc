@@ -75,6 +75,7 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
       registers_(std::move(checkpoint.registers)),
       checkpointed_(checkpoint.sealed) {
   if (store_->sealed().position < checkpointed_.position) checkpointed_ = mark_of(store_->sealed());
+  offered_ = checkpointed_;
   restart_machine();
 }
 
@@ -269,6 +270,7 @@ void Replica::checkpoint_if_due() {
 }
 
 void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
+  offered_ = sealed;
   environment_.runtime.offload(
       "checkpoint",
       [&fs = environment_.fs, path = checkpoint_path(options_),

@@ -47,6 +47,8 @@ class Replica final : private ReplicatedLog::Application {
   void read(Callback<Result<SnapshotPtr>> done);
   // `task` runs once every tick closed so far is in the store.
   void when_stored(Task task);
+  // Writes the registers to the checkpoint now, and not only at the next seal.
+  void save_registers(Callback<Status> done) { save_checkpoint(offered_, std::move(done)); }
 
   Store& store() const { return *store_; }
   ReplicatedLog& log() { return log_; }
@@ -99,6 +101,7 @@ class Replica final : private ReplicatedLog::Application {
   std::optional<StateMachine> machine_;
   Registers registers_;
   LogMark checkpointed_;
+  LogMark offered_;  // in the newest checkpoint, which may still be on its way to the disk
   Position applied_;
   Status last_outcome_;  // of the entry that was applied last, which its proposer hears at once
   Status unreadable_;    // an entry of a later release, at which applying has stopped
