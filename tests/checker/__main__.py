@@ -59,6 +59,8 @@ def parse_arguments() -> argparse.Namespace:
     options = parser.parse_args()
     if {"replace", "restore"} <= set(getattr(options, "also", [])):
         parser.error("a backup does not know of later replacements: choose replace or restore")
+    if getattr(options, "fill", False) and "outage" in options.also:
+        parser.error("with a small budget, a full plant drops history: choose --fill or outage")
     return options
 
 

@@ -7,6 +7,7 @@ import subprocess
 import time
 import urllib.parse
 from collections.abc import Callable, Iterator
+from functools import partial
 from threading import Event as Flag
 from typing import Any
 
@@ -267,8 +268,10 @@ class PlantOperator(Operator):
         if self.spares:
             heir = self.spares.pop(0)
             with self.without(next(node for node in self.storm.nodes if node.name == heir.name)):
-                self.desk.insist("replace", ["replace", heir.name, peer_url(heir)], self.chance)
-                self.switch_on(heir)
+                words = ["replace", heir.name, peer_url(heir)]
+                steps = [partial(self.desk.insist, "replace", words, self.chance)]
+                for step in self.chance.sample([*steps, partial(self.switch_on, heir)], 2):
+                    step()
             self.storm.lost = heir
 
     def override_gates(self, gone: Node) -> None:
