@@ -6,7 +6,7 @@ would undo later corrections and deletions. Both depend on knowing where the two
 ## The problem
 
 The office went by epochs. A plant that starts from its disks holds an election at once, so its first foreign epoch marks
-the parting. A plant that is resumed with its memory does not. Reading the rule showed three faults, and tests confirmed them:
+the parting. A plant that is resumed with its memory does not. Reading the rule showed three faults:
 
 - With an election before the ruling, the office took that for the parting, and silently left out all that the plant had saved before it.
 - Without one, the ruling needed `--force`, and then everything since the epoch began counted as new.
@@ -15,6 +15,8 @@ the parting. A plant that is resumed with its memory does not. Reading the rule 
 The manual warned against such snapshots. But reverting a virtual machine is what an operator does after a bad upgrade.
 
 ## Options
+
+Only the first and the last were built.
 
 | Option | Verdict |
 |---|---|
@@ -26,9 +28,9 @@ The manual warned against such snapshots. But reverting a virtual machine is wha
 | A ladder of boundaries in each manifest, and compare values inside the bracket | Chosen |
 
 The ladder brackets the parting to within its own age. The bracket's length then decides only how much is slow to read, and
-not whether an answer is right: a write is a repeat while the earlier history has the same values in the same order. A
-first version took any equal value for a repeat. That loses a file that is loaded again after a deletion, so each old write
-now excuses one new one.
+not whether an answer is right: a write is a repeat while the earlier history has the same values in the same order.
+Taking any equal value for a repeat would lose a file that is loaded again after a deletion, so each old write
+excuses only one new one.
 
 Rungs sit at multiples of powers of two, not at distances from the head. So successive manifests share most of them, and a
 shared hash proves that two manifests are of one history. That lets a replica keep the tight bracket of its first look. Keeping it by
