@@ -1,5 +1,5 @@
-// One parser under libFuzzer (tools/fuzz). In that program every checksum is the same number, so
-// that changed bytes reach the code behind it.
+// One parser or encoder under libFuzzer (tools/fuzz). In that program every checksum is the same
+// number, so that changed bytes reach the code behind it.
 #pragma once
 
 #include <string>
