@@ -44,20 +44,17 @@ Wrong turns:
 ## Telegraf's batches
 
 Telegraf's `influxdb` output logs a 413 and drops the batch. Its default batch is 1,000 metrics, which
-passes a limit with log lines of 8.4 kB, with 251 new series in each metric, or with metrics of 33 kB:
-a device with 1,200 registers, whose readings have queued up during an outage.
+passes a limit with log lines of 8.4 kB, with 251 new series in each metric, or with metrics of 33 kB.
 
 | Option | Why not |
 |---|---|
 | Raise the limits | The table above is the price, and 1,000 lines can still pass any limit that a node can hold |
 | Answer 503 | Telegraf would send the same batch for ever, and lose all that waits behind it |
-| Cut every client's large request into parts | Readers could see a part of a request, where the client now gets a refusal that it can act on |
 | Commit several entries as one | Each node would again hold the whole request, and a tick could not close meanwhile |
-| **Cut only Telegraf's** | Chosen. Its batch is whatever was next in its buffer, and its `influxdb_v2` output halves one on 413 itself |
+| Save a batch in parts, if `User-Agent` names Telegraf | Built in 6e2de27: 225 MiB took 1.9 to 2.0 s, with a peak of 190 MB. Removed, since a reader could see a part of a request, and whole requests are a fixed rule of the design |
 
-A gzipped body past 32 MiB is checked whole, then inflated 6 MiB at a time. On a busy machine, 225 MiB
-(7M samples) took 1.9 to 2.0 s in three runs, inside Telegraf's 5 s, and the largest node peaked at 190 MB.
-What still gets 413 is over 32 MiB on the wire, where InfluxDB 1 stops at 25 MB, or over 256 MiB inflated.
+So the refusal stays. Nothing of the batch was acknowledged, the refusal is counted at the plant and the office, and the
+`influxdb_v2` output, which the manual sets up, halves the batch by itself.
 
 ## Days left
 

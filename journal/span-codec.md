@@ -123,7 +123,8 @@ pass, and followers now check the leader's spans rather than encode their own.
 over its narrow form, and came back rounded; its span then failed its checksum everywhere. That takes a float32 of five
 or six places whose last ten bits are zero, such as 0.93573, which is about one in 1,600 of those with five. No test had
 neighbours that were alike in their digits and differed in their type; it was found by reading. 200 million such values now
-pass, live and sealed.
+pass, live and sealed. The fuzzers had only ever decoded. The `round_trip` target now scripts rows that resemble their
+neighbours. With random scripts and no instrumentation it finds this fault in 4 s, and found no other in 217,000 scripts.
 
 ## Positions
 

@@ -17,7 +17,6 @@ from harness import ROOT, SHARED_DATA, wait_until
 from harness.lone_plant import LonePlant
 
 COLUMNS = "key, field, time_ns, type, value, int_value, text_value"
-TELEGRAF = "Telegraf/1.39.3 Go/1.26.0"
 
 
 @pytest.fixture
@@ -87,7 +86,7 @@ def test_retention_policies_keep_series_apart(plant):
 def test_telegrafs_requests(plant):
     node = plant.nodes[1]
     basic = base64.b64encode(f"telegraf:{node.token}".encode()).decode()
-    headers = {"Authorization": f"Basic {basic}", "User-Agent": TELEGRAF}
+    headers = {"Authorization": f"Basic {basic}"}
     form = {**headers, "Content-Type": "application/x-www-form-urlencoded"}
     created = node.post("/query", "q=CREATE+DATABASE+%22telegraf%22", headers=form)
     assert (created.status, created.json()) == (200, {"results": [{"statement_id": 0}]})
@@ -97,36 +96,6 @@ def test_telegrafs_requests(plant):
     headers["Content-Encoding"] = "gzip"
     assert node.post("/write?db=telegraf", chunks, headers=headers).status == 204
     assert len(node.sql(select("telegraf"))["rows"]) == 2
-
-
-def wide_metric(fields, value, name="r"):
-    return "rtu " + ",".join(f"{name}{field}={value}" for field in range(fields))
-
-
-# Telegraf's default batch is 1,000 metrics. Each kind: metric number n, and its samples.
-LARGE_METRICS = {
-    "strings": (lambda n: f'syslog message="{n:9000}\nat line 2"', 1),
-    "series": (lambda n: wide_metric(260, "1i").replace(" ", f",unit={n} "), 260),
-    "samples": (lambda n: wide_metric(2100, "t"), 2100),
-    "body": (lambda n: wide_metric(1200, 230.5, "phase_to_neutral_volts_"), 1200),
-}
-
-
-@pytest.mark.parametrize("kind", LARGE_METRICS)
-def test_a_default_batch_of_telegrafs_is_saved_where_another_would_be_refused(tmp_path, kind):
-    metric, samples = LARGE_METRICS[kind]
-    body = gzip.compress("".join(f"{metric(n)} {n}\n" for n in range(1000)).encode(), 1)
-    query = "SELECT count(*), count(DISTINCT time_ns) FROM samples"
-    with LonePlant(tmp_path) as plant:
-        plant.start()
-        node = plant.leader()
-        headers = {"Content-Encoding": "gzip"}
-        assert node.post("/write?db=telegraf", body, headers=headers).status == 413
-        assert node.sql(query)["rows"] == [[0, 0]]
-
-        headers["User-Agent"] = TELEGRAF
-        wait_until(lambda: node.post("/write?db=telegraf", body, headers=headers).status == 204)
-        assert wait_until(lambda: node.sql(query)["rows"]) == [[1000 * samples, 1000]]
 
 
 def test_only_ping_and_health_need_no_token(plant):

@@ -22,7 +22,6 @@ struct HttpRequest {
   std::map<std::string, std::string> query;    // decoded
   std::map<std::string, std::string> headers;  // names in lower case
   std::string body;                            // whole, and already gunzipped
-  bool body_is_gzip = false;                   // see `HttpServer::leave_large_gzip_if`
   std::string principal;                       // the name of the caller's token
   // Whether the caller has hung up. Valid while the handler and its stream run.
   std::function<bool()> abandoned;

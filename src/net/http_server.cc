@@ -68,6 +68,20 @@ class Holding {
   size_t bytes_ = 0;
 };
 
+Status read_body(HttpConnection& connection, const Route& route, Holding& holding,
+                 HttpRequest& request) {
+  const auto may_grow_to = [&](size_t bytes) {
+    if (bytes <= route.body_bytes_max) return holding.grow_to(bytes);
+    return too_large("the body is larger than the limit of {} bytes", route.body_bytes_max);
+  };
+  WEIR_ASSIGN(request.body, connection.read_body(may_grow_to));
+  const std::string encoding = absl::AsciiStrToLower(request.header("content-encoding"));
+  if (encoding.empty() || encoding == "identity") return ok();
+  if (encoding != "gzip") return invalid("the only Content-Encoding understood is gzip");
+  WEIR_ASSIGN(request.body, gunzip(request.body, may_grow_to));
+  return ok();
+}
+
 }  // namespace
 
 struct HttpServer::State {
@@ -77,7 +91,6 @@ struct HttpServer::State {
   std::vector<Route> routes;
   std::function<void(const HttpRequest&)> observe_refusal;
   std::function<bool()> knows_all_tokens;
-  std::function<bool(const HttpRequest&)> handler_inflates;
   TlsContext tls;
   std::unique_ptr<Listener> listener;
 
@@ -104,24 +117,6 @@ struct HttpServer::State {
                        absl::CHexEscape(request.path));
     if (caller->role == Role::admin || caller->role == route->role) return &*route;
     return forbidden("the token '{}' lacks the role for {} {}", caller->name, method, route->path);
-  }
-
-  Status read_body(HttpConnection& connection, const Route& route, Holding& holding,
-                   HttpRequest& request) const {
-    const auto may_grow_to = [&](size_t bytes) {
-      if (bytes <= route.body_bytes_max) return holding.grow_to(bytes);
-      return too_large("the body is larger than the limit of {} bytes", route.body_bytes_max);
-    };
-    WEIR_ASSIGN(request.body, connection.read_body(may_grow_to));
-    const std::string encoding = absl::AsciiStrToLower(request.header("content-encoding"));
-    if (encoding.empty() || encoding == "identity") return ok();
-    if (encoding != "gzip") return invalid("the only Content-Encoding understood is gzip");
-    Result<std::string> plain = gunzip(request.body, may_grow_to);
-    request.body_is_gzip =
-        absl::IsOutOfRange(plain.status()) && handler_inflates && handler_inflates(request);
-    if (request.body_is_gzip) return ok();
-    WEIR_ASSIGN(request.body, std::move(plain));
-    return ok();
   }
 
   HttpResponse refuse(const HttpRequest& request, const Status& why) const {
@@ -187,10 +182,6 @@ void HttpServer::on_refusal(std::function<void(const HttpRequest&)> observe) {
 
 void HttpServer::doubt_writers_unless(std::function<bool()> knows_all_tokens) {
   state_->knows_all_tokens = std::move(knows_all_tokens);
-}
-
-void HttpServer::leave_large_gzip_if(std::function<bool(const HttpRequest&)> handler_inflates) {
-  state_->handler_inflates = std::move(handler_inflates);
 }
 
 Result<uint16_t> HttpServer::serve(const ListenOptions& options) {

@@ -41,10 +41,6 @@ class HttpServer {
   // 503, not 401, on which Telegraf would drop its batch. It is called from many threads.
   void doubt_writers_unless(std::function<bool()> knows_all_tokens);
 
-  // Before `serve`. If a body passes its limit only when inflated, and `handler_inflates` says so,
-  // the handler gets it as it came. It is called from many threads.
-  void leave_large_gzip_if(std::function<bool(const HttpRequest&)> handler_inflates);
-
   // Returns the port, once listening.
   Result<uint16_t> serve(const ListenOptions& options);
 

@@ -5,7 +5,6 @@
 #include "plant/influx_query.h"
 #include "plant/line_protocol.h"
 #include "plant/routes.h"
-#include "plant/write_parts.h"
 
 namespace weir {
 namespace {
@@ -36,14 +35,6 @@ std::string database_of(const HttpRequest& request) {
   return db;
 }
 
-bool is_write(const HttpRequest& request) { return request.path.ends_with("/write"); }
-
-// Its `influxdb` output drops a batch that gets 413. A batch is just what was next in its buffer,
-// so nothing relies on its being saved as one.
-bool is_telegrafs_write(const HttpRequest& request) {
-  return is_write(request) && request.header("user-agent").starts_with("Telegraf/");
-}
-
 class WriteHandler {
  public:
   WriteHandler(Runtime& runtime, Plant& plant) : runtime_(runtime), plant_(plant) {}
@@ -67,29 +58,10 @@ class WriteHandler {
 
   Status write(HttpRequest& request) {
     std::unique_lock turn(large_turn_, std::defer_lock);
-    const bool is_large = request.body_is_gzip || request.body.size() > kLargeBodyBytes;
-    if (is_large && !turn.try_lock_for(2s)) return unavailable("too many large writes at once");
-    WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
-    const std::string db = database_of(request);
-    const WriteOptions options{.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()};
-    if (is_telegrafs_write(request)) return write_in_parts(request, options);
-    // The text is freed before the wait.
-    WEIR_ASSIGN(const Prepared prepared, prepare(std::exchange(request.body, {}), options));
-    return save(prepared);
-  }
-
-  Status write_in_parts(const HttpRequest& request, const WriteOptions& options) {
-    const SaveLines save_lines = [&](std::string_view lines) {
-      // A client that has given up sends the batch again, and then newer ones.
-      if (request.abandoned()) return unavailable("the client has gone");
-      WEIR_ASSIGN(const Prepared prepared, prepare(lines, options));
-      return save(prepared);
-    };
-    return request.body_is_gzip ? save_gzip_in_parts(request.body, save_lines)
-                                : save_in_parts(request.body, save_lines);
-  }
-
-  Status save(const Prepared& prepared) {
+    if (request.body.size() > kLargeBodyBytes && !turn.try_lock_for(2s)) {
+      return unavailable("too many large writes at once");
+    }
+    WEIR_ASSIGN(const Prepared prepared, prepare(request));
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
       WEIR_TRY(await<Status>(runtime_, kOutcomeTimeout,
@@ -105,8 +77,12 @@ class WriteHandler {
                    prepared.refusals, prepared.refused_lines);
   }
 
-  Result<Prepared> prepare(std::string_view lines, const WriteOptions& options) {
-    WEIR_ASSIGN(ParsedWrite parsed, plant_.parse(lines, options));
+  Result<Prepared> prepare(HttpRequest& request) {
+    const std::string body = std::move(request.body);
+    WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
+    const std::string db = database_of(request);
+    WEIR_ASSIGN(ParsedWrite parsed,
+                plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
     return Prepared{encode_entry(parsed.batch), parsed.batch.row_count(), parsed.refused_lines,
                     std::move(parsed.refusals)};
   }
@@ -150,9 +126,8 @@ void mount_influx_routes(Host& host, Plant& plant) {
     return ask(runtime, [&plant] { return plant.knows_registers(); }).value_or(false);
   });
   http.on_refusal([&plant](const HttpRequest& request) {
-    if (is_write(request)) ++plant.counters().refused_writes;
+    if (request.path.ends_with("/write")) ++plant.counters().refused_writes;
   });
-  http.leave_large_gzip_if(is_telegrafs_write);
 
   http.route("GET", "/ping", Role::anyone,
              [](const HttpRequest&) { return as_influx({.status = 204}); });
