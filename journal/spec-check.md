@@ -141,7 +141,7 @@ psycopg 3.2's pipeline ran against Weir alone. Each fix has a test.
 
 | Where | Fault | Fix |
 |---|---|---|
-| Telegraf | A default batch could get 413, and was dropped | [Saved in parts](plant-limits.md#telegrafs-batches) |
+| Telegraf | A default batch could get 413, and was dropped | [Left](plant-limits.md#telegrafs-batches): only its older output does so |
 | Line protocol | A file with a byte order mark got 204, and its first sample went to another measurement | The mark is skipped |
 | Parameters | DuckDB casts an untyped one to the type beside it, and rounds. `sum(int_value * $1)` with 0.001 gave 0, and `int_value = $1` with 1006.6 found 1007: from node-postgres, and wherever else parameters go as text, as over HTTP | Such a parameter becomes a number. A quoted literal is refused |
 | Literals | DuckDB's cast from DECIMAL to DOUBLE rounds twice. 14 of 500 random doubles, written as psycopg 2 writes them, did not equal themselves | A constant is read from its digits |

@@ -22,7 +22,8 @@ std::string to_the_second(int64_t wall_ns) {
 }
 
 std::string plant_time(const Boundary& boundary) {
-  return boundary.wall_ns == 0 ? "the start" : to_the_second(boundary.wall_ns);
+  if (boundary.wall_ns != 0) return to_the_second(boundary.wall_ns);
+  return boundary.position == Position{} ? "the start" : "unknown";  // where a lineage begins
 }
 
 std::string describe(const Store& store, const Gap& gap) {
