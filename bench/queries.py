@@ -2,7 +2,8 @@
 """Queries at the office.
 
 `peers` gives Weir, VictoriaMetrics and InfluxDB the same samples, and asks them in turn. Each has
-the same four cores, which Weir's whole demo cluster shares. Weir's answers must equal InfluxDB's.
+the same four cores, which Weir's whole demo cluster shares. Weir's answers must equal InfluxDB's,
+and those of VictoriaMetrics, which keeps milliseconds and rounds values, to nine digits.
 A time runs from sending the request to having the answer's last byte; no client decodes it.
 `tasks` times billing, a trend and an export, and checks them against what was written.
 Needs the packages in tools/packages-bench.txt.
@@ -94,6 +95,19 @@ def asking(http: Connection, path: str, body: str | None = None) -> Callable[[],
     return lambda: http.request("GET" if body is None else "POST", path, body).ok().body
 
 
+def close(ours: float, theirs: float | str) -> bool:
+    return math.isclose(ours, float(theirs), abs_tol=1e-9)
+
+
+def in_device_order(rows: list[Any]) -> list[float]:
+    return [value for _, _, value in sorted(rows, key=lambda row: (row[0][-6:], row[1]))]
+
+
+def matrix_values(answer: Any) -> list[float]:
+    by_device = {each["metric"]["device"]: each["values"] for each in answer["data"]["result"]}
+    return [float(value) for device in sorted(by_device) for _, value in by_device[device]]
+
+
 class Contest:
     def __init__(self, node: Node, victoria: Connection, influx: Connection, start_s: int):
         self.weir, self.victoria, self.influx = node.connect(600), victoria, influx
@@ -118,6 +132,9 @@ class Contest:
             json.loads, race(title, contestants, ARGUMENTS.repeats).values()
         )
         return ours["rows"], influx["results"][0]["series"], victoria
+
+    def rows(self, sql: str) -> Any:
+        return self.weir.request("POST", "/sql", sql).ok().json()["rows"]
 
     def floor(self) -> None:
         """What the client and a round trip cost, and what a worker adds."""
@@ -150,10 +167,10 @@ class Contest:
     def one_series(self, measurement: str, field: str, count: int, by_tag: bool = False) -> None:
         """Each round asks for another series and another range."""
         where = f"measurement = '{measurement}' AND field = '{field}'"
-        keys = self.weir.request("POST", "/sql", f"SELECT key FROM series WHERE {where}").json()
+        keys = self.rows(f"SELECT key FROM series WHERE {where}")
         rng = random.Random(ARGUMENTS.seed)
         rounds = (
-            self.series_round(rng.choice(keys["rows"])[0], field, self.start_s - turn, by_tag)
+            self.series_round(rng.choice(keys)[0], field, self.start_s - turn, by_tag)
             for turn in range(count + 1)
         )
         sizes = []
@@ -162,7 +179,12 @@ class Contest:
         for answers in list(race_rounds(title, rounds)):
             rows, text = json.loads(answers["Weir"])["rows"], answers["Weir, PostgreSQL"]
             assert rows == json.loads(answers["InfluxDB"])["results"][0]["series"][0]["values"]
-            assert len(json.loads(answers["VictoriaMetrics"])["values"]) >= len(rows)
+            export = json.loads(answers["VictoriaMetrics"])
+            kept = collections.defaultdict(list)  # VictoriaMetrics keeps both values of a rewrite
+            for time_ms, value in zip(export["timestamps"], export["values"], strict=True):
+                kept[time_ms].append(value)
+            assert kept.keys() == {time_ns // 10**6 for time_ns, _ in rows}
+            assert all(any(close(value, v) for v in kept[ns // 10**6]) for ns, value in rows)
             cells = [
                 (text.get_value(row, 0), text.get_value(row, 1)) for row in range(text.ntuples)
             ]
@@ -186,26 +208,50 @@ class Contest:
             if value is not None
         }
         assert {(k, f): v if text is None else text for k, f, _, v, text in rows} == expected
-        print(f"{'':34}{len(rows)} rows; VictoriaMetrics {len(victoria['data']['result'])}")
+        theirs = {
+            "{__name__},bay={bay},device={device}".format(**each["metric"]): each["value"][1]
+            for each in victoria["data"]["result"]
+        }
+        rewritten = set(map(tuple, self.rows("SELECT key, field, time_ns FROM corrections")))
+        numbers = [row for row in rows if row[4] is None and tuple(row[:3]) not in rewritten]
+        assert all(close(v, theirs[k.replace(",", f"_{f},", 1)]) for k, f, _, v, _ in numbers)
+        print(f"{'':34}{len(rows)} rows, {len(numbers)} compared with VictoriaMetrics")
 
     def means(self) -> None:
+        sql = (
+            "SELECT key, time_bucket('15 minutes', time), {}(value) FROM samples"
+            " WHERE measurement = 'analog' AND field = 'value' AND tags['device'] LIKE 'd00%'"
+            f" AND {self.hour} GROUP BY ALL"
+        )
+        promql = '_over_time(analog_value{device=~"d00.*"}[15m])'
+        # Its windows include their end, and not their start.
+        windows = {"start": self.start_s + 899.999, "end": self.stop_s, "step": "15m"}
         rows, influx, victoria = self.run(
             "15-min means of 1,000 series",
-            "SELECT key, time_bucket('15 minutes', time), avg(value) FROM samples"
-            " WHERE measurement = 'analog' AND field = 'value' AND tags['device'] LIKE 'd00%'"
-            f" AND {self.hour} GROUP BY ALL",
+            sql.format("avg"),
             f"SELECT mean(value) FROM analog WHERE device =~ /^d00/ AND {self.influx_hour}"
             " GROUP BY time(15m), device",
             "query_range",
-            query='avg_over_time(analog_value{device=~"d00.*"}[15m])',
-            start=self.start_s + 900,
-            end=self.stop_s,
-            step="15m",
+            query="avg" + promql,
+            **windows,
         )
-        assert len(rows) == 4 * len(influx) == 4 * len(victoria["data"]["result"]) == 4000
-        rows.sort(key=lambda row: (row[0][-6:], row[1]))
+        means = in_device_order(rows)
         expected = [mean for series in influx for _, mean in series["values"]]
-        assert all(math.isclose(row[2], mean, abs_tol=1e-9) for row, mean in zip(rows, expected))
+        assert len(means) == len(expected) == 4000 and all(map(close, means, expected))
+
+        # VictoriaMetrics counts a rewritten sample twice, and then has another mean.
+        counting = self.contestants("", "", "query_range", query="count" + promql, **windows)
+        counts = zip(
+            in_device_order(self.rows(sql.format("count"))),
+            matrix_values(json.loads(counting["VictoriaMetrics"]())),
+        )
+        compared = [
+            close(mean, theirs)
+            for mean, theirs, count in zip(means, matrix_values(victoria), counts, strict=True)
+            if close(*count)
+        ]
+        assert len(compared) > 2000 and all(compared)
+        print(f"{'':34}{len(means)} rows, {len(compared)} compared with VictoriaMetrics")
 
 
 def against_peers(folder: Path) -> None:
