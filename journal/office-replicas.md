@@ -24,6 +24,20 @@ hears half the office instead, and a move takes its next step only when every no
 the last. A seat that moves to another node looks to the log like a voter with an empty disk, a case
 that its gate already covers; the log needed no membership change.
 
+## The list of sources is a read too
+
+The history checker caught a node that was cut off during an enrolment, and one that had not been added yet.
+Each answered from its own directory, with 200 and without the new source: an invoice short of a substation.
+
+| Option | Verdict |
+|---|---|
+| Ask the directory's leader | Two voters would be a point of failure for every query |
+| A lease from the other nodes | Free for a statement, but a frozen virtual machine stops its clock and keeps its lease. No other read trusts a clock |
+| Ask half the office, and enrol on more than half | The one node in both may be the one that lost its disk |
+| Ask three, and enrol on all but one | Chosen. Enrolments are rare, so they bear the stricter rule, and it holds for an office of any size |
+
+The question is put while the worker runs the statement, which starts again if the list has grown.
+
 ## What positions alone got wrong
 
 The quorum rules speak of positions, and assume one history. With a restored or cloned plant a

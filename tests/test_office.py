@@ -266,6 +266,26 @@ def test_keys_and_tokens_change_on_every_node_without_a_restart(cluster):
     assert last.get("/status", token=secret).status == 200
 
 
+def test_a_node_that_slept_through_an_enrolment_never_answers_without_the_source(cluster):
+    sleeper = cluster.office[-1]
+    sleeper.sql("FROM chains")
+    sleeper.pause()
+    time.sleep(4)  # until the others take it for dead
+    command(cluster, "source", "enrol", "s02", "s02=" + cluster.chain()["keys"][0])
+    enrolled = [["s01"], ["s02"]]
+    query = "SELECT source FROM chains ORDER BY 1"
+    wait_until(lambda: cluster.office[0].sql(query)["rows"] == enrolled, "the new chain")
+    sleeper.kill()
+
+    for node in cluster.office[:-1]:
+        node.pause()
+    sleeper.start()
+    refusal = sleeper.post("/sql", "SELECT * FROM samples WHERE source = 's02'")
+    assert refusal.status == 503 and "every source" in refusal.text
+    threading.Timer(0.3, lambda: [node.resume() for node in cluster.office[:-1]]).start()
+    assert sleeper.sql(query)["rows"] == enrolled
+
+
 def test_a_restored_office_rejoins_with_a_resend_code(start_cluster, tmp_path):
     cluster = start_cluster(settings=SMALL_BUDGET)
     plant, backup = cluster.substations[0], tmp_path / "backup"

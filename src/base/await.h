@@ -22,11 +22,10 @@ Outcome outcome_of(std::future<Outcome>& future, std::chrono::steady_clock::time
   }
 }
 
-// Runs `start(reply)` on the loop and waits until something calls `reply(Outcome)`, where Outcome
-// is a Status or a Result. A timeout or a dropped `reply` gives `unavailable`. `start` may still
-// run after a timeout, so it must own what it captures.
+// Runs `start(reply)` on the loop. The future is for what something then gives to `reply(Outcome)`,
+// where Outcome is a Status or a Result. `start` may outlive it, so it must own what it captures.
 template <class Outcome, class Start>
-Outcome await(Runtime& runtime, Duration timeout, Start start) {
+std::future<Outcome> begin_on_loop(Runtime& runtime, Start start) {
   std::promise<Outcome> promise;
   std::future<Outcome> future = promise.get_future();
   runtime.post([start = std::move(start), promise = std::move(promise)]() mutable {
@@ -34,6 +33,13 @@ Outcome await(Runtime& runtime, Duration timeout, Start start) {
       promise.set_value(std::move(outcome));
     }));
   });
+  return future;
+}
+
+// The same, and waits. A timeout or a dropped `reply` gives `unavailable`.
+template <class Outcome, class Start>
+Outcome await(Runtime& runtime, Duration timeout, Start start) {
+  std::future<Outcome> future = begin_on_loop<Outcome>(runtime, std::move(start));
   return outcome_of(future, std::chrono::steady_clock::now(), timeout);
 }
 

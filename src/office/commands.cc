@@ -6,6 +6,7 @@
 #include "link/keys.h"
 #include "office/options.h"
 #include "office/requests.h"
+#include "office/roll_call.h"
 #include "office/steward.h"
 
 namespace weir::office {
@@ -132,7 +133,10 @@ class Planner {
     if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
       return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
     }
-    patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}};
+    if (!enough_are_up_to_enrol(directory_, roster_)) {
+      return unavailable("to enrol a source, all office nodes but one must be up, or drained");
+    }
+    patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}, .awaited = true};
     return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
   }
 

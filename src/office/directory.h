@@ -62,6 +62,7 @@ struct SourceRecord {
   std::vector<BreakRecord> breaks;
   // Replicas neither apply nor answer until they agree on where the old lineage ends.
   std::optional<BreakRecord> pending_break;
+  bool awaited = false;  // it takes no file until enough nodes know of it (roll_call.h)
 };
 
 struct Directory {

@@ -147,7 +147,17 @@ bool DirectoryLog::votes() const {
 std::vector<Alarm> DirectoryLog::alarms() const {
   const LogStatus status = log_.status();
   if (status.alarms.empty() || votes()) return {};
-  return {{"directory_waiting", "the directory's log: " + status.alarms.front().message,
+  // The log knows only seats, which bear the names of their first holders.
+  std::vector<NodeName> holders;
+  holders.reserve(status.waiting_for.size());
+  for (const NodeName& seat : status.waiting_for) holders.push_back(adopted_.seats.at(seat));
+  std::string why = "has yet to catch up with a leader";
+  if (!holders.empty()) {
+    why = fmt::format("may be old, for all it can tell until it hears from {}",
+                      fmt::join(holders, " and "));
+  }
+  if (status.role == LogRole::stopped) why = "has stopped: " + status.alarms.front().message;
+  return {{"directory_waiting", "its copy of the directory's log " + why,
            "Files and queries are not affected, but nodes, sources and tokens cannot change. Bring "
            "the missing voter back, or run `weir override` against this node."}};
 }

@@ -91,8 +91,13 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
   const Duration expected = expected_delay(sent, arrived);
   const bool after_election =
       earlier_ && anchor_ && delay_holds_ && abs(at_most - anchor_->delay) <= kFailoverMax;
+  // The wall clocks say that the diode is slow, and log time or the last delay bears that out.
+  const bool slow = earlier_ && expected - above_least > kTolerance;
+  const bool slow_by_log_time = slow && abs(at_most - expected) <= 2 * kTolerance;
+  const bool slow_as_before =
+      slow && anchor_ && expected <= at_most && agree(expected, anchor_->delay);
   // An old file looks new to a wall clock that is behind by its age.
-  if (!session_.paced && at_most > kFailoverMax) return std::nullopt;
+  if (!session_.paced && at_most > kFailoverMax && !slow_by_log_time) return std::nullopt;
   // So does a queue, at one moment while it drains.
   const Duration steady_for = arrived.monotonic - session_.steady_since;
   if (!offset_ && steady_for < kPacedFor) return std::nullopt;
@@ -107,9 +112,9 @@ auto LagEstimator::vouched_baseline(Instant sent, Instant arrived, Duration pick
   };
   if (agree(expected, above_least)) return by_wall_clocks(above_least);
   if (at_most - above_least <= kTolerance) return by_log_time(above_least);
-  // The diode is slow, and the monotonic clocks or the plant bear that out.
-  if (expected > above_least && ((earlier_ && abs(at_most - expected) <= 2 * kTolerance) ||
-                                 expected - above_least <= pick_up + kTolerance)) {
+  // Or the plant sees files wait that long.
+  if (slow_by_log_time || slow_as_before ||
+      (expected > above_least && expected - above_least <= pick_up + kTolerance)) {
     return by_wall_clocks(expected);
   }
   // The new leader has another clock, and the diode is as slow as it was.

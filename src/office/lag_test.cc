@@ -117,6 +117,27 @@ TEST(Lag, AnElectionLeavesItKnown) {
   EXPECT_NEAR(rig.lag(), 0, 0.01);
 }
 
+TEST(Lag, SoDoesOneBehindASlowDiodeThoughNoPaceEverShows) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.send_for(8s, 0s, 500ms);
+  rig.change_leader(300ms);
+  rig.send_for(100ms, 4s);
+  EXPECT_NEAR(rig.lag(), 4, 0.01);
+  rig.now += 1500ms;
+  rig.send_for(2s, 5500ms);
+  EXPECT_NEAR(rig.lag(), 5.5, 0.01);
+}
+
+TEST(Lag, APlantOutageBehindASlowDiodeLeavesItKnown) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.send_for(2s, 20s);
+  rig.change_leader(1min);
+  rig.send_for(2s, 20s);
+  EXPECT_NEAR(rig.lag(), 20, 0.01);
+}
+
 TEST(Lag, FilesThatComeInBatchesHaveAPaceToo) {
   Rig rig;
   for (int round = 0; round < 2; ++round) {

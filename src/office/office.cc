@@ -19,6 +19,13 @@ constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
 constexpr Duration kGateTimeout = 2s;
 constexpr Duration kAuditRetryAfter = 1s;
+constexpr Duration kDeafAfter = 10s;
+
+Alarm deaf_alarm(const NodeName& node, const std::string& url) {
+  return {"office_node_unreachable",
+          fmt::format("{} is up, but gets nothing that this node sends to {}", node, url),
+          "Check that this is its peer port, and that no firewall is in the way."};
+}
 
 }  // namespace
 
@@ -41,6 +48,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       exchange_(environment),
       directory_(environment, options_.data_folder, std::move(directory), roster_,
                  [this] { directory_changed(); }),
+      roll_call_(environment, calls_, directory_.get(), roster_),
       replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
       intake_(environment, bulk_calls_, roster_),
       shelf_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
@@ -68,6 +76,7 @@ void Office::tick() {
   send_report();
   publish_readers();
   directory_.tick();
+  roll_call_.advance();
   take_seat();
   if (DirectoryLog* log = seated_log()) log->tick();
   if (ticks_ % kTicksPerDiskCheck == 0) watch_disk();
@@ -94,6 +103,7 @@ void Office::directory_changed() {
   intake_.adopt(directory());
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
+  roll_call_.advance();
 }
 
 void Office::publish_readers() {
@@ -113,6 +123,13 @@ void Office::take_seat() {
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 
+// Whether the node's reports have long said that it does not hear this one.
+bool Office::is_deaf(const NodeName& node) {
+  const NodeReport* report = roster_.report_of(node);
+  if (report == nullptr || !report->unheard.contains(self())) deaf_for_ticks_.erase(node);
+  return ++deaf_for_ticks_[node] > kDeafAfter / Roster::kReportEvery;
+}
+
 void Office::send_report() {
   const DirectoryLog* log = seated_log();
   NodeReport report{.boot = boot_,
@@ -130,6 +147,11 @@ void Office::send_report() {
   for (const std::vector<Alarm>& alarms : {intake_.alarms(), shelf_.alarms(), landing_.alarms(),
                                            log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
+  }
+  for (const auto& [node, record] : nodes_) {
+    if (node == self()) continue;
+    if (!roster_.is_up(node)) report.unheard.insert(node);
+    if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
   }
   const std::string message = kReportVersion + wire::encode(report);
   for (const auto& [node, record] : nodes_) {

@@ -15,6 +15,7 @@
 #include "office/landing.h"
 #include "office/overview.h"
 #include "office/replica_set.h"
+#include "office/roll_call.h"
 #include "office/shelf.h"
 
 namespace weir::office {
@@ -32,6 +33,7 @@ class Office final : public Sources {
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return readers_; }
+  void confirm_sources(Callback<Status> done) override { roll_call_.confirm(std::move(done)); }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
@@ -65,6 +67,7 @@ class Office final : public Sources {
   void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done);
   DirectoryLog* seated_log() const;
   void take_seat();
+  bool is_deaf(const NodeName& node);
   void send_report();
   void receive_report(const NodeName& from, std::string_view message);
   void watch_disk();
@@ -84,12 +87,14 @@ class Office final : public Sources {
   std::atomic<Locations> readers_;
   std::function<void(const Directory&)> directory_listener_;
   std::unique_ptr<DirectoryLog> log_;
+  RollCall roll_call_;
   ReplicaSet replicas_;
   Intake intake_;
   Shelf shelf_;
   Landing landing_;
   DiskSpace disk_;
   LagHistory lag_history_;
+  std::map<NodeName, int64_t> deaf_for_ticks_;
   uint64_t boot_;
   uint64_t ticks_ = 0;
 };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "office/roll_call.h"
+
 namespace weir::office {
 namespace {
 
@@ -194,7 +196,12 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
   Overview overview{.directory_version = directory.version};
   for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
   for (const auto& [source, record] : directory.sources) {
-    overview.chains.push_back(chain_view(source, record, nodes, roster));
+    ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
+    if (!record.awaited || enough_are_up_to_enrol(directory, roster)) continue;
+    chain.report.alarms.push_back(
+        {{"enrolment_waiting",
+          fmt::format("{} takes no files until all office nodes but one know of it", source),
+          "Start the nodes that are down, or replace them."}});
   }
   return overview;
 }

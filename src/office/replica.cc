@@ -128,7 +128,7 @@ void Replica::adopt(SourceRecord record) {
 }
 
 void Replica::update_pause() {
-  installer_.pause(forked_ || is_frozen() || state() == ReplicaState::leaving);
+  installer_.pause(forked_ || record_.awaited || is_frozen() || state() == ReplicaState::leaving);
 }
 
 void Replica::start_next_lineage() {

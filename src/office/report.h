@@ -137,6 +137,7 @@ struct NodeReport {
   std::map<std::string, uint64_t> files;  // by outcome
   std::vector<Alarm> alarms;
   std::map<std::string, ReplicaReport> replicas;     // by source
+  std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
 };
 

@@ -50,6 +50,11 @@ struct OpenGate {
   std::string source;
 };
 
+struct DirectoryVersion {
+  static constexpr uint8_t kId = 6;
+  using Reply = uint64_t;
+};
+
 // Verified packets of one history of a source. Any holder of the chain may have them, so they need
 // no placement version.
 struct Parcel {

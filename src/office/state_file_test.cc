@@ -21,6 +21,7 @@ TEST(StateFile, ADirectoryOfVersion1Opens) {
   EXPECT_EQ(source.breaks.at(0).facts.reason, "rebuilt");
   EXPECT_EQ(source.breaks.at(0).followed.value().lineage, 8);
   EXPECT_TRUE(source.retired_epochs.contains(7));
+  EXPECT_TRUE(source.awaited);
   EXPECT_EQ(directory.tokens.at("ada")->role, Role::read);
   EXPECT_EQ(directory.audit.at(0).action, "enrol");
 }

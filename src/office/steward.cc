@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "office/roll_call.h"
+
 namespace weir::office {
 namespace {
 
@@ -20,8 +22,8 @@ class Steward {
 
   std::optional<Patch> next() const {
     if (!all_have_this_version()) return std::nullopt;
-    for (const auto step :
-         {&Steward::finish_break, &Steward::advance_move, &Steward::mend, &Steward::balance}) {
+    for (const auto step : {&Steward::admit, &Steward::finish_break, &Steward::advance_move,
+                            &Steward::mend, &Steward::balance}) {
       for (const auto& [name, source] : directory_.sources) {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
@@ -91,6 +93,14 @@ class Steward {
     return {.based_on = directory_.version,
             .sources = {{name, std::move(source)}},
             .event = std::move(noted)};
+  }
+
+  // All that are up have this version.
+  std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
+    if (!source.awaited || !enough_are_up_to_enrol(directory_, roster_)) return std::nullopt;
+    SourceRecord next = source;
+    next.awaited = false;
+    return change(name, std::move(next));
   }
 
   // A majority at rest at one position covers every read that was ever served.

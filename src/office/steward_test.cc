@@ -185,6 +185,37 @@ TEST(Directory, ItSurvivesTheLossOfAllItsVotersDisks) {
   EXPECT_EQ(world.run("add-key", {{"source", "s09"}, {"key", World::key_of("x")}}).status(), ok());
 }
 
+std::vector<std::string> office_alarms(World& world) {
+  std::vector<std::string> messages;
+  for (const Alarm& alarm : world.office("o5").overview().alarms) messages.push_back(alarm.message);
+  return messages;
+}
+
+TEST(Directory, AWaitingVoterNamesTheNodeThatHoldsTheSeat) {
+  World world({.office = {.replace_after = 5s}});
+  world.run_for(3s);
+  world.crash("o2");
+  ASSERT_TRUE(world.eventually([&] { return world.any().directory().seats.at("o2") == "o4"; }));
+  world.start("o2");
+  world.run_for(3s);
+  world.crash("o4");
+  world.restart("o1");
+  world.run_for(12s);
+  EXPECT_THAT(office_alarms(world), Contains(testing::EndsWith("until it hears from o4")));
+}
+
+TEST(Directory, ANodeThatIsHeardButHearsNothingRaisesAnAlarm) {
+  World world({});
+  world.run_for(3s);
+  world.network.faults.cut.emplace("o1", "o2");
+  world.run_for(15s);
+  EXPECT_THAT(office_alarms(world),
+              Contains("o1: o2 is up, but gets nothing that this node sends to http://peer.o2"));
+  world.network.faults.cut.clear();
+  world.run_for(1s);
+  EXPECT_THAT(office_alarms(world), testing::IsEmpty());
+}
+
 TEST(Directory, BadCommandsAreRefused) {
   World world({});
   world.run_for(3s);

@@ -60,6 +60,9 @@ class Sources {
   // Null if only the loop can tell.
   virtual Locations published() const { return {}; }
 
+  // Succeeds once `locate` is known to list every source that had rows when this was called.
+  virtual void confirm_sources(Callback<Status> done) { done(ok()); }
+
   // Pins this node's copy of `source`, no shorter than any read that finished before this call:
   // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
   // `unavailable` at once if this node cannot, so that the query can try another replica.

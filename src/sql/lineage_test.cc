@@ -16,7 +16,8 @@ TEST_F(LineageTest, AStatementThatHasSentRowsOutlivesItsReplica) {
       fmt::format("SELECT key, int_value & {} FROM samples WHERE source = 's01'", kTagMask);
   // The second scan of the last asks for its names only after the move.
   for (const std::string& statement :
-       {scan, fmt::format("{0} AND key IN ('a', 'c', 'd') UNION ALL {0} AND key LIKE 'b%'", scan)}) {
+       {scan,
+        fmt::format("{0} AND key IN ('a', 'c', 'd') UNION ALL {0} AND key LIKE 'b%'", scan)}) {
     Replica first(in_order);
     Replica second(new_first);
     addresses = {first.address(), second.address()};
@@ -44,7 +45,8 @@ TEST_F(LineageTest, AMarkMeansTheSameSeriesOnEveryReplica) {
     const auto keys_as_of = [&](const std::string& mark) {
       return run(
           "SELECT string_agg(DISTINCT key, '' ORDER BY key) FROM trend('1970-01-01', "
-          "'1970-01-02', '1 day', as_of := $1)", {{mark}});
+          "'1970-01-02', '1 day', as_of := $1)",
+          {{mark}});
     };
     EXPECT_THAT(keys_as_of(before_break), testing::HasSubstr(R"("abc")"));
     EXPECT_THAT(keys_as_of(after_break), testing::HasSubstr(R"("abcd")"));

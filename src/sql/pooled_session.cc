@@ -141,9 +141,17 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(const std::string& statem
   WorkerRequest request = defaults_;
   request.statement = statement;
   request.parameters = parameters;
-  WEIR_ASSIGN(const Locations sources, locate_());
+  WEIR_ASSIGN(Located located, locate_());
   auto cursor = std::make_unique<WorkerCursor>(*this);
-  WEIR_TRY(cursor->open(std::move(request), sources));
+  Status opened = cursor->open(request, located.presumed);
+  if (absl::IsCancelled(opened)) return opened;
+  WEIR_ASSIGN(const Locations sources, located.confirmed());
+  // Sources are only ever added.
+  if (sources->size() != located.presumed->size()) {
+    cursor = std::make_unique<WorkerCursor>(*this);
+    opened = cursor->open(std::move(request), sources);
+  }
+  WEIR_TRY(opened);
   return cursor;
 }
 

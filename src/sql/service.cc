@@ -38,10 +38,21 @@ class Service final : public SqlEngine {
   Status start() { return pool_.start(); }
 
   std::unique_ptr<Session> open_session() override {
-    return open_pooled_session(pool_, [this] { return locate(); });
+    return open_pooled_session(pool_, [this] { return begin_locating(); });
   }
 
  private:
+  Result<Located> begin_locating() {
+    WEIR_ASSIGN(Locations presumed, locate());
+    std::future<Status> pending = begin_on_loop<Status>(
+        runtime_, [this](Callback<Status> done) { sources_.confirm_sources(std::move(done)); });
+    return Located{std::move(presumed),
+                   [this, pending = std::move(pending)]() mutable -> Result<Locations> {
+                     WEIR_TRY(outcome_of(pending, std::chrono::steady_clock::now(), 5s));
+                     return locate();
+                   }};
+  }
+
   Result<Locations> locate() {
     if (Locations published = sources_.published()) return published;
     return ask(runtime_, [this] {
