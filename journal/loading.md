@@ -35,6 +35,7 @@ each loaded without a word:
 | Windows', .NET's or LabVIEW's counts; seconds among milliseconds | 1970 to 2090 | a unit is guessed only for 2001 to 2039 |
 | `2024-03-14 01:00-02:00` | a time two hours west | refused once two rows adjoin |
 | meters named by numbers, left blank below the first row, or rounded to `7,35999E+17` | one series, if no two shared a time | a tag if the name ends in "id"; else refused |
+| a file for each meter, under one `--measurement` or one name in several folders | one series, and the last file won | refused if their periods overlap |
 | two stray quotes, such as ditto marks | one text, and the rows between were lost | refused |
 | a word like `Date` in the time column, under a header without one | the header, and the rows above were lost | a bad row |
 

@@ -136,6 +136,18 @@ def test_a_doubt_at_the_end_of_the_last_file_stops_everything(shared_cluster, tm
     assert stored(shared_cluster, "doubt") == {}
 
 
+def test_two_sensors_files_do_not_overwrite_each_other(tmp_path):
+    for name, first in {"one": 0, "other": 1, "next": 2}.items():
+        rows = "".join(f"{1700000000 + second},{name}\n" for second in (first, first + 2))
+        (tmp_path / f"{name}.csv").write_text("time,a\n" + rows)
+    overlapping = [tmp_path / "one.csv", tmp_path / "other.csv"]
+    done = weir("preview", *overlapping, "--measurement=m", check=False)
+    assert done.returncode == 1 and "other.csv fill the same series" in done.stderr
+    weir("preview", *overlapping)
+    weir("preview", *overlapping, "--measurement=m", "--keep-last")
+    weir("preview", tmp_path / "one.csv", tmp_path / "next.csv", "--measurement=m")
+
+
 def test_a_wrong_token_or_node_is_refused_at_once(shared_cluster, tmp_path):
     (tmp_path / "m.csv").write_text("time,a\n1700000000,1\n")
     plant, office = shared_cluster.substations[0].nodes[0], shared_cluster.office[0]

@@ -55,6 +55,7 @@ class CsvSource {
     }
     WEIR_TRY(doubts.status());
     preview.samples = values.sample_count();
+    preview.series = values.series_hashes();
     describe(walk, values, preview);
     return preview;
   }
@@ -105,7 +106,7 @@ class CsvSource {
     names.erase("time");
     for (const auto& [label, columns] : names) facts.emplace_back(label, listed(columns));
     facts.emplace_back(
-        "series", fmt::format("{} under {}", values.series_count(), shown(build_key(layout_.key))));
+        "series", fmt::format("{} under {}", preview.series.size(), shown(build_key(layout_.key))));
     if (walk.skipped_rows() + values.dropped_count() > 0) {
       facts.emplace_back("left out", fmt::format("{} bad rows, {} cells that hold no value",
                                                  walk.skipped_rows(), values.dropped_count()));

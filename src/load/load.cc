@@ -45,6 +45,15 @@ Result<Input> survey_file(const std::string& path, const Options& options) {
   return Input{std::move(file), std::move(source)};
 }
 
+// As two meters' exports do if nothing in them tells the meters apart. One file may well end at the
+// time at which the next begins.
+bool may_overwrite(const Preview& earlier, const Preview& later) {
+  return earlier.first_ns < later.last_ns && later.first_ns < earlier.last_ns &&
+         std::ranges::any_of(
+             later.series,
+             [&](uint64_t series) { return std::ranges::binary_search(earlier.series, series); });
+}
+
 Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
                                         const Options& options, bool prints_previews) {
   WEIR_TRY(check_options(options));
@@ -55,6 +64,15 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
       return invalid("{}: {}\nNothing was written.", path, message_of(input.status()));
     }
     if (prints_previews) WEIR_TRY(print_preview(*input));
+    for (const Input& earlier : inputs) {
+      if (options.keep_last || !may_overwrite(earlier.source.preview, input->source.preview))
+        continue;
+      return invalid(
+          "{} and {} fill the same series over the same period. If they are of different sensors, "
+          "load each with a --tag of its own; if the later is a correction, use --keep-last.\n"
+          "Nothing was written.",
+          earlier.file->path(), path);
+    }
     inputs.push_back(*std::move(input));
   }
   return inputs;

@@ -16,6 +16,7 @@ using LineSink = std::function<Status(std::string_view line)>;
 struct Preview {
   // How the file was read: pairs of a label and a line of text.
   std::vector<std::pair<std::string, std::string>> facts;
+  std::vector<uint64_t> series;  // sorted hashes of their names, if the loader made those up
   uint64_t samples = 0;
   int64_t first_ns = std::numeric_limits<int64_t>::max();
   int64_t last_ns = std::numeric_limits<int64_t>::min();

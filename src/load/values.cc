@@ -3,6 +3,7 @@
 #include <charconv>
 #include <utility>
 
+#include "base/hash.h"
 #include "plant/line_protocol.h"
 
 namespace weir::load {
@@ -77,6 +78,7 @@ void ValueRules::observe(const DataRow& data, Doubts& doubts) {
     Tally& own = *tally++;
     const std::string_view cell = data.row.cell(field.column);
     if (cell.empty()) continue;
+    if (own.name_hash == 0) own.name_hash = checksum(field.prefix, checksum(data.key));
     line_bytes += field.prefix.size() + cell.size();
     observe_cell(field, cell, data.row.line, own, doubts);
   }
@@ -216,9 +218,13 @@ uint64_t ValueRules::stored_count(const Tally& tally) const {
   return tally.numbers + tally.booleans + (options_.stray_text == "keep" ? tally.texts : 0);
 }
 
-uint64_t ValueRules::series_count() const {
-  return std::ranges::count_if(tallies_,
-                               [&](const Tally& tally) { return stored_count(tally) > 0; });
+std::vector<uint64_t> ValueRules::series_hashes() const {
+  std::vector<uint64_t> hashes;
+  for (const Tally& tally : tallies_) {
+    if (stored_count(tally) > 0) hashes.push_back(tally.name_hash);
+  }
+  std::ranges::sort(hashes);
+  return hashes;
 }
 
 uint64_t ValueRules::sample_count() const {

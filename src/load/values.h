@@ -18,7 +18,7 @@ class ValueRules {
   void append_fields(std::string& out, const DataRow& data) const;
 
   std::string_view describe_decimals() const;
-  uint64_t series_count() const;
+  std::vector<uint64_t> series_hashes() const;  // sorted
   uint64_t sample_count() const;
   uint64_t dropped_count() const;  // cells that are neither empty nor stored
   // Such as "float and text".
@@ -27,6 +27,7 @@ class ValueRules {
  private:
   // Counts of one series' cells.
   struct Tally {
+    uint64_t name_hash = 0;
     uint64_t numbers = 0;
     uint64_t booleans = 0;
     uint64_t texts = 0;
