@@ -100,7 +100,8 @@ void RollCall::advance() {
   // A waiting statement may have come in with that token.
   const bool revoked = std::ranges::any_of(directory_.tokens, [&](const auto& change) {
     const auto known = tokens_.find(change.first);
-    return known == tokens_.end() ? !change.second : known->second && known->second != change.second;
+    return known == tokens_.end() ? !change.second
+                                  : known->second && known->second != change.second;
   });
   tokens_ = directory_.tokens;
   std::vector<uint64_t> ids;

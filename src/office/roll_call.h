@@ -28,7 +28,7 @@ class RollCall {
   struct Round {
     Callback<Status> done;
     Duration began{};
-    std::map<NodeName, uint64_t> versions;   // as answered
+    std::map<NodeName, uint64_t> versions;  // as answered
     std::set<NodeName> asking;
     bool token_revoked = false;
   };

@@ -53,9 +53,9 @@ TEST(RollCall, ANewNodeAnswersOnlyOnceItIsAdded) {
   world.start("o7");
   EXPECT_THAT(message_of(sources_on(world, "o7").status()), HasSubstr("weir node add"));
   const Peer added = World::peer("o7");
-  ASSERT_EQ(
-      world.run("add-node", {{"node", "o7"}, {"peer_url", added.url}, {"http", added.http}}).status(),
-      ok());
+  ASSERT_EQ(world.run("add-node", {{"node", "o7"}, {"peer_url", added.url}, {"http", added.http}})
+                .status(),
+            ok());
   EXPECT_EQ(sources_on(world, "o7").value(), 2);
 }
 
@@ -73,7 +73,8 @@ TEST(RollCall, NoSourceIsEnrolledWhileTwoNodesAreDown) {
   world.run_for(3s);
   for (const char* node : {"o5", "o6"}) world.crash(node);
   world.run_for(4s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("all office nodes but one"));
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()),
+              HasSubstr("all office nodes but one"));
 }
 
 TEST(RollCall, ASourceTakesNoFileUntilAllNodesButOneKnowOfIt) {

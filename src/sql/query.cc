@@ -76,7 +76,7 @@ Result<NamedView> Query::open_one(PinRequest request, SourceView& view) {
     names = view.snapshot->take_names();
   }
   WEIR_ASSIGN(auto table, world_.names.add(source, std::move(names)));
-  const NamedView named{view.snapshot.get(), std::move(table)};
+  NamedView named{view.snapshot.get(), std::move(table)};
   if (!named.names->matches()) {
     if (named.names->size() < named.series_count())
       return corrupt("{}: series names are missing", source);
