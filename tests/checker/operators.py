@@ -8,6 +8,7 @@ import time
 import urllib.parse
 from collections.abc import Callable, Iterator
 from functools import partial
+from pathlib import Path
 from threading import Event as Flag
 from typing import Any
 
@@ -262,6 +263,8 @@ class PlantOperator(Operator):
     def __init__(self, desk: Desk, office: Desk, storm: ClusterStorm, chance: random.Random):
         super().__init__(desk, storm, chance)
         self.office = office
+        self.rotations = 0
+        self.key_file: Path | None = None  # once it is no longer the first
 
     def replace(self) -> None:
         """A dead node, by one at another address."""
@@ -290,21 +293,19 @@ class PlantOperator(Operator):
             time.sleep(self.chance.uniform(0, 2))
 
     def rotate_key(self) -> None:
+        """Each key keeps its own file, since a node that is just starting may still want it."""
         nodes, source = self.storm.nodes + self.spares, self.desk.where
-        next_key = nodes[0].folder / "next.key"
-        old = weir("key", "show", nodes[0].folder / "link.key").stdout.strip()
-        new = weir("key", "new", next_key).stdout.strip()
-        with self.storm.turn:
-            for node in nodes:
-                (node.folder / "next.key").touch(0o600)
-                (node.folder / "next.key").write_bytes(next_key.read_bytes())
-                node.command += ["--set", f"link.next_key_file={node.folder / 'next.key'}"]
+        self.rotations += 1
+        old_file = self.key_file or nodes[0].folder / "link.key"
+        self.key_file = self.storm.machines.cluster.folder / source / f"{self.rotations}.key"
+        old = weir("key", "show", old_file).stdout.strip()
+        new = weir("key", "new", self.key_file).stdout.strip()
+        for node in nodes:
+            node.command = [*node.command, "--set", f"link.next_key_file={self.key_file}"]
         self.restart_each()
         self.office.insist("add-key", ["source", "add-key", source, new], self.chance)
         words = ["source", "revoke-key", source, old]
         self.office.insist("revoke-key", words, self.chance, done="has no key")
-        with self.storm.turn:
-            for node in nodes:
-                (node.folder / "next.key").rename(node.folder / "link.key")
-                del node.command[-2:]
+        for node in nodes:
+            node.command = [*node.command[:-1], f"link.key_file={self.key_file}"]
         self.restart_each()
