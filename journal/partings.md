@@ -46,7 +46,7 @@ also the true order.
 |---|---|
 | An original returned while the office held a dead copy's spans beyond a gap. The chain showed `halted`, with a resend code that no plant could serve | A replica keeps the epochs of the furthest plant that it has heard, and compares manifests with them too. Judging by pace was rejected: after an import, a slow diode would look like a rival |
 | A second restore just after a ruling was applied under the first one's parting | The ruling records the epochs of the history that it chose |
-| A retention rule could remove a correction before the doubted row that it overruled | The stretch expires with the old rows at its beginning. That is early for its few new rows, by up to the length of the old history's tail |
+| A retention rule could remove a correction before the doubted row that it overruled | The stretch expires with the old rows at its beginning. That was too early: see below |
 | Seed 1111984: replicas held spans of both histories, pulled them from each other for ever, and so never came to rest for the ruling | A forked replica pulls only what a peer has applied |
 | A scripted test failed once the random draws shifted: a pull from a peer that had just been cut off blocked the other for 3 s | A pull from a peer that is silent for 1 s gives way. The test is unchanged |
 
@@ -54,8 +54,25 @@ The simulator's original no longer has to restart or to outrun its copy, which h
 It still cannot resume a plant with its memory. A property test at the store stands in: 150 seeds, with the open tick cut anywhere
 and the bracket placed anywhere.
 
+## On a real snapshot
+
+A one-node plant ran in QEMU under three collectors that wrote, corrected and deleted, with a relay and a three-node
+office outside. It was saved with `savevm`, ran on for 40 s, and was reverted. The office was compared with a model of
+the acknowledged requests. With the link down until after a restart, the rule by epochs left 2,662 samples missing or
+wrong and called the chain live. The ladder left none, there and with the link up. That trial and a second reading found more:
+
+| Fault | Cure |
+|---|---|
+| Both histories deleted a range and loaded the same file again. The new deletion hid the old rows, and the new rows passed for repeats: 100 of 100 lost | A write after the new history's own deletion of that sample is never a repeat |
+| A resumed plant keeps its epoch, so the old files could not be retired. A replay forked the chain again | A file whose head is a boundary of an earlier lineage is dropped. Demanding a restart before the ruling would be simpler and also cover files that never arrived, but it needs someone at the substation |
+| Expiring the stretch with its first old row brought back later old rows that it had corrected or deleted | All from the parting on ages from the break. Expiring the old tail early instead would break the promised retention |
+| A replica's own retention rule hid the stretch before its peers had agreed | It waits for them, as thinning does |
+| With no shared boundary, a rebuilt plant's copy was compared with the lineage before, whose expiry hid the stretch | It is compared with its own lineage |
+
 ## What is left
 
 - A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.
 - If the old history has the same value for a sample after the parting, and then corrected it, the correction stays.
+- A resumed plant that goes unheard for long may name no boundary in a short old tail. It then passes for the old history
+  until a span shows otherwise, and the ruling takes `dismiss-fork` and `--force`.
 - A parting in a range that the office has expired or given up cannot be checked, and needs `--force`.

@@ -5,9 +5,6 @@
 namespace weir {
 namespace {
 
-// About 26 bytes each. The first that a restored plant opened says just where it parted.
-constexpr size_t kEpochsListed = 256;
-
 // For each power of two, the ends of spans just before its last two multiples. So any position has
 // one on each side that is no further from it than it is from the head, and successive manifests
 // have most of them in common.

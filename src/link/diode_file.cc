@@ -82,6 +82,7 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
   }
   Result<Manifest> manifest = wire::decode<Manifest>(envelope.manifest);
   if (!manifest.ok() || manifest->standing > Standing::exported ||
+      manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
       !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }

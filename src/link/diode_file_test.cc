@@ -47,6 +47,18 @@ TEST(DiodeFile, HeadIsReadFromTheFirstBytesAlone) {
   EXPECT_EQ(contents(file), "first second third whole");
 }
 
+// A replica compares these lists pair by pair on its loop, and may read a file for each entry.
+TEST(DiodeFile, AManifestWithMoreLandmarksOrEpochsThanAPlantListsIsRefused) {
+  const auto outcome = [](size_t landmarks, size_t epochs) {
+    const Manifest manifest{.epochs = std::vector<Epoch>(epochs),
+                            .landmarks = std::vector<Landmark>(landmarks)};
+    return contents(*pack("s01", manifest, {}, std::vector{kKey}).front());
+  };
+  EXPECT_EQ(outcome(kLandmarksMax, kEpochsListed), "whole");
+  EXPECT_EQ(outcome(kLandmarksMax + 1, 0), "corrupt");
+  EXPECT_EQ(outcome(0, kEpochsListed + 1), "corrupt");
+}
+
 TEST(DiodeFile, TruncatedFileYieldsItsWholePackets) {
   const std::string file = make_file();
   EXPECT_EQ(contents(file.substr(0, file.size() - 1)), "first second truncated");

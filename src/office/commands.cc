@@ -198,7 +198,8 @@ class Planner {
     if (successor->contested) {
       return refused(
           "the old history of {} is still being sent. Stop one of the two plants first; "
-          "to keep the old one, use dismiss-fork",
+          "to keep the old one, use dismiss-fork. If only one is running, use that too, and rule "
+          "again if the fork comes back",
           name);
     }
     if (successor->may_be_own && !forced()) {

@@ -80,7 +80,7 @@ struct Intake::Job {
   }
 
   Parcel parcel_for(const Destination& destination, const std::vector<Packet>& packets) const {
-    Parcel parcel{head.source, newest_epoch(head.manifest)};
+    Parcel parcel{head.source, newest_epoch(head.manifest), head.manifest.head.landmark()};
     std::ranges::copy_if(packets, std::back_inserter(parcel.packets),
                          [&](const Packet& packet) { return destination.lacks(packet.label); });
     return parcel;

@@ -185,7 +185,7 @@ TEST(Forwarder, ChainsTakeTurnsAndTheLongestQueueLosesAtTheBound) {
   const Packet packet{.bytes = share(std::string(4 << 20, 'x'))};
   std::map<std::string, size_t> dropped;
   const auto send = [&](const std::string& source) {
-    forwarder.send("to", {source, 0, {packet}},
+    forwarder.send("to", {source, 0, {}, {packet}},
                    [&, source](const Status& status) { dropped[source] += status.ok() ? 0 : 1; });
   };
   for (int parcel = 0; parcel < 30; ++parcel) send("greedy");

@@ -55,6 +55,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       majority_(node.environment.runtime, node.calls, *this),
       hearing_(options.transit, std::move(disk.memory.hearing)),
       forks_(node.environment.runtime, *store_, record_, hearing_, std::move(disk.memory.forks)),
+      replays_(node.environment.runtime, *store_, record_),
       diagnosis_(options.silence, now()),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
@@ -210,15 +211,25 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
 }
 
 void Replica::take(LiveDelivery delivery) {
-  if (is_frozen()) return;
-  const bool own = hear(delivery.manifest, delivery.file_bytes);
-  heed_peers();
-  if (own) installer_.take_live(std::move(delivery.parcel.packets));
+  if (is_frozen() || replays_.is_behind()) return;
+  const uint64_t epoch = delivery.parcel.epoch;
+  const Landmark head = delivery.parcel.head;
+  replays_.check(epoch, head, [this, delivery = std::move(delivery)](bool replay) mutable {
+    if (replay || is_frozen()) return;
+    const bool own = hear(delivery.manifest, delivery.file_bytes);
+    heed_peers();
+    if (own) installer_.take_live(std::move(delivery.parcel.packets));
+  });
 }
 
 void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
-  if (record_.retired_epochs.contains(delivery.parcel.epoch)) return done(Done{});
-  installer_.take_bulk(std::move(delivery.parcel.packets), std::move(done));
+  Parcel& parcel = delivery.parcel;
+  replays_.check(parcel.epoch, parcel.head,
+                 [this, epoch = parcel.epoch, packets = std::move(parcel.packets),
+                  done = std::move(done)](bool replay) mutable {
+                   if (replay || record_.retired_epochs.contains(epoch)) return done(Done{});
+                   installer_.take_bulk(std::move(packets), std::move(done));
+                 });
 }
 
 // And acts on a fork, whoever found it.

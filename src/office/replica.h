@@ -10,6 +10,7 @@
 #include "office/majority.h"
 #include "office/mender.h"
 #include "office/options.h"
+#include "office/replay_sieve.h"
 #include "office/roster.h"
 
 namespace weir::office {
@@ -111,6 +112,7 @@ class Replica final : Majority::Reader {
   Majority majority_;
   Hearing hearing_;
   ForkWatch forks_;
+  ReplaySieve replays_;
   Diagnosis diagnosis_;
   ChainReport chain_report_;
 

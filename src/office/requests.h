@@ -60,6 +60,7 @@ struct DirectoryVersion {
 struct Parcel {
   std::string source;
   uint64_t epoch = 0;  // the id of the sender's newest
+  Landmark head;       // of the file that they came in
   std::vector<Packet> packets;
 };
 

@@ -8,6 +8,7 @@ namespace weir::office {
 namespace {
 
 using testing::Contains;
+using testing::HasSubstr;
 
 const std::map<std::string, std::string> kRuling = {{"source", "s01"}, {"reason", "checked"}};
 
@@ -64,10 +65,18 @@ void expect_shows_all_of(World& world, const test_store::Table& saved) {
 
 // Gives the break. The plant's samples rewrite those that the old history has for the same times.
 LineageBreak expect_new_lineage_loses_nothing(World& world) {
+  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  test_store::Table kept = test_store::table_of(world.read().value().snapshot);
   EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
   const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   EXPECT_TRUE(world.catches_up());
   expect_shows_all_of(world, saved);
+  world.plant().idle = true;
+  for (const auto& [sample, write] : test_store::table_of(world.plant().store().snapshot())) {
+    kept[sample] = write;
+  }
+  EXPECT_TRUE(world.catches_up());
+  expect_shows_all_of(world, kept);
   return world.read().value().snapshot->breaks().back().facts;
 }
 
@@ -94,7 +103,60 @@ TEST(Fork, APlantResumedWithItsMemoryIsFoundAtOnceAndLosesNothing) {
   world.run_for(15s);
   const LineageBreak facts = expect_new_lineage_loses_nothing(world);
   EXPECT_LE(facts.shared_through, parted);
+  EXPECT_GT(facts.doubted_through, parted);
   EXPECT_LT(facts.doubted_through - facts.shared_through, 56);  // 2 s of ticks
+}
+
+TEST(Fork, FilesFromBeforeAResumeAreReplaysThoughTheyHaveItsEpoch) {
+  for (const Duration after_ruling : {0s, 1s, 10s}) {
+    World world({});
+    resume_a_snapshot(world);
+    const std::vector<SharedBytes> old_files = world.link().sent;
+    ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+    world.link().loss = after_ruling == 1s ? 1 : 0;
+    world.run_for(after_ruling);
+    for (const SharedBytes& file : old_files) {
+      world.deliver(file);
+      world.run_for(1ms);
+    }
+    world.link().loss = 0;
+    world.run_for(10s);
+    EXPECT_EQ(world.chain().report.state, ChainState::live) << after_ruling.count();
+    const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+    ASSERT_TRUE(world.catches_up()) << after_ruling.count();
+    expect_shows_all_of(world, saved);
+  }
+}
+
+// After the outage it names no boundary in the short tail of the old history, and so passes for
+// that.
+TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFollowed) {
+  World world({});
+  world.run_for(13s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(2s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, kWithMemory);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  world.link().loss = 0;
+  world.run_for(5s);
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              HasSubstr("only one is running"));
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.run_for(10s);
+  ASSERT_EQ(world.chain().report.state, ChainState::forked);
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("--force"));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["force"] = "true";
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  ASSERT_TRUE(world.catches_up());
+  expect_shows_all_of(world, saved);
 }
 
 TEST(Fork, AResumedPlantLosesNothingThatItSavedUnheardBeforeAnElection) {
@@ -174,13 +236,16 @@ TEST(Fork, ARivalThatNoLongerListsASharedEpochIsPlacedByItsLandmarks) {
   world.run_for(8s);
   const Store& store = world.plant().store();
   const Landmark shared = world.plant().history().at(20)->header().last.landmark();
-  const Manifest rival{.lineage = store.lineage(),
-                       .epochs = {{{90}, 5, {{88}, 1}}},
-                       .head = {.position = {120}},
-                       .landmarks = {{{60}, 1}, shared}};
+  Manifest rival{.lineage = store.lineage(),
+                 .epochs = {{{90}, 5, {{88}, 1}}},
+                 .head = {.position = {120}},
+                 .landmarks = {{{60}, 1}, shared}};
   const LineageBreak facts = successor_in(store, rival).facts;
   EXPECT_EQ(facts.shared_through, shared.position);
   EXPECT_EQ(facts.doubted_through, Position{60});
+  rival.landmarks.pop_back();
+  EXPECT_EQ(successor_in(store, rival).facts.shared_through, Position{});
+  EXPECT_EQ(successor_in(store, rival).facts.doubted_through, Position{60});
 }
 
 TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
@@ -202,6 +267,8 @@ TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   };
   EXPECT_EQ(doubt_if_rival_has(0), std::pair(Position{}, ended));
   EXPECT_EQ(doubt_if_rival_has(9), std::pair(election.first, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(256), std::pair(election.first, ended + 256));
+  EXPECT_EQ(doubt_if_rival_has(257), std::pair(election.first, ended));
   EXPECT_EQ(doubt_if_rival_has(5000), std::pair(election.first, ended));
 }
 
@@ -244,6 +311,7 @@ TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
                          .head = {.position = {900}}});
   };
   EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.shared_through, resumed + 6);
+  EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.doubted_through, resumed + 7);
   EXPECT_FALSE(successor_if_restored_to(chain.sealed[3]).parting_unseen);
   EXPECT_TRUE(successor_if_restored_to(chain.sealed[1]).parting_unseen);
 }

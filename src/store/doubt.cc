@@ -59,8 +59,8 @@ Selection selection_of(const Trails& trails) {
   return selection;
 }
 
-Status follow(const Doubt& doubt, Trails& trails) {
-  Versions versions(doubt.since, selection_of(trails), {.positions = true}, {});
+Status follow(const Doubt& doubt, const Selection& selection, Trails& trails) {
+  Versions versions(doubt.since, selection, {.positions = true}, {});
   for (std::vector<RunSummary> none; !versions.finished();) {
     Rows rows;
     WEIR_TRY(versions.fill(rows, none));
@@ -72,6 +72,18 @@ Status follow(const Doubt& doubt, Trails& trails) {
   return ok();
 }
 
+bool covers(const Deletion& deletion, SampleId sample) {
+  return deletion.from_ns <= sample.second && sample.second <= deletion.to_ns &&
+         std::ranges::binary_search(deletion.series, sample.first);
+}
+
+// A deletion that both histories have ends what is repeated, so one in the stretch is the era's
+// own. It has hidden the earlier history's write, and a later write must not pass for that one.
+bool follows_own(const Doubt& doubt, const Deletion& deletion, SampleId sample, Position position) {
+  return doubt.era_begins <= deletion.position && deletion.position < position &&
+         covers(deletion, sample);
+}
+
 // The earlier history's deletions overrule the rows that may have been dropped. Such a deletion of
 // the era's own ranks at the election, so no other reader applies it to the era's rows.
 bool is_erased(const EraView& era, const Deletion& deletion, SampleId sample, Position position) {
@@ -80,8 +92,7 @@ bool is_erased(const EraView& era, const Deletion& deletion, SampleId sample, Po
       deletion.position < doubt.era_begins
           ? deletion.position > doubt.elected && era.may_be_dropped(position - era.offset)
           : position <= deletion.position && deletion.position <= era.shown(era.limit);
-  return ranks_above && deletion.from_ns <= sample.second && sample.second <= deletion.to_ns &&
-         std::ranges::binary_search(deletion.series, sample.first);
+  return ranks_above && covers(deletion, sample);
 }
 
 // An act closes its tick, so one that an earlier era has too is a shared boundary.
@@ -144,15 +155,23 @@ Result<std::vector<size_t>> overruled_rows(const EraView& era, const Rows& rows,
   };
   Trails trails;
   for (const size_t row : doubted) trails.try_emplace(sample_at(row));
-  WEIR_TRY(follow(doubt, trails));
+  const Selection selection = selection_of(trails);
+  WEIR_TRY(follow(doubt, selection, trails));
 
-  const std::vector<Deletion> deletions =
-      doubt.election ? deletions_of(*doubt.since, nullptr) : std::vector<Deletion>();
+  std::vector<Deletion> deletions = deletions_of(*doubt.since, nullptr);
+  std::erase_if(deletions, [&](const Deletion& deletion) {
+    return deletion.position <= doubt.parted || deletion.to_ns < selection.from_ns ||
+           deletion.from_ns > selection.to_ns;
+  });
   for (const size_t row : doubted) {
     const SampleId sample = sample_at(row);
     const Trail& trail = trails.at(sample);
     const Position position = rows.position[row];
-    if (trail.repeats(position) || (doubt.expired && doubt.expired(sample.first)) ||
+    const bool repeats =
+        trail.repeats(position) && std::ranges::none_of(deletions, [&](const Deletion& deletion) {
+          return follows_own(doubt, deletion, sample, position);
+        });
+    if (repeats || (doubt.expired && doubt.expired(sample.first)) ||
         (era.may_be_dropped(position - era.offset) && trail.last_earlier() > doubt.elected) ||
         std::ranges::any_of(deletions, [&](const Deletion& deletion) {
           return is_erased(era, deletion, sample, position);

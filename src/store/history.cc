@@ -138,6 +138,20 @@ size_t History::first_kept_era() const {
   return era;
 }
 
+// The last later era whose doubted stretch is compared with this position. All such positions age
+// from that break on, and so expire together with the stretch: if some went first, either its
+// repeats or the rows that it has corrected or deleted would come back.
+std::optional<size_t> History::last_doubting(size_t era, Position plant_position) const {
+  for (size_t later = breaks_.size(); later > era; --later) {
+    const LineageBreak& facts = breaks_[later - 1];
+    if (facts.doubted_through > facts.shared_through &&
+        shown(era, plant_position) > shown(facts.shared_era, facts.shared_through)) {
+      return later;
+    }
+  }
+  return std::nullopt;
+}
+
 // Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
 // may begin with times that an earlier one has counted already.
 Duration History::age_of(size_t era, const SpanHeader& header) const {
@@ -149,13 +163,16 @@ Duration History::age_of(size_t era, const SpanHeader& header) const {
     }
     return std::max(spans.applied().boundary.log_time - since, Duration{});
   };
+  const std::optional<size_t> held_by = last_doubting(era, header.last.position);
   Duration age = passed_since(era, header.last.log_time);
+  Duration age_at_break{};  // what had expired by then stays so
   for (size_t later = era + 1; later <= working_era(); ++later) {
+    if (later == held_by) age_at_break = std::exchange(age, {});
     const Era& spans = keepers_[later]->era();
     if (spans.applied().position() == spans.floor().position()) continue;
     age += passed_since(later, spans.entries().begin()->second.stored.header().after.log_time);
   }
-  return age;
+  return std::max(age, age_at_break);
 }
 
 Position History::shown(size_t era, Position plant_position) const {
@@ -209,6 +226,9 @@ std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
 void History::expire_with_parting(Doubt& doubt) const {
   if (context_.options.retention_rules.empty() || doubt.since->pieces.empty()) return;
   const Piece& oldest = doubt.since->pieces.front();
+  // Rules that await their peers' may be wrong, unless they have been in force before.
+  const bool thinned = oldest.stored.file && oldest.stored.file->name().thinned != 0;
+  if (context_.options.retention_awaited && !thinned) return;
   doubt.expired = [retention = Retention(context_.options), catalog = context_.catalog,
                    age = age_of(oldest.era, oldest.stored.header())](SeriesId series) {
     return retention.expired(catalog->name(series), age);

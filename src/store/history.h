@@ -27,7 +27,7 @@ class History {
   // A peer's ledger may show that part of an era has expired. So have all before it, then, even if
   // their files are still here: reading them would bring back values that were since replaced.
   size_t first_kept_era() const;
-  // How long ago, in log time, the span's last write was.
+  // How long ago, in log time, the span's last write was, or the break that it counts from.
   Duration age_of(size_t era, const SpanHeader& header) const;
 
   Position shown(size_t era, Position plant_position) const;
@@ -44,6 +44,7 @@ class History {
  private:
   void begin_era(OpenedEra opened, const LineageBreak* facts);
   void announce_change();
+  std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
   EraView view_of(size_t era) const;
   std::vector<Lapse> lapses_of(const SnapshotParts& parts) const;
   void expire_with_parting(Doubt& doubt) const;

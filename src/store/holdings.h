@@ -75,7 +75,7 @@ struct LineageBreak {
 // What a history's landmarks say of where it parted from a store's.
 struct Parting {
   Landmark shared;                // the last that both have, or none
-  uint64_t era = 0;               // the first that has it
+  uint64_t era = 0;               // the first that has it, or else the lineage
   Position seal;                  // at or before it, where a sealed span begins
   std::optional<Landmark> apart;  // the first that the store does not have, although it would
   bool from_newest = false;       // one of those is missing from its newest lineage

@@ -58,7 +58,7 @@ Result<Parting> Snapshot::parting_from(uint64_t lineage, std::vector<Landmark> l
   }
 
   // Hashes run, so all before a shared boundary is shared too.
-  Parting parting;
+  Parting parting{.era = eras.empty() ? 0 : eras.front()};
   std::ranges::sort(landmarks, std::greater());
   for (const Landmark& landmark : landmarks) {
     std::optional<size_t> lacked_by;

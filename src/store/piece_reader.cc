@@ -116,7 +116,9 @@ Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
   std::vector<size_t> doubted;
   for (size_t row = 0; row < rows.size(); ++row) {
     if (rows.position[row] > era_.shown(*new_after_)) continue;
-    if (era_.doubt && rows.position[row] > era_.shown(era_.repeated)) {
+    // A sealed span's rows are not checked on arrival, so one may have no name.
+    if (era_.doubt && rows.position[row] > era_.shown(era_.repeated) &&
+        era_.ids->to_store(rows.series[row])) {
       doubted.push_back(row);
     } else {
       hidden[row] = true;
