@@ -79,11 +79,15 @@ Status Ledger::equals(const View& view, const View& plant, const Origin& origin)
     if (!view.requests.contains(id) || origin.base.requests.contains(id)) continue;
     for (const auto& [cell, value] : requests_.at(id).effects) {
       if (value_in(view, cell) == value_in(plant, cell)) continue;
-      if (requests_.at(id).doubted && is_kept(view, origin, cell)) continue;
+      if (may_yield(id, origin) && is_kept(view, origin, cell)) continue;
       return violation("P1: {} at time {} is not as at the plant", cell.first, cell.second);
     }
   }
   return ok();
+}
+
+bool Ledger::may_yield(RequestId id, const Origin& origin) const {
+  return requests_.at(id).doubted && (!origin.within_doubt || origin.within_doubt->contains(id));
 }
 
 Status Ledger::judge_step(const View& before, const View& after, const Origin& origin) const {
@@ -91,28 +95,28 @@ Status Ledger::judge_step(const View& before, const View& after, const Origin& o
     return violation("P2: position {} lacks a request that {} has", after.position,
                      before.position);
   }
-  std::map<Cell, std::vector<const Request*>> writers;
+  std::map<Cell, std::vector<RequestId>> writers;
   for (const View* view : {&before, &after}) {
     for (const auto& [cell, value] : view->cells) writers[cell];
   }
   for (const RequestId id : after.requests) {
     if (before.requests.contains(id)) continue;
     if (!requests_.contains(id)) return violation("P2: request {} is from another history", id);
-    const Request& request = requests_.at(id);
-    for (const auto& [cell, value] : request.effects) writers[cell].push_back(&request);
+    for (const auto& [cell, value] : requests_.at(id).effects) writers[cell].push_back(id);
   }
 
   for (const auto& [cell, requests] : writers) {
     const std::optional<std::string> value = value_in(after, cell);
     Duration newest = Duration::min();
-    for (const Request* request : requests) newest = std::max(newest, request->submitted_at);
+    for (const RequestId id : requests) newest = std::max(newest, requests_.at(id).submitted_at);
     if (value == value_in(before, cell) && is_kept(after, origin, cell) &&
-        std::ranges::all_of(requests, &Request::doubted)) {
+        std::ranges::all_of(requests, [&](RequestId id) { return may_yield(id, origin); })) {
       continue;
     }
     // A request may have come last unless it was saved before another was made.
-    const auto explains = [&, &cell = cell](const Request* request) {
-      return request->saved_at >= newest && request->effects.at(cell) == value;
+    const auto explains = [&, &cell = cell](RequestId id) {
+      const Request& request = requests_.at(id);
+      return request.saved_at >= newest && request.effects.at(cell) == value;
     };
     if (requests.empty() ? value != value_in(before, cell)
                          : std::ranges::none_of(requests, explains)) {

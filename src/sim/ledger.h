@@ -38,6 +38,8 @@ struct Origin {
   View base;                 // what was shown up to a lineage break
   bool skips = false;        // one stretch of requests, before all that are new, is lost
   std::set<Cell> overruled;  // if the break has a doubt: what `base` changed after the parting
+  // If known: all requests up to the end of that doubt. No later one may rank below `base`.
+  std::optional<std::set<RequestId>> within_doubt;
 };
 
 class Ledger {
@@ -66,6 +68,7 @@ class Ledger {
     bool doubted = false;
   };
 
+  bool may_yield(RequestId id, const Origin& origin) const;
   Status judge_step(const View& before, const View& after, const Origin& origin) const;
 
   std::map<RequestId, Request> requests_;

@@ -68,6 +68,8 @@ TEST_F(LedgerTest, OnlyARequestThatWasOpenAtTheBackupMayYieldToTheOldHistory) {
   EXPECT_FALSE(ledger.judge(yielded, {}, {.base = origin.base}).ok());
   const View other_base{Position{2}, {1, 3, 7}, {{hot, "7"}}};
   EXPECT_FALSE(ledger.judge(yielded, {}, {.base = other_base, .overruled = {hot}}).ok());
+  EXPECT_TRUE(ledger.judge(yielded, {}, {origin.base, false, {hot}, {{1, 2, 3}}}).ok());
+  EXPECT_FALSE(ledger.judge(yielded, {}, {origin.base, false, {hot}, {{1, 2}}}).ok());
 }
 
 TEST_F(LedgerTest, ALostRangeIsOneStretch) {

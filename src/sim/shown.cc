@@ -8,6 +8,8 @@ namespace {
 // A one-way link cannot see the least delay that it ever had: up to 1.5 s of transit, 1 s between
 // scans, and a pause of 3 s at either end.
 constexpr Duration kLagSlack = 9s;
+// How many entries from an election on may rank below it, apart from the tick that is then open.
+constexpr uint64_t kOverruledEntriesMax = 256;
 
 }  // namespace
 
@@ -36,6 +38,15 @@ Status Shown::begin_lineage(const Snapshot& snapshot, const ShownBreak& shown) {
   }
   Origin& origin = lineages_[shown.position].origin = {base, skips};
   if (shown.facts.election.position == Position{}) return ok();
+  if (shown.facts.doubted_through >= shown.facts.election.position + kOverruledEntriesMax) {
+    return violation("P1: positions {} to {} may rank below the old history",
+                     shown.facts.election.position, shown.facts.doubted_through);
+  }
+  // A read ends at a boundary, so this one has all of the open tick.
+  const Views& reads = plants_.back()->views();
+  if (const auto read = reads.lower_bound(shown.facts.doubted_through); read != reads.end()) {
+    origin.within_doubt = read->second.requests;
+  }
   for (const auto& plant : plants_) {
     origin.overruled.merge(
         plant->ledger().touched_since(plants_.back()->ledger().parted_at(), base));
