@@ -1,6 +1,7 @@
 // Finds each series' latest row by reading spans from the newest back, until no older span can hold
 // a later one.
 #include <algorithm>
+#include <map>
 
 #include "span/rows.h"
 #include "store/piece_reader.h"
@@ -32,6 +33,7 @@ struct Seeker {
   Position known_through;  // `sample` is the answer among the rows up to here
   bool found_now = false;  // in this search, and so later in write order than all that is left
   Sample sample;
+  int64_t least_left_out_ns = kTimeMax;  // among the implausible rows that were met
 
   void take(Sample later) {
     found_now = true;
@@ -75,6 +77,12 @@ class Search {
   }
 
  private:
+  // A span may go on past its lineage's end, where the shown positions are the next one's.
+  Position last_read_of(const Piece& piece) const {
+    const EraView& era = parts_.eras[piece.era];
+    return era.shown(std::min(piece.stored.range().last, era.limit));
+  }
+
   void open_era(size_t era, std::span<Seeker* const> seekers) {
     std::vector<std::pair<SeriesId, Seeker*>> by_id;
     for (Seeker* seeker : seekers) {
@@ -97,7 +105,7 @@ class Search {
   // Costs a step per open series, so it waits until reading has cost as much.
   void close_settled(const Piece& piece, int64_t latest_ns) {
     const SpanHeader& header = piece.stored.header();
-    const Position last = parts_.eras[piece.era].shown(header.last.position);
+    const Position last = last_read_of(piece);
     size_t kept = 0;
     for (size_t i = 0; i < open_.size(); ++i) {
       if (slice_.lineage_ids[i] >= header.series_after || open_[i]->known_through >= last ||
@@ -123,7 +131,7 @@ class Search {
       blocks.push_back(*block);
     }
     boundaries_.clear();
-    const Position last = parts_.eras[piece.era].shown(piece.stored.range().last);
+    const Position last = last_read_of(piece);
     for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
       if (!may_improve(*block, reader.first_choice(block->first_series), last)) continue;
       const bool doubtful = counted_ == Counted::plausible &&
@@ -157,7 +165,10 @@ class Search {
     for (size_t row = run.end; row-- > run.begin;) {
       if (!seeker.beaten_by(rows_.time_ns[row])) break;
       WEIR_ASSIGN(const bool counts, plausible(piece, row));
-      if (!counts) continue;
+      if (!counts) {
+        seeker.least_left_out_ns = std::min(seeker.least_left_out_ns, rows_.time_ns[row]);
+        continue;
+      }
       seeker.take({true, rows_.type[row], rows_.time_ns[row], rows_.bits[row]});
       if (rows_.type[row] == ValueType::string) seeker.sample.text = rows_.texts[rows_.bits[row]];
     }
@@ -185,6 +196,23 @@ class Search {
   Rows rows_;
   std::vector<Boundary> boundaries_;  // of the piece being read, once needed
 };
+
+// Once the plant's clock has stepped back, a row that was left out may be a correction of the one
+// that was found.
+Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
+  std::map<int64_t, std::vector<Seeker*>> by_time;
+  for (Seeker& seeker : seekers) {
+    if (!seeker.sample.found || seeker.least_left_out_ns > seeker.sample.time_ns) continue;
+    by_time[seeker.sample.time_ns].push_back(&seeker);
+    seeker = {.series = seeker.series};
+  }
+  for (const auto& [time_ns, doubted] : by_time) {
+    Selection instant{.from_ns = time_ns, .to_ns = time_ns};
+    for (const Seeker* seeker : doubted) instant.series.push_back(seeker->series);
+    WEIR_TRY(Search(parts, instant, Counted::all).run(doubted));
+  }
+  return ok();
+}
 
 void recall(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
   const std::lock_guard lock(parts.memo->mutex);
@@ -239,6 +267,7 @@ Result<Rows> Snapshot::newest(const Selection& selection) const {
   const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
   if (memorable) recall(*parts_, seekers);
   WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all).run(wanted));
+  WEIR_TRY(heed_corrections(*parts_, seekers));
   if (memorable) remember(*parts_, seekers);
 
   std::erase_if(wanted, [](const Seeker* seeker) { return seeker->sample.found; });

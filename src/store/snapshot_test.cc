@@ -200,6 +200,31 @@ TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
   EXPECT_EQ(newest(*snapshot, {.series = {0}, .to_ns = kStartNs + 10 * kYearNs}).at("a").bits, 1);
 }
 
+TEST_F(SnapshotTest, TheNewestValueStaysCorrectedOnAReplicaThatWasAheadOfABreak) {
+  chain.add({.writes = {integer("a", kStartNs, 1)}});
+  const Position old_last = chain.last().position;
+  chain.add_seals(1);
+  node.offer(chain.sealed);
+  Chain rebuilt(2);
+  rebuilt.add({.writes = {integer("c", kStartNs, 0), integer("a", kStartNs, 2)}});
+  ASSERT_EQ(node.start_lineage({old_last, rebuilt.lineage()}), ok());
+  node.offer(rebuilt.live);
+  const SnapshotPtr snapshot = node.store->snapshot();
+  for (int again = 0; again < 2; ++again) {
+    EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 2) << again;
+  }
+}
+
+TEST_F(SnapshotTest, ACorrectionUnderAClockThatSteppedBackIsStillTheNewestValue) {
+  chain.add({.writes = {integer("a", kStartNs, 1)}});
+  chain.clock_error_ns = -kYearNs;
+  chain.add({.writes = {integer("a", kStartNs, 2), integer("a", kStartNs + kSecondNs, 3)}});
+  const SnapshotPtr snapshot = load();
+  for (int again = 0; again < 2; ++again) {
+    EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("a").bits, 2) << again;
+  }
+}
+
 TEST_F(SnapshotTest, ListsDeletionsAuditEventsAndWriteTimes) {
   chain.add_seals(2);
   chain.add({.erasure = Erasure{{"b"}, 1, 2}, .closes_seal = true});

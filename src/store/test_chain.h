@@ -139,12 +139,14 @@ class Chain {
   std::vector<SpanPtr> live;
   std::vector<SpanPtr> sealed;
   std::vector<Epoch> epochs;
+  int64_t clock_error_ns = 0;  // of the plant's wall clock
 
  private:
   SpanHeader next_header(bool closes_seal) {
     SpanHeader header{.source = "s01", .lineage = lineage_};
     if (!live.empty()) header.after = last();
-    header.last = {header.after.position + 3, random(), header.after.log_time + 1s, now_ns()};
+    header.last = {header.after.position + 3, random(), header.after.log_time + 1s,
+                   now_ns() + clock_error_ns};
     header.seals_before = sealed.size();
     header.seals_after = sealed.size() + (closes_seal ? 1 : 0);
     header.series_before = names_.size();
