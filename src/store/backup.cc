@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/history.h"
+#include "store/snapshot_parts.h"
 
 namespace weir {
 
@@ -16,6 +17,8 @@ struct EraCopy {
   std::string folder_name;
   absl::AnyInvocable<Ledger()> ledger;  // empty if nothing has expired
   std::vector<Stored> spans;
+  uint64_t lineage = 0;
+  Range read;  // from the era's origin; later spans are held, or past its end
 };
 
 Status copy_bytes(const File& from, File& to) {
@@ -32,30 +35,86 @@ Status check_span_file(const std::shared_ptr<const File>& file) {
   return verify_bytes(*span);
 }
 
+// Finds the boundaries of spans that are in order, reading a span's inner ones once for a run.
+class Boundaries {
+ public:
+  explicit Boundaries(std::span<const Stored> spans) : spans_(spans) {}
+
+  bool reach(Position position) const { return holder(position) != nullptr; }
+
+  // Of a position that the spans reach. Empty if no tick ends there.
+  Result<std::optional<uint64_t>> hash_at(Position position) {
+    const Stored* stored = holder(position);
+    if (stored->range().last == position) return stored->header().last.hash;
+    if (loaded_ != stored) {
+      WEIR_ASSIGN(boundaries_, all_boundaries(*stored));
+      loaded_ = stored;
+    }
+    const auto found = std::ranges::lower_bound(boundaries_, position, {}, &Boundary::position);
+    return found->position == position ? std::optional(found->hash) : std::nullopt;
+  }
+
+ private:
+  const Stored* holder(Position position) const {
+    const auto found = std::ranges::lower_bound(
+        spans_, position, {}, [](const Stored& stored) { return stored.range().last; });
+    return found != spans_.end() && found->range().after < position ? &*found : nullptr;
+  }
+
+  std::span<const Stored> spans_;
+  const Stored* loaded_ = nullptr;
+  std::vector<Boundary> boundaries_;
+};
+
+// Refuses a backup that has applied another history. Of the files that it merely holds beyond a
+// gap, returns those that the store does not vouch for: a ruling may have set them aside.
+Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
+                                         const std::string& folder) {
+  const Status another = refused("{} holds another history; back up to an empty folder", folder);
+  const auto is_foreign = [&](uint64_t lineage) {
+    return era.lineage != 0 && lineage != era.lineage;
+  };
+  if (recovered.ledger && is_foreign(recovered.ledger->lineage)) return another;
+  std::vector<Stored> present;
+  present.reserve(recovered.spans.size());
+  for (const Arrival& arrival : recovered.spans) present.push_back(arrival.stored);
+  std::ranges::sort(present, {}, &Stored::range);
+
+  Boundaries own(era.spans);
+  Position reach = recovered.ledger ? recovered.ledger->floor.position() : era.read.after;
+  std::vector<std::string> strays;
+  for (const Stored& stored : present) {
+    const Range range = stored.range();
+    // What follows an unreadable file may have been applied.
+    const bool applied = range.after <= reach || !stored.file || !recovered.lost.empty();
+    if (range.after <= reach) reach = std::max(reach, range.last);
+    if (applied && is_foreign(stored.header().lineage)) return another;
+    const Position position = applied ? std::min(range.last, era.read.last) : range.last;
+    bool vouched = applied;
+    if (position > range.after && own.reach(position)) {
+      WEIR_ASSIGN(const auto ours, own.hash_at(position));
+      WEIR_ASSIGN(const auto theirs, Boundaries({&stored, 1}).hash_at(position));
+      vouched = ours == theirs;
+    }
+    if (vouched) continue;
+    if (applied) return another;
+    strays.push_back(stored.file->path());
+  }
+  return strays;
+}
+
 // What the backup of one era holds already.
 class Present {
  public:
   explicit Present(const Recovered& recovered) {
-    if (recovered.ledger) {
-      floor_ = recovered.ledger->floor.position();
-      hashes_[floor_] = recovered.ledger->floor.boundary.hash;
-      lineage_ = recovered.ledger->lineage;
-    }
+    if (recovered.ledger) floor_ = recovered.ledger->floor.position();
     for (const Arrival& arrival : recovered.spans) {
       const SpanHeader& header = arrival.stored.header();
       (arrival.stored.file ? files_ : live_)[header.last.position] = header;
-      hashes_[header.last.position] = header.last.hash;
-      lineage_ = header.lineage;
     }
   }
 
   Position floor() const { return floor_; }
-
-  bool contradicts(const SpanHeader& header) const {
-    const auto hash = hashes_.find(header.last.position);
-    return (lineage_ != 0 && lineage_ != header.lineage) ||
-           (hash != hashes_.end() && hash->second != header.last.hash);
-  }
 
   bool has(const Stored& stored) const {
     const Range range = stored.range();
@@ -67,9 +126,7 @@ class Present {
   }
 
  private:
-  uint64_t lineage_ = 0;
   Position floor_;
-  std::map<Position, uint64_t> hashes_;
   std::map<Position, SpanHeader> files_;
   std::map<Position, SpanHeader> live_;
 };
@@ -87,11 +144,14 @@ Status copy_file(const Stored& stored, Shelf& shelf) {
 Status write_era(EraCopy& era, FileSystem& fs, const std::string& folder, BackupReport& report) {
   Shelf shelf(fs, folder + "/" + era.folder_name);
   Journal journal(fs, shelf.journal_folder());
-  WEIR_ASSIGN(const Recovered recovered, shelf.recover(&journal, false));
+  WEIR_ASSIGN(Recovered recovered, shelf.recover(&journal, false));
+  WEIR_ASSIGN(const std::vector<std::string> strays, compare(era, recovered, folder));
+  // First, or recovery would prefer them to the files that they overlap.
+  WEIR_TRY(shelf.remove(strays));
+  std::erase_if(recovered.spans, [&](const Arrival& arrival) {
+    return arrival.stored.file && std::ranges::count(strays, arrival.stored.file->path()) > 0;
+  });
   const Present present(recovered);
-  for (const Stored& stored : era.spans) {
-    if (present.contradicts(stored.header())) return refused("{} holds another history", folder);
-  }
 
   std::vector<SpanPtr> live;
   for (const Stored& stored : era.spans) {
@@ -114,7 +174,7 @@ Status write_era(EraCopy& era, FileSystem& fs, const std::string& folder, Backup
       WEIR_TRY(shelf.write_ledger(encode_ledger(ledger)));
   }
 
-  // Only now may anything go. Recovery removes the files that are replaced or expired.
+  // Only now may anything else go. Recovery removes the files that are replaced or expired.
   WEIR_TRY(shelf.recover(nullptr, false).status());
   for (const LostFile& lost : recovered.lost) WEIR_TRY(fs.remove(lost.path));
   const auto first_live = std::ranges::find(era.spans, nullptr, &Stored::file);
@@ -181,6 +241,8 @@ Backup::Backup(Store& store) : state_(new State{store.position(), store.breaks()
     const size_t index = state_->eras.size();
     EraCopy& copy = state_->eras.emplace_back();
     copy.folder_name = era_folder_name(index, index == 0 ? nullptr : &store.breaks()[index - 1]);
+    copy.lineage = era.lineage();
+    copy.read = {era.origin(), era.read_through()};
     if (era.floor().position() > era.origin()) copy.ledger = keeper->ledger_maker(era.floor());
     for (const auto& [last, entry] : era.entries()) {
       if (entry.stored.file || last <= era.applied().position()) copy.spans.push_back(entry.stored);

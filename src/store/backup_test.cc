@@ -29,6 +29,7 @@ TEST_F(BackupTest, ALaterBackupCopiesOnlyWhatIsNew) {
   chain.add_seals(1);
   chain.add({.writes = {{"c", 1}}});
   node.offer(chain.live);
+  world.scheduler.run_for(1s);  // for the seal
   const BackupReport report = must(back_up());
   EXPECT_EQ(report.files_copied, 1);
   EXPECT_EQ(report.files_kept, 4);
@@ -92,6 +93,58 @@ TEST_F(BackupTest, RefusesAnotherHistoryAndAFolderInUse) {
   EXPECT_TRUE(absl::IsFailedPrecondition(back_up().status()));
   EXPECT_TRUE(
       absl::IsFailedPrecondition(restore_backup(node.machine.disk, "backup", "data").status()));
+}
+
+// A seal of `ticks` ticks.
+void add_seal(Chain& chain, const char* key, size_t ticks) {
+  for (size_t left = ticks; left > 0; --left) {
+    chain.add({.writes = {{key, chain.now_ns()}}, .closes_seal = left == 1});
+  }
+}
+
+TEST_F(BackupTest, ForgetsHeldFilesThatTheStoreHasSetAside) {
+  chain.add_seals(2);
+  Chain rival = chain;
+  rival.random.seed(7);
+  add_seal(rival, "lost", 1);
+  add_seal(rival, "held", 8);
+  node.offer(chain.sealed);
+  ASSERT_EQ(node.offer(rival.sealed.back()), Verdict::hold);
+  must(back_up());
+
+  node.store->drop_held();
+  chain.add_seals(6);
+  node.offer(chain.sealed);
+  EXPECT_EQ(must(back_up()).position, chain.last().position);
+  restore();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(BackupTest, RefusesAHistoryThatPartedInsideAFile) {
+  chain.add_seals(2);
+  Chain rival = chain;
+  rival.random.seed(7);
+  add_seal(rival, "rival", 5);
+  Node other(world, "b");
+  other.offer(rival.sealed);
+  ASSERT_TRUE(Backup(*other.store).write(node.machine.disk, "backup").ok());
+  for (int seal = 0; seal < 4; ++seal) {
+    chain.add_seals(1);
+    node.offer(chain.sealed);
+    EXPECT_TRUE(absl::IsFailedPrecondition(back_up().status())) << seal;
+  }
+}
+
+TEST_F(BackupTest, AReplicaThatIsBehindTakesNothingFromTheBackup) {
+  chain.add_seals(12);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(3s);
+  must(back_up());
+  Node behind(world, "b");
+  behind.offer(part(chain.live, 0, 5));
+  EXPECT_EQ(Backup(*behind.store).write(node.machine.disk, "backup").status(), ok());
+  restore();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {
