@@ -11,7 +11,7 @@ scrape_configs:
   - job_name: weir
     scheme: https
     tls_config:
-      ca_file: authority.pem
+      ca_file: authority.crt
     authorization:
       credentials_file: weir.token # from `weir token add prometheus --role read`
     static_configs:

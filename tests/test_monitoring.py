@@ -114,3 +114,12 @@ def test_dead_link_alerts_and_repaired_loss_does_not(start_cluster, tmp_path):
             re.search(r"alarm silent on s01: .*\. Check", node.log.read_text())
             for node in cluster.office
         )
+
+
+def test_any_one_node_is_enough_to_hear_of_a_chain(cluster):
+    with webhook() as (url, notices):
+        last = cluster.office[-1]
+        last.restart("--set", f"alarms.webhook={url}")
+        cluster.substations[0].faults(mode="blackhole")
+        wait_until(lambda: notices.get(timeout=60)["code"] == "silent", "a notice")
+        assert 'weir_alarm{code="silent",subject="s01"} 1' in last.get("/metrics").text

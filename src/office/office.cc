@@ -286,18 +286,14 @@ Overview Office::overview() const {
   return overview;
 }
 
-// The first node that is up speaks for the chains and for the nodes that are down, so that a
-// webhook hears of each alarm once.
+// Every node speaks for the chains and for the nodes that are down, since any one may be all that
+// has a webhook or is scraped.
 std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
   std::vector<std::pair<std::string, Alarm>> alarms;
   if (const NodeReport* own = roster_.report_of(self())) {
     for (const Alarm& alarm : own->alarms) alarms.emplace_back("", alarm);
   }
   const Overview all = overview();
-  const auto first_up = std::ranges::find_if(all.nodes, [&](const NodeView& node) {
-    return roster_.silent_for(node.name) < Roster::kDownAfter;
-  });
-  if (first_up == all.nodes.end() || first_up->name != self()) return alarms;
   for (const NodeView& node : all.nodes) {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
   }
