@@ -10,7 +10,7 @@ import pytest
 from harness import wait_until, weir
 from harness.examples import SECOND, Examples, ns
 
-EXAMPLES = Examples("billing.md", "Europe/Stockholm")
+EXAMPLES = Examples("billing.md")  # in UTC, as when pasted into the console
 QUARTER = 900 * SECOND
 START, STOP = ns("2024-10-01T00:00:00+02:00"), ns("2024-11-01T00:00:00+01:00")
 EDGES = range(START, STOP + 1, QUARTER)
@@ -86,7 +86,8 @@ def test_quarter_hours_are_exact_or_flagged(node):
 
 def test_local_days_have_92_to_100_quarters(node):
     used = consumption(1)[25 * 96 :]
-    assert EXAMPLES.rows(node, "Local days") == [
+    local = Examples("billing.md", "Europe/Stockholm")
+    assert local.rows(node, "Local days, with the session's zone set") == [
         ["2024-10-26", 96, sum(used[:96])],
         ["2024-10-27", 100, sum(used[96:196])],
         ["2024-10-28", 96, sum(used[196:292])],
