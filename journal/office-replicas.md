@@ -36,7 +36,13 @@ Each answered from its own directory, with 200 and without the new source: an in
 | Ask half the office, and enrol on more than half | The one node in both may be the one that lost its disk |
 | Ask three, and enrol on all but one | Chosen. Enrolments are rare, so they bear the stricter rule, and it holds for an office of any size |
 
-The question is put while the worker runs the statement, which starts again if the list has grown.
+The question is put while the worker runs the statement, which starts again if the list has grown. It is not free.
+Medians of 4,000 statements in a tight loop, three alternating runs on a quiet 32-core AMD EPYC VM:
+
+| Microseconds | Before, da8515a | After, 0c7c412 |
+|---|---|---|
+| `SELECT 1` | 528, 480, 477 | 785, 734, 737 |
+| One series of 100 rows | 1,155, 1,048, 994 | 1,195, 1,221, 1,162 |
 
 ## What positions alone got wrong
 
