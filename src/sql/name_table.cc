@@ -1,6 +1,7 @@
 #include "sql/name_table.h"
 
 #include "base/bytes.h"
+#include "base/hash.h"
 #include "span/series_key.h"
 #include "sql/volatility.h"
 
@@ -11,6 +12,11 @@ using namespace duckdb;
 
 string_t text_of(std::string_view text) {
   return {text.data(), static_cast<uint32_t>(text.size())};
+}
+
+uint64_t sign_of(std::string_view tag_value) {
+  const uint64_t hash = checksum(tag_value);
+  return uint64_t{1} << hash % 64 | uint64_t{1} << hash / 64 % 64 | uint64_t{1} << hash / 4096 % 64;
 }
 
 // Rows come in order of series, so the first and the last tell whether all have the same.
@@ -49,7 +55,7 @@ NameTable::NameTable(std::string source, uint64_t catalog_id)
 size_t NameTable::memory_bytes() const {
   // Three names; then a measurement, a list entry, and a name and a value for some four tags.
   constexpr size_t kNameBytes = 3 * sizeof(string_t);
-  constexpr size_t kSplitBytes = 10 * sizeof(string_t);
+  constexpr size_t kSplitBytes = 10 * sizeof(string_t) + sizeof(uint64_t);
   return text_bytes_ + keys_.capacity() * kNameBytes + tags_capacity_ * kSplitBytes;
 }
 
@@ -130,6 +136,7 @@ void NameTable::split_keys() {
   for (SeriesId id = measurements_.size(); id < size(); ++id) {
     if (id > 0 && keys_[id] == keys_[id - 1]) {
       measurements_.push_back(measurements_.back());
+      tag_signs_.push_back(tag_signs_.back());
       entries[id] = entries[id - 1];
       continue;
     }
@@ -139,7 +146,9 @@ void NameTable::split_keys() {
     entries[id] = {next, parts.tags.size()};
     ListVector::Reserve(*tags_, next + parts.tags.size());
     ListVector::SetListSize(*tags_, next + parts.tags.size());
+    uint64_t& signs = tag_signs_.emplace_back();
     for (const Tag& tag : parts.tags) {
+      signs |= sign_of(tag.value);
       FlatVector::GetData<string_t>(MapVector::GetKeys(*tags_))[next] = keep(tag.name);
       FlatVector::GetData<string_t>(MapVector::GetValues(*tags_))[next++] = keep(tag.value);
     }
@@ -152,6 +161,8 @@ void NameTable::keep_with_tag_value(std::string_view value, std::vector<SeriesId
   const auto* entries = FlatVector::GetData<list_entry_t>(*tags_);
   const auto* values = FlatVector::GetData<string_t>(MapVector::GetValues(*tags_));
   const string_t wanted = text_of(value);
+  const uint64_t sign = sign_of(value);
+  std::erase_if(series, [&](SeriesId id) { return (tag_signs_[id] & sign) != sign; });
   std::erase_if(series, [&](SeriesId id) {
     const std::span own(values + entries[id].offset, entries[id].length);
     return std::find(own.begin(), own.end(), wanted) == own.end();

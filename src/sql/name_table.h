@@ -84,6 +84,7 @@ class NameTable {
   std::mutex mutex_;
   std::deque<SeriesSearch> searches_;
   Texts measurements_;
+  std::vector<uint64_t> tag_signs_;  // for each series, a few bits for each of its tags' values
   duckdb::unique_ptr<duckdb::Vector> tags_;
   size_t tags_capacity_ = 0;
   absl::flat_hash_map<std::string_view, duckdb::string_t> kept_;
