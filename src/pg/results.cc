@@ -3,6 +3,7 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "pg/binary_values.h"
 #include "pg/types.h"
@@ -10,6 +11,13 @@
 
 namespace weir::pg {
 namespace {
+
+template <class Integer>
+char* put_at(char* at, Integer value) {
+  value = boost::endian::native_to_big(value);
+  std::memcpy(at, &value, sizeof value);
+  return at + sizeof value;
+}
 
 // Escapes the field that runs from `start` to the end of `out`.
 void escape_field(std::string& out, size_t start, const CopyFormat& format) {
@@ -68,6 +76,7 @@ void send_row_description(Channel& channel, const std::vector<ColumnInfo>& colum
 Results::Results(std::unique_ptr<Cursor> cursor, absl::TimeZone zone)
     : cursor_(std::move(cursor)), columns_(cursor_->columns()) {
   for (const ColumnInfo& column : columns_) text_.emplace_back(column, zone);
+  fields_.resize(sizeof(int16_t) + columns_.size() * (sizeof(int32_t) + sizeof(Speller::Prepared)));
 }
 
 template <class AppendRow>
@@ -126,14 +135,27 @@ Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) 
   return rows;
 }
 
-void Results::append_text(std::string& out, size_t index) {
+TextValues& Results::text_of(size_t index) {
   if (!std::exchange(prepared_[index], true)) text_[index].prepare(*batch_, index);
-  text_[index].append(out, batch_->columns[index], row_);
+  return text_[index];
 }
 
+void Results::append_text(std::string& out, size_t index) {
+  text_of(index).append(out, batch_->columns[index], row_);
+}
+
+// Appending to a string costs more than spelling a number, so neighbouring numbers go in together.
 void Results::append_row(std::string& out, const Formats& formats) {
-  put<int16_t>(out, columns_.size());
+  char* const begin = fields_.data();
+  char* end = put_at<int16_t>(begin, columns_.size());
   for (size_t i = 0; i < columns_.size(); ++i) {
+    if (const auto* cell = formats.binary(i) ? nullptr : text_of(i).prepared(row_)) {
+      end = put_at<int32_t>(end, cell->size);
+      std::memcpy(end, cell->text.data(), sizeof cell->text);
+      end += cell->size;
+      continue;
+    }
+    out.append(begin, std::exchange(end, begin) - begin);
     const Column& column = batch_->columns[i];
     const size_t length_at = out.size();
     put<int32_t>(out, -1);
@@ -145,6 +167,7 @@ void Results::append_row(std::string& out, const Formats& formats) {
     }
     patch_length(out, length_at);
   }
+  out.append(begin, end - begin);
 }
 
 void Results::append_copy_field(std::string& out, size_t index, const CopyFormat& format) {

@@ -42,6 +42,7 @@ class Results {
   template <class AppendRow>
   Result<uint64_t> send(Channel& channel, char type, uint64_t rows_max, AppendRow append_row);
   Status advance(Channel& channel);
+  TextValues& text_of(size_t index);
   void append_text(std::string& out, size_t index);
   void append_row(std::string& out, const Formats& formats);
   void append_copy_field(std::string& out, size_t index, const CopyFormat& format);
@@ -52,6 +53,7 @@ class Results {
   std::vector<ColumnInfo> columns_;
   std::vector<TextValues> text_;
   std::vector<uint8_t> prepared_;  // for this batch
+  std::string fields_;             // room for a row of prepared values
   // Each column's last text in a COPY. Names repeat from row to row.
   struct Escaped {
     std::string text;

@@ -84,8 +84,8 @@ void TextValues::prepare(const Batch& batch, size_t index) {
 }
 
 void TextValues::append(std::string& out, const Column& column, size_t row) {
-  if (prepared_ != nullptr && prepared_[row].size > 0) {
-    out.append(prepared_[row].text.data(), prepared_[row].size);
+  if (const Speller::Prepared* cell = prepared(row)) {
+    out.append(cell->text.data(), cell->size);
     return;
   }
   switch (speller_.type()) {

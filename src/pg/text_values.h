@@ -16,6 +16,10 @@ class TextValues {
 
   // Call it for each new batch whose column `index` is to be spelled.
   void prepare(const Batch& batch, size_t index);
+  // Null unless `prepare` has spelled that row's value.
+  const Speller::Prepared* prepared(size_t row) const {
+    return prepared_ != nullptr && prepared_[row].size > 0 ? &prepared_[row] : nullptr;
+  }
   // The value must not be null.
   void append(std::string& out, const Column& column, size_t row);
 
