@@ -146,6 +146,9 @@ def test_two_sensors_files_do_not_overwrite_each_other(tmp_path):
     weir("preview", *overlapping)
     weir("preview", *overlapping, "--measurement=m", "--keep-last")
     weir("preview", tmp_path / "one.csv", tmp_path / "next.csv", "--measurement=m")
+    for file in overlapping:
+        file.write_text(f"time,a\n1700000000,{file.stem}\n")
+    assert weir("preview", *overlapping, "--measurement=m", check=False).returncode == 1
 
 
 def test_a_wrong_token_or_node_is_refused_at_once(shared_cluster, tmp_path):

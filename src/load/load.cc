@@ -48,10 +48,13 @@ Result<Input> survey_file(const std::string& path, const Options& options) {
 // As two meters' exports do if nothing in them tells the meters apart. One file may well end at the
 // time at which the next begins.
 bool may_overwrite(const Preview& earlier, const Preview& later) {
-  return earlier.first_ns < later.last_ns && later.first_ns < earlier.last_ns &&
-         std::ranges::any_of(
-             later.series,
-             [&](uint64_t series) { return std::ranges::binary_search(earlier.series, series); });
+  const int64_t from_ns = std::max(earlier.first_ns, later.first_ns);
+  const int64_t to_ns = std::min(earlier.last_ns, later.last_ns);
+  const bool an_instant = earlier.first_ns == earlier.last_ns || later.first_ns == later.last_ns;
+  return (from_ns < to_ns || (from_ns == to_ns && an_instant)) &&
+         std::ranges::any_of(later.series, [&](uint64_t series) {
+           return std::ranges::binary_search(earlier.series, series);
+         });
 }
 
 Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
