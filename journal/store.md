@@ -98,3 +98,18 @@ The figures above are those of the first version; [scans.md](scans.md) has what 
 
 Five planted bugs (no journal sync, no file sync, a summary despite an overlap, a stale memo after a
 deletion, removing a file in use) each fail at least one test.
+
+## Found by a later reading
+
+The simulator has no backups and no retention that takes effect, so these were found by reading, each then shown by a test.
+
+| What went wrong | Now |
+|---|---|
+| A backup kept a held file that a ruling had set aside. Recovery preferred it to the true files inside its range, so every run reported success and a restore stopped there | Held files that the store does not vouch for leave the backup first. Leaving held files out altogether was rejected: once the plant has expired them, the office has the only copies |
+| A backup took in another history unless two spans ended at one position | Each of its spans is looked up among the store's boundaries |
+| On a replica that was ahead of a break, the second query for newest values gave the old lineage's | A span counts only up to its lineage's end |
+| With the plant's clock over 26 hours slow, a correction was left out of the newest values, and what it replaced was not | That instant is read again |
+| `["90d", "meter* *=3650d"]`, `["meter=3650d", "90d"]` and a space before `=` all erased the meters after 90 days, and `18m` kept 18 minutes | The space is ignored, and the others are refused |
+| No rule could name tags, since an array was split again at its commas | Items keep their commas |
+
+Still so: a rule for some series frees nothing on a disk that is quite full, since it writes the thinner file first.

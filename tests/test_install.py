@@ -239,6 +239,7 @@ def test_a_mistake_in_init_writes_nothing(tmp_path, hosts, options, cause):
         ("[plant]", "[budget]\nloss = 'much'\n[plant]", "budget.loss", "not a number"),
         ("[plant]", "[budget]\nloss = 1.5\n[plant]", "budget.loss", ""),
         ("[plant]", "[office]\nlanding = 'in'\n[plant]", "office.landing", "also sets up a plant"),
+        ("[plant]", "[plant]\nretention = '18m'", "plant.retention", "not months"),
         ('"link.key"', '"gone.key"', "link.key_file", "gone.key"),
         ("0.0.0.0:8087", "0.0.0.0:8086", "node.peer_listen", "also that of node.listen"),
         ("https://p1:8087", "https://p9:8087", "tls.certificate", "hostname mismatch"),

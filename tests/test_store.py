@@ -49,3 +49,21 @@ def test_a_plants_expiry_deletes_nothing_at_the_office(start_cluster):
     cluster.wait_current(plant)
     for node in cluster.replicas():
         wait_until(lambda: node.sql(query)["rows"] == [["kept"]], f"only 'kept' on {node}")
+
+
+def test_a_retention_rule_in_a_config_file_may_name_tags(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    for node in cluster.office:
+        config = node.folder / "weir.toml"
+        rule = 'retention = ["meter,bay=7 * = 3s", "3650d"]'
+        config.write_text(config.read_text().replace("[sources.s01]", f"[sources.s01]\n{rule}"))
+        node.restart()
+    plant = cluster.substations[0]
+    plant.write("meter,bay=7 v=7 1\nmeter,bay=8 v=8 1")
+    cluster.wait_current(plant)
+
+    def expired():
+        plant.write("clock v=1")
+        return cluster.rows("SELECT value FROM samples WHERE time_ns = 1") == [[8]]
+
+    wait_until(expired, "expiry")

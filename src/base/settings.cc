@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 #include <toml++/toml.h>
@@ -35,7 +36,9 @@ std::string text_of_node(const toml::node& node) {
   if (const auto* flag = node.as_boolean()) return fmt::to_string(flag->get());
   std::vector<std::string> items;
   if (const auto* array = node.as_array()) {
-    for (const toml::node& item : *array) items.push_back(text_of_node(item));
+    for (const toml::node& item : *array) {
+      items.push_back(absl::StrReplaceAll(text_of_node(item), {{",", "\\,"}}));
+    }
   }
   return fmt::to_string(fmt::join(items, ","));
 }
@@ -61,7 +64,8 @@ Result<std::string> parse_setting(const std::string& text) {
 
 template <>
 Result<std::vector<std::string>> parse_setting(const std::string& text) {
-  std::vector<std::string> items = absl::StrSplit(text, ',', absl::SkipWhitespace());
+  const std::string parted = absl::StrReplaceAll(text, {{"\\,", ","}, {",", "\n"}});
+  std::vector<std::string> items = absl::StrSplit(parted, '\n', absl::SkipWhitespace());
   for (std::string& item : items) absl::StripAsciiWhitespace(&item);
   return items;
 }

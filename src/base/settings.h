@@ -21,7 +21,7 @@ struct ByteSize {
 };
 
 // For bool, uint64_t, double (finite, not negative), Duration, ByteSize, std::string and
-// std::vector<std::string> (a TOML array, or items with commas between).
+// std::vector<std::string> (a TOML array, or items with commas between, and "\," within).
 template <class T>
 Result<T> parse_setting(const std::string& text);
 

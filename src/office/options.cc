@@ -5,6 +5,7 @@
 
 #include "base/name.h"
 #include "link/keys.h"
+#include "store/retention_setting.h"
 
 namespace weir::office {
 namespace {
@@ -38,20 +39,6 @@ const Setting<ByteSize> kTooNewMax{"office.too_new_max", "4GB",
 const Setting<Duration> kScrubPeriod{"office.scrub_period", "168h",
                                      "Each stored byte is checked this often; 0 for never."};
 
-// Appends them. A rule with no pattern is for all series, so none after it counts.
-Status add_retention(const std::vector<std::string>& rules, StoreOptions& store) {
-  for (const std::string& rule : rules) {
-    const size_t equals = rule.rfind('=');
-    WEIR_ASSIGN(const Duration keep, parse_duration(rule.substr(equals + 1)));
-    if (equals == std::string::npos) {
-      store.retention = keep;
-      break;
-    }
-    store.retention_rules.push_back({rule.substr(0, equals), keep});
-  }
-  return ok();
-}
-
 // With an empty `source`, the options of one that the settings do not name.
 Result<ChainOptions> read_chain(const Settings& settings, const std::string& source) {
   ChainOptions chain{.store = {.held_bytes_max = settings.get(kHeldMax).bytes,
@@ -59,13 +46,12 @@ Result<ChainOptions> read_chain(const Settings& settings, const std::string& sou
                      .transit = settings.get(kTransit, source),
                      .silence = settings.get(kSilence),
                      .spool_bytes_max = settings.get(kSpoolMax).bytes};
-  std::vector<std::string> rules = settings.get(kSourceRetention, source);
-  std::ranges::copy(settings.get(kRetention), std::back_inserter(rules));
-  if (const Status added = add_retention(rules, chain.store); !added.ok()) {
-    return at(
-        settings.where(source.empty() ? kRetention.key() : "sources." + source + ".retention"),
-        added);
-  }
+  const Result<RetentionSetting> common = parse_retention(settings.get(kRetention));
+  WEIR_TRY(at(settings.where(kRetention.key()), common.status()));
+  const auto own = parse_retention(settings.get(kSourceRetention, source), *common);
+  WEIR_TRY(at(settings.where("sources." + source + ".retention"), own.status()));
+  chain.store.retention = own->keep;
+  chain.store.retention_rules = own->rules;
   return chain;
 }
 

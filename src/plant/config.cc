@@ -1,13 +1,14 @@
 #include "plant/config.h"
 
 #include "base/name.h"
+#include "store/retention_setting.h"
 
 namespace weir {
 namespace {
 
 const Setting<std::string> kSource{"plant.source", "",
                                    "The substation's name, as the office has enrolled it."};
-const Setting<Duration> kRetention{
+const Setting<std::string> kRetention{
     "plant.retention", "30d",
     "How long the plant keeps a sample after it was written, disk allowing; 0 is for ever."};
 const Setting<Duration> kScrubPeriod{
@@ -20,9 +21,11 @@ constexpr uint64_t kSeriesMaxLimit = 16'000'000;
 }  // namespace
 
 Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConfig& node) {
+  const Result<Duration> keep = parse_keep(settings.get(kRetention));
+  WEIR_TRY(at(settings.where(kRetention.key()), keep.status()));
   PlantOptions options{.replica = {.source = settings.get(kSource),
                                    .folder = node.data_folder,
-                                   .retention = settings.get(kRetention),
+                                   .retention = *keep,
                                    .scrub_period = settings.get(kScrubPeriod)},
                        .series_max = settings.get(kSeriesMax)};
   WEIR_TRY(at(settings.where(kSource.key()), check_name(options.replica.source)));
