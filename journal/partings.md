@@ -65,6 +65,7 @@ wrong and called the chain live. The ladder left none, there and with the link u
 |---|---|
 | Both histories deleted a range and loaded the same file again. The new deletion hid the old rows, and the new rows passed for repeats: 100 of 100 lost | A write after the new history's own deletion of that sample is never a repeat |
 | A resumed plant keeps its epoch, so the old files could not be retired. A replay forked the chain again | A file whose head is a boundary of an earlier lineage is dropped. Demanding a restart before the ruling would be simpler and also cover files that never arrived, but it needs someone at the substation |
+| An old file that the office never had is not known that way, and its sealed span could be applied in the new history's place, undoing corrections | The span that crosses the end of the stretch is looked up in the old history. One from there stops the chain |
 | Expiring the stretch with its first old row brought back later old rows that it had corrected or deleted | All from the parting on ages from the break. Expiring the old tail early instead would break the promised retention |
 | A replica's own retention rule hid the stretch before its peers had agreed | It waits for them, as thinning does |
 | With no shared boundary, a rebuilt plant's copy was compared with the lineage before, whose expiry hid the stretch | It is compared with its own lineage |

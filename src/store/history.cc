@@ -118,6 +118,30 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
       }));
 }
 
+// Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
+// old one's rows would count as new. So the span that crosses it is looked up.
+void History::offer(SharedBytes bytes, Keeper::Done done) {
+  Keeper& keeper = newest();
+  const Position parted = breaks_.empty() ? Position{} : breaks_.back().doubted_through;
+  if (parted == Position{} || parted == Position{UINT64_MAX} ||
+      keeper.era().applied().position() > parted) {
+    return keeper.offer(std::move(bytes), Position{}, std::move(done));
+  }
+  context_.runtime.offload(
+      context_.lanes.live,
+      [bytes, parted, snapshot = snapshot(), shared_era = breaks_.back().shared_era] {
+        const Result<SpanPtr> span = Span::open(bytes);
+        if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) return false;
+        const Landmark last = (*span)->header().last.landmark();
+        const Result<Parting> parting = snapshot->parting_from((*span)->header().lineage, {last});
+        return parting.ok() && parting->shared == last && parting->era == shared_era;
+      },
+      lifetime_.guard([&keeper, bytes, done = std::move(done)](bool left_behind) mutable {
+        if (left_behind) return done(Verdict::fork);
+        keeper.offer(std::move(bytes), Position{}, std::move(done));
+      }));
+}
+
 void History::announce_change() {
   snapshot_ = nullptr;
   if (std::exchange(announcing_, true)) return;

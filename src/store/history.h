@@ -36,6 +36,9 @@ class History {
   // Whether any snapshot's rows were read since the last call.
   bool take_was_read() { return was_read_->exchange(false); }
 
+  // To the newest era. A span that would lead it back into the history that it left is a fork.
+  void offer(SharedBytes bytes, Keeper::Done done);
+
   // Durably adds break number `breaks_before`, unless it is there already.
   void add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
 

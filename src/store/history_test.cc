@@ -72,6 +72,7 @@ TEST_F(LineageTest, ATickThatWasOpenAtTheBackupUndoesNoLaterCorrection) {
   const Tick open_tick{.writes = {{"corrected", 1, ValueType::integer, 1}, {"deleted", 1}}};
   old.add_seals(1);
   Chain restored = old;
+  restored.random.seed(2);
   const Position shared = old.last().position;
   old.add(open_tick);
   old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}});
@@ -220,6 +221,28 @@ TEST_F(LineageTest, ARangeThatBothHistoriesDeletedAndLoadedAgainIsThere) {
   EXPECT_EQ(table.at({"meter", 1}).bits, 2);
 }
 
+TEST_F(LineageTest, ALateSpanOfTheOldHistoryDoesNotTakeTheNewOnesPlace) {
+  old.add_seals(1);
+  Chain copy = old;
+  copy.random.seed(2);
+  const Position shared = old.last().position;
+  old.add({.writes = {{"other", 1}}});
+  old.add({.writes = {{"corrected", 1, ValueType::integer, 1}}, .closes_seal = true});
+  old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}});
+  copy.add({.writes = {{"saved", 1}}});
+  a.offer(old.live);
+  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                             .lineage = old.lineage(),
+                             .shared_through = shared,
+                             .doubted_through = copy.last().position}),
+            ok());
+  EXPECT_EQ(a.offer(old.sealed[0]), Verdict::apply);
+  EXPECT_EQ(a.offer(old.sealed[1]), Verdict::fork);
+  EXPECT_EQ(a.table().at({"corrected", 1}).bits, 2);
+  copy.add_seals(1);
+  EXPECT_EQ(a.offer(copy.sealed[1]), Verdict::apply);
+}
+
 // In its doubted stretch a copy corrects one sample and deletes another, both of which the old
 // history wrote long after they parted. Gives all that is shown of them while 120 s pass.
 std::set<std::optional<uint64_t>> values_shown_while_ageing(const StoreOptions& options) {
@@ -228,6 +251,7 @@ std::set<std::optional<uint64_t>> values_shown_while_ageing(const StoreOptions& 
   Chain old(1);
   old.add({.writes = {{"brief", 0}}, .closes_seal = true});
   Chain copy = old;
+  copy.random.seed(2);
   const Position shared = old.last().position;
   old.add_seals(20);
   old.add({.writes = {{"brief", 1, ValueType::integer, 1}, {"brief", 2, ValueType::integer, 1}},
@@ -307,6 +331,7 @@ std::set<std::optional<uint64_t>> values_shown_if_ruled_after(size_t seals) {
   Chain old(1);
   old.add_seals(1);
   Chain restored = old;
+  restored.random.seed(2);
   const Tick open_tick{.writes = {{"brief", 1, ValueType::integer, 1}}};
   old.add(open_tick);
   old.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .closes_seal = true});

@@ -128,7 +128,7 @@ void Store::evict_oldest() { state_->upkeep.evict_oldest(); }
 bool Store::wants(Range range, SpanKind kind) const { return state_->era().wants(range, kind); }
 
 void Store::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
-  state_->history->newest().offer(std::move(bytes), Position{}, std::move(done));
+  state_->history->offer(std::move(bytes), std::move(done));
 }
 
 bool Store::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
