@@ -53,6 +53,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   Status override_gate() { return log_.override_gate(); }
 
   bool seated() const { return transport_.seated(); }
+  uint64_t agreed_version() const { return agreed_.version; }
   bool votes() const;
   bool leads() const { return log_.role() == LogRole::leader; }
   std::vector<Alarm> alarms() const;

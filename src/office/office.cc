@@ -17,6 +17,7 @@ constexpr Duration kCommandTimeout = 8s;
 constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
+constexpr Duration kAdoptionPatience = 1s;
 constexpr Duration kGateTimeout = 2s;
 constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
@@ -58,7 +59,14 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seated_log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
-    log->run(std::move(command), std::move(respond));
+    if (command.verb != "token") return log->run(std::move(command), std::move(respond));
+    // Whoever adds or revokes a token tries it next, on any node.
+    log->run(std::move(command), [this, log, respond = std::move(respond)](
+                                     const Result<std::string>& outcome) mutable {
+      if (!outcome.ok()) return respond(outcome);
+      once_adopted(log->agreed_version(), environment_.runtime.now() + kAdoptionPatience,
+                   [outcome, respond = std::move(respond)]() mutable { respond(outcome); });
+    });
   });
 }
 
@@ -226,6 +234,18 @@ void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
   }
   environment_.runtime.after(Roster::kReportEvery, [=, this, done = std::move(done)]() mutable {
     send_to_leader(command, given_at, std::move(done));
+  });
+}
+
+// By every node that is up, or until the deadline.
+void Office::once_adopted(uint64_t version, Duration deadline, Callback<> then) {
+  const auto lags = [&](const auto& node) {
+    const NodeReport* report = roster_.report_of(node.first);
+    return report != nullptr && report->directory_version < version;
+  };
+  if (environment_.runtime.now() >= deadline || std::ranges::none_of(nodes_, lags)) return then();
+  environment_.runtime.after(Roster::kReportEvery, [=, this, then = std::move(then)]() mutable {
+    once_adopted(version, deadline, std::move(then));
   });
 }
 

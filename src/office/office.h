@@ -74,6 +74,7 @@ class Office final : public Sources {
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
                       Calls::Respond<OfficeCommand> done);
+  void once_adopted(uint64_t version, Duration deadline, Callback<> then);
   void run_until_done(const OfficeCommand& command);
 
   Environment environment_;

@@ -101,6 +101,15 @@ TEST(Steward, AddingANodeUnderATakenNameMovesNoAddress) {
   EXPECT_EQ(world.run("replace-node", arguments).status(), ok());
 }
 
+TEST(Steward, ATokenCommandAnswersOnceEveryNodeHasTheChange) {
+  World world({.nodes = 6});
+  world.run_for(3s);
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  for (const NodeName& node : world.any().directory().members()) {
+    EXPECT_TRUE(world.office(node).directory().tokens.contains("bob")) << node;
+  }
+}
+
 TEST(Steward, AOneNodeOfficeGrowsToThreeReplicas) {
   World world({.nodes = 1});
   world.run_for(3s);
