@@ -198,6 +198,22 @@ def test_an_update_drops_no_setting_and_moves_no_data(tmp_path):
     assert '"12h"' in (site / "plant1/weir.toml").read_text()
 
 
+def test_a_key_is_rotated_through_the_site_folder(tmp_path):
+    site = tmp_path / "site"
+    init_plant(site)
+    public = weir("key", "new", site / "next.key").stdout
+    second = ("--copy", site / "next.key", "--set", "link.next_key_file=next.key")
+    init_plant(site, "--update", *second)
+    weir("check", "--config", site / "plant1/weir.toml")
+    assert "next_key_file" in init_plant(site, "--update", check=False).stderr
+
+    (site / "next.key").rename(site / "link.key")
+    init_plant(site, "--update", "--set", "link.next_key_file=")
+    weir("check", "--config", site / "plant1/weir.toml")
+    assert weir("key", "show", site / "plant1/link.key").stdout == public
+    assert (site / "s01.pub").read_text() == "s01=" + public
+
+
 def test_usual_mistakes_are_named(tmp_path):
     def said(*arguments):
         result = weir(*arguments, check=False)
