@@ -10,9 +10,7 @@ std::string stripped(std::string text) {
   return text;
 }
 
-bool matches_all(std::string_view pattern) {
-  return pattern == "*" || pattern == "* *";
-}
+bool matches_all(std::string_view pattern) { return pattern == "*" || pattern == "* *"; }
 
 }  // namespace
 
@@ -31,14 +29,16 @@ Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
     WEIR_ASSIGN(const Duration keep, parse_keep(stripped(rule.substr(equals + 1))));
     if (matches_all(pattern)) {
       if (&rule != &rules.back()) {
-        return invalid("'{}' is for all series, so no rule after it would count: put it last", rule);
+        return invalid("'{}' is for all series, so no rule after it would count: put it last",
+                       rule);
       }
       setting.keep = keep;
       return setting;
     }
     if (pattern.find_first_of(" *?[") == pattern.npos) {
       return invalid(
-          "'{0}' matches no series, since a pattern is for \"KEY FIELD\": write '{0}[, ]*'", pattern);
+          "'{0}' matches no series, since a pattern is for \"KEY FIELD\": write '{0}[, ]*'",
+          pattern);
     }
     setting.rules.push_back({pattern, keep});
   }
