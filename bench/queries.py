@@ -11,19 +11,14 @@ Needs the packages in tools/packages-bench.txt.
 
 import argparse
 import collections
-import concurrent.futures
-import contextlib
 import json
 import math
-import os
 import random
 import statistics
 import sys
 import tempfile
-import threading
 import time
 import urllib.parse
-from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -32,67 +27,19 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 import peers  # noqa: E402
 import psycopg  # noqa: E402
 
-from harness import BINARY, Cluster, Connection, Node, weir  # noqa: E402
-
-CORES = sorted(os.sched_getaffinity(0))
-SECOND = 10**9
-
-
-@contextlib.contextmanager
-def cluster_on_four_cores(folder: Path) -> Iterator[Cluster]:
-    os.sched_setaffinity(0, CORES[-4:])
-    with Cluster(folder / "demo", settings={"sql.threads": 4}, binary=ARGUMENTS.binary) as cluster:
-        os.sched_setaffinity(0, CORES[:-4] or CORES)
-        yield cluster
-
-
-def send(bodies: Iterable[bytes], targets: list[tuple[str, str | None]]) -> None:
-    """Each target gets every body, in order."""
-    connections = [Connection(url, token, timeout=600) for url, token in targets]
-    with concurrent.futures.ThreadPoolExecutor(len(targets)) as pool:
-        for body in bodies:
-            for sent in [
-                pool.submit(c.request, "POST", "/write?db=load", body) for c in connections
-            ]:
-                sent.result().ok()
-
-
-def settle(cluster: Cluster) -> None:
-    """Gives merges time to finish."""
-    cluster.wait_current(cluster.substations[0], timeout=600)
-    time.sleep(ARGUMENTS.settle)
-
-
-def without_replica(cluster: Cluster) -> Node:
-    cluster.wait_current(cluster.substations[0], timeout=600)
-    return next(node for node in cluster.office if node not in cluster.replicas())
-
-
-Contestants = dict[str, Callable[[], Any]]
-
-
-def race_rounds(title: str, rounds: Iterable[Contestants]) -> Iterator[dict[str, Any]]:
-    """Runs each round's contestants in turn, and gives their answers. The first counts apart."""
-    times_ms: dict[str, list[float]] = {}
-    for contestants in rounds:
-        answers = {}
-        for name, run in contestants.items():
-            began = time.perf_counter()
-            answers[name] = run()
-            times_ms.setdefault(name, []).append((time.perf_counter() - began) * 1000)
-        yield answers
-    for name, (first, *rest) in times_ms.items():
-        spread = f"({min(rest):.2f} to {max(rest):.2f}; first {first:.1f})"
-        print(f"{title:34}{name:17}{statistics.median(rest):9.2f} ms {spread}", flush=True)
-
-
-def race(title: str, contestants: Contestants, repeats: int) -> dict[str, Any]:
-    """The last answers."""
-    return collections.deque(race_rounds(title, [contestants] * (repeats + 1)), maxlen=1)[0]
-
-
-def asking(http: Connection, path: str, body: str | None = None) -> Callable[[], bytes]:
-    return lambda: http.request("GET" if body is None else "POST", path, body).ok().body
+from harness import BINARY, Connection, Node  # noqa: E402
+from office_tasks import tasks  # noqa: E402
+from racing import (  # noqa: E402
+    CORES,
+    Contestants,
+    asking,
+    cluster_on_four_cores,
+    race,
+    race_rounds,
+    send,
+    settle,
+    without_replica,
+)
 
 
 def close(ours: float, theirs: float | str) -> bool:
@@ -109,7 +56,15 @@ def matrix_values(answer: Any) -> list[float]:
 
 
 class Contest:
-    def __init__(self, node: Node, victoria: Connection, influx: Connection, start_s: int):
+    def __init__(
+        self,
+        node: Node,
+        victoria: Connection,
+        influx: Connection,
+        start_s: int,
+        options: argparse.Namespace,
+    ):
+        self.options = options
         self.weir, self.victoria, self.influx = node.connect(600), victoria, influx
         self.postgresql = psycopg.connect(str(node.pg), autocommit=True).pgconn
         self.start_s, self.stop_s = start_s, start_s + 3600
@@ -129,7 +84,7 @@ class Contest:
         """Weir's rows, InfluxDB's series and the answer of VictoriaMetrics."""
         contestants = self.contestants(sql, influxql, api, **promql)
         ours, victoria, influx = map(
-            json.loads, race(title, contestants, ARGUMENTS.repeats).values()
+            json.loads, race(title, contestants, self.options.repeats).values()
         )
         return ours["rows"], influx["results"][0]["series"], victoria
 
@@ -168,7 +123,7 @@ class Contest:
         """Each round asks for another series and another range."""
         where = f"measurement = '{measurement}' AND field = '{field}'"
         keys = self.rows(f"SELECT key FROM series WHERE {where}")
-        rng = random.Random(ARGUMENTS.seed)
+        rng = random.Random(self.options.seed)
         rounds = (
             self.series_round(rng.choice(keys)[0], field, self.start_s - turn, by_tag)
             for turn in range(count + 1)
@@ -254,149 +209,39 @@ class Contest:
         print(f"{'':34}{len(means)} rows, {len(compared)} compared with VictoriaMetrics")
 
 
-def against_peers(folder: Path) -> None:
+def against_peers(folder: Path, options: argparse.Namespace) -> None:
     loaded = folder / "start_s"
     start_s = int(loaded.read_text()) if loaded.exists() else int(time.time()) // 3600 * 3600 - 7200
     with (
-        cluster_on_four_cores(folder) as cluster,
+        cluster_on_four_cores(folder, options.binary) as cluster,
         peers.victoria(folder, CORES[-4:]) as victoria,
         peers.influx(folder, CORES[-4:]) as influx,
     ):
         if not loaded.exists():
             plant = (cluster.substations[0].leader().http, cluster.token)
-            hour = f"--duration 1h --rate {ARGUMENTS.rate} --series 40000 --seed {ARGUMENTS.seed}"
+            hour = f"--duration 1h --rate {options.rate} --series 40000 --seed {options.seed}"
             bodies = peers.generated(start_s, hour, 4_000_000)
             send(bodies, [plant, (victoria.url, None), (influx.url, None)])
             victoria.http.close()  # idle for too long by now
             victoria.http.request("GET", "/internal/force_flush").ok()
-            settle(cluster)
+            settle(cluster, options.settle)
             loaded.write_text(str(start_s))
         for peer in (victoria, influx):
             peer.http.close()
-        contest = Contest(without_replica(cluster), victoria.http, influx.http, start_s)
+        contest = Contest(without_replica(cluster), victoria.http, influx.http, start_s, options)
         contest.floor()
-        contest.one_series("analog", "value", 20 * ARGUMENTS.repeats)
-        contest.one_series("analog", "value", 20 * ARGUMENTS.repeats, by_tag=True)
-        contest.one_series("phasor", "frequency", ARGUMENTS.repeats)
+        contest.one_series("analog", "value", 20 * options.repeats)
+        contest.one_series("analog", "value", 20 * options.repeats, by_tag=True)
+        contest.one_series("phasor", "frequency", options.repeats)
         contest.newest()
         contest.means()
         everything = asking(contest.weir, "/sql", "SELECT count(*), max(value) FROM samples")
         [[count, _]] = json.loads(race("count of all", {"Weir": everything}, 3)["Weir"])["rows"]
         print(f"{'':34}{count} samples", flush=True)
-        time.sleep(ARGUMENTS.linger)
+        time.sleep(options.linger)
 
 
-class Month:
-    """1,000 meters read every five minutes, and one sensor every second, through January 2024."""
-
-    START_S, HOURS = 1704067200, 31 * 24
-    PERIOD = "'2024-01-01', '2024-02-01'"
-
-    def __init__(self) -> None:
-        self.rng = random.Random(ARGUMENTS.seed)
-        self.first = [self.rng.randrange(2**40) for _ in range(1000)]
-        self.last = list(self.first)
-        self.sensor: list[float] = []
-
-    def readings(self, time_s: int) -> str:
-        time_ns, jitter = time_s * SECOND, self.rng.getrandbits
-        return "".join(
-            f"meter,id={i} wh={wh}i {time_ns + jitter(30)}\n" for i, wh in enumerate(self.last)
-        )
-
-    def bodies(self) -> Iterator[bytes]:
-        yield self.readings(self.START_S).encode()
-        for hour_s in range(self.START_S, self.START_S + self.HOURS * 3600, 3600):
-            parts = []
-            for time_s in range(hour_s, hour_s + 3600):
-                self.sensor.append(round(50 + math.sin(time_s / 9000) + self.rng.random() / 9, 3))
-                parts.append(f"grid hz={self.sensor[-1]} {time_s * SECOND}\n")
-            for time_s in range(hour_s + 300, hour_s + 3601, 300):
-                self.last = [wh + self.rng.getrandbits(9) for wh in self.last]
-                parts.append(self.readings(time_s))
-            yield "".join(parts).encode()
-
-
-def tasks(folder: Path) -> None:
-    month = Month()
-    with cluster_on_four_cores(folder) as cluster:
-        send(month.bodies(), [(cluster.substations[0].leader().http, cluster.token)])
-        settle(cluster)
-        http = without_replica(cluster).connect(600)
-
-        def rows(title: str, sql: str, repeats: int = ARGUMENTS.repeats) -> Any:
-            return json.loads(race(title, {"JSON": asking(http, "/sql", sql)}, repeats)["JSON"])[
-                "rows"
-            ]
-
-        assert rows("SELECT 1", "SELECT 1", 500) == [[1]]
-        one = f"SELECT value FROM samples WHERE key = 'grid' AND time_ns = {month.START_S * SECOND}"
-        assert rows("one sample", one, 500) == [month.sensor[:1]]
-
-        used = {f"meter,id={i}": b - a for i, (a, b) in enumerate(zip(month.first, month.last))}
-        meters = f"FROM energy({month.PERIOD}) WHERE field = 'wh'"
-        assert (
-            dict(rows("a month's invoices", f"SELECT key, sum(energy) {meters} GROUP BY key"))
-            == used
-        )
-        quarters = rows("a month's quarter hours", f"SELECT key, time, energy, flags {meters}", 3)
-        assert (len(quarters), sum(q[2] for q in quarters)) == (2_976_000, sum(used.values()))
-
-        trend = f"SELECT mean, min, max FROM trend({month.PERIOD}, '1 hour') WHERE key = 'grid'"
-        for hour, (mean, low, high) in enumerate(rows("a month's trend at 1 Hz", trend)):
-            values = month.sensor[hour * 3600 : hour * 3600 + 3600]
-            assert (low, high) == (min(values), max(values)) and math.isclose(
-                mean, sum(values) / 3600
-            )
-        disturb(cluster)
-        export(cluster, http, folder, len(month.sensor) + 1000 * (month.HOURS * 12 + 1))
-        time.sleep(ARGUMENTS.linger)
-
-
-def disturb(cluster: Cluster) -> None:
-    """From a write to seeing it at the office, alone and while heavy queries fill the cores."""
-    leader, reader = cluster.substations[0].leader(), cluster.office[0]
-
-    def replicate() -> None:
-        now = time.time_ns()
-        leader.post("/write?db=probe", f"probe n=1i {now}").ok()
-        while not reader.sql(f"FROM samples WHERE key = 'probe' AND time_ns = {now}")["rows"]:
-            time.sleep(0.005)
-
-    race("write, until seen", {"no queries": replicate}, 50)
-    done = threading.Event()
-
-    def hog(node: Node) -> None:
-        while not done.is_set():
-            node.sql("SELECT approx_quantile(sin(value), 0.5) FROM samples", timeout=600)
-
-    with concurrent.futures.ThreadPoolExecutor(12) as pool:
-        hogs = [pool.submit(hog, node) for node in cluster.office * 2]
-        race("write, until seen", {"12 heavy queries": replicate}, 50)
-        done.set()
-        for finished in hogs:
-            finished.result()
-
-
-def export(cluster: Cluster, http: Connection, folder: Path, count: int) -> None:
-    sql = "SELECT key, time_ns, value FROM samples WHERE db = 'load'"
-    target = cluster.office[0].target
-
-    def to_file(name: str) -> Callable[[], Any]:
-        return lambda: weir("query", sql, *target, "--output", folder / name)
-
-    contestants = {"JSON": asking(http, "/sql", sql), "CSV file": to_file("a.csv")}
-    answers = race(
-        f"export of {count} rows", {**contestants, "Parquet file": to_file("a.parquet")}, 3
-    )
-    assert (
-        answers["JSON"].count(b'["') - 1
-        == (folder / "a.csv").read_bytes().count(b"\n") - 1
-        == count
-    )
-
-
-if __name__ == "__main__":
+def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", default="peers,tasks")
     parser.add_argument("--rate", type=int, default=20_000, help="samples a second, for an hour")
@@ -407,8 +252,12 @@ if __name__ == "__main__":
     parser.add_argument("--dir", help="a folder on the disk to measure")
     parser.add_argument("--keep", type=Path, help="a folder where `peers` keeps its data, to rerun")
     parser.add_argument("--binary", type=Path, default=BINARY, help="for Weir's nodes")
-    ARGUMENTS = parser.parse_args()
-    for case in ARGUMENTS.cases.split(","):
-        with tempfile.TemporaryDirectory(dir=ARGUMENTS.dir) as scratch:
-            folder = ARGUMENTS.keep if ARGUMENTS.keep and case == "peers" else Path(scratch)
-            {"peers": against_peers, "tasks": tasks}[case](folder)
+    options = parser.parse_args()
+    for case in options.cases.split(","):
+        with tempfile.TemporaryDirectory(dir=options.dir) as scratch:
+            folder = options.keep if options.keep and case == "peers" else Path(scratch)
+            {"peers": against_peers, "tasks": tasks}[case](folder, options)
+
+
+if __name__ == "__main__":
+    main()
