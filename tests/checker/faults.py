@@ -221,7 +221,7 @@ class ClusterStorm(Storm):
 
     @contextlib.contextmanager
     def rot(self, node: Node) -> Fault:
-        """Of a span file, under a running node. Its disk counts as lost until that file is gone."""
+        """Of a span file, under a running node. Its disk counts as lost until that is mended."""
         allowed = self.may_lose_disk(node) and self.has_recovered(node)
         folders = [node.data / "store"]
         with contextlib.suppress(OSError, AssertionError):
@@ -238,8 +238,10 @@ class ClusterStorm(Storm):
         yield f"rot {node} {rotten.name}" if rotten else f"pause {node}"
 
         def mended() -> bool:
-            """Or left behind, by a chain that has moved."""
+            """A read may keep it beside its replacement, and a chain that moves leaves it."""
             if not rotten or not rotten.exists() or rotten.read_bytes() != damaged:
+                return True
+            if set(rotten.parent.glob(rotten.name.rsplit("-", 2)[0] + "-*.span")) - set(spans):
                 return True
             chains = [c for c in node.status().get("chains", []) if c["source"] in rotten.parts]
             return any(node.http not in chain["replicas"] for chain in chains)

@@ -278,12 +278,9 @@ class PlantOperator(Operator):
             self.storm.lost = heir
 
     def override_gates(self, gone: Node) -> None:
-        """Once their alarm says so."""
         for node in [node for node in self.storm.nodes if node.name != gone.name and node.up]:
             with contextlib.suppress(OSError, AssertionError):
-                status = node.status()
-                codes = {alarm["code"] for alarm in status["alarms"]}
-                if "log_gate_waiting" in codes and status["waiting_for"] == [gone.name]:
+                if node.status()["waiting_for"] == [gone.name]:
                     self.desk.try_once(["override", "--confirm"], self.chance, node)
 
     def restart_each(self) -> None:
