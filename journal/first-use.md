@@ -59,3 +59,26 @@ escaped its names again. Keeping the day and the last name took three alternate 
 with the same bytes.
 
 InfluxDB 2's annotated CSV loads only with options, and keeps `_field` as a tag. It was left so.
+
+## On bare hosts, with a tired operator
+
+Each host was a minimal Debian 12 in namespaces of its own, with the package installed and the nodes running as `weir`.
+The units ran in an emulated machine: start, kill, restart, reboot, a reset without shutdown, upgrade and removal lost
+no sample. Earlier trials had run as one user who could write everything, which hid most of this.
+
+| Mistake, or none | What happened | Now |
+|---|---|---|
+| A webhook on two nodes, as the manual advises | No chain's alarm, unless one of them came first by name. Metrics likewise | Every node reports. One notice for each alarm was not worth missing them all |
+| The diode makes private files, or the landing folder is root's | `silent` with no hint; or live, with the folder filling. `weir check` said "sound" | An alarm, and `check` tries the outbox and landing folder |
+| `weir backup` or `restore` as root | Folders that the nodes could not write. As `weir`, the backup could not read the site's authority | Root acts as the owner of the config, or of the backup's volume. Refusing root would have left the second problem |
+| `init --update` with two hosts swapped | Accepted, though both machines would start on empty data folders at once | Refused, as is another `--source` |
+| `node add` under a live node's name | Its address changed unseen, and after a restart the office waited for it | Refused; `node replace NAME NAME` moves an address |
+| An outbox in `/home`, or data in `/var/tmp` | The units hid the first, and would have erased the second at each stop | They hide neither. systemd's exposure score went from 3.5 to 3.8 |
+| A token used at once | Of 20, 4 were refused after `add` and 4 accepted after `revoke` | The command waits for the nodes that are up: 0 of 30 |
+| A plant node replaced during a key rotation | Its folder came from the site folder, with only the revoked key | The rotation goes through the site folder |
+| A register plotted in the console | Every label on the axis read `0,000,000`; small values all read `0` | The axis is as wide as its labels |
+| An invoice run without the zone | A month in UTC | The examples name their zone |
+| `weir override` | It advised emptying the missing peer, which may hold the only copy | It does not |
+
+A plant restored from copies of its running nodes, taken 2 s apart, kept the corrections and the deletion made since.
+One node's folder on two machines did no harm: the twin stayed gated.
