@@ -47,10 +47,7 @@ void Carousel::hurry(Position last) {
   }
 }
 
-void Carousel::earn(Duration elapsed) {
-  // What a slow disk or a busy outbox has held back is made up for, so that the turn holds.
-  credit_.earn(bytes_per_s_, elapsed, std::max(spread_ / 4, 2 * plan_.tick));
-}
+void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
 std::optional<ShardOrder> Carousel::next() {
   const double reach_bytes = bytes_per_s_ * to_seconds(spread_) / 2;

@@ -37,6 +37,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
     cargo.sealed.push_back(std::move(ready_.front()));
     ready_.pop_front();
   }
+  schedule_.earn_next_file(elapsed);
   prefetch();
   return cargo;
 }

@@ -1,4 +1,4 @@
-// Loads a leading sender's files. Sealed shards are read and coded a few ticks ahead, on a lane of
+// Loads a leading sender's files. Sealed shards are read and coded a file ahead, on a lane of
 // their own, so that a live span never waits for the disk: a file takes whatever is ready.
 #pragma once
 

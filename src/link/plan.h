@@ -1,6 +1,7 @@
 // Turns a budget into what the sender does (docs/link.md). `weir plan` uses the same sums.
 #pragma once
 
+#include <algorithm>
 #include <array>
 
 #include "link/budget.h"
@@ -46,6 +47,8 @@ struct Plan {
   LossModel losses() const { return {budget.loss, budget.burst}; }
   // How many files apart the `shards` of a stripe travel.
   double spacing_files(uint32_t shards) const;
+  // How much of a delay by a slow disk or a busy outbox is made up for, so that a turn holds.
+  Duration arrears_max() const { return std::max(spread / 4, 2 * tick); }
   // What one sending of a sealed span costs, with parity and labels.
   uint64_t coded_bytes(uint64_t span_bytes) const;
 

@@ -11,6 +11,10 @@ constexpr uint64_t kUnsentLiveBytesMax = 16 << 20;
 // A backlog has the link almost to itself: the carousels stand still, and echoes are fewer.
 constexpr size_t kEchoesInBacklog = 2;
 
+// A live span counts only once its whole file has crossed, so files must be even. After a delay,
+// each makes up for this part of what is left of it.
+constexpr int kInstalments = 16;
+
 // No carousel stands behind a resend, so it is made twice, and slowly enough for a small one to
 // spread over many files.
 constexpr size_t kResendPasses = 2;
@@ -66,9 +70,16 @@ void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_pe
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
   if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
   if (now_ - replanned_at_ >= plan_.replan_interval) replan(capacity_bytes_per_s);
-  live_.earn(backlog_ ? Shares{.echoes = kEchoesInBacklog, .echo = shares_.echo} : shares_,
-             now_ - before);
-  for (Carousel* carousel : turning()) carousel->earn(now_ - before);
+  if (backlog_) backlog_->earn(now_ - before);
+}
+
+void Schedule::earn_next_file(Duration since_last) {
+  unearned_ += std::min(since_last, plan_.arrears_max());
+  const Duration earned = std::min(unearned_, plan_.tick + (unearned_ - plan_.tick) / kInstalments);
+  unearned_ -= earned;
+  if (backlog_) return live_.earn({.echoes = kEchoesInBacklog, .echo = shares_.echo}, earned);
+  live_.earn(shares_, earned);
+  for (Carousel* carousel : turning()) carousel->earn(earned);
 }
 
 void Schedule::tend_backlog() {

@@ -18,6 +18,8 @@ class Schedule {
   // Once a tick. `flowing` is whether the outbox takes files, and `capacity` how many bytes a
   // second it has lately been able to.
   void advance(Duration log_time, bool flowing, double capacity_bytes_per_s);
+  // Once a file is loaded: gives the repeats their share of the next one.
+  void earn_next_file(Duration since_last);
 
   // The live packets of the next file.
   std::vector<ShardOrder> fill_live(FileRoom& room, Credit& link) { return live_.fill(room, link); }
@@ -55,6 +57,7 @@ class Schedule {
   Duration now_;
   Duration replanned_at_;
   uint64_t new_live_bytes_ = 0;  // since then
+  Duration unearned_{};          // time that has passed, and that no file has had the repeats of
   double live_bytes_per_s_ = 0;
   Shares shares_;
 };

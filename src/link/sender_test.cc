@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "link/export.h"
 #include "link/resend_code.h"
 #include "link/test_link.h"
@@ -29,6 +31,30 @@ TEST(Sender, LiveSpansArriveWithTheirTickDespiteBursts) {
   EXPECT_GT(link.diode.stats().files_lost, 0);
   EXPECT_LT(percentile(lags, 0.99), 100ms);
   EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 3.0, 3);
+}
+
+TEST(Sender, FilesStayEvenThroughSlowReadsAndRefusedUploads) {
+  Link link(22, Budget{.outage = 20min, .catch_up = 25s, .link_mbit = 20}, 8000);
+  link.plant.build_history(22min);
+  link.plant.slow_lanes(4ms);
+  link.plant.start_sender();
+  link.scheduler.run_for(30s);
+  std::vector<double> sizes;
+  link.plant.outbox->on_put = [&](const std::string& file) { sizes.push_back(file.size()); };
+  const auto mean = [&] { return std::reduce(sizes.begin(), sizes.end()) / sizes.size(); };
+  link.scheduler.run_for(30s);
+  const double usual = mean();
+  EXPECT_LT(std::ranges::max(sizes), 1.3 * usual);
+
+  sizes.clear();
+  for (int hiccup = 0; hiccup < 6; ++hiccup) {
+    link.plant.outbox->error = refused("busy");
+    link.scheduler.run_for(100ms);
+    link.plant.outbox->error = ok();
+    link.scheduler.run_for(4900ms);
+  }
+  EXPECT_LT(std::ranges::max(sizes), 1.5 * usual);
+  EXPECT_NEAR(mean() * sizes.size(), usual * (30s / link.plant.options.budget.tick()), 5 * usual);
 }
 
 TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {

@@ -94,6 +94,8 @@ class Plant final : public SenderHost {
   bool has_quorum() const override { return quorum; }
   PlantHealth health() const override { return {.node = "plant"}; }
 
+  void slow_lanes(Duration delay_max) { machine_.lane_delay_max = delay_max; }
+
   // When the first boundary after `position` was made.
   std::optional<Duration> written_after(Position position) const {
     const auto next = written_.upper_bound(position);
