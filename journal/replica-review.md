@@ -117,3 +117,18 @@ With doubted requests, the model at first excused any cell that equalled the old
 lost write to a fresh cell would have passed. It now excuses only cells that the old lineage changed after the parting,
 and only if the break records a doubt. Seeds 950,000 to 954,999 pass that, with 1,188 reads of a doubted stretch. The
 model still does not bound the stretch's length.
+
+## A node that returns with an abandoned history
+
+Two plant nodes were restored and overridden, and the third came back later with all that they had given up. Nodes merged
+each other's registers by position, so its values outranked every note until the new log had come as far: a revocation had no
+effect, and the next leader took everything for sent, so that a loss on the link needed a resend. Emptying the node cured nothing.
+It also stayed gated without an alarm, since it had trimmed the entries by which it would have seen the difference.
+
+| Option | Why not |
+|---|---|
+| Ignore a node that has stopped | It reports before it knows |
+| Merge only during a catch-up | A node that is behind would honour a revoked token for longer |
+| Take registers from the leader alone | Chosen. Addresses come from anyone, and a node with no other to follow asks all that have not stopped |
+
+The node now stops with `log_diverged` at once: the leader has an entry of a later term before that node's base.

@@ -45,7 +45,8 @@ void Core::on(const NodeName& from, Append& append) {
 
 void Core::reject(const Append& append) {
   const Point& previous = append.previous;
-  if (previous.position < log_.base().position) {
+  // Terms never fall along a log, so an earlier entry of a later term is of another history.
+  if (previous.position < log_.base().position && previous.term <= log_.base().term) {
     send(leader_, Reject{append.round, log_.point(log_.committed()), true});
   } else if (previous.position <= log_.committed()) {
     diverged_ = true;

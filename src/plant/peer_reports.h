@@ -14,6 +14,7 @@ namespace weir {
 struct NodeReport {
   std::string version;
   std::string url;  // tells a node from the heir of its name
+  LogRole role = LogRole::gated;
   Boundary floor;
   Position sealed;
   RetentionSetting retention;

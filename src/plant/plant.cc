@@ -5,7 +5,6 @@
 namespace weir {
 namespace {
 
-constexpr std::string_view kPeerPrefix = "peer/";
 constexpr Duration kQuorumPatience = 3s;
 // Room for the log of a whole seal, and for that seal's file.
 constexpr uint64_t kDiskReserveBytes = uint64_t{1} << 30;

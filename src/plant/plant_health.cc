@@ -46,6 +46,7 @@ std::vector<Alarm> Plant::alarms() const {
 NodeReport Plant::own_report() const {
   return {.version = std::string(version()),
           .url = options_.own_url,
+          .role = role(),
           .floor = replica_->store().floor(),
           .sealed = replica_->store().sealed().position,
           .retention = replica_->store().own_retention(),

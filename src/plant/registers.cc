@@ -26,6 +26,14 @@ std::vector<std::string> Registers::merge(const Registers& other) {
   return changed;
 }
 
+Registers Registers::addresses() const {
+  Registers found;
+  for (const auto& [name, value] : values) {
+    if (name.starts_with(kPeerPrefix)) found.values[name] = value;
+  }
+  return found;
+}
+
 std::string encode_checkpoint(const Checkpoint& checkpoint) {
   return kFraming.wrap(wire::encode(checkpoint));
 }

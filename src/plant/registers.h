@@ -13,7 +13,9 @@
 
 namespace weir {
 
-// The latest entry to set a name wins, so copies may be merged in any order.
+inline constexpr std::string_view kPeerPrefix = "peer/";
+
+// The latest entry to set a name wins, so copies of one history may be merged in any order.
 struct Registers {
   struct Value {
     Position position;
@@ -29,6 +31,8 @@ struct Registers {
   bool set(const std::string& name, const Value& value);
   // Returns the names that changed.
   std::vector<std::string> merge(const Registers& other);
+  // Those with kPeerPrefix alone, which are complete through no position.
+  Registers addresses() const;
 
   bool operator==(const Registers&) const = default;
 };

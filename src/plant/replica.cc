@@ -68,7 +68,7 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
               .progressed = [this] { regulate(); },
               .disagreed = std::bind_front(&Replica::note_disagreement, this)}),
       reports_(environment, others(options_.log.voters, environment.transport.self()),
-               [this](const NodeReport& report) { merge_registers(report.registers); }),
+               std::bind_front(&Replica::hear, this)),
       seals_(environment.runtime, *store_, exchange_, reports_, options_.seal_interval,
              std::bind_front(&Replica::note_disagreement, this)),
       log_(environment, options_.log, *this),
@@ -200,6 +200,27 @@ void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
   }
 }
 
+// A peer may have come back with a history that the others have given up, whose positions would
+// outrank every later note. Addresses are taken from anyone, since finding a leader may need them.
+void Replica::hear(const NodeReport& report) {
+  merge_registers(report.role == LogRole::leader ? report.registers : report.registers.addresses());
+}
+
+// Returns whether some peer has them through `target`, or may have.
+bool Replica::ask_around_for_registers(Position target) {
+  const NodeName leader = log_.status().leader;
+  const bool is_led = !leader.empty() && leader != environment_.transport.self();
+  bool may_come = false;
+  for (const NodeName& peer : reports_.peers()) {
+    const NodeReport* report = reports_.fresh(peer);
+    may_come = may_come || report == nullptr;
+    if (report == nullptr || report->role == LogRole::stopped) continue;
+    may_come = may_come || report->registers.through >= target;
+    if (!is_led || peer == leader) merge_registers(report->registers);
+  }
+  return may_come;
+}
+
 void Replica::merge_registers(const Registers& theirs) {
   for (const std::string& name : registers_.merge(theirs)) {
     listener_.register_changed(name, registers_.values[name].bytes);
@@ -292,7 +313,8 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   std::vector<NodeName> able;
   for (const NodeName& peer : peers) {
     const NodeReport* report = reports_.fresh(peer);
-    if (report != nullptr && report->sealed >= needed) able.push_back(peer);
+    if (report == nullptr || report->role == LogRole::stopped) continue;
+    if (report->sealed >= needed) able.push_back(peer);
   }
   if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
   // In turn, since one of them may have a damaged file; first the one that has evicted least.
@@ -310,8 +332,10 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
 void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
   const Boundary sealed = store_->sealed();
   if (store_->applied() != sealed) return done(unavailable("a seal is still being written"));
+  const bool may_come =
+      registers_.through < target.position && ask_around_for_registers(target.position);
   if (registers_.through < target.position) {
-    if (!std::ranges::all_of(reports_.peers(), std::bind_front(&PeerReports::fresh, &reports_))) {
+    if (may_come) {
       return done(unavailable("no peer has told of its registers at {}", target.position));
     }
     log::error("no node has its checkpoint: check for tokens that were revoked before position {}",

@@ -79,6 +79,8 @@ class Replica final : private ReplicatedLog::Application {
 
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
   void apply_to_registers(Position position, const PlantEntry& decoded);
+  void hear(const NodeReport& report);
+  bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
   void restart_machine();
   void finish_catch_up(LogMark target, Callback<Result<LogMark>> done);

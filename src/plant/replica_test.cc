@@ -136,5 +136,38 @@ TEST_F(Substation, ANodeWithADamagedCheckpointLearnsItsRegistersAgain) {
   EXPECT_EQ(node.registers["token"], "revoked");
 }
 
+// Its cursors would say that all has been sent, and its positions would outrank every later note.
+TEST_F(Substation, ANodeThatReturnsWithAnAbandonedHistoryStopsAndPassesOnNoRegister) {
+  write_for(2s);
+  const std::array backups{nodes[0].machine.disk.image(), nodes[1].machine.disk.image()};
+  write_for(40s);
+  ASSERT_EQ(act(leader(), {.note = Note{"token", "valid"}}), ok());
+  write_for(3s);
+  for (Node& node : nodes) stop(node);
+  for (size_t i = 0; i < backups.size(); ++i) {
+    nodes[i].machine.disk.restore(backups[i]);
+    nodes[i].diode_stalled = true;
+    start(nodes[i]);
+  }
+  scheduler.run_for(2s);
+  for (size_t i = 0; i < backups.size(); ++i) ASSERT_EQ(nodes[i].plant->override_gate("ann"), ok());
+  const Position restored = snapshot(leader())->position();
+  write_for(3s);
+  start(nodes[2]);
+  write_for(3s);
+  EXPECT_THAT(leader().plant->health().alarms,
+              testing::ElementsAre(testing::Field(&Alarm::code, "log_diverged")));
+
+  stop(nodes[2]);
+  nodes[2].machine.disk.restore({});
+  start(nodes[2]);
+  ASSERT_EQ(act(leader(), {.note = Note{"token", "revoked"}}), ok());
+  scheduler.run_for(5s);
+  for (Node& node : nodes) {
+    EXPECT_EQ(node.registers["token"], "revoked");
+    EXPECT_LE(node.plant->sender().stats().sending_after, restored);
+  }
+}
+
 }  // namespace
 }  // namespace weir::test_substation

@@ -49,7 +49,10 @@ void SealCopier::poll() {
   if (!holds() || copying_) return;
   for (const NodeName& peer : reports_.peers()) {
     const NodeReport* report = reports_.fresh(peer);
-    if (report != nullptr && report->sealed >= closed_at_.begin()->first) {
+    if (report == nullptr || report->role == LogRole::gated || report->role == LogRole::stopped) {
+      continue;  // it may have another history
+    }
+    if (report->sealed >= closed_at_.begin()->first) {
       return copy_from(peer, closed_at_.begin()->first);
     }
   }
