@@ -108,7 +108,8 @@ def test_a_gated_node_says_whom_it_waits_for_and_can_be_overridden(plant):
         assert command(node, "override", check=False).returncode == 1
         assert node.status()["role"] == "gated"
     for node in survivors:
-        command(node, "override", "--confirm")
+        said = command(node, "override", "--confirm").stdout
+        assert "Overridden" in said and "empty the peer" not in said
     plant.write("m v=2 2")
     assert rows(survivors[0], VALUES) == [[1], [2]]
     wait_until(lambda: rows(survivors[0], AUDIT) == [["override"]] * 2)
