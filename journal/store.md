@@ -105,7 +105,7 @@ The simulator has no backups and no retention that takes effect, so these were f
 
 | What went wrong | Now |
 |---|---|
-| A backup kept a held file that a ruling had set aside. Recovery preferred it to the true files inside its range, so every run reported success and a restore stopped there | Held files that the store does not vouch for leave the backup first. Leaving held files out altogether was rejected: once the plant has expired them, the office has the only copies |
+| A backup kept a held file that a ruling had set aside. Recovery preferred it to the true files inside its range, so every run reported success and a restore stopped there | Held files that the store has come to without them leave the backup first. Leaving held files out altogether was rejected: once the plant has expired them, the office has the only copies |
 | A backup took in another history unless two spans ended at one position | Each of its spans is looked up among the store's boundaries |
 | On a replica that was ahead of a break, the second query for newest values gave the old lineage's | A span counts only up to its lineage's end |
 | With the plant's clock over 26 hours slow, a correction was left out of the newest values, and what it replaced was not | That instant is read again |

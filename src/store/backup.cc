@@ -19,6 +19,7 @@ struct EraCopy {
   std::vector<Stored> spans;
   uint64_t lineage = 0;
   Range read;  // from the era's origin; later spans are held, or past its end
+  bool complete = false;
 };
 
 Status copy_bytes(const File& from, File& to) {
@@ -67,7 +68,7 @@ class Boundaries {
 };
 
 // Refuses a backup that has applied another history. Of the files that it merely holds beyond a
-// gap, returns those that the store does not vouch for: a ruling may have set them aside.
+// gap, returns those that the store has come to without them: a ruling may have set them aside.
 Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
                                          const std::string& folder) {
   const Status another = refused("{} holds another history; back up to an empty folder", folder);
@@ -89,8 +90,10 @@ Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& re
     const bool applied = range.after <= reach || !stored.file || !recovered.lost.empty();
     if (range.after <= reach) reach = std::max(reach, range.last);
     if (applied && is_foreign(stored.header().lineage)) return another;
-    const Position position = applied ? std::min(range.last, era.read.last) : range.last;
-    bool vouched = applied;
+    const bool ahead = range.after > era.read.last;
+    const Position position = ahead && !applied ? range.last : std::min(range.last, era.read.last);
+    // A store that is behind the backup, such as an empty one, knows nothing against it.
+    bool vouched = applied || (ahead && !era.complete);
     if (position > range.after && own.reach(position)) {
       WEIR_ASSIGN(const auto ours, own.hash_at(position));
       WEIR_ASSIGN(const auto theirs, Boundaries({&stored, 1}).hash_at(position));
@@ -242,6 +245,7 @@ Backup::Backup(Store& store) : state_(new State{store.position(), store.breaks()
     EraCopy& copy = state_->eras.emplace_back();
     copy.folder_name = era_folder_name(index, index == 0 ? nullptr : &store.breaks()[index - 1]);
     copy.lineage = era.lineage();
+    copy.complete = era.complete();
     copy.read = {era.origin(), era.read_through()};
     if (era.floor().position() > era.origin()) copy.ledger = keeper->ledger_maker(era.floor());
     for (const auto& [last, entry] : era.entries()) {

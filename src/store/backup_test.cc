@@ -1,5 +1,7 @@
 #include "store/backup.h"
 
+#include <ranges>
+
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -145,6 +147,52 @@ TEST_F(BackupTest, AReplicaThatIsBehindTakesNothingFromTheBackup) {
   EXPECT_EQ(Backup(*behind.store).write(node.machine.disk, "backup").status(), ok());
   restore();
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(BackupTest, ARebuiltOfficeTakesNoHeldFileFromTheBackup) {
+  chain.add_seals(4);
+  node.offer(chain.sealed[0]);
+  node.offer(part(chain.sealed, 2, 4));
+  must(back_up());
+  EXPECT_EQ(Backup(*Node(world, "b").store).write(node.machine.disk, "backup").status(), ok());
+  restore();
+  node.offer(chain.sealed[1]);
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+// Replicas compact and thin at times of their own, and any of them may write the next backup.
+TEST(Backup, ReplicasInTurnKeepItEqualToTheHistory) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    World world(seed);
+    Chain chain(seed);
+    StoreOptions options = office_options();
+    options.retention = seed % 2 == 0 ? 200s : 0s;
+    options.retention_rules = {{"m1* *", 90s}};
+    std::array<Node, 2> nodes{Node(world, "a", options), Node(world, "b", options)};
+    Node restored(world, "c", options);
+    for (int round = 0; round < 12; ++round) {
+      chain.add_random(40);
+      Node& node = nodes[chain.random() % 2];
+      node.offer(chain.sealed);
+      node.offer(part(chain.live, chain.live.size() - 40, chain.live.size()));
+      world.scheduler.run_for(world.scheduler.between(0s, 3s));
+      ASSERT_EQ(Backup(*node.store).write(restored.machine.disk, "backup").status(), ok()) << seed;
+    }
+    restored.stop();
+    ASSERT_EQ(restored.machine.disk.remove("data"), ok());
+    must(restore_backup(restored.machine.disk, "backup", "data"));
+    restored.start();
+    ASSERT_EQ(restored.store->position(), chain.last().position) << seed;
+    const Table whole = chain.table_at(chain.last().position);
+    const Table table = restored.table();
+    EXPECT_TRUE(std::ranges::includes(whole | std::views::keys, table | std::views::keys)) << seed;
+    for (const auto& [place, write] : whole) {
+      const bool young = chain.last().position - write.position < 3 * 90;
+      if (young || table.contains(place)) {
+        ASSERT_EQ(table.at(place), write) << seed;
+      }
+    }
+  }
 }
 
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {
