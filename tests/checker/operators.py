@@ -186,15 +186,14 @@ class OfficeOperator(Operator):
         def waits(part: Any, code: str, named: str = "") -> bool:
             return any(a["code"] == code and re.search(named, a["message"]) for a in part["alarms"])
 
-        gone_name = rf"from .*\b{gone.name}\b"
-        for status in self.desk.statuses()[-1:]:
-            for chain in (
-                chain for chain in status["chains"] if waits(chain, "replica_gated", gone_name)
-            ):
-                self.desk.try_once(["override", chain["source"], "--confirm"], self.chance)
-            waiting = [n["http"] for n in status["nodes"] if waits(n, "directory_waiting")]
-            for node in (node for node in self.desk.nodes if node.http in waiting):
-                self.desk.try_once(["override", "--confirm"], self.chance, node)
+        # Every node is asked, since one that has not yet joined knows of no gate.
+        statuses, gone_name = self.desk.statuses(), rf"from .*\b{gone.name}\b"
+        chains = [chain for status in statuses for chain in status["chains"]]
+        for source in {c["source"] for c in chains if waits(c, "replica_gated", gone_name)}:
+            self.desk.try_once(["override", source, "--confirm"], self.chance)
+        waiting = {n["http"] for s in statuses for n in s["nodes"] if waits(n, "directory_waiting")}
+        for node in (node for node in self.desk.nodes if node.http in waiting):
+            self.desk.try_once(["override", "--confirm"], self.chance, node)
 
     def addresses(self, node: Node) -> list[str]:
         return [node.name, "--peer-url", peer_url(node), "--http", node.http]
