@@ -71,7 +71,7 @@ class Boundaries {
 // gap, returns those that the store has come to without them: a ruling may have set them aside.
 Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
                                          const std::string& folder) {
-  const Status another = refused("{} holds another history; back up to an empty folder", folder);
+  Status another = refused("{} holds another history; back up to an empty folder", folder);
   const auto is_foreign = [&](uint64_t lineage) {
     return era.lineage != 0 && lineage != era.lineage;
   };
