@@ -43,5 +43,25 @@ TEST(Retention, TwoReplicasThatAreStuckBehindItDoNotOutvoteTheThird) {
   EXPECT_GT(floor_on(world, "o3"), world.office("o1").replica("s01")->store().position());
 }
 
+TEST(Retention, ReplicasThatFellBehindItCatchUpOnceTheyCan) {
+  for (const std::vector<NodeName>& behind : {std::vector<NodeName>{"o1"}, {"o1", "o2"}}) {
+    World world({.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+                   options.chain.store.retention = 20s;
+                 }});
+    world.run_for(3s);
+    const auto room = world.machine("o3").disk.faults.capacity_bytes;
+    for (const NodeName& node : behind) world.machine(node).disk.faults.capacity_bytes = 1;
+    world.run_for(60s);
+    for (const NodeName& node : behind) world.machine(node).disk.faults.capacity_bytes = room;
+    const Position reached = world.office("o3").replica("s01")->store().position();
+    for (const NodeName& node : behind) {
+      EXPECT_TRUE(world.eventually([&] {
+        const Result<PinnedSource> pinned = world.read_on(node);
+        return pinned.ok() && pinned->snapshot->position() > reached;
+      })) << node;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace weir::office
