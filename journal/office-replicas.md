@@ -34,9 +34,11 @@ Each answered from its own directory, with 200 and without the new source: an in
 | Ask the directory's leader | Two voters would be a point of failure for every query |
 | A lease from the other nodes | Free for a statement, but a frozen virtual machine stops its clock and keeps its lease. No other read trusts a clock |
 | Ask half the office, and enrol on more than half | The one node in both may be the one that lost its disk |
-| Ask three, and enrol on all but one | Chosen. Enrolments are rare, so they bear the stricter rule, and it holds for an office of any size |
+| Ask three, and enrol on all but one | Chosen. Enrolments are rare, so they bear the stricter rule |
+| Ask two, and enrol on all | Chosen for up to four members. With three voices, an office of three stopped answering when its dead node was replaced by one that was not up yet, and so did an office of four that had healed and lost another |
 
-The question is put while the worker runs the statement, which starts again if the list has grown. It is not free.
+The question is put while the worker runs the statement, which starts again if the list has grown. A node
+that alone holds every chain asks nobody, or adding a second node would stop it until that one is up. It is not free.
 Medians of 4,000 statements in a tight loop, three alternating runs on a quiet 32-core AMD EPYC VM:
 
 | Microseconds | Before, da8515a | After, 0c7c412 |

@@ -133,9 +133,7 @@ class Planner {
     if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
       return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
     }
-    if (!enough_are_up_to_enrol(directory_, roster_)) {
-      return unavailable("to enrol a source, all office nodes but one must be up, or drained");
-    }
+    WEIR_TRY(check_enough_are_up_to_enrol(directory_, roster_));
     patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}, .awaited = true};
     return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
   }

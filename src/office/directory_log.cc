@@ -157,9 +157,12 @@ std::vector<Alarm> DirectoryLog::alarms() const {
                       fmt::join(holders, " and "));
   }
   if (status.role == LogRole::stopped) why = "has stopped: " + status.alarms.front().message;
+  const std::string harm =
+      adopted_.version == 0
+          ? "No query is answered until the voters have first met"
+          : "Files and queries are not affected, but nodes, sources and tokens cannot change";
   return {{"directory_waiting", "its copy of the directory's log " + why,
-           "Files and queries are not affected, but nodes, sources and tokens cannot change. Bring "
-           "the missing voter back, or run `weir override` against this node."}};
+           harm + ". Bring the missing voter back, or run `weir override` against this node."}};
 }
 
 }  // namespace weir::office

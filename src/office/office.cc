@@ -114,8 +114,10 @@ void Office::directory_changed() {
   roll_call_.advance();
 }
 
+// None from the settings alone: a statement takes a list of the same length for the same list.
 void Office::publish_readers() {
-  std::vector<SourceLocation> ranked = rank_readers(directory(), nodes_, roster_);
+  std::vector<SourceLocation> ranked;
+  if (directory().version > 0) ranked = rank_readers(directory(), nodes_, roster_);
   if (const Locations known = readers_; known && *known == ranked) return;
   readers_ = std::make_shared<const std::vector<SourceLocation>>(std::move(ranked));
 }

@@ -197,10 +197,11 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
   for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
   for (const auto& [source, record] : directory.sources) {
     ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
-    if (!record.awaited || enough_are_up_to_enrol(directory, roster)) continue;
+    const Status enough = record.awaited ? check_enough_are_up_to_enrol(directory, roster) : ok();
+    if (enough.ok()) continue;
     chain.report.alarms.push_back(
         {{"enrolment_waiting",
-          fmt::format("{} takes no files until all office nodes but one know of it", source),
+          fmt::format("{} takes no files yet, since {}", source, message_of(enough)),
           "Start the nodes that are down, or replace them."}});
   }
   return overview;

@@ -10,14 +10,28 @@ constexpr Duration kAskAllAfter = 10ms;
 constexpr Duration kAnswerTimeout = 500ms;
 constexpr Duration kRoundTimeout = 2s;
 
-size_t voices_needed(size_t members) { return std::min<size_t>(members / 2 + 1, 3); }
+// An office of three has four members while it replaces one, and only two of them may be up.
+constexpr size_t kSmallOfficeMax = 4;
+
+size_t voices_needed(const Directory& directory, const NodeName& self) {
+  // An office that has yet to outgrow its one node: no other has a say, or a copy to read.
+  const auto is_only_here = [&](const auto& source) {
+    return source.second.placement.replicas == std::vector{self};
+  };
+  if (!directory.sources.empty() && std::ranges::all_of(directory.sources, is_only_here)) return 1;
+  const size_t members = directory.members().size();
+  return members > kSmallOfficeMax ? 3 : std::min<size_t>(members, 2);
+}
 
 }  // namespace
 
-bool enough_are_up_to_enrol(const Directory& directory, const Roster& roster) {
-  const std::vector<NodeName> members = directory.members();
-  const size_t up = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster));
-  return members.size() - up <= (members.size() > 3 ? 1 : 0);
+Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster) {
+  std::vector<NodeName> down = directory.members();
+  const size_t excused = down.size() > kSmallOfficeMax ? 1 : 0;
+  std::erase_if(down, std::bind_front(&Roster::is_up, &roster));
+  if (down.size() <= excused) return ok();
+  return unavailable("a new source must reach all office nodes{}: start or drain {}",
+                     excused > 0 ? " but one" : "", fmt::join(down, " and "));
 }
 
 RollCall::RollCall(Environment environment, Calls& calls, const Directory& directory,
@@ -36,7 +50,7 @@ RollCall::RollCall(Environment environment, Calls& calls, const Directory& direc
 void RollCall::confirm(Callback<Status> done) {
   const uint64_t id = ++rounds_begun_;
   rounds_[id] = {.done = std::move(done), .began = environment_.runtime.now()};
-  ask(id, voices_needed(directory_.members().size()) - 1);
+  ask(id, voices_needed(directory_, environment_.transport.self()) - 1);
   finish_if_decided(id);
   environment_.runtime.after(kAskAllAfter, [this, id] { ask(id, SIZE_MAX); });
 }
@@ -75,7 +89,7 @@ void RollCall::finish_if_decided(uint64_t id) {
     const auto answer = round.versions.find(node);
     return node == self || (answer != round.versions.end() && answer->second <= directory_.version);
   });
-  const size_t needed = voices_needed(members.size());
+  const size_t needed = voices_needed(directory_, self);
   const bool confirmed = directory_.version > 0 && voices >= needed;
   if (!confirmed && environment_.runtime.now() - round.began < kRoundTimeout) return;
 

@@ -1,7 +1,7 @@
 // Tells a statement that this node's directory lists every source that any read has shown.
 //
-// A new source takes no file until all members but one have it in their directory (all, of three or
-// fewer). One more may since have lost its disk. So of any three members, one knows of it.
+// A new source takes no file until all members but one have it in their directory (all, of four or
+// fewer). One more may since have lost its disk. So of any three members (two), one knows of it.
 #pragma once
 
 #include "office/directory.h"
@@ -11,7 +11,7 @@
 namespace weir::office {
 
 // Whether as many members are up as must know of a source before it takes files.
-bool enough_are_up_to_enrol(const Directory& directory, const Roster& roster);
+Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster);
 
 class RollCall {
  public:

@@ -8,6 +8,9 @@ using testing::HasSubstr;
 
 const std::map<std::string, std::string> kNewSource{{"source", "s09"},
                                                     {"key", World::key_of("s09")}};
+const std::pair<std::string, std::string> kAdded{"node", "o7"};
+const std::pair<std::string, std::string> kAddedUrl{"peer_url", World::peer("o7").url};
+const std::pair<std::string, std::string> kAddedHttp{"http", World::peer("o7").http};
 
 // How many sources a statement on that node would read.
 Result<size_t> sources_on(World& world, const NodeName& node) {
@@ -52,10 +55,8 @@ TEST(RollCall, ANewNodeAnswersOnlyOnceItIsAdded) {
   ASSERT_EQ(world.run("enrol", kNewSource).status(), ok());
   world.start("o7");
   EXPECT_THAT(message_of(sources_on(world, "o7").status()), HasSubstr("weir node add"));
-  const Peer added = World::peer("o7");
-  ASSERT_EQ(world.run("add-node", {{"node", "o7"}, {"peer_url", added.url}, {"http", added.http}})
-                .status(),
-            ok());
+  EXPECT_THAT(world.office("o7").locate(), testing::IsEmpty());
+  ASSERT_EQ(world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).status(), ok());
   EXPECT_EQ(sources_on(world, "o7").value(), 2);
 }
 
@@ -66,6 +67,77 @@ TEST(RollCall, ThreeNodesOfSixAreEnoughAndTheDeadCostLittleTime) {
   const Duration began = world.scheduler.now();
   EXPECT_EQ(sources_on(world, "o6").value(), 1);
   EXPECT_LT(world.scheduler.now() - began, 20ms);
+}
+
+TEST(RollCall, AnOfficeOfThreeAnswersWhileADeadNodesHeirIsNotYetUp) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.crash("o3");
+  ASSERT_EQ(world.run("replace-node", {{"old", "o3"}, kAdded, kAddedUrl, kAddedHttp}).status(),
+            ok());
+  world.run_for(1s);
+  ASSERT_TRUE(world.read().ok());
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
+}
+
+TEST(RollCall, AnOfficeOfFourThatHasHealedOutlivesAnotherNode) {
+  World world({.nodes = 4, .office = {.replace_after = 5s}});
+  world.run_for(3s);
+  world.crash("o3");
+  world.run_for(30s);
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("start or drain o3"));
+  world.crash("o2");
+  ASSERT_TRUE(world.read().ok());
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
+}
+
+TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersOnceTheDeadAreDrained) {
+  World world({.office = {.replace_after = 5s}});
+  for (const char* node : {"o4", "o5", "o6", "o3"}) {
+    world.run_for(10s);
+    world.crash(node);
+  }
+  EXPECT_THAT(message_of(sources_on(world, "o1").status()), HasSubstr("it reaches 2"));
+  for (const char* node : {"o5", "o6"}) {
+    ASSERT_EQ(world.run("drain-node", {{"node", node}}).status(), ok());
+  }
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
+}
+
+TEST(RollCall, ALoneNodeAnswersWhileOneThatWasAddedIsNotYetUp) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  ASSERT_EQ(world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).status(), ok());
+  world.run_for(1s);
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
+
+  world.start("o7");
+  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 2; }));
+  world.crash("o7");
+  EXPECT_THAT(message_of(sources_on(world, "o1").status()), HasSubstr("it reaches 1"));
+}
+
+TEST(RollCall, EveryNodeAnswersAgainAfterAllHaveRestarted) {
+  for (const size_t nodes : {1, 2, 3, 4, 6}) {
+    World world({.nodes = nodes});
+    world.run_for(3s);
+    for (const NodeName& node : world.up()) world.restart(node);
+    for (const NodeName& node : world.up()) EXPECT_EQ(sources_on(world, node).value(), 1);
+  }
+}
+
+TEST(RollCall, AtTheFirstStartAMissingVoterStopsQueriesUntilAnOverride) {
+  World world({});
+  world.crash("o3");
+  world.run_for(15s);
+  EXPECT_FALSE(sources_on(world, "o4").ok());
+  EXPECT_THAT(world.office("o1").own_alarms(),
+              Contains(testing::Pair("", testing::Field(&Alarm::action, HasSubstr("No query")))));
+  for (const char* node : {"o1", "o2"}) {
+    ASSERT_EQ(world.office(node).open_directory_gate("ada").status(), ok());
+  }
+  world.run_for(5s);
+  EXPECT_EQ(sources_on(world, "o4").status(), ok());
 }
 
 TEST(RollCall, NoSourceIsEnrolledWhileTwoNodesAreDown) {

@@ -97,7 +97,8 @@ class Steward {
 
   // All that are up have this version.
   std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
-    if (!source.awaited || !enough_are_up_to_enrol(directory_, roster_)) return std::nullopt;
+    if (!source.awaited || !check_enough_are_up_to_enrol(directory_, roster_).ok())
+      return std::nullopt;
     SourceRecord next = source;
     next.awaited = false;
     return change(name, std::move(next));

@@ -118,9 +118,8 @@ void Headquarters::read(const std::string& source,
                         Callback<const Server&, const PinnedSource&> done) {
   const Node* asked = any_running();
   if (asked == nullptr) return;
-  const std::vector<SourceLocation> locations = asked->process->locate();
-  const auto location = std::ranges::find(locations, source, &SourceLocation::source);
-  read_on(run_.pick(location->replicas).node, source, std::move(done));
+  const office::Placement& placement = asked->process->directory().sources.at(source).placement;
+  read_on(run_.pick(placement.replicas), source, std::move(done));
 }
 
 void Headquarters::read_on(const NodeName& name, const std::string& source,
