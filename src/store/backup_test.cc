@@ -154,7 +154,8 @@ TEST_F(BackupTest, ARebuiltOfficeTakesNoHeldFileFromTheBackup) {
   node.offer(chain.sealed[0]);
   node.offer(part(chain.sealed, 2, 4));
   must(back_up());
-  EXPECT_EQ(Backup(*Node(world, "b").store).write(node.machine.disk, "backup").status(), ok());
+  const Node rebuilt(world, "b");
+  EXPECT_EQ(Backup(*rebuilt.store).write(node.machine.disk, "backup").status(), ok());
   restore();
   node.offer(chain.sealed[1]);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
