@@ -40,6 +40,12 @@ Comparing values does not replace the older rule for entries that an election ma
 is in neither history's rows, and would overrule a saved correction. It was written before that election, so ranking it there is
 also the true order.
 
+That rule first went by count alone: up to 256 entries, or the tick then open. Seed 1213999, one in 20,000, showed that it is not
+always the true order. A quiet original wrote 52 entries in 7 s beside its clone, and the clone's earlier deletion hid one of its saved
+writes. Each epoch now records its log time, and the rule holds only if the two elections lie within 5 s of log time, which is all that a
+leader without a quorum has. A copy takes longer than that to start. Recording the commit position instead would be exact under pauses,
+but a plant that has been idle since its last seal has none to give.
+
 ## What else came out
 
 | Fault | Cure |

@@ -17,7 +17,7 @@ inline constexpr uint32_t kShardBytesMax = 1 << 20;
 inline constexpr uint32_t kDataShardsMax = 32;
 inline constexpr uint32_t kShardsMax = 128;  // of one stripe, parity included
 inline constexpr uint64_t kStripesMax = 1 << 16;
-// About 26 bytes each. The first that a restored plant opened says just where it parted.
+// About 34 bytes each. The first that a restored plant opened says just where it parted.
 inline constexpr size_t kEpochsListed = 256;
 inline constexpr size_t kLandmarksMax = 128;  // two for each bit of a position
 

@@ -6,10 +6,12 @@ namespace weir::office {
 namespace {
 
 // A backup may hold entries that the old history dropped at its next election, and then took again
-// when they were retried. Each writer waits for its answer, so these are few. If the rival has more
-// of that epoch, it is the office's own history that began from a copy, and they are saved writes.
-// If it has fewer, they may be either.
+// when they were retried. Each writer waits for its answer, so these are few. They come within 2 s
+// of the last one kept, since senders write notes, and 3 s later a leader that cannot commit gives
+// up. If the rival has more of that epoch, it is the office's own history that began from a copy,
+// and they are saved writes. If it has less, they may be either.
 constexpr uint64_t kDroppedEntriesMax = 256;
+constexpr Duration kDroppedWithin = 5s;
 constexpr Position kNoEnd{UINT64_MAX};
 
 bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
@@ -20,11 +22,16 @@ bool has(const std::vector<LineageExtent>& lineages, const Epoch& epoch) {
   return std::ranges::any_of(lineages, [&](const auto& one) { return has(one.epochs, epoch); });
 }
 
+struct Election {
+  EraPosition at;
+  Duration log_time{};
+};
+
 // Of the store's histories that may be the rival's, the one that may be so the longest ends with
 // this election, which the rival never had. Empty if one of them has had no such election.
-std::optional<EraPosition> last_own_election(const Store& store, const Manifest& rival) {
+std::optional<Election> last_own_election(const Store& store, const Manifest& rival) {
   const std::vector<LineageExtent> lineages = store.lineages();
-  std::vector<std::optional<EraPosition>> by_history;
+  std::vector<std::optional<Election>> by_history;
   for (size_t era = 0; era < lineages.size(); ++era) {
     const LineageExtent& own = lineages[era];
     if (own.lineage != rival.lineage) continue;
@@ -33,10 +40,12 @@ std::optional<EraPosition> last_own_election(const Store& store, const Manifest&
       return epoch.first >= rival.epochs.front().first && epoch.first <= own.last &&
              !has(rival.epochs, epoch);
     });
-    if (lacked != own.epochs.end() && !by_history.back()) by_history.back() = {era, lacked->first};
+    if (lacked != own.epochs.end() && !by_history.back()) {
+      by_history.back() = {{era, lacked->first}, lacked->log_time};
+    }
   }
-  return std::ranges::max(by_history, {}, [](const std::optional<EraPosition>& election) {
-    return election ? election->position : kNoEnd;
+  return std::ranges::max(by_history, {}, [](const std::optional<Election>& election) {
+    return election ? election->at.position : kNoEnd;
   });
 }
 
@@ -50,14 +59,16 @@ void bound_doubt(const Store& store, const Manifest& rival, const Parting& parti
   const Position rival_end = foreign == rival.epochs.end() ? kNoEnd : foreign->first - 1;
   facts.doubted_through = std::min(rival_end, parting.apart ? parting.apart->position : kNoEnd);
 
-  const std::optional<EraPosition> election = last_own_election(store, rival);
-  if (!election || election->position <= parting.shared.position ||
-      election->position > facts.doubted_through) {
+  const std::optional<Election> election = last_own_election(store, rival);
+  if (!election || election->at.position <= parting.shared.position ||
+      election->at.position > facts.doubted_through) {
     return;
   }
-  facts.election = *election;
-  const Position ended = election->position - 1;
-  facts.doubted_through = rival_end - ended <= kDroppedEntriesMax ? rival_end : ended;
+  const Position ended = election->at.position - 1;
+  const bool few = rival_end - ended <= kDroppedEntriesMax;
+  facts.doubted_through = few ? rival_end : ended;
+  if (few && foreign->log_time <= election->log_time + kDroppedWithin)
+    facts.election = election->at;
 }
 
 }  // namespace

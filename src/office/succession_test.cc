@@ -256,10 +256,11 @@ TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   const Store& store = world.plant().store();
   const Epoch election = store.epochs().back();
   const Position ended = election.first - 1;
-  const auto doubt_if_rival_has = [&](uint64_t more) {
+  const auto doubt_if_rival_has = [&](uint64_t more, Duration longer = 0s) {
     const Manifest rival{
         .lineage = store.lineage(),
-        .epochs = {store.epochs().front(), {ended + more + 1, 5, election.follows}},
+        .epochs = {store.epochs().front(),
+                   {ended + more + 1, 5, election.follows, election.log_time + longer}},
         .head = {.position = ended + 9000}};
     const LineageBreak facts = successor_in(store, rival).facts;
     EXPECT_EQ(facts.shared_through, ended);
@@ -268,8 +269,10 @@ TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   EXPECT_EQ(doubt_if_rival_has(0), std::pair(Position{}, ended));
   EXPECT_EQ(doubt_if_rival_has(9), std::pair(election.first, ended + 9));
   EXPECT_EQ(doubt_if_rival_has(256), std::pair(election.first, ended + 256));
-  EXPECT_EQ(doubt_if_rival_has(257), std::pair(election.first, ended));
-  EXPECT_EQ(doubt_if_rival_has(5000), std::pair(election.first, ended));
+  EXPECT_EQ(doubt_if_rival_has(257), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(5000), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(9, 5s), std::pair(election.first, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(9, 5001ms), std::pair(Position{}, ended + 9));
 }
 
 TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {

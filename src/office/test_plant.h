@@ -89,7 +89,8 @@ class TestPlant final : SenderHost {
                    .series_before = store_->series_count(),
                    .series_after = 1}};
     if (opens_epoch)
-      contents.notes.epochs.push_back({after.position + 1, epoch_, after.landmark()});
+      contents.notes.epochs.push_back(
+          {after.position + 1, epoch_, after.landmark(), after.log_time});
     if (first) contents.names.push_back({0, {"", "volts", "value"}});
     Rows rows;
     for (size_t row = 0; row < rows_per_tick && !idle; ++row) {

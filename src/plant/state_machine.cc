@@ -80,7 +80,7 @@ bool StateMachine::begin_epoch(const CommittedEntry& entry) {
   if (!entry.epoch) return false;
   if (open_.contents.header.lineage == 0) open_.contents.header.lineage = *entry.epoch;
   open_.contents.notes.epochs.push_back(
-      {entry.position, *entry.epoch, open_.contents.header.after.landmark()});
+      {entry.position, *entry.epoch, open_.contents.header.after.landmark(), entry.log_time});
   return true;
 }
 

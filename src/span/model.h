@@ -60,7 +60,8 @@ struct Boundary {
 struct Epoch {
   Position first;
   uint64_t id = 0;
-  Landmark follows;  // the last boundary before it
+  Landmark follows;     // the last boundary before it
+  Duration log_time{};  // of its first entry
 
   bool operator==(const Epoch&) const = default;
 };

@@ -12,7 +12,7 @@ namespace {
 TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
   const Ledger ledger{.lineage = 7,
                       .floor = {{Position{9}, 5, 3ns, 4}, 2, 1},
-                      .notes = {.epochs = {{Position{4}, 7, {Position{3}, 8}}},
+                      .notes = {.epochs = {{Position{4}, 7, {Position{3}, 8}, 1ns}},
                                 .deletions = {{Position{6}, {0}, 1, 2}},
                                 .audit = {{Position{6}, 3, "a", "b", "c"}}},
                       .names = {{0, {"d", "m", "v"}}}};
