@@ -116,7 +116,7 @@ class LagEstimator {
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
   std::optional<Baseline> earlier_;
   Window window_;
-  // A anchor of a few seconds before the last, and whether the delay has held since the one
+  // An anchor of a few seconds before the last, and whether the delay has held since the one
   // before that.
   std::optional<Anchor> sample_;
   bool delay_holds_ = false;

@@ -1,0 +1,124 @@
+// A doubted stretch under retention.
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+using Values = std::set<std::optional<uint64_t>>;
+
+// All that the row of "brief" at time 1 shows while `chain` goes on. There is none at time 2.
+Values values_over_two_minutes(World& world, Node& node, Chain& chain) {
+  Values values;
+  for (int seal = 0; seal < 60; ++seal) {
+    chain.add_seals(1);
+    node.offer(chain.sealed.back());
+    world.scheduler.run_for(2s);
+    const Table table = node.table();
+    const auto row = table.find({"brief", 1});
+    values.insert(row == table.end() ? std::nullopt : std::optional(row->second.bits));
+    EXPECT_FALSE(table.contains({"brief", 2})) << seal;
+  }
+  return values;
+}
+
+// In its doubted stretch a copy corrects one sample and deletes another, both of which the old
+// history wrote long after they parted. Gives all that is shown of them while 120 s pass.
+Values values_shown_while_ageing(const StoreOptions& options) {
+  World world;
+  Node node(world, "a", options);
+  Chain old(1);
+  old.add({.writes = {{"brief", 0}}, .closes_seal = true});
+  Chain copy = old;
+  copy.random.seed(2);
+  const Position shared = old.last().position;
+  old.add_seals(20);
+  old.add({.writes = {{"brief", 1, ValueType::integer, 1}, {"brief", 2, ValueType::integer, 1}},
+           .closes_seal = true});
+  copy.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .erasure = Erasure{{"brief"}, 2, 2}});
+  node.offer(old.live);
+  EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
+                                .lineage = old.lineage(),
+                                .shared_through = shared,
+                                .doubted_through = copy.last().position}),
+            ok());
+  node.offer(copy.live);
+  return values_over_two_minutes(world, node, copy);
+}
+
+TEST(Lineage, ADoubtedStretchDoesNotExpireBeforeWhatItCorrectedOrDeleted) {
+  const Values corrected_then_gone{2, std::nullopt};
+  StoreOptions whole = office_options();
+  whole.retention = 60s;
+  EXPECT_EQ(values_shown_while_ageing(whole), corrected_then_gone);
+  StoreOptions by_rule = office_options();
+  by_rule.retention_rules = {{"brief*", 60s}};
+  EXPECT_EQ(values_shown_while_ageing(by_rule), corrected_then_gone);
+}
+
+TEST(Lineage, ARuleThatNoPeerSharesHidesNothingOfADoubtedStretch) {
+  StoreOptions options = office_options();
+  options.retention_rules = {{"brief*", 1s}};
+  options.retention_awaited = true;
+  EXPECT_EQ(values_shown_while_ageing(options), Values{2});
+}
+
+TEST(Lineage, ACopyOfARebuiltPlantOwesNothingToTheLineageBeforeThat) {
+  StoreOptions options = office_options();
+  options.retention = 60s;
+  World world;
+  Node node(world, "a", options);
+  Chain first(1);
+  first.add_seals(40);
+  node.offer(first.sealed);
+  world.scheduler.run_for(5s);
+  Chain rebuilt(2);
+  ASSERT_EQ(node.start_lineage({first.last().position, rebuilt.lineage()}), ok());
+  rebuilt.add({.writes = {{"volts", 1}}});
+  Chain copy = rebuilt;
+  rebuilt.add_seals(1);
+  node.offer(rebuilt.live);
+  copy.add({.writes = {{"saved", 1}}});
+
+  const Parting parting = must(node.store->snapshot()->parting_from(copy.lineage(), {}));
+  ASSERT_EQ(node.start_lineage({.old_last = rebuilt.last().position,
+                                .lineage = copy.lineage(),
+                                .shared_through = parting.shared.position,
+                                .shared_era = parting.era,
+                                .doubted_through = copy.last().position}),
+            ok());
+  node.offer(copy.live);
+  EXPECT_TRUE(node.table().contains({"saved", 1}));
+}
+
+// Gives all that is shown of a row in the stretch, which the old history corrected at once.
+Values values_shown_if_ruled_after(size_t seals) {
+  StoreOptions options = office_options();
+  options.retention_rules = {{"brief*", 60s}};
+  World world;
+  Node node(world, "a", options);
+  Chain old(1);
+  old.add_seals(1);
+  Chain restored = old;
+  restored.random.seed(2);
+  const Tick open_tick{.writes = {{"brief", 1, ValueType::integer, 1}}};
+  old.add(open_tick);
+  old.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .closes_seal = true});
+  old.add_seals(seals);
+  restored.add(open_tick);
+  node.offer(old.live);
+  EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
+                                .lineage = old.lineage(),
+                                .shared_through = end_of(old.live[1]),
+                                .doubted_through = restored.last().position}),
+            ok());
+  node.offer(restored.live);
+  return values_over_two_minutes(world, node, restored);
+}
+
+TEST(Lineage, ARetentionRuleDoesNotBringBackARowThatItsCorrectionOverruled) {
+  EXPECT_EQ(values_shown_if_ruled_after(20), (Values{2, std::nullopt}));
+  EXPECT_EQ(values_shown_if_ruled_after(40), Values{std::nullopt});
+}
+
+}  // namespace
+}  // namespace weir::test_store
