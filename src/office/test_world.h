@@ -10,6 +10,10 @@ namespace weir::office {
 
 inline constexpr Budget kSmallBudget{.outage = 20s, .catch_up = 4s};
 
+// The arguments of new-lineage or dismiss-fork.
+inline const std::map<std::string, std::string> kRuling = {{"source", "s01"},
+                                                           {"reason", "checked"}};
+
 class World {
  public:
   struct Options {
