@@ -104,6 +104,24 @@ Nanoseconds for a row of JSON with a time and a double, on one core, in three al
 The second was committed in the belief that the calls and switches were the cost. A profile showed
 no gain: its long chain of dependent multiplications was as slow as what it replaced.
 
+## Tags and PostgreSQL's rows
+
+Profiles showed two costs that stood out. Comparing the tags of 40,000 series was a fifth of the worker's time, so each
+series now has 64 bits that rule out most values; an index by value would have cost more memory in every worker. Appending
+to a string, four times a field, cost more than spelling PostgreSQL's numbers, so neighbouring numbers go in together.
+Medians of three alternating runs on a quiet machine:
+
+| | 23c7e66 | eedd41b |
+|---|---|---|
+| One series by a new tag, less its repeat over PostgreSQL, ms | 0.43, 0.37, 0.40 | 0.31, 0.22, 0.19 |
+| The whole statement, ms | 1.94, 1.57, 1.81 | 2.34, 1.82, 1.57 |
+| The same, over VictoriaMetrics' time | 2.26, 2.38, 2.38 | 2.34, 2.17, 2.09 |
+| 180,000 rows over PostgreSQL, ms | 22.2, 22.7, 25.4 | 23.9, 21.8, 20.1 |
+| The same, over their time as JSON | 1.13, 1.19, 1.25 | 1.10, 1.02, 0.96 |
+
+Each step became cheaper within a run, but neither statement's time left the noise between runs. The profile of the means
+was flat, with a quarter in decoding, and nothing was tried there.
+
 ## The majority read is unchanged
 
 The replica still pins, then asks, and releases nothing before a fresh confirmation. It merely reads
