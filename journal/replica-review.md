@@ -62,6 +62,12 @@ leader's snapshot, and that leader lost its disk. The next one sent the entries 
 kept asking for a snapshot that no longer existed. At a plant it would have applied nothing until a peer's
 next seal. The target now falls to the base of the node's own log. Seeds 2,000,000 to 2,017,999 then passed.
 
+## A damaged file with no other copy
+
+In seed 1323904 a plant node's oldest file rotted while it was down, and both peers evicted theirs on full disks. Its reads
+then failed for good, and as leader it told the office that the range could be resent. It now drops that file too. A damaged file
+behind a sound one stays, with its alarm, until retention reaches it: dropping both would destroy the last copy of the first.
+
 ## A floor is only a position
 
 In seed 906418 a plant was cloned. One replica was emptied and took the clone's history, and a second,

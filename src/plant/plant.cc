@@ -190,33 +190,59 @@ void Plant::keep_house() {
   }
   replica_->heed_retention();
   evict_if_full();
+  evict_if_beyond_repair();
   yield_if_evicted();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
 }
 
-// What is younger than the outage budget is never given up: writes get 503 instead.
-void Plant::evict_if_full() {
-  Store& store = replica_->store();
-  const Duration now = environment_.runtime.now();
-  const DiskSpace disk = store.stats().disk;
-  if (disk.free_bytes >= std::min(kDiskReserveBytes, disk.total_bytes / 10)) return;
-  if (evicted_at_ && now - *evicted_at_ < kEvictionInterval) return;
+// Null while the last eviction may still be under way.
+SpanPtr Plant::next_to_evict() const {
+  if (evicted_at_ && environment_.runtime.now() - *evicted_at_ < kEvictionInterval) return nullptr;
+  const Store& store = replica_->store();
   const std::vector<SpanPtr> oldest = store.spans_after(store.floor().position, 1);
-  if (oldest.empty()) return;
-  const SpanHeader& span = oldest.front()->header();
-  const Budget& budget = options_.sender.budget;
-  const Duration age = log_time() - span.last.log_time;
-  if (span.kind != SpanKind::sealed || age < budget.outage + 2 * budget.catch_up) return;
+  return oldest.empty() || oldest[0]->header().kind != SpanKind::sealed ? nullptr : oldest[0];
+}
 
+void Plant::evict(const SpanHeader& span, std::string_view why) {
   if (span.last.position > sender_.stats().sending_after) {
     ++evicted_spans_;
     evicted_needed_ = {evicted_needed_ ? evicted_needed_->after : span.after.position,
                        span.last.position};
   }
-  log::warning("the disk is nearly full; dropping positions up to {}", span.last.position);
-  evicted_at_ = now;
-  store.evict_oldest();
+  log::warning("{}; dropping positions up to {}", why, span.last.position);
+  evicted_at_ = environment_.runtime.now();
+  replica_->store().evict_oldest();
+}
+
+// What is younger than the outage budget is never given up: writes get 503 instead.
+void Plant::evict_if_full() {
+  const DiskSpace disk = replica_->store().stats().disk;
+  if (disk.free_bytes >= std::min(kDiskReserveBytes, disk.total_bytes / 10)) return;
+  const SpanPtr oldest = next_to_evict();
+  const Budget& budget = options_.sender.budget;
+  if (oldest &&
+      log_time() - oldest->header().last.log_time >= budget.outage + 2 * budget.catch_up) {
+    evict(oldest->header(), "the disk is nearly full");
+  }
+}
+
+// Or reads here would fail for good, and the office would be told that the range can be resent.
+// A sound file before it may be the last copy, so only the oldest goes.
+void Plant::evict_if_beyond_repair() {
+  if (replica_->store().stats().damaged_spans == 0) return;
+  const SpanPtr oldest = next_to_evict();
+  const std::vector<Range> damaged = replica_->store().holdings().damaged;
+  const std::vector<NodeName>& peers = replica_->reports().peers();
+  if (!oldest || damaged.empty() || peers.empty() ||
+      damaged.front() != range_of(oldest->header())) {
+    return;
+  }
+  const bool gone = std::ranges::all_of(peers, [&](const NodeName& peer) {
+    const NodeReport* report = replica_->reports().fresh(peer);
+    return report != nullptr && report->floor.position >= damaged.front().last;
+  });
+  if (gone) evict(oldest->header(), "the only copy of the oldest file is damaged");
 }
 
 // As opposed to expired.

@@ -90,7 +90,10 @@ class Plant final : private SenderHost {
   void act_until_saved(const Act& act);
   void keep_addresses();
   void keep_house();
+  SpanPtr next_to_evict() const;
+  void evict(const SpanHeader& span, std::string_view why);
   void evict_if_full();
+  void evict_if_beyond_repair();
   bool is_evicted(const Boundary& floor) const;
   void yield_if_evicted();
   std::vector<Alarm> own_alarms() const;

@@ -21,8 +21,8 @@ std::vector<Alarm> Plant::own_alarms() const {
   std::vector<Alarm> alarms = replica_->alarms();
   if (evicted_needed_ && environment_.runtime.now() - *evicted_at_ < kEvictionAlarmFor) {
     alarms.push_back({"spans_evicted",
-                      fmt::format("the disk is full, so positions {} to {} were dropped although "
-                                  "the link still needed them",
+                      fmt::format("positions {} to {} were dropped, for a full disk or for damage, "
+                                  "although the link still needed them",
                                   evicted_needed_->after + 1, evicted_needed_->last),
                       "Restart the diode. If the office lacks the range and no other node has "
                       "it, start a new lineage there."});

@@ -1,6 +1,7 @@
 #include "link/resend_code.h"
 #include "plant/deletion.h"
 #include "plant/test_substation.h"
+#include "store/span_file.h"
 
 namespace weir::test_substation {
 namespace {
@@ -170,6 +171,29 @@ TEST_F(Substation, ALeaderThatHasEvictedYieldsToAPeerThatHasEverything) {
   scheduler.run_for(10s);
   ASSERT_GT(cramped.plant->replica().store().floor().position, Position{});
   EXPECT_EQ(leader().plant->replica().store().floor().position, Position{});
+}
+
+TEST_F(Substation, ADamagedFileGoesOnlyOnceBothPeersHaveDroppedTheirs) {
+  write_for(30s);
+  Store& store = nodes[0].plant->replica().store();
+  const Range first = range_of(store.spans_after({}, 1).at(0)->header());
+  nodes[1].plant->replica().store().evict_oldest();
+  stop(nodes[2]);
+  scheduler.run_for(2s);
+  for (const auto& [path, bytes] : nodes[0].machine.disk.image()) {
+    const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+    if (name && name->range == first) nodes[0].machine.disk.flip_bit(path, 4 * bytes.size());
+  }
+  store.suspect(first);
+  scheduler.run_for(10s);
+  ASSERT_EQ(store.stats().damaged_spans, 1);
+  EXPECT_EQ(store.floor().position, Position{});
+
+  start(nodes[2]);
+  nodes[2].plant->replica().store().evict_oldest();
+  scheduler.run_for(10s);
+  EXPECT_EQ(store.stats().damaged_spans, 0);
+  EXPECT_EQ(store.floor().position, first.last);
 }
 
 TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
