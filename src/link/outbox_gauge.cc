@@ -41,11 +41,13 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
   const Duration tolerated =
       in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
-  const bool queueing = std::max(overdue_, now - began) > tolerated;
+  const Duration delay = std::max(overdue_, now - began);
+  const Duration delay_before = std::exchange(delay_, delay);
   if (in_backlog || (ceiling_ && now >= ceiling_->until)) ceiling_.reset();
-  if (queueing && !queueing_ && !in_backlog) learn_ceiling(now);
-  queueing_ = queueing;
-  adapt(queueing);
+  // A slow link's queue grows file by file. A stalled upload comes out of nothing.
+  const bool grew = delay_before > tolerated / 2 && delay_before <= tolerated;
+  if (delay > tolerated && grew && !in_backlog) learn_ceiling(now);
+  adapt(delay > tolerated);
 }
 
 std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,

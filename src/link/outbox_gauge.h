@@ -79,7 +79,7 @@ class OutboxGauge {
   Duration pick_up_{};
   Duration overdue_{};  // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
-  bool queueing_ = false;  // as of the last file
+  Duration delay_{};  // of the last file
   std::optional<Ceiling> ceiling_;
   double allowance_;
   double mean_allowance_;
