@@ -193,13 +193,44 @@ plant. The fix, 59f3789, ran on one machine only, and broke no rule.
 | 182103 | 180 s | `--fill`, the plant spared | 56 | 13,430 | 21,754 |
 | 182104 | 150 s | as 175104 | 46 | 10,464 | 32,428 |
 
+## Operators and disasters
+
+Until now nobody gave a command in a run, so P2 through a move was checked in the simulator alone, whose
+moving worlds lose no office disk and enrol nothing. `--also` adds operators beside the storms.
+
+| Question | Options | Choice |
+|---|---|---|
+| A command as one more fault, or a job of its own | as a fault it would never meet another | its own job, which takes the storm's turn only to start or stop a node. A move is over in a second, so six times in ten it sets off a fault itself |
+| A new node's config | all nodes get the updated site; or only the new one | only the new one, as the manual says. The first two bugs below need that |
+| An answer that lacks the source | no read at all; or the empty prefix | the empty prefix, since an invoice would take it so |
+| A restored plant | a model of its own; or the same rules twice | the record up to the restore must pass alone, and then the whole of it without that plant's own reads. Requests that the old history dropped keep their receipts and lose their cells |
+
+| Seed | Found | Fix |
+|---|---|---|
+| 190102, 190104 | `backward`: a new node, not yet added, answered 200 without a source that had been enrolled by command. So did a member that was cut off during the enrolment | 0c7c412 |
+| 190105 | `blocked`, `unfinished`: after `weir replace`, survivors that restarted before their next checkpoint dialled the old address, and stayed gated for good | 5c207ef |
+| 190104 | `weir replace` was refused for as long as the heir ran, which was the manual's order | 913208f |
+| 190104 | `directory_waiting` named a seat, and so a healthy node, in place of the dead one that held it | 0c7c412 |
+
+Wrong guesses, all the checker's own:
+
+- A destroyed node would be replaced with no further help. But storms restart the survivors, which then
+  wait for it. The operator now overrides, and so tests the runbook's claim that this is harmless. At first
+  it read one node's alarms, and hung when that was the new node, which knows of none.
+- Full disks would go with a budget of seconds (seed 190108). The plant then drops what is older than
+  the budget, as the manual says, and its reads are no prefix. That pair of options is refused.
+- A mended span file would vanish (seed 193501), and every span file is in use (a short run, seed 22). But
+  after a storm, a mended or compacted file can stay for over two minutes, presumably under the snapshot of a
+  read that was cut off. Rot now spares superseded files, and ends once its file is superseded.
+- A key file could be renamed under a node that had just been started (seed 192601), which read as a crash.
+
 ## Not yet covered
 
-- Runs last minutes: no 8-hour window, no outage beyond the budget and so no resend, and no expiry at
-  a plant. No rule requires that a retention erases anything.
-- No operator's command, fork or new lineage. No `trend`, `energy`, `audit`, or PostgreSQL client.
+- Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
+  retention erases anything, or that a dead node's chains move by themselves.
+- No clone, resumed snapshot, `dismiss-fork` or office backup.
+- No `trend` or `energy`, and no token changes.
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
 - The checker cannot choose the replica that answers, so the last comparison may not read all three.
-- Plants upload to the relay, and it uploads to the office: no outbox or landing folder is in the way.
-- No file is damaged on a disk, and no sync fails but for want of space. No office machine was destroyed.
+- No sync fails but for want of space. Real machines have no operator who adds or replaces a node.

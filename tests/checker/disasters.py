@@ -15,7 +15,6 @@ from harness import Substation, wait_until
 
 SILENCE_S = 10
 TELEPHONE_S = 3
-DOUBTED_ENTRIES_MAX = 256
 
 
 def outlast_budget(storm: LinkStorm, office: Desk, record: Recorder, stop: Flag) -> None:
@@ -63,15 +62,11 @@ def back_up_plant(storm: ClusterStorm, within_s: float, record: Recorder, stop: 
 
 
 def restore_plant(plant: Substation, storm: ClusterStorm, record: Recorder) -> None:
-    """Returns once its history has passed the stretch whose rank the office may doubt."""
     record.add("mark", name="restored", source=plant.name, at=time.monotonic())
     with storm.own_turn(record) as what, storm.down(storm.nodes):
         what.append("restore_plant")
         for node in storm.nodes:
             node.restore(node.folder / "backup-disk")
-    for at in range(DOUBTED_ENTRIES_MAX):
-        plant.write(f"filler value=1 {at}", db="harness")
-    time.sleep(1)
 
 
 def follow_new_lineage(source: str, office: Desk, chance: random.Random) -> None:

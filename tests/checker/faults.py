@@ -34,6 +34,17 @@ LINK_FAULTS = [
 FOLDER_FAULTS = [{"rename": True, "slow_write_ms": 300}, {"scan_s": 3}]
 
 
+def is_superseded(span: Path) -> bool:
+    """Whether a later file holds its whole range, by their names: AFTER-LAST-SERIAL-THINNED."""
+
+    def numbers(path: Path) -> list[int]:
+        return [int(part) for part in path.name.split("-")[:3]]
+
+    after, last, serial = numbers(span)
+    others = map(numbers, span.parent.glob("*.span"))
+    return any(a <= after and last <= b and serial < later for a, b, later in others)
+
+
 class Storm:
     """Breaks one part of the system again and again, for up to `longest_s` each time."""
 
@@ -230,6 +241,7 @@ class ClusterStorm(Storm):
             folders += [node.data / "chains" / source for source in kept]
         node.pause()
         spans = sorted(path for folder in folders for path in folder.rglob("*.span"))
+        spans = [path for path in spans if not is_superseded(path)]
         rotten = self.chance.choice(spans) if allowed and spans else None
         if rotten:
             self.flip_a_bit(rotten)
@@ -241,7 +253,7 @@ class ClusterStorm(Storm):
             """A read may keep it beside its replacement, and a chain that moves leaves it."""
             if not rotten or not rotten.exists() or rotten.read_bytes() != damaged:
                 return True
-            if set(rotten.parent.glob(rotten.name.rsplit("-", 2)[0] + "-*.span")) - set(spans):
+            if is_superseded(rotten):
                 return True
             chains = [c for c in node.status().get("chains", []) if c["source"] in rotten.parts]
             return any(node.http not in chain["replicas"] for chain in chains)
