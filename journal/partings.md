@@ -46,6 +46,10 @@ writes. Each epoch now records its log time, and the rule holds only if the two 
 leader without a quorum has. A copy takes longer than that to start. Recording the commit position instead would be exact under pauses,
 but a plant that has been idle since its last seal has none to give.
 
+The first form of that fix still compared values over all of the original's entries, and against the old history's whole tail. Three
+seeds in 40,000 (1408378, 1422691, 1439091) then lost a saved `false` that the clone had also written. Now the stretch ends at the election,
+and only the old rows within it can excuse a new one.
+
 ## What else came out
 
 | Fault | Cure |
@@ -79,7 +83,7 @@ wrong and called the chain live. The ladder left none, there and with the link u
 ## What is left
 
 - A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.
-- If the old history has the same value for a sample after the parting, and then corrected it, the correction stays.
+- If the old history has the same value for a sample after the parting but within the stretch, and then corrected it, the correction stays.
 - A resumed plant that goes unheard for long may name no boundary in a short old tail. It then passes for the old history
   until a span shows otherwise, and the ruling takes `dismiss-fork` and `--force`.
 - A parting in a range that the office has expired or given up cannot be checked, and needs `--force`.

@@ -65,10 +65,10 @@ void bound_doubt(const Store& store, const Manifest& rival, const Parting& parti
     return;
   }
   const Position ended = election->at.position - 1;
-  const bool few = rival_end - ended <= kDroppedEntriesMax;
-  facts.doubted_through = few ? rival_end : ended;
-  if (few && foreign->log_time <= election->log_time + kDroppedWithin)
-    facts.election = election->at;
+  const bool brief = rival_end - ended <= kDroppedEntriesMax &&
+                     foreign->log_time <= election->log_time + kDroppedWithin;
+  facts.doubted_through = brief ? rival_end : ended;
+  if (brief) facts.election = election->at;
 }
 
 }  // namespace

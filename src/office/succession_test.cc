@@ -270,7 +270,7 @@ TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   EXPECT_EQ(doubt_if_rival_has(257), std::pair(Position{}, ended));
   EXPECT_EQ(doubt_if_rival_has(5000), std::pair(Position{}, ended));
   EXPECT_EQ(doubt_if_rival_has(9, 5s), std::pair(election.first, ended + 9));
-  EXPECT_EQ(doubt_if_rival_has(9, 5001ms), std::pair(Position{}, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(9, 5001ms), std::pair(Position{}, ended));
 }
 
 TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {

@@ -13,16 +13,17 @@ using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
 
 // One sample's writes since the last shared boundary, given in order: the earlier history's, then
 // the new one's. Those of the new one are repeats until one has a value that the earlier history
-// does not have next, or later.
+// does not have next, or later in the stretch.
 class Trail {
  public:
-  void add(const Doubt& doubt, const Rows& rows, size_t row) {
+  void add(const Doubt& doubt, std::span<const Range> stretches, const Rows& rows, size_t row) {
     const Position position = rows.position[row];
     if (position <= doubt.parted || first_new_) return;
     const bool text = rows.type[row] == ValueType::string;
     Value value{rows.type[row], text ? 0 : rows.bits[row], text ? rows.texts[rows.bits[row]] : ""};
     if (position < doubt.era_begins) {
-      earlier_.push_back(std::move(value));
+      const auto has = [&](Range stretch) { return stretch.covers({position - 1, position}); };
+      if (std::ranges::any_of(stretches, has)) earlier_.push_back(std::move(value));
       last_earlier_ = position;
       return;
     }
@@ -59,14 +60,34 @@ Selection selection_of(const Trails& trails) {
   return selection;
 }
 
+// In each earlier era of the lineage, the shown positions up to the end of the tick that was open
+// where the stretch ends. No later row can be shared.
+Result<std::vector<Range>> earlier_stretches(const Doubt& doubt) {
+  const SnapshotParts& parts = *doubt.since;
+  std::vector<Range> stretches;
+  for (size_t era = 0; era + 1 < parts.eras.size(); ++era) {
+    const EraView& old = parts.eras[era];
+    if (old.lineage != parts.eras.back().lineage) continue;
+    Position end = std::min(doubt.through, old.limit);
+    const auto piece = piece_at(parts, era, end);
+    if (piece != parts.pieces.end() && piece->era == era && piece->stored.range().after < end) {
+      WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(piece->stored));
+      end = std::ranges::lower_bound(boundaries, end, {}, &Boundary::position)->position;
+    }
+    stretches.push_back({old.shown(old.floor.position), old.shown(end)});
+  }
+  return stretches;
+}
+
 Status follow(const Doubt& doubt, const Selection& selection, Trails& trails) {
+  WEIR_ASSIGN(const std::vector<Range> stretches, earlier_stretches(doubt));
   Versions versions(doubt.since, selection, {.positions = true}, {});
   for (std::vector<RunSummary> none; !versions.finished();) {
     Rows rows;
     WEIR_TRY(versions.fill(rows, none));
     for (size_t row = 0; row < rows.size(); ++row) {
       const auto trail = trails.find({rows.series[row], rows.time_ns[row]});
-      if (trail != trails.end()) trail->second.add(doubt, rows, row);
+      if (trail != trails.end()) trail->second.add(doubt, stretches, rows, row);
     }
   }
   return ok();

@@ -180,6 +180,26 @@ TEST(Lineage, ACopyOfRunningMachinesAddsJustWhatItWroteWhereverTheStretchBeginsA
   }
 }
 
+TEST_F(LineageTest, AValueThatTheOldHistoryWroteOnlyBeyondTheStretchIsNoRepeat) {
+  old.add_seals(1);
+  Chain copy = old;
+  copy.random.seed(7);
+  copy.add({.writes = {{"breaker", 1, ValueType::boolean, 0}}});
+  old.add({});
+  old.add({.writes = {{"breaker", 1, ValueType::boolean, 0}}});
+  old.add({.writes = {{"breaker", 1, ValueType::boolean, 1}}, .closes_seal = true});
+  for (Node* node : {&a, &b}) {
+    node->offer(node == &a ? old.live : old.sealed);
+    ASSERT_EQ(node->start_lineage({.old_last = old.last().position,
+                                   .lineage = old.lineage(),
+                                   .shared_through = end_of(old.sealed[0]),
+                                   .doubted_through = copy.last().position - 1}),
+              ok());
+    node->offer(copy.live);
+    EXPECT_EQ(node->table().at({"breaker", 1}).bits, 0);
+  }
+}
+
 TEST_F(LineageTest, ACopyMayWriteAgainAValueThatWasCorrectedOrDeletedBeforeItParted) {
   const auto write = [](const char* key, uint64_t value) {
     return Write{key, 1, ValueType::integer, value};
