@@ -106,3 +106,18 @@ uploads by `curl` itself, 22 failed under 1.3 and none under 1.2. Offering only 
 to 7.7 files a second to 13.8 to 14.0. vsftpd with its default ciphers and an elliptic key has no 1.2, so a refused
 handshake is tried again with 1.3, at the old pace. The tests passed throughout because every file arrives in the
 end; one now counts failures.
+
+## A ceiling where there was none
+
+On separate machines, one chain of 14 took 133 s on a budget of 112, and in an 8-hour run three took 573 to 653 s. Each had
+`catch_up_stretched`, and a rate of 160 to 190 Mbit/s. The first had carried a median file in 16 ms, and its alarm ended two minutes after its
+stretch began: a ceiling's life. A few TCP stalls in a row cut the allowance far enough for the next one to look like the end of a climb. It happened
+before files were even, too. Two chains that missed at ff34ae3, with 116 and 126 s, were blamed on their relay's machine, and may have been the same.
+
+A slow link's delay grows file by file, and a stall's does not. So a ceiling is learnt only if the file before was already
+half as late as is tolerated (576ef20). A test of the gauge alone fails without that. On a true 100 Mbit/s link, lag p99 went from 150 to 152 ms in virtual
+time, from 354 to 341 ms with uploads, and from 225 to 278 ms with a folder, in one run each on a busy machine.
+
+The evidence from real networks is thin. With 1% of packets lost, each of 14 chains ran 100 s with each sender. Of 208 Mbit/s wanted, three old
+ones sent 167, 183 and 197, and two new ones 205 and 100. That last had a stall every two or three seconds. Two of the three late chains also had
+usual uploads of about 50 ms, where the new rule may not help.

@@ -3,8 +3,9 @@
 On one machine every copy shares a disk and a scheduler, and the network is free. `bench/fleet.py` runs the same
 job over many. Current figures are in docs/performance.md.
 
-**Catch-up was as planned.** 14 chains came back from 8 hours in 537 to 545 s, where the planner says 540. The
-link is the bound, and the office kept up: installing files costs it little.
+**Catch-up was as planned.** 14 one-node plants came back from 8 hours in 537 to 545 s, where the planner says 540. The
+link is the bound, and the office kept up: installing files costs it little. Three of those chains went unchecked, since
+the office did not answer within 130 s. The check is now a step of its own, and hashes a chain's 4.3 billion rows in 44 to 230 s.
 
 ## The problem: a lag tail of seconds
 
@@ -72,3 +73,54 @@ down to 601 to 1,039 MB.
 
 **The check was slower than the job.** Hashing 14 chains of 90 million rows took five minutes. With packed pages and
 filters on names ([scans.md](scans.md)), 12.5 billion rows take about half a minute on 13 machines.
+
+## Where the lag goes
+
+With full carousels on 16 machines, ff34ae3 had a lag p99 of 235 ms for the median chain and 316 for the worst, against 91 on one machine
+with empty ones. The suspects were the size of a file, compaction and starved machines. A build with a timestamp at each
+stage followed 28,500 marks of 14 chains, on 62 machines and at c562218. Clocks were aligned by the quickest messages.
+
+| Stage, ms | p50 | p99 | Mean in the slowest 2% |
+|---|---|---|---|
+| waiting for the tick | 32 | 69 | 43 |
+| committing and encoding it, packing the file | 5 | 9 | 5 |
+| waiting for the upload before | 0 | 24 | 46 |
+| upload to the diode | 16 | 78 | 100 |
+| the wire | 16 | 30 | 31 |
+| upload to the office | 17 | 66 | 47 |
+| intake, and two replicas' syncs | 5 | 10 | 4 |
+| the query, with the probe's pause of 10 ms | 14 | 45 | 21 |
+| all | 116 | 255 | |
+
+**The machines were not starved.** None was 40% busy, steal was at most 4%, and a real-time sleeper never woke 15 ms late.
+**Compaction costs only the query**: its p99 was 110 ms while the backlog was compacted, and 194 ms on office nodes of two cores.
+
+**The network has its share.** Without Weir, 16 pairs of machines sent 1.9 MB every 72 ms. A median took 10 to 39 ms, and 5 of
+8,900 stalled for about 200 ms. Pacing the socket at 1 or 2 Gbit/s gave 5 and 12 stalls, and CUBIC for BBR gave 12.
+
+**The product's share was uneven files.** The median was 2.0 MB, but p90 3.6 and the largest 10. Shards were ordered as the tick began,
+and read while it committed. Whichever won, by a millisecond, decided whether they rode in this file or the next, so files
+had none, one or two ticks' worth. And a late upload was made up for in the very next file.
+
+| Option | |
+|---|---|
+| **Order shards as a file is loaded, and pay arrears in sixteenths** | built: fa51c18 |
+| Small live files between larger ones of repeats | the file rate is capped, and a diode has one lane: live spans would wait behind larger files |
+| The office acts on a file's live packets before its upload ends | not built. It would save up to the second upload, 17 to 26 ms, but not touch the stalls, nor help a landing folder |
+| A second upload beside one that stalls | not built. It is what the worst chains need, but a slow upload is also how a slow link is recognised |
+
+The plants were restarted with each sender in turn, for 100 s each. The first pair ran on other machines, and its other two pairs'
+results were deleted by mistake before they were read.
+
+| | Before | Even files |
+|---|---|---|
+| First pair: file p90, p99, MB | 3.5, 5.1 | 2.0, 2.3 |
+| First pair: lag p50, p90, p99 of all marks, ms | 112, 179, 331 | 115, 152, 231 |
+| Lag p50, median chain | 110; 127, 129, 126 | 116; 136, 138, 134 |
+| Lag p99, median chain | 286; 268, 271, 288 | 215; 240, 247, 263 |
+| Lag p99.9, median chain | 424; 428, 407, 438 | 310; 324, 313, 365 |
+| Lag p99, worst chain | 675; 885, 510, 643 | 538; 416, 680, 555 |
+
+The median chain's tail is shorter in every pair, and its p50 is 6 to 9 ms longer, since no file is nearly empty any more. The
+worst chain is within the spread. A stall of 220 ms was often followed by one of 490, and the 6 MB file that made up
+for the first was blamed. That was wrong: with even files the second stall is still there.
