@@ -110,8 +110,8 @@ end; one now counts failures.
 ## A ceiling where there was none
 
 On separate machines, one chain of 14 took 133 s on a budget of 112, and in an 8-hour run three took 573 to 653 s. Each had
-`catch_up_stretched`, and a rate of 160 to 190 Mbit/s. The first had carried a median file in 16 ms, and its alarm ended two minutes after its
-stretch began: a ceiling's life. A few TCP stalls in a row cut the allowance far enough for the next one to look like the end of a climb. It happened
+`catch_up_stretched`, and a rate of 160 to 190 Mbit/s. The first had carried a median file in 16 ms, and its alarm, which comes late, lasted a
+minute: that fits a ceiling's life of two. A few TCP stalls in a row cut the allowance far enough for the next one to look like the end of a climb. It happened
 before files were even, too. Two chains that missed at ff34ae3, with 116 and 126 s, were blamed on their relay's machine, and may have been the same.
 
 A slow link's delay grows file by file, and a stall's does not. So a ceiling is learnt only if the file before was already
