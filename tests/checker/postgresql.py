@@ -20,6 +20,8 @@ def connect(node: Node) -> psycopg.Connection:
         **dict(host=address.hostname, port=address.port + 2, user="admin", password=node.token),
         **dict(sslmode="verify-full", sslrootcert=node.authority, autocommit=True),
         **dict(connect_timeout=TIMEOUT_S, tcp_user_timeout=1000 * TIMEOUT_S),
+        keepalives_idle=1,  # or an answer is awaited for ever from a machine that lost power
+        keepalives_interval=1,
     )
 
 
