@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is **c6a43c8**, tagged `baseline`: the first commit shown to meet all five conditions below
+The baseline is **c6a43c8**: the first commit shown to meet all five conditions below
 on running processes. Much speed work came before it, since the 10-minute run needed a machine that
 was otherwise nearly idle.
 
@@ -24,9 +24,9 @@ All on one 32-core VM, shared with compilers and other benchmarks. Lag is the wo
 |---|---|---|---|---|---|
 | 75 s, first working build | 21 to 67 | 90 ms | 12.4 s | 1,717 MB | yes |
 | 90 s, sealing on two low-priority lanes a node | 29 to 114 | 534 ms | 15.7 s | 1,766 MB | yes |
-| 90 s, seals also staggered, run in a session of its own | 40 to 70 | 67 ms | 177 ms | 1,290 MB | yes |
-| 600 s at 3e3fb19, in a session of its own, with conditions 2 to 4 in that session | 46 to 292 | 443 ms | 63.7 s | 2,484 MB (2,194 MB alone) | yes |
-| 600 s at c6a43c8, in a session of its own at nice -10 | 24 to 38 | 60 ms | 115 ms | 1,398 MB (739 MB alone) | yes |
+| 90 s, seals also staggered, run under `setsid` | 40 to 70 | 67 ms | 177 ms | 1,290 MB | yes |
+| 600 s at 3e3fb19, under `setsid` together with conditions 2 to 4 | 46 to 292 | 443 ms | 63.7 s | 2,484 MB (2,194 MB alone) | yes |
+| 600 s at c6a43c8, under `setsid` at nice -10 | 24 to 38 | 60 ms | 115 ms | 1,398 MB (739 MB alone) | yes |
 
 **Everyone sealed at once.** In the first run all 14 chains were slow only around second 60. Plants that
 start together seal together, and so do their replicas: 84 merges of about a CPU-second each, at the
@@ -35,10 +35,10 @@ and a node seals on two low-priority lanes.
 
 **The second run was worse, and the third changed two things**, so staggering cannot be credited alone.
 Queries and scans run at nice 10, so every compiler beside them outweighed them. Under `setsid`, Linux
-shares the processor by session first.
+shares the processor between such groups first.
 
-**The first long run failed on lag and on memory.** The job used about 6.4 cores. By the end, 16 busy sessions
-shared the machine with no idle time, and its own session, fault runs included, had averaged 6. Writes
+**The first long run failed on lag and on memory.** The job used about 6.4 cores. By the end, 16 busy jobs
+shared the machine with no idle time, and its own processes, fault runs included, had averaged 6. Writes
 kept their rate with no retry (1.26 billion samples), while reads fell a minute behind. The last run shows that
 it was lack of processor, not a cost that grows with history. The weakness stays: an office that is short of
 processor starves its queries and its sealing together, and its memory then passes 2 GB.

@@ -101,7 +101,7 @@ reply that comes at once, while it opened the data connection. Driving it throug
 
 Under TLS the handshakes were suspected, but one takes 4 ms. Uploads were failing, and each failure costs a pause of
 250 ms. TLS 1.3 sends its session ticket after the handshake, and libcurl may close a short upload before then. The
-server then sees a reset (426), or the next connection has no session to resume (522; curl's issue 4654). Of 40
+server then sees a reset (426), or the next connection has no session to resume (522). Of 40
 uploads by `curl` itself, 22 failed under 1.3 and none under 1.2. Offering only 1.2 took three alternate runs from 6.2
 to 7.7 files a second to 13.8 to 14.0. vsftpd with its default ciphers and an elliptic key has no 1.2, so a refused
 handshake is tried again with 1.3, at the old pace. The tests passed throughout because every file arrives in the

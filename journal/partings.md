@@ -84,6 +84,8 @@ wrong and called the chain live. The ladder left none, there and with the link u
 
 - A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.
 - If the old history has the same value for a sample after the parting but within the stretch, and then corrected it, the correction stays.
+- A leader that is paused for over 5 s may take a write that its successor drops. If a plant is restored from that node's disk, the write
+  counts as new, and overrules a later correction.
 - A resumed plant that goes unheard for long may name no boundary in a short old tail. It then passes for the old history
   until a span shows otherwise, and the ruling takes `dismiss-fork` and `--force`.
 - A parting in a range that the office has expired or given up cannot be checked, and needs `--force`.

@@ -166,7 +166,7 @@ baseline were read again, and nothing was found.
 
 What is left:
 
-- Telegraf itself has not been run: neither Debian nor conda-forge has it.
+- Telegraf itself has not been run: Debian does not package it.
 - A line with a string that is not UTF-8 is refused whole, with its numbers. InfluxDB keeps it.
 - If a refused line's first 120 bytes hold the words "database not found", Telegraf's `influxdb` output sends that
   batch again and again. InfluxDB quotes such a line too.
