@@ -80,6 +80,11 @@ wrong and called the chain live. The ladder left none, there and with the link u
 | A replica's own retention rule hid the stretch before its peers had agreed | It waits for them, as thinning does |
 | With no shared boundary, a rebuilt plant's copy was compared with the lineage before, whose expiry hid the stretch | It is compared with its own lineage |
 
+At 19963f1 the trial left no difference with the link down (18,375 rows), nor in two runs with it up (26,550 and 15,776). If the snapshot
+holds an open connection to the relay, the first upload after it hangs for its whole 60 s, and the chain is `silent` for that long before it
+is `forked`. One more run stopped asking for the ruling before then, and so compared nothing. A plant that was resumed and not restarted
+showed a lag of 44 s, the age of its snapshot, although it was current.
+
 ## What is left
 
 - A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.
