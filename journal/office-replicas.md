@@ -37,6 +37,11 @@ Each answered from its own directory, with 200 and without the new source: an in
 | Ask three, and enrol on all but one | Chosen. Enrolments are rare, so they bear the stricter rule |
 | Ask two, and enrol on all | Chosen for up to four members. With three voices, an office of three stopped answering when its dead node was replaced by one that was not up yet, and so did an office of four that had healed and lost another |
 
+Offices of up to four ask only two. A second reading proved a hole in that on real processes: a node was down while the office grew
+to five and enrolled a source, and was excused. It later met one peer on a restored disk, both believed in four members, and they
+answered without the source. Each node's record now says whether it may still think the office small, and such a node is not excused.
+Going by its last report instead would have blocked enrolments after every restart of the leader.
+
 The question is put while the worker runs the statement, which starts again if the list has grown. A node
 that alone holds every chain asks nobody, or adding a second node would stop it until that one is up. It is not free.
 Medians of 4,000 statements in a tight loop, three alternating runs on a quiet 32-core AMD EPYC VM:

@@ -71,7 +71,9 @@ class Planner {
       return refused("{} already listens at {}. To move it, replace it with itself", other,
                      known.url);
     }
-    patch_.nodes[name] = record;
+    const auto before = directory_.nodes.find(name);
+    (patch_.nodes[name] = record).may_think_small =
+        before != directory_.nodes.end() && before->second.may_think_small;
     for (const auto& [source, known] : directory_.sources) {
       if (known.pinned) (patch_.sources[source] = known).pinned = false;
     }

@@ -59,11 +59,15 @@ std::vector<NodeName> Directory::members() const {
 bool apply(const Patch& patch, Directory& directory) {
   if (patch.based_on != directory.version) return false;
   ++directory.version;
+  const bool was_small = directory.members().size() <= kSmallOfficeMax;
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   overwrite(patch.tokens, directory.tokens);
+  if (was_small) {
+    for (auto& [name, record] : directory.nodes) record.may_think_small = true;
+  }
   if (patch.event) {
     directory.audit.push_back(*patch.event);
     directory.audit.back().position = Position{directory.version};

@@ -17,6 +17,8 @@
 namespace weir::office {
 
 inline constexpr size_t kReplicasPerChain = 3;
+// An office of three has four members while it replaces one, and only two of them may be up.
+inline constexpr size_t kSmallOfficeMax = 4;
 
 struct NodeRecord {
   std::string url;   // its peer port
@@ -24,6 +26,8 @@ struct NodeRecord {
   bool draining = false;
   // Named in the settings at the first start, so each node's own settings say where it is.
   bool founder = false;
+  // Its copy may still be that of a small office, whose list of sources takes fewer voices.
+  bool may_think_small = false;
 };
 
 // `joining` copies the chain first. Then `leaving`, if it is alive, stops; `joining` copies up to

@@ -10,9 +10,6 @@ constexpr Duration kAskAllAfter = 10ms;
 constexpr Duration kAnswerTimeout = 500ms;
 constexpr Duration kRoundTimeout = 2s;
 
-// An office of three has four members while it replaces one, and only two of them may be up.
-constexpr size_t kSmallOfficeMax = 4;
-
 size_t voices_needed(const Directory& directory, const NodeName& self) {
   // An office that has yet to outgrow its one node: no other has a say, or a copy to read.
   const auto is_only_here = [&](const auto& source) {
@@ -27,8 +24,12 @@ size_t voices_needed(const Directory& directory, const NodeName& self) {
 
 Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster) {
   std::vector<NodeName> down = directory.members();
-  const size_t excused = down.size() > kSmallOfficeMax ? 1 : 0;
+  const bool large = down.size() > kSmallOfficeMax;
   std::erase_if(down, std::bind_front(&Roster::is_up, &roster));
+  const auto thinks_small = [&](const NodeName& node) {
+    return directory.nodes.at(node).may_think_small;
+  };
+  const size_t excused = large && std::ranges::none_of(down, thinks_small) ? 1 : 0;
   if (down.size() <= excused) return ok();
   return unavailable("a new source must reach all office nodes{}: start or drain {}",
                      excused > 0 ? " but one" : "", fmt::join(down, " and "));

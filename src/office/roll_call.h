@@ -2,6 +2,7 @@
 //
 // A new source takes no file until all members but one have it in their directory (all, of four or
 // fewer). One more may since have lost its disk. So of any three members (two), one knows of it.
+// The one that is excused must know that the office has outgrown four, or it would ask only two.
 #pragma once
 
 #include "office/directory.h"

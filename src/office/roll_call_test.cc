@@ -91,6 +91,26 @@ TEST(RollCall, AnOfficeOfFourThatHasHealedOutlivesAnotherNode) {
   EXPECT_EQ(sources_on(world, "o1").status(), ok());
 }
 
+TEST(RollCall, ANodeIsExcusedFromAnEnrolmentOnlyIfItKnowsThatTheOfficeHasGrown) {
+  World world({.nodes = 4});
+  world.run_for(3s);
+  world.crash("o4");
+  const Peer added = World::peer("o5");
+  world.start(added.name);
+  ASSERT_EQ(
+      world.run("add-node", {{"node", added.name}, {"peer_url", added.url}, {"http", added.http}})
+          .status(),
+      ok());
+  world.run_for(10s);
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("start or drain o4"));
+
+  world.start("o4");
+  world.run_for(10s);
+  world.crash("o4");
+  world.run_for(5s);
+  EXPECT_EQ(world.run("enrol", kNewSource).status(), ok());
+}
+
 TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersOnceTheDeadAreDrained) {
   World world({.office = {.replace_after = 5s}});
   for (const char* node : {"o4", "o5", "o6", "o3"}) {

@@ -22,6 +22,7 @@ class Steward {
 
   std::optional<Patch> next() const {
     if (!all_have_this_version()) return std::nullopt;
+    if (std::optional<Patch> patch = note_growth()) return patch;
     for (const auto step : {&Steward::admit, &Steward::finish_break, &Steward::advance_move,
                             &Steward::mend, &Steward::balance}) {
       for (const auto& [name, source] : directory_.sources) {
@@ -44,6 +45,17 @@ class Steward {
       ++up;
     }
     return 2 * up > members.size();
+  }
+
+  // All that are up have this version.
+  std::optional<Patch> note_growth() const {
+    if (directory_.members().size() <= kSmallOfficeMax) return std::nullopt;
+    Patch patch{.based_on = directory_.version};
+    for (const auto& [name, record] : directory_.nodes) {
+      if (!record.may_think_small || directory_.is_retired(name) || !roster_.is_up(name)) continue;
+      (patch.nodes[name] = record).may_think_small = false;
+    }
+    return patch.nodes.empty() ? std::nullopt : std::optional(patch);
   }
 
   bool must_go(const NodeName& node) const {
