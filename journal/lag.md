@@ -93,3 +93,9 @@ a restart. So each baseline carries how far it has moved since the wall clocks a
 Each replica declared a silence at its own tick, up to 100 ms apart, and reads turn to a replica that is still `live`.
 So one query could say `silent` and the next `live`, without a notice. A PostgreSQL test met this once on a busy
 machine. A read now judges silence at its own time, and replicas differ only by when the last file reached them.
+
+## An outage that a slow clock cancelled
+
+In the history checker's seed 203003 a chain had a gap, and its plant had stood still for 2.3 s since. The lag was rightly unknown, until
+a leader whose clock was 3 s slow took over. Wall time and log time then agreed, and the lag showed 2.3 s too low for 8 s. A replica
+now remembers an outage until its data has passed it. Calling the lag unknown after every election would be exact, but blind through most catch-ups.

@@ -215,6 +215,19 @@ LagBasis LagEstimator::basis() const {
   return shift && agree(*shift, 0s) ? LagBasis::clocks : LagBasis::least_delay;
 }
 
+// Before this session was first heard, the plant may have stood still for any time.
+bool LagEstimator::seems_interrupted_since(Instant moment) const {
+  const Duration by_log = last_sent_.monotonic - moment.monotonic;
+  return moment.monotonic < session_.first_log_time &&
+         abs(step_between(moment, last_sent_)) > kTolerance + by_log / 50;
+}
+
+void LagEstimator::still_held_at(Instant moment) {
+  if (moment.monotonic >= unsure_before_ && seems_interrupted_since(moment)) {
+    unsure_before_ = session_.first_log_time;
+  }
+}
+
 Result<Duration> LagEstimator::office_time_of(Instant moment) const {
   if (!heard_) return unavailable("nothing new has been heard from the plant");
   if (!session_.baseline) {
@@ -224,10 +237,7 @@ Result<Duration> LagEstimator::office_time_of(Instant moment) const {
                        format_duration(round<std::chrono::seconds>(abs(late))),
                        late > 0s ? "late" : "early");
   }
-  // Before this session was first heard, the plant may have stood still for any time.
-  const Duration by_log = last_sent_.monotonic - moment.monotonic;
-  if (moment.monotonic < session_.first_log_time &&
-      abs(step_between(moment, last_sent_)) > kTolerance + by_log / 50) {
+  if (moment.monotonic < unsure_before_ || seems_interrupted_since(moment)) {
     return unavailable("the plant was down, or its clock stepped, since the last data held");
   }
   return moment.monotonic + session_.baseline->difference - transit_;

@@ -66,6 +66,9 @@ class LagEstimator {
   void suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
 
+  // After each file, with the moment that the data ends at. An outage since then is remembered,
+  // for a later leader's slow clock could hide it.
+  void still_held_at(Instant moment);
   // The office's monotonic time at a plant moment no later than the last file, or why it is not
   // known.
   Result<Duration> office_time_of(Instant moment) const;
@@ -105,6 +108,7 @@ class LagEstimator {
   std::optional<Baseline> vouched_baseline(Instant sent, Instant arrived, Duration pick_up) const;
   void follow_drift(Baseline& baseline, Duration difference, Duration now);
   void mark(Baseline& baseline, Instant sent, Instant arrived);
+  bool seems_interrupted_since(Instant moment) const;
   Duration wall_delay(Instant sent, Instant arrived) const;
   Duration expected_delay(Instant sent, Instant arrived) const;
 
@@ -120,6 +124,7 @@ class LagEstimator {
   // before that.
   std::optional<Anchor> sample_;
   bool delay_holds_ = false;
+  Duration unsure_before_ = Duration::min();  // a log time
   Instant last_sent_;
   Instant last_arrived_;
 };
