@@ -1,5 +1,6 @@
 // The commands that change the office's directory: its nodes and its sources.
 #include "cli/command.h"
+#include "cli/revocation.h"
 #include "site/init.h"
 
 namespace weir {
@@ -30,6 +31,11 @@ class Request {
         .text("peer_url", "--peer-url", "Its peer port, such as https://HOST:8087")
         .text("http", "--http", "Its client port, such as https://HOST:8086");
   }
+  Request& accept() {
+    texts_["accept"] = arguments_.option<std::string>(
+        "--accept", "The risks that a refusal has named, with commas between them");
+    return *this;
+  }
   Request& force(const std::string& help) {
     force_ = arguments_.flag("--force", help);
     return *this;
@@ -42,10 +48,13 @@ class Request {
       }
       Target::Call call{"POST", "/admin/office/" + verb, {{"force", fmt::to_string(*force)}}};
       for (const auto& [name, value] : texts) call.parameters.emplace_back(name, *value);
-      WEIR_ASSIGN(boost::json::object outcome, target->fetch_json(call));
-      if (!outcome["done"].is_string()) return corrupt("{} is no office node", target->url);
-      fmt::print("{}\n", std::string_view(outcome["done"].get_string()));
-      return ok();
+      const auto send = [&]() -> Status {
+        WEIR_ASSIGN(boost::json::object outcome, target->fetch_json(call));
+        if (!outcome["done"].is_string()) return corrupt("{} is no office node", target->url);
+        fmt::print("{}\n", std::string_view(outcome["done"].get_string()));
+        return ok();
+      };
+      return verb == "revoke-key" ? revoke_and_name_absent(*target, send) : send();
     };
   }
 
@@ -92,11 +101,8 @@ const Command kRevokeKey("source revoke-key", "Refuse what a key has signed, fro
 const Command kNewLineage("source new-lineage",
                           "Go on with a forked chain's new history, or past a lost range",
                           [](Arguments& arguments) {
-                            return Request(arguments)
-                                .source()
-                                .reason()
-                                .force("Give up a range even though the plant could send it again")
-                                .post("new-lineage");
+                            return Request(arguments).source().reason().accept().post(
+                                "new-lineage");
                           });
 
 const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's old history",

@@ -6,6 +6,7 @@
 #include "link/keys.h"
 #include "office/options.h"
 #include "office/requests.h"
+#include "office/risks.h"
 #include "office/roll_call.h"
 #include "office/steward.h"
 
@@ -47,8 +48,6 @@ class Planner {
     const auto found = command_.arguments.find(name);
     return found == command_.arguments.end() ? "" : found->second;
   }
-
-  bool forced() const { return argument("force") == "true"; }
 
   Result<SourceRecord*> edit_source() {
     const std::string name = argument("source");
@@ -106,7 +105,7 @@ class Planner {
     if (argument("old") == argument("node")) return add_node();
     WEIR_ASSIGN(const std::string added, add_node());
     WEIR_ASSIGN(const std::string drained, drain(argument("old")));
-    if (!forced()) return added + "; " + drained;
+    if (argument("force") != "true") return added + "; " + drained;
 
     // The operator's word that the old copies are gone, whatever state the others are in.
     for (const auto& [name, record] : directory_.sources) {
@@ -129,13 +128,13 @@ class Planner {
     WEIR_TRY(check_name(name));
     if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
     WEIR_ASSIGN(const std::string key, key_argument());
+    WEIR_TRY(check_enough_are_up_to_enrol(directory_, roster_));
     // A chain cannot open until all its replicas have answered once.
     std::vector<NodeName> replicas =
         least_loaded(directory_, available_nodes(directory_, roster_), kReplicasPerChain);
     if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
       return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
     }
-    WEIR_TRY(check_enough_are_up_to_enrol(directory_, roster_));
     patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}, .awaited = true};
     return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
   }
@@ -202,26 +201,7 @@ class Planner {
           "again if the fork comes back",
           name);
     }
-    if (successor->may_be_own && !forced()) {
-      return refused(
-          "the plant that is sending seems to have the history of {} already. Try dismiss-fork "
-          "first. If the fork comes back, add --force",
-          name);
-    }
-    if (successor->parting_unseen && !forced()) {
-      return refused(
-          "the plant may have parted from {} in a range that has expired here or was given up, so "
-          "the office cannot check what it repeats. What it saved up to position {} may be left "
-          "out if it was resumed with its memory, and rows from a range that was given up may undo "
-          "later corrections. To accept that, add --force",
-          name, successor->facts.doubted_through);
-    }
-    if (successor->plant_has_gap && !forced()) {
-      return refused(
-          "the plant still has what {} lacks, so a resend would lose nothing. To give it "
-          "up anyway, add --force",
-          name);
-    }
+    WEIR_ASSIGN(const std::string accepted, accept(risks_of(*successor, name), argument("accept")));
     source->retired_epochs.insert(successor->retired_epochs.begin(),
                                   successor->retired_epochs.end());
     LineageBreak facts = successor->facts;
@@ -231,8 +211,9 @@ class Planner {
     source->pending_break = BreakRecord{.facts = facts, .followed = successor->rival};
     if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
     ++source->placement.version;
-    return fmt::format("{} goes on with lineage {:016x} after its position {}: {}", name,
-                       facts.lineage, facts.new_after, argument("reason"));
+    return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,
+                       facts.lineage, facts.new_after,
+                       accepted.empty() ? "" : ", accepting " + accepted, argument("reason"));
   }
 
   Result<std::string> dismiss_fork() {

@@ -146,9 +146,12 @@ TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFol
   ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
   world.run_for(10s);
   ASSERT_EQ(world.chain().report.state, ChainState::forked);
-  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("--force"));
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              HasSubstr("--accept same-history"));
   std::map<std::string, std::string> forced = kRuling;
-  forced["force"] = "true";
+  forced["accept"] = "needless-loss";
+  EXPECT_FALSE(world.run("new-lineage", forced).ok());
+  forced["accept"] = "same-history";
   const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
   ASSERT_TRUE(world.reaches(ChainState::halted));

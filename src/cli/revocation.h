@@ -1,0 +1,12 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/target.h"
+
+namespace weir {
+
+// Runs `revoke`, and then names the office nodes that it cannot have reached.
+Status revoke_and_name_absent(const Target& target, const std::function<Status()>& revoke);
+
+}  // namespace weir
