@@ -150,7 +150,7 @@ def test_what_root_types_is_done_as_the_nodes_user(packages):
         assert {path.owner() for path in volume.rglob("*")} == {"nobody"}
         node.kill()
         shutil.rmtree(node.data)
-        weir("restore", volume / "backup", *config)
+        weir("restore", volume / "backup", "--confirm", *config)
         assert {path.owner() for path in node.data.rglob("*")} == {"nobody"}
 
 

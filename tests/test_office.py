@@ -297,12 +297,12 @@ def test_a_restored_office_rejoins_with_a_resend_code(start_cluster, tmp_path):
     assert "s01: through position" in said and " 0 files kept" not in said
     assert "neither empty" in command(cluster, "backup", tmp_path, check=False).stderr
     config = cluster.office[0].folder / "weir.toml"
-    assert weir("restore", backup, "--config", config, check=False).returncode != 0
+    assert weir("restore", backup, "--confirm", "--config", config, check=False).returncode != 0
 
     plant.write("m value=3 3")
     for node in cluster.office:
         node.wipe()
-        weir("restore", backup, "--config", node.folder / "weir.toml")
+        weir("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
     time.sleep(12)  # longer than the plant sends anything again unasked
     for node in cluster.office:
         node.start()

@@ -8,6 +8,7 @@ import resource
 import socket
 import ssl
 import subprocess
+import threading
 import urllib.parse
 
 import psycopg
@@ -122,3 +123,58 @@ def test_flood_of_large_requests_is_refused_within_a_memory_cap(cluster):
     assert send(bomb) == 413
     wait_until(lambda: send(large) == 204, "a large write")
     cluster.wait_for_rows("SELECT count(*) FROM samples", [[700_000]], timeout=120)
+
+
+def test_a_node_that_missed_a_revocation_shows_its_status_but_obeys_no_admin(cluster, tmp_path):
+    *others, lone = cluster.office
+    secret = admin(others[0], "token", "add", "eve", "--role", "admin").stdout.strip()
+    wait_until(lambda: lone.get("/admin/tokens", token=secret).status == 200, "the new token")
+    lone.kill()
+    wait_until(lambda: not others[0].status()["nodes"][-1]["up"], "the node's silence")
+    said = admin(others[0], "token", "revoke", "eve").stderr
+    for node in others:
+        node.pause()
+    lone.start()
+
+    assert lone.get("/status", token=secret).status == 200
+    for method, path in [
+        ("GET", "/admin/tokens"),
+        ("POST", "/admin/override?source=s01"),
+        ("POST", f"/admin/backup?source=s01&folder={tmp_path}"),
+    ]:
+        refusal = lone.request(method, path, token=secret)
+        assert refusal.status == 503 and "revoked" in refusal.text, path
+    assert lone.name in said
+
+
+@pytest.mark.parametrize("cut_off", [1, 3])
+def test_a_revoked_admin_makes_no_token_as_the_office_is_joined_again(cluster, cut_off):
+    rest, apart = cluster.office[:-cut_off], cluster.office[-cut_off:]
+    secret = admin(rest[0], "token", "add", "eve", "--role", "admin").stdout.strip()
+    for node in apart:
+        wait_until(lambda: node.get("/status", token=secret).status == 200, "the new token")
+        node.kill()
+    admin(rest[0], "token", "revoke", "eve")
+    for node in rest:
+        node.pause()
+    for node in apart:
+        node.start()
+    threading.Timer(0.2, lambda: [node.resume() for node in rest]).start()
+    assert apart[0].post("/admin/tokens?name=heir&role=admin", token=secret).status in (401, 503)
+    assert "heir" not in wait_until(lambda: admin(rest[0], "token", "list").stdout)
+
+
+def test_a_restore_lists_the_tokens_and_keys_that_it_would_revive(cluster, tmp_path):
+    node, backup = cluster.office[0], tmp_path / "backup"
+    key = cluster.chain()["keys"][0]
+    for name in ("early", "late"):
+        admin(node, "token", "add", name, "--role", "read")
+    admin(node, "token", "revoke", "early")
+    wait_until(lambda: admin(node, "backup", backup), "a backup")
+    admin(node, "token", "revoke", "late")
+    node.wipe()
+    refusal = weir("restore", backup, "--config", node.folder / "weir.toml", check=False)
+    assert refusal.returncode == 1 and "--confirm" in refusal.stderr
+    assert not (node.data / "directory").exists()
+    assert all(text in refusal.stdout for text in ("token late", "token demo (admin)", key))
+    assert "early" not in refusal.stdout

@@ -53,10 +53,38 @@ Status back_up(const Target& target, const std::string& relative_folder) {
   return failed == 0 ? ok() : unavailable("{} chains are not backed up", failed);
 }
 
-Status restore(const Result<Settings>& settings, const std::string& folder) {
+// No backup can know what was revoked after it, so only the operator can tell.
+Status print_credentials(const Host& host, const std::string& folder) {
+  FileSystem& fs = posix_file_system();
+  WEIR_ASSIGN(const office::Directory directory,
+              office::directory_in_backup(fs, folder, host.name()));
+  WEIR_ASSIGN(const std::string tokens_text, read_file(fs, host.config().tokens_file));
+  TokenTable tokens;
+  WEIR_TRY(at(host.config().tokens_file, tokens.set_file(tokens_text)));
+  tokens.set_changes(directory.tokens);
+
+  fmt::print(
+      "This backup knows of no revocation{}. Unless a node with a newer directory is left,\n"
+      "the office will accept all of these, even one that has been revoked since:\n",
+      directory.audit.empty() ? "" : " after " + format_wall(directory.audit.back().wall_ns));
+  for (const Principal& token : tokens.list()) {
+    fmt::print("  token {} ({})\n", token.name, name_of(token.role));
+  }
+  for (const auto& [source, record] : directory.sources) {
+    for (const std::string& key : record.keys) fmt::print("  key of {}: {}\n", source, key);
+  }
+  fmt::print(
+      "If one has, keep clients and diodes away from the office until you have repeated\n"
+      "`weir token revoke` or `weir source revoke-key`.\n");
+  return ok();
+}
+
+Status restore(const Result<Settings>& settings, const std::string& folder, bool confirmed) {
   WEIR_TRY(settings.status());
   // Takes the data folder's lock, so that a running node is refused.
   WEIR_ASSIGN(const auto host, Host::create(*settings));
+  WEIR_TRY(print_credentials(*host, folder));
+  if (!confirmed) return refused("nothing was restored; check that list, and add --confirm");
   WEIR_ASSIGN(const auto reports,
               office::restore_node(posix_file_system(), folder, host->name(), host->data_folder()));
   for (const auto& [source, report] : reports) {
@@ -81,8 +109,10 @@ const Command kBackup("backup", "Bring a backup of the running office up to date
 const Command kRestore("restore", "Fill a stopped office node's data folder from a backup",
                        [](Arguments& arguments) {
                          auto folder = arguments.required<std::string>("folder", "The backup");
+                         auto confirm = arguments.flag("--confirm",
+                                                       "Accept the tokens and keys that it lists");
                          auto settings = arguments.node_settings();
-                         return [=] { return restore(settings(), *folder); };
+                         return [=] { return restore(settings(), *folder, *confirm); };
                        });
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "cli/command.h"
+#include "cli/revocation.h"
 
 namespace weir {
 namespace {
@@ -29,7 +30,10 @@ const Command kAdd("token add", "Make a token, and print its secret once",
 const Command kRevoke("token revoke", "Revoke a token on every node", [](Arguments& arguments) {
   auto name = arguments.required<std::string>("name", "The token's name");
   auto target = arguments.target();
-  return [=] { return target->fetch({"DELETE", kPath, {{"name", *name}}}).status(); };
+  return [=] {
+    return revoke_and_name_absent(
+        *target, [&] { return target->fetch({"DELETE", kPath, {{"name", *name}}}).status(); });
+  };
 });
 
 const Command kList("token list", "List the tokens' names and roles", [](Arguments& arguments) {

@@ -91,6 +91,7 @@ struct HttpServer::State {
   std::vector<Route> routes;
   std::function<void(const HttpRequest&)> observe_refusal;
   std::function<bool()> knows_all_tokens;
+  std::function<Status(const HttpRequest&)> confirm_admin;
   TlsContext tls;
   std::unique_ptr<Listener> listener;
 
@@ -130,6 +131,11 @@ struct HttpServer::State {
     Holding holding(held_bytes, held_bytes_max);
     if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
       return refuse(request, read);
+    }
+    if ((*route)->role == Role::admin && confirm_admin) {
+      const Status confirmed = confirm_admin(request);
+      if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
+      if (!confirmed.ok()) return refuse(request, confirmed);
     }
     try {
       return (*route)->handler(request);
@@ -182,6 +188,10 @@ void HttpServer::on_refusal(std::function<void(const HttpRequest&)> observe) {
 
 void HttpServer::doubt_writers_unless(std::function<bool()> knows_all_tokens) {
   state_->knows_all_tokens = std::move(knows_all_tokens);
+}
+
+void HttpServer::confirm_admins_with(std::function<Status(const HttpRequest&)> confirm) {
+  state_->confirm_admin = std::move(confirm);
 }
 
 Result<uint16_t> HttpServer::serve(const ListenOptions& options) {

@@ -41,6 +41,10 @@ class HttpServer {
   // 503, not 401, on which Telegraf would drop its batch. It is called from many threads.
   void doubt_writers_unless(std::function<bool()> knows_all_tokens);
 
+  // Before `serve`. `confirm` runs before each handler for admins, and may block while this node
+  // learns of revocations. Its error is the answer; otherwise the token is checked once more.
+  void confirm_admins_with(std::function<Status(const HttpRequest&)> confirm);
+
   // Returns the port, once listening.
   Result<uint16_t> serve(const ListenOptions& options);
 

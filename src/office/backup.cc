@@ -59,16 +59,22 @@ Result<BackupReport> ChainBackup::write(FileSystem& fs, const std::string& folde
   return store_.write(fs, chain_folder(folder, source_));
 }
 
-Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
-                                                         const NodeName& node,
-                                                         const std::string& data_folder) {
+Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
+                                      const NodeName& node) {
   if (!fs.open(mark_path(folder), OpenMode::read).ok()) return not_found("{} is no backup", folder);
-  WEIR_ASSIGN(const Directory directory, DirectoryCopy::load(fs, folder, {}));
+  WEIR_ASSIGN(Directory directory, DirectoryCopy::load(fs, folder, {}));
   if (directory.nodes.empty()) return corrupt("{} has no readable directory", folder);
   if (!directory.nodes.contains(node)) {
     return invalid("the backup is of an office with the nodes {}, and node.name is {}",
                    fmt::join(directory.members(), ", "), node);
   }
+  return directory;
+}
+
+Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
+                                                         const NodeName& node,
+                                                         const std::string& data_folder) {
+  WEIR_ASSIGN(const Directory directory, directory_in_backup(fs, folder, node));
   std::map<std::string, BackupReport> reports;
   for (const auto& [source, record] : directory.sources) {
     if (!record.placement.is_replica(node)) continue;

@@ -30,6 +30,10 @@ class ChainBackup {
   Directory directory_;
 };
 
+// The directory in a backup, which must know of `node`.
+Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
+                                      const NodeName& node);
+
 // Fills a stopped node's data folder with the directory and the chains that it gives that node.
 // Safe to repeat; `refused` if the folder holds other data. Says what it did, by source.
 Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,

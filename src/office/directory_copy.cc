@@ -8,6 +8,7 @@ namespace {
 
 constexpr std::string_view kChannel = "office-directory";
 constexpr Duration kResendAfter = 500ms;
+constexpr Duration kSaveAgainAfter = 1s;
 
 std::string path_in(const std::string& folder) { return folder + "/directory"; }
 
@@ -47,17 +48,19 @@ void DirectoryCopy::save_next() {
   environment_.runtime.offload(
       "office-directory",
       [this, directory = *std::exchange(next_, std::nullopt)]() mutable {
-        // A revoked token must stop working even on a full disk. After a restart the copy is then
-        // old, which the boot allows for.
-        if (const Status saved = save(environment_.fs, folder_, directory); !saved.ok()) {
-          log::error("saving the directory: {}", message_of(saved));
-        }
-        return std::move(directory);
+        Status saved = save(environment_.fs, folder_, directory);
+        return std::pair(std::move(directory), std::move(saved));
       },
-      [this](Directory directory) {
+      [this](std::pair<Directory, Status> outcome) {
+        auto& [directory, saved] = outcome;
         saving_ = false;
-        directory_ = std::move(directory);
-        changed_();
+        if (!saved.ok() && !failed_at_) log::error("saving the directory: {}", message_of(saved));
+        failed_at_ = saved.ok() ? std::nullopt : std::optional(environment_.runtime.now());
+        // A revoked token must stop working even on a full disk.
+        if (directory.version > directory_.version) {
+          directory_ = std::move(directory);
+          changed_();
+        }
         save_next();
       });
 }
@@ -78,6 +81,10 @@ bool DirectoryCopy::has_heard_enough() const {
 void DirectoryCopy::tick() {
   current_ = current_ || has_heard_enough();
   const Duration now = environment_.runtime.now();
+  if (failed_at_ && !saving_ && now - *failed_at_ >= kSaveAgainAfter) {
+    next_ = directory_;
+    save_next();
+  }
   for (const auto& [node, record] : directory_.nodes) {
     const NodeReport* report = roster_.report_of(node);
     if (report == nullptr || report->directory_version >= directory_.version ||

@@ -20,13 +20,16 @@ class DirectoryCopy {
 
   // The same object for as long as this one lives.
   const Directory& get() const { return directory_; }
-  // Adopts a newer directory, once it is on disk.
+  // Adopts a newer directory, once it is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
 
   // Whether this node has, since it started, heard enough of the office to know that its copy is
   // not from an old disk.
   bool is_current() const { return current_; }
+
+  // Whether the disk has an older copy. The save is tried again until it succeeds.
+  bool is_unsaved() const { return failed_at_.has_value(); }
 
  private:
   void save_next();
@@ -40,6 +43,7 @@ class DirectoryCopy {
   std::optional<Directory> next_;
   uint64_t newest_version_;  // adopted, or about to be
   bool saving_ = false;
+  std::optional<Duration> failed_at_;  // the last save, if it did
   bool current_ = false;
   std::map<NodeName, std::pair<uint64_t, Duration>> sent_;  // which version, and when
 };

@@ -146,6 +146,7 @@ void Office::send_report() {
                     .sequence = ticks_ + 1,
                     .version = std::string(version()),
                     .directory_version = directory().version,
+                    .directory_unsaved = directory_.is_unsaved(),
                     .votes = log != nullptr && log->votes(),
                     .leads = log != nullptr && log->leads(),
                     .disk = disk_,

@@ -33,7 +33,13 @@ class Office final : public Sources {
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return readers_; }
-  void confirm_sources(Callback<Status> done) override { roll_call_.confirm(std::move(done)); }
+  void confirm_sources(Callback<Status> done) override {
+    roll_call_.confirm(RollCall::Quorum::members, std::move(done));
+  }
+  // Succeeds once the directory's listener has had each revocation that `quorum` knows of.
+  void confirm_tokens(RollCall::Quorum quorum, Callback<Status> done) {
+    roll_call_.confirm(quorum, std::move(done));
+  }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }

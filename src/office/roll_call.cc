@@ -20,19 +20,32 @@ size_t voices_needed(const Directory& directory, const NodeName& self) {
   return members > kSmallOfficeMax ? 3 : std::min<size_t>(members, 2);
 }
 
+// Why the node would not learn of a source, and what helps.
+std::string remedy_for(const NodeName& node, const Directory& directory, const Roster& roster) {
+  if (roster.is_up(node)) return fmt::format("{} cannot write to its disk: make room there", node);
+  if (directory.nodes.at(node).draining) {
+    return fmt::format("{} is down: start it, or wait until it is drained", node);
+  }
+  const size_t active =
+      std::ranges::count_if(directory.nodes, [](const auto& one) { return !one.second.draining; });
+  return fmt::format("{} is down: start it or, if it is gone for good, run `weir node {}`", node,
+                     active > kReplicasPerChain ? "drain " + node : "replace " + node + " NEW ...");
+}
+
 }  // namespace
 
 Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster) {
-  std::vector<NodeName> down = directory.members();
-  const bool large = down.size() > kSmallOfficeMax;
-  std::erase_if(down, std::bind_front(&Roster::is_up, &roster));
+  std::vector<NodeName> absent = directory.members();
+  const bool large = absent.size() > kSmallOfficeMax;
+  std::erase_if(absent, std::bind_front(&Roster::keeps_directory, &roster));
   const auto thinks_small = [&](const NodeName& node) {
     return directory.nodes.at(node).may_think_small;
   };
-  const size_t excused = large && std::ranges::none_of(down, thinks_small) ? 1 : 0;
-  if (down.size() <= excused) return ok();
-  return unavailable("a new source must reach all office nodes{}: start or drain {}",
-                     excused > 0 ? " but one" : "", fmt::join(down, " and "));
+  const size_t excused = large && std::ranges::none_of(absent, thinks_small) ? 1 : 0;
+  if (absent.size() <= excused) return ok();
+  for (std::string& node : absent) node = remedy_for(node, directory, roster);
+  return unavailable("a new source must reach all office nodes{}. {}",
+                     excused > 0 ? " but one" : "", fmt::join(absent, ". "));
 }
 
 RollCall::RollCall(Environment environment, Calls& calls, const Directory& directory,
@@ -48,10 +61,11 @@ RollCall::RollCall(Environment environment, Calls& calls, const Directory& direc
   });
 }
 
-void RollCall::confirm(Callback<Status> done) {
+void RollCall::confirm(Quorum quorum, Callback<Status> done) {
   const uint64_t id = ++rounds_begun_;
-  rounds_[id] = {.done = std::move(done), .began = environment_.runtime.now()};
-  ask(id, voices_needed(directory_, environment_.transport.self()) - 1);
+  rounds_[id] = {.quorum = quorum, .done = std::move(done), .began = environment_.runtime.now()};
+  const size_t others = voices_needed(directory_, environment_.transport.self()) - 1;
+  ask(id, quorum == Quorum::members ? others : SIZE_MAX);
   finish_if_decided(id);
   environment_.runtime.after(kAskAllAfter, [this, id] { ask(id, SIZE_MAX); });
 }
@@ -85,13 +99,20 @@ void RollCall::finish_if_decided(uint64_t id) {
   if (found == rounds_.end()) return;
   const Round& round = found->second;
   const NodeName& self = environment_.transport.self();
-  const std::vector<NodeName> members = directory_.members();
-  const size_t voices = std::ranges::count_if(members, [&](const NodeName& node) {
+  const auto agrees = [&](const NodeName& node) {
     const auto answer = round.versions.find(node);
     return node == self || (answer != round.versions.end() && answer->second <= directory_.version);
-  });
+  };
+  const auto most_voters_agree = [&] {
+    const size_t votes = std::ranges::count_if(
+        directory_.seats, [&](const auto& seat) { return agrees(seat.second); });
+    return 2 * votes > directory_.seats.size();
+  };
+  const size_t voices = std::ranges::count_if(directory_.members(), agrees);
   const size_t needed = voices_needed(directory_, self);
-  const bool confirmed = directory_.version > 0 && voices >= needed;
+  const bool confirmed =
+      directory_.version > 0 && ((round.quorum != Quorum::voters && voices >= needed) ||
+                                 (round.quorum != Quorum::members && most_voters_agree()));
   if (!confirmed && environment_.runtime.now() - round.began < kRoundTimeout) return;
 
   Status outcome;
@@ -100,12 +121,17 @@ void RollCall::finish_if_decided(uint64_t id) {
         "{} does not know the office's sources yet: add it with `weir node add`, or start the "
         "other nodes",
         self);
+  } else if (!confirmed && round.quorum != Quorum::members) {
+    outcome = unavailable(
+        "{} cannot tell whether your token has been revoked: it reaches too few of the directory's "
+        "voters, or they are down. Ask another node, or start them",
+        self);
   } else if (!confirmed) {
     outcome = unavailable(
         "{} cannot tell whether it knows every source: that takes {} office nodes with its "
         "directory, and it reaches {}, itself included",
         self, needed, voices);
-  } else if (round.token_revoked) {
+  } else if (round.token_revoked && round.quorum == Quorum::members) {
     outcome = unavailable("{} has just learned that a token was revoked; try again", self);
   }
   rounds_.extract(found).mapped().done(outcome);

@@ -16,17 +16,25 @@ Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& ro
 
 class RollCall {
  public:
+  // Whose word is enough.
+  enum class Quorum : uint8_t {
+    members,  // as many as above
+    voters,   // most of those that order the directory's changes, so that no revocation is missed
+    either,
+  };
+
   // `directory` is this node's copy, which changes in place.
   RollCall(Environment environment, Calls& calls, const Directory& directory, const Roster& roster);
 
   // Succeeds once enough members, asked after this call, have had no newer directory than this
   // node has by then. Gives `unavailable` after a few seconds.
-  void confirm(Callback<Status> done);
+  void confirm(Quorum quorum, Callback<Status> done);
   // Call it when the directory has changed, and every tick.
   void advance();
 
  private:
   struct Round {
+    Quorum quorum = Quorum::members;
     Callback<Status> done;
     Duration began{};
     std::map<NodeName, uint64_t> versions;  // as answered

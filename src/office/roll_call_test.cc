@@ -85,7 +85,9 @@ TEST(RollCall, AnOfficeOfFourThatHasHealedOutlivesAnotherNode) {
   world.run_for(3s);
   world.crash("o3");
   world.run_for(30s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("start or drain o3"));
+  EXPECT_THAT(
+      message_of(world.run("enrol", kNewSource).status()),
+      HasSubstr("o3 is down: start it or, if it is gone for good, run `weir node drain o3`"));
   world.crash("o2");
   ASSERT_TRUE(world.read().ok());
   EXPECT_EQ(sources_on(world, "o1").status(), ok());
@@ -102,13 +104,72 @@ TEST(RollCall, ANodeIsExcusedFromAnEnrolmentOnlyIfItKnowsThatTheOfficeHasGrown) 
           .status(),
       ok());
   world.run_for(10s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("start or drain o4"));
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("weir node drain o4"));
 
   world.start("o4");
   world.run_for(10s);
   world.crash("o4");
   world.run_for(5s);
   EXPECT_EQ(world.run("enrol", kNewSource).status(), ok());
+}
+
+TEST(RollCall, TheCommandThatARefusedEnrolmentNamesLetsItThrough) {
+  for (const size_t nodes : {3, 4}) {
+    World world({.nodes = nodes});
+    world.run_for(3s);
+    world.crash("o3");
+    world.run_for(5s);
+    EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()),
+                HasSubstr(nodes == 3 ? "weir node replace o3" : "weir node drain o3"));
+    if (nodes == 3) world.start("o7");
+    const Result<std::string> done =
+        nodes == 3 ? world.run("replace-node", {{"old", "o3"}, kAdded, kAddedUrl, kAddedHttp})
+                   : world.run("drain-node", {{"node", "o3"}});
+    ASSERT_EQ(done.status(), ok());
+    EXPECT_TRUE(world.eventually([&] { return world.run("enrol", kNewSource).ok(); }));
+  }
+}
+
+TEST(RollCall, ANodeWhoseDiskDidNotTakeTheGrowthIsNotExcused) {
+  World world({.nodes = 4});
+  world.run_for(3s);
+  world.machine("o4").disk.faults.capacity_bytes = 0;
+  world.start("o7");
+  ASSERT_EQ(world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).status(), ok());
+  world.run_for(10s);
+  world.crash("o4");
+  world.run_for(5s);
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("o4 is down"));
+}
+
+TEST(RollCall, NodesWithFullDisksDoNotCountAsKnowingOfASource) {
+  World world({});
+  world.run_for(3s);
+  const auto set_capacity = [&](uint64_t bytes) {
+    for (const char* node : {"o4", "o5", "o6"})
+      world.machine(node).disk.faults.capacity_bytes = bytes;
+  };
+  set_capacity(0);
+  ASSERT_EQ(world.run("enrol", kNewSource).status(), ok());
+  world.run_for(5s);
+  EXPECT_TRUE(world.any().directory().sources.at("s09").awaited);
+  EXPECT_THAT(world.alarm_codes("s09"), Contains("enrolment_waiting"));
+  set_capacity(fake::Disk::Faults().capacity_bytes);
+  world.start_plant("s09");
+  world.run_for(3s);
+  EXPECT_FALSE(world.any().directory().sources.at("s09").awaited);
+}
+
+TEST(RollCall, ARevocationThatMetAFullDiskIsSavedOnceThereIsRoom) {
+  World world({});
+  world.run_for(3s);
+  world.machine("o6").disk.faults.capacity_bytes = 0;
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  world.machine("o6").disk.faults = {};
+  world.run_for(3s);
+  world.network.isolate("o6");
+  world.restart("o6");
+  EXPECT_TRUE(world.office("o6").directory().tokens.contains("bob"));
 }
 
 TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersOnceTheDeadAreDrained) {

@@ -23,6 +23,10 @@ class Roster {
   const NodeReport* report_of(const NodeName& node) const;
   const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
   bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
+  // Whether the node is up, and has on its disk the directory that it reports.
+  bool keeps_directory(const NodeName& node) const {
+    return is_up(node) && !report_of(node)->directory_unsaved;
+  }
   bool is_open(const NodeName& node, const std::string& source) const;
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kUploadTimeout = 30s;
 constexpr Duration kCommandTimeout = 10s;
 constexpr std::string_view kCommandPath = "/admin/office/";
+constexpr const char* kOverridePath = "/admin/override";
+constexpr const char* kBackupPath = "/admin/backup";
 
 // A damaged file is answered with 400, though its whole packets have been taken.
 HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
@@ -92,6 +94,20 @@ HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& 
       }));
 }
 
+// A change to the directory needs its voters in any case. A backup or an override may be needed
+// just when they are down, so for those the nodes that a query takes will also do.
+Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& request) {
+  const bool is_override = request.path == kOverridePath;
+  const auto quorum = is_override || request.path == kBackupPath ? RollCall::Quorum::either
+                                                                 : RollCall::Quorum::voters;
+  return await<Status>(runtime, kCommandTimeout, [&office, is_override, quorum](auto reply) {
+    // The first start. No gate exists until most nodes have said that they have no directory
+    // either.
+    if (is_override && office.directory().version == 0) return reply(ok());
+    office.confirm_tokens(quorum, std::move(reply));
+  });
+}
+
 }  // namespace
 
 void mount_office(Host& host, Office& office) {
@@ -99,11 +115,12 @@ void mount_office(Host& host, Office& office) {
   const auto bound = [&](auto handler) {
     return std::bind_front(handler, std::ref(runtime), std::ref(office));
   };
+  host.http().confirm_admins_with(bound(confirm_admin));
   host.http().route("PUT", "/files/*", Role::write, bound(take_file), kFileBytesMax);
   host.http().route("GET", "/status", Role::read, bound(status));
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
-  host.http().route("POST", "/admin/override", Role::admin, bound(override_gate));
-  host.http().route("POST", "/admin/backup", Role::admin, [&](const HttpRequest& request) {
+  host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
+  host.http().route("POST", kBackupPath, Role::admin, [&](const HttpRequest& request) {
     return say(back_up(host.environment(), office, request));
   });
   mount_token_routes(host, [&runtime, &office](const std::string& actor, const std::string& name,

@@ -52,8 +52,8 @@ class Steward {
     if (directory_.members().size() <= kSmallOfficeMax) return std::nullopt;
     Patch patch{.based_on = directory_.version};
     for (const auto& [name, record] : directory_.nodes) {
-      if (!record.may_think_small || directory_.is_retired(name) || !roster_.is_up(name)) continue;
-      (patch.nodes[name] = record).may_think_small = false;
+      if (!record.may_think_small || directory_.is_retired(name)) continue;
+      if (roster_.keeps_directory(name)) (patch.nodes[name] = record).may_think_small = false;
     }
     return patch.nodes.empty() ? std::nullopt : std::optional(patch);
   }
