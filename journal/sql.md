@@ -99,3 +99,6 @@ before, 4.5 to 8.7M and 340 to 390 MB after, which is about the pace of CSV.
   queries would have filled the lease table.
 - DuckDB spins while another thread has the task. Here that task mostly waits for a replica, so the
   worker polls with a back-off.
+- A killed worker could not release its leases either, and a paused node cannot kill its workers, so their scans waited for ever. Leases
+  now end with the worker's last connection, and answers with their lease. A write timeout was rejected: it can leave half a frame
+  before the next. Renewing short leases would have cost a slow or paused worker its snapshot.

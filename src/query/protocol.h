@@ -11,7 +11,11 @@ namespace weir {
 // A worker upgrades a request for this path on a peer port. The last part is the version.
 inline constexpr const char* kScanPath = "/scan/1";
 
-// Names a pinned snapshot on one node, until it is released or runs out.
+// Random for each worker, which gives it as the parameter `worker` of that request.
+using WorkerId = std::string;
+
+// Names a pinned snapshot on one node, until it is released, runs out, or its worker has no
+// connection to that node.
 using LeaseId = uint64_t;
 
 // Answered by a `data` frame for each page, and an empty `end`.

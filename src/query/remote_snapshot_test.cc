@@ -1,5 +1,7 @@
 #include "query/remote_snapshot.h"
 
+#include <thread>
+
 #include "query/test_replica.h"
 
 namespace weir::test_query {
@@ -132,10 +134,47 @@ TEST(RemoteSnapshot, NamesOfAHistoryThatWasNeverConfirmedAreForgotten) {
   Replica replica(confirmed.snapshot());
   replica.guess = outvoted.snapshot();
   ReplicaLinks links({.token = Replica::kSecret});
-  const auto snapshot = must(RemoteSnapshot::pin(
-      links, {"s01", {replica.address()}},
-      {.source = "s01", .names = {{.match = {.keys = {{"true"}}}}}, .early_scan = ScanRequest{}}));
+  const auto snapshot = must(RemoteSnapshot::pin(links, {"s01", {replica.address()}},
+                                                 {.source = "s01",
+                                                  .lease = 10min,
+                                                  .names = {{.match = {.keys = {{"true"}}}}},
+                                                  .early_scan = ScanRequest{}}));
   EXPECT_EQ(snapshot->facts().names.matches, std::vector<SeriesId>{1});
+}
+
+// Whether only `holders` come to hold the snapshot.
+bool comes_to_be_held_by(const SnapshotPtr& snapshot, int64_t holders) {
+  const auto give_up = std::chrono::steady_clock::now() + 30s;
+  while (snapshot.use_count() != holders && std::chrono::steady_clock::now() < give_up) {
+    std::this_thread::sleep_for(10ms);
+  }
+  return snapshot.use_count() == holders;
+}
+
+TEST_F(RemoteSnapshotTest, APinEndsWithItsWorkerButOutlastsAnAbandonedScan) {
+  const SnapshotPtr held = first.peek("s01");
+  const int64_t holders = held.use_count();
+  ask_for_an_early_scan();
+  const auto snapshot = must(pin());
+  Page page;
+  must(RemoteScan(*snapshot, all_rows(), {snapshot->facts().catalog_id}).next(page));
+  {
+    ReplicaLinks killed({.token = Replica::kSecret});
+    Frame frame;
+    ASSERT_EQ(must(killed.call(first.address().url, request, 1min)).next(frame), ok());
+  }
+  ASSERT_TRUE(comes_to_be_held_by(held, holders + 1));
+  EXPECT_EQ(must(count_rows(*snapshot, [] {})), 3 * kRowsPerSeries);
+  EXPECT_EQ(first.pin_count + second.pin_count, 2);
+}
+
+TEST_F(RemoteSnapshotTest, AScanThatNobodyReadsEndsWithItsLease) {
+  const SnapshotPtr held = first.peek("s01");
+  const int64_t holders = held.use_count();
+  ask_for_an_early_scan();
+  request.lease = 1s;
+  const auto snapshot = must(pin());
+  EXPECT_TRUE(comes_to_be_held_by(held, holders));
 }
 
 TEST_F(RemoteSnapshotTest, AGatedReplicaIsPassedOver) {

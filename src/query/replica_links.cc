@@ -1,5 +1,7 @@
 #include "query/replica_links.h"
 
+#include <random>
+
 #include "net/upgrade.h"
 
 namespace weir {
@@ -27,13 +29,34 @@ Status ReplicaLinks::Call::next(Frame& frame) {
   return frame.kind == FrameKind::error ? decode_error(frame.body) : ok();
 }
 
+ReplicaLinks::ReplicaLinks(Credentials credentials) : credentials_(std::move(credentials)) {
+  std::random_device chance;
+  target_ = fmt::format("{}?worker={:08x}{:08x}", kScanPath, chance(), chance());
+}
+
+Result<std::unique_ptr<Socket>> ReplicaLinks::connect(const std::string& url, Duration patience) {
+  auto opened = connect_upgraded(url, target_, credentials_, patience);
+  if (!opened.ok()) return note_failure(url, opened.status());
+  return opened;
+}
+
+Status ReplicaLinks::tether_to(const std::string& url, Duration patience) {
+  std::unique_lock lock(mutex_);
+  std::unique_ptr<Socket>& tether = nodes_[url].tether;
+  if (tether != nullptr && !tether->peer_hung_up()) return ok();
+  lock.unlock();
+  WEIR_ASSIGN(auto opened, connect(url, patience));
+  lock.lock();
+  tether = std::move(opened);
+  return ok();
+}
+
 Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const ReplicaRequest& request,
                                               Duration patience) {
+  if (std::holds_alternative<PinRequest>(request)) WEIR_TRY(tether_to(url, patience));
   std::unique_ptr<Socket> socket = take_idle(url);
   if (socket == nullptr) {
-    auto opened = connect_upgraded(url, kScanPath, credentials_, patience);
-    if (!opened.ok()) return note_failure(url, opened.status());
-    socket = *std::move(opened);
+    WEIR_ASSIGN(socket, connect(url, patience));
   }
   socket->set_timeout(patience);
   if (Status sent = FrameWriter(*socket).request(request); !sent.ok()) {

@@ -31,7 +31,7 @@ class ReplicaLinks {
     std::unique_ptr<Socket> socket_;
   };
 
-  explicit ReplicaLinks(Credentials credentials) : credentials_(std::move(credentials)) {}
+  explicit ReplicaLinks(Credentials credentials);
 
   // The call fails if the replica is silent for `patience`.
   Result<Call> call(const std::string& url, const ReplicaRequest& request, Duration patience);
@@ -52,15 +52,20 @@ class ReplicaLinks {
 
  private:
   struct Node {
+    // Carries nothing. While it is open, the node keeps this worker's leases.
+    std::unique_ptr<Socket> tether;
     std::vector<std::unique_ptr<Socket>> idle;
     std::chrono::steady_clock::time_point suspect_until;
   };
 
+  Result<std::unique_ptr<Socket>> connect(const std::string& url, Duration patience);
+  Status tether_to(const std::string& url, Duration patience);
   std::unique_ptr<Socket> take_idle(const std::string& url);
   void keep(const std::string& url, std::unique_ptr<Socket> socket);
   Status note_failure(const std::string& url, const Status& error);
 
   Credentials credentials_;
+  std::string target_;
   std::mutex mutex_;
   std::map<std::string, Node> nodes_;
 };

@@ -1,16 +1,19 @@
 #include "query/scan_service.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
 #include <ranges>
 
 #include "base/await.h"
 #include "base/priority.h"
-#include "query/answer_writer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
 
 namespace weir {
 namespace {
+
+constexpr Duration kAnswerWithoutLeaseMax = 1min;
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -48,16 +51,25 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
 
 ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_http)
     : runtime_(runtime), sources_(sources) {
-  peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest&) {
-    return HttpResponse{.upgrade = [this](Socket& socket) { serve(socket); }};
+  peer_http.route("GET", kScanPath, Role::admin, [this](HttpRequest& request) {
+    const WorkerId worker = request.parameter("worker");
+    return HttpResponse{.upgrade = [this, worker](Socket& socket) { serve(socket, worker); }};
   });
   runtime_.post([this] { expire_leases(); });
 }
 
-void ScanService::serve(Socket& socket) {
-  AnswerWriter writer(socket);  // its pulses keep the node's priority
+void ScanService::serve(Socket& socket, const WorkerId& worker) {
+  Connection connection(socket, worker);  // its pulses keep the node's priority
+  {
+    const std::scoped_lock lock(mutex_);
+    connections_.insert(&connection);
+  }
+  const absl::Cleanup forget = [&] {
+    const std::scoped_lock lock(mutex_);
+    connections_.erase(&connection);
+  };
   lower_own_thread_to(Priority::query);
-  // A worker reads as slowly as its client does, and is killed at its time limit.
+  // A worker reads as slowly as its client does, so only the deadline limits a write.
   socket.set_timeout(0s);
   for (Frame frame; read_frame(socket, frame).ok();) {
     Result<ReplicaRequest> request = wire::decode<ReplicaRequest>(frame.body);
@@ -67,11 +79,13 @@ void ScanService::serve(Socket& socket) {
         release(message.lease);
         return ok();
       } else {
-        writer.begin();
-        return writer.finish(answer(message, writer));
+        connection.deadline = runtime_.now() + kAnswerWithoutLeaseMax;
+        connection.writer.begin();
+        return connection.writer.finish(answer(message, connection));
       }
     };
     if (!std::visit(handle, *request).ok()) return;
+    connection.deadline = Duration::max();
   }
 }
 
@@ -114,7 +128,8 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
 }
 
 std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinning& pinning,
-                                               const PinRequest& request, AnswerWriter& writer) {
+                                               const PinRequest& request, Connection& connection) {
+  AnswerWriter& writer = connection.writer;
   Result<SnapshotPtr> snapshot = expected;
   if (request.as_of && *request.as_of != expected->position()) {
     snapshot = expected->as_of(*request.as_of);
@@ -128,7 +143,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     superseded = pinned->snapshot != expected;
     if (superseded) return unavailable("a later snapshot was pinned");
     reply.status = pinned->status;
-    WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, request.lease));
+    WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
     return writer.head(wire::encode(reply));
   };
   HeldSink sink(pinning, send_reply, writer);
@@ -144,55 +159,56 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
   return released.ok() ? scanned : released;
 }
 
-Result<std::string> ScanService::answer(const PinRequest& request, AnswerWriter& writer) {
+Result<std::string> ScanService::answer(const PinRequest& request, Connection& connection) {
+  connection.deadline = runtime_.now() + std::clamp<Duration>(request.lease, 0s, 24h);
   Pinning pinning(runtime_, sources_, request.source, request.early_scan && !request.as_of);
   std::optional<Status> answered;
   if (const SnapshotPtr guess = pinning.guess()) {
-    answered = answer_from(guess, pinning, request, writer);
+    answered = answer_from(guess, pinning, request, connection);
   }
   if (!answered) {
     WEIR_TRY(pinning.outcome().status());
-    answered = answer_from(pinning.outcome()->snapshot, pinning, request, writer);
+    answered = answer_from(pinning.outcome()->snapshot, pinning, request, connection);
   }
   WEIR_TRY(answered.value());
   return "";
 }
 
-Result<std::string> ScanService::answer(ScanRequest& request, AnswerWriter& writer) {
-  WEIR_ASSIGN(const Lease lease, leased(request.lease));
-  writer.want_cells(request.wanted_cells);
-  WEIR_TRY(scan_into(writer, lease.snapshot, request));
+Result<std::string> ScanService::answer(ScanRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  connection.writer.want_cells(request.wanted_cells);
+  WEIR_TRY(scan_into(connection.writer, lease.snapshot, request));
   return "";
 }
 
-Result<std::string> ScanService::answer(const NamesRequest& request, AnswerWriter&) {
-  WEIR_ASSIGN(const Lease lease, leased(request.lease));
+Result<std::string> ScanService::answer(const NamesRequest& request, Connection& connection) {
+  WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
   return wire::encode(names_of(lease.source, *lease.snapshot, request.wanted));
 }
 
-Result<std::string> ScanService::answer(const AuditRequest& request, AnswerWriter&) {
+Result<std::string> ScanService::answer(const AuditRequest& request, Connection& connection) {
   if (request.lease) {
-    WEIR_ASSIGN(const Lease lease, leased(*request.lease));
+    WEIR_ASSIGN(const Lease lease, leased(*request.lease, connection));
     return wire::encode(lease.snapshot->audit());
   }
   return ask(runtime_, [this] { return wire::encode(sources_.office_audit()); });
 }
 
 Result<LeaseId> ScanService::grant(const std::string& source, SnapshotPtr snapshot,
-                                   Duration length) {
+                                   const Connection& connection) {
   const std::scoped_lock lock(mutex_);
   if (leases_.size() >= kLeasesMax) return unavailable("{} snapshots are pinned", kLeasesMax);
   // Random, so that a restarted node honours no lease of its former life.
   const LeaseId lease = runtime_.random();
-  leases_[lease] = {source, std::move(snapshot),
-                    runtime_.now() + std::clamp<Duration>(length, 0s, 24h)};
+  leases_[lease] = {source, std::move(snapshot), connection.deadline, connection.worker};
   return lease;
 }
 
-Result<ScanService::Lease> ScanService::leased(LeaseId lease) {
+Result<ScanService::Lease> ScanService::leased(LeaseId lease, Connection& connection) {
   const std::scoped_lock lock(mutex_);
   const auto found = leases_.find(lease);
   if (found == leases_.end()) return unavailable("the snapshot is no longer pinned");
+  connection.deadline = found->second.until;
   return found->second;
 }
 
@@ -201,12 +217,19 @@ void ScanService::release(LeaseId lease) {
   leases_.erase(lease);
 }
 
-// Those of workers that were killed.
+// Those of workers that were killed, or whose node is paused and so cannot kill them.
 void ScanService::expire_leases() {
   const Duration now = runtime_.now();
   runtime_.on_lane("leases", [this, now] {
     const std::scoped_lock lock(mutex_);
-    std::erase_if(leases_, [&](const auto& lease) { return lease.second.until < now; });
+    std::set<std::string_view> workers;
+    for (Connection* connection : connections_) {
+      workers.insert(connection->worker);
+      if (connection->deadline.load() < now) connection->socket.shut_down();
+    }
+    std::erase_if(leases_, [&](const auto& lease) {
+      return lease.second.until < now || !workers.contains(lease.second.worker);
+    });
   });
   runtime_.after(5s, [this] { expire_leases(); });
 }

@@ -1,15 +1,17 @@
 // A replica's side of SQL: leases pinned snapshots to workers, and runs their scans.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "net/http_server.h"
+#include "query/answer_writer.h"
 #include "query/name_index.h"
 
 namespace weir {
 
-class AnswerWriter;
 class Pinning;
 
 // Each connection is served on its own thread, at a low priority and never on the loop.
@@ -25,22 +27,35 @@ class ScanService {
     std::string source;
     SnapshotPtr snapshot;
     Duration until;
+    WorkerId worker;
   };
 
-  void serve(Socket& socket);
-  Result<std::string> answer(const PinRequest& request, AnswerWriter& writer);
-  Result<std::string> answer(ScanRequest& request, AnswerWriter& writer);
-  Result<std::string> answer(const AuditRequest& request, AnswerWriter& writer);
-  Result<std::string> answer(const NamesRequest& request, AnswerWriter& writer);
+  struct Connection {
+    Connection(Socket& own, WorkerId id) : socket(own), worker(std::move(id)), writer(own) {}
+
+    Socket& socket;
+    const WorkerId worker;
+    AnswerWriter writer;
+    // It is cut if the answer in progress has not ended by then.
+    std::atomic<Duration> deadline = Duration::max();
+  };
+
+  void serve(Socket& socket, const WorkerId& worker);
+  Result<std::string> answer(const PinRequest& request, Connection& connection);
+  Result<std::string> answer(ScanRequest& request, Connection& connection);
+  Result<std::string> answer(const AuditRequest& request, Connection& connection);
+  Result<std::string> answer(const NamesRequest& request, Connection& connection);
   // Nothing, with nothing sent, if the pin settles on another snapshot than `expected`.
   std::optional<Status> answer_from(const SnapshotPtr& expected, Pinning& pinning,
-                                    const PinRequest& request, AnswerWriter& writer);
+                                    const PinRequest& request, Connection& connection);
   PinReply describe(const Snapshot& snapshot, const PinRequest& request);
   uint64_t catalog_id_of(const Snapshot& snapshot);
   Names names_of(const std::string& source, const Snapshot& snapshot, const NamesWanted& wanted);
 
-  Result<LeaseId> grant(const std::string& source, SnapshotPtr snapshot, Duration length);
-  Result<Lease> leased(LeaseId lease);
+  Result<LeaseId> grant(const std::string& source, SnapshotPtr snapshot,
+                        const Connection& connection);
+  // The connection's answer must then end with the lease.
+  Result<Lease> leased(LeaseId lease, Connection& connection);
   void release(LeaseId lease);
   void expire_leases();
 
@@ -48,6 +63,7 @@ class ScanService {
   Sources& sources_;
   std::mutex mutex_;
   std::map<LeaseId, Lease> leases_;
+  std::set<Connection*> connections_;
   std::map<std::string, NameIndex> indexes_;  // by source
   std::map<std::weak_ptr<const Catalog>, uint64_t, std::owner_less<>> catalog_ids_;
 };
