@@ -99,3 +99,21 @@ machine. A read now judges silence at its own time, and replicas differ only by 
 In the history checker's seed 203003 a chain had a gap, and its plant had stood still for 2.3 s since. The lag was rightly unknown, until
 a leader whose clock was 3 s slow took over. Wall time and log time then agreed, and the lag showed 2.3 s too low for 8 s. A replica
 now remembers an outage until its data has passed it. Calling the lag unknown after every election would be exact, but blind through most catch-ups.
+
+A second reading found two ways round that memory: it was kept only while the lag was unknown, and only for the first outage. It now
+covers every outage since the data held, so the lag stays null until the data reaches the session that was last heard to follow one.
+
+## A suspended plant
+
+Log time stops with the machine and the session goes on, so a plant that stood still for 44 s showed a lag of 44 s from then on.
+Setting its clock did not help, and an election carried the error over. Until the clock is set, nothing tells this from a slow diode.
+After that, one thing still looks the same: a diode that slows by just as much as the plant's clock wrongly leaps.
+
+| Option | Verdict |
+|---|---|
+| The plant reads `CLOCK_BOOTTIME` | Exact for a suspend that the guest knows of, blind to a paused or restored virtual machine |
+| Null after a leap that matches the delay | Hides all later growth, perhaps for months |
+| Move the baseline by the leap, once the delay has settled at it, and mark the lag as a lower bound | Chosen |
+
+Replicas take the larger of each other's lags, so the first to move would be pulled back by the others. Each therefore reports how much
+suspended time it has allowed for. That is not stored: after an election, or a restart of all replicas, wall clocks that agree confirm the lag as usual.

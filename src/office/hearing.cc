@@ -59,7 +59,7 @@ void Hearing::heard(const Manifest& manifest, uint64_t file_bytes, Instant arriv
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
   this->applied(applied);
-  if (complete_ && !complete_->office_time) estimator_.still_held_at(complete_->plant);
+  if (complete_) estimator_.still_held_at(complete_->plant);
 }
 
 void Hearing::overheard(const Manifest& manifest, Duration now) {

@@ -40,28 +40,72 @@ TEST_F(Completeness, FollowsAClockThatStepsBack) {
   EXPECT_LT(after_file(20s, 50s), 20s);
 }
 
-TEST(Hearing, ALeaderWithASlowClockDoesNotMakeAnOutageGoAway) {
-  Hearing hearing(0s, {});
-  const Boundary held{.position = {5}, .log_time = 100s, .wall_ns = Duration(100s).count()};
-  hearing.applied(held);
-  // The plant stood still for 3 s after that boundary, which log time omits.
-  Duration now = 110s;
-  const auto hear = [&](uint64_t session, Duration clock_behind) {
+// The plant's clocks agree until it stands still, which log time omits.
+struct Outages : testing::Test {
+  void hear(Duration clock_behind = 0s) {
+    ++session;
     for (uint64_t counter = 1; counter <= 100; ++counter, now += 100ms) {
       const Manifest manifest{.session = session,
                               .counter = counter,
-                              .log_time = now - 3s,
+                              .log_time = now - stood_still,
                               .wall_ns = (now - clock_behind).count(),
                               .head = {.position = {100 * session + counter}}};
       hearing.heard(manifest, 1000, {now, now.count()}, held);
     }
-  };
-  hear(1, 0s);
+  }
+  void stand_still(Duration length) {
+    now += length;
+    stood_still += length;
+  }
+  Boundary last_heard() const {
+    const Manifest& last = hearing.newest().value();
+    return {.position = last.head.position, .log_time = last.log_time, .wall_ns = last.wall_ns};
+  }
+
+  Hearing hearing{0s, {}};
+  Boundary held{.position = {5}, .log_time = 100s, .wall_ns = Duration(100s).count()};
+  Duration now = 107s;
+  Duration stood_still{};
+  uint64_t session = 0;
+};
+
+TEST_F(Outages, ALeaderWithASlowClockDoesNotMakeOneGoAway) {
+  hearing.applied(held);
+  stand_still(3s);
+  hear();
   EXPECT_FALSE(hearing.lag(now).ok());
-  hear(2, 3s);
+  hear(3s);
   EXPECT_FALSE(hearing.lag(now).ok());
-  hearing.applied({.position = {300}, .log_time = now - 3100ms, .wall_ns = (now - 3100ms).count()});
+  hearing.applied(last_heard());
   EXPECT_EQ(hearing.lag(now).value(), 100ms);
+}
+
+TEST_F(Outages, NorOneThatCameWhileTheLagWasKnown) {
+  hear();
+  held = last_heard();
+  hearing.applied(held);
+  const Boundary next{held.position + 1, 0, held.log_time + 100ms, now.count()};
+  now += 1s;
+  stand_still(3s);
+  ++session;  // whose files are lost
+  hear();
+  EXPECT_TRUE(hearing.lag(now).ok());
+  hear(3s);
+  hearing.applied(next);
+  EXPECT_FALSE(hearing.lag(now).ok());
+}
+
+TEST_F(Outages, NorASecondOne) {
+  stand_still(3s);
+  hear();
+  Boundary between = last_heard();
+  between.position = between.position + 1;
+  stand_still(3s);
+  ++session;
+  hear();
+  hear(3s);
+  hearing.applied(between);
+  EXPECT_FALSE(hearing.lag(now).ok());
 }
 
 }  // namespace

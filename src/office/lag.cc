@@ -144,6 +144,40 @@ void LagEstimator::follow_drift(Baseline& baseline, Duration difference, Duratio
   baseline.move_to(std::min({baseline.difference, difference, window_.least}));
 }
 
+// A plant that is resumed seems late by the time that it stood still, and its wall clock is then
+// set ahead by as much. A diode that slows by just what a clock goes wrong by looks the same, so
+// the lag is a lower bound for the rest of the session.
+void LagEstimator::notice_suspend(const Baseline& baseline, Instant sent, Instant arrived) {
+  const Duration delay = arrived.monotonic - sent.monotonic - baseline.difference;
+  std::optional<Leap>& leap = session_.leap;
+  if (!leap) {
+    if (!anchor_ || anchor_->session != session_.id) return;
+    leap = {*anchor_, sent.monotonic, delay, arrived.monotonic};
+  }
+  const Duration length = step_between(leap->before.sent, sent);
+  if (length <= kFailoverMax || delay < length - kTolerance) return leap.reset();
+  if (delay < leap->steady_delay - kTolerance / 4) {
+    leap->steady_delay = delay;
+    leap->steady_since = arrived.monotonic;
+  }
+  const Duration rest = delay - length;
+  if (arrived.monotonic - leap->steady_since >= kSteadyFor && agree(delay, leap->steady_delay) &&
+      (agree(rest, 0s) || agree(rest, leap->before.delay))) {
+    allow_for({session_.suspended.length + length, leap->seen_at});
+  }
+}
+
+void LagEstimator::allow_for(Suspended suspended) {
+  const Duration more = suspended.length - session_.suspended.length;
+  session_.suspended = suspended;
+  session_.leap.reset();
+  session_.peers.reset();
+  if (session_.baseline) session_.baseline->move_to(session_.baseline->difference + more);
+  window_.least += more;
+  window_.least_before += more;
+  unsure_before_ = std::max(unsure_before_, suspended.before);
+}
+
 void LagEstimator::mark(Baseline& baseline, Instant sent, Instant arrived) {
   const Duration delay = arrived.monotonic - sent.monotonic - baseline.difference;
   offset_ = wall_delay(sent, arrived) - delay;
@@ -183,6 +217,7 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
     }
   }
   if (baseline) {
+    notice_suspend(*baseline, sent, arrived);
     follow_drift(*baseline, difference, arrived.monotonic);
     mark(*baseline, sent, arrived);
   }
@@ -193,6 +228,9 @@ void LagEstimator::heard(uint64_t session, Instant sent, Instant arrived, Durati
 // A peer that has listened for longer may have seen files cross sooner, or the clocks agree.
 void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
   if (!heard_ || clock.session != session_.id) return;
+  const Duration unseen = clock.suspended.length - session_.suspended.length;
+  if (unseen < -kTolerance) return;
+  if (unseen > kTolerance) allow_for(clock.suspended);
   const Baseline theirs{now - clock.log_time, clock.shift};
   std::optional<Baseline>& own = session_.baseline;
   if (!own) {
@@ -207,12 +245,13 @@ void LagEstimator::suggest_clock(const PlantClock& clock, Duration now) {
 std::optional<PlantClock> LagEstimator::plant_clock(Duration now) const {
   const std::optional<Baseline>& baseline = session_.baseline;
   if (!baseline) return std::nullopt;
-  return PlantClock{session_.id, now - baseline->difference, baseline->shift};
+  return PlantClock{session_.id, now - baseline->difference, baseline->shift, session_.suspended};
 }
 
 LagBasis LagEstimator::basis() const {
   const Shift shift = session_.baseline ? session_.baseline->shift : Shift();
-  return shift && agree(*shift, 0s) ? LagBasis::clocks : LagBasis::least_delay;
+  const bool confirmed = shift && agree(*shift, 0s) && session_.suspended.length == 0s;
+  return confirmed ? LagBasis::clocks : LagBasis::least_delay;
 }
 
 // Before this session was first heard, the plant may have stood still for any time.
@@ -223,8 +262,8 @@ bool LagEstimator::seems_interrupted_since(Instant moment) const {
 }
 
 void LagEstimator::still_held_at(Instant moment) {
-  if (moment.monotonic >= unsure_before_ && seems_interrupted_since(moment)) {
-    unsure_before_ = session_.first_log_time;
+  if (seems_interrupted_since(moment)) {
+    unsure_before_ = std::max(unsure_before_, session_.first_log_time);
   }
 }
 

@@ -3,7 +3,8 @@
 // A file's delay is its arrival on the office's monotonic clock, less its log time, less a
 // baseline: the least such difference seen, which stands for the configured transit. Wall clocks
 // never enter that sum. They only vouch for a new baseline, which is needed whenever a monotonic
-// clock breaks off: with each new sending session, and each boot of this machine.
+// clock breaks off: with each new sending session, each boot of this machine, and each suspend of
+// the plant's.
 #pragma once
 
 #include <optional>
@@ -29,11 +30,18 @@ enum class LagBasis : uint8_t {
 // How far a baseline has moved since the wall clocks agreed with it. Empty if they never did.
 using Shift = std::optional<Duration>;
 
+// How long the plant is taken to have been suspended within one session, which log time omits.
+struct Suspended {
+  Duration length{};
+  Duration before{};  // a log time by which all of it was over
+};
+
 // The plant's log time as one replica reckons it, less the transit.
 struct PlantClock {
   uint64_t session = 0;
   Duration log_time{};
   Shift shift;
+  Suspended suspended;
 };
 
 // A file whose delay was known.
@@ -62,7 +70,8 @@ class LagEstimator {
   void heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up = {});
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
-  // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger.
+  // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger,
+  // or tell of a suspend.
   void suggest_clock(const PlantClock& clock, Duration now);
   std::optional<PlantClock> plant_clock(Duration now) const;
 
@@ -84,6 +93,14 @@ class LagEstimator {
     void move_to(Duration other);
   };
 
+  // The plant's wall clock has leapt ahead, and files have been at least that late ever since.
+  struct Leap {
+    Anchor before;
+    Duration seen_at{};  // a log time
+    Duration steady_delay{};
+    Duration steady_since{};
+  };
+
   // What the files of one sending session have shown.
   struct Session {
     uint64_t id = 0;
@@ -94,6 +111,8 @@ class LagEstimator {
     bool paced = false;                // the least delay has come again, a while later
     std::optional<Baseline> baseline;  // once vouched for
     std::optional<Baseline> peers;     // the least of theirs
+    std::optional<Leap> leap;
+    Suspended suspended;
   };
 
   // The least difference in a stretch of time, and in the stretch before.
@@ -107,6 +126,8 @@ class LagEstimator {
   void resume(const Anchor& anchor);
   std::optional<Baseline> vouched_baseline(Instant sent, Instant arrived, Duration pick_up) const;
   void follow_drift(Baseline& baseline, Duration difference, Duration now);
+  void notice_suspend(const Baseline& baseline, Instant sent, Instant arrived);
+  void allow_for(Suspended suspended);
   void mark(Baseline& baseline, Instant sent, Instant arrived);
   bool seems_interrupted_since(Instant moment) const;
   Duration wall_delay(Instant sent, Instant arrived) const;

@@ -30,6 +30,15 @@ struct Rig {
     log_origin += pause;
     ++session;
   }
+  // Both of the plant's clocks stop, and its session goes on.
+  void suspend_plant(Duration length) {
+    now += length;
+    log_origin += length;
+    plant_ahead -= length;
+  }
+  void hear_from(const Rig& peer) {
+    estimator.suggest_clock(peer.estimator.plant_clock(now).value(), now);
+  }
   void restart_process() { estimator = LagEstimator(0s, estimator.memory()); }
   void restart_office() {
     booted = now;
@@ -332,6 +341,90 @@ TEST(Lag, APeerPassesOnWhatItsFigureRestsOn) {
     rig.send_for(5s, 0s);
     rig.estimator.suggest_clock(peer.estimator.plant_clock(rig.now).value(), rig.now);
     EXPECT_EQ(rig.is_confirmed(), at_first == 0s);
+  }
+}
+
+TEST(Lag, ASuspendedPlantIsCurrentAgainOnceItsClockIsSet) {
+  for (const Duration set_after : {Duration(0s), Duration(5min)}) {
+    Rig rig;
+    rig.send_for(5s, 0s);
+    const Instant before = rig.last_sent;
+    rig.suspend_plant(44s);
+    rig.send_for(set_after, 0s);
+    rig.plant_ahead = 0s;
+    rig.now += 10s;
+    rig.send_for(10s, 10s, -1s);
+    EXPECT_GE(rig.lag(), 44);
+    rig.send_for(4s, 0s);
+    EXPECT_NEAR(rig.lag(), 0, 0.01);
+    EXPECT_FALSE(rig.is_confirmed());
+    EXPECT_FALSE(rig.estimator.office_time_of(before).ok());
+    rig.send_for(20min, 7s);
+    EXPECT_NEAR(rig.lag(), 7, 0.1);
+    rig.change_leader(500ms);
+    rig.send_for(2s, 0s);
+    EXPECT_NEAR(rig.lag(), 0, 0.01);
+    EXPECT_TRUE(rig.is_confirmed());
+  }
+}
+
+TEST(Lag, ASlowDiodeStaysSlowThroughASuspend) {
+  Rig rig;
+  rig.send_for(2s, 0s);
+  rig.send_for(5s, 20s);
+  rig.suspend_plant(5min);
+  rig.plant_ahead = 0s;
+  rig.send_for(5s, 20s);
+  EXPECT_NEAR(rig.lag(), 20, 0.01);
+}
+
+TEST(Lag, APlantThatWasResumedBeforeFirstContactIsCurrentOnceItsClockIsSet) {
+  Rig rig{.plant_ahead = -44s, .pick_up = 60s};
+  rig.send_for(5s, 0s);
+  EXPECT_NEAR(rig.lag(), 44, 0.01);
+  rig.plant_ahead = 0s;
+  rig.send_for(4s, 0s);
+  EXPECT_NEAR(rig.lag(), 0, 0.01);
+}
+
+TEST(Lag, AClockStepExcusesNoOtherDelay) {
+  for (const Duration step : {Duration(-60s), Duration(20s), Duration(58s), Duration(62s)}) {
+    Rig rig;
+    rig.send_for(5s, 0s);
+    rig.plant_ahead = step;
+    rig.send_for(10s, 60s);
+    EXPECT_NEAR(rig.lag(), 60, 0.01);
+    rig.send_for(100s, 60s, -500ms);
+    EXPECT_NEAR(rig.lag(), 10, 0.1);
+    rig.send_for(1s, 0s);
+    rig.send_for(10s, abs(step));
+    EXPECT_NEAR(rig.lag(), to_seconds(abs(step)), 0.01);
+    EXPECT_TRUE(rig.is_confirmed());
+  }
+}
+
+TEST(Lag, ReplicasAgreeOnASuspendWhicheverSeesItFirst) {
+  Rig first;
+  Rig second;
+  for (Rig* rig : {&first, &second}) {
+    rig->send_for(5s, 0s);
+    rig->suspend_plant(44s);
+    rig->plant_ahead = 0s;
+  }
+  first.send_for(4s, 0s);
+  second.now += 3s;
+  second.send_for(1s, 0s);
+  first.hear_from(second);
+  EXPECT_NEAR(first.lag(), 0, 0.01);
+  for (int round = 0; round < 2; ++round, second.restart_process()) {
+    for (Rig* rig : {&first, &second}) rig->send_for(100ms, 0s);
+    second.hear_from(first);
+    for (Rig* rig : {&first, &second}) {
+      rig->now += 44s;
+      rig->send_for(5s, 44s);
+    }
+    EXPECT_NEAR(second.lag(), 44, 0.01);
+    EXPECT_FALSE(second.is_confirmed());
   }
 }
 
