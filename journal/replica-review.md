@@ -68,6 +68,9 @@ In seed 1323904 a plant node's oldest file rotted while it was down, and both pe
 then failed for good, and as leader it told the office that the range could be resent. It now drops that file too. A damaged file
 behind a sound one stays, with its alarm, until retention reaches it: dropping both would destroy the last copy of the first.
 
+At first any failed check counted as damage, so a moment without file descriptors could delete a sound last copy. Ignoring
+read errors would leave a bad sector unrepaired. Such a file is now both asked of the peers and read again; only wrong bytes let it be dropped.
+
 ## A floor is only a position
 
 In seed 906418 a plant was cloned. One replica was emptied and took the clone's history, and a second,

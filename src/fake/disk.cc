@@ -38,10 +38,11 @@ struct Disk::Contents {
 
 class Disk::OpenFile final : public File {
  public:
-  OpenFile(Disk& disk, std::shared_ptr<Contents> contents)
-      : disk_(disk), contents_(std::move(contents)) {}
+  OpenFile(Disk& disk, std::string path, std::shared_ptr<Contents> contents)
+      : disk_(disk), path_(std::move(path)), contents_(std::move(contents)) {}
 
   Status read_into(uint64_t offset, char* out, size_t size) const override {
+    WEIR_TRY(disk_.begin_read(path_, offset));
     const std::string& bytes = contents_->visible;
     if (offset > bytes.size() || size > bytes.size() - offset)
       return corrupt("the file ends early");
@@ -80,16 +81,23 @@ class Disk::OpenFile final : public File {
 
  private:
   Disk& disk_;
+  std::string path_;  // as opened
   std::shared_ptr<Contents> contents_;
 };
 
+Status Disk::begin_read(const std::string& path, std::optional<uint64_t> offset) const {
+  const bool fails = faults.read_fails && faults.read_fails(path, offset);
+  return fails ? io_error("cannot read {}", path) : ok();
+}
+
 Result<std::shared_ptr<File>> Disk::open(const std::string& path, OpenMode mode) {
+  if (mode == OpenMode::read) WEIR_TRY(begin_read(path, std::nullopt));
   if (!names_.contains(path)) {
     if (mode == OpenMode::read || !has_folder(folder_of(path))) return not_found("no {}", path);
     WEIR_TRY(begin_change());
     rebind({{path, std::make_shared<Contents>()}});
   }
-  auto file = std::make_shared<OpenFile>(*this, names_.at(path));
+  auto file = std::make_shared<OpenFile>(*this, path, names_.at(path));
   if (mode == OpenMode::replace || mode == OpenMode::stream) WEIR_TRY(file->truncate(0));
   return file;
 }

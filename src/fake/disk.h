@@ -15,6 +15,8 @@ class Disk final : public FileSystem {
   struct Faults {
     uint64_t capacity_bytes = uint64_t{1} << 40;
     double sync_failure = 0;  // share of syncs that fail
+    // Asked at each read, and at each opening for reads, which has no offset. True fails it.
+    std::function<bool(const std::string& path, std::optional<uint64_t> offset)> read_fails;
     // When set, counts down with each change to the disk. At zero the disk freezes: that change
     // and all later ones fail until `lose_power`, and `on_frozen` is called once.
     std::optional<uint64_t> changes_until_frozen;
@@ -53,6 +55,7 @@ class Disk final : public FileSystem {
   class OpenFile;
   using Names = std::map<std::string, std::shared_ptr<Contents>>;
 
+  Status begin_read(const std::string& path, std::optional<uint64_t> offset) const;
   Status begin_change();
   void rebind(const Names& change);
   void make_durable(const Names& change);

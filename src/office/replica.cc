@@ -263,8 +263,9 @@ void Replica::heed_retention() {
 // Or where an earlier lineage was ended, if one reaches beyond that.
 std::optional<EraPosition> Replica::lone_damage_after() const {
   if (std::optional<EraPosition> end = store_->damage_past_an_end()) return end;
+  const std::vector<Range> damage = store_->proved_damage();
+  if (damage.empty() || peers().empty()) return std::nullopt;
   const Holdings own = store_->holdings();
-  if (own.damaged.empty() || peers().empty()) return std::nullopt;
   bool stopped = forked_;
   Position furthest;
   for (const NodeName& peer : peers()) {
@@ -277,7 +278,7 @@ std::optional<EraPosition> Replica::lone_damage_after() const {
     furthest = std::max(furthest, report->holdings.applied);
   }
   const auto blocks = [&](Range range) { return range.after <= furthest && furthest < range.last; };
-  if (!stopped || std::ranges::none_of(own.damaged, blocks)) return std::nullopt;
+  if (!stopped || std::ranges::none_of(damage, blocks)) return std::nullopt;
   return EraPosition{own.era, furthest};
 }
 

@@ -365,6 +365,28 @@ TEST(Fork, ADamagedFilePastTheEndOfALineageIsGivenUp) {
   EXPECT_TRUE(test_store::read_table(*world.read_on("o1").value().snapshot, {{0}}).ok());
 }
 
+TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  const Position ahead = world.office("o1").replica("s01")->store().position();
+  world.machine("o1").disk.faults.read_fails = [shown](const std::string& path, auto /*offset*/) {
+    const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+    return name && name->range.last > shown;
+  };
+  world.start_plant("s01");
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  world.link().divert = nullptr;
+  world.run_for(30s);
+
+  world.machine("o1").disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.reaches(ChainState::halted));  // the wait was longer than the budget
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  ASSERT_TRUE(world.catches_up());
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, ahead);
+}
+
 TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
   World world(three_that_scrub());
   const Position shown = let_o1_run_ahead(world);

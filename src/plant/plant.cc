@@ -232,7 +232,7 @@ void Plant::evict_if_full() {
 void Plant::evict_if_beyond_repair() {
   if (replica_->store().stats().damaged_spans == 0) return;
   const SpanPtr oldest = next_to_evict();
-  const std::vector<Range> damaged = replica_->store().holdings().damaged;
+  const std::vector<Range> damaged = replica_->store().proved_damage();
   const std::vector<NodeName>& peers = replica_->reports().peers();
   if (!oldest || damaged.empty() || peers.empty() ||
       damaged.front() != range_of(oldest->header())) {

@@ -196,6 +196,27 @@ TEST_F(Substation, ADamagedFileGoesOnlyOnceBothPeersHaveDroppedTheirs) {
   EXPECT_EQ(store.floor().position, first.last);
 }
 
+TEST_F(Substation, TheLastCopyOfAFileOutlastsATimeOfFailingReads) {
+  write_for(30s);
+  Store& store = nodes[0].plant->replica().store();
+  const Range first = range_of(store.spans_after({}, 1).at(0)->header());
+  nodes[1].plant->replica().store().evict_oldest();
+  nodes[2].plant->replica().store().evict_oldest();
+  scheduler.run_for(2s);
+  nodes[0].machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
+    return path.ends_with(".span");
+  };
+  store.suspect(first);
+  scheduler.run_for(30s);
+  EXPECT_GT(store.stats().damaged_spans, 0);
+
+  nodes[0].machine.disk.faults = {};
+  scheduler.run_for(10s);
+  EXPECT_EQ(store.stats().damaged_spans, 0);
+  EXPECT_EQ(store.floor().position, Position{});
+  EXPECT_EQ(verify(*store.spans_after({}, 1).at(0)), ok());
+}
+
 TEST_F(Substation, WritesThatRaceOnThreeNodesCannotPassTheSeriesLimit) {
   std::vector<Status> outcomes;
   for (Node& node : nodes) {

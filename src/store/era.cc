@@ -175,12 +175,33 @@ void Era::mark_durable(std::span<const SpanPtr> spans) {
   advance();
 }
 
-void Era::mark_damaged(const Stored& stored) {
+Era::Entry* Era::entry_of(const Stored& stored) {
   const auto found = entries_.find(stored.range().last);
-  if (found == entries_.end() || found->second.stored.span != stored.span) return;
-  found->second.damaged = true;
-  damaged_.insert(found->first);
-  drop_held(found->first);
+  const bool here = found != entries_.end() && found->second.stored.span == stored.span;
+  return here ? &found->second : nullptr;
+}
+
+void Era::mark_damaged(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry) return;
+  entry->proved = true;
+  mark_unreadable(stored);
+  drop_held(stored.range().last);
+}
+
+void Era::mark_unreadable(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry || stored.range().last > applied_.position()) return;
+  entry->damaged = true;
+  damaged_.insert(stored.range().last);
+}
+
+void Era::mark_readable(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry || entry->proved) return;
+  entry->damaged = false;
+  damaged_.erase(stored.range().last);
+  erase_inside(patches_, stored.range());
 }
 
 void Era::drop_held(Position last) {

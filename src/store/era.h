@@ -32,7 +32,8 @@ class Era {
  public:
   struct Entry : Arrival {
     bool durable = false;  // or else waiting for the journal
-    bool damaged = false;
+    bool damaged = false;  // a sound copy is wanted
+    bool proved = false;   // its bytes are wrong; otherwise they only could not be read
   };
   using Entries = std::map<Position, Entry>;  // by last position
 
@@ -71,6 +72,8 @@ class Era {
   std::vector<Gap> gaps(const Boundary& newest) const;
   // The parts of damaged files that no patch covers yet.
   std::vector<Range> damage() const;
+  // The same, without the files that may yet turn out sound.
+  std::vector<Range> proved_damage() const;
 
   bool wants(Range range, SpanKind kind) const;
   // `inner` are the span's inner boundaries; they may be left out if no span here lies inside it.
@@ -91,7 +94,11 @@ class Era {
   // Keeps a merger of applied live spans beside them: a reader then opens one span, not hundreds.
   void add_bundle(const Stored& bundle);
   void mark_durable(std::span<const SpanPtr> spans);
+  // For good. A held file is dropped.
   void mark_damaged(const Stored& stored);
+  // An applied file then counts as damaged, until `mark_readable`. Neither undoes `mark_damaged`.
+  void mark_unreadable(const Stored& stored);
+  void mark_readable(const Stored& stored);
   // Drops the span that ends at `last`, unless it is applied.
   void drop_held(Position last);
   // Drops all beyond `reach`, and with them a lineage that only they had claimed.
@@ -111,6 +118,7 @@ class Era {
   uint64_t rewrites() const { return rewrites_; }
 
  private:
+  Entry* entry_of(const Stored& stored);
   const Entry* covering(Range range) const;
   bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
   Tally& tally_of(Position last) { return last > applied_.position() ? held_ : readable_; }

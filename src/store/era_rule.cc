@@ -72,6 +72,12 @@ std::vector<Range> Era::damage() const {
   return ranges;
 }
 
+std::vector<Range> Era::proved_damage() const {
+  std::vector<Range> ranges = damage();
+  std::erase_if(ranges, [this](Range range) { return !covering(range)->proved; });
+  return ranges;
+}
+
 const Era::Entry* Era::covering(Range range) const {
   const auto found = entries_.lower_bound(range.last);
   if (found == entries_.end() || !found->second.stored.range().covers(range)) return nullptr;

@@ -12,6 +12,13 @@ class ExchangeTest : public testing::Test {
     node.machine.disk.flip_bit(node.span_files().at(file), 8 * must(reader.next_block())->offset);
   }
 
+  static void fail_reads(Node& node, size_t file) {
+    node.machine.disk.faults.read_fails = [failing = node.span_files().at(file)](
+                                              const std::string& path, auto /*offset*/) {
+      return path == failing;
+    };
+  }
+
   World world;
   Chain chain{1};
   Node a{world, "a"};
@@ -211,6 +218,57 @@ TEST_F(ExchangeTest, TheScrubFindsRotAndAPeerRepairsIt) {
   EXPECT_FALSE(a.alarmed("span_damaged"));
   a.power_cycle();
   EXPECT_EQ(a.table(), b.table());
+}
+
+TEST_F(ExchangeTest, AFileThatStaysUnreadableIsRepairedByAPeer) {
+  chain.add_seals(3);
+  a.offer(chain.sealed);
+  b.offer(chain.sealed);
+  fail_reads(a, 1);
+  a.store->suspect(range_of(chain.sealed[1]));
+  world.scheduler.run_for(30s);
+  EXPECT_FALSE(a.alarmed("span_damaged"));
+  EXPECT_EQ(a.table(), b.table());
+}
+
+TEST_F(ExchangeTest, AnOnlyCopyIsServedAgainOnceItCanBeRead) {
+  chain.add_seals(3);
+  a.offer(chain.sealed);
+  fail_reads(a, 1);
+  EXPECT_FALSE(b.pull("a").ok());
+  world.scheduler.run_for(30s);
+  EXPECT_TRUE(a.alarmed("span_damaged"));
+
+  a.machine.disk.faults = {};
+  world.scheduler.run_for(10s);
+  EXPECT_FALSE(a.alarmed("span_damaged"));
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(ExchangeTest, AHeldFileOutlastsATimeOfFailingReads) {
+  chain.add_seals(2);
+  ASSERT_EQ(a.offer(chain.sealed[1]), Verdict::hold);
+  fail_reads(a, 0);
+  a.store->suspect(range_of(chain.sealed[1]));
+  world.scheduler.run_for(30s);
+  a.machine.disk.faults = {};
+  a.offer(chain.sealed[0]);
+  EXPECT_EQ(a.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(ExchangeTest, NoSingleFailedReadPassesForDamage) {
+  chain.add_seals(2);
+  ASSERT_EQ(a.offer(chain.sealed[1]), Verdict::hold);
+  for (int failing = 1;; ++failing) {
+    int reads = 0;
+    a.machine.disk.faults.read_fails = [&](auto&&...) { return ++reads == failing; };
+    a.store->suspect(range_of(chain.sealed[1]));
+    world.scheduler.run_for(2s);
+    a.machine.disk.faults = {};
+    ASSERT_EQ(a.span_files().size(), 1) << failing;
+    if (reads < failing) break;
+  }
 }
 
 TEST_F(ExchangeTest, ACompactedFileIsRepairedFromItsParts) {

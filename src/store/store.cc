@@ -207,10 +207,14 @@ void Store::suspect(Range range) {
   if (found != entries.end() && found->second.stored.file) found->second.stored.file->suspect();
 }
 
+std::vector<Range> Store::proved_damage() const {
+  return state_->history->keepers()[state_->history->working_era()]->era().proved_damage();
+}
+
 std::optional<EraPosition> Store::damage_past_an_end() const {
   for (size_t index = 0; index < state_->history->working_era(); ++index) {
     const Era& era = state_->history->keepers()[index]->era();
-    const std::vector<Range> damage = era.damage();
+    const std::vector<Range> damage = era.proved_damage();
     if (!damage.empty() && damage.back().last > era.read_through()) {
       return EraPosition{index, era.read_through()};
     }
@@ -222,7 +226,7 @@ void Store::give_up_damage(EraPosition from, Callback<Status> done) {
   const Keeper& keeper = *state_->history->keepers().at(from.era);
   std::vector<std::string> paths;
   for (const auto& [last, entry] : keeper.era().entries()) {
-    if (entry.damaged && last > from.position) paths.push_back(entry.stored.file->path());
+    if (entry.proved && last > from.position) paths.push_back(entry.stored.file->path());
   }
   const StoreContext& context = state_->history->context();
   context.runtime.offload(
@@ -257,7 +261,8 @@ std::vector<Alarm> Store::alarms() const {
   }
   if (now.damaged_spans > 0) {
     alarms.push_back(
-        {"span_damaged", fmt::format("{} files of {} are damaged", now.damaged_spans, source()),
+        {"span_damaged",
+         fmt::format("{} files of {} are damaged or unreadable", now.damaged_spans, source()),
          "The node fetches them from a peer. Check that one is up, and check the disk."});
   }
   if (const std::optional<Range> range = state_->mismatch) {

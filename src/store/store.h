@@ -145,7 +145,10 @@ class Store {
 
   // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
   void suspect(Range range);
-  // The end of a complete lineage, if a damaged file reaches beyond it. No peer need have that.
+  // The part of `Holdings::damaged` whose bytes are known to be wrong. The rest only could not be
+  // read, and is tried again. Nothing may be given up but for proved damage.
+  std::vector<Range> proved_damage() const;
+  // The end of a complete lineage, if proved damage reaches beyond it. No peer need have that.
   std::optional<EraPosition> damage_past_an_end() const;
   // Removes that lineage's damaged files from `from` on. Once the store is opened again they are a
   // gap, and what follows them is held.

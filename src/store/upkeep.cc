@@ -10,6 +10,7 @@ constexpr Duration kTick = 1s;
 // Bundles cost a second encoding of every row, so they are made only while someone reads.
 constexpr Duration kBundleAfterRead = 5min;
 constexpr Duration kRestAfterTidyFailure = 1min;
+constexpr Duration kRecheckAfter = 5s;
 
 uint64_t size_of(const std::vector<Stored>& spans) {
   uint64_t bytes = 0;
@@ -230,18 +231,20 @@ void Upkeep::keep_reserve() {
 void Upkeep::scrub() {
   std::vector<std::pair<size_t, const Era::Entry*>> files;
   double total_bytes = 0;
+  const bool recheck = checks_running_ == 0 && context_.runtime.now() >= recheck_at_;
   for (size_t era = 0; era < history_.keepers().size(); ++era) {
     for (const auto& [last, entry] : history_.keepers()[era]->era().entries()) {
-      if (!entry.stored.file || entry.damaged) continue;
-      if (entry.stored.file->take_suspicion()) {
+      if (!entry.stored.file || entry.proved) continue;
+      if (entry.damaged ? recheck : entry.stored.file->take_suspicion()) {
         check(*history_.keepers()[era], entry.stored, verify);
       }
+      if (entry.damaged) continue;
       files.emplace_back(era, &entry);
       total_bytes += static_cast<double>(entry.stored.span->size_bytes());
     }
   }
   const Duration period = context_.options.scrub_period;
-  if (files.empty() || period == 0ns || scrubbing_.busy) return;
+  if (files.empty() || period == 0ns || checks_running_ > 0) return;
   scrub_credit_bytes_ += total_bytes * std::min(1.0, to_seconds(kTick) / to_seconds(period));
 
   const auto place_of = [](const auto& file) {
@@ -261,15 +264,21 @@ void Upkeep::scrub() {
 }
 
 void Upkeep::check(Keeper& keeper, const Stored& stored, Status (*verifier)(const Span&)) {
-  scrubbing_.busy = true;
+  ++checks_running_;
   context_.runtime.offload(
       context_.lanes.tidy, [stored, verifier] { return verifier(*stored.span); },
       lifetime_.guard([this, &keeper, stored](const Status& status) {
-        scrubbing_.busy = false;
+        --checks_running_;
         scrubbed_bytes_ += stored.span->size_bytes();
-        if (status.ok()) return;
-        log::error("{} is damaged: {}", stored.file->path(), message_of(status));
-        keeper.change([&](Era& era) { era.mark_damaged(stored); });
+        if (status.ok()) return keeper.change([&](Era& era) { era.mark_readable(stored); });
+        if (absl::IsDataLoss(status)) {
+          log::error("{} is damaged: {}", stored.file->path(), message_of(status));
+          return keeper.change([&](Era& era) { era.mark_damaged(stored); });
+        }
+        // A bad sector needs a peer's copy, and a lack of descriptors only time. Both are tried.
+        log::error("{} cannot be read: {}", stored.file->path(), message_of(status));
+        recheck_at_ = context_.runtime.now() + kRecheckAfter;
+        keeper.change([&](Era& era) { era.mark_unreadable(stored); });
       }));
 }
 

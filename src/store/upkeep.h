@@ -55,10 +55,11 @@ class Upkeep {
   Slot bundling_;
   Slot tidying_;
   Slot expiring_;
-  Slot scrubbing_;
   Slot measuring_;
   Duration bundle_until_ = Duration::min();
   uint64_t reserved_bytes_ = 0;
+  size_t checks_running_ = 0;
+  Duration recheck_at_ = Duration::min();  // of the files that could not be read
   double scrub_credit_bytes_ = 0;
   std::optional<std::pair<size_t, Position>> scrubbed_;  // the era and end of the last file checked
   uint64_t scrubbed_bytes_ = 0;
