@@ -129,17 +129,22 @@ void History::offer(SharedBytes bytes, Keeper::Done done) {
   }
   context_.runtime.offload(
       context_.lanes.live,
-      [bytes, parted, snapshot = snapshot(), shared_era = breaks_.back().shared_era] {
+      [bytes, parted, snapshot = snapshot(),
+       shared_era = breaks_.back().shared_era]() -> Result<bool> {
         const Result<SpanPtr> span = Span::open(bytes);
         if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) return false;
         const Landmark last = (*span)->header().last.landmark();
         const Result<Parting> parting = snapshot->parting_from((*span)->header().lineage, {last});
+        // A failed read may pass, but waiting out damage could halt the chain for good.
+        if (!parting.ok() && !absl::IsDataLoss(parting.status())) return parting.status();
         return parting.ok() && parting->shared == last && parting->era == shared_era;
       },
-      lifetime_.guard([&keeper, bytes, done = std::move(done)](bool left_behind) mutable {
-        if (left_behind) return done(Verdict::fork);
-        keeper.offer(std::move(bytes), Position{}, std::move(done));
-      }));
+      lifetime_.guard(
+          [&keeper, bytes, done = std::move(done)](const Result<bool>& left_behind) mutable {
+            if (!left_behind.ok()) return done(left_behind.status());
+            if (*left_behind) return done(Verdict::fork);
+            keeper.offer(std::move(bytes), Position{}, std::move(done));
+          }));
 }
 
 void History::announce_change() {

@@ -263,6 +263,27 @@ TEST_F(LineageTest, ALateSpanOfTheOldHistoryDoesNotTakeTheNewOnesPlace) {
   EXPECT_EQ(a.offer(copy.sealed[1]), Verdict::apply);
 }
 
+TEST_F(LineageTest, ALateSpanOfTheOldHistoryIsNotTakenWhileItCannotBeLookedUp) {
+  old.add_seals(1);
+  const Position shared = old.last().position;
+  const SpanPtr doubted = old.add({.writes = {{"other", 1}}});
+  const SpanPtr late = old.add({.writes = {{"corrected", 1, ValueType::integer, 1}}});
+  old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}, .closes_seal = true});
+  a.offer(old.sealed);
+  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                             .lineage = old.lineage(),
+                             .shared_through = shared,
+                             .doubted_through = end_of(doubted)}),
+            ok());
+  a.offer(old.sealed[0]);
+  a.offer(doubted);
+  a.machine.disk.faults.read_fails = [](auto&&...) { return true; };
+  EXPECT_FALSE(a.try_offer(late).ok());
+  a.machine.disk.faults = {};
+  EXPECT_EQ(a.table().at({"corrected", 1}).bits, 2);
+  EXPECT_EQ(a.offer(late), Verdict::fork);
+}
+
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   old.add_seals(2);
   old.add({.writes = {{"in_gap", 1}}, .closes_seal = true});
