@@ -106,6 +106,8 @@ Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wa
     Result<std::string> bytes = read(end - label.span.shard_bytes, label.span.shard_bytes);
     if (bytes.ok() && sha256(*bytes) == label.hash) {
       unpacked.packets.push_back({label, share(*std::move(bytes))});
+    } else if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) {
+      unpacked.unread = bytes.status();
     } else if (!unpacked.damage) {
       unpacked.damage = Rejection::corrupt;
     }
@@ -151,7 +153,9 @@ Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter&
 }
 
 Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted) {
-  return unpack_with(head, file.size().value_or(0), wanted,
+  const Result<uint64_t> file_bytes = file.size();
+  if (!file_bytes.ok()) return {.unread = file_bytes.status()};
+  return unpack_with(head, *file_bytes, wanted,
                      [&](uint64_t offset, size_t size) { return file.read(offset, size); });
 }
 

@@ -70,6 +70,7 @@ using PacketFilter = std::function<bool(const PacketLabel&)>;
 struct Unpacked {
   std::vector<Packet> packets;      // those that are wanted, whole and match their hash
   std::optional<Rejection> damage;  // the file is truncated, or a wanted packet is corrupt
+  Status unread;                    // why a wanted packet could not be read, which is no damage
 };
 
 // Unwanted packets are neither read nor hashed. `head` must have no rejection.

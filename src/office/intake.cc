@@ -12,16 +12,17 @@ constexpr uint64_t kUnpackingBytesMax = 256 << 20;
 constexpr Duration kStrangerShownFor = 1min;
 constexpr size_t kDetailBytesMax = 300;
 
-FileHead verify_head(const FileBytes& file, const Keyring& keyring) {
+Result<FileHead> verify_head(const FileBytes& file, const Keyring& keyring) {
   if (const auto* bytes = std::get_if<SharedBytes>(&file)) return read_head(**bytes, keyring);
   const Result<std::string> start = read_start(*std::get<1>(file));
   if (start.ok()) return read_head(*start, keyring);
-  return {.rejection = Rejection::corrupt, .detail = message_of(start.status())};
+  if (!absl::IsDataLoss(start.status())) return start.status();
+  return FileHead{.rejection = Rejection::corrupt, .detail = message_of(start.status())};
 }
 
-uint64_t size_of(const FileBytes& file) {
+Result<uint64_t> size_of(const FileBytes& file) {
   if (const auto* bytes = std::get_if<SharedBytes>(&file)) return (*bytes)->size();
-  return std::get<1>(file)->size().value_or(0);
+  return std::get<1>(file)->size();
 }
 
 // A holder of the chain, and what it last said that it has. Empty if it has not said yet.
@@ -72,6 +73,7 @@ struct Intake::Job {
   bool patient = false;
   std::vector<Destination> destinations;
   std::optional<Rejection> damage;
+  Status unread;
   Callback<Result<Receipt>> done;
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
@@ -86,9 +88,11 @@ struct Intake::Job {
     return parcel;
   }
 
-  Receipt receipt() const {
-    return {head.rejection ? head.rejection : damage, head.source,
-            head.rejection ? head.detail.substr(0, kDetailBytesMax) : "some packets are damaged"};
+  Result<Receipt> receipt() const {
+    if (!unread.ok()) return unavailable("{}", message_of(unread));
+    return Receipt{
+        head.rejection ? head.rejection : damage, head.source,
+        head.rejection ? head.detail.substr(0, kDetailBytesMax) : "some packets are damaged"};
   }
 };
 
@@ -120,10 +124,14 @@ void Intake::take(FileBytes file, Pace pace, Callback<Result<Receipt>> done) {
   environment_.runtime.offload(
       job->patient ? kBulkLanes.front() : kLiveLane,
       [job, keyring = keyring_] {
-        job->size = size_of(job->file);
-        job->head = verify_head(job->file, *keyring);
+        WEIR_ASSIGN(job->size, size_of(job->file));
+        WEIR_ASSIGN(job->head, verify_head(job->file, *keyring));
+        return ok();
       },
-      [this, job] { route(job); });
+      [this, job](const Status& read) {
+        job->unread = read;
+        read.ok() ? route(job) : job->done(job->receipt());
+      });
 }
 
 void Intake::route(const JobPtr& job) {
@@ -167,6 +175,7 @@ void Intake::unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Pack
       [this, job, waiting_bytes, then = std::move(then)](Unpacked unpacked) mutable {
         unpacking_bytes_ -= waiting_bytes;
         if (!job->damage) job->damage = unpacked.damage;
+        job->unread.Update(unpacked.unread);
         for (const Packet& packet : unpacked.packets) forwarded_bytes_ += packet.bytes->size();
         then(std::move(unpacked.packets));
       });
@@ -212,7 +221,8 @@ void Intake::send_bulk(const JobPtr& job, const std::vector<Packet>& packets) {
 }
 
 void Intake::count(const Job& job) {
-  const Receipt receipt = job.receipt();
+  if (!job.unread.ok()) return;
+  const Receipt receipt = *job.receipt();
   ++files_[std::string(receipt.rejection ? name_of(*receipt.rejection) : "accepted")];
   received_bytes_ += job.size;
   if (receipt.rejection == Rejection::unknown_key || receipt.rejection == Rejection::misdelivered) {

@@ -38,6 +38,7 @@ class Intake {
 
   // `directory` must stay until the next call.
   void adopt(const Directory& directory);
+  // A file that could not be read is `unavailable` too, and is not counted.
   void take(FileBytes file, Pace pace, Callback<Result<Receipt>> done);
 
   // By outcome.

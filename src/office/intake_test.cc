@@ -90,6 +90,51 @@ TEST(Intake, ATooNewFileIsKeptUnderItsOwnAlarm) {
   EXPECT_EQ(world.any().overview().alarms.at(0).code, "file_too_new");
 }
 
+// Stops the plant, and gives a file with news that the office has not had.
+std::string withhold_a_file(World& world) {
+  world.run_for(2s);
+  world.link().loss = 1;
+  world.run_for(80ms);
+  world.plant().stop();
+  return *world.link().sent.back();
+}
+
+TEST(Intake, AKeptFileOutlastsATimeOfFailingReads) {
+  for (const bool opens : {false, true}) {
+    World world({});
+    fake::Disk& disk = world.machine("o6").disk;
+    ASSERT_EQ(disk.make_folder("/data/too-new"), ok());
+    ASSERT_EQ(publish_file(disk, "/data/too-new/kept", withhold_a_file(world)), ok());
+    const Position before = world.read().value().snapshot->position();
+    disk.faults.read_fails = [&](const std::string& path, std::optional<uint64_t> offset) {
+      return path.ends_with("/kept") && offset.has_value() == opens;
+    };
+    world.restart("o6");
+    world.run_for(5s);
+    disk.faults = {};
+    world.run_for(3s);
+    EXPECT_GT(world.read().value().snapshot->position(), before) << opens;
+    EXPECT_THAT(disk.list("/data/too-new").value(), IsEmpty());
+  }
+}
+
+TEST(Landing, AFileOutlastsATimeOfFailingReads) {
+  World world({.office = kWithLanding});
+  fake::Disk& disk = world.machine("o6").disk;
+  const std::string file = withhold_a_file(world);
+  const Position before = world.read().value().snapshot->position();
+  disk.faults.read_fails = [](const std::string& path, std::optional<uint64_t> offset) {
+    return path.starts_with("/landing/") && offset > 0;
+  };
+  land(world, "only.weir", file);
+  world.run_for(10s);
+  disk.faults = {};
+  world.run_for(3s);
+  EXPECT_GT(world.read().value().snapshot->position(), before);
+  EXPECT_THAT(landed(world), IsEmpty());
+  EXPECT_EQ(files_on(world, "o6").count("corrupt"), 0);
+}
+
 TEST(Landing, AGrowingFileWaitsAndAShortOneIsTakenOnceItStops) {
   World world({.office = kWithLanding});
   world.link().loss = 1;

@@ -45,13 +45,14 @@ void Shelf::offer_next() {
       kLane,
       [&fs = environment_.fs, path = folder_ + "/" + to_offer_.front()] {
         auto file = fs.open(path, OpenMode::read);
-        return std::pair(file.value_or(nullptr), file.ok() ? (*file)->size().value_or(0) : 0);
+        return std::pair(file, file.ok() ? (*file)->size().value_or(0) : 0);
       },
-      [this](const std::pair<std::shared_ptr<File>, uint64_t>& opened) {
+      [this](const std::pair<Result<std::shared_ptr<File>>, uint64_t>& opened) {
         const auto& [file, size] = opened;
-        if (!file) return settle(0, Receipt{});
+        if (absl::IsNotFound(file.status())) return settle(0, Receipt{});
+        if (!file.ok()) return settle(0, file.status());
         intake_.take(
-            std::shared_ptr<const File>(file), Intake::Pace::patient,
+            std::shared_ptr<const File>(*file), Intake::Pace::patient,
             [this, size = size](const Result<Receipt>& receipt) { settle(size, receipt); });
       });
 }
