@@ -369,17 +369,27 @@ TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
   World world(three_that_scrub());
   const Position shown = let_o1_run_ahead(world);
   const Position ahead = world.office("o1").replica("s01")->store().position();
-  world.machine("o1").disk.faults.read_fails = [shown](const std::string& path, auto /*offset*/) {
+  const auto is_lone = [shown](const std::string& path) {
     const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
     return name && name->range.last > shown;
   };
+  fake::Disk& disk = world.machine("o1").disk;
+  const auto lone_files = [&] {
+    return std::ranges::count_if(disk.image(), is_lone, &fake::Disk::Image::value_type::first);
+  };
+  const auto before = lone_files();
+  ASSERT_GT(before, 0);
+  disk.faults.read_fails = [&](const std::string& path, auto /*offset*/) { return is_lone(path); };
   world.start_plant("s01");
   world.run_for(3s);
   world.network.faults.cut.clear();
   world.link().divert = nullptr;
-  world.run_for(30s);
+  for (int second = 0; second < 30; ++second) {
+    world.run_for(1s);
+    ASSERT_GE(lone_files(), before) << second;
+  }
 
-  world.machine("o1").disk.faults = {};
+  disk.faults = {};
   EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
   ASSERT_TRUE(world.reaches(ChainState::halted));  // the wait was longer than the budget
   ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
