@@ -67,6 +67,8 @@ class Machine final : public Runtime, public Transport {
   void lose_power();
   // Tasks and messages wait, while the clocks run on.
   void pause_for(Duration length);
+  // Work that is given to the lane from now on waits this long.
+  void block(const Lane& lane, Duration length) { lane_free_at_[lane] = scheduler_.now() + length; }
 
   Duration now() const override { return scheduler_.now() + monotonic_origin_; }
   int64_t wall_ns() const override { return scheduler_.now().count() + wall_origin_ns; }

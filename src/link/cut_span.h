@@ -20,7 +20,7 @@ uint64_t content_hash(std::string_view bytes);
 // repeated rather than coded, so each of its pieces is a stripe of its own.
 SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max);
 
-// The loop reads `span` and `shape`, which never change. One lane calls `packet`.
+// The loop reads `span` and `shape`, which never change. One lane at a time calls `packet`.
 class CutSpan {
  public:
   CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards);

@@ -1,5 +1,10 @@
-// Works a node's outbox from the loop: one file at a time, and none while the diode takes none.
+// Works a node's outbox from the loop: one file at a time on each connection, and none while the
+// diode takes none. Where there are two, a file passes one whose upload has stalled, and its echoes
+// stand in for that one's live spans.
 #pragma once
+
+#include <list>
+#include <mutex>
 
 #include "base/alarm.h"
 #include "base/runtime.h"
@@ -10,8 +15,8 @@
 namespace weir {
 
 struct Cargo {
-  Manifest manifest;             // without its packets
-  std::vector<ShardOrder> live;  // cut as the file is written; no other lane has their spans
+  Manifest manifest;             // without its counter and its packets
+  std::vector<ShardOrder> live;  // cut as the file is written; only files have their spans
   std::vector<Packet> sealed;
   bool in_backlog = false;
 };
@@ -35,7 +40,7 @@ class Dispatcher {
   // were passed over, and hold nothing up any more.
   bool wants_probe() const;
   // The packets of a file that could not be written, which belong in the next.
-  std::optional<Cargo> take_returned() { return std::exchange(returned_, std::nullopt); }
+  std::optional<Cargo> take_returned();
   void send(Cargo cargo, Task done);
 
   bool writable() const { return !broken_at_; }
@@ -49,18 +54,39 @@ class Dispatcher {
   std::optional<Alarm> alarm() const;
 
  private:
-  void sent(std::string name, const Result<uint64_t>& size, Cargo cargo);
+  struct Upload {
+    uint64_t number = 0;
+    Duration began{};
+    uint64_t session = 0;
+    uint64_t counter = 0;
+    bool passed = false;  // a later file has been written
+  };
+  struct Connection {
+    std::shared_ptr<Outbox> outbox;
+    Lane lane;
+    std::optional<Upload> upload;
+  };
+  using Connections = std::list<Connection>;
+
+  // The first that is idle, or else the first.
+  Connections::iterator next_connection();
+  // Whether an upload is under way that no other has passed.
+  bool awaits_upload() const;
+  uint64_t next_counter(uint64_t session) const;
+  void sent(Connections::iterator connection, std::string name, const Result<uint64_t>& size,
+            Cargo cargo);
   void failed(const Status& error);
   Duration stalled_for() const;
 
   Runtime& runtime_;
   const Plan& plan_;
-  std::shared_ptr<Outbox> outbox_;
+  Connections connections_;  // the one that last wrote promptly comes first
+  std::shared_ptr<std::mutex> cutting_ = std::make_shared<std::mutex>();
   std::string source_;
   std::vector<SigningKey> keys_;
   OutboxGauge gauge_;
 
-  std::optional<Duration> writing_since_;
+  Upload newest_written_;
   std::optional<Duration> full_since_;
   std::optional<Duration> failing_since_;  // until a file is written
   std::optional<Duration> broken_at_;      // the latest failure that is this node's own
@@ -70,7 +96,8 @@ class Dispatcher {
   bool surveying_ = false;
   bool checking_ = false;
   bool probed_ = false;
-  std::optional<Cargo> returned_;
+  std::deque<Cargo> returned_;
+  uint64_t uploads_begun_ = 0;
   uint64_t files_ = 0;
   uint64_t bytes_ = 0;
   uint64_t failed_files_ = 0;

@@ -25,6 +25,9 @@ class Outbox {
   // The diode files that have not been taken, whoever wrote them.
   virtual Result<std::vector<std::string>> waiting() = 0;
   virtual Status remove(const std::string& name) = 0;
+
+  // The same outbox by a connection of its own, if it takes two files at once. Does not block.
+  virtual std::shared_ptr<Outbox> second_connection() { return nullptr; }
 };
 
 // Writes in `staging`, which is this node's alone and on the same volume, then renames.

@@ -62,7 +62,6 @@ struct Sender::State {
   Cursors noted;
   std::vector<SealSum> seals;
   uint64_t session = 0;
-  uint64_t files_before_session = 0;
   std::optional<Moment> complete_at;  // while leading: all saved before this is in the store
   bool file_owed = false;
   bool span_awaited = false;
@@ -127,8 +126,6 @@ void Sender::State::send(Cargo cargo) {
   Manifest& manifest = cargo.manifest = describe(store);
   manifest.standing = loader ? Standing::leading : Standing::no_quorum;
   manifest.session = session;
-  // A file that could not be written is no loss of the diode's, so its number is used again.
-  manifest.counter = dispatcher.files() - files_before_session + 1;
   const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
   manifest.log_time = moment.log_time;
   manifest.wall_ns = moment.wall_ns;
@@ -162,7 +159,6 @@ void Sender::State::list_new_seals() {
 
 void Sender::State::new_session() {
   session = runtime.random();
-  files_before_session = dispatcher.files();
   stretched_since.reset();
   complete_at.reset();
 }
