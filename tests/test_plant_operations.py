@@ -1,6 +1,7 @@
 """What an operator does at a substation, and what its nodes do by themselves."""
 
 import json
+import threading
 
 import pytest
 
@@ -127,6 +128,55 @@ def test_a_revoked_token_stays_revoked_on_an_emptied_node(plant):
     wait_until(lambda: node.post("/write", "m v=1", token=kept).status == 204)
     verdicts = wait_until(lambda: {node.post("/write", "m v=1", token=revoked).status} - {503})
     assert verdicts == {401}
+
+
+def miss_a_revocation(plant):
+    """Gives a revoked admin token, a node that still has it, and its two paused peers."""
+    plant.start()
+    plant.write("m v=1 1")
+    leader, (other, lone) = plant.leader(), plant.followers()
+    secret = command(leader, "token", "add", "eve", "--role", "admin").stdout.strip()
+    wait_until(lambda: b"token/eve" in (lone.data / "checkpoint").read_bytes(), "a checkpoint")
+    lone.kill()
+    wait_until(lambda: leader.status()["nodes_down"], "the node's silence")
+    said = command(leader, "token", "revoke", "eve").stderr
+    for node in (leader, other):
+        node.pause()
+    lone.start()
+    assert lone.get("/status", token=secret).status == 200
+    return secret, lone, (leader, other), said
+
+
+def test_a_node_that_missed_a_revocation_is_named_and_obeys_no_admin(plant):
+    secret, lone, _, said = miss_a_revocation(plant)
+    assert lone.get("/admin/tokens", token=secret).status == 503
+    assert lone.name in said
+
+
+@pytest.mark.parametrize(
+    "path, body", [("/admin/tokens?name=heir&role=admin", ""), ("/sql", VALUES)]
+)
+def test_a_revoked_admin_gets_nothing_as_the_plant_is_joined_again(plant, path, body):
+    secret, lone, others, _ = miss_a_revocation(plant)
+    threading.Timer(0.2, lambda: [node.resume() for node in others]).start()
+    assert lone.post(path, body, token=secret).status in (401, 503)
+    assert "heir" not in wait_until(lambda: command(others[0], "token", "list").stdout)
+
+
+def test_a_revoked_admin_overrides_no_gate_after_a_blackout(tmp_path):
+    with LonePlant(tmp_path, {}) as plant:  # whose seals, with their checkpoints, are rare
+        plant.start()
+        node = plant.leader()
+        heir = command(node, "token", "add", "heir", "--role", "admin").stdout.strip()
+        for name in node.get("/admin/tokens").json().keys() - {"heir"}:
+            node.request("DELETE", f"/admin/tokens?name={name}", token=heir).ok()
+        checkpoint = node.data / "checkpoint"
+        wait_until(lambda: f"token/{name}".encode() in checkpoint.read_bytes(), "a checkpoint", 10)
+        for stopped in plant.nodes:
+            stopped.kill()
+        node.start()
+        assert node.post("/admin/override").status == 401
+        assert node.post("/admin/override", token=heir).status == 200
 
 
 def test_a_node_that_has_yet_to_learn_a_token_does_not_make_telegraf_drop_its_batch(plant):

@@ -10,6 +10,8 @@ namespace {
 
 namespace json = boost::json;
 
+constexpr const char* kOverridePath = "/admin/override";
+
 json::object range_json(const Range& range) {
   return {{"first", range.after.value + 1}, {"last", range.last.value}};
 }
@@ -73,6 +75,15 @@ class Admin {
 
   HttpResponse status(const HttpRequest& /*request*/) {
     return respond(ask(runtime_, [&plant = plant_] { return status_json(plant); }));
+  }
+
+  // Every request needs a quorum in any case, except the override, which is for want of one.
+  Status confirm(const HttpRequest& request) {
+    if (request.path == kOverridePath) return ok();
+    return at("this node cannot tell whether your token has been revoked",
+              await<Status>(runtime_, kOutcomeTimeout, [&plant = plant_](auto reply) {
+                plant.refresh_registers(std::move(reply));
+              }));
   }
 
   HttpResponse resend(const HttpRequest& request) {
@@ -163,10 +174,11 @@ std::string peer_url(const Host& host, const Plant& plant, const NodeName& node)
 void mount_admin_routes(Host& host, Plant& plant) {
   const auto admin = std::make_shared<Admin>(host, plant);
   HttpServer& http = host.http();
+  http.confirm_admins_with(std::bind_front(&Admin::confirm, admin));
   http.route("GET", "/status", Role::read, std::bind_front(&Admin::status, admin));
   http.route("POST", "/resend", Role::admin, std::bind_front(&Admin::resend, admin));
   http.route("GET", "/export", Role::admin, std::bind_front(&Admin::export_range, admin));
-  http.route("POST", "/admin/override", Role::admin, std::bind_front(&Admin::override_gate, admin));
+  http.route("POST", kOverridePath, Role::admin, std::bind_front(&Admin::override_gate, admin));
   http.route("POST", "/admin/replace", Role::admin, std::bind_front(&Admin::replace, admin));
   host.peer_http().route("POST", "/plant/resend", Role::admin,
                          std::bind_front(&Admin::resend_as_leader, admin));

@@ -70,6 +70,15 @@ bool Plant::knows_registers() const {
   return takes_writes() && !log.catching_up && log.applied >= log.floor;
 }
 
+bool Plant::hears_leader() const {
+  const PeerReports& reports = replica_->reports();
+  const auto leads = [&](const NodeName& peer) {
+    const NodeReport* report = reports.fresh(peer);
+    return report != nullptr && report->role == LogRole::leader;
+  };
+  return replica_->log().holds_lease() || std::ranges::any_of(reports.peers(), leads);
+}
+
 // ---- Operators ----
 
 void Plant::resend(const std::string& actor, const std::string& code,
@@ -116,11 +125,11 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
       });
 }
 
-// A starting node applies nothing until it has heard its peers, so their addresses cannot wait in
-// the log.
-void Plant::keep_addresses() {
+// A starting node applies nothing until it has heard its peers, so neither their addresses nor a
+// token's revocation can wait in the log.
+void Plant::keep_registers() {
   replica_->save_registers([this](const Status& saved) {
-    if (!saved.ok()) environment_.runtime.after(1s, lifetime_.guard([this] { keep_addresses(); }));
+    if (!saved.ok()) environment_.runtime.after(1s, lifetime_.guard([this] { keep_registers(); }));
   });
 }
 
@@ -173,9 +182,10 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
     sender_.restore(value);
   } else if (name.starts_with(kPeerPrefix)) {
     environment_.transport.locate(name.substr(kPeerPrefix.size()), value);
-    keep_addresses();
+    keep_registers();
   } else if (register_listener_) {
     register_listener_(name, value);
+    keep_registers();
   }
 }
 

@@ -70,6 +70,10 @@ class Plant final : private SenderHost {
   bool takes_writes() const;
   // Whether this node is in step, and has applied all that was saved before it started.
   bool knows_registers() const;
+  // Whether this node leads, or has had the leader's registers in the last few seconds.
+  bool hears_leader() const;
+  // Succeeds once the listener has heard of all that was saved before this call. Needs a quorum.
+  void refresh_registers(Callback<Status> done) { write(encode_entry(Tick{}), std::move(done)); }
   // Of the whole plant, as far as this node has heard. This is what the office sees.
   PlantHealth health() const override;
   // Of this node.
@@ -88,7 +92,7 @@ class Plant final : private SenderHost {
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void act_until_saved(const Act& act);
-  void keep_addresses();
+  void keep_registers();
   void keep_house();
   SpanPtr next_to_evict() const;
   void evict(const SpanHeader& span, std::string_view why);

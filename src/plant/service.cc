@@ -36,6 +36,15 @@ std::vector<SourceLocation> PlantService::locate() const {
   return {location};
 }
 
+void PlantService::confirm_sources(Callback<Status> done) {
+  if (plant_->hears_leader()) return done(ok());
+  plant_->refresh_registers(
+      [this, known = token_changes_, done = std::move(done)](const Status& refreshed) mutable {
+        if (!refreshed.ok() || token_changes_ == known) return done(refreshed);
+        done(unavailable("{} has just learned that a token was changed; try again", host_.name()));
+      });
+}
+
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
   // The read returns all that was saved before it began, however old its last boundary is.

@@ -14,6 +14,8 @@ class PlantService final : public Sources {
   static Result<std::unique_ptr<PlantService>> mount(Host& host);
 
   std::vector<SourceLocation> locate() const override;
+  // The one source is always known. This fails if the statement's token may have been revoked.
+  void confirm_sources(Callback<Status> done) override;
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
 
  private:
