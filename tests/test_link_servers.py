@@ -13,6 +13,7 @@ from pathlib import Path
 import pytest
 
 from harness import free_hosts, wait_until, weir
+from harness.hanging_diode import HangingDiode
 
 SSHD = Path("/usr/sbin/sshd")
 VSFTPD = Path("/usr/sbin/vsftpd")
@@ -164,3 +165,20 @@ def test_http_carries_files(start_cluster, start_load, tmp_path):
     for node in plant.nodes:
         shutil.rmtree(node.folder / "outbox")
     carries_load_through_a_stall(cluster, start_load)
+
+
+def test_all_data_passes_an_http_upload_that_hangs(cluster, start_load, tmp_path):
+    plant = cluster.substations[0]
+    (tmp_path / "token").write_text(cluster.token)
+    with HangingDiode(plant.relay) as diode:
+        point_at(plant, outbox=f"{diode.url}/files", outbox_token_file=tmp_path / "token")
+        cluster.wait_current(plant)
+        load = start_load(plant, rate=20_000, duration="1h")
+        cluster.wait_for_rows("SELECT count(*) > 0 FROM samples WHERE db = 'load'", [[True]])
+        term = plant.leader().status()["term"]
+
+        diode.hang_next_upload()
+        load.stop()
+        load.check(cluster)
+        assert diode.upload_still_hangs()
+        assert plant.leader().status()["term"] == term
