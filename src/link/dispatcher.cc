@@ -46,6 +46,13 @@ bool Dispatcher::awaits_upload() const {
                              [](const auto& one) { return one.upload && !one.upload->passed; });
 }
 
+// After a failure, a server may be refusing the second upload. On a slow link, where all uploads
+// take long, a second would only lengthen the queue.
+bool Dispatcher::holds_back(const Connection& connection) const {
+  if (!connection.upload || connection.upload->passed) return false;
+  return failing_since_ || runtime_.now() - connection.upload->began < 2 * usual_upload_;
+}
+
 void Dispatcher::survey() {
   if (surveying_ || runtime_.now() < retry_at_) return;
   surveying_ = true;
@@ -91,8 +98,9 @@ void Dispatcher::check() {
 }
 
 bool Dispatcher::ready() const {
-  // One at a time after a failure, as a server may be refusing the second.
-  if (failing_since_ && awaits_upload()) return false;
+  if (std::ranges::any_of(connections_, [this](const auto& one) { return holds_back(one); })) {
+    return false;
+  }
   const bool idle = std::ranges::any_of(connections_, [](const auto& one) { return !one.upload; });
   return idle && !full_since_ && runtime_.now() >= retry_at_;
 }
@@ -181,6 +189,7 @@ void Dispatcher::sent(Connections::iterator connection, std::string name,
   }
   if (!upload.passed) {
     newest_written_ = upload;
+    usual_upload_ = std::max(runtime_.now() - upload.began, usual_upload_ / 2);
     connections_.splice(connections_.begin(), connections_, connection);
     for (Connection& other : connections_) {
       if (other.upload && other.upload->number < upload.number) other.upload->passed = true;

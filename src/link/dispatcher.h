@@ -72,6 +72,8 @@ class Dispatcher {
   Connections::iterator next_connection();
   // Whether an upload is under way that no other has passed.
   bool awaits_upload() const;
+  // Whether the next file must wait for the connection's upload, and not pass it.
+  bool holds_back(const Connection& connection) const;
   uint64_t next_counter(uint64_t session) const;
   void sent(Connections::iterator connection, std::string name, const Result<uint64_t>& size,
             Cargo cargo);
@@ -87,6 +89,7 @@ class Dispatcher {
   OutboxGauge gauge_;
 
   Upload newest_written_;
+  Duration usual_upload_{};  // the longest of the last few
   std::optional<Duration> full_since_;
   std::optional<Duration> failing_since_;  // until a file is written
   std::optional<Duration> broken_at_;      // the latest failure that is this node's own

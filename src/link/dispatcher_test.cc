@@ -75,6 +75,17 @@ TEST_F(TwoConnections, FilesPassAStalledUploadWhichSlowsNothing) {
                    plan.budget.link_bytes_per_s());
 }
 
+TEST_F(TwoConnections, OnASlowLinkOnlyAnUploadThatIsSlowerThanUsualIsPassed) {
+  machine.block("outbox", plan.tick * 5 / 2);
+  run_ticks(1);
+  scheduler.run_for(2 * plan.tick);
+
+  machine.block("outbox", 60s);
+  EXPECT_EQ(run_ticks(5), 1);
+  EXPECT_GT(run_ticks(2), 0);
+  EXPECT_THAT(counters, testing::Contains(3));
+}
+
 TEST_F(TwoConnections, ADeadConnectionIsNoStallAndItsPacketsComeBack) {
   machine.block("outbox", 60s);
   first->error = unavailable("timed out");
