@@ -24,7 +24,7 @@ The break record gained a field before any release, so its two golden files were
 The tick that was unclosed at the backup [needed more](office-replicas.md#what-a-restored-plant-repeats).
 The repeated part must still cross the diode before the chain goes on.
 Everything counted as new after more elections than a manifest listed, which was 16. It now lists 256,
-and past that `new-lineage` says what it would risk and needs `--force`.
+and past that `new-lineage` says what it would risk and needs `--accept`.
 
 ## Warnings that hid a wrong default
 

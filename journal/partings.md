@@ -92,5 +92,5 @@ showed a lag of 44 s, the age of its snapshot, although it was current.
 - A leader that is paused for over 5 s may take a write that its successor drops. If a plant is restored from that node's disk, the write
   counts as new, and overrules a later correction.
 - A resumed plant that goes unheard for long may name no boundary in a short old tail. It then passes for the old history
-  until a span shows otherwise, and the ruling takes `dismiss-fork` and `--force`.
-- A parting in a range that the office has expired or given up cannot be checked, and needs `--force`.
+  until a span shows otherwise, and the ruling takes `dismiss-fork` and `--accept same-history`.
+- A parting in a range that the office has expired or given up cannot be checked, and needs `--accept unseen-parting`.

@@ -18,11 +18,9 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
         {"unseen-parting",
          fmt::format(
              "the plant may have parted from {} in a range that has expired here or was given up, "
-             "so "
-             "the office cannot check what it repeats. What it saved up to position {} may be left "
-             "out if it was resumed with its memory, and rows from a range that was given up may "
-             "undo "
-             "later corrections",
+             "so the office cannot check what it repeats. What it saved up to position {} may be "
+             "left out if it was resumed with its memory, and rows from a range that was given up "
+             "may undo later corrections",
              source, successor.facts.doubted_through)});
   }
   if (successor.plant_has_gap) {
