@@ -85,6 +85,13 @@ holds an open connection to the relay, the first upload after it hangs for its w
 is `forked`. One more run stopped asking for the ruling before then, and so compared nothing. A plant that was resumed and not restarted
 showed a lag of 44 s, the age of its snapshot, although it was current.
 
+## A lookup that fails
+
+Both lookups in the old history took a failure for "not there", so that damage could never halt a chain. Tests showed the price.
+With one bit flipped in the old file, or the file gone, a late span of the old history was applied and undid a correction.
+With reads failing, replayed files stopped a sound chain. Now the span or file waits for its next copy, and a peer mends the old
+file meanwhile. If every copy is damaged, an election at the plant ends the first lookup and a skipped gap the second.
+
 ## What is left
 
 - A resumed plant that writes nothing is a prefix of the old history. Its chain is `silent` until it writes.

@@ -23,17 +23,17 @@ bool ReplaySieve::may_be_replay(uint64_t epoch, const Landmark& head) const {
   return std::ranges::any_of(earlier, reaches_head) && std::ranges::any_of(earlier, has_epoch);
 }
 
-void ReplaySieve::check(uint64_t epoch, const Landmark& head, Callback<bool> done) {
+void ReplaySieve::check(uint64_t epoch, const Landmark& head, Callback<Result<bool>> done) {
   if (!may_be_replay(epoch, head)) return done(false);
   ++waiting_;
   runtime_.offload(
       lane_,
       [snapshot = store_.snapshot(), lineage = store_.lineage(), head,
-       newest_era = store_.breaks().size()] {
-        const Result<Parting> parting = snapshot->parting_from(lineage, {head});
-        return parting.ok() && parting->shared == head && parting->era < newest_era;
+       newest_era = store_.breaks().size()]() -> Result<bool> {
+        WEIR_ASSIGN(const Parting parting, snapshot->parting_from(lineage, {head}));
+        return parting.shared == head && parting.era < newest_era;
       },
-      lifetime_.guard([this, done = std::move(done)](bool replay) mutable {
+      lifetime_.guard([this, done = std::move(done)](const Result<bool>& replay) mutable {
         --waiting_;
         done(replay);
       }));

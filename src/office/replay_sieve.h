@@ -16,8 +16,8 @@ class ReplaySieve {
 
   // Tells whether a file with this newest epoch and head is such a replay. That reads the disk
   // until the plant has had an election or passed the earlier lineage's end; otherwise it tells at
-  // once.
-  void check(uint64_t epoch, const Landmark& head, Callback<bool> done);
+  // once. If the read fails, the file is best left for its next copy.
+  void check(uint64_t epoch, const Landmark& head, Callback<Result<bool>> done);
   // Whether so many checks wait that a file is best left for its next copy.
   bool is_behind() const;
 

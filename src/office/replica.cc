@@ -214,20 +214,22 @@ void Replica::take(LiveDelivery delivery) {
   if (is_frozen() || replays_.is_behind()) return;
   const uint64_t epoch = delivery.parcel.epoch;
   const Landmark head = delivery.parcel.head;
-  replays_.check(epoch, head, [this, delivery = std::move(delivery)](bool replay) mutable {
-    if (replay || is_frozen()) return;
-    const bool own = hear(delivery.manifest, delivery.file_bytes);
-    heed_peers();
-    if (own) installer_.take_live(std::move(delivery.parcel.packets));
-  });
+  replays_.check(epoch, head,
+                 [this, delivery = std::move(delivery)](const Result<bool>& replay) mutable {
+                   if (replay.value_or(true) || is_frozen()) return;
+                   const bool own = hear(delivery.manifest, delivery.file_bytes);
+                   heed_peers();
+                   if (own) installer_.take_live(std::move(delivery.parcel.packets));
+                 });
 }
 
 void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
   Parcel& parcel = delivery.parcel;
   replays_.check(parcel.epoch, parcel.head,
                  [this, epoch = parcel.epoch, packets = std::move(parcel.packets),
-                  done = std::move(done)](bool replay) mutable {
-                   if (replay || record_.retired_epochs.contains(epoch)) return done(Done{});
+                  done = std::move(done)](const Result<bool>& replay) mutable {
+                   if (!replay.ok()) return done(unavailable("{}", message_of(replay.status())));
+                   if (*replay || record_.retired_epochs.contains(epoch)) return done(Done{});
                    installer_.take_bulk(std::move(packets), std::move(done));
                  });
 }

@@ -126,6 +126,51 @@ TEST(Fork, FilesFromBeforeAResumeAreReplaysThoughTheyHaveItsEpoch) {
   }
 }
 
+TEST(Fork, AFileThatCannotBeToldFromAReplayIsLeftForItsNextCopy) {
+  World world({});
+  resume_a_snapshot(world);
+  const std::vector<SharedBytes> old_files = world.link().sent;
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  for (const NodeName& node : world.replicas()) {
+    world.machine(node).disk.faults.read_fails = [](const std::string& path, auto) {
+      return path.find("/era-0/") != std::string::npos;
+    };
+  }
+  for (const SharedBytes& file : old_files) {
+    world.deliver(file);
+    world.run_for(1ms);
+  }
+  for (const NodeName& node : world.replicas()) world.machine(node).disk.faults = {};
+  world.run_for(10s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST(Fork, IfEveryCopyOfTheOldHistoryIsDamagedAtThePartingTheRunbookLeadsPastIt) {
+  World world({.nodes = 1});
+  resume_a_snapshot(world);
+  world.run_for(3s);
+  world.link().loss = 1;
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  fake::Disk& disk = world.machine("o1").disk;
+  for (const auto& [path, bytes] : disk.image()) {
+    if (path.find("/era-0/") != std::string::npos && path.ends_with(".span"))
+      test_store::damage_boundaries(disk, path);
+  }
+  world.link().loss = 0;
+  world.run_for(12s);
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+  EXPECT_THAT(world.alarm_codes(), Contains("span_damaged"));
+
+  elect(world);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "needless-loss";
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  EXPECT_TRUE(world.catches_up());
+}
+
 // After the outage it names no boundary in the short tail of the old history, and so passes for
 // that.
 TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFollowed) {

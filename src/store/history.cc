@@ -129,22 +129,26 @@ void History::offer(SharedBytes bytes, Keeper::Done done) {
   }
   context_.runtime.offload(
       context_.lanes.live,
-      [bytes, parted, snapshot = snapshot(),
-       shared_era = breaks_.back().shared_era]() -> Result<bool> {
+      [bytes, parted, snapshot = snapshot(), shared_era = breaks_.back().shared_era,
+       whole = working_era() == breaks_.size()]() -> Result<std::optional<Verdict>> {
         const Result<SpanPtr> span = Span::open(bytes);
-        if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) return false;
+        if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) {
+          return std::nullopt;
+        }
+        // What the old history lacks here comes from a peer, and so does this span.
+        if (!whole) return Verdict::discard;
         const Landmark last = (*span)->header().last.landmark();
-        const Result<Parting> parting = snapshot->parting_from((*span)->header().lineage, {last});
-        // A failed read may pass, but waiting out damage could halt the chain for good.
-        if (!parting.ok() && !absl::IsDataLoss(parting.status())) return parting.status();
-        return parting.ok() && parting->shared == last && parting->era == shared_era;
+        WEIR_ASSIGN(const Parting parting,
+                    snapshot->parting_from((*span)->header().lineage, {last}));
+        if (parting.shared == last && parting.era == shared_era) return Verdict::fork;
+        return std::nullopt;
       },
-      lifetime_.guard(
-          [&keeper, bytes, done = std::move(done)](const Result<bool>& left_behind) mutable {
-            if (!left_behind.ok()) return done(left_behind.status());
-            if (*left_behind) return done(Verdict::fork);
-            keeper.offer(std::move(bytes), Position{}, std::move(done));
-          }));
+      lifetime_.guard([&keeper, bytes, done = std::move(done)](
+                          const Result<std::optional<Verdict>>& refusal) mutable {
+        if (!refusal.ok()) return done(refusal.status());
+        if (*refusal) return done(**refusal);
+        keeper.offer(std::move(bytes), Position{}, std::move(done));
+      }));
 }
 
 void History::announce_change() {

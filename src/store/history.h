@@ -37,6 +37,7 @@ class History {
   bool take_was_read() { return was_read_->exchange(false); }
 
   // To the newest era. A span that would lead it back into the history that it left is a fork.
+  // One that might is not taken while that history is incomplete, damaged or unreadable.
   void offer(SharedBytes bytes, Keeper::Done done);
 
   // Durably adds break number `breaks_before`, unless it is there already.

@@ -263,25 +263,58 @@ TEST_F(LineageTest, ALateSpanOfTheOldHistoryDoesNotTakeTheNewOnesPlace) {
   EXPECT_EQ(a.offer(copy.sealed[1]), Verdict::apply);
 }
 
-TEST_F(LineageTest, ALateSpanOfTheOldHistoryIsNotTakenWhileItCannotBeLookedUp) {
-  old.add_seals(1);
-  const Position shared = old.last().position;
-  const SpanPtr doubted = old.add({.writes = {{"other", 1}}});
-  const SpanPtr late = old.add({.writes = {{"corrected", 1, ValueType::integer, 1}}});
-  old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}, .closes_seal = true});
-  a.offer(old.sealed);
-  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
-                             .lineage = old.lineage(),
-                             .shared_through = shared,
-                             .doubted_through = end_of(doubted)}),
-            ok());
-  a.offer(old.sealed[0]);
-  a.offer(doubted);
+// The new lineage stands at the end of its doubted stretch. `late` is the old history's next span,
+// with a value that was then corrected.
+class LateSpanTest : public LineageTest {
+ protected:
+  void SetUp() override {
+    old.add_seals(1);
+    const Position shared = old.last().position;
+    const SpanPtr doubted = old.add({.writes = {{"other", 1}}});
+    late = old.add({.writes = {{"corrected", 1, ValueType::integer, 1}}});
+    old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}, .closes_seal = true});
+    a.offer(old.sealed);
+    b.offer(old.sealed);
+    old_file = a.span_files().back();
+    ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
+                               .lineage = old.lineage(),
+                               .shared_through = shared,
+                               .doubted_through = end_of(doubted)}),
+              ok());
+    a.offer(old.sealed[0]);
+    a.offer(doubted);
+  }
+
+  void expect_the_correction_stands() {
+    EXPECT_EQ(a.table().at({"corrected", 1}).bits, 2);
+    EXPECT_EQ(a.offer(late), Verdict::fork);
+  }
+
+  SpanPtr late;
+  std::string old_file;
+};
+
+TEST_F(LateSpanTest, IsNotTakenWhileTheOldHistoryCannotBeRead) {
   a.machine.disk.faults.read_fails = [](auto&&...) { return true; };
   EXPECT_FALSE(a.try_offer(late).ok());
   a.machine.disk.faults = {};
-  EXPECT_EQ(a.table().at({"corrected", 1}).bits, 2);
-  EXPECT_EQ(a.offer(late), Verdict::fork);
+  expect_the_correction_stands();
+}
+
+TEST_F(LateSpanTest, IsNotTakenWhileTheOldHistoryIsDamaged) {
+  damage_boundaries(a.machine.disk, old_file);
+  EXPECT_FALSE(a.try_offer(late).ok());
+  world.scheduler.run_for(3s);  // the file is mended from b
+  expect_the_correction_stands();
+}
+
+TEST_F(LateSpanTest, IsNotTakenWhileTheOldHistoryLacksAFile) {
+  a.stop();
+  ASSERT_EQ(a.machine.disk.remove(old_file), ok());
+  a.start();
+  EXPECT_EQ(a.offer(late), Verdict::discard);
+  a.pull("b").IgnoreError();
+  expect_the_correction_stands();
 }
 
 TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {

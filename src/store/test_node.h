@@ -99,6 +99,18 @@ class Node {
   World& world_;
 };
 
+// Flips a bit in the span file's list of boundaries. The file still opens.
+inline void damage_boundaries(fake::Disk& disk, const std::string& path) {
+  const std::string sound = disk.image().at(path);
+  for (size_t byte = sound.size(); byte-- > 0;) {
+    std::string bytes = sound;
+    bytes[byte] ^= 1;
+    const Result<SpanPtr> span = Span::open(share(std::move(bytes)));
+    if (span.ok() && !(*span)->inner_boundaries().ok()) return disk.flip_bit(path, 8 * byte);
+  }
+  FAIL() << path << " lists no boundaries";
+}
+
 inline std::span<const SpanPtr> part(const std::vector<SpanPtr>& spans, size_t begin, size_t end) {
   return std::span(spans).subspan(begin, end - begin);
 }
