@@ -51,6 +51,19 @@ Medians of 4,000 statements in a tight loop, three alternating runs on a quiet 3
 | `SELECT 1` | 528, 480, 477 | 785, 734, 737 |
 | One series of 100 rows | 1,155, 1,048, 994 | 1,195, 1,221, 1,162 |
 
+## An office that has outgrown a disk
+
+The first node of an office that grew from one, started on its old disk, was half of the office that it knew, and had no peer
+to wait for. It reported to nobody, so nobody sent it the directory, and it answered with old data for good. An office of two did the same
+if the second node had been down throughout the growth. With three replicas a move has two witnesses, and one keeps its disk.
+
+| Option | Verdict |
+|---|---|
+| Send the directory to silent nodes, and have the voter listen before it answers | Built. It needs nothing of the operator, and costs a small office 1.5 s at each start. It fails if the node is cut off |
+| Wait for every node in the directory or the settings | Built. It holds when cut off, unless the settings are as old as the disk |
+| Ask the operator at every start of a lone node | It closes the rest, but no office of one would come back from a power cut |
+| Refuse to grow an office of one or two | The same, and a trial could not become the real thing |
+
 ## What positions alone got wrong
 
 The quorum rules speak of positions, and assume one history. With a restored or cloned plant a

@@ -275,3 +275,42 @@ def test_check_names_a_mistake_by_key_and_line(tmp_path, old, new, key, cause):
     line = starts.index(key.rpartition(".")[2]) + 1
     assert result.returncode == 1
     assert f"weir.toml:{line}: {key}: " in result.stderr and cause in result.stderr
+
+
+def test_the_first_node_of_a_grown_office_is_told_that_its_disk_is_old(tmp_path):
+    site, hosts = tmp_path / "office", free_hosts(3).split(",")
+    init_plant(tmp_path / "s01")
+    init = ("init", "office", "--dir", site, "--data", tmp_path / "data")
+    init += ("--source", tmp_path / "s01/s01.pub")
+    weir(*init, "--hosts", hosts[0])
+    [first] = site_nodes(site, "office")
+
+    def admin(*arguments):
+        wait_until(lambda: weir(*arguments, *first.target, "--ca", first.authority))
+
+    def first_answer():
+        return wait_until(lambda: first.sql("SELECT source FROM chains ORDER BY 1"))["rows"]
+
+    with contextlib.ExitStack() as stack:
+        stack.callback(first.kill)
+        first.start()
+        assert first_answer() == [["s01"]]
+        first.back_up(tmp_path / "old")
+        first.start()
+        old_settings = (first.folder / "weir.toml").read_text()
+        weir(*init, "--update", "--hosts", ",".join(hosts))
+        added = site_nodes(site, "office")[1:]
+        for number, node in enumerate(added, 2):
+            stack.callback(node.kill)
+            node.start()
+            peer = f"https://127.0.0.1:{int(node.http.rpartition(':')[2]) + 1}"
+            admin("node", "add", f"office{number}", "--peer-url", peer, "--http", node.http)
+        key = (tmp_path / "s01/s01.pub").read_text().strip().partition("=")[2]
+        wait_until(lambda: len(first.status()["chains"][0]["replicas"]) == 3, "three replicas")
+        admin("source", "enrol", "s02", f"s02={key}")
+        wait_until(lambda: all(len(node.status()["chains"]) == 2 for node in added), "enrolment")
+
+        first.restore(tmp_path / "old")
+        (first.folder / "weir.toml").write_text(old_settings)
+        first.start()
+        assert first_answer() == [["s01"], ["s02"]]

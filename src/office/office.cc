@@ -47,9 +47,9 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       calls_(environment, "office"),
       bulk_calls_(environment, "office-bulk"),
       exchange_(environment),
-      directory_(environment, options_.data_folder, std::move(directory), roster_,
+      directory_(environment, options_.data_folder, std::move(directory), options_.seed, roster_,
                  [this] { directory_changed(); }),
-      roll_call_(environment, calls_, directory_.get(), roster_),
+      roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
       intake_(environment, bulk_calls_, roster_),
       shelf_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
@@ -155,8 +155,9 @@ void Office::send_report() {
                     .files = intake_.files(),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
-  for (const std::vector<Alarm>& alarms : {intake_.alarms(), shelf_.alarms(), landing_.alarms(),
-                                           log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+  for (const std::vector<Alarm>& alarms :
+       {intake_.alarms(), shelf_.alarms(), landing_.alarms(), directory_.alarms(),
+        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
   for (const auto& [node, record] : nodes_) {
@@ -296,8 +297,10 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
   DirectoryLog* log = seated_log();
-  if (log == nullptr) return refused("{} is no voter in the directory's log", self());
-  WEIR_TRY(log->override_gate());
+  if (!directory_.excuse_silent_nodes()) {
+    if (log == nullptr) return refused("{} is no voter in the directory's log", self());
+    WEIR_TRY(log->override_gate());
+  }
   audit_gate("the directory", self(), actor);
   return fmt::format("the directory no longer waits on {}", self());
 }

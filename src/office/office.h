@@ -49,7 +49,7 @@ class Office final : public Sources {
   // Opens every replica of `source` that waits at its boot gate.
   void open_gate(const std::string& source, const std::string& actor,
                  Callback<Result<std::string>> done);
-  // The same for this node's seat in the directory's log.
+  // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
 
   Overview overview() const;

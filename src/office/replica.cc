@@ -110,7 +110,9 @@ bool Replica::is_frozen() const {
 }
 
 void Replica::adopt(SourceRecord record) {
-  if (!record_.placement.is_replica(self())) {
+  // A replica that was alone has made every change itself, unless its disk is old.
+  const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
+  if (!record_.placement.is_replica(self()) || outgrown) {
     gate_.close();
     gated_since_ = now();
   }

@@ -48,13 +48,14 @@ Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& ro
                      excused > 0 ? " but one" : "", fmt::join(absent, ". "));
 }
 
-RollCall::RollCall(Environment environment, Calls& calls, const Directory& directory,
+RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& copy,
                    const Roster& roster)
     : environment_(environment),
       calls_(calls),
-      directory_(directory),
+      copy_(copy),
+      directory_(copy.get()),
       roster_(roster),
-      tokens_(directory.tokens) {
+      tokens_(directory_.tokens) {
   calls_.serve<DirectoryVersion>([this](const NodeName&, DirectoryVersion, auto respond) {
     if (directory_.version == 0) return respond(unavailable("it has only its settings"));
     respond(directory_.version);
@@ -110,9 +111,11 @@ void RollCall::finish_if_decided(uint64_t id) {
   };
   const size_t voices = std::ranges::count_if(directory_.members(), agrees);
   const size_t needed = voices_needed(directory_, self);
-  const bool confirmed =
-      directory_.version > 0 && ((round.quorum != Quorum::voters && voices >= needed) ||
-                                 (round.quorum != Quorum::members && most_voters_agree()));
+  // An override must get through, since it is what ends that wait.
+  const Status started = round.quorum == Quorum::either ? ok() : copy_.check_not_outgrown();
+  const bool confirmed = directory_.version > 0 && started.ok() &&
+                         ((round.quorum != Quorum::voters && voices >= needed) ||
+                          (round.quorum != Quorum::members && most_voters_agree()));
   if (!confirmed && environment_.runtime.now() - round.began < kRoundTimeout) return;
 
   Status outcome;
@@ -121,6 +124,8 @@ void RollCall::finish_if_decided(uint64_t id) {
         "{} does not know the office's sources yet: add it with `weir node add`, or start the "
         "other nodes",
         self);
+  } else if (!started.ok()) {
+    outcome = started;
   } else if (!confirmed && round.quorum != Quorum::members) {
     outcome = unavailable(
         "{} cannot tell whether your token has been revoked: it reaches too few of the directory's "

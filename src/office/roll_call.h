@@ -5,7 +5,7 @@
 // The one that is excused must know that the office has outgrown four, or it would ask only two.
 #pragma once
 
-#include "office/directory.h"
+#include "office/directory_copy.h"
 #include "office/requests.h"
 #include "office/roster.h"
 
@@ -23,8 +23,7 @@ class RollCall {
     either,
   };
 
-  // `directory` is this node's copy, which changes in place.
-  RollCall(Environment environment, Calls& calls, const Directory& directory, const Roster& roster);
+  RollCall(Environment environment, Calls& calls, const DirectoryCopy& copy, const Roster& roster);
 
   // Succeeds once enough members, asked after this call, have had no newer directory than this
   // node has by then. Gives `unavailable` after a few seconds.
@@ -47,6 +46,7 @@ class RollCall {
 
   Environment environment_;
   Calls& calls_;
+  const DirectoryCopy& copy_;
   const Directory& directory_;
   const Roster& roster_;
   TokenChanges tokens_;  // as of the last `advance`

@@ -57,6 +57,8 @@ class World {
     options.seed = seed_directory(peers, sources);
     node.office = Office::open(node.machine->environment(), options).value();
   }
+  // In the settings of each node that starts from now on.
+  void list_in_settings(const NodeName& name) { peers_.push_back(peer(name)); }
   void crash(const NodeName& name) {
     machine(name).lose_power();
     nodes_.at(name).office.reset();
