@@ -75,6 +75,7 @@ struct Intake::Job {
   std::optional<Rejection> damage;
   Status unread;
   Callback<Result<Receipt>> done;
+  Task live_sent;
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
     return bulk == (patient || packet.span.kind != SpanKind::live) &&
@@ -118,9 +119,11 @@ void Intake::adopt(const Directory& directory) {
   keyring_ = std::make_shared<const Keyring>(std::move(keyring));
 }
 
-void Intake::take(FileBytes file, Pace pace, Callback<Result<Receipt>> done) {
-  auto job = std::make_shared<Job>(
-      Job{.file = std::move(file), .patient = pace == Pace::patient, .done = std::move(done)});
+void Intake::take(FileBytes file, Pace pace, Callback<Result<Receipt>> done, Task live_sent) {
+  auto job = std::make_shared<Job>(Job{.file = std::move(file),
+                                       .patient = pace == Pace::patient,
+                                       .done = std::move(done),
+                                       .live_sent = std::move(live_sent)});
   environment_.runtime.offload(
       job->patient ? kBulkLanes.front() : kLiveLane,
       [job, keyring = keyring_] {
@@ -151,8 +154,12 @@ void Intake::route(const JobPtr& job) {
   }
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
-    if (!job->patient) job->done(job->receipt());
-    unpack_then(job, true, [this, job](const std::vector<Packet>& bulk) { send_bulk(job, bulk); });
+    const bool awaits_bulk = !job->patient && job->live_sent;
+    if (!job->patient) awaits_bulk ? job->live_sent() : job->done(job->receipt());
+    unpack_then(job, true, [this, job, awaits_bulk](const std::vector<Packet>& bulk) {
+      send_bulk(job, bulk);
+      if (awaits_bulk) job->done(job->receipt());
+    });
   });
 }
 

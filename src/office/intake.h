@@ -39,7 +39,9 @@ class Intake {
   // `directory` must stay until the next call.
   void adopt(const Directory& directory);
   // A file that could not be read is `unavailable` too, and is not counted.
-  void take(FileBytes file, Pace pace, Callback<Result<Receipt>> done);
+  // At the live pace, `live_sent` runs in the place of `done`, if given. `done` then waits until
+  // the bulk packets have been read.
+  void take(FileBytes file, Pace pace, Callback<Result<Receipt>> done, Task live_sent = {});
 
   // By outcome.
   const std::map<std::string, uint64_t>& files() const { return files_; }

@@ -135,6 +135,35 @@ TEST(Landing, AFileOutlastsATimeOfFailingReads) {
   EXPECT_EQ(files_on(world, "o6").count("corrupt"), 0);
 }
 
+TEST(Landing, AFreshFileStaysUntilItsSealedPacketsHaveBeenRead) {
+  World world({.office = kWithLanding});
+  world.link().loss = 1;
+  world.run_for(10s);
+  world.plant().stop();
+  const Keyring keyring{{"s01", {TestPlant::key_of("s01").public_key()}}};
+  std::string file;
+  uint64_t sealed_from = 0;
+  for (const SharedBytes& sent : world.link().sent) {
+    const std::vector<PacketLabel> packets = read_head(*sent, keyring).manifest.packets;
+    if (packets.empty() || packets.back().span.kind != SpanKind::sealed) continue;
+    file = *sent;
+    sealed_from = file.size() - packets.back().span.shard_bytes;
+  }
+  ASSERT_FALSE(file.empty());
+
+  fake::Disk& disk = world.machine("o6").disk;
+  disk.faults.read_fails = [&](const std::string& path, std::optional<uint64_t> offset) {
+    return path.starts_with("/landing/") && offset >= sealed_from;
+  };
+  land(world, "only.weir", file);
+  world.run_for(3s);
+  EXPECT_THAT(landed(world), ElementsAre("only.weir"));
+  disk.faults = {};
+  world.run_for(3s);
+  EXPECT_THAT(landed(world), IsEmpty());
+  EXPECT_EQ(files_on(world, "o6"), (std::map<std::string, uint64_t>{{"accepted", 1}}));
+}
+
 TEST(Landing, AGrowingFileWaitsAndAShortOneIsTakenOnceItStops) {
   World world({.office = kWithLanding});
   world.link().loss = 1;

@@ -152,25 +152,32 @@ void Landing::pump(Queue& queue) {
 }
 
 void Landing::take(Queue& queue, const std::string& name) {
-  auto taken = [this, &queue, name](const Result<Receipt>& receipt) {
-    if (!absl::IsUnavailable(receipt.status())) return finish(queue, name, true);
-    // The file may be all that is left of its spans, so it waits for a replica, behind the rest.
-    environment_.runtime.after(kRetryAfter, [this, name] { backlog_.files.push_back(name); });
+  // The next file's live packets do not wait for this one's bulk.
+  auto make_way = [this, &queue, made = std::make_shared<bool>(false)] {
+    if (std::exchange(*made, true)) return;
     --queue.taking;
     pump(queue);
+  };
+  auto taken = [this, name, make_way](const Result<Receipt>& receipt) {
+    make_way();
+    if (!absl::IsUnavailable(receipt.status())) return finish(name, true);
+    // The file may be all that is left of its spans, so it waits for a replica, behind the rest.
+    environment_.runtime.after(kRetryAfter, [this, name] { backlog_.files.push_back(name); });
   };
   environment_.runtime.offload(
       kFileLane,
       [&fs = environment_.fs, path = options_.folder + "/" + name] {
         return fs.open(path, OpenMode::read);
       },
-      [this, &queue, name, taken](const Result<std::shared_ptr<File>>& file) {
-        if (!file.ok()) return finish(queue, name, false);
-        take_(std::shared_ptr<const File>(*file), queue.pace, taken);
+      [this, &queue, name, taken, make_way](const Result<std::shared_ptr<File>>& file) {
+        if (file.ok())
+          return take_(std::shared_ptr<const File>(*file), queue.pace, taken, make_way);
+        make_way();
+        finish(name, false);
       });
 }
 
-void Landing::finish(Queue& queue, const std::string& name, bool remove) {
+void Landing::finish(const std::string& name, bool remove) {
   environment_.runtime.on_lane(kFileLane, [environment = environment_, scanner = scanner_, name,
                                            path = options_.folder + "/" + name, remove] {
     const Status removed = remove ? environment.fs.remove(path) : ok();
@@ -178,8 +185,6 @@ void Landing::finish(Queue& queue, const std::string& name, bool remove) {
       removed.ok() ? scanner->forget(name) : scanner->could_not_remove(name, removed);
     });
   });
-  --queue.taking;
-  pump(queue);
 }
 
 std::vector<Alarm> Landing::alarms() const {

@@ -15,7 +15,8 @@ namespace weir::office {
 
 class Landing {
  public:
-  using Take = std::function<void(FileBytes, Intake::Pace, Callback<Result<Receipt>>)>;
+  // As Intake::take.
+  using Take = std::function<void(FileBytes, Intake::Pace, Callback<Result<Receipt>>, Task)>;
 
   Landing(Environment environment, LandingOptions options, Take take);
   void start() { poll(); }
@@ -36,7 +37,7 @@ class Landing {
   void enqueue(Scan scan);
   void pump(Queue& queue);
   void take(Queue& queue, const std::string& name);
-  void finish(Queue& queue, const std::string& name, bool remove);
+  void finish(const std::string& name, bool remove);
 
   Environment environment_;
   LandingOptions options_;

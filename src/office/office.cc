@@ -188,16 +188,18 @@ void Office::watch_disk() {
       [this](const Result<DiskSpace>& space) { disk_ = space.value_or(disk_); });
 }
 
-void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done) {
-  intake_.take(file, pace, [this, file, done = std::move(done)](Result<Receipt> receipt) mutable {
+void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done,
+                  Task live_sent) {
+  auto taken = [this, file, done = std::move(done)](Result<Receipt> receipt) mutable {
     if (receipt.ok() && receipt->rejection == Rejection::too_new) shelf_.keep(file, *receipt);
     file = {};
     done(std::move(receipt));
-  });
+  };
+  intake_.take(std::move(file), pace, std::move(taken), std::move(live_sent));
 }
 
 void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done) {
-  take(std::move(bytes), Intake::Pace::live, std::move(done));
+  take(std::move(bytes), Intake::Pace::live, std::move(done), {});
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

@@ -70,7 +70,7 @@ class Office final : public Sources {
   void tick();
   void directory_changed();
   void publish_readers();
-  void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done);
+  void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done, Task live_sent);
   DirectoryLog* seated_log() const;
   void take_seat();
   bool is_deaf(const NodeName& node);
