@@ -1,16 +1,20 @@
 """The history checker: it passes the real system, and fails every doctored history."""
 
 import copy
+import http.server
 import random
 import subprocess
 import sys
+import threading
 from pathlib import Path
 
 import pytest
 
 from checker.books import PAGES
+from checker.clients import Roamer
 from checker.history import value_of
 from checker.promises import check
+from harness import Node
 
 CHECKER = [sys.executable, str(Path(__file__).parent / "checker")]
 
@@ -30,6 +34,28 @@ def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
     options += "--also moves outage restore postgresql rot folders".split()
     subprocess.run([*CHECKER, "record", run, *options], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
+
+
+def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
+    class Forgetful(http.server.BaseHTTPRequestHandler):
+        protocol_version = "HTTP/1.1"
+
+        def do_GET(self):
+            self.send_response(204)
+            self.end_headers()
+            self.close_connection = True
+
+    with http.server.HTTPServer(("127.0.0.1", 0), Forgetful) as server:
+        server.timeout = 10
+        entry = dict(http=f"http://127.0.0.1:{server.server_port}", command=[], data="", log="")
+        roamer, events = Roamer([Node(entry, "")], random.Random(1)), []
+        for _ in range(2):
+            serving = threading.Thread(target=server.handle_request)
+            serving.start()
+            events.append(roamer.ask("GET", "/")[0])
+            serving.join()
+    assert [event["status"] for event in events] == [204, 204]
+    assert [event.get("closed_since") for event in events] == [None, events[0]["start"]]
 
 
 def write(session, number, cells, start, end, status=204):
@@ -80,7 +106,7 @@ B1 = write("2", 1, ["x", "y"], 1, 2)
 A2 = write("1", 2, ["x"], 3, 4)
 UNKNOWN = write("3", 1, ["z"], 3, 4, status=503)
 B2 = write("2", 2, ["x"], 5, 6)
-A3 = write("1", 3, ["y"], 41, 42)
+A3 = write("1", 3, ["y"], 41, 42) | {"closed_since": 3}
 ORDER = [A1, B1, A2, B2, UNKNOWN, A3]
 
 
@@ -138,6 +164,8 @@ DOCTORED = {
     "lag understated": ("lag hidden", "late", read("office", 46, 30, ORDER[:5])),
     "lag in calm": ("late", "late", read("office", 60, 30, ORDER[:5]) | {"lag_s": 18}),
     "a write blocked by the link": ("blocked", "fault", {"where": "s01 link"}),
+    "a connection closed in calm": ("blocked", "write 5", {"closed_since": 30}),
+    "a write that fails after a restart": ("blocked", "write 5", {"status": None}),
     "a good request refused": ("refused", "write 4", {"status": 500}),
     "a fork in an answer": ("forked", "late", {"state": "forked"}),
     "a fork in the status": ("forked", "status", chain_with(state="forked")),

@@ -31,21 +31,27 @@ class Roamer:
     def __init__(self, nodes: list[Node], chance: random.Random):
         self._connections = {node: node.connect(TIMEOUT_S) for node in nodes}
         self._shunned_until = dict.fromkeys(nodes, 0.0)
+        self._last_asked = dict.fromkeys(nodes, 0.0)
         self._chance = chance
 
     def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
-        """Tries until a node lets it connect; a refused connection has carried nothing."""
+        """Tries until a node lets it connect; a refused connection has carried nothing. Nor is
+        anything sent on one that the node has closed, which the event notes in `closed_since`."""
         while True:
             time.sleep(max(min(self._shunned_until.values()) - time.monotonic(), 0))
             start = time.monotonic()
             node = self._chance.choice([n for n, t in self._shunned_until.items() if t <= start])
-            response, refused = None, False
+            response, refused, event = None, False, {}
+            if self._connections[node].hung_up():
+                self._connections[node].close()
+                event["closed_since"] = self._last_asked[node]
+            self._last_asked[node] = start
             try:
                 response = self._connections[node].request(method, path, body)
             except OSError as error:
                 refused = isinstance(error.__cause__, ConnectionRefusedError)
             end, status = time.monotonic(), response.status if response else None
-            event = {"node": repr(node), "start": start, "end": end, "status": status}
+            event |= {"node": repr(node), "start": start, "end": end, "status": status}
             if not response or response.status >= 300:
                 self._shunned_until[node] = end + SHUN_S
                 event["error"] = response.text[:300] if response else None

@@ -200,10 +200,14 @@ def check_answers(record: Record) -> Iterator[Violation]:
         evidence = f"{describe(event)} got {event['status']}: {event.get('error')}"
         if event["status"] not in (200, 204, 503, None):
             yield "refused", evidence
-        elif event["kind"] in ("write", "entry") and saved_at(event) == math.inf:
-            place = (event["source"],)
-            if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
-                yield "blocked", f"{evidence}, with no fault at the plant"
+        elif event["kind"] in ("write", "entry"):
+            place, start = (event["source"],), event["start"]
+            if saved_at(event) == math.inf:
+                if not record.disturbed(place, start, event["end"], PLANT_RECOVERY_S):
+                    yield "blocked", f"{evidence}, with no fault at the plant"
+            if since := event.get("closed_since"):
+                if not record.disturbed(place, since, start, PLANT_RECOVERY_S):
+                    yield "blocked", f"{describe(event)} found its connection closed, with no fault"
     for crash in record.of["crash"]:
         yield "crash", f"{crash['node']} ended by itself:\n{crash['log']}"
 

@@ -3,6 +3,7 @@
 import http.client
 import json
 import os
+import select
 import shutil
 import signal
 import ssl
@@ -63,6 +64,14 @@ class Connection:
         except (OSError, http.client.HTTPException) as error:
             self.close()
             raise ConnectionError(f"port {self._http.port} {path}: {error!r}") from error
+
+    def hung_up(self) -> bool:
+        """Whether the other end has closed it since the last answer."""
+        if self._http.sock is None:
+            return False
+        watch = select.poll()
+        watch.register(self._http.sock, select.POLLRDHUP)
+        return bool(watch.poll(0))
 
     def close(self) -> None:
         self._http.close()
