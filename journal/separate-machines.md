@@ -107,7 +107,7 @@ had none, one or two ticks' worth. And a late upload was made up for in the very
 | **Order shards as a file is loaded, and pay arrears in sixteenths** | built: fa51c18 |
 | Small live files between larger ones of repeats | the file rate is capped, and a diode has one lane: live spans would wait behind larger files |
 | The office acts on a file's live packets before its upload ends | not built. It would save up to the second upload, 17 to 26 ms, but not touch the stalls, nor help a landing folder |
-| A second upload beside one that stalls | not built. It is what the worst chains need, but a slow upload is also how a slow link is recognised |
+| A second upload beside one that stalls | built later: [stalled-uploads.md](stalled-uploads.md) |
 
 The plants were restarted with each sender in turn, for 100 s each. The first pair ran on other machines, and its other two pairs'
 results were deleted by mistake before they were read.

@@ -47,7 +47,7 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
   // A slow link's queue grows file by file. A stalled upload comes out of nothing.
   const bool grew = delay_before > tolerated / 2 && delay_before <= tolerated;
   if (delay > tolerated && grew && !in_backlog) learn_ceiling(now);
-  adapt(delay > tolerated);
+  adapt(delay > tolerated, std::max(plan_.tick, now - began));
 }
 
 std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,
@@ -148,7 +148,7 @@ void OutboxGauge::forget_rate() {
   ceiling_.reset();
 }
 
-void OutboxGauge::adapt(bool queueing) {
+void OutboxGauge::adapt(bool queueing, Duration elapsed) {
   const double link = plan_.budget.link_bytes_per_s();
   if (queueing) {
     allowance_ = std::clamp(kFall * taken_bytes_per_s_, kFall * allowance_, allowance_);
@@ -156,7 +156,7 @@ void OutboxGauge::adapt(bool queueing) {
     allowance_ = std::min(allowance_ * kClimb, ceiling_ ? ceiling_->bytes_per_s : link);
   }
   allowance_ = std::clamp(allowance_, link * kAllowanceShareMin, link);
-  mean_allowance_ = smooth(mean_allowance_, allowance_, plan_.tick, 20s);
+  mean_allowance_ = smooth(mean_allowance_, allowance_, elapsed, 20s);
 }
 
 void OutboxGauge::grant(Credit& credit, Duration elapsed) const {

@@ -66,7 +66,7 @@ class OutboxGauge {
   void learn_pick_up(const Taken& taken, Duration wait, Duration now);
   void measure(const Taken& taken, Duration now);
   void learn_ceiling(Duration now);
-  void adapt(bool queueing);
+  void adapt(bool queueing, Duration elapsed);
   void forget_rate();
 
   const Plan& plan_;

@@ -19,6 +19,7 @@ class Uploads {
   }
 
   double allowed() const { return granted(plan_.tick) / to_seconds(plan_.tick); }
+  double planned() const { return gauge_.mean_allowance_bytes_per_s(); }
 
   static constexpr double kWantedBytesPerS = 30e6;
 
@@ -62,6 +63,13 @@ TEST(OutboxGauge, UploadsThatGrowSlowerShowTheLinksRate) {
   }
   EXPECT_EQ(late, 0);
   EXPECT_NEAR(link.allowed(), kLinkBytesPerS, 0.15 * kLinkBytesPerS);
+}
+
+// Echoes are planned from this rate. If it lagged, they would make each file longer than the last.
+TEST(OutboxGauge, ThePlannedRateFollowsInTimeHoweverFewTheFiles) {
+  Uploads link;
+  for (int file = 0; file < 150; ++file) link.upload([](double) { return 1s; });
+  EXPECT_LT(link.planned(), 1.1 * link.allowed());
 }
 
 }  // namespace
