@@ -125,6 +125,7 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
 
 bool DirectoryCopy::has_heard_enough() const {
   if (!check_not_outgrown().ok()) return false;
+  if (excused_ && may_be_outgrown()) return true;
   const std::vector<NodeName> members = directory_.members();
   size_t heard = 0;
   for (const NodeName& node : members) {

@@ -140,5 +140,17 @@ TEST(Outgrown, AnOverrideEndsTheWaitForANodeThatNeverCame) {
       world.eventually([&] { return world.any().office_audit().back().action == "override"; }));
 }
 
+TEST(Outgrown, AnOverrideEndsTheWaitThoughMostNodesNeverCame) {
+  World world({.nodes = 1});
+  world.run_for(5s);
+  for (const char* node : {"o2", "o3"}) ASSERT_EQ(add(world, node), ok());
+  world.run_for(1s);
+  world.restart("o1");
+  EXPECT_FALSE(comes_to_answer(world, "o1"));
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
+  EXPECT_TRUE(comes_to_answer(world, "o1"));
+  EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
+}
+
 }  // namespace
 }  // namespace weir::office
