@@ -308,7 +308,6 @@ def test_the_first_node_of_a_grown_office_is_told_that_its_disk_is_old(tmp_path)
         key = (tmp_path / "s01/s01.pub").read_text().strip().partition("=")[2]
         wait_until(lambda: len(first.status()["chains"][0]["replicas"]) == 3, "three replicas")
         admin("source", "enrol", "s02", f"s02={key}")
-        wait_until(lambda: all(len(node.status()["chains"]) == 2 for node in added), "enrolment")
 
         first.restore(tmp_path / "old")
         (first.folder / "weir.toml").write_text(old_settings)

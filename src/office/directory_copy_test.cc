@@ -152,5 +152,17 @@ TEST(Outgrown, AnOverrideEndsTheWaitThoughMostNodesNeverCame) {
   EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
 }
 
+TEST(OnlyVoter, ACommandThatSucceededOutlastsItsDisk) {
+  World world({.nodes = 1});
+  world.run_for(5s);
+  grow(world, {"o2", "o3"});
+  ASSERT_EQ(world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status(), ok());
+  world.restart_from("o1", {});
+  world.run_for(10s);
+  for (const NodeName& node : world.up()) {
+    EXPECT_TRUE(world.office(node).directory().sources.contains("s02")) << node;
+  }
+}
+
 }  // namespace
 }  // namespace weir::office

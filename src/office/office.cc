@@ -59,8 +59,11 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seated_log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
-    if (command.verb != "token") return log->run(std::move(command), std::move(respond));
-    // Whoever adds or revokes a token tries it next, on any node.
+    if (command.verb != "token" && directory_.get().seats.size() > 1) {
+      return log->run(std::move(command), std::move(respond));
+    }
+    // Whoever adds or revokes a token tries it next, on any node. And what an only voter has
+    // committed is on no other disk yet.
     log->run(std::move(command), [this, log, respond = std::move(respond)](
                                      const Result<std::string>& outcome) mutable {
       if (!outcome.ok()) return respond(outcome);
