@@ -168,6 +168,15 @@ def test_the_deb_has_the_program_its_services_and_its_licences(packages):
     assert all((tree / "licenses" / name).stat().st_size > 0 for name in listed)
 
 
+def test_a_command_whose_reader_has_gone_fails_without_a_crash():
+    read, write = os.pipe()
+    os.close(read)
+    command = [BINARY, "settings"]  # prints more than stdout's buffer holds
+    result = subprocess.run(command, stdout=write, stderr=subprocess.PIPE, text=True)
+    os.close(write)
+    assert (result.returncode, result.stderr) == (1, "weir: cannot write to standard output\n")
+
+
 def test_secrets_are_private_and_survive_an_update(tmp_path):
     site = tmp_path / "site"
     printed = init_plant(site).stdout
