@@ -139,6 +139,7 @@ def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
     [[mark]] = EXAMPLES.rows(node, "Take a mark")
     billed = EXAMPLES.rows(node, "Bill as of a mark", mark)
     assert billed[0] == ["meter,id=1", sum(consumption(1))]
+    assert billed == [line[:2] for line in EXAMPLES.rows(node, "Invoice with coverage")]
 
     began = time.time_ns() // SECOND * SECOND
     old = register(1, 2**63 + 5)[-1]
