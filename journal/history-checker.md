@@ -224,12 +224,54 @@ Wrong guesses, all the checker's own:
   read that was cut off. Rot now spares superseded files, and ends once its file is superseded.
 - A key file could be renamed under a node that had just been started (seed 192601), which read as a crash.
 
+## With operators, at full load
+
+At 7064df9, seeds 203001 and 203002 passed on one machine, and 204001 on seven VMs, with destroyed and replaced machines.
+Two runs did not pass.
+
+| Seed | Where | Broke | Cause |
+|---|---|---|---|
+| 203003 | one machine | `lag hidden`, by 2.29 s | a new plant leader whose clock was 3 s slow cancelled an outage that the office had not yet heard the end of. Fixed in 72eb7d5: see [lag.md](lag.md#an-outage-that-a-slow-clock-cancelled) |
+| 203401 | seven VMs | only `incomplete` | the machines' clocks were 215 ms apart, and the rule allows for 90. It is not counted as a pass |
+
+These ran on one busy machine, at 150,000 samples/s for each substation, and broke no rule. "Tiny budget" is `budget.outage=20s` and
+`budget.catch_up=5s`. "Slow clocks" is a throwaway storm: only blackouts, killed leaders and clocks 3 s off, on a link that is often dead.
+
+| Commit | Seed | Storm | Options | Faults | Reads | Lookups |
+|---|---|---|---|---|---|---|
+| 72eb7d5 | 203003 | 150 s | `--also outage`, tiny budget | 68 | 12,904 | 18,725 |
+| | 206001 | 150 s | `--longest 5 --fill --also moves enrol keys postgresql`, short seals, expiry | 281 | 19,999 | 24,217 |
+| | 206002 | 150 s | `--longest 5 --also outage restore rot folders`, tiny budget | 111 | 14,220 | 21,320 |
+| | 206003 | 150 s | `--longest 4 --also replace keys moves rot`, short seals, `office.replace_after=3s` | 187 | 9,619 | 14,849 |
+| | 206004 | 120 s | as 175104, and `--also postgresql` | 36 | 23,699 | 40,653 |
+| | 206005 | 150 s | slow clocks, `--longest 5`, the office spared, short seals | 81 | 19,449 | 22,671 |
+| | 206006 | 150 s | `--longest 20 --fill --also moves`, the plant spared | 34 | 10,528 | 16,436 |
+| | 206007 | 120 s | `--longest 3` | 140 | 13,860 | 19,817 |
+| 48755c0 | 206201 | 150 s | as 206001 | 280 | 18,008 | 21,222 |
+| | 206202 | 150 s | as 206002 | 120 | 11,601 | 18,252 |
+| | 206203 | 150 s | as 206003 | 194 | 8,267 | 13,703 |
+| | 206204 | 120 s | as 206004 | 36 | 18,699 | 33,323 |
+| | 206205 | 150 s | as 206005 | 96 | 17,898 | 22,071 |
+
+None of this shows that 72eb7d5 mends seed 203003. Its first options were not kept, a seed fixes no timing, and 120 s of slow clocks
+did not break 7064df9 either (seed 206055). The evidence for the fix is its unit test. In the first six runs lag was at most
+0.66 s too low. It was null in 6% to 46% of office reads, since wrong clocks outlast the restarts of a storm.
+
+The short storm of `make test` once broke `blocked`, and the checker was wrong. A plant node had been restarted, and each of the five
+writing clients then failed once on it, within 0.3 ms, on a connection to the dead process. Four did so before the mark `settled`, and one
+57 ms after it. Excusing a first failure would also excuse a real one. So a client now sees that its connection is closed before it sends,
+and connects again. That write must succeed, and the closing must have a fault to explain it.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
   retention erases anything, or that a dead node's chains move by themselves.
 - No clone, resumed snapshot, `dismiss-fork` or office backup.
-- No `trend` or `energy`, and no token changes.
+- No `trend`, `values_at` or `energy`, and no token changes. Other tests have them, but under no storm.
+- No rule reads `lag_basis` or an answer's notices, or bounds how long lag stays null before the clocks are right.
+- No rule or test on real processes holds a write's answer to its 4 s, or runs a node outside its certificate's validity.
+- P6's 40 GB a substation has run only in virtual time. No two releases have met, as none is out.
+- P10 rests on the missing route here. The last packet captures on record are of 53ffa90.
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
 - The checker cannot choose the replica that answers, so the last comparison may not read all three.
