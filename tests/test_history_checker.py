@@ -1,11 +1,13 @@
 """The history checker: it passes the real system, and fails every doctored history."""
 
+import contextlib
 import copy
 import http.server
 import random
 import subprocess
 import sys
 import threading
+import types
 from pathlib import Path
 
 import pytest
@@ -36,7 +38,10 @@ def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
 
-def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
+@contextlib.contextmanager
+def forgetful_node():
+    """Closes each connection after one answer. Also yields a way to have a client ask once."""
+
     class Forgetful(http.server.BaseHTTPRequestHandler):
         protocol_version = "HTTP/1.1"
 
@@ -45,17 +50,36 @@ def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
             self.end_headers()
             self.close_connection = True
 
+    def serve(roamer):
+        serving = threading.Thread(target=server.handle_request)
+        serving.start()
+        event = roamer.ask("GET", "/")[0]
+        serving.join()
+        return event
+
     with http.server.HTTPServer(("127.0.0.1", 0), Forgetful) as server:
         server.timeout = 10
         entry = dict(http=f"http://127.0.0.1:{server.server_port}", command=[], data="", log="")
-        roamer, events = Roamer([Node(entry, "")], random.Random(1)), []
-        for _ in range(2):
-            serving = threading.Thread(target=server.handle_request)
-            serving.start()
-            events.append(roamer.ask("GET", "/")[0])
-            serving.join()
+        yield Node(entry, ""), serve
+
+
+def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
+    with forgetful_node() as (node, serve):
+        roamer = Roamer([node], random.Random(1))
+        events = [serve(roamer), serve(roamer)]
     assert [event["status"] for event in events] == [204, 204]
     assert [event.get("closed_since") for event in events] == [None, events[0]["start"]]
+
+
+def test_a_closed_connection_is_noted_though_its_node_now_refuses_and_another_answers():
+    with forgetful_node() as (staying, serve_staying):
+        with forgetful_node() as (leaving, serve_leaving):
+            turns = iter([leaving, leaving, staying])
+            chance = types.SimpleNamespace(choice=lambda _: next(turns))
+            roamer = Roamer([leaving, staying], chance)
+            first = serve_leaving(roamer)
+        second = serve_staying(roamer)
+    assert (second["status"], second.get("closed_since")) == (204, first["start"])
 
 
 def write(session, number, cells, start, end, status=204):

@@ -31,21 +31,23 @@ class Roamer:
     def __init__(self, nodes: list[Node], chance: random.Random):
         self._connections = {node: node.connect(TIMEOUT_S) for node in nodes}
         self._shunned_until = dict.fromkeys(nodes, 0.0)
-        self._last_asked = dict.fromkeys(nodes, 0.0)
+        self._seen_open = 0.0
         self._chance = chance
 
     def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
         """Tries until a node lets it connect; a refused connection has carried nothing. Nor is
-        anything sent on one that the node has closed, which the event notes in `closed_since`."""
+        anything sent on one that its node has closed. If any node has, `closed_since` in the event
+        is when that connection was last seen open."""
+        event: Event = {}
         while True:
             time.sleep(max(min(self._shunned_until.values()) - time.monotonic(), 0))
             start = time.monotonic()
             node = self._chance.choice([n for n, t in self._shunned_until.items() if t <= start])
-            response, refused, event = None, False, {}
-            if self._connections[node].hung_up():
-                self._connections[node].close()
-                event["closed_since"] = self._last_asked[node]
-            self._last_asked[node] = start
+            for connection in self._connections.values():
+                if connection.hung_up():
+                    connection.close()
+                    event["closed_since"] = self._seen_open
+            response, refused, self._seen_open = None, False, start
             try:
                 response = self._connections[node].request(method, path, body)
             except OSError as error:
@@ -58,6 +60,7 @@ class Roamer:
                 response = None
             if not refused or all(until > end for until in self._shunned_until.values()):
                 return event, response
+            del event["error"]
 
 
 def request_lines(session: str, number: int, cells: list[str], chance: random.Random) -> str:

@@ -201,13 +201,13 @@ def check_answers(record: Record) -> Iterator[Violation]:
         if event["status"] not in (200, 204, 503, None):
             yield "refused", evidence
         elif event["kind"] in ("write", "entry"):
-            place, start = (event["source"],), event["start"]
+            place, end = (event["source"],), event["end"]
             if saved_at(event) == math.inf:
-                if not record.disturbed(place, start, event["end"], PLANT_RECOVERY_S):
+                if not record.disturbed(place, event["start"], end, PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
             if since := event.get("closed_since"):
-                if not record.disturbed(place, since, start, PLANT_RECOVERY_S):
-                    yield "blocked", f"{describe(event)} found its connection closed, with no fault"
+                if not record.disturbed(place, since, end, PLANT_RECOVERY_S):
+                    yield "blocked", f"{describe(event)} found a connection closed, with no fault"
     for crash in record.of["crash"]:
         yield "crash", f"{crash['node']} ended by itself:\n{crash['log']}"
 
