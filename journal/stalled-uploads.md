@@ -56,3 +56,17 @@ office raised `loss_over_budget` for files that were never lost. One run each, w
 from a mean of the allowance, and that mean moved by one tick for each file. When files took seconds it hardly moved, so each
 file echoed five earlier ones and was longer than the last. It now moves by the time that the upload took. Median lag in
 five stretches of 40 s went from 0.76, 1.8, 2.9, 4.0 and 5.0 s to 0.75, 1.4, 0.12, 0.11 and 0.12 s. At 40 Mbit/s nothing changed.
+
+## The whole job
+
+Three-node plants, 14 chains, on 98 machines and then 62. Each column had other machines, so this is no alternating comparison.
+
+| | 50b12a5 | fa51c18 | 12685b1 |
+|---|---|---|---|
+| Current after 8 hours, s | 538 to 544 | 538 to 548 for 11 chains; 573, 584, 653 | 535 to 541 |
+| Current after 90 minutes on a budget of 112 s | | 95 to 106; one 133 | 95 to 99 |
+| Lag p99 into six nodes, median chain, in three stretches of 100 s | | 240, 247, 263 | 207, 209, 226 |
+| worst chain | | 416, 680, 555 | 335, 321, 367 |
+
+The worst chain's plant did not have the most retransmissions, so its tail is not explained. One other plant still
+took its link for a slow one, for over a minute. Its uploads were not traced.
