@@ -18,14 +18,15 @@ A *lost* file costs less than that: the next one echoes its live span, 72 ms lat
 | The next file always leaves on time, on a second connection | built: 1c5c878 |
 | **The same, once the upload has taken twice as long as usual** | built: e9ac7f3 |
 
-The second connection also answers the question that the gauge could not. If a later file finishes first, the
+The second connection also answers a question that the [gauge of the link's rate](outbox-pacing.md) could not:
+whether the link is slow, or one connection. If a later file finishes first, the
 delay was that connection's and not the link's, and it is not counted as a queue. Only HTTP outboxes have one. A folder does not
 stall this way, and FTP and SFTP accounts often allow one session.
 
 ## Figures
 
-Ten one-node plants at 150,000 samples/s, ten relays and three office nodes, each on its own VM, with 200 Mbit/s on each link.
-The plants were restarted with each sender in turn. Each run has 11,000 or 17,000 marks.
+Ten one-node plants at 150,000 samples/s, ten relays and three office nodes, each on its own VM, with 200 Mbit/s of traffic on each link.
+The plants were restarted with each sender in turn. Each run has 11,000 or 17,000 marks. The rule that was kept is not in this table.
 
 | | One connection | 1c5c878 |
 |---|---|---|
@@ -52,21 +53,22 @@ office raised `loss_over_budget` for files that were never lost. One run each, w
 | 20 Mbit/s | 2.8, 6.5 | 3.0, 7.0 | 2.8, 6.3 |
 | refused uploads at 20 | 5 | 51 | 3 |
 
-**At 20 Mbit/s, lag never stopped growing**, with any of the three. The floor under the allowance was suspected, wrongly. Echoes are planned
+**At 20 Mbit/s, lag never stopped growing**, with any of the three. The floor under the allowance, the rate that the gauge permits, was suspected, wrongly. Echoes are planned
 from a mean of the allowance, and that mean moved by one tick for each file. When files took seconds it hardly moved, so each
-file echoed five earlier ones and was longer than the last. It now moves by the time that the upload took. Median lag in
+file echoed five earlier ones and was longer than the last. Since 882d0f6 it moves by the time that the upload took. Median lag in
 five stretches of 40 s went from 0.76, 1.8, 2.9, 4.0 and 5.0 s to 0.75, 1.4, 0.12, 0.11 and 0.12 s. At 40 Mbit/s nothing changed.
 
 ## The whole job
 
 Three-node plants, 14 chains, on 98 machines and then 62. Each column had other machines, so this is no alternating comparison.
+The first two are of senders with one connection.
 
 | | 50b12a5 | fa51c18 | 12685b1 |
 |---|---|---|---|
 | Current after 8 hours, s | 538 to 544 | 538 to 548 for 11 chains; 573, 584, 653 | 535 to 541 |
 | Current after 90 minutes on a budget of 112 s | | 95 to 106; one 133 | 95 to 99 |
-| Lag p99 into six nodes, median chain, in three stretches of 100 s | | 240, 247, 263 | 207, 209, 226 |
+| Lag p99 into six nodes in three stretches of 100 s, ms: median chain | | 240, 247, 263 | 207, 209, 226 |
 | worst chain | | 416, 680, 555 | 335, 321, 367 |
 
-The worst chain's plant did not have the most retransmissions, so its tail is not explained. One other plant still
+The worst chain's plant did not have the most retransmissions, so its tail is not explained. At 12685b1 one other plant still
 took its link for a slow one, for over a minute. Its uploads were not traced.
