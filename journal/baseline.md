@@ -61,8 +61,18 @@ are new, as it was in all six quiet runs.
 The meter had reported negative processor time for a run that restarts nodes, since it subtracted the old process's count
 from the new one's. No published figure came from such a run.
 
-## Two comparisons with the baseline
+## Comparisons with the baseline
 
 At 89b4d99, three alternating runs of 70 s differed only in the office's memory (14% less); lag p99 was 109, 124 and 107 ms
-against 112, 141 and 107. At 2fd525c processor time and memory are [clearly lower](../docs/performance.md#the-main-job). The two
-cannot be compared with each other: the second writes four times the marks, and their queries are part of the office's cost.
+against 112, 141 and 107. At 2fd525c and 12685b1 the cost is [clearly lower](../docs/performance.md#the-main-job). The first
+cannot be compared with those: they write four times the marks, and their queries are part of the office's cost.
+
+The office lost part of its gain between the last two. Its CPU-ns a sample rose by 15%, while the baseline's stayed level:
+
+| | The commit | `baseline`, in turn with it |
+|---|---|---|
+| 2fd525c | 1,416, 1,300, 1,373 | 1,947, 1,853, 2,034 |
+| 12685b1 | 1,619, 1,540, 1,580 | 1,998, 1,916, 1,956 |
+
+The suspect is 0c7c412, which has two other nodes confirm the list of sources for each statement. Without that, a node that
+missed an enrolment answers without the source. No profile has confirmed the suspicion.
