@@ -3,6 +3,7 @@
 import contextlib
 import copy
 import http.server
+import os
 import random
 import subprocess
 import sys
@@ -68,18 +69,31 @@ def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
         roamer = Roamer([node], random.Random(1))
         events = [serve(roamer), serve(roamer)]
     assert [event["status"] for event in events] == [204, 204]
-    assert [event.get("closed_since") for event in events] == [None, events[0]["start"]]
+    assert "shut_out" not in events[0]
+    [(_, how, since, by)] = events[1]["shut_out"]
+    assert (how, since) == ("closed", events[0]["start"])
+    assert events[1]["start"] < by < events[1]["end"]
 
 
-def test_a_closed_connection_is_noted_though_its_node_now_refuses_and_another_answers():
+@pytest.mark.parametrize(
+    "pid, noted",
+    [(os.getpid(), ["closed", "refused"]), (None, ["closed"])],
+    ids=["left running", "retired"],
+)
+def test_a_node_that_shuts_a_client_out_is_noted_though_another_answers(pid, noted):
     with forgetful_node() as (staying, serve_staying):
         with forgetful_node() as (leaving, serve_leaving):
             turns = iter([leaving, leaving, staying])
             chance = types.SimpleNamespace(choice=lambda _: next(turns))
             roamer = Roamer([leaving, staying], chance)
-            first = serve_leaving(roamer)
+            serve_leaving(roamer)
+        leaving.pid = pid
         second = serve_staying(roamer)
-    assert (second["status"], second.get("closed_since")) == (204, first["start"])
+    assert (second["status"], [how for _, how, *_ in second["shut_out"]]) == (204, noted)
+
+
+def shut_out(how, since, by):
+    return {"shut_out": [["plant1", how, since, by]]}
 
 
 def write(session, number, cells, start, end, status=204):
@@ -130,7 +144,7 @@ B1 = write("2", 1, ["x", "y"], 1, 2)
 A2 = write("1", 2, ["x"], 3, 4)
 UNKNOWN = write("3", 1, ["z"], 3, 4, status=503)
 B2 = write("2", 2, ["x"], 5, 6)
-A3 = write("1", 3, ["y"], 41, 42) | {"closed_since": 3}
+A3 = write("1", 3, ["y"], 41, 42) | shut_out("closed", 3, 41)
 ORDER = [A1, B1, A2, B2, UNKNOWN, A3]
 
 
@@ -188,7 +202,9 @@ DOCTORED = {
     "lag understated": ("lag hidden", "late", read("office", 46, 30, ORDER[:5])),
     "lag in calm": ("late", "late", read("office", 60, 30, ORDER[:5]) | {"lag_s": 18}),
     "a write blocked by the link": ("blocked", "fault", {"where": "s01 link"}),
-    "a connection closed in calm": ("blocked", "write 5", {"closed_since": 30}),
+    "a connection closed in calm": ("blocked", "write 5", shut_out("closed", 30, 41)),
+    "a connection closed before a fault": ("blocked", "write 5", shut_out("closed", 0.1, 0.2)),
+    "a connection refused in calm": ("blocked", "write 5", shut_out("refused", 40, 41)),
     "a write that fails after a restart": ("blocked", "write 5", {"status": None}),
     "a good request refused": ("refused", "write 4", {"status": 500}),
     "a fork in an answer": ("forked", "late", {"state": "forked"}),

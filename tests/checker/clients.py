@@ -36,31 +36,31 @@ class Roamer:
 
     def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
         """Tries until a node lets it connect; a refused connection has carried nothing. Nor is
-        anything sent on one that its node has closed. If any node has, `closed_since` in the event
-        is when that connection was last seen open."""
-        event: Event = {}
+        anything sent on one that its node has closed. The event notes both in `shut_out`."""
+        shut_out = []
         while True:
             time.sleep(max(min(self._shunned_until.values()) - time.monotonic(), 0))
             start = time.monotonic()
             node = self._chance.choice([n for n, t in self._shunned_until.items() if t <= start])
-            for connection in self._connections.values():
+            for peer, connection in self._connections.items():
                 if connection.hung_up():
                     connection.close()
-                    event["closed_since"] = self._seen_open
+                    shut_out.append([repr(peer), "closed", self._seen_open, time.monotonic()])
             response, refused, self._seen_open = None, False, start
             try:
                 response = self._connections[node].request(method, path, body)
             except OSError as error:
                 refused = isinstance(error.__cause__, ConnectionRefusedError)
             end, status = time.monotonic(), response.status if response else None
-            event |= {"node": repr(node), "start": start, "end": end, "status": status}
+            if refused and node.up:  # not a spare, nor one that was retired
+                shut_out.append([repr(node), "refused", start, end])
+            event: Event = {"node": repr(node), "start": start, "end": end, "status": status}
             if not response or response.status >= 300:
                 self._shunned_until[node] = end + SHUN_S
                 event["error"] = response.text[:300] if response else None
                 response = None
             if not refused or all(until > end for until in self._shunned_until.values()):
-                return event, response
-            del event["error"]
+                return event | ({"shut_out": shut_out} if shut_out else {}), response
 
 
 def request_lines(session: str, number: int, cells: list[str], chance: random.Random) -> str:

@@ -22,6 +22,9 @@
 |        | "stopped": so have the writers, and later reads are final. "restored", with source:|
 |        | that plant now runs on old disks, and the other two marks come again.              |
 
+A request may have `shut_out`, [[node, "closed" or "refused", since, by]]: what nodes did to the
+client's connections before it was sent, and between which times.
+
 A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any
 other outcome ends the session. A request leaves its number as a receipt, so every read tells
 exactly which requests it includes. It also writes `value_of` itself to some of the hot cells.

@@ -201,13 +201,13 @@ def check_answers(record: Record) -> Iterator[Violation]:
         if event["status"] not in (200, 204, 503, None):
             yield "refused", evidence
         elif event["kind"] in ("write", "entry"):
-            place, end = (event["source"],), event["end"]
+            place = (event["source"],)
             if saved_at(event) == math.inf:
-                if not record.disturbed(place, event["start"], end, PLANT_RECOVERY_S):
+                if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
-            if since := event.get("closed_since"):
-                if not record.disturbed(place, since, end, PLANT_RECOVERY_S):
-                    yield "blocked", f"{describe(event)} found a connection closed, with no fault"
+            for node, how, since, by in event.get("shut_out", []):
+                if not record.disturbed(place, since, by, PLANT_RECOVERY_S):
+                    yield "blocked", f"{node} {how} a writer's connection by {by:.3f}, in calm"
     for crash in record.of["crash"]:
         yield "crash", f"{crash['node']} ended by itself:\n{crash['log']}"
 
