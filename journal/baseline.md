@@ -58,6 +58,10 @@ At 1.5M samples/s one collector wrote only 1.38M on a busy machine, which would 
 A first try of 20 s on a busy machine gave a p99 of 263 ms. Its slowest mark was in the first second, when all 400,000 series
 are new, as it was in all six quiet runs.
 
+Those runs were of a94b441. At 12685b1, runs about 40% shorter gave a higher p99: 1.78 to 1.87 s for slow ticks, from 1.41 to 1.74,
+and 121 to 133 ms at ten times the rate, from 106 to 108. The baseline's rose as much (1.65 to 1.85 s from 1.47 to 1.69, and
+217 to 251 ms from 166 to 210). In a shorter run, one lost file or the first second is a larger share of the marks.
+
 The meter had reported negative processor time for a run that restarts nodes, since it subtracted the old process's count
 from the new one's. No published figure came from such a run.
 
