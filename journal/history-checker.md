@@ -262,6 +262,35 @@ writing clients then failed once on it, within 0.3 ms, on a connection to the de
 57 ms after it. Excusing a first failure would also excuse a real one. So a client now sees that its connection is closed before it sends,
 and connects again. That write must succeed, and the closing must have a fault to explain it.
 
+That first form was weaker than the rule before it. It forgot a closing if the node then refused and another answered, so a node could
+shut its writers out in calm. The first mend, f1ecef8, let a fault during the next write excuse a closing. Since 40df143 each closing has
+its own two times, and a refusal by a node that should be running needs a fault too. One gap is left: a closing just after `settled`,
+before that writer's next request, cannot be told from one just before.
+
+## After the last fix
+
+All runs are of 12685b1's source. The simulator passed seeds 7,100,000 to 7,119,999.
+
+| Where | Seeds | Options | Rules broken |
+|---|---|---|---|
+| One machine | 207001 to 207007 | as 206001 to 206007 | none |
+| | 207008 | 120 s, `--also outage`, tiny budget | none |
+| One machine, three runs at a time | 207202, 207203, 207205, 207206, 207208 | as 207002 and so on | none |
+| | 207201 | as 206001 | `crash`, `blocked`, `unfinished` |
+| Seven VMs, 300 s | 207101 | `--also moves postgresql`, short seals, expiry | none |
+| | 207102 | `--also outage postgresql`, tiny budget; a plant machine destroyed | none |
+| | 207103 | the defaults | none |
+
+Seeds below 207200 were recorded before 40df143, so their records lack refusals. They pass its rule for closings, and in each all three
+nodes of every plant saved writes after `settled`. Seed 207204 was stopped at its start, and 207207 was not run.
+
+On the VMs each start of a node matches a fault. The clocks were set before each run, and drifted by up to 16 ms.
+
+In 207201 an office node and a plant node ended by SIGKILL within 0.1 s of each other, with nothing in their logs. The checker had not
+killed them, and the kernel counted no kill for want of memory. A node signals only its own SQL workers, before it reaps them. The machine was
+shared, and its process ids came round about every 25 s, so a kill of a stale id from outside is likely, but not shown. The storms
+then stopped halfway, with more nodes down, which explains the other two rules. The run is not counted as a pass.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
@@ -271,7 +300,7 @@ and connects again. That write must succeed, and the closing must have a fault t
 - No rule reads `lag_basis` or an answer's notices, or bounds how long lag stays null before the clocks are right.
 - No rule or test on real processes holds a write's answer to its 4 s, or runs a node outside its certificate's validity.
 - P6's 40 GB a substation has run only in virtual time. No two releases have met, as none is out.
-- P10 rests on the missing route here. The last packet captures on record are of 53ffa90.
+- The checker captures no packets. On one machine P10 rests on the missing route.
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
 - The checker cannot choose the replica that answers, so the last comparison may not read all three.
