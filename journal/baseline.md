@@ -59,7 +59,7 @@ A first try of 20 s on a busy machine gave a p99 of 263 ms. Its slowest mark was
 are new, as it was in all six quiet runs.
 
 Those runs were of a94b441. At 12685b1, runs about 40% shorter gave a higher p99: 1.78 to 1.87 s for slow ticks, from 1.41 to 1.74,
-and 121 to 133 ms at ten times the rate, from 106 to 108. The baseline's rose as much (1.65 to 1.85 s from 1.47 to 1.69, and
+and 121 to 133 ms at ten times the rate, from 106 to 108. The baseline's rose too (1.65 to 1.85 s from 1.47 to 1.69, and
 217 to 251 ms from 166 to 210). In a shorter run, one lost file or the first second is a larger share of the marks.
 
 The meter had reported negative processor time for a run that restarts nodes, since it subtracted the old process's count
@@ -78,5 +78,15 @@ The office lost part of its gain between the last two. Its CPU-ns a sample rose 
 | 2fd525c | 1,416, 1,300, 1,373 | 1,947, 1,853, 2,034 |
 | 12685b1 | 1,619, 1,540, 1,580 | 1,998, 1,916, 1,956 |
 
-The suspect is 0c7c412, which has two other nodes confirm the list of sources for each statement. Without that, a node that
-missed an enrolment answers without the source. No profile has confirmed the suspicion.
+The suspect was 0c7c412, which has two other nodes confirm the list of sources for each statement. Four builds then ran at
+the same time on a busy machine, so that they shared its noise (`--substations 5 --marks 20 --seconds 35`, seeds 61 to 63):
+
+| | Office, CPU-ns a sample |
+|---|---|
+| 2fd525c | 1,943, 2,141, 2,091 |
+| The parent of 0c7c412 | 2,002, 2,146, 2,065 |
+| 0c7c412 | 2,216, 2,398, 2,358 |
+| 12685b1 | 2,273, 2,403, 2,393 |
+
+That one commit adds 11 to 14%, of 12 to 17% in all. Each build answered 9,700 to 10,000 queries a run, so it costs 0.6 to 0.8 ms
+of processor a statement there. It was not profiled. It stays: without it, a node that missed an enrolment answers without the source.
