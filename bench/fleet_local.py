@@ -7,6 +7,7 @@ to `fleet.py drive`.
 """
 
 import argparse
+import contextlib
 import os
 import signal
 import subprocess
@@ -69,7 +70,11 @@ def main() -> None:
             run(options, drive_options, Path(folder))
         finally:
             for pid_file in Path(folder).glob("*.pid"):
-                os.kill(int(pid_file.read_text()), signal.SIGKILL)
+                pid = int(pid_file.read_text())
+                # A node that has ended may have left its id to a stranger.
+                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                    if os.fsencode(folder) in Path(f"/proc/{pid}/cmdline").read_bytes():
+                        os.kill(pid, signal.SIGKILL)
 
 
 if __name__ == "__main__":

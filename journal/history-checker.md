@@ -287,9 +287,12 @@ nodes of every plant saved writes after `settled`. Seed 207204 was stopped at it
 On the VMs each start of a node matches a fault. The clocks were set before each run, and drifted by up to 16 ms.
 
 In 207201 an office node and a plant node ended by SIGKILL within 0.1 s of each other, with nothing in their logs. The checker had not
-killed them, and the kernel counted no kill for want of memory. A node signals only its own SQL workers, before it reaps them. The machine was
-shared, and its process ids came round about every 25 s, so a kill of a stale id from outside is likely, but not shown. The storms
+killed them, and the kernel counted no kill for want of memory. A node signals only its own SQL workers, before it reaps them. The storms
 then stopped halfway, with more nodes down, which explains the other two rules. The run is not counted as a pass.
+
+The sender was very likely the test harness of another run. A benchmark of 62 nodes ended on the same machine within that second, and its
+teardown then waited in vain for one of its "nodes" to die. The harness killed each remembered process id that still existed, after the demo had
+already reaped them, and ids came round about every 25 s. The ids were not logged, so this is not proved. It now checks a process's start time first.
 
 ## Not yet covered
 

@@ -14,7 +14,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-from harness.process import peak_memory_bytes
+from harness.process import peak_memory_bytes, started_at_tick
 from harness.program import wait_until
 
 
@@ -83,7 +83,7 @@ class Node:
     def __init__(self, entry: Mapping[str, Any], token: str, authority: Path | None = None):
         self.http: str = entry["http"]
         self.pg: str | None = entry.get("pg")
-        self.pid: int | None = entry.get("pid")
+        self.pid = entry.get("pid")
         self.command: list[str] = entry["command"]
         self.data = Path(entry["data"])
         self.log = Path(entry["log"])
@@ -96,6 +96,14 @@ class Node:
 
     def __repr__(self) -> str:
         return f"{self.folder.parent.name}/{self.name}"
+
+    @property
+    def pid(self) -> int | None:
+        return self._pid
+
+    @pid.setter
+    def pid(self, pid: int | None) -> None:
+        self._pid, self._started_at_tick = pid, started_at_tick(pid)
 
     @property
     def up(self) -> bool:
@@ -163,16 +171,17 @@ class Node:
         self.pid, self._child, self.paused = None, None, False
 
     def running(self) -> bool:
-        """Whether the process exists."""
+        """Whether the process exists. Its id may since have gone to a stranger."""
         if self._child:
             return self._child.poll() is None
-        return self.pid is not None and Path(f"/proc/{self.pid}").exists()
+        started = started_at_tick(self.pid)
+        return started is not None and started == self._started_at_tick
 
     def peak_memory_bytes(self) -> int:
         return peak_memory_bytes(self.pid)
 
     def pause(self) -> None:
-        assert self.pid is not None
+        assert self.pid is not None and self.running(), f"{self} has ended"
         os.kill(self.pid, signal.SIGSTOP)
         self.paused = True
 

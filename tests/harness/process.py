@@ -13,6 +13,7 @@ class ProcessStat:
     system_s: float
     ended_children_s: float
     resident_bytes: int
+    started_at_tick: int
 
 
 def process_stat(pid: int | None) -> ProcessStat:
@@ -21,8 +22,22 @@ def process_stat(pid: int | None) -> ProcessStat:
     user_s, system_s, *children_s = (int(t) / os.sysconf("SC_CLK_TCK") for t in fields[11:15])
     resident_bytes = int(fields[21]) * os.sysconf("SC_PAGE_SIZE")
     return ProcessStat(
-        fields[0] == "Z", int(fields[1]), user_s, system_s, sum(children_s), resident_bytes
+        fields[0] == "Z",
+        int(fields[1]),
+        user_s,
+        system_s,
+        sum(children_s),
+        resident_bytes,
+        int(fields[19]),
     )
+
+
+def started_at_tick(pid: int | None) -> int | None:
+    """Tells a process from a later one with the same id. None if there is none."""
+    try:
+        return process_stat(pid).started_at_tick
+    except OSError:
+        return None
 
 
 def peak_memory_bytes(pid: int | None) -> int:
