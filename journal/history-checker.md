@@ -276,23 +276,27 @@ All runs are of 12685b1's source. The simulator passed seeds 7,100,000 to 7,119,
 | One machine | 207001 to 207007 | as 206001 to 206007 | none |
 | | 207008 | 120 s, `--also outage`, tiny budget | none |
 | One machine, three runs at a time | 207202, 207203, 207205, 207206, 207208 | as 207002 and so on | none |
-| | 207201 | as 206001 | `crash`, `blocked`, `unfinished` |
+| | 207201, first attempt | as 206001 | `crash`, `blocked`, `unfinished` |
+| The same, with no benchmark beside them, and the harness of 80ed06d | 207201, second attempt | as 206001 | none |
+| | 207204 | as 206004 | none |
+| | 207207 | as 206007 | none |
 | Seven VMs, 300 s | 207101 | `--also moves postgresql`, short seals, expiry | none |
 | | 207102 | `--also outage postgresql`, tiny budget; a plant machine destroyed | none |
 | | 207103 | the defaults | none |
 
 Seeds below 207200 were recorded before 40df143, so their records lack refusals. They pass its rule for closings, and in each all three
-nodes of every plant saved writes after `settled`. Seed 207204 was stopped at its start, and 207207 was not run.
+nodes of every plant saved writes after `settled`. An earlier attempt at 207204 was stopped at its start.
 
 On the VMs each start of a node matches a fault. The clocks were set before each run, and drifted by up to 16 ms.
 
-In 207201 an office node and a plant node ended by SIGKILL within 0.1 s of each other, with nothing in their logs. The checker had not
+In the first attempt at 207201 an office node and a plant node ended by SIGKILL within 0.1 s of each other, with nothing in their logs. The checker had not
 killed them, and the kernel counted no kill for want of memory. A node signals only its own SQL workers, before it reaps them. The storms
 then stopped halfway, with more nodes down, which explains the other two rules. The run is not counted as a pass.
 
 The sender was very likely the test harness of another run. A benchmark of 62 nodes ended on the same machine within that second, and its
 teardown then waited in vain for one of its "nodes" to die. The harness killed each remembered process id that still existed, after the demo had
 already reaped them, and ids came round about every 25 s. The ids were not logged, so this is not proved. It now checks a process's start time first.
+A seed does not fix a run's timing, so the second attempt's pass does not prove the cause either.
 
 ## Not yet covered
 
