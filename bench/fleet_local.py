@@ -65,11 +65,12 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
 
 def main() -> None:
     options, drive_options = parse_arguments()
-    with tempfile.TemporaryDirectory(dir=options.dir, ignore_cleanup_errors=True) as folder:
+    with tempfile.TemporaryDirectory(dir=options.dir, ignore_cleanup_errors=True) as made:
+        folder = Path(made).resolve()  # as in the nodes' command lines
         try:
-            run(options, drive_options, Path(folder))
+            run(options, drive_options, folder)
         finally:
-            for pid_file in Path(folder).glob("*.pid"):
+            for pid_file in folder.glob("*.pid"):
                 pid = int(pid_file.read_text())
                 # A node that has ended may have left its id to a stranger.
                 with contextlib.suppress(FileNotFoundError, ProcessLookupError):
