@@ -180,14 +180,16 @@ class Node:
     def peak_memory_bytes(self) -> int:
         return peak_memory_bytes(self.pid)
 
-    def pause(self) -> None:
+    def _signal(self, number: signal.Signals) -> None:
         assert self.pid is not None and self.running(), f"{self} has ended"
-        os.kill(self.pid, signal.SIGSTOP)
+        os.kill(self.pid, number)
+
+    def pause(self) -> None:
+        self._signal(signal.SIGSTOP)
         self.paused = True
 
     def resume(self) -> None:
-        assert self.pid is not None
-        os.kill(self.pid, signal.SIGCONT)
+        self._signal(signal.SIGCONT)
         self.paused = False
 
     def start(self, *arguments: str, wait: bool = True, env: dict[str, str] | None = None) -> None:
