@@ -1,11 +1,11 @@
 enable_testing()
 include(GoogleTest)
 
-# weir_module(NAME LIBRARY...) builds this folder's sources into the library weir_NAME, and its
+# weir_module(NAME LIBRARY...) builds the sources under this folder into the library weir_NAME, and its
 # *_test.cc files into the program NAME_test, which may also use the simulated environment.
 function(weir_module name)
-  file(GLOB sources CONFIGURE_DEPENDS *.cc)
-  file(GLOB tests CONFIGURE_DEPENDS *_test.cc)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cc)
+  file(GLOB_RECURSE tests CONFIGURE_DEPENDS *_test.cc)
   list(FILTER sources EXCLUDE REGEX "_(test|main)\\.cc$")
 
   add_library(weir_${name} STATIC ${sources})

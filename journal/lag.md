@@ -8,7 +8,7 @@ well.
 
 ## Options
 
-These were judged on the cases in `src/office/lag_test.cc`; only the last was built.
+These were judged on the cases in `src/office/lag/lag_test.cc`; only the last was built.
 
 | Option | Fails when |
 |---|---|

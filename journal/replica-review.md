@@ -19,7 +19,7 @@ since. In the second they are saved writes. Hiding them lost those: 108 samples 
 | Rank it at the parting | Chosen: over what both share, and under what the old lineage wrote or deleted since |
 
 The merge orders whole spans, and one span of the old lineage holds both sides of the parting. So each
-doubted row is looked up in the old lineage instead (`store/doubt.h`). A usual restore has no such rows,
+doubted row is looked up in the old lineage instead (`store/read/doubt.h`). A usual restore has no such rows,
 since its first election closes the open tick, and pays nothing.
 
 The model used to let the office omit a request that had no answer at the backup. It now requires it.

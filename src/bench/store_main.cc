@@ -16,9 +16,9 @@
 #include "demo/generator.h"
 #include "query/scans.h"
 #include "span/encode.h"
-#include "store/keeper.h"
 #include "store/store.h"
 #include "store/test_selection.h"
+#include "store/write/span_ingester.h"
 
 namespace weir {
 namespace {

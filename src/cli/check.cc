@@ -1,7 +1,7 @@
 #include "site/check.h"
 
 #include "cli/command.h"
-#include "office/options.h"
+#include "office/cluster/options.h"
 #include "plant/config.h"
 #include "relay/service.h"
 

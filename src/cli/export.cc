@@ -5,8 +5,8 @@
 #include <thread>
 
 #include "cli/command.h"
-#include "link/diode_file.h"
-#include "link/outbox.h"
+#include "link/format/diode_file.h"
+#include "link/outbox/outbox.h"
 
 namespace weir {
 namespace {

@@ -1,4 +1,4 @@
-#include "link/inspect.h"
+#include "link/format/inspect.h"
 
 #include "cli/command.h"
 

@@ -1,7 +1,7 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
-#include "link/keys.h"
+#include "link/format/keys.h"
 
 namespace weir {
 namespace {

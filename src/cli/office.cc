@@ -2,7 +2,7 @@
 #include "console/console.h"
 #include "office/routes.h"
 #include "pg/server.h"
-#include "sql/service.h"
+#include "sql/server/service.h"
 
 namespace weir {
 namespace {

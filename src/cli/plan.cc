@@ -1,7 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "cli/command.h"
-#include "link/forecast.h"
+#include "link/plan/forecast.h"
 
 namespace weir {
 namespace {

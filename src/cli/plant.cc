@@ -2,7 +2,7 @@
 #include "node/process.h"
 #include "pg/server.h"
 #include "plant/service.h"
-#include "sql/service.h"
+#include "sql/server/service.h"
 
 namespace weir {
 namespace {

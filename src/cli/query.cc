@@ -6,9 +6,9 @@
 #include <iterator>
 
 #include "cli/command.h"
-#include "sql/client.h"
-#include "sql/formats.h"
-#include "sql/parquet.h"
+#include "sql/engine/parquet.h"
+#include "sql/output/formats.h"
+#include "sql/server/client.h"
 
 namespace weir {
 namespace {

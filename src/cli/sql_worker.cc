@@ -1,5 +1,5 @@
 #include "cli/command.h"
-#include "sql/worker_protocol.h"
+#include "sql/protocol/worker_protocol.h"
 
 namespace weir {
 namespace {

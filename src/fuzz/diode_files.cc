@@ -2,7 +2,7 @@
 
 #include "fake/machine.h"
 #include "fuzz/target.h"
-#include "link/reassembler.h"
+#include "link/receive/reassembler.h"
 #include "link/test_key.h"
 
 namespace weir::fuzz {

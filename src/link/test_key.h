@@ -2,7 +2,7 @@
 #pragma once
 
 #include "base/hash.h"
-#include "link/keys.h"
+#include "link/format/keys.h"
 
 namespace weir {
 

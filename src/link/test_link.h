@@ -2,7 +2,7 @@
 // arrives through the real reassembler into a real store.
 #pragma once
 
-#include "link/reassembler.h"
+#include "link/receive/reassembler.h"
 #include "link/test_key.h"
 #include "link/test_plant.h"
 #include "relay/diode.h"

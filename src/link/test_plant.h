@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "fake/machine.h"
-#include "link/sender.h"
+#include "link/send/sender.h"
 #include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"

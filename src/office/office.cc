@@ -4,7 +4,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
-#include "office/readers.h"
+#include "office/cluster/readers.h"
 
 namespace weir::office {
 namespace {
@@ -52,7 +52,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
       intake_(environment, bulk_calls_, roster_),
-      shelf_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
+      too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
       boot_(environment.runtime.random()) {
   environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
@@ -74,7 +74,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
 }
 
 void Office::start() {
-  shelf_.start();
+  too_new_.start();
   if (!options_.landing.folder.empty()) landing_.start();
   tick();
 }
@@ -159,7 +159,7 @@ void Office::send_report() {
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
-       {intake_.alarms(), shelf_.alarms(), landing_.alarms(), directory_.alarms(),
+       {intake_.alarms(), too_new_.alarms(), landing_.alarms(), directory_.alarms(),
         log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
@@ -194,7 +194,7 @@ void Office::watch_disk() {
 void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done,
                   Task live_sent) {
   auto taken = [this, file, done = std::move(done)](Result<Receipt> receipt) mutable {
-    if (receipt.ok() && receipt->rejection == Rejection::too_new) shelf_.keep(file, *receipt);
+    if (receipt.ok() && receipt->rejection == Rejection::too_new) too_new_.keep(file, *receipt);
     file = {};
     done(std::move(receipt));
   };

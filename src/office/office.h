@@ -10,13 +10,13 @@
 
 #include <atomic>
 
-#include "office/directory_copy.h"
-#include "office/directory_log.h"
-#include "office/landing.h"
-#include "office/overview.h"
-#include "office/replica_set.h"
-#include "office/roll_call.h"
-#include "office/shelf.h"
+#include "office/cluster/directory_copy.h"
+#include "office/cluster/roll_call.h"
+#include "office/control/directory_log.h"
+#include "office/intake/landing.h"
+#include "office/intake/too_new_files.h"
+#include "office/replica/replica_set.h"
+#include "office/status/overview.h"
 
 namespace weir::office {
 
@@ -97,7 +97,7 @@ class Office final : public Sources {
   RollCall roll_call_;
   ReplicaSet replicas_;
   Intake intake_;
-  Shelf shelf_;
+  TooNewFiles too_new_;
   Landing landing_;
   DiskSpace disk_;
   LagHistory lag_history_;

@@ -5,7 +5,7 @@
 #include "base/await.h"
 #include "node/token_routes.h"
 #include "office/backup.h"
-#include "office/status_json.h"
+#include "office/status/status_json.h"
 
 namespace weir::office {
 namespace {

@@ -4,7 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "fake/machine.h"
-#include "link/sender.h"
+#include "link/send/sender.h"
 #include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"

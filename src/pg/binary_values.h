@@ -4,7 +4,7 @@
 #include <optional>
 #include <string>
 
-#include "sql/session.h"
+#include "sql/protocol/session.h"
 
 namespace weir::pg {
 

@@ -9,7 +9,7 @@
 #include "pg/channel.h"
 #include "pg/statement.h"
 #include "pg/text_values.h"
-#include "sql/session.h"
+#include "sql/protocol/session.h"
 
 namespace weir::pg {
 

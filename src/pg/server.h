@@ -1,7 +1,7 @@
 #pragma once
 
 #include "node/host.h"
-#include "sql/session.h"
+#include "sql/protocol/session.h"
 
 namespace weir {
 

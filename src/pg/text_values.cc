@@ -5,7 +5,7 @@
 #include <array>
 #include <limits>
 
-#include "sql/digits.h"
+#include "sql/output/digits.h"
 
 namespace weir::pg {
 namespace {

@@ -5,7 +5,7 @@
 #include <optional>
 #include <string>
 
-#include "sql/spelling.h"
+#include "sql/output/spelling.h"
 
 namespace weir::pg {
 

@@ -4,7 +4,7 @@
 #include <cstdint>
 #include <span>
 
-#include "sql/batch.h"
+#include "sql/protocol/batch.h"
 
 namespace weir::pg {
 

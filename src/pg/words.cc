@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "sql/tokens.h"
+#include "sql/protocol/tokens.h"
 
 namespace weir::pg {
 

@@ -1,6 +1,6 @@
 #include "base/await.h"
 #include "base/version.h"
-#include "link/export.h"
+#include "link/send/export.h"
 #include "net/address.h"
 #include "node/alarm_watch.h"
 #include "plant/routes.h"

@@ -8,7 +8,7 @@
 #include <string_view>
 
 #include "base/status.h"
-#include "store/catalog.h"
+#include "store/common/catalog.h"
 
 namespace weir {
 

@@ -1,7 +1,7 @@
 #include "plant/config.h"
 
 #include "base/name.h"
-#include "store/retention_setting.h"
+#include "store/common/retention_setting.h"
 
 namespace weir {
 namespace {

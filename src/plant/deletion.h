@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "span/series_key.h"
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 
 namespace weir {
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "link/budget.h"
+#include "link/plan/budget.h"
 #include "span/model.h"
 
 namespace weir {

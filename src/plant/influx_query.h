@@ -5,7 +5,7 @@
 #include <string>
 
 #include "base/status.h"
-#include "store/catalog.h"
+#include "store/common/catalog.h"
 
 namespace weir {
 

@@ -7,7 +7,7 @@
 #include "base/environment.h"
 #include "plant/registers.h"
 #include "span/header.h"
-#include "store/options.h"
+#include "store/common/options.h"
 
 namespace weir {
 

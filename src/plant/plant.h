@@ -9,7 +9,7 @@
 
 #include <atomic>
 
-#include "link/sender.h"
+#include "link/send/sender.h"
 #include "plant/replica.h"
 #include "plant/write_request.h"
 

@@ -1,7 +1,7 @@
-#include "link/resend_code.h"
+#include "link/format/resend_code.h"
 #include "plant/deletion.h"
 #include "plant/test_substation.h"
-#include "store/span_file.h"
+#include "store/disk/span_file.h"
 
 namespace weir::test_substation {
 namespace {

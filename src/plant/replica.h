@@ -8,7 +8,7 @@
 #include "plant/peer_reports.h"
 #include "plant/seal_copier.h"
 #include "plant/span_maker.h"
-#include "store/exchange.h"
+#include "store/exchange/exchange.h"
 
 namespace weir {
 

@@ -4,7 +4,7 @@
 #pragma once
 
 #include "plant/peer_reports.h"
-#include "store/exchange.h"
+#include "store/exchange/exchange.h"
 
 namespace weir {
 

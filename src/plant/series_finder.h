@@ -6,7 +6,7 @@
 #include <memory>
 #include <mutex>
 
-#include "store/catalog.h"
+#include "store/common/catalog.h"
 
 namespace weir {
 

@@ -6,7 +6,7 @@
 #include <mutex>
 
 #include "query/protocol.h"
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 
 namespace weir {
 

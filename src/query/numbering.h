@@ -6,7 +6,7 @@
 
 #include "base/bytes.h"
 #include "query/page.h"
-#include "store/catalog.h"
+#include "store/common/catalog.h"
 
 namespace weir {
 

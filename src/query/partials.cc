@@ -5,7 +5,7 @@
 #include "base/all_equal.h"
 #include "query/scans.h"
 #include "span/rows.h"
-#include "store/gallop.h"
+#include "store/common/gallop.h"
 
 namespace weir {
 namespace {

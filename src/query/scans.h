@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "query/page.h"
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 
 namespace weir {
 

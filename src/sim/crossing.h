@@ -5,7 +5,7 @@
 #include <set>
 
 #include "fake/disk.h"
-#include "link/outbox.h"
+#include "link/outbox/outbox.h"
 #include "relay/diode.h"
 #include "sim/run.h"
 

@@ -1,6 +1,6 @@
 #include "sim/headquarters.h"
 
-#include "link/keys.h"
+#include "link/format/keys.h"
 #include "link/test_key.h"
 
 namespace weir::sim {

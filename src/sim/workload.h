@@ -4,7 +4,7 @@
 #include "plant/entry.h"
 #include "sim/ledger.h"
 #include "sim/run.h"
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 
 namespace weir::sim {
 

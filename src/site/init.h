@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "base/status.h"
-#include "link/keys.h"
+#include "link/format/keys.h"
 
 namespace weir {
 

@@ -13,7 +13,7 @@
 #include <string>
 #include <vector>
 
-#include "link/keys.h"
+#include "link/format/keys.h"
 #include "net/http.h"
 
 namespace weir {

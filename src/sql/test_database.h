@@ -4,8 +4,8 @@
 #include <gtest/gtest.h>
 
 #include "query/test_replica.h"
-#include "sql/database.h"
-#include "sql/formats.h"
+#include "sql/engine/database.h"
+#include "sql/output/formats.h"
 
 namespace weir::test_query {
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/history.h"
-#include "store/snapshot_parts.h"
+#include "store/lineage/history.h"
+#include "store/read/snapshot_parts.h"
 
 namespace weir {
 
@@ -134,7 +134,7 @@ class Present {
   std::map<Position, SpanHeader> live_;
 };
 
-Status copy_file(const Stored& stored, Shelf& shelf) {
+Status copy_file(const Stored& stored, SegmentFolder& shelf) {
   WEIR_ASSIGN(const Draft draft, shelf.begin_draft());
   Status status = copy_bytes(*stored.file, *draft.file);
   if (status.ok()) status = check_span_file(draft.file);
@@ -145,7 +145,7 @@ Status copy_file(const Stored& stored, Shelf& shelf) {
 }
 
 Status write_era(EraCopy& era, FileSystem& fs, const std::string& folder, BackupReport& report) {
-  Shelf shelf(fs, folder + "/" + era.folder_name);
+  SegmentFolder shelf(fs, folder + "/" + era.folder_name);
   Journal journal(fs, shelf.journal_folder());
   WEIR_ASSIGN(Recovered recovered, shelf.recover(&journal, false));
   WEIR_ASSIGN(const std::vector<std::string> strays, compare(era, recovered, folder));
@@ -239,15 +239,15 @@ struct Backup::State {
 };
 
 Backup::Backup(Store& store) : state_(new State{store.position(), store.breaks()}) {
-  for (const auto& keeper : store.history().keepers()) {
-    const Era& era = keeper->era();
+  for (const auto& ingester : store.history().ingesters()) {
+    const Era& era = ingester->era();
     const size_t index = state_->eras.size();
     EraCopy& copy = state_->eras.emplace_back();
     copy.folder_name = era_folder_name(index, index == 0 ? nullptr : &store.breaks()[index - 1]);
     copy.lineage = era.lineage();
     copy.complete = era.complete();
     copy.read = {era.origin(), era.read_through()};
-    if (era.floor().position() > era.origin()) copy.ledger = keeper->ledger_maker(era.floor());
+    if (era.floor().position() > era.origin()) copy.ledger = ingester->ledger_maker(era.floor());
     for (const auto& [last, entry] : era.entries()) {
       if (entry.stored.file || last <= era.applied().position()) copy.spans.push_back(entry.stored);
     }

@@ -1,5 +1,5 @@
 // The store under every disk fault, against the plain model.
-#include "store/history.h"
+#include "store/lineage/history.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {

@@ -1,6 +1,6 @@
 // Two replicas under everything at once: loss, crashes, rot, expiry, compaction and a lineage
 // break.
-#include "store/history.h"
+#include "store/lineage/history.h"
 #include "store/test_node.h"
 #include "store/test_selection.h"
 
@@ -106,7 +106,7 @@ class Replicas {
     const storage::History& history = node.store->history();
     Table expected;
     for (size_t index = 0; index <= history.working_era(); ++index) {
-      const storage::Era& era = history.keepers()[index]->era();
+      const storage::Era& era = history.ingesters()[index]->era();
       // Expiry goes oldest first, across lineages too.
       if (era.floor().position() > era.origin()) expected.clear();
       Range kept{era.floor().position(), era.applied().position()};

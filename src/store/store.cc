@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "store/retention_vote.h"
-#include "store/upkeep.h"
+#include "store/common/retention_vote.h"
+#include "store/upkeep/upkeep.h"
 
 namespace weir {
 
@@ -147,8 +147,8 @@ std::optional<Position> Store::first_held_seal() const {
 }
 
 void Store::drop_held() {
-  for (const auto& keeper : state_->history->keepers()) {
-    keeper->drop_held([this](const Status& status) {
+  for (const auto& ingester : state_->history->ingesters()) {
+    ingester->drop_held([this](const Status& status) {
       if (!status.ok()) state_->history->context().disk_failure = status;
     });
   }
@@ -167,8 +167,8 @@ std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
 
 std::vector<LineageExtent> Store::lineages() const {
   std::vector<LineageExtent> extents;
-  for (const auto& keeper : state_->history->keepers()) {
-    const Era& era = keeper->era();
+  for (const auto& ingester : state_->history->ingesters()) {
+    const Era& era = ingester->era();
     extents.push_back({era.lineage(), era.notes()->epochs, era.read_through()});
   }
   return extents;
@@ -180,7 +180,7 @@ void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<S
 
 Holdings Store::holdings() const {
   const size_t working = state_->history->working_era();
-  const Era& era = state_->history->keepers()[working]->era();
+  const Era& era = state_->history->ingesters()[working]->era();
   std::vector<Range> damaged = era.damage();
   damaged.resize(std::min(damaged.size(), kHeldRunsMax));
   return {breaks().size(),      working,           era.applied().position(), held_runs(era, false),
@@ -191,7 +191,7 @@ bool Store::lacks(const Holdings& peer) const {
   const size_t working = state_->history->working_era();
   if (peer.breaks > breaks().size() || peer.era > working) return true;
   if (peer.era < working) return false;
-  const Era& era = state_->history->keepers()[working]->era();
+  const Era& era = state_->history->ingesters()[working]->era();
   if (peer.applied > era.reach()) return true;
   const std::vector<Gap> gaps = era.gaps({.position = era.end().value_or(Position{UINT64_MAX})});
   return std::ranges::any_of(gaps, [&](const Gap& gap) {
@@ -208,12 +208,12 @@ void Store::suspect(Range range) {
 }
 
 std::vector<Range> Store::proved_damage() const {
-  return state_->history->keepers()[state_->history->working_era()]->era().proved_damage();
+  return state_->history->ingesters()[state_->history->working_era()]->era().proved_damage();
 }
 
 std::optional<EraPosition> Store::damage_past_an_end() const {
   for (size_t index = 0; index < state_->history->working_era(); ++index) {
-    const Era& era = state_->history->keepers()[index]->era();
+    const Era& era = state_->history->ingesters()[index]->era();
     const std::vector<Range> damage = era.proved_damage();
     if (!damage.empty() && damage.back().last > era.read_through()) {
       return EraPosition{index, era.read_through()};
@@ -223,15 +223,15 @@ std::optional<EraPosition> Store::damage_past_an_end() const {
 }
 
 void Store::give_up_damage(EraPosition from, Callback<Status> done) {
-  const Keeper& keeper = *state_->history->keepers().at(from.era);
+  const SpanIngester& ingester = *state_->history->ingesters().at(from.era);
   std::vector<std::string> paths;
-  for (const auto& [last, entry] : keeper.era().entries()) {
+  for (const auto& [last, entry] : ingester.era().entries()) {
     if (entry.proved && last > from.position) paths.push_back(entry.stored.file->path());
   }
   const StoreContext& context = state_->history->context();
   context.runtime.offload(
       context.lanes.files,
-      [shelf = keeper.shelf(), paths = std::move(paths)] { return shelf->remove(paths); },
+      [shelf = ingester.shelf(), paths = std::move(paths)] { return shelf->remove(paths); },
       state_->lifetime.guard(std::move(done)));
 }
 
@@ -239,9 +239,9 @@ StoreStats Store::stats() const {
   StoreStats stats{.evicted_held_spans = state_->history->context().evicted_held_spans,
                    .disk_days_left = state_->upkeep.disk_days_left(),
                    .disk = state_->upkeep.disk()};
-  for (const auto& keeper : state_->history->keepers()) {
-    const Era& era = keeper->era();
-    stats.damaged_spans += keeper->lost().size() + era.damaged_count();
+  for (const auto& ingester : state_->history->ingesters()) {
+    const Era& era = ingester->era();
+    stats.damaged_spans += ingester->lost().size() + era.damaged_count();
     stats.held_bytes += era.held().file_bytes + era.held().memory_bytes;
     stats.file_bytes += era.readable().file_bytes;
     stats.live_bytes += era.readable().memory_bytes;

@@ -14,8 +14,8 @@
 #include "base/environment.h"
 #include "base/metrics.h"
 #include "span/span.h"
-#include "store/options.h"
-#include "store/snapshot.h"
+#include "store/common/options.h"
+#include "store/read/snapshot.h"
 
 namespace weir {
 

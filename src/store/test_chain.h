@@ -5,7 +5,7 @@
 
 #include "base/hash.h"
 #include "span/test_spans.h"
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 #include "store/test_selection.h"
 
 namespace weir::test_store {

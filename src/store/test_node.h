@@ -2,7 +2,7 @@
 #pragma once
 
 #include "fake/machine.h"
-#include "store/exchange.h"
+#include "store/exchange/exchange.h"
 #include "store/test_chain.h"
 
 namespace weir::test_store {

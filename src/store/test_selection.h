@@ -3,7 +3,7 @@
 
 #include <numeric>
 
-#include "store/snapshot.h"
+#include "store/read/snapshot.h"
 
 namespace weir {
 

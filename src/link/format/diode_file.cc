@@ -1,0 +1,188 @@
+#include "link/format/diode_file.h"
+
+#include <algorithm>
+
+#include "base/wire.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kSourceBytesMax = 255;
+constexpr size_t kChecksumBytes = sizeof(uint64_t);
+
+// The parts of a head that stay the same in every version.
+struct Envelope {
+  std::string_view signed_bytes;
+  std::string_view manifest;
+  std::vector<std::pair<KeyId, Signature>> signatures;
+};
+
+template <class... Args>
+bool reject(FileHead& head, Rejection cause, fmt::format_string<Args...> text, Args&&... args) {
+  head.rejection = cause;
+  head.detail = fmt::format(text, std::forward<Args>(args)...);
+  return false;
+}
+
+bool open_envelope(std::string_view start, FileHead& head, Envelope& envelope) {
+  if (!kDiodeFileMagic.starts_with(start.substr(0, kDiodeFileMagic.size()))) {
+    return reject(head, Rejection::corrupt, "not a diode file");
+  }
+  head.head_bytes = head_size(start);
+  if (start.size() < head.head_bytes) {
+    return reject(head, Rejection::truncated, "it ends after {} bytes, in its head", start.size());
+  }
+  const std::string_view covered = start.substr(0, head.head_bytes - kChecksumBytes);
+  if (ByteReader(start.substr(covered.size())).fixed<uint64_t>() != checksum(covered)) {
+    return reject(head, Rejection::corrupt, "its head does not match its checksum");
+  }
+  ByteReader in(covered);
+  in.raw(kDiodeFileMagic.size());
+  head.version = in.fixed<uint16_t>();
+  const auto source_bytes = in.fixed<uint8_t>();
+  envelope.signatures.resize(in.fixed<uint8_t>());
+  in.fixed<uint32_t>();
+  head.source = in.raw(source_bytes);
+  envelope.manifest = in.raw(in.fixed<uint32_t>());
+  envelope.signed_bytes = covered.substr(0, covered.size() - in.rest().size());
+  for (auto& [key_id, signature] : envelope.signatures) {
+    key_id = in.fixed<KeyId>();
+    signature = in.fixed<Signature>();
+    head.signed_with.push_back(key_id);
+  }
+  return in.finished() || reject(head, Rejection::corrupt, "its head is malformed");
+}
+
+bool check_signature(const Envelope& envelope, const Keyring& keyring, FileHead& head) {
+  const auto enrolled = keyring.find(head.source);
+  if (enrolled == keyring.end()) {
+    return reject(head, Rejection::misdelivered, "source {:?} is not enrolled", head.source);
+  }
+  if (envelope.signatures.empty()) return reject(head, Rejection::unsigned_, "no signature");
+  bool key_known = false;
+  for (const PublicKey& key : enrolled->second) {
+    const auto made = std::ranges::find(head.signed_with, key.id());
+    if (made == head.signed_with.end()) continue;
+    key_known = true;
+    const Signature& signature = envelope.signatures[made - head.signed_with.begin()].second;
+    if (key.verifies(envelope.signed_bytes, signature)) {
+      head.key_id = key.id();
+      return true;
+    }
+  }
+  if (key_known) return reject(head, Rejection::unsigned_, "its signature is false");
+  return reject(head, Rejection::unknown_key, "key {:016x} is not one of source {}",
+                head.signed_with.front(), head.source);
+}
+
+bool decode_manifest(const Envelope& envelope, FileHead& head) {
+  if (head.version > kDiodeFileVersion) {
+    return reject(head, Rejection::too_new, "format version {}; this release reads up to {}",
+                  head.version, kDiodeFileVersion);
+  }
+  Result<Manifest> manifest = wire::decode<Manifest>(envelope.manifest);
+  if (!manifest.ok() || manifest->standing > Standing::exported ||
+      manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
+      !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
+    return reject(head, Rejection::corrupt, "its manifest is malformed");
+  }
+  head.manifest = *std::move(manifest);
+  head.file_bytes = head.head_bytes;
+  for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.span.shard_bytes;
+  return head.file_bytes <= kFileBytesMax ||
+         reject(head, Rejection::corrupt, "it claims {} bytes", head.file_bytes);
+}
+
+// `read(offset, size)` gives a Result<std::string>.
+template <class Read>
+Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, Read read) {
+  Unpacked unpacked;
+  if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
+  uint64_t end = head.head_bytes;
+  for (const PacketLabel& label : head.manifest.packets) {
+    end += label.span.shard_bytes;
+    if (end > size) break;
+    if (!wanted(label)) continue;
+    Result<std::string> bytes = read(end - label.span.shard_bytes, label.span.shard_bytes);
+    if (bytes.ok() && sha256(*bytes) == label.hash) {
+      unpacked.packets.push_back({label, share(*std::move(bytes))});
+    } else if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) {
+      unpacked.unread = bytes.status();
+    } else if (!unpacked.damage) {
+      unpacked.damage = Rejection::corrupt;
+    }
+  }
+  return unpacked;
+}
+
+}  // namespace
+
+std::string_view name_of(Rejection cause) {
+  constexpr std::array<std::string_view, 6> kNames = {"truncated",   "corrupt",      "unsigned",
+                                                      "unknown_key", "misdelivered", "too_new"};
+  return kNames.at(static_cast<size_t>(cause));
+}
+
+uint64_t head_size(std::string_view start) {
+  if (start.size() < kPreambleBytes || !start.starts_with(kDiodeFileMagic)) return kPreambleBytes;
+  const auto size = ByteReader(start.substr(kPreambleBytes - sizeof(uint32_t))).fixed<uint32_t>();
+  return size < kPreambleBytes || size > kHeadBytesMax ? kPreambleBytes : size;
+}
+
+FileHead read_head(std::string_view start, const Keyring& keyring) {
+  FileHead head;
+  Envelope envelope;
+  // The version counts only once the signature holds, so that damage cannot pose as a new format.
+  if (open_envelope(start, head, envelope) && check_signature(envelope, keyring, head)) {
+    decode_manifest(envelope, head);
+  }
+  return head;
+}
+
+FileHead read_head_unverified(std::string_view start) {
+  FileHead head;
+  Envelope envelope;
+  if (open_envelope(start, head, envelope)) decode_manifest(envelope, head);
+  return head;
+}
+
+Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted) {
+  return unpack_with(head, file.size(), wanted, [&](uint64_t offset, size_t size) {
+    return Result<std::string>(std::string(file.substr(offset, size)));
+  });
+}
+
+Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted) {
+  const Result<uint64_t> file_bytes = file.size();
+  if (!file_bytes.ok()) return {.unread = file_bytes.status()};
+  return unpack_with(head, *file_bytes, wanted,
+                     [&](uint64_t offset, size_t size) { return file.read(offset, size); });
+}
+
+std::string write_head(const std::string& source, const Manifest& manifest,
+                       std::span<const SigningKey> keys, uint16_t version) {
+  const std::string encoded = wire::encode(manifest);
+  const size_t size = kPreambleBytes + source.size() + sizeof(uint32_t) + encoded.size() +
+                      keys.size() * (sizeof(KeyId) + sizeof(Signature)) + kChecksumBytes;
+  WEIR_CHECK(source.size() <= kSourceBytesMax && size <= kHeadBytesMax);
+  std::string head;
+  ByteWriter out(head);
+  out.raw(kDiodeFileMagic);
+  out.fixed(version);
+  out.fixed(static_cast<uint8_t>(source.size()));
+  out.fixed(static_cast<uint8_t>(keys.size()));
+  out.fixed(static_cast<uint32_t>(size));
+  out.raw(source);
+  out.fixed(static_cast<uint32_t>(encoded.size()));
+  out.raw(encoded);
+  const size_t signed_size = head.size();
+  for (const SigningKey& key : keys) {
+    const Signature signature = key.sign(std::string_view(head).substr(0, signed_size));
+    out.fixed(key.public_key().id());
+    out.fixed(signature);
+  }
+  out.fixed(checksum(head));
+  return head;
+}
+
+}  // namespace weir

@@ -1,0 +1,84 @@
+// The one kind of file that crosses the diode (docs/formats/diode-file.md): a signed head, then
+// packets. Everything here is a pure function, safe on any thread and with any bytes.
+//
+//     FileHead head = read_head(bytes, keyring);       // or only the file's first bytes
+//     if (head.rejection) return count(*head.rejection);
+//     Unpacked unpacked = unpack(head, bytes, wanted);
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "base/bytes.h"
+#include "link/format/keys.h"
+#include "link/format/manifest.h"
+
+namespace weir {
+
+inline constexpr uint16_t kDiodeFileVersion = 1;
+inline constexpr uint64_t kFileBytesMax = 64 << 20;
+inline constexpr uint64_t kHeadBytesMax = 1 << 20;
+inline constexpr size_t kPreambleBytes = 16;
+inline constexpr std::string_view kDiodeFileMagic = "WEIRFILE";
+
+enum class Rejection : uint8_t {
+  truncated,
+  corrupt,       // also what is no diode file at all
+  unsigned_,     // no signature, or one that its key did not make
+  unknown_key,   // an enrolled source, but none of its keys
+  misdelivered,  // a source that is not enrolled here
+  too_new,       // genuine, but of a later format: worth keeping until an upgrade
+};
+// "truncated", "corrupt", "unsigned", "unknown_key", "misdelivered" or "too_new".
+std::string_view name_of(Rejection cause);
+
+// The public keys of each enrolled source.
+using Keyring = std::map<std::string, std::vector<PublicKey>>;
+
+struct Packet {
+  PacketLabel label;
+  SharedBytes bytes;
+};
+
+struct FileHead {
+  // If set, `detail` explains it, and the other fields are at most what the file claims.
+  std::optional<Rejection> rejection;
+  std::string detail;
+
+  uint16_t version = 0;
+  std::string source;
+  std::vector<KeyId> signed_with;
+  KeyId key_id = 0;  // the one that verified
+  Manifest manifest;
+  uint64_t head_bytes = 0;
+  uint64_t file_bytes = 0;  // of the whole file; fewer means truncated, or still growing
+};
+
+// How much of a file `read_head` needs, given at least its first kPreambleBytes. Never more than
+// kHeadBytesMax; kPreambleBytes if these are not the start of a diode file.
+uint64_t head_size(std::string_view start);
+
+// Verifies and decodes the head. `start` is the file, or its first `head_size` bytes.
+FileHead read_head(std::string_view start, const Keyring& keyring);
+// The same with no check of source or signature, for `weir inspect`.
+FileHead read_head_unverified(std::string_view start);
+
+using PacketFilter = std::function<bool(const PacketLabel&)>;
+
+struct Unpacked {
+  std::vector<Packet> packets;      // those that are wanted, whole and match their hash
+  std::optional<Rejection> damage;  // the file is truncated, or a wanted packet is corrupt
+  Status unread;                    // why a wanted packet could not be read, which is no damage
+};
+
+// Unwanted packets are neither read nor hashed. `head` must have no rejection.
+Unpacked unpack(const FileHead& head, std::string_view file, const PacketFilter& wanted);
+Unpacked unpack(const FileHead& head, const File& file, const PacketFilter& wanted);
+
+// The head of a new file, signed with each of `keys`. The packets' bytes follow it, in order.
+std::string write_head(const std::string& source, const Manifest& manifest,
+                       std::span<const SigningKey> keys, uint16_t version = kDiodeFileVersion);
+
+}  // namespace weir

@@ -1,0 +1,55 @@
+// What earlier releases wrote must stay readable: plant and office never upgrade together.
+#include <gtest/gtest.h>
+
+#include "base/test_golden.h"
+#include "link/format/cut_span.h"
+#include "link/format/reed_solomon.h"
+#include "link/format/resend_code.h"
+#include "link/send/cursors.h"
+#include "span/reader.h"
+
+namespace weir {
+namespace {
+
+TEST(Golden, DiodeFileOfVersion1Opens) {
+  const std::string file = golden("diode-file-1.weir");
+  const PublicKey key = PublicKey::parse(golden("diode-file-1.pub").substr(0, 64)).value();
+  const FileHead head = read_head(file, {{"s01", {key}}});
+  ASSERT_FALSE(head.rejection) << head.detail;
+  const Manifest& manifest = head.manifest;
+  EXPECT_EQ(manifest.epochs, (std::vector<Epoch>{{{1}, 7}}));
+  EXPECT_EQ(manifest.counter, 42);
+  EXPECT_EQ(manifest.head.position, Position{3});
+  EXPECT_EQ(manifest.landmarks, (std::vector<Landmark>{{{1}, 9}}));
+  EXPECT_EQ(manifest.resending, (std::vector<Range>{{{0}, {3}}}));
+  EXPECT_EQ(manifest.budget.outage, 8h);
+  EXPECT_EQ(manifest.health.alarms.at(0).code, "disk_low");
+
+  // A live span, then the second data shard and a parity shard of a sealed span cut in two.
+  const Unpacked unpacked = unpack(head, file, [](const PacketLabel&) { return true; });
+  ASSERT_EQ(unpacked.packets.size(), 3);
+  const Rows rows = read_all_rows(Span::open(unpacked.packets[0].bytes).value()).value();
+  EXPECT_EQ(rows.bits, std::vector{std::bit_cast<uint64_t>(230.1)});
+
+  const SpanLabel& label = unpacked.packets[1].label.span;
+  std::string stripe = std::string(label.shard_bytes, '\0') + *unpacked.packets[1].bytes;
+  const ParityShard parity{unpacked.packets[2].label.shard, *unpacked.packets[2].bytes};
+  rebuild_stripe(stripe, label.data_shards, {0}, {&parity, 1});
+  EXPECT_EQ(content_hash(stripe.substr(0, label.size_bytes)), label.content_hash);
+}
+
+TEST(Golden, NoteOfVersion1Opens) {
+  const Cursors cursors = Cursors::decode(golden("sender-note-1.bin")).value();
+  EXPECT_EQ(cursors.sent, Position{900});
+  EXPECT_EQ(cursors.outage.next_after, Position{300});
+  EXPECT_EQ(cursors.outage.flying.at(0).shards_sent, 17);
+  EXPECT_EQ(cursors.clock.pauses.at(0).to, 20s);
+  EXPECT_EQ(cursors.needed_after(), Position{10});
+}
+
+TEST(Golden, ResendCodeKeepsItsDigits) {
+  EXPECT_EQ(resend_code("s01", 7, {{123'456'789}, {125'000'000}}), "4155-0001-2345-9016");
+}
+
+}  // namespace
+}  // namespace weir

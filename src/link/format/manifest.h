@@ -1,0 +1,128 @@
+// What a diode file says about its plant and its packets (docs/formats/diode-file.md). All of it is
+// signed. These structs are shipped through base/wire.h, so their field order is the format.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/alarm.h"
+#include "base/hash.h"
+#include "span/header.h"
+#include "store/common/holdings.h"
+
+namespace weir {
+
+inline constexpr uint64_t kSpanBytesMax = uint64_t{1} << 30;
+inline constexpr uint32_t kShardBytesMax = 1 << 20;
+inline constexpr uint32_t kDataShardsMax = 32;
+inline constexpr uint32_t kShardsMax = 128;  // of one stripe, parity included
+inline constexpr uint64_t kStripesMax = 1 << 16;
+// About 34 bytes each. The first that a restored plant opened says just where it parted.
+inline constexpr size_t kEpochsListed = 256;
+inline constexpr size_t kLandmarksMax = 128;  // two for each bit of a position
+
+// One span's bytes, and how they are cut: into stripes of `data_shards` shards each, the last
+// padded with zeros. Shards with equal labels combine, whichever turn or node they came from.
+struct SpanLabel {
+  Range range;
+  SpanKind kind = SpanKind::live;
+  uint64_t last_hash = 0;  // of the boundary at `range.last`
+  uint64_t size_bytes = 0;
+  uint64_t content_hash = 0;
+  uint32_t data_shards = 1;
+  uint32_t shard_bytes = 0;
+
+  uint64_t stripe_bytes() const { return uint64_t{data_shards} * shard_bytes; }
+  uint64_t stripes() const { return (size_bytes + stripe_bytes() - 1) / stripe_bytes(); }
+  auto operator<=>(const SpanLabel&) const = default;
+};
+
+// One shard of `span.shard_bytes` bytes. A small live span is its own only shard.
+struct PacketLabel {
+  SpanLabel span;
+  uint32_t stripe = 0;
+  uint32_t shard = 0;  // parity from `span.data_shards` up
+  Digest hash{};
+
+  // Whether the numbers are within the limits above, and agree with each other.
+  bool well_formed() const;
+  bool is_whole_span() const { return shard == 0 && span.shard_bytes == span.size_bytes; }
+  bool operator==(const PacketLabel&) const = default;
+};
+
+enum class Standing : uint8_t {
+  leading,
+  no_quorum,  // only the times, the counter and `health` mean anything
+  exported,   // made by `weir export`: only the history and the packets mean anything
+};
+
+struct SealSum {
+  Range range;
+  uint64_t row_checksum = 0;
+
+  bool operator==(const SealSum&) const = default;
+};
+
+// What the sender achieves at the data rate that it sees, on the link that it finds.
+struct KeptBudget {
+  double loss = 0;
+  double burst = 0;
+  Duration outage{};
+  Duration catch_up{};  // a gap that outlasts this, while files arrive, is overdue
+  Duration catch_up_wanted{};
+  Duration tick{};     // between files, when there is anything to send
+  Duration pick_up{};  // how long files are seen to wait for the diode
+  uint64_t link_bytes_per_s = 0;
+  uint64_t used_bytes_per_s = 0;
+
+  bool operator==(const KeptBudget&) const = default;
+};
+
+struct PlantHealth {
+  std::string version;
+  std::string node;  // that wrote the file
+  uint32_t node_count = 0;
+  std::vector<std::string> nodes_down;
+  uint64_t disk_free_bytes = 0;
+  uint64_t disk_total_bytes = 0;
+  uint64_t refused_writes = 0;  // requests and lines, since this node started
+  uint64_t refused_lines = 0;
+  uint64_t unsent_bytes = 0;
+  uint64_t evicted_spans = 0;  // dropped for lack of disk while the link still needed them
+  Duration retention{};        // a span is kept this long after it was written; zero is for ever
+  std::vector<Alarm> alarms;
+
+  bool operator==(const PlantHealth&) const = default;
+};
+
+struct Manifest {
+  Standing standing = Standing::leading;
+  uint64_t lineage = 0;       // 0 before the first span
+  std::vector<Epoch> epochs;  // the last few up to `head`, oldest first
+
+  // A node draws a new session whenever its standing changes, and counts its files from 1.
+  uint64_t session = 0;
+  uint64_t counter = 0;
+  // All that was saved before this moment lies at or before `head`. It is when the file's tick
+  // began to close, so it stands still while a leader cannot commit.
+  Duration log_time{};
+  int64_t wall_ns = 0;
+
+  Boundary head;                    // the end of the newest span
+  std::vector<Landmark> landmarks;  // earlier ends, newest first, ever further apart
+  // What follows this position is sent again unasked, or is still to be sent for the first time.
+  Position sending_after;
+  std::vector<Range> resending;  // older ranges that an operator has asked for
+  Boundary kept_after;           // the plant has nothing up to here any more
+
+  std::vector<SealSum> seals;  // the newest few
+  KeptBudget budget;
+  PlantHealth health;
+  std::vector<PacketLabel> packets;  // live ones first; a file with none is a heartbeat
+
+  // Whether all of `gap` will cross again without anyone's help.
+  bool still_sends(Range gap) const;
+  bool operator==(const Manifest&) const = default;
+};
+
+}  // namespace weir

@@ -1,0 +1,79 @@
+#include "link/format/reed_solomon.h"
+
+#include <isa-l/erasure_code.h>
+
+#include <algorithm>
+
+#include "base/status.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kTableBytesPerFactor = 32;
+
+// ISA-L takes its inputs as mutable, but only reads them.
+uint8_t* bytes_at(const char* start) {
+  return reinterpret_cast<uint8_t*>(const_cast<char*>(start));
+}
+
+// Row i says how shard i is made from the data shards.
+std::vector<uint8_t> generator(uint32_t data_shards, uint32_t shards) {
+  std::vector<uint8_t> matrix(size_t{shards} * data_shards);
+  gf_gen_cauchy1_matrix(matrix.data(), shards, data_shards);
+  return matrix;
+}
+
+// outputs = rows x inputs
+void multiply(uint8_t* rows, std::vector<uint8_t*>& inputs, std::vector<uint8_t*>& outputs,
+              size_t shard_bytes) {
+  std::vector<uint8_t> tables(inputs.size() * outputs.size() * kTableBytesPerFactor);
+  ec_init_tables(inputs.size(), outputs.size(), rows, tables.data());
+  ec_encode_data(shard_bytes, inputs.size(), outputs.size(), tables.data(), inputs.data(),
+                 outputs.data());
+}
+
+}  // namespace
+
+std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards,
+                                     uint32_t count) {
+  const size_t shard_bytes = stripe.size() / data_shards;
+  std::vector<std::string> parity(count, std::string(shard_bytes, '\0'));
+  std::vector<uint8_t*> inputs(data_shards);
+  std::vector<uint8_t*> outputs(count);
+  for (size_t i = 0; i < data_shards; ++i) inputs[i] = bytes_at(stripe.data() + i * shard_bytes);
+  for (size_t i = 0; i < count; ++i) outputs[i] = bytes_at(parity[i].data());
+  std::vector<uint8_t> matrix = generator(data_shards, data_shards + count);
+  multiply(matrix.data() + size_t{data_shards} * data_shards, inputs, outputs, shard_bytes);
+  return parity;
+}
+
+void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,
+                    const std::vector<uint32_t>& missing, std::span<const ParityShard> parity) {
+  WEIR_CHECK(missing.size() == parity.size());
+  if (missing.empty()) return;
+  const size_t width = data_shards;
+  const size_t shard_bytes = stripe.size() / width;
+  const std::vector<uint8_t> matrix =
+      generator(data_shards, std::ranges::max(parity, {}, &ParityShard::index).index + 1);
+
+  // Each parity shard stands in the place of one missing data shard.
+  std::vector<uint8_t> present(matrix.begin(), matrix.begin() + width * width);
+  std::vector<uint8_t*> inputs(width);
+  std::vector<uint8_t*> outputs(missing.size());
+  for (size_t i = 0; i < width; ++i) inputs[i] = bytes_at(stripe.data() + i * shard_bytes);
+  for (size_t i = 0; i < missing.size(); ++i) {
+    std::copy_n(&matrix[parity[i].index * width], width, &present[missing[i] * width]);
+    outputs[i] = std::exchange(inputs[missing[i]], bytes_at(parity[i].bytes.data()));
+  }
+
+  std::vector<uint8_t> inverse(width * width);
+  // Any k rows of a Cauchy generator are independent.
+  WEIR_CHECK(gf_invert_matrix(present.data(), inverse.data(), data_shards) == 0);
+  std::vector<uint8_t> rows(missing.size() * width);
+  for (size_t i = 0; i < missing.size(); ++i) {
+    std::copy_n(&inverse[missing[i] * width], width, &rows[i * width]);
+  }
+  multiply(rows.data(), inputs, outputs, shard_bytes);
+}
+
+}  // namespace weir

@@ -1,0 +1,212 @@
+#include <absl/strings/str_split.h>
+#include <curl/curl.h>
+
+#include <array>
+#include <span>
+
+#include "link/outbox/url_outbox.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kListingBytesMax = 16 << 20;
+
+Result<std::string> url_part(const std::string& url, CURLUPart part) {
+  const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
+  char* text = nullptr;
+  if (curl_url_set(parsed.get(), CURLUPART_URL, url.c_str(), CURLU_NON_SUPPORT_SCHEME) !=
+          CURLUE_OK ||
+      curl_url_get(parsed.get(), part, &text, CURLU_URLDECODE) != CURLUE_OK) {
+    return invalid("not a URL");
+  }
+  return std::string(std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get());
+}
+
+struct Upload {
+  std::span<const SharedBytes> pieces;
+  size_t offset = 0;
+
+  static size_t read(char* out, size_t /*one*/, size_t room, Upload* upload) {
+    size_t size = 0;
+    while (size < room && !upload->pieces.empty()) {
+      const std::string& piece = *upload->pieces.front();
+      const size_t copied = piece.copy(out + size, room - size, upload->offset);
+      size += copied;
+      upload->offset += copied;
+      if (upload->offset == piece.size()) *upload = {upload->pieces.subspan(1)};
+    }
+    return size;
+  }
+};
+
+size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
+  listing->append(bytes, size);
+  return listing->size() <= kListingBytesMax ? size : CURL_WRITEFUNC_ERROR;
+}
+
+// One connection, kept open. The two protocols differ only in how they rename and remove.
+class FileServerOutbox final : public Outbox {
+ public:
+  FileServerOutbox(UrlOutboxOptions options, std::string folder)
+      : options_(std::move(options)),
+        sftp_(options_.url.starts_with("sftp:")),
+        folder_(std::move(folder)),
+        staged_(fmt::format(".{}.part", options_.node)) {}
+
+  Status prepare() override { return upload({}, {removal(staged_)}); }
+
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    if (!sftp_) return upload(pieces, {"RNFR " + staged_, "RNTO " + name});
+    return upload(pieces, {fmt::format("rename {} {}", quoted(staged_), quoted(name))});
+  }
+
+  Result<std::vector<std::string>> waiting() override {
+    std::string listing;
+    curl_easy_setopt(curl_.get(), CURLOPT_DIRLISTONLY, 1L);
+    curl_easy_setopt(curl_.get(), CURLOPT_WRITEFUNCTION, collect);
+    curl_easy_setopt(curl_.get(), CURLOPT_WRITEDATA, &listing);
+    // Some FTP servers call an empty folder an error.
+    if (const Status listed = perform("", {}); !absl::IsNotFound(listed)) WEIR_TRY(listed);
+    std::vector<std::string> names = absl::StrSplit(listing, absl::ByAnyChar("\r\n"));
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
+    return names;
+  }
+
+  Status remove(const std::string& name) override {
+    curl_easy_setopt(curl_.get(), CURLOPT_NOBODY, 1L);
+    return perform("", {removal(name)});
+  }
+
+ private:
+  // In the syntax of libcurl's SFTP commands.
+  std::string quoted(const std::string& name) const {
+    std::string path = "\"";
+    for (const char c : folder_ + name) {
+      if (c == '"' || c == '\\') path += '\\';
+      path += c;
+    }
+    return path + '"';
+  }
+
+  std::string removal(const std::string& name) const {
+    return sftp_ ? "rm " + quoted(name) : "DELE " + name;
+  }
+
+  Status upload(const std::vector<SharedBytes>& pieces, const std::vector<std::string>& then) {
+    Upload upload{pieces};
+    curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD, 1L);
+    curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD_BUFFERSIZE, 2L << 20);
+    curl_easy_setopt(curl_.get(), CURLOPT_READFUNCTION, Upload::read);
+    curl_easy_setopt(curl_.get(), CURLOPT_READDATA, &upload);
+    return perform(staged_, then);
+  }
+
+  void set_identity() {
+    const auto set = [&](CURLoption option, const std::string& value) {
+      if (!value.empty()) curl_easy_setopt(curl_.get(), option, value.c_str());
+    };
+    set(CURLOPT_USERNAME, url_part(options_.url, CURLUPART_USER).value_or(""));
+    set(CURLOPT_PASSWORD, options_.secret);
+    set(CURLOPT_CAINFO, options_.authority);
+    // Or libcurl would go on trusting the system's authorities too.
+    if (!options_.authority.empty()) curl_easy_setopt(curl_.get(), CURLOPT_CAPATH, nullptr);
+    set(CURLOPT_SSH_KNOWNHOSTS, options_.known_hosts);
+    set(CURLOPT_SSH_PRIVATE_KEYFILE, options_.ssh_key);
+    curl_easy_setopt(
+        curl_.get(), CURLOPT_SSH_AUTH_TYPES,
+        long{options_.ssh_key.empty() ? CURLSSH_AUTH_PASSWORD : CURLSSH_AUTH_PUBLICKEY});
+  }
+
+  // While it opens an FTP data connection, libcurl 7.88 may miss the server's reply until its next
+  // timer. Under curl_easy_perform that left one file a second, so this looks more often.
+  CURLcode transfer() {
+    constexpr int kPollMs = 2;
+    CURLM* multi = multi_.get();
+    CURLMcode fault = curl_multi_add_handle(multi, curl_.get());
+    for (int running = 1; fault == CURLM_OK && running > 0;) {
+      fault = curl_multi_perform(multi, &running);
+      if (fault == CURLM_OK && running > 0)
+        fault = curl_multi_poll(multi, nullptr, 0, kPollMs, nullptr);
+    }
+    int unread = 0;
+    const CURLMsg* done = curl_multi_info_read(multi, &unread);
+    const CURLcode outcome = done != nullptr ? done->data.result : CURLE_FAILED_INIT;
+    curl_multi_remove_handle(multi, curl_.get());
+    return outcome;
+  }
+
+  // Under TLS 1.3, libcurl 7.88 may close an upload before the server's session ticket has come.
+  // That resets the connection, or leaves the next one no session, which servers refuse.
+  CURLcode transfer_preferring_tls_1_2() {
+    if (!needs_tls_1_3_) {
+      curl_easy_setopt(curl_.get(), CURLOPT_SSLVERSION,
+                       long{CURL_SSLVERSION_TLSv1_2} | CURL_SSLVERSION_MAX_TLSv1_2);
+      if (const CURLcode outcome = transfer(); outcome != CURLE_SSL_CONNECT_ERROR) return outcome;
+      needs_tls_1_3_ = true;
+    }
+    curl_easy_setopt(curl_.get(), CURLOPT_SSLVERSION, long{CURL_SSLVERSION_TLSv1_3});
+    return transfer();
+  }
+
+  // Transfers `name`, or lists the folder if that is empty, and then runs the commands.
+  Status perform(const std::string& name, const std::vector<std::string>& commands) {
+    curl_slist* list = nullptr;
+    for (const std::string& command : commands) list = curl_slist_append(list, command.c_str());
+    std::array<char, CURL_ERROR_SIZE> reason{};
+    CURL* curl = curl_.get();
+    set_identity();
+    std::string url = options_.url + name;
+    // To libcurl, FTP that begins in the clear and must then turn to TLS is ftp with an option.
+    if (url.starts_with("ftpes:")) {
+      url.replace(0, url.find(':'), "ftp");
+      curl_easy_setopt(curl, CURLOPT_USE_SSL, long{CURLUSESSL_ALL});
+    }
+    curl_easy_setopt(curl, CURLOPT_URL, url.c_str());
+    curl_easy_setopt(curl, CURLOPT_PROTOCOLS_STR, "ftp,ftps,sftp");
+    curl_easy_setopt(curl, CURLOPT_PROXY, "");
+    curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
+    curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 5L);
+    curl_easy_setopt(curl, CURLOPT_TIMEOUT, 120L);
+    curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
+    curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
+    curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
+    const CURLcode outcome = transfer_preferring_tls_1_2();
+    curl_easy_reset(curl);  // forgets this call's pointers, and keeps the connection
+    curl_slist_free_all(list);
+
+    if (outcome == CURLE_OK) return ok();
+    const char* why = reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome);
+    if (outcome == CURLE_REMOTE_DISK_FULL) return no_space("{}: {}", options_.url, why);
+    if (outcome == CURLE_REMOTE_FILE_NOT_FOUND || outcome == CURLE_FTP_COULDNT_RETR_FILE) {
+      return not_found("{}: {}", options_.url, why);
+    }
+    needs_tls_1_3_ = false;
+    return unavailable("{}: {}", options_.url, why);
+  }
+
+  UrlOutboxOptions options_;
+  bool sftp_;
+  std::string folder_;
+  std::string staged_;
+  bool needs_tls_1_3_ = false;  // until the next failure
+  std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
+  // Holds the connection.
+  std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),
+                                                               curl_multi_cleanup};
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Outbox>> file_server_outbox(UrlOutboxOptions options) {
+  WEIR_CHECK(curl_global_init(CURL_GLOBAL_DEFAULT) == CURLE_OK);
+  WEIR_ASSIGN(std::string folder, url_part(options.url, CURLUPART_PATH));
+  if (url_part(options.url, CURLUPART_PASSWORD).ok()) {
+    return invalid("a password belongs in the file that link.outbox_token_file names");
+  }
+  if (options.url.starts_with("sftp:") && options.known_hosts.empty()) {
+    return invalid("SFTP needs the server's host key, in the file that link.known_hosts names");
+  }
+  return std::make_unique<FileServerOutbox>(std::move(options), std::move(folder));
+}
+
+}  // namespace weir

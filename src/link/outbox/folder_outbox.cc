@@ -1,0 +1,63 @@
+#include "link/outbox/outbox.h"
+
+namespace weir {
+namespace {
+
+// Nothing is synced: a file that a power cut tears is one more lost file.
+class FolderOutbox final : public Outbox {
+ public:
+  FolderOutbox(FileSystem& fs, std::string folder, std::string staging)
+      : fs_(fs),
+        folder_(std::move(folder)),
+        staging_(std::move(staging)),
+        staged_(staging_ + "/next.part") {}
+
+  Status prepare() override {
+    // This runs between live files, and making a folder syncs its parent even if it is there.
+    for (const std::string& folder : {folder_, staging_}) {
+      if (!fs_.list(folder).ok()) WEIR_TRY(fs_.make_folder(folder));
+    }
+    Status written = stage({share("probe")});
+    WEIR_TRY(fs_.remove(staged_));
+    return written;
+  }
+
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    Status status = stage(pieces);
+    if (status.ok()) status = fs_.rename(staged_, folder_ + "/" + name);
+    if (!status.ok()) fs_.remove(staged_).IgnoreError();
+    return status;
+  }
+
+  Result<std::vector<std::string>> waiting() override {
+    WEIR_ASSIGN(std::vector<std::string> names, fs_.list(folder_));
+    std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
+    return names;
+  }
+
+  Status remove(const std::string& name) override { return fs_.remove(folder_ + "/" + name); }
+
+ private:
+  Status stage(const std::vector<SharedBytes>& pieces) {
+    WEIR_ASSIGN(const auto file, fs_.open(staged_, OpenMode::replace));
+    uint64_t offset = 0;
+    for (const SharedBytes& piece : pieces) {
+      WEIR_TRY(file->write(offset, *piece));
+      offset += piece->size();
+    }
+    return ok();
+  }
+
+  FileSystem& fs_;
+  std::string folder_;
+  std::string staging_;
+  std::string staged_;
+};
+
+}  // namespace
+
+std::unique_ptr<Outbox> folder_outbox(FileSystem& fs, std::string folder, std::string staging) {
+  return std::make_unique<FolderOutbox>(fs, std::move(folder), std::move(staging));
+}
+
+}  // namespace weir

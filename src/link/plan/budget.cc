@@ -1,0 +1,60 @@
+#include "link/plan/budget.h"
+
+#include <algorithm>
+
+#include "link/format/diode_file.h"
+
+namespace weir {
+namespace {
+
+const Setting<double> kLoss{"budget.loss", "0.002", "The share of files that the diode may lose."};
+const Setting<double> kBurst{"budget.burst", "5", "The mean length of a run of lost files."};
+const Setting<Duration> kOutage{"budget.outage", "8h", "The longest outage that heals by itself."};
+const Setting<Duration> kCatchUp{"budget.catch_up", "10m",
+                                 "How soon after an outage the office is current again."};
+const Setting<double> kMbit{"link.mbit", "1000", "The diode's rate, in Mbit/s."};
+const Setting<double> kShare{"link.share", "0.5", "The share of the link that repeats may fill."};
+const Setting<double> kFilesPerHour{"link.files_per_hour", "50000", "How many files are written."};
+const Setting<ByteSize> kFileMax{"link.file_max", "64MiB",
+                                 "The largest file that the diode takes."};
+
+constexpr uint64_t kFileBytesMin = 256'000;
+
+}  // namespace
+
+Result<Budget> Budget::from(const Settings& settings) {
+  const Budget budget{.loss = settings.get(kLoss),
+                      .burst = settings.get(kBurst),
+                      .outage = settings.get(kOutage),
+                      .catch_up = settings.get(kCatchUp),
+                      .link_mbit = settings.get(kMbit),
+                      .link_share = settings.get(kShare),
+                      .files_per_hour = settings.get(kFilesPerHour),
+                      .file_bytes_max = std::min(settings.get(kFileMax).bytes, kFileBytesMax)};
+  const auto within = [&](const auto& setting, auto value, decltype(value) low,
+                          decltype(value) high, std::string_view range) {
+    if (low <= value && value <= high) return ok();
+    return invalid("{}: must be {}", settings.where(setting.key()), range);
+  };
+  WEIR_TRY(within(kLoss, budget.loss, 0, 0.5, "0 to 0.5"));
+  WEIR_TRY(within(kBurst, budget.burst, 1, 1000, "1 to 1000"));
+  WEIR_TRY(within(kOutage, budget.outage, 1s, 24h * 366, "1s to 366d"));
+  WEIR_TRY(within(kCatchUp, budget.catch_up, 1s, 24h * 30, "1s to 30d"));
+  WEIR_TRY(within(kMbit, budget.link_mbit, 0.1, 100'000, "0.1 to 100000"));
+  WEIR_TRY(within(kShare, budget.link_share, 0.01, 1, "0.01 to 1"));
+  WEIR_TRY(within(kFilesPerHour, budget.files_per_hour, 360, 720'000, "360 to 720000"));
+  WEIR_TRY(within(kFileMax, budget.file_bytes_max, kFileBytesMin, kFileBytesMax, "256kB or more"));
+  return budget;
+}
+
+Duration Budget::tick() const { return from_seconds(3600 / files_per_hour); }
+
+double Budget::link_bytes_per_s() const {
+  return std::min(link_mbit * 1e6 / 8, static_cast<double>(file_bytes_max) / to_seconds(tick()));
+}
+
+Duration Budget::seal_interval() const {
+  return std::max(std::min<Duration>(catch_up / 4, 60s), tick());
+}
+
+}  // namespace weir

@@ -1,0 +1,137 @@
+#include "link/plan/forecast.h"
+
+#include <cmath>
+
+#include "link/format/cut_span.h"
+
+namespace weir {
+namespace {
+
+constexpr double kSecondsPerYear = 365.25 * 86'400;
+constexpr double kStretchMax = 1e4;
+constexpr int kTurnsMax = 50;
+
+// A steady stream of equal sealed spans.
+struct Stream {
+  Stream(const Plan& plan, const Workload& workload)
+      : bytes_per_s(workload.samples_per_s * workload.bytes_per_sample),
+        live_bytes_per_s(bytes_per_s + kLabelBytes / to_seconds(plan.tick)),
+        span_bytes(std::clamp<double>(bytes_per_s * to_seconds(plan.budget.seal_interval()), 1,
+                                      Budget::seal_bytes_max)),
+        spans_per_s(bytes_per_s / span_bytes),
+        coded_bytes_per_s(spans_per_s * plan.coded_bytes(span_bytes)) {}
+
+  double bytes_per_s;
+  double live_bytes_per_s;
+  double span_bytes;
+  double spans_per_s;
+  double coded_bytes_per_s;
+};
+
+Shares shares_at(const Plan& plan, const Stream& stream, double stretch) {
+  const auto coded = [&](Duration length) { return stream.coded_bytes_per_s * to_seconds(length); };
+  const double live = stream.live_bytes_per_s;
+  Demand demand{live, live * to_seconds(plan.hiccup.window), coded(plan.reboot.window),
+                coded(plan.outage_window(stretch) - plan.outage_window_start(stretch))};
+  if (plan.reboot.hurries) demand.reboot_bytes += coded(plan.reboot.turn);
+  if (plan.outage.hurries) demand.outage_bytes += coded(plan.outage.turn);
+  return share_out(plan, demand, plan.budget.link_bytes_per_s() * plan.budget.link_share);
+}
+
+// The chance that a stripe is still short after `turns`, in which each shard has that many chances.
+double stripe_failure(const Plan& plan, const SpanLabel& cut, int turns) {
+  const uint32_t parity = plan.parity_shards[cut.data_shards];
+  const uint32_t shards = cut.data_shards + parity;
+  const double each_turn = plan.losses().stripe_failure(shards, parity, plan.spacing_files(shards));
+  // Long runs of loss defeat whole turns; scattered losses combine shard by shard.
+  const LossModel scattered{.loss = std::pow(plan.budget.loss, turns)};
+  return std::max(std::pow(each_turn, turns), scattered.stripe_failure(shards, parity, 1));
+}
+
+Duration catch_up_p95(const Plan& plan, const Forecast& made, double stripes) {
+  int turns = 1;
+  while (turns < kTurnsMax && stripes * stripe_failure(plan, made.cut, turns) > 0.05) ++turns;
+  return from_seconds(to_seconds(plan.outage.turn) * made.shares.stretch * turns);
+}
+
+double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast& made,
+                     double stripes_per_s) {
+  // After the longest outage, the oldest spans have only the margin left, the next a turn more.
+  const double turn_s = to_seconds(plan.outage.turn) * made.shares.stretch;
+  const Duration margin = made.outage_window - plan.budget.outage;
+  const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
+  const double per_outage = turn_s * stripes_per_s * stripe_failure(plan, made.cut, turns) +
+                            plan.losses().long_run(margin / plan.tick);
+  const double files_per_year = kSecondsPerYear / to_seconds(plan.tick);
+  const double endless_bursts =
+      files_per_year / plan.budget.burst * plan.losses().long_run(made.outage_window / plan.tick);
+  return workload.substations * (workload.outages_per_year * per_outage + endless_bursts);
+}
+
+// The first value that makes the budget hold, as `change` is applied again and again.
+template <class Change>
+std::optional<Budget> first_met(Budget budget, const Workload& workload, Change change) {
+  for (int step = 0; step < 200 && change(budget); ++step) {
+    if (forecast(Plan(budget), workload).met) return budget;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Forecast forecast(const Plan& plan, const Workload& workload) {
+  const Stream stream(plan, workload);
+  Forecast made{.cut = cut_of(SpanKind::sealed, stream.span_bytes, plan.sealed_shard_bytes_max)};
+  // Slower turns need a longer window, which slows them further.
+  for (double before = 0; made.shares.stretch > before * 1.0001 && made.keeps_up;) {
+    before = made.shares.stretch;
+    made.shares = shares_at(plan, stream, before);
+    made.keeps_up = made.shares.stretch < kStretchMax;
+  }
+  made.hiccup_turn =
+      from_seconds(stream.live_bytes_per_s * to_seconds(plan.hiccup.window) / made.shares.hiccup);
+  made.outage_window = plan.outage_window(made.shares.stretch);
+
+  const double stripes_per_s = stream.spans_per_s * made.cut.stripes();
+  made.catch_up_p95 = catch_up_p95(
+      plan, made, workload.substations * stripes_per_s * to_seconds(plan.budget.outage));
+  made.gaps_per_year = gaps_per_year(plan, workload, made, stripes_per_s);
+  made.plant_bytes = stream.bytes_per_s * to_seconds(made.outage_window);
+  made.spool_bytes =
+      (made.shares.outage + made.shares.reboot) * to_seconds(plan.spread) + 2 * stream.span_bytes;
+  made.office_bytes_per_day = stream.bytes_per_s * 86'400;
+  made.met = made.shares.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
+             made.gaps_per_year <= kGapsPerYearMax;
+  return made;
+}
+
+std::vector<std::string> remedies(const Budget& budget, const Workload& workload) {
+  const auto longer = [](Duration length, double factor) -> Duration {
+    const Duration unit = length >= 10min ? Duration(1min) : Duration(1s);
+    return unit * static_cast<int64_t>(length / unit * factor + (factor > 1 ? 1 : 0));
+  };
+  std::vector<std::string> found;
+  if (const auto met = first_met(budget, workload, [](Budget& tried) {
+        return (tried.link_share = std::round(tried.link_share * 100 + 1) / 100) <= 1;
+      })) {
+    found.push_back(fmt::format("link.share={}", met->link_share));
+  }
+  if (const auto met = first_met(budget, workload, [&](Budget& tried) {
+        return (tried.catch_up = longer(tried.catch_up, 1.05)) <= 24h * 30;
+      })) {
+    found.push_back("budget.catch_up=" + format_duration(met->catch_up));
+  }
+  if (const auto met = first_met(budget, workload, [&](Budget& tried) {
+        return (tried.outage = longer(tried.outage, 0.95)) >= 1s;
+      })) {
+    found.push_back("budget.outage=" + format_duration(met->outage));
+  }
+  if (const auto met = first_met(budget, workload, [](Budget& tried) {
+        return (tried.link_mbit = std::ceil(tried.link_mbit * 1.05)) <= 100'000;
+      })) {
+    found.push_back(fmt::format("link.mbit={}", met->link_mbit));
+  }
+  return found;
+}
+
+}  // namespace weir

@@ -1,0 +1,39 @@
+// What a budget costs and keeps at a steady data rate: the sums behind `weir plan`.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "link/plan/plan.h"
+
+namespace weir {
+
+struct Workload {
+  double samples_per_s = 150'000;
+  double bytes_per_sample = 2.5;
+  double substations = 14;
+  double outages_per_year = 12;  // of each link, each as long as the budget allows
+};
+
+inline constexpr double kGapsPerYearMax = 1e-6;
+
+struct Forecast {
+  Shares shares;
+  SpanLabel cut;  // of a sealed span
+  Duration hiccup_turn{};
+  Duration outage_window{};
+  Duration catch_up_p95{};          // of the slowest substation
+  double gaps_per_year = 0;         // that never heal by themselves, across all substations
+  double plant_bytes = 0;           // that the link pins on each plant node
+  double spool_bytes = 0;           // of partial spans, on each office replica of each substation
+  double office_bytes_per_day = 0;  // of each replica of each substation
+  bool keeps_up = true;             // the outage carousel turns faster than its window grows
+  bool met = true;
+};
+
+Forecast forecast(const Plan& plan, const Workload& workload);
+
+// Settings of which any one would make the budget hold. Empty if none of those tried does.
+std::vector<std::string> remedies(const Budget& budget, const Workload& workload);
+
+}  // namespace weir

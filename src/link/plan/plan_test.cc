@@ -1,0 +1,73 @@
+#include "link/plan/plan.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "link/plan/forecast.h"
+#include "link/send/cursors.h"
+
+namespace weir {
+namespace {
+
+double link_share(const Budget& budget, const Workload& workload) {
+  return forecast(Plan(budget), workload).shares.total / budget.link_bytes_per_s();
+}
+
+TEST(LossModel, AgreesWithDrawnLosses) {
+  const LossModel model{.loss = 0.1, .burst = 5};
+  std::mt19937_64 random(1);
+  const auto chance = [&](double share) { return (random() >> 11) * 0x1p-53 < share; };
+  bool lost = false;
+  int failures = 0;
+  constexpr int kStripes = 100'000;
+  for (int stripe = 0; stripe < kStripes; ++stripe) {
+    int losses = 0;
+    for (int file = 0; file < 12 * 3; ++file) {
+      lost = lost ? !chance(1 / model.burst) : chance(model.loss / model.burst / (1 - model.loss));
+      if (lost && file % 3 == 0) ++losses;
+    }
+    if (losses > 4) ++failures;
+  }
+  EXPECT_NEAR(model.stripe_failure(12, 4, 3), 1.0 * failures / kStripes, 0.003);
+}
+
+TEST(Plan, DefaultBudgetIsMetOnAQuarterOfTheLink) {
+  const Plan plan((Budget()));
+  EXPECT_EQ(plan.parity_shards[32], 4);
+  EXPECT_EQ(plan.outage.turn, 9min);
+  EXPECT_TRUE(forecast(plan, {}).met);
+  EXPECT_LE(link_share({}, {}), 0.25);
+}
+
+TEST(Plan, IncompressibleDataStretchesTheTurnsOrNeedsMostOfTheLink) {
+  const Workload noisy{.bytes_per_sample = 9.3};
+  const Forecast on_half = forecast(Plan(Budget()), noisy);
+  EXPECT_FALSE(on_half.met);
+  EXPECT_LE(on_half.catch_up_p95, 20min);
+  EXPECT_GT(on_half.outage_window, 8h + 2 * 18min);
+  EXPECT_NEAR(link_share({}, noisy), 0.5, 0.001);
+  EXPECT_TRUE(forecast(Plan(Budget{.link_share = 0.95}), noisy).met);
+  EXPECT_THAT(remedies({}, noisy), testing::SizeIs(4));
+}
+
+TEST(Plan, MoreLossBuysMoreParity) {
+  EXPECT_GT(Plan(Budget{.loss = 0.05}).parity_shards[32], Plan(Budget()).parity_shards[32] + 5);
+}
+
+TEST(Plan, DataThatOutrunsTheLinkIsSaidToDoSo) {
+  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 10}), {}).keeps_up);
+}
+
+TEST(SendingClock, PausesLengthenTheWindowByTheirSumHoweverMany) {
+  SendingClock clock;
+  for (Duration start = 100s; start < 200s; start += 2s) clock.pause(start, start + 1s);
+  EXPECT_LE(clock.pauses.size(), 16);
+  EXPECT_EQ(clock.wind_back(200s, 80s), 70s);
+  EXPECT_EQ(clock.wind_back(300s, 80s), 220s);
+  EXPECT_TRUE(clock.pauses.empty());
+}
+
+}  // namespace
+}  // namespace weir

@@ -1,0 +1,52 @@
+// What a sender notes in the log, so that any node can go on (docs/formats/diode-file.md). A stale
+// note costs only duplicates.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/status.h"
+#include "store/common/holdings.h"
+
+namespace weir {
+
+// Windows count only time spent sending: log time, less the pauses in which the outbox took
+// nothing, nobody led, or a backlog was still leaving.
+struct SendingClock {
+  struct Pause {
+    Duration from{};
+    Duration to{};
+  };
+  std::vector<Pause> pauses;  // in order, and few
+
+  void pause(Duration from, Duration to);
+  // The log time since which there has been `window` of sending. Earlier pauses are forgotten.
+  Duration wind_back(Duration now, Duration window);
+};
+
+struct CarouselCursor {
+  struct Flying {
+    Position last;            // names the span
+    uint8_t shards_sent = 0;  // of each of its stripes, at least
+  };
+  Position next_after;  // the span that joins next
+  std::vector<Flying> flying;
+};
+
+struct Cursors {
+  Duration noted_at{};    // log time
+  Position sent;          // all up to here has left at least once
+  Position window_after;  // all up to here has left the outage window
+  CarouselCursor reboot;
+  CarouselCursor outage;
+  SendingClock clock;
+  std::vector<Range> resends;  // passes still to be made, in order
+
+  std::string encode() const;
+  static Result<Cursors> decode(std::string_view bytes);
+
+  // The link needs no span up to here.
+  Position needed_after() const;
+};
+
+}  // namespace weir

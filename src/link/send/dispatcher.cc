@@ -1,0 +1,231 @@
+#include "link/send/dispatcher.h"
+
+#include "base/log.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kRetryInterval = 250ms;
+constexpr Duration kCheckInterval = 2s;
+constexpr Duration kProbeAfter = 2s;
+constexpr Duration kReliefAfter = 2s;
+// A small test write may succeed where files fail, so a failure is remembered for this long.
+constexpr Duration kBrokenMemory = 30s;
+constexpr Duration kStallAlarmAfter = 30s;
+
+// Fresh, short and plain. Names sort by age only for the sake of diodes that go by name.
+std::string file_name(const Manifest& manifest, uint64_t random) {
+  return fmt::format("{:011x}{:03x}-{:08x}{}", manifest.log_time / 1ms, manifest.counter % 0x1000,
+                     random >> 32, kDiodeFileSuffix);
+}
+
+}  // namespace
+
+Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
+                       const SenderOptions& options)
+    : runtime_(runtime),
+      plan_(plan),
+      connections_{{options.outbox, "outbox"}},
+      source_(std::move(source)),
+      keys_(options.keys),
+      gauge_(plan, options.outbox_bytes_max, options.remove_after),
+      retry_at_(runtime.now()),
+      check_at_(runtime.now()) {
+  if (std::shared_ptr<Outbox> second = options.outbox->second_connection()) {
+    connections_.push_back({std::move(second), "outbox-2"});
+  }
+}
+
+Dispatcher::Connections::iterator Dispatcher::next_connection() {
+  const auto idle = std::ranges::find_if(connections_, [](const auto& one) { return !one.upload; });
+  return idle == connections_.end() ? connections_.begin() : idle;
+}
+
+bool Dispatcher::awaits_upload() const {
+  return std::ranges::any_of(connections_,
+                             [](const auto& one) { return one.upload && !one.upload->passed; });
+}
+
+// After a failure, a server may be refusing the second upload. On a slow link, where all uploads
+// take long, a second would only lengthen the queue.
+bool Dispatcher::holds_back(const Connection& connection) const {
+  if (!connection.upload || connection.upload->passed) return false;
+  return failing_since_ || runtime_.now() - connection.upload->began < 2 * usual_upload_;
+}
+
+void Dispatcher::survey() {
+  if (surveying_ || runtime_.now() < retry_at_) return;
+  surveying_ = true;
+  const auto connection = next_connection();
+  runtime_.offload(
+      connection->lane, [outbox = connection->outbox] { return outbox->waiting(); },
+      lifetime_.guard([this, connection](const Result<std::vector<std::string>>& waiting) {
+        surveying_ = false;
+        if (!waiting.ok()) return failed(waiting.status());
+        for (std::string& name : gauge_.observe(*waiting, runtime_.now())) {
+          // One that stays shows up in the next listing, and gets its turn again.
+          runtime_.on_lane(connection->lane, [outbox = connection->outbox, name = std::move(name)] {
+            outbox->remove(name).IgnoreError();
+          });
+        }
+        if (!gauge_.full()) {
+          full_since_.reset();
+          probed_ = false;
+        } else if (!full_since_) {
+          full_since_ = runtime_.now();
+        }
+      }));
+}
+
+void Dispatcher::rest() {
+  full_since_.reset();
+  returned_.clear();
+  if (!broken_at_) failing_since_.reset();
+}
+
+void Dispatcher::check() {
+  if (checking_ || runtime_.now() < check_at_) return;
+  checking_ = true;
+  const auto connection = next_connection();
+  runtime_.offload(
+      connection->lane, [outbox = connection->outbox] { return outbox->prepare(); },
+      lifetime_.guard([this](const Status& prepared) {
+        checking_ = false;
+        check_at_ = runtime_.now() + kCheckInterval;
+        if (!prepared.ok()) return failed(prepared);
+        if (broken_at_ && runtime_.now() - *broken_at_ > kBrokenMemory) broken_at_.reset();
+      }));
+}
+
+bool Dispatcher::ready() const {
+  if (std::ranges::any_of(connections_, [this](const auto& one) { return holds_back(one); })) {
+    return false;
+  }
+  const bool idle = std::ranges::any_of(connections_, [](const auto& one) { return !one.upload; });
+  return idle && !full_since_ && runtime_.now() >= retry_at_;
+}
+
+bool Dispatcher::flowing() const { return stalled_for() == Duration{}; }
+
+bool Dispatcher::wants_probe() const {
+  return full_since_ && !probed_ && !awaits_upload() && runtime_.now() - *full_since_ > kProbeAfter;
+}
+
+bool Dispatcher::wants_relief() const {
+  return failing_since_ && broken_at_ && *broken_at_ - *failing_since_ >= kReliefAfter;
+}
+
+Duration Dispatcher::stalled_for() const {
+  const Duration now = runtime_.now();
+  Duration since = std::min(full_since_.value_or(now), failing_since_.value_or(now));
+  for (const Connection& connection : connections_) {
+    if (!connection.upload || connection.upload->passed) continue;
+    since = std::min(since, connection.upload->began + gauge_.patience());
+  }
+  return now - since;
+}
+
+std::optional<Cargo> Dispatcher::take_returned() {
+  if (returned_.empty()) return std::nullopt;
+  Cargo cargo = std::move(returned_.front());
+  returned_.pop_front();
+  return cargo;
+}
+
+// A file that could not be written is no loss of the diode's, so its number is used again.
+uint64_t Dispatcher::next_counter(uint64_t session) const {
+  uint64_t used = newest_written_.session == session ? newest_written_.counter : 0;
+  for (const Connection& connection : connections_) {
+    const std::optional<Upload>& upload = connection.upload;
+    if (upload && upload->session == session) used = std::max(used, upload->counter);
+  }
+  return used + 1;
+}
+
+void Dispatcher::send(Cargo cargo, Task done) {
+  const auto connection = next_connection();
+  cargo.manifest.counter = next_counter(cargo.manifest.session);
+  connection->upload = {++uploads_begun_, runtime_.now(), cargo.manifest.session,
+                        cargo.manifest.counter};
+  probed_ = full_since_.has_value();
+  std::string name = file_name(cargo.manifest, runtime_.random());
+  auto shared = std::make_shared<Cargo>(std::move(cargo));
+  runtime_.offload(
+      connection->lane,
+      [outbox = connection->outbox, cutting = cutting_, source = source_, keys = keys_, name,
+       shared]() -> Result<uint64_t> {
+        std::unique_lock lock(*cutting);
+        CutPackets made = cut(shared->live);
+        lock.unlock();
+        for (const auto& [span, error] : made.failures) {
+          log::error("a live span cannot be sent: {}", message_of(error));
+        }
+        made.packets.insert(made.packets.end(), shared->sealed.begin(), shared->sealed.end());
+        const std::vector<SharedBytes> pieces = pack(source, shared->manifest, made.packets, keys);
+        WEIR_TRY(outbox->put(name, pieces));
+        uint64_t size = 0;
+        for (const SharedBytes& piece : pieces) size += piece->size();
+        return size;
+      },
+      lifetime_.guard([this, connection, name, shared,
+                       done = std::move(done)](const Result<uint64_t>& size) mutable {
+        sent(connection, std::move(name), size, std::move(*shared));
+        done();
+      }));
+}
+
+void Dispatcher::sent(Connections::iterator connection, std::string name,
+                      const Result<uint64_t>& size, Cargo cargo) {
+  const Upload upload = *std::exchange(connection->upload, std::nullopt);
+  if (!size.ok()) {
+    ++failed_files_;
+    // Trying an oversized file again would block all that follows it.
+    const bool has_packets = !cargo.live.empty() || !cargo.sealed.empty();
+    if (has_packets && !absl::IsOutOfRange(size.status())) returned_.push_back(std::move(cargo));
+    if (upload.passed) return;
+    failed(size.status());
+    if (awaits_upload()) retry_at_ = runtime_.now();  // its outcome will tell more
+    return;
+  }
+  if (!upload.passed) {
+    newest_written_ = upload;
+    usual_upload_ = std::max(runtime_.now() - upload.began, usual_upload_ / 2);
+    connections_.splice(connections_.begin(), connections_, connection);
+    for (Connection& other : connections_) {
+      if (other.upload && other.upload->number < upload.number) other.upload->passed = true;
+    }
+  }
+  ++files_;
+  bytes_ += *size;
+  failing_since_.reset();
+  broken_at_.reset();
+  check_at_ = runtime_.now() + kCheckInterval;
+  // The delay of a file that was passed was its connection's, not the link's.
+  const Duration began = upload.passed ? runtime_.now() : upload.began;
+  gauge_.wrote(std::move(name), *size, cargo.in_backlog, began, runtime_.now());
+}
+
+void Dispatcher::failed(const Status& error) {
+  error_ = error;
+  retry_at_ = runtime_.now() + kRetryInterval;
+  if (!failing_since_) failing_since_ = runtime_.now();
+  const bool diode_is_slow = absl::IsFailedPrecondition(error) || absl::IsOutOfRange(error) ||
+                             (absl::IsResourceExhausted(error) && gauge_.waiting_files() > 0);
+  if (!diode_is_slow) broken_at_ = runtime_.now();
+}
+
+std::optional<Alarm> Dispatcher::alarm() const {
+  if (wants_relief()) {
+    return Alarm{"outbox_unwritable",
+                 fmt::format("cannot write the outbox: {}", message_of(error_)),
+                 "Check the folder or server that link.outbox names."};
+  }
+  if (stalled_for() < kStallAlarmAfter) return std::nullopt;
+  return Alarm{"outbox_stalled",
+               fmt::format("the diode has taken no file for {}{}",
+                           format_duration(std::chrono::floor<std::chrono::seconds>(stalled_for())),
+                           failing_since_ ? ": " + message_of(error_) : ""),
+               "Check the diode. If it never deletes what it has sent, set link.remove_after."};
+}
+
+}  // namespace weir

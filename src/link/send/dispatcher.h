@@ -1,0 +1,110 @@
+// Works a node's outbox from the loop: one file at a time on each connection, and none while the
+// diode takes none. Where there are two, a file passes one whose upload has stalled, and its echoes
+// stand in for that one's live spans.
+#pragma once
+
+#include <list>
+#include <mutex>
+
+#include "base/alarm.h"
+#include "base/runtime.h"
+#include "link/format/cut_span.h"
+#include "link/outbox/outbox_gauge.h"
+#include "link/send/sender.h"
+
+namespace weir {
+
+struct Cargo {
+  Manifest manifest;             // without its counter and its packets
+  std::vector<ShardOrder> live;  // cut as the file is written; only files have their spans
+  std::vector<Packet> sealed;
+  bool in_backlog = false;
+};
+
+class Dispatcher {
+ public:
+  Dispatcher(Runtime& runtime, const Plan& plan, std::string source, const SenderOptions& options);
+
+  // Once a tick while sending: looks at what waits, and removes what is stale.
+  void survey();
+  // Once a tick while another node sends: a stall is no longer this one's to report.
+  void rest();
+  // Once a tick on every node: finds out now and then whether the outbox can be written.
+  void check();
+
+  // Whether `send` may be called with packets.
+  bool ready() const;
+  // Whether files are leaving about as fast as they are made.
+  bool flowing() const;
+  // Whether to send one heartbeat into a stalled outbox. If the diode takes it, the files before it
+  // were passed over, and hold nothing up any more.
+  bool wants_probe() const;
+  // The packets of a file that could not be written, which belong in the next.
+  std::optional<Cargo> take_returned();
+  void send(Cargo cargo, Task done);
+
+  bool writable() const { return !broken_at_; }
+  // Whether writing has failed for a while, for a reason that another node may not have.
+  bool wants_relief() const;
+
+  const OutboxGauge& gauge() const { return gauge_; }
+  uint64_t files() const { return files_; }
+  uint64_t bytes() const { return bytes_; }
+  uint64_t failed_files() const { return failed_files_; }
+  std::optional<Alarm> alarm() const;
+
+ private:
+  struct Upload {
+    uint64_t number = 0;
+    Duration began{};
+    uint64_t session = 0;
+    uint64_t counter = 0;
+    bool passed = false;  // a later file has been written
+  };
+  struct Connection {
+    std::shared_ptr<Outbox> outbox;
+    Lane lane;
+    std::optional<Upload> upload;
+  };
+  using Connections = std::list<Connection>;
+
+  // The first that is idle, or else the first.
+  Connections::iterator next_connection();
+  // Whether an upload is under way that no other has passed.
+  bool awaits_upload() const;
+  // Whether the next file must wait for the connection's upload, and not pass it.
+  bool holds_back(const Connection& connection) const;
+  uint64_t next_counter(uint64_t session) const;
+  void sent(Connections::iterator connection, std::string name, const Result<uint64_t>& size,
+            Cargo cargo);
+  void failed(const Status& error);
+  Duration stalled_for() const;
+
+  Runtime& runtime_;
+  const Plan& plan_;
+  Connections connections_;  // the one that last wrote promptly comes first
+  std::shared_ptr<std::mutex> cutting_ = std::make_shared<std::mutex>();
+  std::string source_;
+  std::vector<SigningKey> keys_;
+  OutboxGauge gauge_;
+
+  Upload newest_written_;
+  Duration usual_upload_{};  // the longest of the last few
+  std::optional<Duration> full_since_;
+  std::optional<Duration> failing_since_;  // until a file is written
+  std::optional<Duration> broken_at_;      // the latest failure that is this node's own
+  Duration retry_at_{};
+  Duration check_at_{};
+  Status error_;
+  bool surveying_ = false;
+  bool checking_ = false;
+  bool probed_ = false;
+  std::deque<Cargo> returned_;
+  uint64_t uploads_begun_ = 0;
+  uint64_t files_ = 0;
+  uint64_t bytes_ = 0;
+  uint64_t failed_files_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,31 @@
+// Carries a range on a disk: `weir export` saves these files at a plant, and `weir import` uploads
+// them to the office, which takes them as it takes any diode file.
+#pragma once
+
+#include <functional>
+
+#include "link/format/keys.h"
+#include "link/format/manifest.h"
+#include "store/store.h"
+
+namespace weir {
+
+class Export {
+ public:
+  // On the loop, on any plant node. Errors are those of Sender::resend, but for `refused`.
+  static Result<Export> prepare(const Store& store, std::vector<SigningKey> keys,
+                                std::string_view code);
+
+  // On a thread that may block: passes diode files to `sink`, back to back.
+  Status write(const std::function<Status(std::string_view piece)>& sink) const;
+
+ private:
+  Export() = default;
+
+  std::vector<SigningKey> keys_;
+  std::string source_;
+  Manifest manifest_;
+  std::vector<SpanPtr> spans_;
+};
+
+}  // namespace weir

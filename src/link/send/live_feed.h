@@ -1,0 +1,65 @@
+// Sends live spans: each at once, then as echoes in a few later files, which heals a burst, and
+// then in the hiccup carousel until a sealed span has taken over.
+#pragma once
+
+#include <deque>
+
+#include "link/format/cut_span.h"
+#include "link/plan/credit.h"
+#include "link/plan/plan.h"
+
+namespace weir {
+
+// What is left of a file that is being filled.
+class FileRoom {
+ public:
+  explicit FileRoom(uint64_t bytes) : bytes_(bytes) {}
+
+  // Takes the room for a packet, if there is any.
+  bool take(uint64_t cost_bytes) {
+    if (cost_bytes > bytes_ || packets_ == kPacketsMax) return false;
+    bytes_ -= cost_bytes;
+    ++packets_;
+    return true;
+  }
+
+ private:
+  static constexpr uint32_t kPacketsMax = 4096;  // their labels must fit in kHeadBytesMax
+
+  uint64_t bytes_;
+  uint32_t packets_ = 0;
+};
+
+class LiveFeed {
+ public:
+  explicit LiveFeed(const Plan& plan) : plan_(plan) {}
+
+  // In order of position. One that was `sent` before only joins the carousel.
+  void add(SpanPtr span, bool sent);
+  // Lets go of spans up to `sealed` that are older than the window, or more than memory should
+  // hold.
+  void expire(Position sealed, Duration log_time);
+
+  void earn(const Shares& shares, Duration elapsed);
+  // The packets for the next file. All use up `link` credit, but only the carousel waits for it.
+  std::vector<ShardOrder> fill(FileRoom& room, Credit& link);
+
+  // Where the oldest span begins that has not been in a file yet.
+  std::optional<Position> unsent_after() const;
+  uint64_t unsent_bytes() const { return unsent_bytes_; }
+  uint64_t carousel_bytes() const { return carousel_bytes_; }
+
+ private:
+  const Plan& plan_;
+  std::deque<ShardOrder> unsent_;
+  std::deque<std::vector<ShardOrder>> earlier_files_;  // their first sendings, newest first
+  std::deque<ShardOrder> carousel_;
+  size_t cursor_ = 0;
+  size_t echoes_ = kEchoes.size();
+  uint64_t unsent_bytes_ = 0;
+  uint64_t carousel_bytes_ = 0;
+  Credit echo_credit_;
+  Credit carousel_credit_;
+};
+
+}  // namespace weir

@@ -1,0 +1,65 @@
+// Decides what a leading sender sends, and at which rates. It does no I/O: it reads the store's
+// list of spans, and answers with orders for shards.
+#pragma once
+
+#include "link/send/carousel.h"
+#include "link/send/cursors.h"
+#include "link/send/live_feed.h"
+
+namespace weir {
+
+class Schedule {
+ public:
+  // Goes on from an earlier sender's `cursors`.
+  Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time);
+
+  // Queues the spans that the store has gained. Call it before they can be sealed away.
+  void take_new_spans();
+  // Once a tick. `flowing` is whether the outbox takes files, and `capacity` how many bytes a
+  // second it has lately been able to.
+  void advance(Duration log_time, bool flowing, double capacity_bytes_per_s);
+  // Once a file is loaded: gives the repeats their share of the next one.
+  void earn_next_file(Duration since_last);
+
+  // The live packets of the next file.
+  std::vector<ShardOrder> fill_live(FileRoom& room, Credit& link) { return live_.fill(room, link); }
+  // The sealed shards that are due, up to about `bytes_max`.
+  std::vector<ShardOrder> order_sealed(uint64_t bytes_max);
+
+  // `refused` if too many wait already.
+  Status resend(Range range);
+
+  // Whether sealed spans are leaving for the first time, which they do at the full link rate.
+  bool has_backlog() const { return backlog_.has_value(); }
+  uint64_t unsent_bytes() const;
+  const Shares& shares() const { return shares_; }
+  Cursors cursors() const;
+
+ private:
+  void replan(double capacity_bytes_per_s);
+  void tend_backlog();
+  void plan_resend(double capacity_bytes_per_s);
+  Position sent() const;
+  std::vector<Carousel*> turning();
+
+  const Store& store_;
+  const Plan& plan_;
+  LiveFeed live_;
+  Carousel reboot_;
+  Carousel outage_;
+  std::optional<Carousel> backlog_;
+  std::optional<Carousel> resend_;  // the first of `resends_`
+  std::vector<Range> resends_;
+  Position taken_;  // all up to here has been sent or queued
+  Position window_after_;
+  Position sealed_;  // as of the last tick
+  SendingClock clock_;
+  Duration now_;
+  Duration replanned_at_;
+  uint64_t new_live_bytes_ = 0;  // since then
+  Duration unearned_{};          // time that has passed, and that no file has had the repeats of
+  double live_bytes_per_s_ = 0;
+  Shares shares_;
+};
+
+}  // namespace weir

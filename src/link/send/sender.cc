@@ -1,0 +1,298 @@
+#include "link/send/sender.h"
+
+#include "base/log.h"
+#include "base/version.h"
+#include "link/send/describe.h"
+#include "link/send/loader.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kHealthInterval = 1s;  // without a quorum
+constexpr Duration kHandOverInterval = 3s;
+constexpr Duration kNoteIntervalMax = 2s;
+constexpr size_t kSealsListed = 4;
+// Catch-up may be this much slower than the budget, for this long, before a person is told.
+constexpr double kStretchTolerated = 1.1;
+constexpr Duration kStretchAlarmAfter = 30s;
+
+// These bound the size of a manifest.
+constexpr size_t kHealthItemsMax = 12;
+constexpr size_t kHealthTextBytesMax = 400;
+
+struct Moment {
+  Duration log_time{};
+  int64_t wall_ns = 0;
+};
+
+void shorten(std::string& text) {
+  size_t size = std::min(text.size(), kHealthTextBytesMax);
+  while (size > 0 && size < text.size() && (text[size] & 0xc0) == 0x80) --size;  // whole UTF-8
+  text.resize(size);
+}
+
+}  // namespace
+
+struct Sender::State {
+  State(Runtime& on, Store& spans, SenderHost& plant, const SenderOptions& options)
+      : runtime(on),
+        store(spans),
+        host(plant),
+        plan(options.budget),
+        dispatcher(on, plan, spans.source(), options) {}
+
+  void tick();
+  void tick_leading();
+  void send_owed_file();
+  void send(Cargo cargo);
+  void note();
+  void list_new_seals();
+  void new_session();
+  Cursors cursors() const { return loader ? loader->schedule().cursors() : noted; }
+  KeptBudget kept_budget() const;
+  PlantHealth health() const;
+  std::vector<Alarm> alarms() const;
+
+  Runtime& runtime;
+  Store& store;
+  SenderHost& host;
+  const Plan plan;
+  Dispatcher dispatcher;
+  std::unique_ptr<Loader> loader;  // while leading
+  Cursors noted;
+  std::vector<SealSum> seals;
+  uint64_t session = 0;
+  std::optional<Moment> complete_at;  // while leading: all saved before this is in the store
+  bool file_owed = false;
+  bool span_awaited = false;
+  Duration next_tick{};
+  Duration next_note{};
+  Duration next_health{};
+  Duration next_hand_over{};
+  std::optional<Duration> stretched_since;
+  Lifetime lifetime;
+};
+
+void Sender::State::tick() {
+  const Duration now = runtime.now();
+  next_tick = std::max(next_tick + plan.tick, now + plan.tick / 2);
+  runtime.after(next_tick - now, lifetime.guard([this] { tick(); }));
+  dispatcher.check();
+  if (loader) return tick_leading();
+  if (host.has_quorum()) return dispatcher.rest();
+  if (now < next_health) return;
+  next_health = now + std::max(kHealthInterval, plan.tick);
+  dispatcher.survey();
+  if (dispatcher.ready()) send({});
+}
+
+void Sender::State::tick_leading() {
+  const Duration now = runtime.now();
+  span_awaited = false;
+  send_owed_file();  // the last tick's, if its span is late
+  dispatcher.survey();
+  loader->advance(host.log_time(), dispatcher);
+  if (loader->schedule().shares().stretch <= kStretchTolerated) {
+    stretched_since.reset();
+  } else if (!stretched_since) {
+    stretched_since = now;
+  }
+  if (complete_at && dispatcher.wants_probe()) send({});
+
+  // The host may answer at once, and may even end the leadership.
+  if (now >= next_note) note();
+  file_owed = span_awaited = true;
+  const Moment asked{host.log_time(), runtime.wall_ns()};
+  host.close_tick(lifetime.guard([this, asked, asked_in = session] {
+    if (asked_in != session) return;
+    if (!complete_at || asked.log_time >= complete_at->log_time) complete_at = asked;
+    span_awaited = false;
+    send_owed_file();
+  }));
+  if (loader && dispatcher.wants_relief() && now >= next_hand_over) {
+    next_hand_over = now + kHandOverInterval;
+    host.hand_over();
+  }
+}
+
+void Sender::State::send_owed_file() {
+  if (!loader || !complete_at || !file_owed || span_awaited || !dispatcher.ready()) return;
+  file_owed = false;
+  std::optional<Cargo> returned = dispatcher.take_returned();
+  send(returned ? *std::move(returned) : loader->load(dispatcher.gauge()));
+}
+
+void Sender::State::send(Cargo cargo) {
+  Manifest& manifest = cargo.manifest = describe(store);
+  manifest.standing = loader ? Standing::leading : Standing::no_quorum;
+  manifest.session = session;
+  const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
+  manifest.log_time = moment.log_time;
+  manifest.wall_ns = moment.wall_ns;
+  const Cursors now = cursors();
+  manifest.sending_after = std::max(now.window_after, store.floor().position);
+  manifest.resending = now.resends;
+  list_new_seals();
+  manifest.seals = seals;
+  manifest.budget = kept_budget();
+  manifest.health = health();
+  dispatcher.send(std::move(cargo), lifetime.guard([this] { send_owed_file(); }));
+}
+
+void Sender::State::note() {
+  next_note = runtime.now() + std::min(kNoteIntervalMax, plan.budget.catch_up / 4);
+  const Cursors now = cursors();
+  // Once all has left the windows, an idle plant's log stays still.
+  const Position head = store.applied().position;
+  if (now.needed_after() < head || noted.needed_after() < head) host.note(now.encode());
+}
+
+void Sender::State::list_new_seals() {
+  const Position sealed = store.sealed().position;
+  if (sealed == Position{} || (!seals.empty() && seals.back().range.last == sealed)) return;
+  for (const SpanPtr& span : store.spans_after(sealed - 1, 1)) {
+    if (span->header().kind != SpanKind::sealed) return;
+    seals.push_back({range_of(span->header()), span->header().row_checksum});
+  }
+  if (seals.size() > kSealsListed) seals.erase(seals.begin());
+}
+
+void Sender::State::new_session() {
+  session = runtime.random();
+  stretched_since.reset();
+  complete_at.reset();
+}
+
+KeptBudget Sender::State::kept_budget() const {
+  const OutboxGauge& gauge = dispatcher.gauge();
+  return {.loss = plan.budget.loss,
+          .burst = plan.budget.burst,
+          .outage = plan.budget.outage,
+          .catch_up = plan.catch_up(loader ? loader->schedule().shares().stretch : 1),
+          .catch_up_wanted = plan.budget.catch_up,
+          .tick = plan.tick,
+          .pick_up = gauge.pick_up(),
+          .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
+          .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s())};
+}
+
+PlantHealth Sender::State::health() const {
+  PlantHealth health = host.health();
+  health.version = version();
+  health.unsent_bytes = loader ? loader->schedule().unsent_bytes() : 0;
+  for (Alarm& alarm : alarms()) {
+    if (std::ranges::count(health.alarms, alarm.code, &Alarm::code) == 0) {
+      health.alarms.push_back(std::move(alarm));
+    }
+  }
+  health.alarms.resize(std::min(health.alarms.size(), kHealthItemsMax));
+  for (Alarm& alarm : health.alarms) {
+    shorten(alarm.message);
+    shorten(alarm.action);
+  }
+  return health;
+}
+
+std::vector<Alarm> Sender::State::alarms() const {
+  std::vector<Alarm> alarms;
+  if (std::optional<Alarm> alarm = dispatcher.alarm()) alarms.push_back(*std::move(alarm));
+  if (stretched_since && runtime.now() - *stretched_since > kStretchAlarmAfter) {
+    const KeptBudget kept = kept_budget();
+    alarms.push_back(
+        {"catch_up_stretched",
+         fmt::format("catching up after an outage would take {}, not {}: the link takes about "
+                     "{:.0f} Mbit/s, and repeats may fill {:.0f}% of the configured {} Mbit/s",
+                     format_duration(std::chrono::ceil<std::chrono::seconds>(kept.catch_up)),
+                     format_duration(kept.catch_up_wanted), kept.link_bytes_per_s * 8e-6,
+                     plan.budget.link_share * 100, plan.budget.link_mbit),
+         "Check link.mbit and link.files_per_hour against the diode; `weir plan` shows what "
+         "fits."});
+  }
+  return alarms;
+}
+
+Sender::Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options)
+    : state_(std::make_unique<State>(runtime, store, host, options)) {
+  state_->new_session();
+}
+
+Sender::~Sender() = default;
+
+void Sender::start() {
+  State& state = *state_;
+  state.next_tick = state.next_note = state.next_health = state.next_hand_over =
+      state.runtime.now();
+  state.store.on_change(state.lifetime.guard([&state] {
+    if (state.loader) state.loader->schedule().take_new_spans();
+  }));
+  state.runtime.post(state.lifetime.guard([&state] { state.tick(); }));
+}
+
+void Sender::restore(std::string_view cursors) {
+  Result<Cursors> decoded = Cursors::decode(cursors);
+  if (!decoded.ok()) return log::warning("ignoring a note: {}", message_of(decoded.status()));
+  state_->noted = *std::move(decoded);
+  state_->store.pin_after(std::min(state_->noted.needed_after(), state_->cursors().needed_after()));
+}
+
+std::string Sender::note_of_all_sent(const Boundary& head) {
+  return Cursors{.noted_at = head.log_time, .sent = head.position}.encode();
+}
+
+void Sender::lead() {
+  State& state = *state_;
+  state.loader = std::make_unique<Loader>(state.runtime, state.store, state.plan, state.noted,
+                                          state.host.log_time());
+  state.new_session();
+}
+
+void Sender::follow() {
+  if (!state_->loader) return;
+  state_->loader.reset();
+  state_->new_session();
+}
+
+Result<Range> Sender::resend(std::string_view code) {
+  if (!state_->loader) return refused("this node is not the one that sends");
+  WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
+  WEIR_TRY(state_->loader->schedule().resend(range));
+  state_->store.pin_after(std::min(state_->noted.needed_after(), range.after));
+  state_->note();
+  return range;
+}
+
+bool Sender::outbox_writable() const { return state_->dispatcher.writable(); }
+
+SenderStats Sender::stats() const {
+  const State& state = *state_;
+  const Cursors cursors = state.cursors();
+  return {.files = state.dispatcher.files(),
+          .bytes = state.dispatcher.bytes(),
+          .failed_files = state.dispatcher.failed_files(),
+          .sent = cursors.sent,
+          .sending_after = cursors.window_after,
+          .unsent_bytes = state.loader ? state.loader->schedule().unsent_bytes() : 0,
+          .resending = cursors.resends,
+          .stalled = state.loader && !state.dispatcher.flowing(),
+          .budget = state.kept_budget()};
+}
+
+std::vector<Alarm> Sender::alarms() const { return state_->alarms(); }
+
+void Sender::report(Metrics& metrics) const {
+  const SenderStats now = stats();
+  metrics.counter("weir_sender_files_total", "Files written to the outbox.", now.files);
+  metrics.counter("weir_sender_bytes_total", "Bytes written to the outbox.", now.bytes);
+  metrics.counter("weir_sender_failed_files_total", "Files that could not be written.",
+                  now.failed_files);
+  metrics.gauge("weir_sender_unsent_bytes", "Spans that have never left.", now.unsent_bytes);
+  metrics.gauge("weir_sender_stalled", "1 while the outbox does not drain.", now.stalled ? 1 : 0);
+  metrics.gauge("weir_sender_catch_up_seconds", "The catch-up time that the link can keep.",
+                to_seconds(now.budget.catch_up));
+  metrics.gauge("weir_sender_pick_up_seconds", "How long files wait for a polling diode.",
+                to_seconds(now.budget.pick_up));
+  metrics.gauge("weir_sender_link_bytes_per_second", "The rate that the diode is found to take.",
+                now.budget.link_bytes_per_s);
+}
+
+}  // namespace weir

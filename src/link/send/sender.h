@@ -1,0 +1,103 @@
+// A plant node's end of the link (docs/link.md). Every node has one for as long as it runs. The
+// leader's closes the ticks and writes the files; the others keep its cursors, ready to go on.
+// Nothing here ever delays a write.
+//
+//     WEIR_ASSIGN(SenderOptions options, SenderOptions::from(settings, fs, node_name));
+//     Sender sender(runtime, store, host, options);
+//     sender.start();
+#pragma once
+
+#include <memory>
+
+#include "base/metrics.h"
+#include "link/format/keys.h"
+#include "link/format/manifest.h"
+#include "link/outbox/outbox.h"
+#include "link/plan/budget.h"
+#include "store/store.h"
+
+namespace weir {
+
+// What the sender needs of its plant. Called on the loop.
+class SenderHost {
+ public:
+  virtual ~SenderHost() = default;
+
+  // Once a tick while leading: proposes a boundary if anything was written since the last, or if a
+  // seal is due. Calls `done` once that span is in the store, or at once if none is needed. If
+  // `done` is late or dropped, the tick's file leaves without the span.
+  virtual void close_tick(Task done) = 0;
+  // Proposes a log entry that closes no tick and counts as no write. Where it is applied, on every
+  // node, it goes to Sender::restore. It may be lost. The newest must outlive log trimming.
+  virtual void note(std::string cursors) = 0;
+  // This node cannot write its outbox: pass the leadership to a peer whose sender says
+  // `outbox_writable`, if there is one. Repeated every few seconds.
+  virtual void hand_over() = 0;
+
+  // The log time that a boundary proposed now would get; on other nodes, the newest known.
+  virtual Duration log_time() const = 0;
+  // False once this node has known of no leader for a few seconds: it then sends its health.
+  virtual bool has_quorum() const = 0;
+  // The sender adds `version`, `unsent_bytes` and its own alarms.
+  virtual PlantHealth health() const = 0;
+};
+
+struct SenderOptions {
+  Budget budget;
+  std::vector<SigningKey> keys;  // each signs every file
+  std::shared_ptr<Outbox> outbox;
+  uint64_t outbox_bytes_max = uint64_t{2} << 30;
+  // For a diode that never deletes: the sender removes its own files after this long.
+  std::optional<Duration> remove_after;
+
+  // Reads `budget.*`, `link.*` and the files that they name.
+  static Result<SenderOptions> from(const Settings& settings, FileSystem& fs,
+                                    const std::string& node);
+};
+
+struct SenderStats {
+  uint64_t files = 0;
+  uint64_t bytes = 0;
+  uint64_t failed_files = 0;
+  Position sent;           // all up to here has left at least once
+  Position sending_after;  // as in the manifest
+  uint64_t unsent_bytes = 0;
+  std::vector<Range> resending;
+  bool stalled = false;  // the outbox is not draining
+  KeptBudget budget;
+};
+
+// Lives on the loop, and may be destroyed at any time, before its store and its host.
+class Sender {
+ public:
+  // Pins what the link still needs in `store`, on every node.
+  Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options);
+  ~Sender();
+  void start();
+
+  // Takes the newest note: at a start, and whenever one is applied. With none, everything in the
+  // store counts as unsent.
+  void restore(std::string_view cursors);
+  // The note of a sender that has sent all up to `head` on time, for a history built offline.
+  static std::string note_of_all_sent(const Boundary& head);
+
+  // Call `lead` once this node leads and has applied an entry of its own term.
+  void lead();
+  void follow();
+
+  // Sends the spans that a telephone code (resend_code.h) names, at spare link rate, and goes on
+  // after a failover. Returns the part that the plant has. `refused` unless leading; `invalid` for
+  // a mistyped code or another chain's; `not_found` if nothing is left of the range.
+  Result<Range> resend(std::string_view code);
+
+  bool outbox_writable() const;
+  SenderStats stats() const;
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  struct State;
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace weir

@@ -1,0 +1,367 @@
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <numeric>
+
+#include "link/format/resend_code.h"
+#include "link/send/export.h"
+#include "link/test_link.h"
+
+namespace weir::test_link {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+
+// Norrvik's proportions, with a five-hundredth of its bytes and a twelfth of its times.
+constexpr Budget kSmall{.outage = 20min, .catch_up = 50s, .link_mbit = 2};
+constexpr double kSmallBytesPerS = 1000;
+constexpr Budget kTiny{.loss = 0.1, .outage = 5s, .catch_up = 2s};
+
+Duration percentile(const std::vector<Duration>& sorted, double share) {
+  return sorted[static_cast<size_t>(share * (sorted.size() - 1))];
+}
+
+Manifest manifest_of(const std::string& file) { return read_head_unverified(file).manifest; }
+
+TEST(Sender, LiveSpansArriveWithTheirTickDespiteBursts) {
+  Link link(1, Budget{.loss = 0.002}, 3000);
+  link.plant.start_sender();
+  const std::vector<Duration> lags = link.sample_lag(20min);
+  EXPECT_GT(link.diode.stats().files_lost, 0);
+  EXPECT_LT(percentile(lags, 0.99), 100ms);
+  EXPECT_NEAR(link.diode.stats().files_in, 50'000 / 3.0, 3);
+}
+
+TEST(Sender, FilesStayEvenThroughSlowReadsAndRefusedUploads) {
+  Link link(22, Budget{.outage = 20min, .catch_up = 25s, .link_mbit = 20}, 8000);
+  link.plant.build_history(22min);
+  link.plant.slow_lanes(4ms);
+  link.plant.start_sender();
+  link.scheduler.run_for(30s);
+  std::vector<double> sizes;
+  link.plant.outbox->on_put = [&](const std::string& file) { sizes.push_back(file.size()); };
+  const auto mean = [&] { return std::reduce(sizes.begin(), sizes.end()) / sizes.size(); };
+  link.scheduler.run_for(30s);
+  const double usual = mean();
+  EXPECT_LT(std::ranges::max(sizes), 1.3 * usual);
+
+  sizes.clear();
+  for (int hiccup = 0; hiccup < 6; ++hiccup) {
+    link.plant.outbox->error = refused("busy");
+    link.scheduler.run_for(100ms);
+    link.plant.outbox->error = ok();
+    link.scheduler.run_for(4900ms);
+  }
+  EXPECT_LT(std::ranges::max(sizes), 1.5 * usual);
+  EXPECT_NEAR(mean() * sizes.size(), usual * (30s / link.plant.options.budget.tick()), 5 * usual);
+}
+
+TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {
+  Link link(2, kSmall, kSmallBytesPerS);
+  link.plant.build_history(kSmall.outage - 1min);
+  link.plant.start_sender();
+  link.suffer(DiodeMode::blackhole, 1min);
+  EXPECT_LT(link.time_to_current(5min), kSmall.catch_up);
+  EXPECT_GT(link.office.reassembler.stats().rebuilt_shards, 0);
+  EXPECT_EQ(link.office.newest.budget.catch_up, kSmall.catch_up);
+}
+
+TEST(Sender, FailoversInAnOutageAndItsCatchUpCostLittle) {
+  Link link(3, kSmall, kSmallBytesPerS);
+  link.plant.build_history(kSmall.outage - 2min);
+  for (int i = 0; i < 2; ++i) {
+    link.plant.start_sender();
+    link.suffer(DiodeMode::blackhole, 1min);
+  }
+  link.scheduler.run_for(20s);
+  link.plant.start_sender();
+  EXPECT_LT(20s + link.time_to_current(5min), kSmall.catch_up);
+}
+
+TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
+  Link link(21, Budget{.link_mbit = 4, .files_per_hour = 3600}, 1500);
+  link.share_history(1h);
+  link.plant.start_sender();
+  link.scheduler.run_for(10min);
+  link.suffer(DiodeMode::blackhole, 2min);
+  EXPECT_LT(link.time_to_current(20min, 2s), 75s);
+}
+
+TEST(Sender, TinyBudgetHealsAgainAndAgainAtTenPercentLoss) {
+  Link link(4, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  std::vector<Duration> healed;
+  for (int outage = 0; outage < 20; ++outage) {
+    link.suffer(DiodeMode::blackhole, kTiny.outage);
+    healed.push_back(link.time_to_current(30s, 500ms));
+    link.scheduler.run_for(3s);
+  }
+  std::ranges::sort(healed);
+  EXPECT_LE(percentile(healed, 0.95), kTiny.catch_up);
+  EXPECT_LT(healed.back(), 30s);
+}
+
+TEST(Sender, NothingOlderThanTheOutagePlusTwoCatchUpsIsSentAgain) {
+  Link link(5, kTiny, 20'000);
+  Duration oldest{};
+  link.plant.outbox->on_put = [&](const std::string& file) {
+    const Manifest manifest = manifest_of(file);
+    for (const PacketLabel& packet : manifest.packets) {
+      const Duration first_row = *link.plant.written_after(packet.span.range.after);
+      oldest = std::max(oldest, link.scheduler.now() - first_row);
+    }
+  };
+  link.plant.start_sender();
+  link.scheduler.run_for(30s);
+  EXPECT_LE(oldest, kTiny.outage + 2 * kTiny.catch_up);
+  EXPECT_GE(oldest, kTiny.outage + kTiny.catch_up);
+}
+
+TEST(Sender, IdlePlantSendsBareHeartbeatsAndStopsNoting) {
+  Link link(6, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(3s);
+  link.plant.bytes_per_s = 0;
+  link.scheduler.run_for(15s);
+  const uint64_t notes = link.plant.notes;
+  const uint64_t counter = link.office.newest.counter;
+  link.scheduler.run_for(15s);
+  EXPECT_EQ(link.plant.notes, notes);
+  EXPECT_GT(link.office.newest.counter, counter + 100);
+  EXPECT_TRUE(link.office.newest.packets.empty());
+  EXPECT_EQ(link.office.store->applied(), link.plant.store->applied());
+}
+
+TEST(Sender, GapBeyondTheBudgetIsSentOnlyWhenItsCodeIsGiven) {
+  Link link(7, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(5s);
+  link.suffer(DiodeMode::blackhole, 30s);
+  ASSERT_EQ(link.time_to_current(20s), 20s);
+  const Gap first = link.office.store->gaps().at(0);
+  const Range gap{first.after.position, first.last.position};
+  EXPECT_FALSE(link.office.newest.still_sends(gap));
+
+  EXPECT_TRUE(absl::IsInvalidArgument(
+      link.plant.sender->resend(resend_code("s02", kLineage, gap)).status()));
+  ASSERT_TRUE(link.plant.sender->resend(resend_code(kSource, kLineage, gap)).ok());
+  link.plant.start_sender();  // the request outlives the node that took it
+  link.scheduler.run_for(1s);
+  EXPECT_TRUE(link.office.newest.still_sends(gap));
+  EXPECT_LT(link.time_to_current(20s), 10s);
+  link.scheduler.run_for(10s);
+  EXPECT_TRUE(link.plant.sender->stats().resending.empty());
+}
+
+TEST(Sender, ExportCarriesAGapOnADisk) {
+  Link link(8, kTiny, 1e6);
+  link.plant.build_history(20s);
+  link.scheduler.run_for(1s);
+  const Range all{{}, link.plant.store->applied().position};
+  const Result<Export> made = Export::prepare(*link.plant.store, link.plant.options.keys,
+                                              resend_code(kSource, kLineage, all));
+  std::string disk;
+  ASSERT_TRUE(made->write([&](std::string_view piece) { return disk += piece, ok(); }).ok());
+  int files = 0;
+  for (std::string_view rest = disk; !rest.empty(); ++files) {
+    const uint64_t size = read_head_unverified(rest).file_bytes;
+    link.office.take(rest.substr(0, size));
+    rest.remove_prefix(size);
+  }
+  link.scheduler.run_for(2s);
+  EXPECT_EQ(files, 2);
+  EXPECT_EQ(link.office.newest.standing, Standing::exported);
+  EXPECT_EQ(link.office.store->applied(), link.plant.store->applied());
+}
+
+TEST(Sender, StallFarBeyondTheBudgetKeepsTheOutboxSmallAndLosesNothing) {
+  Link link(9, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  link.suffer(DiodeMode::stall, 40s);
+  EXPECT_LT(link.plant.outbox->files.size(), 10);
+  EXPECT_THAT(link.plant.sender->alarms(), Contains(Field(&Alarm::code, "outbox_stalled")));
+  link.plant.start_sender();
+  link.suffer(DiodeMode::stall, 40s);
+  EXPECT_LT(link.plant.outbox->files.size(), 20);
+  EXPECT_LT(link.time_to_current(30s), 3s);
+  EXPECT_TRUE(link.plant.sender->alarms().empty());
+}
+
+TEST(Sender, StallInsideABlackholeDoesNotCountAgainstTheBudget) {
+  Link link(10, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  link.suffer(DiodeMode::blackhole, 2s);
+  link.suffer(DiodeMode::stall, 60s);
+  link.suffer(DiodeMode::blackhole, 2s);
+  EXPECT_LT(link.time_to_current(30s), 4s);
+}
+
+TEST(Sender, BacklogLeavesAtTheFullLinkRate) {
+  constexpr Budget kBudget{.link_mbit = 8};
+  Link link(11, kBudget, 3000);
+  link.plant.write_unsent(8h);
+  link.plant.start_sender();
+  const double at_link_rate_s =
+      link.plant.sender->stats().unsent_bytes / kBudget.link_bytes_per_s();
+  EXPECT_GT(at_link_rate_s, 80);
+  EXPECT_LT(to_seconds(link.time_to_current(20min)), 1.25 * at_link_rate_s);
+}
+
+TEST(Sender, SpansSealedDuringABacklogReplaceTheirLiveOnesBeforeItEnds) {
+  Link link(22, Budget{.link_mbit = 2}, 1500);
+  link.plant.write_unsent(8h);
+  link.plant.start_sender();
+  link.scheduler.run_for(170s);
+  ASSERT_GT(link.plant.sender->stats().unsent_bytes, 0);
+  const Holdings office = link.office.store->holdings();
+  ASSERT_FALSE(office.held_files.empty());
+  EXPECT_EQ(office.held_files.back().last, link.plant.store->sealed().position);
+}
+
+TEST(Sender, NoSpanOfABacklogCountsAsSentWhileItFlies) {
+  Link link(23, Budget{.link_mbit = 2}, 1500);
+  link.faults.drop = 0;
+  link.plant.write_unsent(8h);
+  link.plant.start_sender();
+  for (int step = 0; step < 600; ++step) {
+    const Position sent = link.plant.sender->stats().sent;
+    link.scheduler.run_for(250ms);
+    ASSERT_GE(link.plant.sender->stats().sent, sent);
+    ASSERT_GE(link.office.store->applied().position, sent);
+  }
+}
+
+TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
+  Link link(12, Budget{.outage = 20min, .catch_up = 50s, .link_mbit = 8}, 4000);
+  link.share_history(25min);
+  link.faults.mbit = 0.8;
+  link.plant.start_sender();
+  link.scheduler.run_for(2min);
+  EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);
+  EXPECT_GT(link.office.newest.budget.catch_up, 100s);
+  EXPECT_THAT(link.office.newest.health.alarms,
+              Contains(Field(&Alarm::code, "catch_up_stretched")));
+
+  link.suffer(DiodeMode::blackhole, 2min);
+  EXPECT_LT(link.time_to_current(20min), link.office.newest.budget.catch_up);
+}
+
+TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
+  Link link(13, kSmall, kSmallBytesPerS);
+  link.share_history(25min);
+  link.plant.start_sender();
+  link.plant.bytes_per_s *= 10;
+  link.scheduler.run_for(2min);
+  const uint64_t bytes = link.diode.stats().bytes_in;
+  EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 250ms);
+  EXPECT_LT((link.diode.stats().bytes_in - bytes) / 120.0, 0.55 * kSmall.link_bytes_per_s());
+  EXPECT_GT(link.office.newest.budget.catch_up, kSmall.catch_up);
+  const SpanPtr oldest = link.plant.store->spans_after(link.office.newest.sending_after, 1).at(0);
+  EXPECT_GT(link.scheduler.now() - oldest->header().last.log_time,
+            kSmall.outage + 2 * kSmall.catch_up);
+}
+
+TEST(Sender, LearnsThatTheDiodePollsEveryTenSeconds) {
+  Link link(14, kSmall, kSmallBytesPerS);
+  link.share_history(25min);
+  link.faults.scan_s = 10;
+  link.faults.mbit = 0;
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  EXPECT_LT(percentile(link.sample_lag(2min), 0.99), 11s);
+  EXPECT_NEAR(to_seconds(link.office.newest.budget.pick_up), 10, 0.5);
+  link.suffer(DiodeMode::blackhole, 3min);
+  EXPECT_LT(link.time_to_current(5min, 11s), kSmall.catch_up + 10s);
+}
+
+TEST(Sender, DiodeWithFewerFilesThanConfiguredStillHeals) {
+  Link link(15, Budget{.outage = 20min, .catch_up = 50s}, 20'000);
+  link.faults.files_per_s = 1;
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, 2min);
+  EXPECT_LT(link.time_to_current(10min, 10s), 2min);
+}
+
+TEST(Sender, RemovesItsOwnFilesForADiodeThatNeverDeletes) {
+  Link link(16, kTiny, 20'000);
+  link.faults.never_delete = true;
+  link.plant.options.remove_after = 3s;
+  link.plant.start_sender();
+  link.scheduler.run_for(20s);
+  link.suffer(DiodeMode::blackhole, 4s);
+  EXPECT_LT(link.time_to_current(30s), 3s);
+  EXPECT_LT(link.plant.outbox->files.size(), 45);
+}
+
+TEST(Sender, SpansAndFilesKeepToTheFileSizeLimit) {
+  Link link(17, Budget{.outage = 20s, .catch_up = 10s, .file_bytes_max = 256'000}, 5000);
+  size_t largest = 0;
+  link.plant.outbox->on_put = [&](const std::string& file) {
+    largest = std::max(largest, file.size());
+  };
+  link.plant.start_sender();
+  link.scheduler.run_for(5s);
+  link.plant.bytes_per_s = 40e6;  // one tick of back-fill
+  link.scheduler.run_for(kTiny.tick());
+  link.plant.bytes_per_s = 5000;
+  link.scheduler.run_for(2s);
+  EXPECT_LT(link.lag(), 250ms);
+  EXPECT_GT(largest, 180'000);
+  EXPECT_LE(largest, 256'000);
+}
+
+TEST(Sender, UnwritableOutboxAsksForAHandOverButABusyDiodeDoesNot) {
+  Link link(18, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.outbox->error = refused("busy");
+  link.scheduler.run_for(20s);
+  EXPECT_EQ(link.plant.hand_overs, 0);
+  EXPECT_TRUE(link.plant.sender->outbox_writable());
+
+  link.plant.outbox->error = io_error("read-only file system");
+  link.scheduler.run_for(5s);
+  EXPECT_GT(link.plant.hand_overs, 0);
+  EXPECT_FALSE(link.plant.sender->outbox_writable());
+  EXPECT_THAT(link.plant.sender->alarms(), Contains(Field(&Alarm::code, "outbox_unwritable")));
+
+  link.plant.outbox->error = ok();
+  EXPECT_LT(link.time_to_current(30s), 3s);
+}
+
+TEST(Sender, LeaderThatCannotCommitVouchesForNoLaterMoment) {
+  Link link(20, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.commits = false;
+  const Duration stuck_at = link.scheduler.now();
+  const uint64_t counter = link.office.newest.counter;
+  link.scheduler.run_for(10s);
+  EXPECT_GT(link.office.newest.counter, counter + 100);
+  EXPECT_LE(link.office.newest.log_time, stuck_at);
+}
+
+TEST(Sender, NodeWithoutAQuorumSendsOnlyItsHealth) {
+  Link link(19, kTiny, 20'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  link.plant.sender->follow();
+  link.scheduler.run_for(1s);
+  const uint64_t files = link.diode.stats().files_in;
+  link.scheduler.run_for(3s);
+  EXPECT_EQ(link.diode.stats().files_in, files);
+
+  link.plant.quorum = false;
+  link.scheduler.run_for(10s);
+  EXPECT_EQ(link.office.newest.standing, Standing::no_quorum);
+  EXPECT_EQ(link.office.newest.health.node, "plant");
+  EXPECT_TRUE(link.office.newest.packets.empty());
+}
+
+}  // namespace
+}  // namespace weir::test_link

@@ -1,0 +1,86 @@
+#include "office/cluster/directory.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+template <class Map>
+void overwrite(const Map& changes, Map& records) {
+  for (const auto& [name, record] : changes) records[name] = record;
+}
+
+}  // namespace
+
+bool Placement::is_replica(const NodeName& node) const {
+  return std::ranges::count(replicas, node) > 0;
+}
+
+std::vector<NodeName> Placement::holders() const {
+  std::vector<NodeName> nodes = replicas;
+  if (move) nodes.push_back(move->joining);
+  return nodes;
+}
+
+size_t Directory::load_of(const NodeName& node) const {
+  return std::ranges::count_if(sources, [&](const auto& source) {
+    const Placement& placement = source.second.placement;
+    if (placement.move && placement.move->leaving == node) return false;
+    return placement.is_replica(node) || (placement.move && placement.move->joining == node);
+  });
+}
+
+std::optional<NodeName> Directory::seat_of(const NodeName& node) const {
+  for (const auto& [seat, holder] : seats) {
+    if (holder == node) return seat;
+  }
+  return std::nullopt;
+}
+
+uint64_t Directory::tenure_of(const NodeName& seat) const {
+  const auto moved = seated_at.find(seat);
+  return moved == seated_at.end() ? 0 : moved->second;
+}
+
+bool Directory::is_retired(const NodeName& node) const {
+  return nodes.at(node).draining && !seat_of(node) &&
+         std::ranges::none_of(
+             sources, [&](const auto& source) { return source.second.placement.is_replica(node); });
+}
+
+std::vector<NodeName> Directory::members() const {
+  std::vector<NodeName> names;
+  for (const auto& [name, record] : nodes) {
+    if (!is_retired(name)) names.push_back(name);
+  }
+  return names;
+}
+
+bool apply(const Patch& patch, Directory& directory) {
+  if (patch.based_on != directory.version) return false;
+  ++directory.version;
+  const bool was_small = directory.members().size() <= kSmallOfficeMax;
+  overwrite(patch.nodes, directory.nodes);
+  overwrite(patch.seats, directory.seats);
+  for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
+  overwrite(patch.sources, directory.sources);
+  overwrite(patch.tokens, directory.tokens);
+  if (was_small) {
+    for (auto& [name, record] : directory.nodes) record.may_think_small = true;
+  }
+  if (patch.event) {
+    directory.audit.push_back(*patch.event);
+    directory.audit.back().position = Position{directory.version};
+  }
+  return true;
+}
+
+std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeName> candidates,
+                                   size_t count) {
+  std::ranges::sort(candidates, {},
+                    [&](const NodeName& node) { return std::pair(directory.load_of(node), node); });
+  candidates.resize(std::min(count, candidates.size()));
+  return candidates;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,112 @@
+// What all office nodes must agree on: nodes, sources, placement, tokens and the audit trail.
+// Every node keeps a copy on its disk, and goes on with that copy whoever else is down.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/transport.h"
+#include "node/tokens.h"
+#include "office/cluster/report.h"
+#include "store/common/descent.h"
+#include "store/common/holdings.h"
+
+namespace weir::office {
+
+inline constexpr size_t kReplicasPerChain = 3;
+// An office of three has four members while it replaces one, and only two of them may be up.
+inline constexpr size_t kSmallOfficeMax = 4;
+
+struct NodeRecord {
+  std::string url;   // its peer port
+  std::string http;  // its client port
+  bool draining = false;
+  // Named in the settings at the first start, so each node's own settings say where it is.
+  bool founder = false;
+  // Its copy may still be that of a small office, whose list of sources takes fewer voices.
+  bool may_think_small = false;
+};
+
+// `joining` copies the chain first. Then `leaving`, if it is alive, stops; `joining` copies up to
+// its final position; and the two change places.
+struct Move {
+  NodeName joining;
+  NodeName leaving;      // empty if the chain only gains a replica
+  bool stopped = false;  // whether `leaving` must stop now
+};
+
+// Its version rises with each change, and goes with every request between replicas.
+struct Placement {
+  uint64_t version = 1;
+  std::vector<NodeName> replicas;
+  std::optional<Move> move;
+
+  bool is_replica(const NodeName& node) const;
+  // The replicas and any node that is joining them.
+  std::vector<NodeName> holders() const;
+  size_t majority() const { return replicas.size() / 2 + 1; }
+};
+
+struct BreakRecord {
+  LineageBreak facts;
+  Position ended_at;                // `facts.old_last` as a shown position
+  std::optional<Descent> followed;  // if it is another history, and not the same one past a gap
+};
+
+struct SourceRecord {
+  std::vector<std::string> keys;  // public, in hex
+  Placement placement;
+  bool pinned = false;  // the settings chose the replicas, so they stay until a node is added
+  // New lineages and dismissed forks so far, and the epochs that those left behind.
+  uint64_t rulings = 0;
+  std::set<uint64_t> retired_epochs;
+  std::vector<BreakRecord> breaks;
+  // Replicas neither apply nor answer until they agree on where the old lineage ends.
+  std::optional<BreakRecord> pending_break;
+  bool awaited = false;  // it takes no file until enough nodes know of it (roll_call.h)
+};
+
+struct Directory {
+  static constexpr std::string_view kMagic = "WEIRODIR";
+
+  uint64_t version = 0;  // 0 until the settings of one node have been agreed on
+  std::map<NodeName, NodeRecord> nodes;
+  // The directory's log has one voter or three, each named for the node that first had its seat.
+  std::map<NodeName, NodeName> seats;
+  std::map<NodeName, uint64_t> seated_at;  // by seat: the version at which it last moved
+  std::map<std::string, SourceRecord> sources;
+  TokenChanges tokens;
+  std::vector<AuditEvent> audit;
+
+  // How many chains the node holds or is about to.
+  size_t load_of(const NodeName& node) const;
+  std::optional<NodeName> seat_of(const NodeName& node) const;
+  // Changes whenever the seat changes hands.
+  uint64_t tenure_of(const NodeName& seat) const;
+  // Drained: it may be switched off for good.
+  bool is_retired(const NodeName& node) const;
+  // All nodes but the retired.
+  std::vector<NodeName> members() const;
+};
+
+// A change to one version of the directory. Each record replaces the one of its name.
+struct Patch {
+  uint64_t based_on = 0;
+  std::map<NodeName, NodeRecord> nodes;
+  std::map<NodeName, NodeName> seats;
+  std::map<std::string, SourceRecord> sources;
+  TokenChanges tokens;
+  std::optional<AuditEvent> event;
+};
+
+// Does nothing, and says so, if the patch is for another version.
+bool apply(const Patch& patch, Directory& directory);
+
+// The least loaded of `candidates`, in the order of their names where loads are equal.
+std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeName> candidates,
+                                   size_t count);
+
+}  // namespace weir::office

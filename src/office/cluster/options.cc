@@ -1,0 +1,138 @@
+#include "office/cluster/options.h"
+
+#include <algorithm>
+#include <filesystem>
+
+#include "base/name.h"
+#include "link/format/keys.h"
+#include "store/common/retention_setting.h"
+
+namespace weir::office {
+namespace {
+
+using List = Setting<std::vector<std::string>>;
+
+const List kKeys{"sources.*.keys", "",
+                 "The plant's public keys, in hex. Read when it is enrolled."};
+const List kReplicas{"sources.*.replicas", "", "The nodes that hold it. By default, the emptiest."};
+const List kSourceRetention{"sources.*.retention", "", "As office.retention, and tried first."};
+const Setting<Duration> kTransit{"sources.*.transit", "0",
+                                 "The least time that a file takes to cross this diode."};
+const Setting<std::string> kLanding{
+    "office.landing", "", "A folder that the diode writes to. Weir removes its own files."};
+const Setting<Duration> kLandingPoll{"office.landing_poll", "20ms", "How often to look there."};
+const Setting<Duration> kLandingSettle{
+    "office.landing_settle", "10s", "A short file that has not grown for this long is truncated."};
+const Setting<Duration> kSilence{"office.silence", "10s",
+                                 "A chain with nothing new for this long is silent."};
+const Setting<Duration> kReplaceAfter{"office.replace_after", "10m",
+                                      "A node that is down this long loses its chains to others."};
+const List kRetention{
+    "office.retention", "",
+    "How long samples are kept, as 'PATTERN=90d' or '10000d'. By default, for ever."};
+const Setting<ByteSize> kHeldMax{"office.held_max", "64GB",
+                                 "Disk for each chain's spans that wait behind a gap."};
+const Setting<ByteSize> kSpoolMax{"office.spool_max", "16GB",
+                                  "Disk for each chain's shards that wait for the rest of a span."};
+const Setting<ByteSize> kTooNewMax{"office.too_new_max", "4GB",
+                                   "Disk for files that wait for an upgrade."};
+const Setting<Duration> kScrubPeriod{"office.scrub_period", "168h",
+                                     "Each stored byte is checked this often; 0 for never."};
+
+// With an empty `source`, the options of one that the settings do not name.
+Result<ChainOptions> read_chain(const Settings& settings, const std::string& source) {
+  ChainOptions chain{.store = {.held_bytes_max = settings.get(kHeldMax).bytes,
+                               .scrub_period = settings.get(kScrubPeriod)},
+                     .transit = settings.get(kTransit, source),
+                     .silence = settings.get(kSilence),
+                     .spool_bytes_max = settings.get(kSpoolMax).bytes};
+  const Result<RetentionSetting> common = parse_retention(settings.get(kRetention));
+  WEIR_TRY(at(settings.where(kRetention.key()), common.status()));
+  const auto own = parse_retention(settings.get(kSourceRetention, source), *common);
+  WEIR_TRY(at(settings.where("sources." + source + ".retention"), own.status()));
+  chain.store.retention = own->keep;
+  chain.store.retention_rules = own->rules;
+  return chain;
+}
+
+Result<SeedSource> read_source(const Settings& settings, const NodeConfig& node,
+                               const std::string& name) {
+  const std::string keys_at = settings.where("sources." + name + ".keys");
+  if (const Status named = check_name(name); !named.ok()) return at(keys_at, named);
+  SeedSource source{.name = name, .replicas = settings.get(kReplicas, name)};
+  for (const std::string& text : settings.get(kKeys, name)) {
+    const Result<PublicKey> key = PublicKey::parse(text);
+    if (!key.ok()) return at(keys_at, key.status());
+    source.keys.push_back(key->hex());
+  }
+
+  std::set<NodeName> known;
+  for (const Peer& peer : node.peers) {
+    if (std::ranges::count(source.replicas, peer.name) > 0) known.insert(peer.name);
+  }
+  const size_t wanted = std::min(kReplicasPerChain, node.peers.size());
+  if (!source.replicas.empty() && (known.size() != wanted || source.replicas.size() != wanted)) {
+    return invalid("{}: must name {} different peers",
+                   settings.where("sources." + name + ".replicas"), wanted);
+  }
+  return source;
+}
+
+// The office removes the files in its landing folder.
+Status check_landing(const Settings& settings, const std::string& landing,
+                     const std::string& data) {
+  const auto normal = [](const std::string& path) {
+    return (std::filesystem::absolute(path) / "").lexically_normal().string();
+  };
+  if (landing.empty() || !normal(data).starts_with(normal(landing))) return ok();
+  return invalid("{}: must be a folder of its own, not one that holds node.data",
+                 settings.where(kLanding.key()));
+}
+
+}  // namespace
+
+Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeConfig& node) {
+  OfficeOptions options{.data_folder = node.data_folder,
+                        .landing = {.folder = settings.path(kLanding),
+                                    .poll = std::max<Duration>(settings.get(kLandingPoll), 1ms),
+                                    .settle = settings.get(kLandingSettle)},
+                        .replace_after = std::max<Duration>(settings.get(kReplaceAfter), 5s),
+                        .too_new_bytes_max = settings.get(kTooNewMax).bytes};
+  if (node.peers.empty()) return invalid("peers: must name this office's nodes, this one included");
+  WEIR_TRY(check_landing(settings, options.landing.folder, node.data_folder));
+  WEIR_ASSIGN(options.chain, read_chain(settings, {}));
+
+  std::vector<SeedSource> sources;
+  for (const std::string& name : settings.names("sources")) {
+    WEIR_ASSIGN(options.chains[name], read_chain(settings, name));
+    WEIR_ASSIGN(SeedSource source, read_source(settings, node, name));
+    // Without keys it only tunes a source that a command enrolled.
+    if (!source.keys.empty()) sources.push_back(std::move(source));
+  }
+  options.seed = seed_directory(node.peers, std::move(sources));
+  return options;
+}
+
+Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources) {
+  Directory directory;
+  for (const Peer& peer : nodes) {
+    directory.nodes[peer.name] = {.url = peer.url, .http = peer.http, .founder = true};
+  }
+  const std::vector<NodeName> names = directory.members();
+  for (size_t seat = 0; seat < (names.size() >= 3 ? 3 : 1); ++seat) {
+    directory.seats[names.at(seat)] = names.at(seat);
+  }
+  std::ranges::sort(sources, {}, [](const SeedSource& source) {
+    return std::pair(source.replicas.empty(), source.name);
+  });
+  for (SeedSource& source : sources) {
+    const bool pinned = !source.replicas.empty();
+    if (!pinned) source.replicas = least_loaded(directory, names, kReplicasPerChain);
+    directory.sources[source.name] = {.keys = std::move(source.keys),
+                                      .placement = {.replicas = std::move(source.replicas)},
+                                      .pinned = pinned};
+  }
+  return directory;
+}
+
+}  // namespace weir::office

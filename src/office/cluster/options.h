@@ -1,0 +1,46 @@
+// How an office node is set up: the settings `office.*` and `sources.*` (docs/office.md).
+#pragma once
+
+#include "base/settings.h"
+#include "node/node_config.h"
+#include "office/cluster/directory.h"
+#include "store/common/options.h"
+
+namespace weir::office {
+
+struct ChainOptions {
+  StoreOptions store;  // the office fills in the source, the folder and its two flags
+  Duration transit{};  // the diode's least delay
+  Duration silence = 10s;
+  uint64_t spool_bytes_max = uint64_t{16} << 30;
+};
+
+struct LandingOptions {
+  std::string folder;  // empty for none
+  Duration poll = 20ms;
+  Duration settle = 10s;  // a short file that has not grown for this long is truncated
+};
+
+struct OfficeOptions {
+  std::string data_folder;
+  Directory seed;  // for a node that has no directory yet
+  LandingOptions landing;
+  ChainOptions chain;
+  std::map<std::string, ChainOptions> chains;  // for the sources that differ
+  Duration replace_after = 10min;
+  uint64_t too_new_bytes_max = uint64_t{4} << 30;
+
+  // An error names the key and its line.
+  static Result<OfficeOptions> from(const Settings& settings, const NodeConfig& node);
+};
+
+struct SeedSource {
+  std::string name;
+  std::vector<std::string> keys;   // public, in hex
+  std::vector<NodeName> replicas;  // empty to let the office choose
+};
+
+// The same on every node that is given the same nodes and sources, in any order.
+Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource> sources);
+
+}  // namespace weir::office

@@ -1,0 +1,46 @@
+#include "office/cluster/report.h"
+
+#include <array>
+
+namespace weir::office {
+namespace {
+
+// A report from a later release may hold a value that this one does not know.
+template <class Enum, size_t Count>
+std::string_view name_in(const std::array<std::string_view, Count>& names, Enum value) {
+  const auto index = static_cast<size_t>(value);
+  return index < Count ? names[index] : "unknown";
+}
+
+}  // namespace
+
+std::string_view name_of(ChainState state) {
+  return name_in(
+      std::to_array<std::string_view>({"live", "repairing", "silent", "halted", "forked"}), state);
+}
+
+std::string_view name_of(ReplicaState state) {
+  return name_in(std::to_array<std::string_view>(
+                     {"open", "gated", "joining", "leaving", "diverged", "failed"}),
+                 state);
+}
+
+std::string_view name_of(LagBasis basis) {
+  return name_in(std::to_array<std::string_view>({"clocks", "least_delay"}), basis);
+}
+
+std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
+  const auto knowledge = [](const Successor& successor) {
+    return std::tuple(successor.contested, !successor.may_be_own, successor.retired_epochs.size(),
+                      successor.facts.shared_through);
+  };
+  std::optional<Successor> best;
+  for (const ReplicaReport* report : reports) {
+    const std::optional<Successor>& successor = report->chain.successor;
+    if (report->state != ReplicaState::open || !successor) continue;
+    if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
+  }
+  return best;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,145 @@
+// What each office node tells the others, ten times a second. Reports steer files, repairs, moves
+// and the status page. They may be stale, so no read and no gate ever rests on one.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/alarm.h"
+#include "base/file_system.h"
+#include "base/transport.h"
+#include "link/format/manifest.h"
+#include "office/lag/lag.h"
+#include "store/common/descent.h"
+#include "store/common/holdings.h"
+#include "store/common/options.h"
+
+namespace weir::office {
+
+// From best to worst.
+enum class ChainState : uint8_t { live, repairing, silent, halted, forked };
+std::string_view name_of(ChainState state);
+
+enum class ReplicaState : uint8_t {
+  open,
+  gated,     // takes files, but has yet to catch up with both peers
+  joining,   // copies the chain, and is not yet a replica
+  leaving,   // stopped at its final position, for its successor to copy
+  diverged,  // holds a history that both peers contradict
+  failed,    // its store cannot be opened
+};
+std::string_view name_of(ReplicaState state);
+std::string_view name_of(LagBasis basis);
+
+struct GapReport {
+  Position first;  // shown positions
+  Position last;
+  int64_t from_ns = 0;  // plant wall times; 0 before the chain's first entry
+  int64_t to_ns = 0;
+  bool being_sent = false;
+};
+
+struct CatchUp {
+  Duration missing{};  // plant time
+  double progress = 0;
+  std::optional<Duration> left;
+};
+
+struct LinkReport {
+  uint64_t files = 0;
+  uint64_t files_lost = 0;
+  uint64_t files_rebuilt = 0;
+  double loss = 0;
+  double files_per_second = 0;
+  double bytes_per_second = 0;
+};
+
+struct ChainAlarm {
+  Alarm alarm;
+  std::string resend_code;  // empty unless a resend would help
+  std::optional<int64_t> resend_until_ns;
+};
+
+// That another history claims a source. It lasts until an operator's next ruling on the chain.
+struct Fork {
+  uint64_t rulings = 0;  // how many there had been
+  int64_t found_ns = 0;
+  std::string evidence;
+  std::vector<uint64_t> rival_epochs;
+
+  bool operator==(const Fork&) const = default;
+};
+
+// The history that a new lineage would follow.
+struct Successor {
+  LineageBreak facts;                    // less the old lineage's end, and who ruled when and why
+  std::optional<Descent> rival;          // if it is another history
+  std::vector<uint64_t> retired_epochs;  // whose files are then mere replays
+  bool may_be_own = false;               // none of its manifests contradicts the chain
+  bool parting_unseen = false;  // it may have parted in a range that has expired or was given up
+  bool plant_has_gap = false;   // so that a resend would make the break needless
+  bool contested = false;       // the old history is still being sent as well
+};
+
+// A chain as one replica sees it.
+struct ChainReport {
+  ChainState state = ChainState::silent;
+  std::optional<Duration> lag;
+  LagBasis lag_basis = LagBasis::least_delay;
+  std::string lag_unknown;  // why
+  std::optional<Duration> clock_offset;
+  std::optional<PlantClock> plant_clock;
+  std::optional<Duration> silent_for;
+  Position newest;  // shown
+  std::optional<int64_t> complete_through_ns;
+  std::vector<GapReport> gaps;
+  std::optional<CatchUp> catch_up;
+  std::vector<ChainAlarm> alarms;
+  LinkReport link;
+  std::optional<KeptBudget> budget;
+  std::optional<PlantHealth> plant;
+  bool plant_has_quorum = true;
+  std::optional<Successor> successor;  // only while halted or forked
+};
+
+struct ReplicaReport {
+  ReplicaState state = ReplicaState::gated;
+  uint64_t placement_version = 0;
+  Position position;  // shown
+  Holdings holdings;
+  bool at_rest = false;           // no span is on its way into the store
+  std::set<NodeName> dissenters;  // the peers that hold another history
+  uint64_t lineage = 0;
+  uint64_t stored_bytes = 0;
+  RetentionSetting retention;  // by this node's own settings
+  std::optional<Fork> fork;
+  std::vector<Alarm> alarms;  // about this copy, not the chain
+  ChainReport chain;
+};
+
+// A replica that has just restarted may not have heard both histories, so this is the best
+// informed of theirs.
+std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
+
+struct NodeReport {
+  uint64_t boot = 0;  // random
+  uint64_t sequence = 0;
+  std::string version;
+  uint64_t directory_version = 0;
+  bool directory_unsaved = false;  // so that a restart would bring back an older one
+  bool votes = false;              // in the directory's log, and through its gate
+  bool leads = false;
+  DiskSpace disk;
+  std::optional<double> disk_days_left;
+  uint64_t landing_files = 0;
+  std::map<std::string, uint64_t> files;  // by outcome
+  std::vector<Alarm> alarms;
+  std::map<std::string, ReplicaReport> replicas;     // by source
+  std::set<NodeName> unheard;                        // the nodes that it takes to be down
+  std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
+};
+
+}  // namespace weir::office

@@ -1,0 +1,90 @@
+// What office nodes ask of each other (calls.h). Field order and ids are the protocol.
+#pragma once
+
+#include "link/format/diode_file.h"
+#include "office/cluster/calls.h"
+
+namespace weir::office {
+
+// Names a chain as the sender knows it. A replica that knows another version refuses.
+struct ChainRef {
+  std::string source;
+  uint64_t placement_version = 0;
+};
+
+// From a replica at its boot gate: how far is your disk?
+struct Probe {
+  static constexpr uint8_t kId = 1;
+  struct Reply {
+    Position position;
+    // Which history that is, as Store::contradicts takes it.
+    uint64_t era = 0;
+    uint64_t lineage = 0;
+    std::vector<Epoch> epochs;
+    Boundary applied;
+  };
+
+  ChainRef chain;
+};
+
+// From a replica that has pinned `position`: answer once your disk has it too.
+struct Confirm {
+  static constexpr uint8_t kId = 2;
+  struct Reply {
+    bool agrees = false;  // on the hash
+    // Where the answering replica stood when it was asked, if it was open.
+    std::optional<Position> open_at;
+    // Its own position and hash, if it has waited in vain. Then only the reader can compare.
+    std::optional<std::pair<Position, uint64_t>> stuck_at;
+  };
+
+  ChainRef chain;
+  Position position;
+  uint64_t hash = 0;
+};
+
+struct OpenGate {
+  static constexpr uint8_t kId = 3;
+  using Reply = Done;
+
+  std::string source;
+};
+
+struct DirectoryVersion {
+  static constexpr uint8_t kId = 6;
+  using Reply = uint64_t;
+};
+
+// Verified packets of one history of a source. Any holder of the chain may have them, so they need
+// no placement version.
+struct Parcel {
+  std::string source;
+  uint64_t epoch = 0;  // the id of the sender's newest
+  Landmark head;       // of the file that they came in
+  std::vector<Packet> packets;
+};
+
+// A file's manifest, less its packet labels, and the live packets that the receiver lacks. It has
+// a channel of its own and no reply.
+struct LiveDelivery {
+  Parcel parcel;
+  Manifest manifest;
+  uint64_t file_bytes = 0;
+};
+
+// The reply comes once the receiver has room for more.
+struct BulkDelivery {
+  static constexpr uint8_t kId = 4;
+  using Reply = Done;
+
+  Parcel parcel;
+};
+
+// Of a Manifest or a Descent.
+uint64_t newest_epoch(const auto& history) {
+  return history.epochs.empty() ? 0 : history.epochs.back().id;
+}
+
+inline constexpr std::string_view kLiveChannel = "office-live";
+
+}  // namespace weir::office

@@ -1,0 +1,42 @@
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+void Roster::tick(Duration now) {
+  const Duration absent = now - now_ - 5 * kReportEvery;
+  now_ = now;
+  if (absent <= 0s) return;
+  started_ += absent;
+  for (auto& [node, entry] : entries_) entry.heard += absent;
+}
+
+void Roster::record(const NodeName& node, NodeReport report) {
+  Entry& entry = entries_[node];
+  if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
+  entry = {std::move(report), now_};
+}
+
+const NodeReport* Roster::report_of(const NodeName& node) const {
+  const auto entry = entries_.find(node);
+  if (entry == entries_.end() || now_ - entry->second.heard >= kDownAfter) return nullptr;
+  return &entry->second.report;
+}
+
+const ReplicaReport* Roster::replica_on(const NodeName& node, const std::string& source) const {
+  const NodeReport* report = report_of(node);
+  if (report == nullptr) return nullptr;
+  const auto replica = report->replicas.find(source);
+  return replica == report->replicas.end() ? nullptr : &replica->second;
+}
+
+bool Roster::is_open(const NodeName& node, const std::string& source) const {
+  const ReplicaReport* replica = replica_on(node, source);
+  return replica != nullptr && replica->state == ReplicaState::open;
+}
+
+Duration Roster::silent_for(const NodeName& node) const {
+  const auto entry = entries_.find(node);
+  return now_ - (entry == entries_.end() ? started_ : entry->second.heard);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,45 @@
+// The other nodes, as far as their reports show them.
+#pragma once
+
+#include <map>
+
+#include "office/cluster/report.h"
+
+namespace weir::office {
+
+class Roster {
+ public:
+  static constexpr Duration kReportEvery = 100ms;
+  static constexpr Duration kDownAfter = 3s;
+
+  explicit Roster(Duration now) : started_(now), now_(now) {}
+
+  // Time in which this node did not run is nobody else's silence.
+  void tick(Duration now);
+  // Ignores a report that was overtaken.
+  void record(const NodeName& node, NodeReport report);
+
+  // The last report, unless the node is down.
+  const NodeReport* report_of(const NodeName& node) const;
+  const ReplicaReport* replica_on(const NodeName& node, const std::string& source) const;
+  bool is_up(const NodeName& node) const { return report_of(node) != nullptr; }
+  // Whether the node is up, and has on its disk the directory that it reports.
+  bool keeps_directory(const NodeName& node) const {
+    return is_up(node) && !report_of(node)->directory_unsaved;
+  }
+  bool is_open(const NodeName& node, const std::string& source) const;
+  // Since this node started, if never heard.
+  Duration silent_for(const NodeName& node) const;
+
+ private:
+  struct Entry {
+    NodeReport report;
+    Duration heard{};
+  };
+
+  Duration started_;
+  Duration now_;
+  std::map<NodeName, Entry> entries_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,52 @@
+// What earlier releases wrote must stay readable.
+#include "office/cluster/state_file.h"
+
+#include <gtest/gtest.h>
+
+#include "base/test_golden.h"
+#include "fake/disk.h"
+#include "office/replica/replica.h"
+
+namespace weir::office {
+namespace {
+
+TEST(StateFile, ADirectoryOfVersion1Opens) {
+  const auto directory =
+      load_state<Directory>(posix_file_system(), golden_path("office-directory-1.bin")).value();
+  EXPECT_EQ(directory.version, 9);
+  EXPECT_EQ(directory.nodes.at("o1").http, "http://o1");
+  EXPECT_EQ(directory.seat_of("o1"), "o0");
+  const SourceRecord& source = directory.sources.at("s01");
+  EXPECT_EQ(source.placement.holders(), (std::vector<NodeName>{"o1", "o2"}));
+  EXPECT_EQ(source.breaks.at(0).facts.reason, "rebuilt");
+  EXPECT_EQ(source.breaks.at(0).followed.value().lineage, 8);
+  EXPECT_TRUE(source.retired_epochs.contains(7));
+  EXPECT_TRUE(source.awaited);
+  EXPECT_EQ(directory.tokens.at("ada")->role, Role::read);
+  EXPECT_EQ(directory.audit.at(0).action, "enrol");
+}
+
+TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
+  const auto memory =
+      load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();
+  EXPECT_EQ(memory.forks.fork, (Fork{1, 2, "x", {3}}));
+  EXPECT_EQ(memory.forks.furthest, (Descent{7, {{{1}, 7}}, {{9}, 5}}));
+  EXPECT_EQ(memory.hearing.lag.clock_offset, -1ns);
+  EXPECT_EQ(memory.hearing.lag.anchor.value().delay, 6ns);
+  EXPECT_EQ(memory.hearing.sessions.at(0).counter, 300);
+}
+
+TEST(StateFile, AnyDamageCountsAsMissing) {
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  ASSERT_EQ(disk.make_folder("/data"), ok());
+  const std::string bytes = golden("office-replica-1.bin");
+  for (uint64_t bit = 0; bit < 8 * bytes.size(); ++bit) {
+    ASSERT_EQ(publish_file(disk, "/data/replica", bytes), ok());
+    disk.flip_bit("/data/replica", bit);
+    EXPECT_EQ(load_state<ReplicaMemory>(disk, "/data/replica").value().forks.fork, std::nullopt);
+  }
+}
+
+}  // namespace
+}  // namespace weir::office

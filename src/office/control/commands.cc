@@ -1,0 +1,262 @@
+#include "office/control/commands.h"
+
+#include <algorithm>
+
+#include "base/name.h"
+#include "link/format/keys.h"
+#include "office/cluster/options.h"
+#include "office/cluster/requests.h"
+#include "office/cluster/roll_call.h"
+#include "office/control/placement_planner.h"
+#include "office/lineage/risks.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kArgumentBytesMax = 1000;
+constexpr size_t kKeysMax = 8;
+
+// Each verb fills in the patch, and says what it did.
+class Planner {
+ public:
+  Planner(const OfficeCommand& command, const Directory& directory, const Roster& roster,
+          int64_t wall_ns)
+      : command_(command), directory_(directory), roster_(roster), wall_ns_(wall_ns) {}
+
+  Result<Patch> plan() {
+    using Verb = Result<std::string> (Planner::*)();
+    static const std::map<std::string, Verb> kVerbs = {
+        {"add-node", &Planner::add_node},         {"drain-node", &Planner::drain_node},
+        {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
+        {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
+        {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
+        {"token", &Planner::change_token},        {"override", &Planner::note_gate}};
+    const auto verb = kVerbs.find(command_.verb);
+    if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
+    for (const auto& [name, value] : command_.arguments) {
+      if (value.size() <= kArgumentBytesMax) continue;
+      return too_large("an argument may have {} bytes at most", kArgumentBytesMax);
+    }
+    WEIR_ASSIGN(std::string detail, (this->*verb->second)());
+    patch_.based_on = directory_.version;
+    patch_.event = AuditEvent{{}, wall_ns_, command_.actor, command_.verb, std::move(detail)};
+    return patch_;
+  }
+
+ private:
+  std::string argument(const std::string& name) const {
+    const auto found = command_.arguments.find(name);
+    return found == command_.arguments.end() ? "" : found->second;
+  }
+
+  Result<SourceRecord*> edit_source() {
+    const std::string name = argument("source");
+    const auto found = directory_.sources.find(name);
+    if (found == directory_.sources.end()) return not_found("no source '{}' is enrolled", name);
+    return &(patch_.sources[name] = found->second);
+  }
+
+  Result<std::string> add_node() {
+    const std::string name = argument("node");
+    WEIR_TRY(check_name(name));
+    const NodeRecord record{.url = argument("peer_url"), .http = argument("http")};
+    for (const std::string& url : {record.url, record.http}) {
+      if (url.starts_with("http://") || url.starts_with("https://")) continue;
+      return invalid("'{}' is no http or https URL", url);
+    }
+    for (const auto& [other, known] : directory_.nodes) {
+      if (other == argument("old") || directory_.is_retired(other)) continue;
+      if ((other == name) == (known.url == record.url)) continue;
+      return refused("{} already listens at {}. To move it, replace it with itself", other,
+                     known.url);
+    }
+    const auto before = directory_.nodes.find(name);
+    (patch_.nodes[name] = record).may_think_small =
+        before != directory_.nodes.end() && before->second.may_think_small;
+    for (const auto& [source, known] : directory_.sources) {
+      if (known.pinned) (patch_.sources[source] = known).pinned = false;
+    }
+    return fmt::format("{} joins the office at {}", name, record.http);
+  }
+
+  Result<std::string> drain(const NodeName& name) {
+    const auto found = directory_.nodes.find(name);
+    if (found == directory_.nodes.end()) return not_found("the office has no node '{}'", name);
+    (patch_.nodes[name] = found->second).draining = true;
+
+    Directory after = directory_;
+    patch_.based_on = directory_.version;
+    apply(patch_, after);
+    const size_t active =
+        std::ranges::count_if(after.nodes, [](const auto& node) { return !node.second.draining; });
+    if (active < kReplicasPerChain) {
+      return refused("that would leave {} nodes for three replicas; add one first", active);
+    }
+    if (directory_.seats.size() == 1 && directory_.seat_of(name)) {
+      return refused("{} is the only voter of an office that began with fewer than three nodes",
+                     name);
+    }
+    return fmt::format("{} hands over its {} chains", name, directory_.load_of(name));
+  }
+
+  Result<std::string> drain_node() { return drain(argument("node")); }
+
+  Result<std::string> replace_node() {
+    if (argument("old") == argument("node")) return add_node();
+    WEIR_ASSIGN(const std::string added, add_node());
+    WEIR_ASSIGN(const std::string drained, drain(argument("old")));
+    if (argument("force") != "true") return added + "; " + drained;
+
+    // The operator's word that the old copies are gone, whatever state the others are in.
+    for (const auto& [name, record] : directory_.sources) {
+      if (!record.placement.is_replica(argument("old"))) continue;
+      if (record.placement.is_replica(argument("node"))) continue;
+      Placement& placement = patch_.sources.try_emplace(name, record).first->second.placement;
+      placement = after_move(placement, {argument("node"), argument("old")});
+      ++placement.version;
+    }
+    return added + "; " + drained + ", by force";
+  }
+
+  Result<std::string> key_argument() const {
+    WEIR_ASSIGN(const PublicKey key, PublicKey::parse(argument("key")));
+    return key.hex();
+  }
+
+  Result<std::string> enrol() {
+    const std::string name = argument("source");
+    WEIR_TRY(check_name(name));
+    if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
+    WEIR_ASSIGN(const std::string key, key_argument());
+    WEIR_TRY(check_enough_are_up_to_enrol(directory_, roster_));
+    // A chain cannot open until all its replicas have answered once.
+    std::vector<NodeName> replicas =
+        least_loaded(directory_, available_nodes(directory_, roster_), kReplicasPerChain);
+    if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
+      return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
+    }
+    patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}, .awaited = true};
+    return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
+  }
+
+  Result<std::string> add_key() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::string key, key_argument());
+    std::erase(source->keys, key);
+    if (source->keys.size() >= kKeysMax) return refused("a source has {} keys at most", kKeysMax);
+    source->keys.push_back(key);
+    return fmt::format("{} may sign with {}", argument("source"), key);
+  }
+
+  // By the whole key, or its id: the first 16 digits.
+  Result<std::string> revoke_key() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    const std::string key = argument("key");
+    const auto matches = [&](const std::string& known) {
+      return key.size() >= 2 * sizeof(KeyId) && known.starts_with(key);
+    };
+    if (std::erase_if(source->keys, matches) == 0) {
+      return not_found("{} has no key '{}'", argument("source"), key);
+    }
+    return fmt::format("{} may no longer sign with {}, and has {} keys left", argument("source"),
+                       key, source->keys.size());
+  }
+
+  // The open replicas' reports, if they are a majority and have seen every ruling.
+  Result<std::vector<const ReplicaReport*>> witnesses(const SourceRecord& source) const {
+    if (argument("reason").empty()) return invalid("give a reason, for the audit trail");
+    std::vector<const ReplicaReport*> open;
+    for (const NodeName& node : source.placement.replicas) {
+      if (!roster_.is_open(node, argument("source"))) continue;
+      const ReplicaReport* report = roster_.replica_on(node, argument("source"));
+      if (report->placement_version == source.placement.version) open.push_back(report);
+    }
+    if (source.pending_break || open.size() < source.placement.majority()) {
+      return unavailable("too few replicas of {} are open and up to date", argument("source"));
+    }
+    // Otherwise it is not settled which history the ruling is about.
+    if (std::ranges::any_of(open,
+                            [&](const ReplicaReport* report) {
+                              return !report->dissenters.empty() ||
+                                     report->position != open.front()->position;
+                            }) &&
+        open.front()->chain.state > ChainState::silent) {
+      return unavailable("the replicas of {} do not agree yet", argument("source"));
+    }
+    return open;
+  }
+
+  Result<std::string> new_lineage() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
+    const std::string name = argument("source");
+    const std::optional<Successor> successor = successor_among(open);
+    if (!successor) {
+      return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
+    }
+    if (successor->contested) {
+      return refused(
+          "the old history of {} is still being sent. Stop one of the two plants first; "
+          "to keep the old one, use dismiss-fork. If only one is running, use that too, and rule "
+          "again if the fork comes back",
+          name);
+    }
+    WEIR_ASSIGN(const std::string accepted, accept(risks_of(*successor, name), argument("accept")));
+    source->retired_epochs.insert(successor->retired_epochs.begin(),
+                                  successor->retired_epochs.end());
+    LineageBreak facts = successor->facts;
+    facts.wall_ns = wall_ns_;
+    facts.actor = command_.actor;
+    facts.reason = argument("reason");
+    source->pending_break = BreakRecord{.facts = facts, .followed = successor->rival};
+    if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
+    ++source->placement.version;
+    return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,
+                       facts.lineage, facts.new_after,
+                       accepted.empty() ? "" : ", accepting " + accepted, argument("reason"));
+  }
+
+  Result<std::string> dismiss_fork() {
+    WEIR_ASSIGN(SourceRecord* const source, edit_source());
+    WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
+    bool forked = false;
+    for (const ReplicaReport* report : open) {
+      if (!report->fork) continue;
+      forked = true;
+      source->retired_epochs.insert(report->fork->rival_epochs.begin(),
+                                    report->fork->rival_epochs.end());
+    }
+    if (!forked) return refused("{} is not forked", argument("source"));
+    ++source->rulings;
+    ++source->placement.version;
+    return fmt::format("{} keeps its history: {}", argument("source"), argument("reason"));
+  }
+
+  Result<std::string> change_token() {
+    patch_.tokens[argument("name")] = command_.token;
+    if (!command_.token) return fmt::format("revoked {}", argument("name"));
+    return fmt::format("added {} with the role {}", argument("name"),
+                       name_of(command_.token->role));
+  }
+
+  // The gate is opened first, since this log may be waiting for the same dead node.
+  Result<std::string> note_gate() {
+    return fmt::format("{} was opened on {} at {}", argument("source"), argument("nodes"),
+                       argument("time"));
+  }
+
+  const OfficeCommand& command_;
+  const Directory& directory_;
+  const Roster& roster_;
+  int64_t wall_ns_;
+  Patch patch_;
+};
+
+}  // namespace
+
+Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
+                   int64_t wall_ns) {
+  return Planner(command, directory, roster, wall_ns).plan();
+}
+
+}  // namespace weir::office

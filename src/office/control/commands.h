@@ -1,0 +1,23 @@
+// What an operator can ask of the office's directory.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+struct OfficeCommand {
+  static constexpr uint8_t kId = 5;
+  using Reply = std::string;  // what was done, as in the audit trail
+
+  std::string verb;  // such as "add-node"; docs/office.md lists them
+  std::map<std::string, std::string> arguments;
+  std::optional<TokenRecord> token;
+  std::string actor;
+};
+
+// The change that carries `command` out, with its audit event, or why it cannot be done.
+Result<Patch> plan(const OfficeCommand& command, const Directory& directory, const Roster& roster,
+                   int64_t wall_ns);
+
+}  // namespace weir::office

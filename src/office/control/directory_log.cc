@@ -1,0 +1,168 @@
+#include "office/control/directory_log.h"
+
+#include "base/log.h"
+#include "office/control/placement_planner.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kCommandsMax = 256;
+constexpr Duration kCommandWaitMax = 3s;
+
+ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory& directory,
+                                   const NodeName& seat) {
+  ReplicatedLog::Options options{.folder = office.data_folder + "/log-" + seat,
+                                 .channel = "office-log",
+                                 .tick = 100ms,
+                                 .segment_bytes = 1 << 20};
+  for (const auto& [name, holder] : directory.seats) options.voters.push_back(name);
+  return options;
+}
+
+}  // namespace
+
+void SeatTransport::send(const NodeName& to, std::string_view channel, std::string message) {
+  const auto holder = directory_.seats.find(to);
+  if (seated() && holder != directory_.seats.end()) {
+    nodes_.send(holder->second, channel, std::move(message));
+  }
+}
+
+void SeatTransport::listen(std::string_view channel, Handler handler) {
+  nodes_.listen(channel, lifetime_.guard([this, handler = std::move(handler)](const NodeName& from,
+                                                                              std::string message) {
+    const std::optional<NodeName> seat = directory_.seat_of(from);
+    if (seated() && seat) handler(*seat, std::move(message));
+  }));
+}
+
+DirectoryLog::DirectoryLog(Environment environment, const OfficeOptions& options,
+                           const NodeName& seat, const Directory& adopted, const Roster& roster,
+                           std::function<void(const Directory&)> committed)
+    : runtime_(environment.runtime),
+      options_(options),
+      adopted_(adopted),
+      roster_(roster),
+      committed_(std::move(committed)),
+      transport_(environment.transport, seat, adopted),
+      log_({environment.runtime, environment.fs, transport_}, log_options(options, adopted, seat),
+           *this) {
+  log_.start({});
+}
+
+void DirectoryLog::apply(const CommittedEntry& entry) {
+  if (entry.payload->empty()) return;
+  Result<Entry> change = wire::decode<Entry>(*entry.payload);
+  if (!change.ok()) return log::error("directory entry {} is unreadable", entry.position);
+  if (auto* whole = std::get_if<Directory>(&*change)) {
+    if (whole->version <= agreed_.version) return;
+    agreed_ = std::move(*whole);
+  } else if (!office::apply(std::get<Patch>(*change), agreed_)) {
+    return;
+  }
+  last_change_ = entry.position;
+  if (agreed_.version > adopted_.version) committed_(agreed_);
+}
+
+void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*peers*/,
+                            Callback<Result<LogMark>> done) {
+  runtime_.after(1s, lifetime_.guard([done = std::move(done)]() mutable {
+    done(corrupt("the directory's log is never trimmed"));
+  }));
+}
+
+void DirectoryLog::propose(const Entry& entry, Callback<Status> done) {
+  proposing_ = true;
+  log_.propose(share(wire::encode(entry)), [this, done = std::move(done)](
+                                               const Result<Position>& position) mutable {
+    proposing_ = false;
+    if (!position.ok()) return done(position.status());
+    done(*position == last_change_ ? ok() : unavailable("another change came first; try again"));
+  });
+}
+
+void DirectoryLog::run(OfficeCommand command, Calls::Respond<OfficeCommand> done) {
+  if (!leads()) return done(unavailable("the office's directory has no leader just now"));
+  if (commands_.size() >= kCommandsMax) return done(unavailable("too many commands are waiting"));
+  commands_.push_back({std::move(command), std::move(done), runtime_.now() + kCommandWaitMax});
+  work();
+}
+
+void DirectoryLog::carry_out(Waiting waiting) {
+  Result<Patch> patch = plan(waiting.command, adopted_, roster_, runtime_.wall_ns());
+  if (!patch.ok()) return waiting.done(patch.status());
+  propose(*patch, [detail = patch->event.value_or(AuditEvent{}).detail,
+                   done = std::move(waiting.done)](const Status& status) mutable {
+    done(status.ok() ? Result<std::string>(detail) : status);
+  });
+}
+
+// So that a source added to the settings is enrolled, as at the first start.
+std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
+  for (const auto& [name, seeded] : options_.seed.sources) {
+    if (adopted_.sources.contains(name) || seeded.keys.empty()) continue;
+    const OfficeCommand command{
+        "enrol", {{"source", name}, {"key", seeded.keys.front()}}, std::nullopt, "settings"};
+    Result<Patch> patch = plan(command, adopted_, roster_, runtime_.wall_ns());
+    if (!patch.ok()) continue;
+    patch->sources.at(name).keys = seeded.keys;
+    return *std::move(patch);
+  }
+  return std::nullopt;
+}
+
+void DirectoryLog::work() {
+  if (!leads() || proposing_ || agreed_.version > adopted_.version) return;
+  const auto ignore = [](const Status& /*outcome*/) {};
+  if (agreed_.version < std::max<uint64_t>(adopted_.version, 1)) {
+    Directory whole = adopted_;
+    whole.version = std::max<uint64_t>(whole.version, 1);
+    return propose(whole, ignore);
+  }
+  while (!commands_.empty() && !proposing_) {
+    Waiting next = std::move(commands_.front());
+    commands_.pop_front();
+    carry_out(std::move(next));
+  }
+  if (proposing_) return;
+  std::optional<Patch> patch = enrolment_from_settings();
+  if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after);
+  if (!patch) return;
+  if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
+  propose(*patch, ignore);
+}
+
+void DirectoryLog::tick() {
+  for (; !commands_.empty() && commands_.front().deadline <= runtime_.now();
+       commands_.pop_front()) {
+    commands_.front().done(unavailable("the office's directory is busy, or has lost its leader"));
+  }
+  work();
+}
+
+bool DirectoryLog::votes() const {
+  return log_.role() != LogRole::gated && log_.role() != LogRole::stopped;
+}
+
+std::vector<Alarm> DirectoryLog::alarms() const {
+  const LogStatus status = log_.status();
+  if (status.alarms.empty() || votes()) return {};
+  // The log knows only seats, which bear the names of their first holders.
+  std::vector<NodeName> holders;
+  holders.reserve(status.waiting_for.size());
+  for (const NodeName& seat : status.waiting_for) holders.push_back(adopted_.seats.at(seat));
+  std::string why = "has yet to catch up with a leader";
+  if (!holders.empty()) {
+    why = fmt::format("may be old, for all it can tell until it hears from {}",
+                      fmt::join(holders, " and "));
+  }
+  if (status.role == LogRole::stopped) why = "has stopped: " + status.alarms.front().message;
+  const std::string harm =
+      adopted_.version == 0
+          ? "No query is answered until the voters have first met"
+          : "Files and queries are not affected, but nodes, sources and tokens cannot change";
+  return {{"directory_waiting", "its copy of the directory's log " + why,
+           harm + ". Bring the missing voter back, or run `weir override` against this node."}};
+}
+
+}  // namespace weir::office

@@ -1,0 +1,281 @@
+#include "office/control/placement_planner.h"
+
+#include <algorithm>
+
+#include "office/cluster/roll_call.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kJoinsPerNodeMax = 2;
+// A joining node is near enough when it has all that a replica had this long ago.
+constexpr Duration kNearlyCurrent = 2s;
+
+AuditEvent event(std::string action, std::string detail) {
+  return {.actor = "office", .action = std::move(action), .detail = std::move(detail)};
+}
+
+class PlacementPlanner {
+ public:
+  PlacementPlanner(const Directory& directory, const Roster& roster, Duration replace_after)
+      : directory_(directory), roster_(roster), replace_after_(replace_after) {}
+
+  std::optional<Patch> next() const {
+    if (!all_have_this_version()) return std::nullopt;
+    if (std::optional<Patch> patch = note_growth()) return patch;
+    for (const auto step :
+         {&PlacementPlanner::admit, &PlacementPlanner::finish_break,
+          &PlacementPlanner::advance_move, &PlacementPlanner::mend, &PlacementPlanner::balance}) {
+      for (const auto& [name, source] : directory_.sources) {
+        if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
+      }
+    }
+    return move_seat();
+  }
+
+ private:
+  // A starting node hears half the office, so it is then at most one change behind. Its peers in
+  // each chain tell it of that one.
+  bool all_have_this_version() const {
+    const std::vector<NodeName> members = directory_.members();
+    size_t up = 0;
+    for (const NodeName& node : members) {
+      const NodeReport* report = roster_.report_of(node);
+      if (report == nullptr) continue;
+      if (report->directory_version < directory_.version) return false;
+      ++up;
+    }
+    return 2 * up > members.size();
+  }
+
+  // All that are up have this version.
+  std::optional<Patch> note_growth() const {
+    if (directory_.members().size() <= kSmallOfficeMax) return std::nullopt;
+    Patch patch{.based_on = directory_.version};
+    for (const auto& [name, record] : directory_.nodes) {
+      if (!record.may_think_small || directory_.is_retired(name)) continue;
+      if (roster_.keeps_directory(name)) (patch.nodes[name] = record).may_think_small = false;
+    }
+    return patch.nodes.empty() ? std::nullopt : std::optional(patch);
+  }
+
+  bool must_go(const NodeName& node) const {
+    return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_;
+  }
+
+  bool has_failed(const NodeName& node, const std::string& name) const {
+    const ReplicaReport* replica = roster_.replica_on(node, name);
+    return replica != nullptr && replica->state == ReplicaState::failed;
+  }
+
+  // A replica that has stopped to leave cannot help to outvote one that went astray.
+  bool is_disputed(const std::string& name, const Placement& placement) const {
+    return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
+      return roster_.is_open(node, name) && !roster_.replica_on(node, name)->dissenters.empty();
+    });
+  }
+
+  // A move that waits for a lost replica would keep that one from being replaced.
+  bool is_hopeless(const std::string& name, const Placement& placement, const Move& move) const {
+    const auto is_lost = [&](const NodeName& node) {
+      return has_failed(node, name) || (!roster_.is_up(node) && must_go(node));
+    };
+    if (!roster_.is_up(move.joining) || must_go(move.joining) || is_lost(move.joining)) return true;
+    if (move.stopped) return is_disputed(name, placement);
+    return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
+           std::ranges::any_of(placement.replicas, is_lost);
+  }
+
+  // Whether the node has a sound copy that it can hand over.
+  bool can_hand_over(const NodeName& node, const std::string& name) const {
+    const ReplicaReport* replica = roster_.replica_on(node, name);
+    return replica != nullptr && replica->state != ReplicaState::diverged &&
+           replica->state != ReplicaState::failed;
+  }
+
+  bool others_open(const std::string& name, const Placement& placement,
+                   const NodeName& leaving) const {
+    return std::ranges::all_of(placement.replicas, [&](const NodeName& node) {
+      return node == leaving || roster_.is_open(node, name);
+    });
+  }
+
+  Patch change(const std::string& name, SourceRecord source,
+               std::optional<AuditEvent> noted = {}) const {
+    source.placement.version = directory_.sources.at(name).placement.version + 1;
+    return {.based_on = directory_.version,
+            .sources = {{name, std::move(source)}},
+            .event = std::move(noted)};
+  }
+
+  // All that are up have this version.
+  std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
+    if (!source.awaited || !check_enough_are_up_to_enrol(directory_, roster_).ok())
+      return std::nullopt;
+    SourceRecord next = source;
+    next.awaited = false;
+    return change(name, std::move(next));
+  }
+
+  // A majority at rest at one position covers every read that was ever served.
+  std::optional<Patch> finish_break(const std::string& name, const SourceRecord& source) const {
+    if (!source.pending_break) return std::nullopt;
+    std::vector<const ReplicaReport*> open;
+    for (const NodeName& node : source.placement.replicas) {
+      if (roster_.is_open(node, name)) open.push_back(roster_.replica_on(node, name));
+    }
+    const bool agreed = std::ranges::all_of(open, [&](const ReplicaReport* replica) {
+      return replica->placement_version == source.placement.version && replica->at_rest &&
+             replica->position == open.front()->position;
+    });
+    if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
+
+    SourceRecord next = source;
+    next.pending_break.reset();
+    ++next.rulings;
+    BreakRecord& record = next.breaks.emplace_back(*source.pending_break);
+    record.facts.old_last = open.front()->holdings.applied;
+    record.ended_at = open.front()->position;
+    return change(name, std::move(next));
+  }
+
+  bool nearly_current(const std::string& name, const Placement& placement,
+                      const ReplicaReport& joining) const {
+    return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
+      if (!roster_.is_open(node, name)) return false;
+      const ReplicaReport& replica = *roster_.replica_on(node, name);
+      return joining.position >= replica.position ||
+             (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent);
+    });
+  }
+
+  std::optional<Patch> advance_move(const std::string& name, const SourceRecord& source) const {
+    if (!source.placement.move || source.pending_break) return std::nullopt;
+    const Move& move = *source.placement.move;
+    SourceRecord next = source;
+    if (is_hopeless(name, source.placement, move)) {
+      next.placement.move.reset();
+      return change(name, std::move(next));
+    }
+    const ReplicaReport* joining = roster_.replica_on(move.joining, name);
+    if (joining == nullptr || joining->state != ReplicaState::joining) return std::nullopt;
+
+    const bool planned = can_hand_over(move.leaving, name);
+    if (planned && move.stopped) {
+      const ReplicaReport& leaving = *roster_.replica_on(move.leaving, name);
+      if (leaving.placement_version != source.placement.version || !leaving.at_rest ||
+          joining->position < leaving.position) {
+        return std::nullopt;
+      }
+    } else if (!others_open(name, source.placement, move.leaving) ||
+               !nearly_current(name, source.placement, *joining)) {
+      return std::nullopt;
+    } else if (planned) {
+      if (is_disputed(name, source.placement)) return std::nullopt;
+      next.placement.move->stopped = true;
+      return change(name, std::move(next));
+    }
+    next.placement = after_move(source.placement, move);
+    return change(name, std::move(next), event("replica moved", describe(name, move, planned)));
+  }
+
+  static std::string describe(const std::string& name, const Move& move, bool planned) {
+    if (move.leaving.empty()) return fmt::format("{} gained a replica on {}", name, move.joining);
+    return fmt::format("{} from {} to {}{}", name, move.leaving, move.joining,
+                       planned ? "" : ", without the old copy");
+  }
+
+  std::optional<NodeName> destination(const std::string& name, const Placement& placement) const {
+    std::vector<NodeName> nodes = available_nodes(directory_, roster_);
+    std::erase_if(nodes, [&](const NodeName& node) {
+      return placement.is_replica(node) || has_failed(node, name);
+    });
+    nodes = least_loaded(directory_, std::move(nodes), 1);
+    if (nodes.empty()) return std::nullopt;
+    const size_t joins = std::ranges::count_if(directory_.sources, [&](const auto& source) {
+      const std::optional<Move>& move = source.second.placement.move;
+      return move && move->joining == nodes.front();
+    });
+    if (joins >= kJoinsPerNodeMax) return std::nullopt;
+    return nodes.front();
+  }
+
+  std::optional<Patch> begin_move(const std::string& name, SourceRecord source,
+                                  const NodeName& leaving) const {
+    if (!others_open(name, source.placement, leaving)) return std::nullopt;
+    const std::optional<NodeName> joining = destination(name, source.placement);
+    if (!joining) return std::nullopt;
+    source.placement.move = Move{*joining, leaving};
+    return change(name, std::move(source));
+  }
+
+  std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {
+    if (source.placement.move || source.pending_break) return std::nullopt;
+    for (const NodeName& node : source.placement.replicas) {
+      if (!must_go(node) && !has_failed(node, name)) continue;
+      if (std::optional<Patch> patch = begin_move(name, source, node)) return patch;
+    }
+    if (source.placement.replicas.size() < kReplicasPerChain) return begin_move(name, source, {});
+    return std::nullopt;
+  }
+
+  std::optional<Patch> balance(const std::string& name, const SourceRecord& source) const {
+    const Placement& placement = source.placement;
+    if (placement.move || source.pending_break || source.pinned) return std::nullopt;
+    if (!others_open(name, placement, {})) return std::nullopt;
+    const std::optional<NodeName> joining = destination(name, placement);
+    if (!joining) return std::nullopt;
+    const NodeName busiest =
+        least_loaded(directory_, placement.replicas, placement.replicas.size()).back();
+    if (directory_.load_of(busiest) < directory_.load_of(*joining) + 2) return std::nullopt;
+    return begin_move(name, source, busiest);
+  }
+
+  // To the log, a seat's new holder is the old voter back with an empty disk. So the other voters
+  // must be sound, and one seat moves at a time.
+  std::optional<Patch> move_seat() const {
+    std::vector<NodeName> spare = available_nodes(directory_, roster_);
+    std::erase_if(spare, [&](const NodeName& node) { return directory_.seat_of(node); });
+    if (spare.empty() || directory_.seats.size() == 1) return std::nullopt;
+    for (const auto& [seat, holder] : directory_.seats) {
+      const bool others_vote = std::ranges::all_of(directory_.seats, [&](const auto& other) {
+        const NodeReport* report = roster_.report_of(other.second);
+        return other.first == seat || (report != nullptr && report->votes);
+      });
+      if (!must_go(holder) || !others_vote) continue;
+      return Patch{
+          .based_on = directory_.version,
+          .seats = {{seat, spare.front()}},
+          .event = event("seat moved", fmt::format("from {} to {}", holder, spare.front()))};
+    }
+    return std::nullopt;
+  }
+
+  const Directory& directory_;
+  const Roster& roster_;
+  Duration replace_after_;
+};
+
+}  // namespace
+
+std::optional<Patch> next_chore(const Directory& directory, const Roster& roster,
+                                Duration replace_after) {
+  return PlacementPlanner(directory, roster, replace_after).next();
+}
+
+std::vector<NodeName> available_nodes(const Directory& directory, const Roster& roster) {
+  std::vector<NodeName> nodes;
+  for (const auto& [name, record] : directory.nodes) {
+    if (!record.draining && roster.is_up(name)) nodes.push_back(name);
+  }
+  return nodes;
+}
+
+Placement after_move(Placement placement, const Move& move) {
+  std::erase(placement.replicas, move.leaving);
+  placement.replicas.push_back(move.joining);
+  placement.move.reset();
+  return placement;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,89 @@
+#include "office/lag/loss.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace weir::office {
+namespace {
+
+constexpr uint64_t kWindowFiles = 2000;
+// A file this recent may only have been overtaken.
+constexpr uint64_t kUnsettledFiles = 16;
+// A longer run of missing files is an outage.
+constexpr uint64_t kBurstFilesMax = 25;
+constexpr Duration kRateWindow = 10s;
+
+}  // namespace
+
+void LossMeter::heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now) {
+  if (files_ == 0 || session != session_) {
+    session_ = session;
+    counter_ = counter;
+    run_first_ = ++sent_;
+  } else if (counter > counter_) {
+    advance(counter);
+  } else {
+    const uint64_t behind = counter_ - counter;
+    if (behind > sent_ - run_first_ || missing_.erase(sent_ - behind) == 0) return;
+    --files_lost_;
+  }
+  count(bytes, now);
+}
+
+void LossMeter::advance(uint64_t counter) {
+  const uint64_t skipped = counter - counter_ - 1;
+  files_lost_ += skipped;
+  counter_ = counter;
+  if (skipped > kBurstFilesMax) {
+    run_first_ = ++sent_;
+    return;
+  }
+  for (uint64_t file = 0; file < skipped; ++file) missing_.insert(++sent_);
+  ++sent_;
+}
+
+void LossMeter::count(uint64_t bytes, Duration now) {
+  ++files_;
+  arrivals_.push_back({now, bytes});
+  while (arrivals_.front().time < now - kRateWindow) arrivals_.pop_front();
+  while (!missing_.empty() && *missing_.begin() + kWindowFiles <= sent_) {
+    missing_.erase(missing_.begin());
+  }
+}
+
+uint64_t LossMeter::settled_files() const {
+  return std::max(std::min(sent_, kWindowFiles), kUnsettledFiles) - kUnsettledFiles;
+}
+
+uint64_t LossMeter::settled_lost() const {
+  return std::ranges::count_if(missing_,
+                               [&](uint64_t file) { return file + kUnsettledFiles <= sent_; });
+}
+
+double LossMeter::recent_loss() const {
+  const uint64_t files = settled_files();
+  return files == 0 ? 0 : static_cast<double>(settled_lost()) / static_cast<double>(files);
+}
+
+bool LossMeter::exceeds(double loss, double burst) const {
+  // Runs of mean length b multiply the variance by 2b - 1. The last term allows for one long run.
+  const double expected = loss * static_cast<double>(settled_files());
+  const double spread = std::sqrt(expected * std::max(2 * burst - 1, 1.0));
+  return static_cast<double>(settled_lost()) > expected + 4 * spread + 3 * burst;
+}
+
+double LossMeter::files_per_second(Duration now) const {
+  const auto files = std::ranges::count_if(
+      arrivals_, [&](const Arrival& arrival) { return arrival.time >= now - kRateWindow; });
+  return static_cast<double>(files) / to_seconds(kRateWindow);
+}
+
+double LossMeter::bytes_per_second(Duration now) const {
+  uint64_t bytes = 0;
+  for (const Arrival& arrival : arrivals_) {
+    if (arrival.time >= now - kRateWindow) bytes += arrival.bytes;
+  }
+  return static_cast<double>(bytes) / to_seconds(kRateWindow);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,119 @@
+#include "office/lag/manifest_tracker.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kSessionsKept = 32;
+constexpr size_t kAwaitedMax = 256;
+// After this long without a file from the sender, another node's word counts.
+constexpr Duration kSenderQuiet = 3s;
+// A heartbeat may leave with a tick still open, or from a leader that is being deposed.
+constexpr Duration kHeartbeatMargin = 1s;
+
+}  // namespace
+
+ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory)
+    : estimator_(transit, memory.lag), sessions_(std::move(memory.sessions)) {}
+
+ManifestTracker::Novelty ManifestTracker::note(const Manifest& manifest) {
+  const auto mark = std::ranges::find(sessions_, manifest.session, &SessionMark::session);
+  if (mark == sessions_.end()) {
+    if (sessions_.size() >= kSessionsKept) sessions_.erase(sessions_.begin());
+    sessions_.push_back({manifest.session, manifest.counter});
+    return Novelty::new_session;
+  }
+  if (manifest.counter <= mark->counter) return Novelty::replay;
+  mark->counter = manifest.counter;
+  std::rotate(mark, mark + 1, sessions_.end());
+  return Novelty::known_session;
+}
+
+// A deposed sender may go on for a while beside its successor, but its head stands still.
+bool ManifestTracker::takes_over(const Manifest& manifest, Novelty novelty, Duration now) const {
+  if (!newest_ || !heard_at_ || manifest.session == newest_->session) return true;
+  if (manifest.head.position != newest_->head.position) {
+    return manifest.head.position > newest_->head.position;
+  }
+  return novelty == Novelty::new_session || now - *heard_at_ >= kSenderQuiet;
+}
+
+void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Instant arrived,
+                            const Boundary& applied) {
+  const Duration now = arrived.monotonic;
+  const Novelty novelty = note(manifest);
+  const bool news = novelty != Novelty::replay && takes_over(manifest, novelty, now) &&
+                    (newest_ || manifest.head.position >= applied.position);
+  if (news || (newest_ && manifest.session == newest_->session)) {
+    loss_.heard(manifest.session, manifest.counter, file_bytes, now);
+  }
+  if (!news) return;
+
+  newest_ = manifest;
+  heard_at_ = now;
+  health_ = manifest.health;
+  plant_has_quorum_ = true;
+  const Instant sent{manifest.log_time, manifest.wall_ns};
+  estimator_.heard(manifest.session, sent, arrived, manifest.budget.pick_up);
+  if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
+  awaited_.push_back(moment_at(manifest.head.position, sent, now));
+  this->applied(applied);
+  if (complete_) estimator_.still_held_at(complete_->plant);
+}
+
+void ManifestTracker::overheard(const Manifest& manifest, Duration now) {
+  if (note(manifest) == Novelty::replay || (heard_at_ && now - *heard_at_ < kSenderQuiet)) return;
+  health_ = manifest.health;
+  plant_has_quorum_ = manifest.standing == Standing::leading;
+}
+
+ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
+                                                   Duration now) const {
+  const Result<Duration> office_time = estimator_.office_time_of(plant);
+  return {head, plant, office_time.ok() ? std::optional(*office_time) : std::nullopt,
+          estimator_.basis(), now};
+}
+
+void ManifestTracker::complete(const Moment& moment, Duration margin) {
+  complete_ = moment;
+  const int64_t wall_ns = moment.plant.wall_ns;
+  // A margin must not undo what the boundary proves, but a clock that steps back is followed. A
+  // file's moment may be a little before its head's boundary: it is taken before the tick closes.
+  const bool within_margin = complete_through_ns_ &&
+                             *complete_through_ns_ <= wall_ns + margin.count() &&
+                             *complete_through_ns_ >= wall_ns - margin.count();
+  if (!within_margin) complete_through_ns_ = wall_ns - margin.count();
+}
+
+void ManifestTracker::applied(const Boundary& boundary) {
+  if (boundary.position > (complete_ ? complete_->head : Position{})) {
+    complete(moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {}), 0s);
+  }
+  for (; !awaited_.empty() && awaited_.front().head <= boundary.position; awaited_.pop_front()) {
+    if (awaited_.front().head == boundary.position && newest_) {
+      complete(awaited_.front(), kHeartbeatMargin + newest_->budget.tick);
+    }
+  }
+}
+
+std::optional<Duration> ManifestTracker::behind_since() const {
+  if (awaited_.empty()) return std::nullopt;
+  return awaited_.front().heard_at;
+}
+
+LagBasis ManifestTracker::lag_basis() const {
+  return complete_ && complete_->office_time ? complete_->basis : estimator_.basis();
+}
+
+Result<Duration> ManifestTracker::lag(Duration now) const {
+  if (!complete_) {
+    return unavailable("{}", newest_ ? "none of the history has arrived yet"
+                                     : "nothing has been heard from the plant");
+  }
+  if (complete_->office_time) return std::max<Duration>(now - *complete_->office_time, 0s);
+  WEIR_ASSIGN(const Duration office_time, estimator_.office_time_of(complete_->plant));
+  return std::max<Duration>(now - office_time, 0s);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,87 @@
+// What one replica has heard from a plant: which files are news and which are replays, what the
+// newest says, and up to which moment the office has everything.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "link/format/manifest.h"
+#include "office/lag/lag.h"
+#include "office/lag/loss.h"
+
+namespace weir::office {
+
+struct SessionMark {
+  uint64_t session = 0;
+  uint64_t counter = 0;  // the highest heard
+};
+
+// What is worth keeping through a restart.
+struct ManifestMemory {
+  LagMemory lag;
+  std::vector<SessionMark> sessions;  // the last few, oldest first
+};
+
+class ManifestTracker {
+ public:
+  ManifestTracker(Duration transit, ManifestMemory memory);
+
+  // A manifest of the chain's own history. `applied` is where the store stands.
+  void heard(const Manifest& manifest, uint64_t file_bytes, Instant arrived,
+             const Boundary& applied);
+  // Of a plant that has no quorum, or another history: only its health counts.
+  void overheard(const Manifest& manifest, Duration now);
+  void applied(const Boundary& boundary);
+  void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
+  void suggest_clock(const PlantClock& clock, Duration now) {
+    estimator_.suggest_clock(clock, now);
+  }
+  std::optional<PlantClock> plant_clock(Duration now) const { return estimator_.plant_clock(now); }
+
+  // The newest manifest of the sending plant node, and when it came.
+  const std::optional<Manifest>& newest() const { return newest_; }
+  std::optional<Duration> heard_at() const { return heard_at_; }
+  const std::optional<PlantHealth>& health() const { return health_; }
+  bool plant_has_quorum() const { return plant_has_quorum_; }
+  // When the oldest manifest came whose head is still not applied.
+  std::optional<Duration> behind_since() const;
+
+  Result<Duration> lag(Duration now) const;
+  // Of a lag that is known.
+  LagBasis lag_basis() const;
+  std::optional<int64_t> complete_through_ns() const { return complete_through_ns_; }
+  const LossMeter& loss() const { return loss_; }
+  ManifestMemory memory() const { return {estimator_.memory(), sessions_}; }
+  // For hearing another history, whose log time is its own.
+  LagMemory clock_offset_alone() const { return {estimator_.memory().clock_offset}; }
+
+ private:
+  // A moment at which the plant's history ended at `head`.
+  struct Moment {
+    Position head;
+    Instant plant;
+    std::optional<Duration> office_time;
+    LagBasis basis{};
+    Duration heard_at{};
+  };
+
+  enum class Novelty : uint8_t { replay, known_session, new_session };
+
+  Novelty note(const Manifest& manifest);
+  bool takes_over(const Manifest& manifest, Novelty novelty, Duration now) const;
+  Moment moment_at(Position head, Instant plant, Duration now) const;
+  void complete(const Moment& moment, Duration margin);
+
+  LagEstimator estimator_;
+  LossMeter loss_;
+  std::vector<SessionMark> sessions_;
+  std::optional<Manifest> newest_;
+  std::optional<Duration> heard_at_;
+  std::optional<PlantHealth> health_;
+  bool plant_has_quorum_ = true;
+  std::deque<Moment> awaited_;  // whose heads are not applied yet
+  std::optional<Moment> complete_;
+  std::optional<int64_t> complete_through_ns_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,112 @@
+#include "office/lag/manifest_tracker.h"
+
+#include <gtest/gtest.h>
+
+namespace weir::office {
+namespace {
+
+class Completeness : public testing::Test {
+ protected:
+  // A file that was begun at `asked` by the plant's clock, and whose tick closed at `closed`.
+  Duration after_file(Duration asked, Duration closed) {
+    now_ += 72ms;
+    Manifest manifest;
+    manifest.counter = ++files_;
+    manifest.log_time = now_;
+    manifest.wall_ns = asked.count();
+    manifest.head.position = Position(files_);
+    Boundary boundary;
+    boundary.position = manifest.head.position;
+    boundary.log_time = now_;
+    boundary.wall_ns = closed.count();
+    manifests_.heard(manifest, 1000, {now_, asked.count()}, boundary);
+    return Duration(manifests_.complete_through_ns().value());
+  }
+
+ private:
+  ManifestTracker manifests_{0s, {}};
+  Duration now_{};
+  uint64_t files_ = 0;
+};
+
+TEST_F(Completeness, StaysAtABoundaryThatIsLaterThanItsFile) {
+  EXPECT_EQ(after_file(100'000ms, 100'000ms), 100'000ms);
+  EXPECT_EQ(after_file(100'072ms, 100'073ms), 100'073ms);
+}
+
+TEST_F(Completeness, FollowsAClockThatStepsBack) {
+  EXPECT_EQ(after_file(100s, 100s), 100s);
+  EXPECT_EQ(after_file(50s, 50s), 50s);
+  EXPECT_LT(after_file(20s, 50s), 20s);
+}
+
+// The plant's clocks agree until it stands still, which log time omits.
+struct Outages : testing::Test {
+  void hear(Duration clock_behind = 0s) {
+    ++session;
+    for (uint64_t counter = 1; counter <= 100; ++counter, now += 100ms) {
+      const Manifest manifest{.session = session,
+                              .counter = counter,
+                              .log_time = now - stood_still,
+                              .wall_ns = (now - clock_behind).count(),
+                              .head = {.position = {100 * session + counter}}};
+      hearing.heard(manifest, 1000, {now, now.count()}, held);
+    }
+  }
+  void stand_still(Duration length) {
+    now += length;
+    stood_still += length;
+  }
+  Boundary last_heard() const {
+    const Manifest& last = hearing.newest().value();
+    return {.position = last.head.position, .log_time = last.log_time, .wall_ns = last.wall_ns};
+  }
+
+  ManifestTracker hearing{0s, {}};
+  Boundary held{.position = {5}, .log_time = 100s, .wall_ns = Duration(100s).count()};
+  Duration now = 107s;
+  Duration stood_still{};
+  uint64_t session = 0;
+};
+
+TEST_F(Outages, ALeaderWithASlowClockDoesNotMakeOneGoAway) {
+  hearing.applied(held);
+  stand_still(3s);
+  hear();
+  EXPECT_FALSE(hearing.lag(now).ok());
+  hear(3s);
+  EXPECT_FALSE(hearing.lag(now).ok());
+  hearing.applied(last_heard());
+  EXPECT_EQ(hearing.lag(now).value(), 100ms);
+}
+
+TEST_F(Outages, NorOneThatCameWhileTheLagWasKnown) {
+  hear();
+  held = last_heard();
+  hearing.applied(held);
+  const Boundary next{held.position + 1, 0, held.log_time + 100ms, now.count()};
+  now += 1s;
+  stand_still(3s);
+  ++session;  // whose files are lost
+  hear();
+  EXPECT_TRUE(hearing.lag(now).ok());
+  hear(3s);
+  hearing.applied(next);
+  EXPECT_FALSE(hearing.lag(now).ok());
+}
+
+TEST_F(Outages, NorASecondOne) {
+  stand_still(3s);
+  hear();
+  Boundary between = last_heard();
+  between.position = between.position + 1;
+  stand_still(3s);
+  ++session;
+  hear();
+  hear(3s);
+  hearing.applied(between);
+  EXPECT_FALSE(hearing.lag(now).ok());
+}
+
+}  // namespace
+}  // namespace weir::office

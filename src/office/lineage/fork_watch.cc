@@ -1,0 +1,137 @@
+#include "office/lineage/fork_watch.h"
+
+#include <algorithm>
+
+#include "office/cluster/requests.h"
+#include "office/lineage/succession.h"
+
+namespace weir::office {
+namespace {
+
+// Two histories that were both heard within this are both being sent.
+constexpr Duration kContestedWithin = 2s;
+constexpr Duration kRetiredHeardFor = 10s;
+constexpr size_t kRivalEpochsMax = 256;
+
+std::string another_way(const Manifest& manifest) {
+  return fmt::format("it is at position {}, by another way", manifest.head.position);
+}
+
+}  // namespace
+
+// If only the history that was set aside goes on, at the pace of a living plant, then the ruling
+// was a mistake. Replays come faster, or out of order.
+bool ForkWatch::is_still_sent(const Manifest& retired) {
+  const Duration now = runtime_.now();
+  if (retired.standing != Standing::leading) return false;
+  if (!retired_since_ || retired_since_->session != retired.session ||
+      abs((retired.log_time - retired_since_->log_time) - (now - retired_since_->at)) >
+          kRetiredHeardFor / 4) {
+    retired_since_ = Heard{retired.session, retired.log_time, now};
+  }
+  const std::optional<Duration> own_heard_at = manifests_.heard_at();
+  return now - retired_since_->at >= kRetiredHeardFor &&
+         (!own_heard_at || now - *own_heard_at >= kRetiredHeardFor);
+}
+
+std::optional<std::string> ForkWatch::evidence_against(const Manifest& manifest) const {
+  if (manifest.lineage == 0) return std::nullopt;
+  if (!store_.contradicts(manifest.lineage, manifest.epochs, manifest.head) &&
+      !furthest_.contradicts(descent_of(manifest)) &&
+      !(rival_search_.continues(manifest) && rival_search_.finding()->parting.from_newest)) {
+    return std::nullopt;
+  }
+  const uint64_t own_lineage = store_.lineage() != 0 ? store_.lineage() : furthest_.lineage;
+  return manifest.lineage == own_lineage ? another_way(manifest)
+                                         : "its plant has begun again from nothing";
+}
+
+ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
+  const bool leading = manifest.standing == Standing::leading;
+  if (record_.retired_epochs.contains(newest_epoch(manifest))) {
+    if (!is_still_sent(manifest)) return Claim::retired;
+    declare("the history that was set aside is the only one being sent");
+  } else if (std::optional<std::string> evidence = evidence_against(manifest)) {
+    declare(*std::move(evidence));
+  } else {
+    if (manifest.head.position > furthest_.head.position) furthest_ = descent_of(manifest);
+    if (leading) own_ = manifest;
+    return Claim::own;
+  }
+  if (leading) note_rival(manifest);
+  return Claim::rival;
+}
+
+void ForkWatch::tick() {
+  // Across a gap, or to an empty store, a rival passes for the chain's own.
+  if (store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) furthest_ = {};
+  if (store_.holdings().era != store_.breaks().size()) return;
+  if (rival_) rival_search_.look(*rival_, {});
+  if (!own_) return;
+  own_search_.look(*own_, [this] {
+    if (!own_search_.finding()->parting.from_newest) return;
+    const Manifest manifest = own_search_.finding()->manifest;
+    declare(another_way(manifest));
+    own_.reset();
+    rival_.reset();
+    note_rival(manifest);
+    rival_search_.take_over(own_search_);
+  });
+}
+
+void ForkWatch::note_rival(const Manifest& manifest) {
+  if (rival_ && manifest.session == rival_->session && manifest.counter <= rival_->counter) return;
+  rival_ = manifest;
+  rival_heard_at_ = runtime_.now();
+  if (!fork_ || fork_->rival_epochs.size() >= kRivalEpochsMax) return;
+  for (const uint64_t epoch : foreign_epochs(store_, manifest)) {
+    if (std::ranges::count(fork_->rival_epochs, epoch) == 0) fork_->rival_epochs.push_back(epoch);
+  }
+}
+
+void ForkWatch::declare(std::string evidence) {
+  if (!fork_) fork_ = Fork{record_.rulings, runtime_.wall_ns(), std::move(evidence)};
+}
+
+void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
+  if (!fork_ && peers_fork && peers_fork->rulings >= record_.rulings) fork_ = peers_fork;
+}
+
+void ForkWatch::heed_rulings() {
+  if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
+  if (rulings_ >= record_.rulings) return;
+  rulings_ = record_.rulings;
+  // Until the store has the history that was chosen, only this tells it from a third.
+  furthest_ =
+      record_.breaks.empty() ? Descent() : record_.breaks.back().followed.value_or(Descent());
+  own_.reset();
+  rival_.reset();
+  own_search_.forget();
+  rival_search_.forget();
+  retired_since_.reset();
+}
+
+void ForkWatch::heed_store() {
+  if (!fork_) return;
+  std::erase_if(fork_->rival_epochs, [this](uint64_t id) {
+    return std::ranges::count(store_.epochs(), id, &Epoch::id) > 0;
+  });
+}
+
+std::optional<Successor> ForkWatch::successor() const {
+  // A rival that parted just before a gap passes for the chain's own, until a span shows it.
+  const std::optional<PartingSearch::Finding>& found =
+      (rival_ ? rival_search_ : own_search_).finding();
+  if (!fork_ || !found) return std::nullopt;
+  Successor successor = successor_of_fork(store_, found->manifest, found->parting,
+                                          rival_ ? manifests_.newest() : std::nullopt);
+  if (!rival_) {
+    successor.may_be_own = knows_epoch_of(store_, found->manifest);
+    return successor;
+  }
+  const std::optional<Duration> own_heard_at = manifests_.heard_at();
+  successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
+  return successor;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,82 @@
+// Whether another history claims a replica's source, and which one a new lineage would follow.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/lag/manifest_tracker.h"
+#include "office/lineage/parting_search.h"
+
+namespace weir::office {
+
+struct ForkMemory {
+  std::optional<Fork> fork;
+  // The plant that has come the furthest since this many rulings, as far as files tell. The store
+  // may lack its epochs, which are then all that shows another plant to be a rival.
+  uint64_t rulings = 0;
+  Descent furthest;
+};
+
+class ForkWatch {
+ public:
+  enum class Claim : uint8_t {
+    own,
+    rival,
+    retired,  // an operator has set that history aside, so its files are replays
+  };
+
+  // The references are the replica's own members.
+  ForkWatch(Runtime& runtime, const Store& store, const SourceRecord& record,
+            const ManifestTracker& hearing, ForkMemory memory)
+      : runtime_(runtime),
+        store_(store),
+        record_(record),
+        manifests_(hearing),
+        fork_(std::move(memory.fork)),
+        rulings_(memory.rulings),
+        furthest_(std::move(memory.furthest)),
+        own_search_(runtime, store),
+        rival_search_(runtime, store) {}
+
+  // Declares a fork for a rival.
+  Claim judge(const Manifest& manifest);
+  // Not while the store is between two lineages.
+  void tick();
+  void declare(std::string evidence);
+  void adopt(const std::optional<Fork>& peers_fork);
+  // Call it when the record has changed.
+  void heed_rulings();
+  // A span that was on its way when the fork was found may have made the rival's epoch the chain's
+  // own. A dismissal must not set that aside.
+  void heed_store();
+
+  const std::optional<Fork>& fork() const { return fork_; }
+  ForkMemory memory() const { return {fork_, rulings_, furthest_}; }
+  // Empty without a fork, or until a plant has been heard and its landmarks checked.
+  std::optional<Successor> successor() const;
+
+ private:
+  struct Heard {
+    uint64_t session = 0;
+    Duration log_time{};
+    Duration at{};
+  };
+
+  bool is_still_sent(const Manifest& retired);
+  std::optional<std::string> evidence_against(const Manifest& manifest) const;
+  void note_rival(const Manifest& manifest);
+
+  Runtime& runtime_;
+  const Store& store_;
+  const SourceRecord& record_;
+  const ManifestTracker& manifests_;
+  std::optional<Fork> fork_;
+  uint64_t rulings_;
+  Descent furthest_;
+  std::optional<Manifest> own_;    // the last to arrive that passed for the chain's own
+  std::optional<Manifest> rival_;  // its newest
+  PartingSearch own_search_;
+  PartingSearch rival_search_;
+  Duration rival_heard_at_{};
+  std::optional<Heard> retired_since_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,49 @@
+#include "office/lineage/risks.h"
+
+#include <absl/strings/str_split.h>
+
+namespace weir::office {
+
+std::vector<Risk> risks_of(const Successor& successor, const std::string& source) {
+  std::vector<Risk> risks;
+  if (successor.may_be_own) {
+    risks.push_back(
+        {"same-history",
+         fmt::format("the plant that is sending seems to have the history of {} already. Try "
+                     "dismiss-fork first, and go on only if the fork comes back",
+                     source)});
+  }
+  if (successor.parting_unseen) {
+    risks.push_back(
+        {"unseen-parting",
+         fmt::format(
+             "the plant may have parted from {} in a range that has expired here or was given up, "
+             "so the office cannot check what it repeats. What it saved up to position {} may be "
+             "left out if it was resumed with its memory, and rows from a range that was given up "
+             "may undo later corrections",
+             source, successor.facts.doubted_through)});
+  }
+  if (successor.plant_has_gap) {
+    risks.push_back(
+        {"needless-loss",
+         fmt::format("the plant still has what {} lacks, so a resend would lose nothing, "
+                     "while this gives the range up for good",
+                     source)});
+  }
+  return risks;
+}
+
+Result<std::string> accept(const std::vector<Risk>& risks, const std::string& names) {
+  const std::set<std::string> accepted = absl::StrSplit(names, ',');
+  std::vector<std::string> needed;
+  std::string warnings;
+  for (const Risk& risk : risks) {
+    needed.push_back(risk.name);
+    if (!accepted.contains(risk.name)) warnings += fmt::format("{}: {}. ", risk.name, risk.warning);
+  }
+  std::string all = fmt::format("{}", fmt::join(needed, ","));
+  if (warnings.empty()) return all;
+  return refused("{}To go on all the same, use --accept {}", warnings, all);
+}
+
+}  // namespace weir::office

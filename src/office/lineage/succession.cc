@@ -1,0 +1,134 @@
+#include "office/lineage/succession.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+// A backup may hold entries that the old history dropped at its next election, and then took again
+// when they were retried. Each writer waits for its answer, so these are few. They come within 2 s
+// of the last one kept, since senders write notes, and 3 s later a leader that cannot commit gives
+// up. If the rival has more of that epoch, it is the office's own history that began from a copy,
+// and they are saved writes. If it has less, they may be either.
+constexpr uint64_t kDroppedEntriesMax = 256;
+constexpr Duration kDroppedWithin = 5s;
+constexpr Position kNoEnd{UINT64_MAX};
+
+bool has(const std::vector<Epoch>& epochs, const Epoch& epoch) {
+  return std::ranges::count(epochs, epoch) > 0;
+}
+
+bool has(const std::vector<LineageExtent>& lineages, const Epoch& epoch) {
+  return std::ranges::any_of(lineages, [&](const auto& one) { return has(one.epochs, epoch); });
+}
+
+struct Election {
+  EraPosition at;
+  Duration log_time{};
+};
+
+// Of the store's histories that may be the rival's, the one that may be so the longest ends with
+// this election, which the rival never had. Empty if one of them has had no such election.
+std::optional<Election> last_own_election(const Store& store, const Manifest& rival) {
+  const std::vector<LineageExtent> lineages = store.lineages();
+  std::vector<std::optional<Election>> by_history;
+  for (size_t era = 0; era < lineages.size(); ++era) {
+    const LineageExtent& own = lineages[era];
+    if (own.lineage != rival.lineage) continue;
+    if (by_history.empty() || !store.breaks()[era - 1].skips_a_gap()) by_history.emplace_back();
+    const auto lacked = std::ranges::find_if(own.epochs, [&](const Epoch& epoch) {
+      return epoch.first >= rival.epochs.front().first && epoch.first <= own.last &&
+             !has(rival.epochs, epoch);
+    });
+    if (lacked != own.epochs.end() && !by_history.back()) {
+      by_history.back() = {{era, lacked->first}, lacked->log_time};
+    }
+  }
+  return std::ranges::max(by_history, {}, [](const std::optional<Election>& election) {
+    return election ? election->at.position : kNoEnd;
+  });
+}
+
+// Fills in the stretch in which the two parted.
+void bound_doubt(const Store& store, const Manifest& rival, const Parting& parting,
+                 LineageBreak& facts) {
+  const std::vector<LineageExtent> lineages = store.lineages();
+  const auto foreign = std::ranges::find_if(rival.epochs, [&](const Epoch& epoch) {
+    return epoch.first > parting.shared.position && !has(lineages, epoch);
+  });
+  const Position rival_end = foreign == rival.epochs.end() ? kNoEnd : foreign->first - 1;
+  facts.doubted_through = std::min(rival_end, parting.apart ? parting.apart->position : kNoEnd);
+
+  const std::optional<Election> election = last_own_election(store, rival);
+  if (!election || election->at.position <= parting.shared.position ||
+      election->at.position > facts.doubted_through) {
+    return;
+  }
+  const Position ended = election->at.position - 1;
+  const bool brief = rival_end - ended <= kDroppedEntriesMax &&
+                     foreign->log_time <= election->log_time + kDroppedWithin;
+  facts.doubted_through = brief ? rival_end : ended;
+  if (brief) facts.election = election->at;
+}
+
+}  // namespace
+
+Descent descent_of(const Manifest& manifest) {
+  return {manifest.lineage, manifest.epochs, manifest.head};
+}
+
+std::vector<Landmark> landmarks_in(const Manifest& manifest) {
+  std::vector<Landmark> landmarks = manifest.landmarks;
+  landmarks.push_back(manifest.head.landmark());
+  for (const Epoch& epoch : manifest.epochs) landmarks.push_back(epoch.follows);
+  return landmarks;
+}
+
+std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest) {
+  std::vector<uint64_t> ids;
+  for (const Epoch& epoch : manifest.epochs) {
+    if (!has(store.epochs(), epoch)) ids.push_back(epoch.id);
+  }
+  return ids;
+}
+
+bool knows_epoch_of(const Store& store, const Manifest& manifest) {
+  return !manifest.epochs.empty() && has(store.lineages(), manifest.epochs.back());
+}
+
+Successor successor_of_fork(const Store& store, const Manifest& rival, const Parting& parting,
+                            const std::optional<Manifest>& old) {
+  Successor successor{.facts = {.lineage = rival.lineage,
+                                .new_after = std::max(parting.seal, rival.kept_after.position),
+                                .shared_through = parting.shared.position,
+                                .shared_era = parting.era},
+                      .rival = descent_of(rival)};
+  if (!rival.epochs.empty() &&
+      std::ranges::count(store.lineages(), rival.lineage, &LineageExtent::lineage) > 0) {
+    bound_doubt(store, rival, parting, successor.facts);
+  }
+  successor.parting_unseen =
+      parting.unseen_after.value_or(kNoEnd) < successor.facts.doubted_through;
+
+  std::vector<Epoch> left_behind = store.epochs();
+  if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));
+  // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
+  for (const Epoch& epoch : left_behind) {
+    if (rival.epochs.empty() || epoch != rival.epochs.back()) {
+      successor.retired_epochs.push_back(epoch.id);
+    }
+  }
+  return successor;
+}
+
+Successor successor_of_gap(const Store& store, const Manifest& newest) {
+  const Position kept_after = newest.kept_after.position;
+  const bool plant_has_gap = kept_after <= store.applied().position;
+  const Position arriving = store.first_held_seal().value_or(newest.sending_after);
+  // As little as possible is given up: a resend can bring what the plant still has.
+  return {.facts = {.lineage = newest.lineage,
+                    .new_after = plant_has_gap ? arriving : std::min(arriving, kept_after)},
+          .plant_has_gap = plant_has_gap};
+}
+
+}  // namespace weir::office

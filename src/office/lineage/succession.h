@@ -1,0 +1,26 @@
+// Where a new lineage would begin, if an operator asked for one.
+#pragma once
+
+#include "office/cluster/report.h"
+#include "store/store.h"
+
+namespace weir::office {
+
+Descent descent_of(const Manifest& manifest);
+// Every boundary that it names.
+std::vector<Landmark> landmarks_in(const Manifest& manifest);
+
+// The ids of `manifest`'s epochs that the store's history does not have.
+std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest);
+// Whether some history in the store has the epoch that the plant is in.
+bool knows_epoch_of(const Store& store, const Manifest& manifest);
+
+// For a plant with another history, given what its landmarks show. `old` is the last manifest
+// heard of the store's own, if any.
+Successor successor_of_fork(const Store& store, const Manifest& rival, const Parting& parting,
+                            const std::optional<Manifest>& old);
+
+// For the same plant, past a gap.
+Successor successor_of_gap(const Store& store, const Manifest& newest);
+
+}  // namespace weir::office

@@ -1,0 +1,464 @@
+#include "office/lineage/succession.h"
+
+#include "office/test_world.h"
+#include "store/disk/span_file.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+void expect_follows_after_new_lineage(World& world) {
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  const Boundary before = world.read().value().snapshot->last();
+  world.run_for(15s);
+  EXPECT_EQ(world.read().value().snapshot->last(), before);
+  EXPECT_EQ(world.read().value().status.state, "forked");
+
+  const std::vector<SharedBytes> old_files = world.link().sent;
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  EXPECT_TRUE(world.catches_up());
+  const SnapshotPtr after = world.read().value().snapshot;
+  EXPECT_EQ(after->breaks().at(0).facts.actor, "ada");
+  EXPECT_EQ(after->as_of(before.position).value()->last(), before);
+  EXPECT_EQ(world.any().office_audit().back().action, "new-lineage");
+
+  for (const SharedBytes& file : old_files) world.deliver(file);
+  world.run_for(2s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+}
+
+TEST(Fork, ARebuiltPlantStopsItsChainUntilANewLineage) {
+  World world({});
+  world.run_for(10s);
+  world.plant().stop();
+  world.start_plant("s01");
+  expect_follows_after_new_lineage(world);
+}
+
+TEST(Fork, ARestoredPlantIsFoundThoughItsPositionsLookLikeDuplicates) {
+  World world({});
+  world.run_for(8s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(60s);
+  world.plant().stop();
+  world.start_plant("s01", backup);
+  EXPECT_TRUE(
+      world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 1s));
+  expect_follows_after_new_lineage(world);
+}
+
+constexpr auto kWithMemory = TestPlant::Start::with_memory;
+
+void expect_shows_all_of(World& world, const test_store::Table& saved) {
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  ASSERT_FALSE(saved.empty());
+  for (const auto& [sample, write] : saved) {
+    ASSERT_TRUE(shown.contains(sample)) << write;
+    ASSERT_EQ(shown.at(sample).bits, write.bits) << write;
+  }
+}
+
+// Gives the break. The plant's samples rewrite those that the old history has for the same times.
+LineageBreak expect_new_lineage_loses_nothing(World& world) {
+  EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
+  test_store::Table kept = test_store::table_of(world.read().value().snapshot);
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+  EXPECT_TRUE(world.catches_up());
+  expect_shows_all_of(world, saved);
+  world.plant().idle = true;
+  for (const auto& [sample, write] : test_store::table_of(world.plant().store().snapshot())) {
+    kept[sample] = write;
+  }
+  EXPECT_TRUE(world.catches_up());
+  expect_shows_all_of(world, kept);
+  return world.read().value().snapshot->breaks().back().facts;
+}
+
+// Gives the position of the snapshot.
+Position resume_a_snapshot(World& world) {
+  world.run_for(8s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(60s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, kWithMemory);
+  return snapshot.back()->header().last.position;
+}
+
+void elect(World& world) {
+  world.plant().stop();
+  world.start_plant("s01", std::vector(world.plant().history()));
+}
+
+TEST(Fork, APlantResumedWithItsMemoryIsFoundAtOnceAndLosesNothing) {
+  World world({});
+  const Position parted = resume_a_snapshot(world);
+  EXPECT_TRUE(
+      world.eventually([&] { return world.chain().report.state == ChainState::forked; }, 2s));
+  world.run_for(15s);
+  const LineageBreak facts = expect_new_lineage_loses_nothing(world);
+  EXPECT_LE(facts.shared_through, parted);
+  EXPECT_GT(facts.doubted_through, parted);
+  EXPECT_LT(facts.doubted_through - facts.shared_through, 56);  // 2 s of ticks
+}
+
+TEST(Fork, FilesFromBeforeAResumeAreReplaysThoughTheyHaveItsEpoch) {
+  for (const Duration after_ruling : {0s, 1s, 10s}) {
+    World world({});
+    resume_a_snapshot(world);
+    const std::vector<SharedBytes> old_files = world.link().sent;
+    ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+    world.link().loss = after_ruling == 1s ? 1 : 0;
+    world.run_for(after_ruling);
+    for (const SharedBytes& file : old_files) {
+      world.deliver(file);
+      world.run_for(1ms);
+    }
+    world.link().loss = 0;
+    world.run_for(10s);
+    EXPECT_EQ(world.chain().report.state, ChainState::live) << after_ruling.count();
+    const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+    ASSERT_TRUE(world.catches_up()) << after_ruling.count();
+    expect_shows_all_of(world, saved);
+  }
+}
+
+TEST(Fork, AFileThatCannotBeToldFromAReplayIsLeftForItsNextCopy) {
+  World world({});
+  resume_a_snapshot(world);
+  const std::vector<SharedBytes> old_files = world.link().sent;
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  for (const NodeName& node : world.replicas()) {
+    world.machine(node).disk.faults.read_fails = [](const std::string& path, auto) {
+      return path.find("/era-0/") != std::string::npos;
+    };
+  }
+  for (const SharedBytes& file : old_files) {
+    world.deliver(file);
+    world.run_for(1ms);
+  }
+  for (const NodeName& node : world.replicas()) world.machine(node).disk.faults = {};
+  world.run_for(10s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST(Fork, IfEveryCopyOfTheOldHistoryIsDamagedAtThePartingTheRunbookLeadsPastIt) {
+  World world({.nodes = 1});
+  resume_a_snapshot(world);
+  world.run_for(3s);
+  world.link().loss = 1;
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  fake::Disk& disk = world.machine("o1").disk;
+  for (const auto& [path, bytes] : disk.image()) {
+    if (path.find("/era-0/") != std::string::npos && path.ends_with(".span"))
+      test_store::damage_boundaries(disk, path);
+  }
+  world.link().loss = 0;
+  world.run_for(12s);
+  EXPECT_EQ(world.chain().report.state, ChainState::silent);
+  EXPECT_THAT(world.alarm_codes(), Contains("span_damaged"));
+
+  elect(world);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "needless-loss";
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  EXPECT_TRUE(world.catches_up());
+}
+
+// After the outage it names no boundary in the short tail of the old history, and so passes for
+// that.
+TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFollowed) {
+  World world({});
+  world.run_for(13s);
+  const std::vector<SpanPtr> snapshot = world.plant().history();
+  world.run_for(2s);
+  world.plant().stop();
+  world.start_plant("s01", snapshot, kWithMemory);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  world.link().loss = 1;
+  world.run_for(15s);
+  world.link().loss = 0;
+  world.run_for(5s);
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              HasSubstr("only one is running"));
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.run_for(10s);
+  ASSERT_EQ(world.chain().report.state, ChainState::forked);
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              HasSubstr("--accept same-history"));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "needless-loss";
+  EXPECT_FALSE(world.run("new-lineage", forced).ok());
+  forced["accept"] = "same-history";
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  ASSERT_TRUE(world.catches_up());
+  expect_shows_all_of(world, saved);
+}
+
+TEST(Fork, AResumedPlantLosesNothingThatItSavedUnheardBeforeAnElection) {
+  World world({});
+  resume_a_snapshot(world);
+  world.link().loss = 1;
+  world.run_for(9s);
+  elect(world);
+  world.run_for(3s);
+  world.link().loss = 0;
+  expect_new_lineage_loses_nothing(world);
+}
+
+TEST(Fork, ARestoreThatIsHeardLateIsStillPlacedExactly) {
+  World world({});
+  world.run_for(8s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(30s);
+  world.plant().stop();
+  world.link().loss = 1;
+  world.start_plant("s01", backup);
+  world.run_for(12s);
+  world.link().loss = 0;
+  const LineageBreak facts = expect_new_lineage_loses_nothing(world);
+  EXPECT_EQ(facts.shared_through, backup.back()->header().last.position);
+  EXPECT_EQ(facts.doubted_through, facts.shared_through);
+}
+
+TEST(Fork, ASecondRestoreJustAfterTheRulingIsAnotherFork) {
+  World world({});
+  world.run_for(4s);
+  const std::vector<SpanPtr> older = world.plant().history();
+  world.run_for(1s);
+  const std::vector<SpanPtr> newer = world.plant().history();
+  world.run_for(2s);
+  world.plant().stop();
+  world.start_plant("s01", newer);
+  world.run_for(3s);
+  world.plant().stop();
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(2s);
+  TestPlant& second = world.start_plant("s01", older);
+  world.run_for(300ms);
+  second.idle = true;
+  expect_new_lineage_loses_nothing(world);
+}
+
+TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.plant().idle = true;
+  world.run_for(1s);
+  world.plant().stop();
+  const std::vector<SpanPtr> original = world.plant().history();
+  world.link().loss = 1;
+  world.start_plant("s01", original);
+  world.run_for(60s);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.plant().stop();
+  world.run_for(6s);
+  for (const NodeName& node : world.replicas()) world.restart(node);
+
+  world.start_plant("s01", original).idle = true;
+  EXPECT_TRUE(world.reaches(ChainState::forked));
+  expect_new_lineage_loses_nothing(world);
+  EXPECT_TRUE(world.reaches(ChainState::live));
+}
+
+Successor successor_in(const Store& store, const Manifest& rival) {
+  return successor_of_fork(
+      store, rival, store.snapshot()->parting_from(rival.lineage, landmarks_in(rival)).value(), {});
+}
+
+TEST(Fork, ARivalThatNoLongerListsASharedEpochIsPlacedByItsLandmarks) {
+  World world({});
+  world.run_for(8s);
+  const Store& store = world.plant().store();
+  const Landmark shared = world.plant().history().at(20)->header().last.landmark();
+  Manifest rival{.lineage = store.lineage(),
+                 .epochs = {{{90}, 5, {{88}, 1}}},
+                 .head = {.position = {120}},
+                 .landmarks = {{{60}, 1}, shared}};
+  const LineageBreak facts = successor_in(store, rival).facts;
+  EXPECT_EQ(facts.shared_through, shared.position);
+  EXPECT_EQ(facts.doubted_through, Position{60});
+  rival.landmarks.pop_back();
+  EXPECT_EQ(successor_in(store, rival).facts.shared_through, Position{});
+  EXPECT_EQ(successor_in(store, rival).facts.doubted_through, Position{60});
+}
+
+TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
+  World world({});
+  world.run_for(3s);
+  elect(world);
+  world.run_for(3s);
+  const Store& store = world.plant().store();
+  const Epoch election = store.epochs().back();
+  const Position ended = election.first - 1;
+  const auto doubt_if_rival_has = [&](uint64_t more, Duration longer = 0s) {
+    const Manifest rival{
+        .lineage = store.lineage(),
+        .epochs = {store.epochs().front(),
+                   {ended + more + 1, 5, election.follows, election.log_time + longer}},
+        .head = {.position = ended + 9000}};
+    const LineageBreak facts = successor_in(store, rival).facts;
+    EXPECT_EQ(facts.shared_through, ended);
+    return std::pair(facts.election.position, facts.doubted_through);
+  };
+  EXPECT_EQ(doubt_if_rival_has(0), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(9), std::pair(election.first, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(256), std::pair(election.first, ended + 256));
+  EXPECT_EQ(doubt_if_rival_has(257), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(5000), std::pair(Position{}, ended));
+  EXPECT_EQ(doubt_if_rival_has(9, 5s), std::pair(election.first, ended + 9));
+  EXPECT_EQ(doubt_if_rival_has(9, 5001ms), std::pair(Position{}, ended));
+}
+
+TEST(Fork, TheOriginalLosesNoWriteToACopyThatWasFollowedUnawares) {
+  World world({});
+  world.run_for(3s);
+  const std::vector<SpanPtr> copy = world.plant().history();
+  world.link().loss = 1;
+  world.run_for(2s);
+  world.plant().stop();
+  const std::vector<SpanPtr> original = world.plant().history();
+  const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+
+  world.link().loss = 0;
+  world.start_plant("s01", copy).idle = true;
+  ASSERT_TRUE(world.catches_up());
+  world.plant().stop();
+  world.start_plant("s01", original);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+  for (const auto& [sample, write] : saved) EXPECT_TRUE(shown.contains(sample)) << write;
+}
+
+TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
+  test_store::World world;
+  test_store::Node node(world, "a");
+  test_store::Chain chain(1);
+  chain.add_seals(6);
+  node.offer(chain.sealed[0]);
+  const Position resumed = test_store::end_of(chain.sealed[2]);
+  ASSERT_EQ(node.start_lineage({node.store->position(), chain.lineage(), resumed}), ok());
+  node.offer(test_store::part(chain.sealed, 3, 6));
+
+  const auto successor_if_restored_to = [&](const SpanPtr& last) {
+    const Landmark follows = last->header().last.landmark();
+    return successor_in(*node.store,
+                        {.lineage = chain.lineage(),
+                         .epochs = {chain.epochs[0], {follows.position + 2, 5, follows}},
+                         .head = {.position = {900}}});
+  };
+  EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.shared_through, resumed + 6);
+  EXPECT_EQ(successor_if_restored_to(chain.sealed[3]).facts.doubted_through, resumed + 7);
+  EXPECT_FALSE(successor_if_restored_to(chain.sealed[3]).parting_unseen);
+  EXPECT_TRUE(successor_if_restored_to(chain.sealed[1]).parting_unseen);
+}
+
+World::Options three_that_scrub() {
+  OfficeOptions office;
+  office.chain.store.scrub_period = 1s;
+  return {.nodes = 3, .office = office};
+}
+
+// Leaves o1 cut off and ahead, and the plant stopped. Gives where the other two stand.
+Position let_o1_run_ahead(World& world) {
+  world.run_for(3s);
+  world.network.isolate("o1");
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(10s);
+  world.plant().stop();
+  return world.read_on("o2").value().snapshot->position();
+}
+
+void damage_files_of_o1(World& world, Position after) {
+  for (const auto& [path, bytes] : world.machine("o1").disk.image()) {
+    const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+    if (name && name->range.last > after && path.find("/era-0/") != std::string::npos) {
+      world.machine("o1").disk.flip_bit(path, 4 * bytes.size());
+    }
+  }
+}
+
+TEST(Fork, ADamagedFilePastTheEndOfALineageIsGivenUp) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  world.link().divert = [&world](const SharedBytes& file) { world.deliver(file, "o2"); };
+  world.start_plant("s01");
+  world.run_for(3s);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.catches_up());
+  ASSERT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
+
+  damage_files_of_o1(world, shown);
+  world.run_for(5s);
+  EXPECT_THAT(world.alarm_codes(), Contains("span_damaged"));
+  world.run_for(20s);
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+  EXPECT_TRUE(test_store::read_table(*world.read_on("o1").value().snapshot, {{0}}).ok());
+}
+
+TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  const Position ahead = world.office("o1").replica("s01")->store().position();
+  const auto is_lone = [shown](const std::string& path) {
+    const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+    return name && name->range.last > shown;
+  };
+  fake::Disk& disk = world.machine("o1").disk;
+  const auto lone_files = [&] {
+    return std::ranges::count_if(disk.image(), is_lone, &fake::Disk::Image::value_type::first);
+  };
+  const auto before = lone_files();
+  ASSERT_GT(before, 0);
+  disk.faults.read_fails = [&](const std::string& path, auto /*offset*/) { return is_lone(path); };
+  world.start_plant("s01");
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  world.link().divert = nullptr;
+  for (int second = 0; second < 30; ++second) {
+    world.run_for(1s);
+    ASSERT_GE(lone_files(), before) << second;
+  }
+
+  disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.reaches(ChainState::halted));  // the wait was longer than the budget
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  ASSERT_TRUE(world.catches_up());
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, ahead);
+}
+
+TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
+  World world(three_that_scrub());
+  const Position shown = let_o1_run_ahead(world);
+  damage_files_of_o1(world, shown);
+  world.start_plant("s01");
+  world.run_for(3s);
+  world.network.faults.cut.clear();
+  world.link().divert = nullptr;
+  world.run_for(3s);
+  ASSERT_GT(world.office("o1").replica("s01")->store().position(), shown);
+
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+  EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace weir::office

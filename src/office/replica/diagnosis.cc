@@ -1,0 +1,252 @@
+#include "office/replica/diagnosis.h"
+
+#include <algorithm>
+
+#include "link/format/resend_code.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kGapsReportedMax = 32;
+// A head that has just been announced is still on its way into the store.
+constexpr Duration kArrivalGrace = 1s;
+// Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
+constexpr Duration kUnsentGrace = 1s;
+constexpr Duration kPickUpMax = 20s;
+constexpr Duration kRateWindow = 30s;
+
+Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
+
+std::string to_the_second(int64_t wall_ns) {
+  return format_wall(wall_ns - wall_ns % 1'000'000'000);
+}
+
+std::string plant_time(const Boundary& boundary) {
+  if (boundary.wall_ns != 0) return to_the_second(boundary.wall_ns);
+  return boundary.position == Position{} ? "the start" : "unknown";  // where a lineage begins
+}
+
+std::string describe(const Store& store, const Gap& gap) {
+  return fmt::format("{} lacks positions {} to {} (plant time {} to {})", store.source(),
+                     store.shown(gap.after.position) + 1, store.shown(gap.last.position),
+                     plant_time(gap.after), plant_time(gap.last));
+}
+
+ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& store,
+                        const Manifest& manifest, const Gap& gap) {
+  ChainAlarm result;
+  result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap));
+  if (manifest.health.retention > 0s) {
+    const int64_t written_ns =
+        gap.after.wall_ns != 0 ? gap.after.wall_ns : gap.last.wall_ns - gap.last.log_time.count();
+    result.resend_until_ns = written_ns + manifest.health.retention.count();
+  }
+  result.alarm = {
+      std::move(code), fmt::format("{}, {}", describe(store, gap), why),
+      fmt::format("At the plant, run `weir resend {0}`, or `weir export {0} FOLDER` and bring the "
+                  "disk. {1}",
+                  result.resend_code,
+                  result.resend_until_ns ? fmt::format("It has the data until {}.",
+                                                       to_the_second(*result.resend_until_ns))
+                                         : "It keeps the data for as long as its disk allows.")};
+  return result;
+}
+
+ChainAlarm lost_alarm(const Store& store, const Gap& gap) {
+  return {
+      {"gap_lost", describe(store, gap) + ", and the plant no longer has the start of them",
+       fmt::format("Restore them from an export or a backup. Failing that, accept the loss with "
+                   "`weir source new-lineage {} --reason ...`.",
+                   store.source())}};
+}
+
+ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
+  return {
+      {"forked",
+       fmt::format("another history has claimed {} since {}: {}", source,
+                   to_the_second(fork.found_ns), fork.evidence),
+       fmt::format(
+           "Find out whether the plant was rebuilt, restored or cloned, and leave one "
+           "running. Then follow the new history with `weir source new-lineage {0} --reason ...`, "
+           "or keep the old one with `weir source dismiss-fork {0} --reason ...`.",
+           source)}};
+}
+
+ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& hearing) {
+  if (!hearing.plant_has_quorum()) {
+    return {{"plant_no_quorum",
+             fmt::format("{}'s plant has no quorum, and saves no writes", source),
+             "Bring the plant's other nodes back. Its diode works."}};
+  }
+  return {{"silent",
+           hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
+                                          to_the_second(hearing.newest()->wall_ns))
+                            : fmt::format("nothing has been heard from {}", source),
+           "Check the diode, the plant's outbox, and this office's counts of rejected files."}};
+}
+
+void add_link_alarms(const std::string& source, const ManifestTracker& hearing,
+                     ChainReport& report) {
+  if (const auto& budget = report.budget;
+      budget && hearing.loss().exceeds(budget->loss, budget->burst)) {
+    report.alarms.push_back({{"loss_over_budget",
+                              fmt::format("{} loses {:.1f}% of its files; the budget is {:.2g}%",
+                                          source, 100 * report.link.loss, 100 * budget->loss),
+                              "Have the diode checked, or raise budget.loss at the plant."}});
+  }
+  if (!report.plant) return;
+  for (const Alarm& alarm : report.plant->alarms) {
+    report.alarms.push_back(
+        {{alarm.code, fmt::format("at the plant {}: {}", source, alarm.message), alarm.action}});
+  }
+}
+
+}  // namespace
+
+std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
+  const std::optional<Duration> behind_since = facts.hearing.behind_since();
+  const std::optional<Manifest>& newest = facts.hearing.newest();
+  const bool late = newest && behind_since && facts.now - *behind_since >= kArrivalGrace;
+  return facts.store.gaps(late ? newest->head : Boundary{});
+}
+
+void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
+  const Duration passed = silent ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
+  last_seen_ = facts.now;
+  if (gaps.empty()) {
+    first_gap_ = {};
+    stood_for_ = stopped_for_ = open_for_ = missing_max_ = 0s;
+    samples_.clear();
+    if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
+    return;
+  }
+  Duration missing{};
+  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
+  // Later gaps open and close all the time, so only a new low counts as progress.
+  const Range first = range_of(gaps.front());
+  const bool shrank =
+      first.after != first_gap_.after || first.last < first_gap_.last || missing < missing_min_;
+  if (shrank) missing_min_ = missing;
+  stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
+  first_gap_ = first;
+  stood_for_ = shrank ? 0s : stood_for_ + passed;
+  open_for_ += passed;
+  missing_max_ = std::max(missing_max_, missing);
+  samples_.push_back({facts.now, missing});
+  while (samples_.front().time < facts.now - kRateWindow) samples_.pop_front();
+}
+
+std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
+                                                const Facts& facts) const {
+  const std::optional<Manifest>& manifest = facts.hearing.newest();
+  if (gaps.empty() || !manifest) return std::nullopt;
+  // One turn of the carousel may fail, and that is within the budget.
+  const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
+  const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
+  if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
+
+  // One code covers every gap that is not being sent.
+  std::optional<Gap> unsent;
+  for (const Gap& gap : gaps) {
+    if (!manifest->still_sends(range_of(gap))) unsent = Gap{unsent.value_or(gap).after, gap.last};
+  }
+  if (unsent && unsent->after.position < manifest->kept_after.position) {
+    return lost_alarm(facts.store, *unsent);
+  }
+  if (unsent) {
+    return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts.store,
+                        *manifest, *unsent);
+  }
+  if (overdue) {
+    return resend_alarm("gap_overdue", "which should have arrived by now", facts.store, *manifest,
+                        gaps.front());
+  }
+  return std::nullopt;
+}
+
+CatchUp Diagnosis::catch_up(const Facts& facts, bool moving) const {
+  CatchUp result{.missing = samples_.back().missing};
+  if (missing_max_ > 0s)
+    result.progress = 1 - to_seconds(result.missing) / to_seconds(missing_max_);
+  if (!moving) return result;
+
+  const Sample& peak = *std::ranges::max_element(samples_, {}, &Sample::missing);
+  if (const Duration gained = peak.missing - result.missing; gained > 0s) {
+    result.left = from_seconds(std::min(
+        to_seconds(facts.now - peak.time) * to_seconds(result.missing) / to_seconds(gained), 1e9));
+  }
+  // Spans count only once they are whole, and the carousel may be elsewhere in its turn.
+  if (const auto& newest = facts.hearing.newest(); newest && newest->budget.catch_up > open_for_) {
+    const Duration promised = newest->budget.catch_up - open_for_;
+    result.left = std::min(result.left.value_or(promised), promised);
+  }
+  return result;
+}
+
+LinkReport Diagnosis::link_report(const Facts& facts) const {
+  const LossMeter& loss = facts.hearing.loss();
+  return {.files = loss.files(),
+          .files_lost = loss.files_lost(),
+          .files_rebuilt = std::min(files_rebuilt_, loss.files_lost()),
+          .loss = loss.recent_loss(),
+          .files_per_second = loss.files_per_second(facts.now),
+          .bytes_per_second = loss.bytes_per_second(facts.now)};
+}
+
+bool Diagnosis::is_long_silent(const ManifestTracker& hearing, Duration now) const {
+  const std::optional<Manifest>& manifest = hearing.newest();
+  // A diode that polls is quiet between its rounds.
+  const Duration pick_up = manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s;
+  return now - hearing.heard_at().value_or(started_) >= silence_ + pick_up;
+}
+
+ChainReport Diagnosis::examine(const Facts& facts) {
+  const Store& store = facts.store;
+  const ManifestTracker& hearing = facts.hearing;
+  const std::optional<Manifest>& manifest = hearing.newest();
+  const bool long_silent = is_long_silent(hearing, facts.now);
+  const std::vector<Gap> gaps = gaps_of(facts);
+  track(gaps, facts, long_silent || !manifest);
+
+  ChainReport report{.clock_offset = hearing.memory().lag.clock_offset,
+                     .plant_clock = hearing.plant_clock(facts.now),
+                     .newest = store.position(),
+                     .complete_through_ns = hearing.complete_through_ns(),
+                     .link = link_report(facts),
+                     .plant = hearing.health(),
+                     .plant_has_quorum = hearing.plant_has_quorum()};
+  if (const Result<Duration> lag = hearing.lag(facts.now); lag.ok()) {
+    report.lag = *lag;
+    report.lag_basis = hearing.lag_basis();
+  } else {
+    report.lag_unknown = message_of(lag.status());
+  }
+  if (manifest) {
+    report.silent_for = facts.now - hearing.heard_at().value_or(started_);
+    report.budget = manifest->budget;
+    if (manifest->head.position > store.applied().position) {
+      report.newest = store.shown(manifest->head.position);
+    }
+  }
+  for (const Gap& gap : std::span(gaps).first(std::min(gaps.size(), kGapsReportedMax))) {
+    report.gaps.push_back({store.shown(gap.after.position) + 1, store.shown(gap.last.position),
+                           gap.after.wall_ns, gap.last.wall_ns,
+                           manifest && manifest->still_sends(range_of(gap))});
+  }
+
+  report.state = gaps.empty() ? ChainState::live : ChainState::repairing;
+  if (long_silent || !manifest) report.state = ChainState::silent;
+  if (facts.fork) {
+    report.state = ChainState::forked;
+    report.alarms.push_back(fork_alarm(store.source(), *facts.fork));
+  } else if (std::optional<ChainAlarm> halt = halt_alarm(gaps, facts)) {
+    report.state = ChainState::halted;
+    report.alarms.push_back(*std::move(halt));
+  }
+  if (long_silent && !facts.fork) report.alarms.push_back(silence_alarm(store.source(), hearing));
+  add_link_alarms(store.source(), hearing, report);
+  if (!gaps.empty()) report.catch_up = catch_up(facts, report.state == ChainState::repairing);
+  return report;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,78 @@
+#include "office/replica/peer_repair.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace weir::office {
+namespace {
+
+constexpr Duration kRetryAfter = 1s;
+// Ten reports. A pull would wait longer by itself, which is right only if no other peer can help.
+constexpr Duration kSilenceMax = 1s;
+
+}  // namespace
+
+// A peer that is not open may have strayed onto another history, so the open ones come first.
+std::vector<NodeName> PeerRepair::due_peers(const std::map<NodeName, Peer>& peers,
+                                            Duration patience) const {
+  const Duration now = runtime_.now();
+  const auto usable = [&](const NodeName& peer) {
+    const auto failed = failed_at_.find(peer);
+    return failed == failed_at_.end() || now - failed->second >= kRetryAfter;
+  };
+  const bool open_one_helps = std::ranges::any_of(
+      needs_, [&](const auto& need) { return peers.at(need.first).open && usable(need.first); });
+  std::vector<NodeName> due;
+  for (const auto& [peer, need] : needs_) {
+    if (usable(peer) && now - need.since >= patience && (peers.at(peer).open || !open_one_helps)) {
+      due.push_back(peer);
+    }
+  }
+  return due;
+}
+
+void PeerRepair::tick(const std::map<NodeName, Peer>& peers, Duration patience) {
+  const auto lacks_from = [&](const NodeName& peer) {
+    return peers.contains(peer) && store_.lacks(peers.at(peer).holdings);
+  };
+  std::erase_if(contradicting_, [&](const NodeName& peer) { return !lacks_from(peer); });
+  std::erase_if(needs_, [&](const auto& need) {
+    return !peers.contains(need.first) || !store_.lacks(need.second.holdings);
+  });
+  for (const auto& [name, peer] : peers) {
+    if (lacks_from(name)) needs_.try_emplace(name, Need{peer.holdings, runtime_.now()});
+  }
+  const std::vector<NodeName> due = due_peers(peers, patience);
+  if (exchange_.pulling(store_.source())) {
+    const auto answers = [&](const NodeName& peer) {
+      return peers.contains(peer) && peers.at(peer).silent_for < kSilenceMax;
+    };
+    if (!answers(pulling_from_) && std::ranges::any_of(due, answers)) {
+      exchange_.abandon(store_.source());
+    }
+    return;
+  }
+  if (due.empty()) return;
+  const NodeName& peer = due[runtime_.random() % due.size()];
+  pull(peer, peers.at(peer).holdings);
+}
+
+void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
+  auto pulled = [this, peer,
+                 theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
+    contradicting_.erase(peer);
+    if (status.ok()) return static_cast<void>(needs_.erase(peer));
+    failed_at_[peer] = runtime_.now();
+    log::debug("copying {} from {}: {}", store_.source(), peer, message_of(status));
+    const Holdings own = store_.holdings();
+    if (!absl::IsFailedPrecondition(status) || theirs <= std::pair(own.era, own.applied)) return;
+    // What a peer has applied outweighs what is only held here.
+    if (own.held.empty()) contradicting_.insert(peer);
+    store_.drop_held();
+  };
+  pulling_from_ = peer;
+  exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
+}
+
+}  // namespace weir::office

@@ -1,0 +1,48 @@
+// Decides when a replica fills its holes from a peer.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "store/exchange/exchange.h"
+
+namespace weir::office {
+
+class PeerRepair {
+ public:
+  struct Peer {
+    Holdings holdings;
+    bool open = false;
+    Duration silent_for{};
+  };
+
+  PeerRepair(Runtime& runtime, SpanExchange& exchange, Store& store)
+      : runtime_(runtime), exchange_(exchange), store_(store) {}
+
+  // Replicas get the same files at nearly the same time, so one that is a little behind is not in
+  // need. Pulls from a peer whose holdings of `patience` ago the store still lacks.
+  void tick(const std::map<NodeName, Peer>& peers, Duration patience);
+
+  // Those whose spans did not continue this store's applied history, at the last try.
+  const std::set<NodeName>& contradicting() const { return contradicting_; }
+
+ private:
+  struct Need {
+    Holdings holdings;
+    Duration since{};
+  };
+
+  std::vector<NodeName> due_peers(const std::map<NodeName, Peer>& peers, Duration patience) const;
+  void pull(const NodeName& peer, const Holdings& holdings);
+
+  Runtime& runtime_;
+  SpanExchange& exchange_;
+  Store& store_;
+  std::map<NodeName, Need> needs_;
+  std::map<NodeName, Duration> failed_at_;
+  NodeName pulling_from_;
+  std::set<NodeName> contradicting_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

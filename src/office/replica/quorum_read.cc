@@ -1,0 +1,203 @@
+#include "office/replica/quorum_read.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+// Short enough to ask again within a read, in case a message was lost.
+constexpr Duration kConfirmTimeout = 1s;
+constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
+constexpr uint64_t kNoRead = 0;
+
+// What keeps an answer from completing a read, if the read fails.
+std::string_view obstacle_in(const Result<Confirm::Reply>& reply) {
+  if (absl::IsFailedPrecondition(reply.status())) return "is ahead by more than it retains";
+  if (!reply.ok()) return "does not answer";
+  if (!reply->open_at) return "is not open";
+  if (reply->stuck_at) return "is stuck behind it";
+  return reply->agrees ? "is ahead of it" : "holds another history";
+}
+
+}  // namespace
+
+QuorumRead::~QuorumRead() {
+  for (auto& [id, read] : reads_) {
+    if (!read.done) continue;
+    runtime_.post([done = std::move(read.done)]() mutable {
+      done(unavailable("the chain has moved to another node"));
+    });
+  }
+}
+
+void QuorumRead::read(Callback<Result<PinnedSource>> done) {
+  const uint64_t id = ++reads_begun_;
+  reads_[id] = {.done = std::move(done), .deadline = runtime_.now() + kReadTimeout};
+  advance_read(id);
+}
+
+void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
+  auto read = reads_.extract(id);
+  if (!read) return;
+  failure_ = message_of(outcome.status());
+  if (read.mapped().done) read.mapped().done(std::move(outcome));
+}
+
+std::string QuorumRead::why_unfinished(const Read& read) const {
+  if (reader_.is_frozen()) return "a new lineage is being started";
+  std::vector<std::string> parts;
+  for (const NodeName& peer : reader_.peers()) {
+    const auto obstacle = read.obstacles.find(peer);
+    parts.push_back(fmt::format(
+        "{} {}", peer, obstacle == read.obstacles.end() ? "does not answer" : obstacle->second));
+  }
+  return fmt::format("{}", fmt::join(parts, " and "));
+}
+
+void QuorumRead::advance_read(uint64_t id) {
+  const auto found = reads_.find(id);
+  if (found == reads_.end()) return;
+  Read& read = found->second;
+  const std::string source = reader_.chain().source;
+  if (!reader_.is_open()) return finish(id, unavailable("this copy of {} is not open", source));
+  if (runtime_.now() >= read.deadline) {
+    return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
+                                  why_unfinished(read)));
+  }
+  if (reader_.is_frozen()) return;
+
+  const PinnedSource pinned = reader_.pin_own();
+  if (pinned.snapshot->position() < read.floor.value_or(Position{})) return;
+  const std::vector<NodeName> peers = reader_.peers();
+  if (peers.empty()) return finish(id, pinned);
+  for (const NodeName& peer : peers) {
+    if (read.asking.insert(peer).second) ask(id, peer, pinned, read.floor.has_value());
+  }
+}
+
+void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned,
+                     bool above_floor) {
+  const Boundary last = pinned.snapshot->last();
+  auto answered = [this, id, peer, pinned, last, above_floor](const Result<Confirm::Reply>& reply) {
+    if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
+    const auto found = reads_.find(id);
+    if (found == reads_.end()) return;
+    Read& read = found->second;
+    read.asking.erase(peer);
+    read.obstacles[peer] = obstacle_in(reply);
+    if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
+    if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
+    // A floor is only a position, and a gated peer may have passed it on a rival's history.
+    if (!reply->open_at) return;
+    if (above_floor || *reply->open_at <= last.position) return finish(id, pinned);
+    lower_floor(id, *reply->open_at);
+  };
+  calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
+              lifetime_.guard(std::move(answered)));
+}
+
+// A peer on another history gives no floor, however short that history is: it may be the only one
+// left that has served a read.
+void QuorumRead::take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
+                            SnapshotPtr snapshot) {
+  if (!stuck.open_at || !stuck.stuck_at) return;
+  const auto [position, hash] = *stuck.stuck_at;
+  if (position > snapshot->position()) return;
+  auto compared = [this, id, open_at = *stuck.open_at](const Result<Confirm::Reply>& own) {
+    if (own.ok() && own->agrees) lower_floor(id, open_at);
+  };
+  compare({peer, {reader_.chain(), position, hash}, std::move(compared)}, std::move(snapshot));
+}
+
+void QuorumRead::lower_floor(uint64_t id, Position open_at) {
+  const auto read = reads_.find(id);
+  if (read == reads_.end()) return;
+  read->second.floor = std::min(open_at, read->second.floor.value_or(open_at));
+  advance_read(id);
+}
+
+bool QuorumRead::is_awaited() const {
+  return !questions_.empty() || std::ranges::any_of(reads_, [](const auto& read) {
+    return read.second.done && read.second.floor.has_value();
+  });
+}
+
+void QuorumRead::try_a_read() {
+  read({});
+  if (reader_.is_open() || reader_.is_frozen()) return;
+  const PinnedSource pinned = reader_.pin_own();
+  for (const NodeName& peer : reader_.peers()) ask(kNoRead, peer, pinned, false);
+}
+
+void QuorumRead::witness(const NodeName& from, const Confirm& request,
+                         Calls::Respond<Confirm> respond) {
+  SnapshotPtr snapshot = reader_.pin_own().snapshot;
+  Question question{.from = from,
+                    .request = request,
+                    .respond = std::move(respond),
+                    .deadline = runtime_.now() + kWitnessPatience};
+  if (reader_.is_open()) question.open_at = snapshot->position();
+  if (snapshot->position() >= request.position) {
+    return compare(std::move(question), std::move(snapshot));
+  }
+  questions_.push_back(std::move(question));
+}
+
+void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
+  const Position position = question.request.position;
+  auto answer = [this, question = std::move(question)](const Result<Boundary>& own) mutable {
+    if (!own.ok()) return question.respond(own.status());
+    // Retention has left no hash there. A replica that is merely far behind is no dissenter.
+    if (own->hash == 0 && question.request.hash != 0) {
+      return question.respond(refused("position {} has expired", question.request.position));
+    }
+    const bool agrees =
+        own->position == question.request.position && own->hash == question.request.hash;
+    note_opinion(question.from, agrees, question.request.position);
+    question.respond(Confirm::Reply{agrees, question.open_at});
+  };
+  if (position == snapshot->position()) return answer(snapshot->last());
+  if (position == Position{}) return answer(Boundary{});
+  runtime_.offload(
+      "office-witness",
+      [snapshot = std::move(snapshot), position]() -> Result<Boundary> {
+        WEIR_ASSIGN(const std::vector<Boundary> boundaries, snapshot->boundaries_at({position}));
+        return boundaries.front();
+      },
+      lifetime_.guard(std::move(answer)));
+}
+
+// Histories that have parted never meet again, so agreement on an earlier position proves nothing.
+void QuorumRead::note_opinion(const NodeName& peer, bool agrees, Position position) {
+  if (!agrees) {
+    dissenters_.insert(peer);
+    differed_at_[peer] = position;
+  } else if (position >= differed_at_[peer]) {
+    dissenters_.erase(peer);
+  }
+}
+
+void QuorumRead::advance() {
+  for (auto question = questions_.begin(); question != questions_.end();) {
+    SnapshotPtr snapshot = reader_.pin_own().snapshot;
+    if (question->request.chain.placement_version != reader_.chain().placement_version) {
+      question->respond(unavailable("the placement has changed"));
+    } else if (snapshot->position() >= question->request.position) {
+      compare(std::move(*question), std::move(snapshot));
+    } else if (runtime_.now() < question->deadline) {
+      ++question;
+      continue;
+    } else {
+      question->respond(
+          Confirm::Reply{.open_at = question->open_at,
+                         .stuck_at = {{snapshot->position(), snapshot->last().hash}}});
+    }
+    question = questions_.erase(question);
+  }
+  std::vector<uint64_t> ids;
+  ids.reserve(reads_.size());
+  for (const auto& [id, read] : reads_) ids.push_back(id);
+  for (const uint64_t id : ids) advance_read(id);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,95 @@
+// One replica's part in reading a chain through a majority, as the reader and as a witness.
+//
+// The reader pins its own synced position p, and only then asks both peers to confirm p and its
+// hash on their disks. An open peer that stood at or below p when asked completes the read. If it
+// stood higher, the reader waits to reach that, pins again, and takes any peer's confirmation.
+// A peer that cannot reach p says where it stands. If that is on the reader's history, the other's
+// confirmation will do. So three replicas that are stuck at three positions, as on full disks,
+// answer from the middle one.
+#pragma once
+
+#include <list>
+#include <set>
+
+#include "office/cluster/requests.h"
+#include "query/sources.h"
+#include "store/read/snapshot.h"
+
+namespace weir::office {
+
+class QuorumRead {
+ public:
+  class Reader {
+   public:
+    virtual ~Reader() = default;
+    virtual ChainRef chain() const = 0;
+    virtual std::vector<NodeName> peers() const = 0;
+    virtual PinnedSource pin_own() const = 0;
+    // Whether it is through its gate, and may answer.
+    virtual bool is_open() const = 0;
+    // Whether it must hold still for a moment, while a lineage break is agreed.
+    virtual bool is_frozen() const = 0;
+  };
+
+  static constexpr Duration kReadTimeout = 3s;
+
+  QuorumRead(Runtime& runtime, Calls& calls, const Reader& reader)
+      : runtime_(runtime), calls_(calls), reader_(reader) {}
+  // Reads in progress end with `unavailable`.
+  ~QuorumRead();
+
+  void read(Callback<Result<PinnedSource>> done);
+  // The request's placement version is this replica's.
+  void witness(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
+  // Call it when the store has advanced, and every tick.
+  void advance();
+
+  // Whether a read, here or on a peer, waits for this replica to advance.
+  bool is_awaited() const;
+  // Reads for nobody, or asks as a read would, to bring `dissenters` and `failure` up to date.
+  void try_a_read();
+  // Why the last read failed. Empty if it did not.
+  const std::string& failure() const { return failure_; }
+  // Those whose hash differed from this replica's at the last comparison.
+  const std::set<NodeName>& dissenters() const { return dissenters_; }
+
+ private:
+  struct Read {
+    Callback<Result<PinnedSource>> done;  // empty for a trial
+    Duration deadline{};
+    // The higher answer of two open replicas, once there is one.
+    std::optional<Position> floor;
+    std::set<NodeName> asking;
+    std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
+  };
+  struct Question {
+    NodeName from;
+    Confirm request;
+    Calls::Respond<Confirm> respond;
+    std::optional<Position> open_at;
+    Duration deadline{};
+  };
+
+  void advance_read(uint64_t id);
+  std::string why_unfinished(const Read& read) const;
+  void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
+  void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
+                  SnapshotPtr snapshot);
+  void lower_floor(uint64_t id, Position open_at);
+  void finish(uint64_t id, Result<PinnedSource> outcome);
+  void compare(Question question, SnapshotPtr snapshot);
+  void note_opinion(const NodeName& peer, bool agrees, Position position);
+
+  Runtime& runtime_;
+  Calls& calls_;
+  const Reader& reader_;
+  uint64_t reads_begun_ = 0;
+  std::map<uint64_t, Read> reads_;
+  std::list<Question> questions_;
+  std::set<NodeName> dissenters_;
+  std::map<NodeName, Position> differed_at_;
+  std::string failure_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,376 @@
+#include "office/replica/replica.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "office/cluster/state_file.h"
+#include "office/lineage/succession.h"
+
+namespace weir::office {
+namespace {
+
+// How long to wait for the diode to bring what a peer already has.
+constexpr Duration kLivePatience = 100ms;
+constexpr Duration kAwaitedPatience = 1s;
+constexpr Duration kCatchUpPatience = 5s;
+constexpr Duration kCompareEvery = 1s;
+// Time for the peers to compare with each other as well.
+constexpr Duration kStartOverAfter = 3 * kCompareEvery;
+// Time for a repair to be tried with each peer.
+constexpr Duration kGiveUpDamageAfter = 10s;
+constexpr Duration kRememberEvery = 5s;
+
+std::string memory_path(const std::string& folder) { return folder + "/replica"; }
+
+}  // namespace
+
+Result<Replica::Disk> Replica::load(Environment environment, const std::string& source,
+                                    const std::string& folder, const ChainOptions& options) {
+  StoreOptions store_options = options.store;
+  store_options.source = source;
+  store_options.folder = store_folder(folder);
+  store_options.journal = true;
+  store_options.compact = true;
+  store_options.retention_awaited = true;
+  Disk disk{.folder = folder};
+  WEIR_TRY(environment.fs.make_folder(folder));
+  WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
+  WEIR_ASSIGN(disk.store, Store::open(environment, store_options));
+  return disk;
+}
+
+Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record)
+    : node_(node),
+      folder_(std::move(disk.folder)),
+      options_(options),
+      store_(std::move(disk.store)),
+      installer_(node.environment, *store_, folder_ + "/spool", options.spool_bytes_max,
+                 [this](Range range) {
+                   forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
+                                              range.after + 1, range.last));
+                   heed_peers();
+                 }),
+      repair_(node.environment.runtime, node.exchange, *store_),
+      gate_(node.calls, *store_),
+      quorum_read_(node.environment.runtime, node.calls, *this),
+      manifests_(options.transit, std::move(disk.memory.hearing)),
+      forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
+      replays_(node.environment.runtime, *store_, record_),
+      diagnosis_(options.silence, now()),
+      gated_since_(now()) {
+  store_->on_change([this] { store_changed(); });
+  store_->start();
+  adopt(std::move(record));
+  store_changed();
+}
+
+Replica::~Replica() { node_.exchange.detach(store_->source()); }
+
+std::vector<NodeName> Replica::others(std::vector<NodeName> nodes) const {
+  std::erase(nodes, self());
+  return nodes;
+}
+
+std::set<NodeName> Replica::dissenters() const {
+  std::set<NodeName> found;
+  for (const NodeName& peer : peers()) {
+    if (quorum_read_.dissenters().contains(peer) || repair_.contradicting().contains(peer)) {
+      found.insert(peer);
+    }
+  }
+  return found;
+}
+
+bool Replica::is_outvoted() const {
+  const std::set<NodeName> against = dissenters();
+  const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
+    return node_.roster.is_open(peer, store_->source()) &&
+           std::ranges::none_of(node_.roster.replica_on(peer, store_->source())->dissenters,
+                                [&](const NodeName& other) { return against.contains(other); });
+  });
+  return votes >= record_.placement.majority();
+}
+
+bool Replica::must_start_over() const {
+  return outvoted_since_ && now() - *outvoted_since_ >= kStartOverAfter;
+}
+
+ReplicaState Replica::state() const {
+  const Placement& placement = record_.placement;
+  if (is_outvoted()) return ReplicaState::diverged;
+  if (!placement.is_replica(self())) return ReplicaState::joining;
+  if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
+    return ReplicaState::leaving;
+  }
+  return gate_.is_open() ? ReplicaState::open : ReplicaState::gated;
+}
+
+bool Replica::is_frozen() const {
+  return record_.pending_break || store_->breaks().size() != record_.breaks.size();
+}
+
+void Replica::adopt(SourceRecord record) {
+  // A replica that was alone has made every change itself, unless its disk is old.
+  const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
+  if (!record_.placement.is_replica(self()) || outgrown) {
+    gate_.close();
+    gated_since_ = now();
+  }
+  // What was heard or held before a ruling may be of the history that it set aside.
+  if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
+    manifests_ = ManifestTracker(options_.transit, {manifests_.clock_offset_alone()});
+    if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
+  }
+  record_ = std::move(record);
+  forks_.heed_rulings();
+  // Detaching ends a pull, which a stopped replica must not go on with.
+  if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
+  node_.exchange.attach(*store_, others(record_.placement.holders()));
+  heed_peers();
+  start_next_lineage();
+}
+
+void Replica::update_pause() {
+  installer_.pause(forked_ || record_.awaited || is_frozen() || state() == ReplicaState::leaving);
+}
+
+void Replica::start_next_lineage() {
+  const size_t made = store_->breaks().size();
+  if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
+  // What is held beyond the old history's end belongs to it, unless only a gap is skipped.
+  if (record_.breaks[made].followed) store_->drop_held();
+  store_->start_lineage(
+      made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
+        starting_lineage_ = false;
+        if (started.ok()) return update_pause();
+        log::warning("new lineage of {}: {}", store_->source(), message_of(started));
+      }));
+}
+
+void Replica::store_changed() {
+  if (store_->position() < position_) gate_.close();
+  position_ = store_->position();
+  // Across a gap, or to an empty store, a rival passes for the chain's own.
+  if (const std::optional<Manifest>& heard = manifests_.newest();
+      heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
+    manifests_ = ManifestTracker(options_.transit,
+                                 {manifests_.clock_offset_alone(), manifests_.memory().sessions});
+  }
+  if (!is_frozen()) manifests_.applied(store_->applied());
+  gate_.advance();
+  quorum_read_.advance();
+}
+
+void Replica::tick(bool may_open) {
+  if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
+  store_changed();
+  compare_histories();
+  give_up_lone_damage();
+  heed_retention();
+  if (!is_frozen()) forks_.tick();
+  heed_peers();
+  start_next_lineage();
+  installer_.tick();
+  mend();
+  chain_report_ =
+      diagnosis_.examine({*store_, manifests_, forks_.fork(), installer_.filling_after(), now()});
+  chain_report_.successor = successor();
+  if (now() - remembered_at_ >= kRememberEvery) remember();
+}
+
+void Replica::mend() {
+  if (state() == ReplicaState::leaving) return;
+  std::map<NodeName, PeerRepair::Peer> holdings;
+  for (const NodeName& peer : others(record_.placement.holders())) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report == nullptr || report->state == ReplicaState::diverged ||
+        report->state == ReplicaState::failed || quorum_read_.dissenters().contains(peer)) {
+      continue;
+    }
+    holdings[peer] = {report->holdings, report->state == ReplicaState::open,
+                      node_.roster.silent_for(peer)};
+    // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.
+    if (forked_ || record_.pending_break) holdings[peer].holdings.held.clear();
+  }
+  const Duration while_filling = quorum_read_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
+  repair_.tick(holdings, installer_.filling_after() && is_open() ? while_filling : kLivePatience);
+}
+
+// Whether the file is of this chain's history.
+bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
+  const bool leaderless = manifest.standing == Standing::no_quorum;
+  const ForkWatch::Claim claim = leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest);
+  if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
+    manifests_.overheard(manifest, now());
+  }
+  if (claim != ForkWatch::Claim::own) return false;
+  for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
+  if (manifest.standing == Standing::leading) {
+    manifests_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
+                     store_->applied());
+  }
+  return true;
+}
+
+void Replica::take(LiveDelivery delivery) {
+  if (is_frozen() || replays_.is_behind()) return;
+  const uint64_t epoch = delivery.parcel.epoch;
+  const Landmark head = delivery.parcel.head;
+  replays_.check(epoch, head,
+                 [this, delivery = std::move(delivery)](const Result<bool>& replay) mutable {
+                   if (replay.value_or(true) || is_frozen()) return;
+                   const bool own = hear(delivery.manifest, delivery.file_bytes);
+                   heed_peers();
+                   if (own) installer_.take_live(std::move(delivery.parcel.packets));
+                 });
+}
+
+void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
+  Parcel& parcel = delivery.parcel;
+  replays_.check(parcel.epoch, parcel.head,
+                 [this, epoch = parcel.epoch, packets = std::move(parcel.packets),
+                  done = std::move(done)](const Result<bool>& replay) mutable {
+                   if (!replay.ok()) return done(unavailable("{}", message_of(replay.status())));
+                   if (*replay || record_.retired_epochs.contains(epoch)) return done(Done{});
+                   installer_.take_bulk(std::move(packets), std::move(done));
+                 });
+}
+
+// And acts on a fork, whoever found it.
+void Replica::heed_peers() {
+  for (const NodeName& peer : others(record_.placement.holders())) {
+    if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
+      forks_.adopt(report->fork);
+      manifests_.suggest_offset(report->chain.clock_offset);
+      if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
+        manifests_.suggest_clock(*clock, now() - node_.roster.silent_for(peer));
+      }
+    }
+  }
+  forks_.heed_store();
+  if (std::exchange(forked_, forks_.fork().has_value()) != forks_.fork().has_value()) remember();
+  update_pause();
+}
+
+void Replica::heed_retention() {
+  std::vector<RetentionSetting> heard;
+  if (record_.placement.is_replica(self())) heard.push_back(store_->own_retention());
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report != nullptr && report->state != ReplicaState::failed)
+      heard.push_back(report->retention);
+  }
+  store_->heed_retention(heard, record_.placement.replicas.size());
+}
+
+// Where all peers stand on a stopped chain, if a damaged file keeps them from coming this far.
+// Or where an earlier lineage was ended, if one reaches beyond that.
+std::optional<EraPosition> Replica::lone_damage_after() const {
+  if (std::optional<EraPosition> end = store_->damage_past_an_end()) return end;
+  const std::vector<Range> damage = store_->proved_damage();
+  if (damage.empty() || peers().empty()) return std::nullopt;
+  const Holdings own = store_->holdings();
+  bool stopped = forked_;
+  Position furthest;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    if (report == nullptr || report->state == ReplicaState::failed ||
+        report->holdings.era != own.era) {
+      return std::nullopt;
+    }
+    stopped |= report->chain.state == ChainState::halted;
+    furthest = std::max(furthest, report->holdings.applied);
+  }
+  const auto blocks = [&](Range range) { return range.after <= furthest && furthest < range.last; };
+  if (!stopped || std::ranges::none_of(damage, blocks)) return std::nullopt;
+  return EraPosition{own.era, furthest};
+}
+
+// No peer has confirmed that far, so no read has shown it, and none ever can. Meanwhile the
+// replicas would never agree where the chain ends, which every ruling needs.
+void Replica::give_up_lone_damage() {
+  const std::optional<EraPosition> after = lone_damage_after();
+  lone_damage_since_ = after ? lone_damage_since_.value_or(now()) : std::optional<Duration>();
+  if (!after || now() - *lone_damage_since_ < kGiveUpDamageAfter) return;
+  lone_damage_since_.reset();
+  log::warning("no sound copy of {} goes beyond position {}", store_->source(), after->position);
+  store_->give_up_damage(*after, [this](const Status& removed) { must_reopen_ = removed.ok(); });
+}
+
+// Even when nobody reads, so that a replica that went astray finds out, and reads that
+// would fail raise their alarm.
+void Replica::compare_histories() {
+  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self())) {
+    compared_at_ = now();
+    quorum_read_.try_a_read();
+  }
+  outvoted_since_ = is_outvoted() ? outvoted_since_.value_or(now()) : std::optional<Duration>();
+}
+
+std::optional<Successor> Replica::successor() const {
+  const std::optional<Manifest>& newest = manifests_.newest();
+  if (chain_report_.state != ChainState::halted || !newest) return forks_.successor();
+  return successor_of_gap(*store_, *newest);
+}
+
+void Replica::remember() {
+  remembered_at_ = now();
+  ReplicaMemory memory{forks_.memory(), manifests_.memory()};
+  std::string bytes = wire::encode(memory);
+  if (bytes == remembered_) return;
+  remembered_ = std::move(bytes);
+  node_.environment.runtime.offload(
+      kDiskLane,
+      [&fs = node_.environment.fs, path = memory_path(folder_), memory = std::move(memory)] {
+        return save_state(fs, path, memory);
+      },
+      lifetime_.guard([this](const Status& saved) {
+        if (!saved.ok()) remembered_.clear();
+      }));
+}
+
+PinnedSource Replica::pin_own() const {
+  ChainState state = forked_ ? ChainState::forked : chain_report_.state;
+  // Not left to the next tick: reads turn to whichever replica still says "live".
+  if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
+  SourceStatus status{.state = std::string(name_of(state)),
+                      .newest = std::max(chain_report_.newest, store_->position()),
+                      .complete_through_ns = manifests_.complete_through_ns()};
+  if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
+    status.lag_s = to_seconds(*lag);
+    status.lag_basis = name_of(manifests_.lag_basis());
+  }
+  return {std::move(status), store_->snapshot()};
+}
+
+// A newer placement is on its way here with the next reports, and the sender asks again.
+Status Replica::check(const NodeName& from, const ChainRef& chain) const {
+  const Placement& placement = record_.placement;
+  if (chain.placement_version == placement.version && placement.is_replica(from) &&
+      placement.is_replica(self())) {
+    return ok();
+  }
+  return unavailable("{} has placement {} of {}, not {}", self(), placement.version, chain.source,
+                     chain.placement_version);
+}
+
+Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) const {
+  WEIR_TRY(check(from, probe.chain));
+  return Gate::answer_for(*store_);
+}
+
+void Replica::answer(const NodeName& from, const Confirm& confirm,
+                     Calls::Respond<Confirm> respond) {
+  if (const Status checked = check(from, confirm.chain); !checked.ok()) return respond(checked);
+  if (is_frozen()) return respond(unavailable("{} is starting a new lineage", store_->source()));
+  quorum_read_.witness(from, confirm, std::move(respond));
+}
+
+Status Replica::force_gate() {
+  if (state() != ReplicaState::gated) return refused("{} is not waiting at its gate", self());
+  gate_.probe(chain(), peers());
+  gate_.force();
+  return ok();
+}
+
+}  // namespace weir::office

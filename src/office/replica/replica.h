@@ -1,0 +1,132 @@
+// This node's copy of one chain. Replicas need no leader, since the plant has ordered the history:
+// each applies what reaches it, and takes what it missed from the others.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/cluster/options.h"
+#include "office/cluster/roster.h"
+#include "office/lineage/fork_watch.h"
+#include "office/lineage/replay_sieve.h"
+#include "office/replica/diagnosis.h"
+#include "office/replica/gate.h"
+#include "office/replica/installer.h"
+#include "office/replica/peer_repair.h"
+#include "office/replica/quorum_read.h"
+
+namespace weir::office {
+
+// What a replica keeps on disk beside its store.
+struct ReplicaMemory {
+  static constexpr std::string_view kMagic = "WEIROREP";
+
+  ForkMemory forks;
+  ManifestMemory hearing;
+};
+
+// Lives on the loop, and may be destroyed at any time.
+class Replica final : QuorumRead::Reader {
+ public:
+  // What the replicas on one node share.
+  struct Node {
+    Environment environment;
+    Calls& calls;
+    SpanExchange& exchange;
+    const Roster& roster;
+  };
+
+  struct Disk {
+    std::string folder;
+    std::unique_ptr<Store> store;
+    ReplicaMemory memory;
+  };
+
+  static constexpr std::string_view kDiskLane = "office-disk";
+  static std::string store_folder(const std::string& folder) { return folder + "/store"; }
+  // Blocks, so it runs on kDiskLane.
+  static Result<Disk> load(Environment environment, const std::string& source,
+                           const std::string& folder, const ChainOptions& options);
+
+  // `record` must name this node as a holder, here and in `adopt`.
+  Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record);
+  ~Replica() override;
+
+  void adopt(SourceRecord record);
+  // Until `may_open`, the node is not sure that its placement is current.
+  void tick(bool may_open);
+
+  void take(LiveDelivery delivery);
+  void take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done);
+  void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
+  // Why the last read here failed, or empty. There is one each second at least.
+  const std::string& read_failure() const { return quorum_read_.failure(); }
+  Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
+  void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
+  Status force_gate();
+  // Whether both peers are open on one history and this copy holds another. No read ever showed
+  // the difference, so the copy is best removed.
+  bool must_start_over() const;
+  // Whether the store has given up files, and must be opened again to stand where it now does.
+  bool must_reopen() const { return must_reopen_; }
+
+  ReplicaReport report() const;
+  void report(Metrics& metrics) const;
+  Store& store() { return *store_; }
+
+ private:
+  ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
+  std::vector<NodeName> peers() const override { return others(record_.placement.replicas); }
+  PinnedSource pin_own() const override;
+  bool is_open() const override { return state() == ReplicaState::open; }
+  bool is_frozen() const override;
+
+  const NodeName& self() const { return node_.environment.transport.self(); }
+  Duration now() const { return node_.environment.runtime.now(); }
+  std::vector<NodeName> others(std::vector<NodeName> nodes) const;
+  std::set<NodeName> dissenters() const;
+  bool is_outvoted() const;
+  ReplicaState state() const;
+  Status check(const NodeName& from, const ChainRef& chain) const;
+
+  void store_changed();
+  void update_pause();
+  void start_next_lineage();
+  void mend();
+  bool hear(const Manifest& manifest, uint64_t file_bytes);
+  void heed_peers();
+  void heed_retention();
+  void compare_histories();
+  std::optional<EraPosition> lone_damage_after() const;
+  void give_up_lone_damage();
+  std::optional<Successor> successor() const;
+  void remember();
+  std::vector<Alarm> alarms() const;
+
+  Node node_;
+  std::string folder_;
+  ChainOptions options_;
+  SourceRecord record_;
+  std::unique_ptr<Store> store_;
+  Installer installer_;
+  PeerRepair repair_;
+  Gate gate_;
+  QuorumRead quorum_read_;
+  ManifestTracker manifests_;
+  ForkWatch forks_;
+  ReplaySieve replays_;
+  Diagnosis diagnosis_;
+  ChainReport chain_report_;
+
+  Position position_;
+  Duration gated_since_;
+  bool starting_lineage_ = false;
+  bool forked_ = false;
+  Duration compared_at_{};
+  std::optional<Duration> outvoted_since_;
+  std::optional<Duration> lone_damage_since_;
+  bool must_reopen_ = false;
+  Duration remembered_at_{};
+  std::string remembered_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,62 @@
+// What a replica tells its peers and its operator of itself.
+#include <algorithm>
+
+#include "office/replica/replica.h"
+
+namespace weir::office {
+namespace {
+
+constexpr Duration kGateAlarmAfter = 5s;
+
+Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& gate) {
+  return {"replica_gated",
+          fmt::format("{} does not answer for {} until it has heard from {}", self, source,
+                      fmt::join(gate.silent_peers(), " and ")),
+          fmt::format("Bring {} back. If that cannot be done, run `weir override {}`: should "
+                      "{}'s disk be old or empty, queries may then lack what they once showed, "
+                      "until it arrives again.",
+                      fmt::join(gate.silent_peers(), " and "), source, self)};
+}
+
+}  // namespace
+
+std::vector<Alarm> Replica::alarms() const {
+  std::vector<Alarm> alarms = store_->alarms();
+  std::ranges::copy(installer_.alarms(), std::back_inserter(alarms));
+  const std::string& source = store_->source();
+  if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
+  if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
+  if (const std::vector<NodeName> peers = gate_.dissenting_peers(); !peers.empty()) {
+    alarms.push_back(
+        {"replicas_disagree",
+         fmt::format("{} holds another history of {} than {}, and does not answer", self(), source,
+                     fmt::join(peers, " and ")),
+         fmt::format("Keep the history that queries have shown. Stop all nodes that "
+                     "have the other, remove chains/{} from their data, then start them.",
+                     source)});
+  }
+  return alarms;
+}
+
+ReplicaReport Replica::report() const {
+  const StoreStats stats = store_->stats();
+  return {.state = state(),
+          .placement_version = record_.placement.version,
+          .position = store_->position(),
+          .holdings = store_->holdings(),
+          .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
+          .dissenters = dissenters(),
+          .lineage = store_->lineage(),
+          .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
+          .retention = store_->own_retention(),
+          .fork = forks_.fork(),
+          .alarms = alarms(),
+          .chain = chain_report_};
+}
+
+void Replica::report(Metrics& metrics) const {
+  store_->report(metrics);
+  installer_.report(metrics);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,198 @@
+#include "office/replica/replica_set.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+
+namespace weir::office {
+namespace {
+
+// Time for a closed store's last writes to end, or a failed disk to recover.
+constexpr Duration kReopenAfter = 3s;
+// Time for queries to finish with a copy that has moved away.
+constexpr Duration kRemoveAfter = 10min;
+// Longer than a restart keeps a replica from answering.
+constexpr Duration kFailingAfter = 5s;
+
+Status not_here(const std::string& source) {
+  return unavailable("this node has no open copy of {}", source);
+}
+
+}  // namespace
+
+ReplicaSet::ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
+                       const Directory& directory)
+    : node_(node), options_(options), directory_(directory) {
+  serve(bulk_calls);
+}
+
+void ReplicaSet::serve(Calls& bulk_calls) {
+  node_.calls.serve<Probe>([this](const NodeName& from, const Probe& probe, auto respond) {
+    const Replica* replica = find(probe.chain.source);
+    respond(replica != nullptr ? replica->answer(from, probe) : not_here(probe.chain.source));
+  });
+  node_.calls.serve<Confirm>([this](const NodeName& from, const Confirm& confirm, auto respond) {
+    Replica* replica = find(confirm.chain.source);
+    if (replica == nullptr) return respond(not_here(confirm.chain.source));
+    replica->answer(from, confirm, std::move(respond));
+  });
+  node_.calls.serve<OpenGate>([this](const NodeName&, const OpenGate& request, auto respond) {
+    Replica* replica = find(request.source);
+    const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);
+    respond(forced.ok() ? Result<Done>(Done{}) : forced);
+  });
+  bulk_calls.serve<BulkDelivery>([this](const NodeName&, BulkDelivery delivery, auto respond) {
+    Replica* replica = find(delivery.parcel.source);
+    if (replica == nullptr) return respond(not_here(delivery.parcel.source));
+    replica->take(std::move(delivery), std::move(respond));
+  });
+  node_.environment.transport.listen(
+      kLiveChannel, [this](const NodeName&, const std::string& bytes) {
+        Result<LiveDelivery> delivery = wire::decode<LiveDelivery>(bytes);
+        if (!delivery.ok()) return;
+        if (Replica* replica = find(delivery->parcel.source)) replica->take(*std::move(delivery));
+      });
+}
+
+Replica* ReplicaSet::find(const std::string& source) const {
+  const auto slot = slots_.find(source);
+  return slot == slots_.end() ? nullptr : slot->second.replica.get();
+}
+
+bool ReplicaSet::holds(const SourceRecord& record) const {
+  return std::ranges::count(record.placement.holders(), node_.environment.transport.self()) > 0;
+}
+
+std::string ReplicaSet::folder_for(const std::string& source) const {
+  return chains_folder(options_.data_folder) + "/" + source;
+}
+
+const ChainOptions& ReplicaSet::options_for(const std::string& source) const {
+  const auto own = options_.chains.find(source);
+  return own == options_.chains.end() ? options_.chain : own->second;
+}
+
+void ReplicaSet::adopt() {
+  for (auto& [source, slot] : slots_) {
+    if (!slot.replica) continue;
+    const auto record = directory_.sources.find(source);
+    if (record != directory_.sources.end() && holds(record->second)) {
+      slot.replica->adopt(record->second);
+    } else {
+      log::info("{} has moved away", source);
+      slot = {.closed_at = node_.environment.runtime.now()};
+    }
+  }
+}
+
+void ReplicaSet::tick(bool directory_is_current) {
+  const Duration now = node_.environment.runtime.now();
+  for (const auto& [source, record] : directory_.sources) {
+    Slot& slot = slots_[source];
+    if (!holds(record) || read_failure(slot).empty()) {
+      failing_since_.erase(source);
+    } else {
+      failing_since_.try_emplace(source, now);
+    }
+    if (slot.replica && slot.replica->must_start_over()) {
+      log::warning("this copy of {} differs from both others, and is fetched again", source);
+      slot = {.start_empty = true, .closed_at = now};
+    } else if (slot.replica && slot.replica->must_reopen()) {
+      slot = {.closed_at = now};
+    } else if (slot.replica) {
+      slot.replica->tick(directory_is_current);
+    } else if (slot.busy) {
+      continue;
+    } else if (!holds(record)) {
+      if (directory_is_current) remove_if_unneeded(source, slot);
+    } else if (!slot.closed_at || now - *slot.closed_at >= kReopenAfter) {
+      open(source, slot);
+    }
+  }
+}
+
+void ReplicaSet::open(const std::string& source, Slot& slot) {
+  slot.busy = true;
+  slot.removed = false;
+  node_.environment.runtime.offload(
+      Replica::kDiskLane,
+      [environment = node_.environment, source, folder = folder_for(source),
+       options = options_for(source), empty = slot.start_empty]() -> Result<Replica::Disk> {
+        if (empty) WEIR_TRY(environment.fs.remove(folder));
+        return Replica::load(environment, source, folder, options);
+      },
+      [this, source, &slot](Result<Replica::Disk> disk) {
+        slot = {.failure = disk.status(), .closed_at = node_.environment.runtime.now()};
+        const auto record = directory_.sources.find(source);
+        if (!disk.ok() || record == directory_.sources.end() || !holds(record->second)) return;
+        slot.replica =
+            std::make_unique<Replica>(node_, *std::move(disk), options_for(source), record->second);
+      });
+}
+
+// An old copy stays until the chain has its full number of open replicas elsewhere.
+void ReplicaSet::remove_if_unneeded(const std::string& source, Slot& slot) {
+  const Duration now = node_.environment.runtime.now();
+
+  slot.unneeded_since = slot.unneeded_since.value_or(now);
+  const auto is_open = [&](const NodeName& node) { return node_.roster.is_open(node, source); };
+  if (slot.removed || directory_.version == 0 || now - *slot.unneeded_since < kRemoveAfter ||
+      !std::ranges::all_of(directory_.sources.at(source).placement.replicas, is_open)) {
+    return;
+  }
+  slot.busy = true;
+  node_.environment.runtime.offload(
+      Replica::kDiskLane,
+      [&fs = node_.environment.fs, folder = folder_for(source)] { return fs.remove(folder); },
+      [&slot](const Status& removed) { slot = {.removed = removed.ok()}; });
+}
+
+std::map<std::string, ReplicaReport> ReplicaSet::reports() const {
+  std::map<std::string, ReplicaReport> reports;
+  for (const auto& [source, slot] : slots_) {
+    if (slot.replica) {
+      reports[source] = slot.replica->report();
+    } else if (!slot.failure.ok()) {
+      reports[source] = {
+          .state = ReplicaState::failed,
+          .alarms = {
+              {"replica_failed",
+               fmt::format("{} cannot open its copy of {}: {}", node_.environment.transport.self(),
+                           source, message_of(slot.failure)),
+               "Check the disk. The office moves the chain if it has a spare node."}}};
+    }
+  }
+  return reports;
+}
+
+std::string ReplicaSet::read_failure(const Slot& slot) {
+  if (slot.replica) return slot.replica->read_failure();
+  return slot.failure.ok() ? "its copy is being opened" : "its copy cannot be opened";
+}
+
+std::map<std::string, std::string> ReplicaSet::failing_reads() const {
+  std::map<std::string, std::string> failing;
+  for (const auto& [source, since] : failing_since_) {
+    if (node_.environment.runtime.now() - since < kFailingAfter) continue;
+    failing[source] = read_failure(slots_.at(source));
+  }
+  std::erase_if(failing, [](const auto& entry) { return entry.second.empty(); });
+  return failing;
+}
+
+std::optional<double> ReplicaSet::disk_days_left() const {
+  for (const auto& [source, slot] : slots_) {
+    if (!slot.replica) continue;
+    if (const std::optional<double> days = slot.replica->store().stats().disk_days_left)
+      return days;
+  }
+  return std::nullopt;
+}
+
+void ReplicaSet::report(Metrics& metrics) const {
+  for (const auto& [source, slot] : slots_) {
+    if (slot.replica) slot.replica->report(metrics);
+  }
+}
+
+}  // namespace weir::office

@@ -1,0 +1,55 @@
+// The replicas on this node: opens and closes them as the placement says, and routes requests.
+#pragma once
+
+#include "office/replica/replica.h"
+
+namespace weir::office {
+
+class ReplicaSet {
+ public:
+  static std::string chains_folder(const std::string& data_folder) {
+    return data_folder + "/chains";
+  }
+
+  // `directory` is the node's copy, which outlives this.
+  ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
+             const Directory& directory);
+
+  // Call it as soon as the directory has changed.
+  void adopt();
+  void tick(bool directory_is_current);
+
+  // Null unless this node holds the chain and has opened its store.
+  Replica* find(const std::string& source) const;
+  std::map<std::string, ReplicaReport> reports() const;
+  std::map<std::string, std::string> failing_reads() const;
+  std::optional<double> disk_days_left() const;
+  void report(Metrics& metrics) const;
+
+ private:
+  struct Slot {
+    std::unique_ptr<Replica> replica;
+    bool busy = false;  // its folder is being opened or removed
+    Status failure;
+    bool removed = false;
+    bool start_empty = false;
+    std::optional<Duration> closed_at;  // or failed to open
+    std::optional<Duration> unneeded_since;
+  };
+
+  static std::string read_failure(const Slot& slot);
+  void serve(Calls& bulk_calls);
+  bool holds(const SourceRecord& record) const;
+  void open(const std::string& source, Slot& slot);
+  void remove_if_unneeded(const std::string& source, Slot& slot);
+  std::string folder_for(const std::string& source) const;
+  const ChainOptions& options_for(const std::string& source) const;
+
+  Replica::Node node_;
+  const OfficeOptions& options_;
+  const Directory& directory_;
+  std::map<std::string, Slot> slots_;
+  std::map<std::string, Duration> failing_since_;  // of reads, by source
+};
+
+}  // namespace weir::office

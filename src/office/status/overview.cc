@@ -1,0 +1,238 @@
+#include "office/status/overview.h"
+
+#include <algorithm>
+
+#include "office/cluster/roll_call.h"
+
+namespace weir::office {
+namespace {
+
+// So that a node's own start, or another's restart, raises no alarm.
+constexpr Duration kAlarmAfter = 5s;
+
+// Open replicas first, then the one that knows most.
+auto standing_of(const ReplicaReport* report) {
+  return std::tuple(report->state == ReplicaState::open, report->position,
+                    report->chain.silent_for.has_value());
+}
+
+// A replica that has just restarted has the data, but not yet the figures.
+ChainReport merge(const std::vector<const ReplicaReport*>& reports, const ReplicaReport& best) {
+  ChainReport chain = best.chain;
+  chain.successor = successor_among(reports);
+  for (const ReplicaReport* report : reports) {
+    const bool alike = report->state == ReplicaState::open && report->chain.state == chain.state;
+    if (report->chain.state == ChainState::forked && chain.state != ChainState::forked) {
+      chain.state = ChainState::forked;
+      chain.alarms = report->chain.alarms;
+    }
+    if (alike && report->chain.lag &&
+        (!chain.lag || std::pair(report->chain.lag_basis, report->chain.lag) <
+                           std::pair(chain.lag_basis, chain.lag))) {
+      chain.lag = report->chain.lag;
+      chain.lag_basis = report->chain.lag_basis;
+      chain.clock_offset = report->chain.clock_offset;
+    }
+    if (report->chain.link.files > chain.link.files) chain.link = report->chain.link;
+    chain.newest = std::max(chain.newest, report->chain.newest);
+  }
+  for (const ReplicaReport* report : reports) {
+    for (const Alarm& alarm : report->alarms) {
+      if (std::ranges::count(chain.alarms, alarm, &ChainAlarm::alarm) == 0) {
+        chain.alarms.push_back({alarm});
+      }
+    }
+  }
+  return chain;
+}
+
+// Of replicas at one position, the one that has listened longest has seen a gap become overdue.
+// But one replica is no majority, so the chain is halted if the others are.
+const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, size_t majority) {
+  const auto is_halted = [](const ReplicaReport* report) {
+    return report->chain.state == ChainState::halted;
+  };
+  const bool halted = reports.size() - std::ranges::count_if(reports, is_halted) < majority;
+  return **std::ranges::max_element(reports, {}, [&](const ReplicaReport* report) {
+    return std::tuple(halted && is_halted(report), standing_of(report), report->chain.link.files);
+  });
+}
+
+std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement& placement,
+                                      const Roster& roster) {
+  std::vector<NodeName> down;
+  std::vector<std::string> reasons;
+  for (const NodeName& node : placement.replicas) {
+    const NodeReport* report = roster.report_of(node);
+    if (roster.silent_for(node) >= kAlarmAfter) {
+      down.push_back(node);
+      reasons.push_back(node + " is down");
+    } else if (report != nullptr && report->failing_reads.contains(source)) {
+      reasons.push_back(fmt::format("on {}, {}", node, report->failing_reads.at(source)));
+    }
+  }
+  if (placement.replicas.size() - down.size() < placement.majority()) {
+    return Alarm{
+        "chain_unreadable",
+        fmt::format("{} cannot be read while {} are down", source, fmt::join(down, " and ")),
+        "Bring one of them back. If both are lost, see the runbook."};
+  }
+  if (reasons.size() < placement.replicas.size()) return std::nullopt;
+  return Alarm{"chain_unreadable",
+               fmt::format("{} cannot be read: {}", source, fmt::join(reasons, "; ")),
+               "Two open replicas must reach each other and one position. Start a node that is "
+               "down, make room on one that is stuck, and see the chain's other alarms."};
+}
+
+ChainView chain_view(const std::string& source, const SourceRecord& record,
+                     const std::map<NodeName, NodeRecord>& nodes, const Roster& roster) {
+  ChainView chain{.source = source,
+                  .placement_version = record.placement.version,
+                  .breaks = record.breaks,
+                  .keys = record.keys};
+  std::vector<const ReplicaReport*> reports;
+  for (const NodeName& node : record.placement.holders()) {
+    ReplicaView& replica = chain.replicas.emplace_back(ReplicaView{node, nodes.at(node).http});
+    replica.joining = !record.placement.is_replica(node);
+    if (const ReplicaReport* report = roster.replica_on(node, source)) {
+      replica.state = report->state;
+      replica.position = report->position;
+      reports.push_back(report);
+    }
+  }
+  if (reports.empty()) {
+    chain.report.lag_unknown = "no replica is up";
+  } else {
+    const ReplicaReport& best = best_of(reports, record.placement.majority());
+    chain.applied = best.position;
+    chain.lineage = best.lineage;
+    chain.stored_bytes = best.stored_bytes;
+    chain.report = merge(reports, best);
+  }
+  if (std::optional<Alarm> alarm = unreadable_alarm(source, record.placement, roster)) {
+    chain.report.alarms.push_back({*std::move(alarm)});
+  }
+  if (chain.report.state == ChainState::silent && chain.report.alarms.empty()) {
+    chain.report.alarms.push_back(
+        {{std::string(kNotYetHeard),
+          fmt::format("no replica has heard from {} since it started", source),
+          "Wait a few seconds. If this stays, the chain's office nodes keep restarting."}});
+  }
+  return chain;
+}
+
+void add_node(const NodeName& name, const NodeRecord& record, const Directory& directory,
+              const Roster& roster, Overview& overview) {
+  const NodeReport* report = roster.report_of(name);
+  const bool retired = directory.is_retired(name);
+  if (retired && report == nullptr) return;
+  NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active"});
+  if (record.draining) node.state = retired ? "drained" : "draining";
+  node.chains = std::ranges::count_if(directory.sources, [&](const auto& source) {
+    return source.second.placement.is_replica(name);
+  });
+  if (report != nullptr) {
+    node.report = *report;
+    node.report->replicas.clear();
+    if (report->leads) overview.leader = name;
+    for (const Alarm& alarm : report->alarms) {
+      overview.alarms.push_back({alarm.code, name + ": " + alarm.message, alarm.action});
+    }
+  } else if (roster.silent_for(name) >= kAlarmAfter) {
+    node.down_alarm = overview.alarms.emplace_back(
+        Alarm{"office_node_down", fmt::format("office node {} is down", name),
+              fmt::format(
+                  "Start it, or run `weir node replace {} NEW ...`. Its chains move to other nodes "
+                  "by themselves after office.replace_after.",
+                  name)});
+  }
+}
+
+void report_chain(const ChainView& chain, Metrics& metrics) {
+  const Metrics::Labels labels{{"source", chain.source}};
+  const ChainReport& report = chain.report;
+  const auto gauge = [&](const char* name, const char* help, auto value) {
+    metrics.gauge(name, help, static_cast<double>(value), labels);
+  };
+  for (const ChainState state : {ChainState::live, ChainState::repairing, ChainState::silent,
+                                 ChainState::halted, ChainState::forked}) {
+    metrics.gauge("weir_chain_state", "1 for the state that the chain is in.",
+                  state == report.state ? 1 : 0,
+                  {{"source", chain.source}, {"state", std::string(name_of(state))}});
+  }
+  if (report.lag) {
+    gauge("weir_chain_lag_seconds", "How far behind; absent if unknown.", to_seconds(*report.lag));
+    gauge("weir_chain_lag_unconfirmed", "1 if the wall clocks do not confirm it: it may be more.",
+          report.lag_basis == LagBasis::least_delay);
+  }
+  if (report.clock_offset) {
+    gauge("weir_chain_clock_offset_seconds", "The office's wall clock less the plant's.",
+          to_seconds(*report.clock_offset));
+  }
+  gauge("weir_chain_applied", "The position that queries see.", chain.applied.value);
+  gauge("weir_chain_newest", "The highest position announced.", report.newest.value);
+  gauge("weir_chain_gaps", "Gaps, up to 32.", report.gaps.size());
+  gauge("weir_chain_missing_seconds", "Plant time in gaps.",
+        to_seconds(report.catch_up.value_or(CatchUp{}).missing));
+  gauge("weir_chain_loss_ratio", "The share of recent files lost.", report.link.loss);
+  gauge("weir_chain_link_bytes_per_second", "What arrives.", report.link.bytes_per_second);
+  gauge("weir_chain_open_replicas", "Replicas that answer reads.",
+        std::ranges::count(chain.replicas, ReplicaState::open, &ReplicaView::state));
+  metrics.counter("weir_chain_files_lost_total", "Files that never arrived.",
+                  static_cast<double>(report.link.files_lost), labels);
+  if (report.budget)
+    gauge("weir_chain_loss_budget_ratio", "The loss planned for.", report.budget->loss);
+  if (report.plant) {
+    gauge("weir_chain_plant_nodes_down", "As the plant says.", report.plant->nodes_down.size());
+    gauge("weir_chain_plant_disk_free_bytes", "As the plant says.", report.plant->disk_free_bytes);
+    gauge("weir_chain_plant_unsent_bytes", "As the plant says.", report.plant->unsent_bytes);
+  }
+}
+
+}  // namespace
+
+Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
+                const Roster& roster) {
+  Overview overview{.directory_version = directory.version};
+  for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
+  for (const auto& [source, record] : directory.sources) {
+    ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
+    const Status enough = record.awaited ? check_enough_are_up_to_enrol(directory, roster) : ok();
+    if (enough.ok()) continue;
+    chain.report.alarms.push_back(
+        {{"enrolment_waiting",
+          fmt::format("{} takes no files yet, since {}", source, message_of(enough)),
+          "The plant's carousels bring its files once that is done."}});
+  }
+  return overview;
+}
+
+void report(const Overview& overview, Metrics& metrics) {
+  for (const ChainView& chain : overview.chains) report_chain(chain, metrics);
+  for (const NodeView& node : overview.nodes) {
+    metrics.gauge("weir_office_node_up", "Whether this node hears that one.", node.report ? 1 : 0,
+                  {{"node", node.name}});
+    if (node.name != overview.node || !node.report) continue;
+    metrics.gauge("weir_office_landing_files", "Files that wait in the landing folder.",
+                  static_cast<double>(node.report->landing_files));
+  }
+}
+
+void LagHistory::observe(const Overview& overview, Duration now) {
+  const bool next_step = !step_began_ || now - *step_began_ >= kStep;
+  if (next_step) step_began_ = now - (now - step_began_.value_or(now)) % kStep;
+  for (const ChainView& chain : overview.chains) {
+    // A node that has just started has yet to hear how the chain stands.
+    if (!steps_.contains(chain.source) && !chain.report.alarms.empty() &&
+        chain.report.alarms.front().alarm.code == kNotYetHeard) {
+      continue;
+    }
+    std::deque<Step>& steps = steps_[chain.source];
+    if (next_step || steps.empty()) steps.emplace_back();
+    if (steps.size() > kStepsMax) steps.pop_front();
+    steps.back().lag = std::max(steps.back().lag, chain.report.lag);
+    steps.back().state = std::max(steps.back().state, chain.report.state);
+  }
+}
+
+}  // namespace weir::office

@@ -1,0 +1,80 @@
+// The whole office as one node sees it, put together from all nodes' reports.
+#pragma once
+
+#include <deque>
+
+#include "base/metrics.h"
+#include "office/cluster/directory.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+// The alarm of a chain in the first seconds after its replicas start. It is shown, but not raised.
+inline constexpr std::string_view kNotYetHeard = "not_yet_heard";
+
+struct ReplicaView {
+  NodeName node;
+  std::string http;
+  bool joining = false;
+  std::optional<ReplicaState> state;  // empty if down
+  Position position;
+};
+
+struct ChainView {
+  std::string source;
+  Position applied;
+  uint64_t lineage = 0;
+  uint64_t stored_bytes = 0;
+  ChainReport report;  // its alarms include those of each replica
+  std::vector<ReplicaView> replicas;
+  uint64_t placement_version = 0;
+  std::vector<BreakRecord> breaks;
+  std::vector<std::string> keys;
+};
+
+struct NodeView {
+  NodeName name;
+  std::string http;
+  std::string state;
+  size_t chains = 0;
+  std::optional<NodeReport> report;  // without its replicas; empty if down
+  std::optional<Alarm> down_alarm;
+};
+
+struct Overview {
+  NodeName node;
+  int64_t wall_ns = 0;
+  uint64_t directory_version = 0;
+  NodeName leader;  // empty if there is none
+  std::vector<Alarm> alarms;
+  std::vector<NodeView> nodes;
+  std::vector<ChainView> chains;
+};
+
+// `nodes` are the directory's, with this node's own addresses for them.
+Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
+                const Roster& roster);
+
+void report(const Overview& overview, Metrics& metrics);
+
+// Each chain's worst lag and state, step by step.
+class LagHistory {
+ public:
+  static constexpr Duration kStep = 5s;
+  static constexpr size_t kStepsMax = 720;
+
+  struct Step {
+    std::optional<Duration> lag;
+    ChainState state = ChainState::live;
+  };
+  using Steps = std::map<std::string, std::deque<Step>>;
+
+  void observe(const Overview& overview, Duration now);
+  const Steps& steps() const { return steps_; }
+
+ private:
+  Steps steps_;
+  std::optional<Duration> step_began_;
+};
+
+}  // namespace weir::office

@@ -1,0 +1,141 @@
+#include "sql/engine/containment.h"
+
+#include <absl/strings/numbers.h>
+
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/parser/parser.hpp>
+#include <duckdb/parser/statement/explain_statement.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+#include <set>
+
+#include "sql/tables/tables.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr uint32_t kParametersMax = 65535;
+
+bool is_harmless(const TableFunction& function) {
+  static const std::set<std::string> kAllowed{"generate_series",
+                                              "icu_calendar_names",
+                                              "json_each",
+                                              "json_tree",
+                                              "pg_timezone_names",
+                                              "pragma_collations",
+                                              "pragma_show",
+                                              "pragma_table_info",
+                                              "pragma_version",
+                                              "range",
+                                              "repeat",
+                                              "repeat_row",
+                                              "summary",
+                                              "unnest"};
+  return is_weir_table(function) || function.name.starts_with("duckdb_") ||
+         kAllowed.contains(function.name);
+}
+
+void check_plan(const LogicalOperator& plan) {
+  if (plan.type == LogicalOperatorType::LOGICAL_GET) {
+    const TableFunction& function = plan.Cast<LogicalGet>().function;
+    if (!is_harmless(function)) {
+      throw PermissionException("the function %s is not available", function.name);
+    }
+  }
+  for (const auto& child : plan.children) check_plan(*child);
+}
+
+void check_kind(const SQLStatement& statement) {
+  if (statement.type == StatementType::EXPLAIN_STATEMENT) {
+    return check_kind(*statement.Cast<ExplainStatement>().stmt);
+  }
+  if (statement.type != StatementType::SELECT_STATEMENT) {
+    throw PermissionException("only SELECT and EXPLAIN are allowed, not %s",
+                              StatementTypeToString(statement.type));
+  }
+}
+
+absl::StatusCode code_of(ExceptionType type) {
+  switch (type) {
+    case ExceptionType::PARSER:
+    case ExceptionType::SYNTAX:
+    case ExceptionType::BINDER:
+    case ExceptionType::NOT_IMPLEMENTED:
+    case ExceptionType::PARAMETER_NOT_RESOLVED:
+    case ExceptionType::PARAMETER_NOT_ALLOWED:
+      return absl::StatusCode::kInvalidArgument;
+    case ExceptionType::CATALOG:
+      return absl::StatusCode::kNotFound;
+    case ExceptionType::PERMISSION:
+    case ExceptionType::MISSING_EXTENSION:
+    case ExceptionType::AUTOLOAD:
+      return absl::StatusCode::kPermissionDenied;
+    case ExceptionType::OUT_OF_MEMORY:
+      return absl::StatusCode::kOutOfRange;
+    case ExceptionType::FATAL:
+    case ExceptionType::INTERNAL:
+      return absl::StatusCode::kUnavailable;
+    default:
+      return absl::StatusCode::kFailedPrecondition;
+  }
+}
+
+}  // namespace
+
+const char* const kLockDownSql = R"sql(
+SET enable_external_access = false;
+SET disabled_filesystems = 'LocalFileSystem';
+SET lock_configuration = true;
+)sql";
+
+unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& text) {
+  // The parser would stop at a NUL, and run what came before it.
+  if (text.find('\0') != std::string::npos || !Value::StringIsValid(text)) {
+    throw ParserException("a statement must be UTF-8 without NUL characters");
+  }
+  Parser parser(context.GetParserOptions());
+  try {
+    parser.ParseQuery(text);
+  } catch (const std::exception& exception) {
+    ErrorData error(exception);
+    error.AddErrorLocation(text);
+    error.Throw();
+  }
+  for (const auto& statement : parser.statements) check_kind(*statement);
+  if (parser.statements.size() != 1) {
+    throw ParserException("expected one statement, and got %d", parser.statements.size());
+  }
+  return std::move(parser.statements[0]);
+}
+
+size_t parameter_count(const SQLStatement& statement) {
+  uint32_t count = 0;
+  for (const auto& [name, unused] : statement.named_param_map) {
+    uint32_t number = 0;
+    if (!absl::SimpleAtoi(name, &number) || number == 0 || number > kParametersMax) {
+      throw ParserException("parameters are $1 to $%d, not $%s", kParametersMax, name);
+    }
+    count = std::max(count, number);
+  }
+  return count;
+}
+
+void add_plan_checks(DBConfig& config) {
+  OptimizerExtension extension;
+  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+                                       unique_ptr<LogicalOperator>& plan) { check_plan(*plan); };
+  config.optimizer_extensions.push_back(extension);
+}
+
+Status status_of_exception(const std::exception& exception) {
+  const ErrorData error(exception);
+  if (error.Type() == ExceptionType::OUT_OF_MEMORY) {
+    // DuckDB's own advice is to change settings that are locked.
+    return too_large("the query was stopped at its memory limit (sql.memory): {}",
+                     error.RawMessage().substr(0, error.RawMessage().find('\n')));
+  }
+  return {code_of(error.Type()), error.RawMessage()};
+}
+
+}  // namespace weir

@@ -1,0 +1,205 @@
+#include "sql/engine/database.h"
+
+#include <duckdb.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/main/valid_checker.hpp>
+#include <duckdb/planner/planner.hpp>
+
+#include "sql/engine/containment.h"
+#include "sql/engine/fractions.h"
+#include "sql/engine/runner.h"
+#include "sql/pushdown/planning.h"
+#include "sql/tables/conversion.h"
+#include "sql/tables/query.h"
+#include "sql/tables/tables.h"
+#include "sql/tables/volatility.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// A join hands the scan its exact keys while the other side has at most this many rows.
+constexpr int kJoinKeysMax = 20000;
+constexpr size_t kDescriptionsMax = 256;
+constexpr size_t kKeptDescriptionBytesMax = size_t{16} << 10;
+
+void run_script(Connection& connection, const std::string& script) {
+  for (auto& statement : connection.ExtractStatements(script)) {
+    const auto result = connection.Query(std::move(statement));
+    if (result->HasError()) result->ThrowError();
+  }
+}
+
+void configure(DBConfig& config, const WorkerSetup& setup) {
+  config.options.maximum_threads = setup.threads;
+  // DuckDB counts only its buffers. The rest is for series names, and for what it does not count.
+  config.options.maximum_memory = setup.memory_bytes / 4 * 3;
+  config.options.use_temporary_directory = false;
+  config.options.autoload_known_extensions = false;
+  config.options.autoinstall_known_extensions = false;
+}
+
+}  // namespace
+
+struct Database::State {
+  explicit State(const WorkerSetup& setup) : world(setup) {}
+
+  void apply_session(const WorkerRequest& request) const;
+  Description describe(const WorkerRequest& request) const;
+  std::string recall_description(const WorkerRequest& request);
+  Status execute(const WorkerRequest& request, const Send& send, bool& sent);
+  Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
+  void finish();
+
+  World world;
+  std::vector<SourceLocation> sources;
+  // By request. PostgreSQL's drivers ask before each statement, and the catalog never changes.
+  std::map<std::string, std::string> descriptions;
+  unique_ptr<DuckDB> database;
+  shared_ptr<Query> query;
+  std::optional<Runner> runner;
+};
+
+void Database::State::finish() {
+  runner->finish();
+  Query::end(runner->context());
+  query.reset();
+}
+
+void Database::State::apply_session(const WorkerRequest& request) const {
+  ClientContext& context = runner->context();
+  // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
+  if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
+    throw NotImplementedException("a time zone is a name such as Europe/Stockholm, not an offset");
+  }
+  Value zone(request.time_zone);
+  if (request.time_zone != "UTC") {
+    const auto& option = DBConfig::GetConfig(context).extension_parameters.at("TimeZone");
+    option.set_function(context, SetScope::SESSION, zone);
+  }
+  context.config.set_variables["TimeZone"] = zone;
+}
+
+Description Database::State::describe(const WorkerRequest& request) const {
+  ClientContext& context = runner->context();
+  const unique_ptr<SQLStatement> statement = parse_query(context, request.statement);
+  Description description;
+  for (const Parameter& parameter : request.parameters) {
+    description.parameters.push_back(parameter.type);
+  }
+  description.parameters.resize(std::max(request.parameters.size(), parameter_count(*statement)));
+  // The first pass finds the types of the parameters, and the second those of the columns.
+  for (const bool last : {false, true}) {
+    Planner planner(context);
+    for (size_t index = 0; index < description.parameters.size(); ++index) {
+      const Parameter null{.type = description.parameters[index]};
+      if (last || null.type != SqlType::unknown) {
+        planner.parameter_data[std::to_string(index + 1)] =
+            BoundParameterData(parameter_value(context, null));
+      }
+    }
+    context.RunFunctionInTransaction([&] { planner.CreatePlan(statement->Copy()); });
+    for (const auto& [name, found] : planner.value_map) {
+      const SqlType type = describe_column("", found->return_type).type;
+      description.parameters[std::stoul(name) - 1] =
+          type == SqlType::json ? SqlType::unknown : type;
+    }
+    if (last || statement->named_param_map.empty()) {
+      description.columns = describe_columns(planner.names, planner.types);
+      break;
+    }
+  }
+  return description;
+}
+
+std::string Database::State::recall_description(const WorkerRequest& request) {
+  std::string key = wire::encode(request);
+  if (const auto kept = descriptions.find(key); kept != descriptions.end()) return kept->second;
+  std::string description = wire::encode(describe(request));
+  if (descriptions.size() >= kDescriptionsMax) descriptions.clear();
+  if (key.size() + description.size() <= kKeptDescriptionBytesMax) {
+    descriptions.emplace(std::move(key), description);
+  }
+  return description;
+}
+
+Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
+  const QueryResult& result = runner->start(with_fractions_as_numbers(runner->context(), request));
+  unique_ptr<DataChunk> chunk = runner->fetch();
+  sent = true;
+  WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result.names, result.types))));
+  for (ChunkEncoder encoder(runner->context()); chunk; chunk = runner->fetch()) {
+    WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
+  }
+  return ok();
+}
+
+Result<std::string> Database::State::attempt(const WorkerRequest& request, const Send& send,
+                                             bool& sent) {
+  if (query) finish();
+  if (!request.same_sources) sources = request.sources;
+  query = Query::begin(runner->context(), world, sources);
+  try {
+    apply_session(request);
+    if (request.verb == WorkerRequest::Verb::check_zone) return "";
+    if (request.verb == WorkerRequest::Verb::describe) return recall_description(request);
+    WEIR_TRY(execute(request, send, sent));
+    return wire::encode(query->outcome());
+  } catch (const std::exception& exception) {
+    const Status ours = query->failure();
+    return ours.ok() ? status_of_exception(exception) : ours;
+  }
+}
+
+Database::Database(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Database::~Database() = default;
+
+Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
+  auto state = std::make_unique<State>(setup);
+  try {
+    DBConfig config;
+    configure(config, setup);
+    state->database = make_uniq<DuckDB>(nullptr, &config);
+    // The constructor would drop optimizer extensions from `config`.
+    add_plan_checks(state->database->instance->config);
+    add_fraction_rules(state->database->instance->config);
+    add_planning(state->database->instance->config);
+    ExtensionLoader loader(*state->database->instance, "weir");
+    Connection connection(*state->database);
+    run_script(connection, fmt::format("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = "
+                                       "'gregorian'; SET GLOBAL dynamic_or_filter_threshold = {}",
+                                       kJoinKeysMax));
+    declare_volatility(loader);
+    register_scan_tables(loader);
+    register_info_tables(loader);
+    for (const char* script : {kTableViewsSql, kLockDownSql}) {
+      run_script(connection, script);
+    }
+    state->runner.emplace(*state->database, setup.threads);
+  } catch (const std::exception& exception) {
+    return at("cannot start DuckDB", status_of_exception(exception));
+  }
+  return std::unique_ptr<Database>(new Database(std::move(state)));
+}
+
+Result<std::string> Database::answer(const WorkerRequest& request, const Send& send) {
+  bool sent = false;
+  Result<std::string> answer = state_->attempt(request, send, sent);
+  // No other replica could continue a scan, but one may serve a new snapshot.
+  if (!answer.ok() && !sent && state_->query->lost_a_scan()) {
+    answer = state_->attempt(request, send, sent);
+  }
+  return answer;
+}
+
+size_t Database::plans_made() const { return state_->runner->plans_made(); }
+
+bool Database::tidy() {
+  if (ValidChecker::IsInvalidated(*state_->database->instance)) return false;
+  state_->finish();
+  state_->world.names.trim();
+  return true;
+}
+
+}  // namespace weir

@@ -1,0 +1,143 @@
+#include "sql/engine/runner.h"
+
+#include <duckdb/common/random_engine.hpp>
+#include <duckdb/main/stream_query_result.hpp>
+#include <duckdb/parallel/task_scheduler.hpp>
+#include <thread>
+
+#include "sql/engine/containment.h"
+#include "sql/tables/conversion.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Clock = std::chrono::steady_clock;
+
+constexpr size_t kPlansMax = 32;
+// Planning takes this long only if it computes large constants, which should not stay in memory.
+constexpr Duration kKeptPlanningMax = 20ms;
+// One thread fills the buffer and then empties it, so the client would wait for a large one.
+constexpr idx_t kBufferBytesAlone = idx_t{64} << 10;
+constexpr idx_t kBufferBytes = idx_t{1} << 20;
+
+// DuckDB's own wait spins while another thread has the task, which here mostly waits for a replica.
+class Backoff {
+ public:
+  void wait() {
+    const Duration waited = Clock::now() - began_;
+    std::this_thread::sleep_for(std::clamp<Duration>(waited / 32, 10us, 2ms));
+  }
+
+ private:
+  Clock::time_point began_ = Clock::now();
+};
+
+struct Parsed {
+  unique_ptr<SQLStatement> statement;
+  Bindings bindings;
+};
+
+Parsed parse(ClientContext& context, const WorkerRequest& request) {
+  Parsed parsed{parse_query(context, request.statement)};
+  const size_t needed = parameter_count(*parsed.statement);
+  if (needed > request.parameters.size()) {
+    throw BinderException("the statement needs %d parameters, and got %d", needed,
+                          request.parameters.size());
+  }
+  for (const auto& [name, unused] : parsed.statement->named_param_map) {
+    const Parameter& parameter = request.parameters[std::stoul(name) - 1];
+    parsed.bindings[name] = BoundParameterData(parameter_value(context, parameter));
+  }
+  return parsed;
+}
+
+}  // namespace
+
+bool Runner::choose_plan(const WorkerRequest& request) {
+  const std::optional<Outline> outline = outline_of(context(), request);
+  if (!outline) return false;
+  keep_plan_ = true;
+  const auto kept =
+      std::ranges::find_if(plans_, [&](SelectPlan& plan) { return plan.fits(*outline); });
+  if (kept != plans_.end()) {
+    plans_.splice(plans_.begin(), plans_, kept);
+  } else {
+    const auto began = Clock::now();
+    Parsed parsed = parse(context(), request);
+    if (parsed.statement->type != StatementType::SELECT_STATEMENT) return false;
+    plans_.emplace_front(context(), std::move(parsed.statement), parsed.bindings, *outline);
+    ++plans_made_;
+    keep_plan_ = Clock::now() - began < kKeptPlanningMax;
+  }
+  has_plan_ = true;
+  return plans_.front().bind(context(), *outline);
+}
+
+// Idle threads would wake for each task and race the caller for it. Starting and ending them costs
+// about as much as that does for one statement.
+void Runner::use_threads(bool all) {
+  alone_ = !all || threads_ == 1;
+  TaskScheduler& scheduler = TaskScheduler::GetScheduler(context());
+  scheduler.SetThreads(alone_ ? 1 : threads_, 1);
+  scheduler.RelaunchThreads();
+  context().config.streaming_buffer_size = alone_ ? kBufferBytesAlone : kBufferBytes;
+}
+
+QueryResult& Runner::start(const WorkerRequest& request) {
+  // One transaction for planning and running, so that they agree on now().
+  context().transaction.SetAutoCommit(false);
+  bool planned = false;
+  try {
+    planned = choose_plan(request);
+  } catch (const Exception&) {
+    planned = false;
+  }
+  use_threads(!planned || plans_.front().open(context()));
+  unique_ptr<PendingQueryResult> pending;
+  if (planned) {
+    pending = plans_.front().start(context(), request.statement);
+  } else {
+    Parsed parsed = parse(context(), request);
+    pending = connection_.PendingQuery(std::move(parsed.statement), parsed.bindings, true);
+  }
+  for (Backoff backoff; !pending->HasError();) {
+    const PendingExecutionResult progress = pending->ExecuteTask();
+    if (PendingQueryResult::IsResultReady(progress)) break;
+    if (progress != PendingExecutionResult::RESULT_NOT_READY) backoff.wait();
+  }
+  if (pending->HasError()) pending->ThrowError();
+  result_ = pending->Execute();
+  return *result_;
+}
+
+unique_ptr<DataChunk> Runner::fetch() {
+  if (result_->type == QueryResultType::STREAM_RESULT && !alone_) {
+    auto& stream = result_->Cast<StreamQueryResult>();
+    for (Backoff backoff; !stream.HasError();) {
+      const StreamExecutionResult progress = stream.ExecuteTask();
+      if (StreamQueryResult::IsChunkReady(progress)) break;
+      backoff.wait();
+    }
+  }
+  auto chunk = result_->HasError() ? nullptr : result_->FetchRaw();
+  if (result_->HasError()) result_->ThrowError();
+  complete_ = !chunk || chunk->size() == 0;
+  return complete_ ? nullptr : std::move(chunk);
+}
+
+void Runner::finish() {
+  result_.reset();
+  context().CancelTransaction();  // which ends only the running query
+  if (context().transaction.HasActiveTransaction()) context().transaction.Rollback(nullptr);
+  if (std::exchange(has_plan_, false)) {
+    plans_.front().rest();
+    if (!complete_ || !keep_plan_ || !plans_.front().is_reusable()) plans_.pop_front();
+    if (plans_.size() > kPlansMax) plans_.pop_back();
+  }
+  complete_ = false;
+  // Nothing else that a SELECT can do outlasts it; setseed() would.
+  RandomEngine::Get(context()).SetSeed(seeds_());
+}
+
+}  // namespace weir

@@ -1,0 +1,57 @@
+// A SELECT that is ready to run, perhaps many times and with other literals.
+#pragma once
+
+#include <duckdb/main/prepared_statement_data.hpp>
+
+#include "sql/pushdown/lifting.h"
+#include "sql/tables/tables.h"
+
+namespace duckdb {
+class PhysicalTableScan;
+}
+
+namespace weir {
+
+using Bindings = duckdb::case_insensitive_map_t<duckdb::BoundParameterData>;
+
+// It belongs to one connection. Its methods run in the statement's transaction, and may throw.
+class SelectPlan {
+ public:
+  SelectPlan(duckdb::ClientContext& context, duckdb::unique_ptr<duckdb::SQLStatement> select,
+             const Bindings& bindings, const Outline& outline);
+
+  // Whether it is right for a later statement, if that fits.
+  bool is_reusable() const;
+  bool fits(const Outline& outline) const;
+
+  // Gives the plan these literals. False if they need a plan of their own.
+  bool bind(duckdb::ClientContext& context, const Outline& outline);
+  // Pins what it reads, if that is one scan. True if more threads than one may help.
+  bool open(duckdb::ClientContext& context);
+  duckdb::unique_ptr<duckdb::PendingQueryResult> start(duckdb::ClientContext& context,
+                                                       const std::string& text);
+  // Frees what the run has left in the operators.
+  void rest();
+
+ private:
+  void trace_chain();
+  void prepare_to_skip_sort();
+  void skip_sort(bool skip);
+
+  std::string key_;
+  std::vector<std::pair<size_t, std::string>> fixed_;  // the slots that must have this text
+  Lifting lifting_;
+  duckdb::shared_ptr<duckdb::PreparedStatementData> prepared_;
+  bool reusable_ = false;
+  size_t runs_ = 0;
+
+  // From the root to the source. Empty if the plan branches.
+  std::vector<duckdb::PhysicalOperator*> chain_;
+  duckdb::PhysicalTableScan* scan_ = nullptr;  // the source, if it is one of Weir's tables
+  std::optional<Filters> planned_filters_;     // the scan's, without the lifted conditions
+  // A sort by the scan's times, and what stands in for it while the scan has one series.
+  size_t sort_index_ = 0;
+  duckdb::PhysicalOperator* instead_of_sort_ = nullptr;
+};
+
+}  // namespace weir

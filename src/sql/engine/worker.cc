@@ -1,0 +1,54 @@
+#include <poll.h>
+#include <sys/prctl.h>
+#include <unistd.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/priority.h"
+#include "net/socket.h"
+#include "query/frames.h"
+#include "sql/engine/database.h"
+
+namespace weir {
+namespace {
+
+// Replication comes first, for the processor and when the machine runs out of memory.
+void yield_to_node() {
+  prctl(PR_SET_NAME, "weir-sql");
+  prctl(PR_SET_TIMERSLACK, 1000);  // nanoseconds; a small query polls for its end
+  lower_own_thread_to(Priority::query);
+  std::ofstream("/proc/self/oom_score_adj") << 1000;
+}
+
+// Even in the middle of a query. A parent-death signal would come when the thread that started
+// this process ends, and that may be a client's.
+void die_with_node() {
+  std::thread([] {
+    pollfd watch{.fd = kWorkerDescriptor, .events = POLLRDHUP};
+    TEMP_FAILURE_RETRY(poll(&watch, 1, -1));
+    _exit(0);
+  }).detach();
+}
+
+}  // namespace
+
+Status run_sql_worker() {
+  yield_to_node();
+  Socket socket(kWorkerDescriptor);
+  Frame frame;
+  WEIR_TRY(at("sql-worker is started by a node", read_frame(socket, frame)));
+  die_with_node();
+  WEIR_ASSIGN(const WorkerSetup setup, wire::decode<WorkerSetup>(frame.body));
+  WEIR_ASSIGN(const auto database, Database::open(setup));
+  FrameWriter writer(socket);
+  const auto send = [&](FrameKind kind, std::string_view body) { return writer.write(kind, body); };
+  while (read_frame(socket, frame).ok()) {
+    WEIR_ASSIGN(const WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
+    const bool answered = writer.finish(database->answer(request, send)).ok();
+    if (!answered || !database->tidy()) break;
+  }
+  _exit(0);
+}
+
+}  // namespace weir

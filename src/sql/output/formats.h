@@ -1,0 +1,29 @@
+// Ways to write a query's answer.
+#pragma once
+
+#include "sql/protocol/worker_protocol.h"
+
+namespace weir {
+
+// Each call appends to `out`: `begin`, `add` for each batch, `end`.
+class ResultFormat {
+ public:
+  virtual ~ResultFormat() = default;
+
+  virtual std::string content_type() const { return "text/plain; charset=utf-8"; }
+  virtual void begin(const std::vector<ColumnInfo>& columns, std::string& out) = 0;
+  virtual void add(const Batch& batch, std::string& out) = 0;
+  virtual void end(const QueryOutcome& outcome, std::string& out) = 0;
+  // Instead of `end`. False if the format cannot say that its rows are not the whole answer.
+  virtual bool fail(const Status& /*error*/, std::string& /*out*/) { return false; }
+};
+
+std::unique_ptr<ResultFormat> json_format();
+// The frames in which a worker answers (docs/formats/scan.md).
+std::unique_ptr<ResultFormat> batches_format();
+// RFC 4180. A text that a spreadsheet would run as a formula gets an apostrophe before it.
+std::unique_ptr<ResultFormat> csv_format();
+// For a terminal. The first rows decide the widths of the columns.
+std::unique_ptr<ResultFormat> table_format();
+
+}  // namespace weir

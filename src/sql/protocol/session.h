@@ -1,0 +1,100 @@
+// SQL as its front ends see it. Statements run in worker processes; nothing here blocks the loop.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ordinal.h"
+#include "base/status.h"
+#include "sql/protocol/batch.h"
+
+namespace weir {
+
+// The class of an error is its Status code:
+//     invalid (kInvalidArgument)       syntax, or an expression that does not bind
+//     not_found (kNotFound)            no such table, function or type
+//     refused (kFailedPrecondition)    failed on its data: a cast, an overflow, error()
+//     forbidden (kPermissionDenied)    would change state, or touch a file or an extension
+//     too_large (kOutOfRange)          past the memory or time limit
+//     kCancelled                       by `cancel`, or because the client left
+//     unavailable (kUnavailable)       cannot answer rightly now; try again
+
+struct Parameter {
+  std::optional<std::string> text;  // absent for NULL; a blob's bytes as they are
+  SqlType type = SqlType::unknown;  // if unknown, it is read as a quoted literal would be
+};
+
+struct Description {
+  std::vector<SqlType> parameters;  // of $1, $2, ...; unknown where the statement leaves it open
+  std::vector<ColumnInfo> columns;
+};
+
+// What a query saw of one source.
+struct SourceSeen {
+  Position position;
+  uint32_t lineage = 1;  // counts from 1
+  std::string state;
+  std::optional<int64_t> complete_through_ns;
+};
+
+// A running statement. Destroying it early cancels the statement. It holds a worker, and the time
+// limit runs on, until it has given its last batch.
+class Cursor {
+ public:
+  virtual ~Cursor() = default;
+
+  virtual const std::vector<ColumnInfo>& columns() const = 0;
+  // The next rows, valid until the next call, or null after the last. An error may come at any
+  // point, and means that the rows so far are not the whole answer.
+  virtual Result<const Batch*> next() = 0;
+
+  // Both are complete once `next` has given null. There is a notice for each source read that is
+  // not live, or whose history has a break.
+  virtual const std::map<std::string, SourceSeen>& sources() const = 0;
+  virtual const std::vector<std::string>& notices() const = 0;
+};
+
+// One client's state. It is cheap, and holds no worker between statements. One thread uses it at a
+// time, except for `cancel`. Several of its cursors may be open, and it must outlive them.
+//
+// A statement is one SELECT in any of its spellings (WITH, VALUES, FROM, DESCRIBE, SHOW, SUMMARIZE)
+// or EXPLAIN. SET, BEGIN, COPY and their kin are the front end's business, and forbidden here.
+class Session {
+ public:
+  virtual ~Session() = default;
+
+  // An IANA name. It is "UTC" at first, and stays as it was if `name` is invalid.
+  virtual Status set_time_zone(const std::string& name) = 0;
+  // Polled while a statement runs; true cancels it.
+  virtual void watch(std::function<bool()> abandoned) = 0;
+
+  // Binds without running, and pins nothing. `declared` may be shorter than the parameter list.
+  // Parameters that stay unknown are taken as text to find the columns.
+  virtual Result<Description> describe(const std::string& statement,
+                                       const std::vector<SqlType>& declared) = 0;
+
+  // Returns once the columns are known. Every statement pins its own snapshots.
+  virtual Result<std::unique_ptr<Cursor>> execute(const std::string& statement,
+                                                  const std::vector<Parameter>& parameters) = 0;
+
+  // From any thread. Ends the statements now running, if any; later ones are not affected.
+  virtual void cancel() = 0;
+};
+
+class SqlEngine {
+ public:
+  virtual ~SqlEngine() = default;
+
+  // From any thread.
+  virtual std::unique_ptr<Session> open_session() = 0;
+};
+
+// Cuts at the semicolons outside quotes and comments. Each piece starts at its first token and has
+// no semicolon; pieces without a token are left out.
+std::vector<std::string> split_statements(const std::string& text);
+
+}  // namespace weir

@@ -1,0 +1,45 @@
+// What a node says to its SQL workers, in frames (query/frames.h). Both ends are one binary.
+#pragma once
+
+#include "net/http_client.h"
+#include "query/sources.h"
+#include "sql/protocol/session.h"
+
+namespace weir {
+
+// The worker's end of its socket.
+inline constexpr int kWorkerDescriptor = 3;
+
+// The first request. It is not answered.
+struct WorkerSetup {
+  Credentials credentials;  // for the peer ports
+  std::string own_url;      // this node's
+  uint64_t memory_bytes = 0;
+  uint64_t threads = 1;
+  Duration time_limit{};
+};
+
+struct WorkerRequest {
+  enum class Verb : uint8_t {
+    execute,     // a `head` with the columns, a `data` for each batch, an `end` with a QueryOutcome
+    describe,    // an `end` with a Description
+    check_zone,  // an empty `end` if the time zone exists
+  };
+
+  Verb verb = Verb::execute;
+  std::string statement;
+  std::vector<Parameter> parameters;
+  std::string time_zone = "UTC";
+  std::vector<SourceLocation> sources;
+  bool same_sources = false;  // as in the last request, and so left out
+};
+
+struct QueryOutcome {
+  std::map<std::string, SourceSeen> sources;
+  std::vector<std::string> notices;
+};
+
+// The life of `weir sql-worker`: answers requests until its node goes away.
+Status run_sql_worker();
+
+}  // namespace weir

@@ -1,0 +1,87 @@
+#include "sql/server/http_route.h"
+
+#include "sql/output/formats.h"
+
+namespace weir {
+namespace {
+
+constexpr size_t kStatementBytesMax = size_t{4} << 20;
+// An answer up to this size is sent whole, so that an error in it still gets its status. A larger
+// one streams, and an error then cuts the connection.
+constexpr size_t kWholeAnswerBytes = size_t{1} << 20;
+constexpr size_t kPieceBytes = size_t{256} << 10;
+
+struct Answer {
+  std::unique_ptr<Session> session;
+  std::unique_ptr<Cursor> cursor;
+  std::unique_ptr<ResultFormat> format;
+
+  // Appends until `out` holds `size` bytes. True once the answer is complete.
+  Result<bool> fill(std::string& out, size_t size) const {
+    while (out.size() < size) {
+      WEIR_ASSIGN(const Batch* batch, cursor->next());
+      if (batch == nullptr) {
+        format->end({cursor->sources(), cursor->notices()}, out);
+        return true;
+      }
+      format->add(*batch, out);
+    }
+    return false;
+  }
+
+  Status stream(const BodySink& sink) const {
+    std::string piece;
+    for (bool complete = false; !complete; piece.clear()) {
+      const Result<bool> filled = fill(piece, kPieceBytes);
+      if (!filled.ok() && !format->fail(filled.status(), piece)) return filled.status();
+      complete = filled.value_or(true);
+      if (!piece.empty()) WEIR_TRY(sink(piece));
+    }
+    return ok();
+  }
+};
+
+std::vector<Parameter> parameters_of(const HttpRequest& request) {
+  std::vector<Parameter> parameters;
+  while (true) {
+    const auto given = request.query.find(fmt::format("param{}", parameters.size() + 1));
+    if (given == request.query.end()) return parameters;
+    parameters.push_back({.text = given->second});
+  }
+}
+
+// CSV has no place for notices, so only `weir query`, which prints them beside it, offers it.
+Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
+  const std::string name = request.parameter("format");
+  if (name.empty() || name == "json") return json_format();
+  if (name == "batches") return batches_format();
+  return invalid("format must be json or batches");
+}
+
+Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
+  auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session()});
+  WEIR_ASSIGN(answer->format, format_of(request));
+  answer->session->watch(request.abandoned);
+  if (const std::string zone = request.parameter("time_zone"); !zone.empty()) {
+    WEIR_TRY(answer->session->set_time_zone(zone));
+  }
+  WEIR_ASSIGN(answer->cursor, answer->session->execute(request.body, parameters_of(request)));
+
+  HttpResponse response{.content_type = answer->format->content_type()};
+  answer->format->begin(answer->cursor->columns(), response.body);
+  WEIR_ASSIGN(const bool complete, answer->fill(response.body, kWholeAnswerBytes));
+  if (!complete) response.stream = [answer](const BodySink& sink) { return answer->stream(sink); };
+  return response;
+}
+
+}  // namespace
+
+void mount_sql_route(HttpServer& http, SqlEngine& engine) {
+  const auto handle = [&engine](HttpRequest& request) {
+    Result<HttpResponse> response = respond(engine, request);
+    return response.ok() ? *std::move(response) : error_response(response.status());
+  };
+  http.route("POST", "/sql", Role::read, handle, kStatementBytesMax);
+}
+
+}  // namespace weir

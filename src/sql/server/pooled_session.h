@@ -1,0 +1,18 @@
+// Sessions whose statements run in a pool of workers.
+#pragma once
+
+#include "sql/server/worker_pool.h"
+
+namespace weir {
+
+// The sources that a statement begins with, while the node has that list confirmed.
+struct Located {
+  Locations presumed;
+  absl::AnyInvocable<Result<Locations>()> confirmed;  // waits; call it once
+};
+using LocateSources = std::function<Result<Located>()>;
+
+// `pool` must outlive the session.
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, LocateSources locate);
+
+}  // namespace weir

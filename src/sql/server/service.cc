@@ -1,0 +1,78 @@
+#include "sql/server/service.h"
+
+#include <algorithm>
+
+#include "base/await.h"
+#include "query/scan_service.h"
+#include "sql/server/http_route.h"
+#include "sql/server/pooled_session.h"
+
+namespace weir {
+namespace {
+
+const Setting<uint64_t> kWorkers{"sql.workers", "16", "How many queries may run at once."};
+const Setting<uint64_t> kThreads{"sql.threads", "8", "The most threads that one query uses."};
+const Setting<ByteSize> kMemory{"sql.memory", "2GiB", "A query that takes more memory is killed."};
+const Setting<Duration> kTimeLimit{"sql.time_limit", "5m",
+                                   "A query that takes longer, sending included, is killed."};
+
+WorkerSetup worker_setup(Host& host) {
+  const Settings& settings = host.settings();
+  const auto self = std::ranges::find(host.peers(), host.name(), &Peer::name);
+  const uint64_t cores = std::max(2U, std::thread::hardware_concurrency());
+  return {.credentials = host.peer_credentials(),
+          .own_url = self == host.peers().end() ? "" : self->url,
+          .memory_bytes = settings.get(kMemory).bytes,
+          .threads = std::clamp<uint64_t>(settings.get(kThreads), 1, cores),
+          .time_limit = settings.get(kTimeLimit)};
+}
+
+class Service final : public SqlEngine {
+ public:
+  Service(Host& host, Sources& sources)
+      : runtime_(host.environment().runtime),
+        sources_(sources),
+        scans_(runtime_, sources, host.peer_http()),
+        pool_(worker_setup(host), host.settings().get(kWorkers)) {}
+
+  Status start() { return pool_.start(); }
+
+  std::unique_ptr<Session> open_session() override {
+    return open_pooled_session(pool_, [this] { return begin_locating(); });
+  }
+
+ private:
+  Result<Located> begin_locating() {
+    WEIR_ASSIGN(Locations presumed, locate());
+    std::future<Status> pending = begin_on_loop<Status>(
+        runtime_, [this](Callback<Status> done) { sources_.confirm_sources(std::move(done)); });
+    return Located{std::move(presumed),
+                   [this, pending = std::move(pending)]() mutable -> Result<Locations> {
+                     WEIR_TRY(outcome_of(pending, std::chrono::steady_clock::now(), 5s));
+                     return locate();
+                   }};
+  }
+
+  Result<Locations> locate() {
+    if (Locations published = sources_.published()) return published;
+    return ask(runtime_, [this] {
+      return std::make_shared<const std::vector<SourceLocation>>(sources_.locate());
+    });
+  }
+
+  Runtime& runtime_;
+  Sources& sources_;
+  ScanService scans_;
+  WorkerPool pool_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<SqlEngine>> mount_sql(Host& host, Sources& sources) {
+  auto service = std::make_unique<Service>(host, sources);
+  WEIR_TRY(service->start());
+  mount_sql_route(host.http(), *service);
+  return service;
+}
+
+}  // namespace weir

@@ -1,0 +1,187 @@
+#include "sql/server/worker_pool.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <array>
+#include <csignal>
+#include <fstream>
+
+namespace weir {
+namespace {
+
+constexpr Duration kQueueWaitMax = 10s;
+constexpr Duration kWatchInterval = 10ms;  // a process touches at most some 50 MB in this time
+constexpr Duration kIdleLife = 2min;
+constexpr size_t kIdleKept = 2;
+constexpr int kAbandonPollMs = 100;
+
+Result<pid_t> spawn_worker(int descriptor) {
+  posix_spawn_file_actions_t actions;
+  posix_spawn_file_actions_init(&actions);
+  const absl::Cleanup destroy = [&] { posix_spawn_file_actions_destroy(&actions); };
+  posix_spawn_file_actions_adddup2(&actions, descriptor, kWorkerDescriptor);
+  posix_spawn_file_actions_addopen(&actions, STDIN_FILENO, "/dev/null", O_RDONLY, 0);
+  // Or the worker would hold the node's ports and its folder's lock.
+  posix_spawn_file_actions_addclosefrom_np(&actions, kWorkerDescriptor + 1);
+  std::string program = "weir";
+  std::string command = "sql-worker";
+  const std::array<char*, 3> arguments{program.data(), command.data(), nullptr};
+  pid_t pid = 0;
+  // This path runs the node's own binary even after an upgrade has replaced the file.
+  const int error =
+      posix_spawn(&pid, "/proc/self/exe", &actions, nullptr, arguments.data(), environ);
+  if (error != 0) return unavailable("cannot start a SQL worker: {}", std::strerror(error));
+  return pid;
+}
+
+}  // namespace
+
+Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const WorkerSetup& setup) {
+  std::array<int, 2> ends{};
+  if (socketpair(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0, ends.data()) != 0) {
+    return unavailable("cannot start a SQL worker: {}", std::strerror(errno));
+  }
+  const Result<pid_t> pid = spawn_worker(ends[1]);
+  close(ends[1]);
+  if (!pid.ok()) {
+    close(ends[0]);
+    return pid.status();
+  }
+  auto worker = std::make_shared<WorkerProcess>(*pid, ends[0]);
+  WEIR_TRY(FrameWriter(worker->socket_).request(setup));
+  return worker;
+}
+
+WorkerProcess::WorkerProcess(pid_t pid, int descriptor)
+    : since(Clock::now()), pid_(pid), descriptor_(descriptor), socket_(descriptor) {}
+
+WorkerProcess::~WorkerProcess() {
+  ::kill(pid_, SIGKILL);
+  TEMP_FAILURE_RETRY(waitpid(pid_, nullptr, 0));
+}
+
+Status WorkerProcess::send(WorkerRequest request, const Locations& sources) {
+  request.same_sources = sources == nullptr || std::exchange(sources_, sources) == sources;
+  if (!request.same_sources) request.sources = *sources;
+  return FrameWriter(socket_).request(request).ok() ? ok() : lost();
+}
+
+Status WorkerProcess::receive(Frame& frame, const std::function<bool()>& abandoned) {
+  for (pollfd watch{.fd = descriptor_, .events = POLLIN}; poll(&watch, 1, kAbandonPollMs) <= 0;) {
+    if (abandoned && abandoned()) kill(absl::CancelledError("the client has left"));
+  }
+  WEIR_TRY(health());
+  return read_frame(socket_, frame).ok() ? ok() : lost();
+}
+
+Status WorkerProcess::lost() {
+  kill(unavailable("the SQL worker ended unexpectedly"));
+  return health();
+}
+
+void WorkerProcess::kill(Status reason) {
+  const std::scoped_lock lock(mutex_);
+  fate_.Update(std::move(reason));
+  ::kill(pid_, SIGKILL);
+}
+
+Status WorkerProcess::health() {
+  const std::scoped_lock lock(mutex_);
+  if (fate_.ok() && socket_.peer_hung_up())
+    fate_ = unavailable("the SQL worker ended unexpectedly");
+  return fate_;
+}
+
+uint64_t WorkerProcess::resident_bytes() const {
+  uint64_t size_pages = 0;
+  uint64_t resident_pages = 0;
+  uint64_t shared_pages = 0;
+  std::ifstream(fmt::format("/proc/{}/statm", pid_)) >> size_pages >> resident_pages >>
+      shared_pages;
+  return (resident_pages - shared_pages) * getpagesize();
+}
+
+WorkerPool::WorkerPool(WorkerSetup setup, size_t workers_max)
+    : setup_(std::move(setup)), workers_max_(workers_max), supervisor_([this] { supervise(); }) {}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::scoped_lock lock(mutex_);
+    stopping_ = true;
+  }
+  busied_.notify_one();
+  supervisor_.join();
+}
+
+Status WorkerPool::start() {
+  const std::scoped_lock lock(mutex_);
+  return add_worker();
+}
+
+Status WorkerPool::add_worker() {
+  WEIR_ASSIGN(auto worker, WorkerProcess::start(setup_));
+  idle_.push_front(std::move(worker));
+  return ok();
+}
+
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire() {
+  std::unique_lock lock(mutex_);
+  if (!freed_.wait_for(lock, kQueueWaitMax, [&] { return busy_.size() < workers_max_; })) {
+    return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
+  }
+  while (!idle_.empty() && !idle_.back()->health().ok()) idle_.pop_back();
+  if (idle_.empty()) WEIR_TRY(add_worker());
+  std::shared_ptr<WorkerProcess> worker = std::move(idle_.back());
+  idle_.pop_back();
+  worker->since = WorkerProcess::Clock::now();
+  busy_.insert(worker);
+  // A spare that cannot start now is tried again when it is needed.
+  if (idle_.empty() && busy_.size() < workers_max_) add_worker().IgnoreError();
+  if (!std::exchange(watching_, true)) busied_.notify_one();
+  return worker;
+}
+
+void WorkerPool::release(std::shared_ptr<WorkerProcess> worker, bool finished) {
+  const auto now = WorkerProcess::Clock::now();
+  // A long query may leave a worker bloated; a short one cannot.
+  const bool reusable = finished && (now - worker->since < kWatchInterval ||
+                                     worker->resident_bytes() < setup_.memory_bytes / 2);
+  if (!reusable) worker->kill(absl::CancelledError("the query was abandoned"));
+  const std::scoped_lock lock(mutex_);
+  busy_.erase(worker);
+  worker->since = now;
+  if (reusable) idle_.push_back(std::move(worker));
+  freed_.notify_one();
+}
+
+void WorkerPool::supervise() {
+  std::unique_lock lock(mutex_);
+  while (!stopping_) {
+    watching_ = !busy_.empty();
+    if (!watching_) busied_.wait_for(lock, kIdleLife);
+    busied_.wait_for(lock, kWatchInterval, [&] { return stopping_; });
+    for (const auto& worker : busy_) enforce_limits(*worker);
+    while (idle_.size() > kIdleKept &&
+           WorkerProcess::Clock::now() - idle_.front()->since > kIdleLife) {
+      idle_.pop_front();
+    }
+  }
+}
+
+void WorkerPool::enforce_limits(WorkerProcess& worker) const {
+  if (WorkerProcess::Clock::now() - worker.since > setup_.time_limit) {
+    worker.kill(too_large("the query was stopped at its time limit of {} (sql.time_limit)",
+                          format_duration(setup_.time_limit)));
+  } else if (worker.resident_bytes() > setup_.memory_bytes) {
+    worker.kill(too_large("the query was stopped at its memory limit of {} MiB (sql.memory)",
+                          setup_.memory_bytes >> 20));
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,84 @@
+// The processes that run a node's SQL. DuckDB's own limits on memory and time are not hard, so the
+// pool watches both from outside, and kills.
+#pragma once
+
+#include <sys/types.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <set>
+#include <thread>
+
+#include "net/socket.h"
+#include "query/frames.h"
+#include "sql/protocol/worker_protocol.h"
+
+namespace weir {
+
+// Destroying it ends the process.
+class WorkerProcess {
+ public:
+  using Clock = std::chrono::steady_clock;
+
+  // Returns before the process is ready; requests wait in its socket.
+  static Result<std::shared_ptr<WorkerProcess>> start(const WorkerSetup& setup);
+  WorkerProcess(pid_t pid, int descriptor);
+  ~WorkerProcess();
+
+  // Adds the sources, if any are given and the worker does not have them.
+  Status send(WorkerRequest request, const Locations& sources);
+  // Waits for the next frame, and kills the worker if `abandoned` says so.
+  Status receive(Frame& frame, const std::function<bool()>& abandoned);
+
+  // From any thread. The first reason is what `receive` gives from then on.
+  void kill(Status reason);
+  Status health();
+  uint64_t resident_bytes() const;
+
+  Clock::time_point since;  // when it last became busy or idle; the pool's to use
+
+ private:
+  Status lost();
+
+  pid_t pid_;
+  int descriptor_;
+  Socket socket_;
+  Locations sources_;
+  std::mutex mutex_;
+  Status fate_;
+};
+
+// Thread-safe.
+class WorkerPool {
+ public:
+  WorkerPool(WorkerSetup setup, size_t workers_max);
+  ~WorkerPool();
+
+  // Starts the first worker, so that the first query need not wait for one.
+  Status start();
+
+  // Waits a few seconds for a free worker. Its time limit runs from now.
+  Result<std::shared_ptr<WorkerProcess>> acquire();
+  // A worker that has not finished its answer is ended.
+  void release(std::shared_ptr<WorkerProcess> worker, bool finished);
+
+ private:
+  Status add_worker();
+  void supervise();
+  void enforce_limits(WorkerProcess& worker) const;
+
+  const WorkerSetup setup_;
+  const size_t workers_max_;
+  std::mutex mutex_;
+  std::condition_variable freed_;
+  std::condition_variable busied_;
+  // The last used is at the back, and is used next: it has the series names cached.
+  std::deque<std::shared_ptr<WorkerProcess>> idle_;
+  std::set<std::shared_ptr<WorkerProcess>> busy_;
+  bool watching_ = false;
+  bool stopping_ = false;
+  std::thread supervisor_;
+};
+
+}  // namespace weir

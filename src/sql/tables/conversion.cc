@@ -1,0 +1,211 @@
+#include "sql/tables/conversion.h"
+
+#include <duckdb/common/exception/conversion_exception.hpp>
+#include <duckdb/common/vector_operations/vector_operations.hpp>
+
+#include "base/bytes.h"
+#include "sql/output/spelling.h"
+#include "sql/tables/name_table.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr uint8_t kDecimalDigitsMax = 38;
+
+SqlType sql_type(const LogicalType& type) {
+  using Id = LogicalTypeId;
+  static const std::map<Id, SqlType> kTypes{{Id::BOOLEAN, SqlType::boolean},
+                                            {Id::TINYINT, SqlType::int16},
+                                            {Id::UTINYINT, SqlType::int16},
+                                            {Id::SMALLINT, SqlType::int16},
+                                            {Id::USMALLINT, SqlType::int32},
+                                            {Id::INTEGER, SqlType::int32},
+                                            {Id::UINTEGER, SqlType::int64},
+                                            {Id::BIGINT, SqlType::int64},
+                                            {Id::UBIGINT, SqlType::numeric},
+                                            {Id::HUGEINT, SqlType::numeric},
+                                            {Id::DECIMAL, SqlType::numeric},
+                                            {Id::FLOAT, SqlType::float32},
+                                            {Id::DOUBLE, SqlType::float64},
+                                            {Id::DATE, SqlType::date},
+                                            {Id::TIME, SqlType::time},
+                                            {Id::TIMESTAMP, SqlType::timestamp},
+                                            {Id::TIMESTAMP_SEC, SqlType::timestamp},
+                                            {Id::TIMESTAMP_MS, SqlType::timestamp},
+                                            {Id::TIMESTAMP_TZ, SqlType::timestamptz},
+                                            {Id::INTERVAL, SqlType::interval},
+                                            {Id::BLOB, SqlType::blob},
+                                            {Id::LIST, SqlType::json},
+                                            {Id::ARRAY, SqlType::json},
+                                            {Id::STRUCT, SqlType::json},
+                                            {Id::MAP, SqlType::json}};
+  const auto found = kTypes.find(type.id());
+  return found == kTypes.end() ? SqlType::text : found->second;
+}
+
+// As a literal with these digits would be typed.
+LogicalType numeric_type(const std::string& text) {
+  if (text.find_first_not_of("+-.0123456789") != std::string::npos || text.size() > 39) {
+    return LogicalType::DOUBLE;
+  }
+  const size_t point = text.find('.');
+  if (point == std::string::npos) return LogicalType::HUGEINT;
+  return LogicalType::DECIMAL(std::min<size_t>(text.size(), kDecimalDigitsMax),
+                              text.size() - point - 1);
+}
+
+// DuckDB writes NaN and the infinities bare, which no JSON parser need accept.
+void append_strict_json(std::string_view json, TextOut& out) {
+  bool in_string = false;
+  for (size_t at = 0; at < json.size(); ++at) {
+    const std::string_view rest = json.substr(at);
+    if (!in_string && (rest[0] == 'N' || rest[0] == 'I' || rest.starts_with("-I"))) {
+      const std::string_view word = rest.substr(0, rest.find_first_of(",]}"));
+      append_json_string(word, out);
+      at += word.size() - 1;
+      continue;
+    }
+    out += rest[0];
+    if (rest[0] == '"') in_string = !in_string;
+    if (rest[0] == '\\' && rest.size() > 1) out += json[++at];
+  }
+}
+
+}  // namespace
+
+ColumnInfo describe_column(std::string name, const LogicalType& type) {
+  const uint8_t scale = type.id() == LogicalTypeId::DECIMAL ? DecimalType::GetScale(type) : 0;
+  return {std::move(name), sql_type(type), scale};
+}
+
+std::vector<ColumnInfo> describe_columns(const std::vector<std::string>& names,
+                                         const std::vector<LogicalType>& types) {
+  std::vector<ColumnInfo> columns;
+  columns.reserve(names.size());
+  for (size_t index = 0; index < names.size(); ++index) {
+    columns.push_back(describe_column(names[index], types[index]));
+  }
+  return columns;
+}
+
+LogicalType native_type(const ColumnInfo& column) {
+  using Id = LogicalTypeId;
+  static constexpr std::array kIds{Id::VARCHAR,  Id::BOOLEAN, Id::SMALLINT,  Id::INTEGER,
+                                   Id::BIGINT,   Id::HUGEINT, Id::FLOAT,     Id::DOUBLE,
+                                   Id::DATE,     Id::TIME,    Id::TIMESTAMP, Id::TIMESTAMP_TZ,
+                                   Id::INTERVAL, Id::VARCHAR, Id::BLOB};
+  if (column.scale > 0) return LogicalType::DECIMAL(kDecimalDigitsMax, column.scale);
+  const auto index = static_cast<size_t>(column.type);
+  return index < kIds.size() ? kIds[index] : LogicalType::JSON();
+}
+
+// Value::CastAs gives NULL for a malformed time. With no place for its message, the cast throws.
+Value cast_value(ClientContext& context, const Value& value, const LogicalType& type) {
+  Value cast;
+  if (value.TryCastAs(context, type, cast, nullptr)) return cast;
+  throw ConversionException("%s is not a %s", value.ToSQLString(), type.ToString());
+}
+
+Value parameter_value(ClientContext& context, const Parameter& parameter) {
+  LogicalType type = native_type({.type = parameter.type});
+  if (!parameter.text) return Value(type);
+  if (parameter.type == SqlType::blob) return Value::BLOB_RAW(*parameter.text);
+  if (parameter.type == SqlType::numeric) type = numeric_type(*parameter.text);
+  return cast_value(context, Value(*parameter.text), type);
+}
+
+std::string_view ChunkEncoder::encode(DataChunk& chunk) {
+  bytes_.clear();
+  ByteWriter(bytes_).varint(chunk.size());
+  for (Vector& vector : chunk.data) add_column(vector, chunk.size());
+  return bytes_;
+}
+
+void ChunkEncoder::add_column(Vector& vector, size_t rows) {
+  vector.Flatten(rows);
+  const ColumnInfo info = describe_column("", vector.GetType());
+  const ValidityMask& validity = FlatVector::Validity(vector);
+  nulls_.resize(validity.CheckAllValid(rows) ? 0 : rows);
+  for (size_t row = 0; row < nulls_.size(); ++row) nulls_[row] = validity.RowIsValid(row) ? 0 : 1;
+  ends_.resize(rows);
+  const std::string_view ends(reinterpret_cast<const char*>(ends_.data()), rows * sizeof(uint32_t));
+  heap_.clear();
+  if (vector.GetType() == tags_type()) {
+    gather_tags(vector, rows);
+    return append_column({nulls_, ends, heap_}, bytes_);
+  }
+
+  const LogicalType type = native_type(info);
+  Vector native(type, vector.GetType() == type ? 0 : rows);
+  if (vector.GetType() == type) {
+    native.Reference(vector);
+  } else {
+    VectorOperations::Cast(context_, vector, native, rows);
+    native.Flatten(rows);
+  }
+  if (is_textual(info.type)) {
+    gather_texts(native, rows, info.type == SqlType::json);
+    return append_column({nulls_, ends, heap_}, bytes_);
+  }
+  const auto* values = reinterpret_cast<const char*>(FlatVector::GetData(native));
+  append_column({nulls_, {values, rows * value_width(info.type)}, {}}, bytes_);
+}
+
+void ChunkEncoder::gather_texts(Vector& vector, size_t rows, bool json) {
+  const auto* texts = FlatVector::GetData<string_t>(vector);
+  TextOut heap(heap_);
+  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
+    if (!nulls_.empty() && nulls_[row] != 0) continue;
+    if (json) {
+      append_strict_json(view_of(texts[row]), heap);
+    } else {
+      heap += view_of(texts[row]);
+    }
+  }
+}
+
+// Every row of `SELECT * FROM samples` has tags, and DuckDB's cast to JSON is slow for them.
+void ChunkEncoder::gather_tags(Vector& vector, size_t rows) {
+  Vector& names = MapVector::GetKeys(vector);
+  Vector& values = MapVector::GetValues(vector);
+  ListVector::GetEntry(vector).Flatten(ListVector::GetListSize(vector));
+  const auto* entries = FlatVector::GetData<list_entry_t>(vector);
+  TextOut heap(heap_);
+  for (size_t row = 0; row < rows; ends_[row++] = heap.size()) {
+    if (FlatVector::IsNull(vector, row)) continue;
+    heap += '{';
+    for (idx_t tag = entries[row].offset; tag < entries[row].offset + entries[row].length; ++tag) {
+      if (tag > entries[row].offset) heap += ',';
+      append_json_string(view_of(FlatVector::GetData<string_t>(names)[tag]), heap);
+      heap += ':';
+      if (FlatVector::IsNull(values, tag)) {
+        heap += "null";
+      } else {
+        append_json_string(view_of(FlatVector::GetData<string_t>(values)[tag]), heap);
+      }
+    }
+    heap += '}';
+  }
+}
+
+void fill_chunk(const Batch& batch, const std::vector<ColumnInfo>& columns, DataChunk& chunk) {
+  if (batch.rows > chunk.GetCapacity()) throw InvalidInputException("a batch is too large");
+  for (size_t index = 0; index < columns.size(); ++index) {
+    const Column& column = batch.columns[index];
+    Vector& vector = chunk.data[index];
+    const bool textual = is_textual(columns[index].type);
+    if (!textual)
+      std::memcpy(FlatVector::GetData(vector), column.values.data(), column.values.size());
+    for (size_t row = 0; row < batch.rows; ++row) {
+      if (column.is_null(row)) FlatVector::SetNull(vector, row, true);
+      if (!textual) continue;
+      const std::string_view text = column.text(row);
+      FlatVector::GetData<string_t>(vector)[row] = string_t(text.data(), text.size());
+    }
+  }
+  chunk.SetCardinality(batch.rows);
+}
+
+}  // namespace weir

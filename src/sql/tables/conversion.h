@@ -1,0 +1,44 @@
+// Between DuckDB's types and those of batch.h.
+#pragma once
+
+#include <duckdb.hpp>
+
+#include "sql/protocol/session.h"
+
+namespace weir {
+
+ColumnInfo describe_column(std::string name, const duckdb::LogicalType& type);
+std::vector<ColumnInfo> describe_columns(const std::vector<std::string>& names,
+                                         const std::vector<duckdb::LogicalType>& types);
+// A type whose values lie in memory as the column's do, unless they are textual.
+duckdb::LogicalType native_type(const ColumnInfo& column);
+
+// These throw if the value does not fit its type.
+duckdb::Value cast_value(duckdb::ClientContext& context, const duckdb::Value& value,
+                         const duckdb::LogicalType& type);
+duckdb::Value parameter_value(duckdb::ClientContext& context, const Parameter& parameter);
+
+class ChunkEncoder {
+ public:
+  explicit ChunkEncoder(duckdb::ClientContext& context) : context_(context) {}
+
+  // In the form that `decode_batch` reads. Valid until the next call.
+  std::string_view encode(duckdb::DataChunk& chunk);
+
+ private:
+  void add_column(duckdb::Vector& vector, size_t rows);
+  void gather_texts(duckdb::Vector& vector, size_t rows, bool json);
+  void gather_tags(duckdb::Vector& vector, size_t rows);
+
+  duckdb::ClientContext& context_;
+  std::string bytes_;
+  std::string nulls_;
+  std::vector<uint32_t> ends_;
+  std::string heap_;
+};
+
+// The inverse of ChunkEncoder, into a chunk of the columns' native types.
+void fill_chunk(const Batch& batch, const std::vector<ColumnInfo>& columns,
+                duckdb::DataChunk& chunk);
+
+}  // namespace weir

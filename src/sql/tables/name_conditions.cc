@@ -1,0 +1,147 @@
+#include "sql/tables/name_conditions.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
+#include <numeric>
+
+#include "sql/tables/expressions.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// `subject = 'a'` or `subject IN ('a', 'b')`. DuckDB would compare each row with each text.
+struct TextMatch {
+  const Expression* subject = nullptr;
+  absl::flat_hash_set<std::string_view> texts;
+};
+
+std::optional<TextMatch> text_match(const Expression& condition) {
+  if (condition.GetExpressionType() != ExpressionType::COMPARE_EQUAL &&
+      condition.GetExpressionType() != ExpressionType::COMPARE_IN) {
+    return {};
+  }
+  TextMatch match;
+  bool plain = true;
+  ExpressionIterator::EnumerateChildren(condition, [&](const Expression& child) {
+    plain = plain && child.return_type.id() == LogicalTypeId::VARCHAR &&
+            StringType::GetCollation(child.return_type).empty();
+    if (match.subject == nullptr) {
+      match.subject = &child;
+    } else if (const Value* text = constant_of(child); text != nullptr && plain) {
+      match.texts.insert(StringValue::Get(*text));
+    } else {
+      plain = false;
+    }
+  });
+  return plain ? std::optional(std::move(match)) : std::nullopt;
+}
+
+// The text in `tags[...] = 'text'`.
+std::optional<std::string_view> tag_value_in(const Expression& condition) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || match->texts.size() != 1 ||
+      match->subject->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) {
+    return {};
+  }
+  const auto& call = match->subject->Cast<BoundFunctionExpression>();
+  const bool of_tags = call.function.name == "map_extract_value" &&
+                       column_of(*call.children[0]) == static_cast<size_t>(NameColumn::tags);
+  return of_tags ? std::optional(*match->texts.begin()) : std::nullopt;
+}
+
+idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextMatch& match,
+                     SelectionVector& passed) {
+  Vector subjects(LogicalType::VARCHAR);
+  executor.ExecuteExpression(chunk, subjects);
+  UnifiedVectorFormat format;
+  subjects.ToUnifiedFormat(chunk.size(), format);
+  idx_t count = 0;
+  for (idx_t row = 0; row < chunk.size(); ++row) {
+    const idx_t at = format.sel->get_index(row);
+    const string_t& text = UnifiedVectorFormat::GetData<string_t>(format)[at];
+    if (format.validity.RowIsValid(at) && match.texts.contains(view_of(text))) {
+      passed.set_index(count++, row);
+    }
+  }
+  return count;
+}
+
+void keep_passing(ClientContext& context, const Expression& condition, NameTable& names,
+                  std::vector<SeriesId>& series) {
+  if (series.empty()) return;
+  std::optional<TextMatch> match = text_match(condition);
+  if (match && match->texts.size() < 2) match.reset();
+  ExpressionExecutor executor(context, match ? *match->subject : condition);
+  const std::set<size_t> columns = columns_in(condition);
+  vector<LogicalType> types(kNameColumnCount, LogicalType::VARCHAR);
+  types[static_cast<size_t>(NameColumn::tags)] = tags_type();
+  vector<bool> used(kNameColumnCount, false);
+  for (const size_t column : columns) used[column] = true;
+  DataChunk chunk;
+  chunk.Initialize(context, types, used);
+  SelectionVector passed(STANDARD_VECTOR_SIZE);
+  std::vector<SeriesId> kept;
+  for (size_t begin = 0; begin < series.size(); begin += STANDARD_VECTOR_SIZE) {
+    const auto part = std::span(series).subspan(
+        begin, std::min<size_t>(STANDARD_VECTOR_SIZE, series.size() - begin));
+    chunk.Reset();
+    for (const size_t column : columns) names.show(NameColumn(column), part, chunk.data[column]);
+    chunk.SetCardinality(part.size());
+    const idx_t count = match ? select_matches(executor, chunk, *match, passed)
+                              : executor.SelectExpression(chunk, passed);
+    // DuckDB may leave the selection unsorted, or untouched if all passed.
+    if (count == part.size()) std::iota(passed.data(), passed.data() + count, 0);
+    std::sort(passed.data(), passed.data() + count);
+    for (idx_t index = 0; index < count; ++index) kept.push_back(part[passed.get_index(index)]);
+  }
+  series = std::move(kept);
+}
+
+}  // namespace
+
+bool add_to_match(const Expression& condition, NameMatch& names) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || match->texts.size() > NameMatch::kSeriesMax) return false;
+  const auto column = NameColumn(column_of(*match->subject).value_or(0));
+  NameMatch::Texts* texts = column == NameColumn::db      ? &names.dbs
+                            : column == NameColumn::key   ? &names.keys
+                            : column == NameColumn::field ? &names.fields
+                                                          : nullptr;
+  if (texts == nullptr || texts->has_value()) return false;
+  texts->emplace(match->texts.begin(), match->texts.end());
+  return true;
+}
+
+// DuckDB's own look-up in a map is slow, so it gets only the series that may pass.
+void narrow_by_tag_values(const std::vector<Condition>& conditions, NameTable& names,
+                          std::vector<SeriesId>& series) {
+  for (const Condition& condition : conditions) {
+    if (const auto value = tag_value_in(*condition)) names.keep_with_tag_value(*value, series);
+  }
+}
+
+// DuckDB hands conditions over in any order, so one that fails, as a cast may, waits until the
+// others have removed the series that it was not meant for.
+void keep_passing_all(ClientContext& context, std::vector<Condition> conditions, NameTable& names,
+                      std::vector<SeriesId>& series) {
+  while (!conditions.empty()) {
+    std::exception_ptr failure;
+    const auto apply = [&](const Condition& condition) {
+      try {
+        keep_passing(context, *condition, names, series);
+        return true;
+      } catch (const Exception&) {
+        failure = std::current_exception();
+        return false;
+      }
+    };
+    if (std::erase_if(conditions, apply) == 0) std::rethrow_exception(failure);
+  }
+}
+
+}  // namespace weir

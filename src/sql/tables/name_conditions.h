@@ -1,0 +1,22 @@
+// Applies conditions on a series' names. Each is over a scan's table (see `over_table`), and the
+// lists of series are sorted, and stay so.
+#pragma once
+
+#include "sql/tables/name_table.h"
+
+namespace weir {
+
+// Adds a condition that lists dbs, keys or fields, which a replica can apply by itself. False for
+// any other, and for a second one on the same column.
+bool add_to_match(const duckdb::Expression& condition, NameMatch& names);
+
+// Quickly drops series that cannot pass a `tags[...] = 'text'`; the others may yet fail it. Only
+// for a table of all series.
+void narrow_by_tag_values(const std::vector<Condition>& conditions, NameTable& names,
+                          std::vector<SeriesId>& series);
+
+// Leaves the series that pass all conditions. Throws if one cannot be evaluated for those.
+void keep_passing_all(duckdb::ClientContext& context, std::vector<Condition> conditions,
+                      NameTable& names, std::vector<SeriesId>& series);
+
+}  // namespace weir

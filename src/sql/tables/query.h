@@ -1,0 +1,95 @@
+// What one statement knows of the cluster: a snapshot of each source that it reads.
+#pragma once
+
+#include <boost/asio/thread_pool.hpp>
+#include <duckdb.hpp>
+#include <duckdb/function/table_function.hpp>
+#include <duckdb/main/client_context_state.hpp>
+
+#include "query/remote_snapshot.h"
+#include "sql/protocol/worker_protocol.h"
+#include "sql/tables/name_cache.h"
+
+namespace weir {
+
+// What a worker keeps from one statement to the next.
+struct World {
+  explicit World(const WorkerSetup& given)
+      : setup(given), links(given.credentials), names(given.memory_bytes / 8) {}
+
+  const WorkerSetup setup;
+  ReplicaLinks links;
+  NameCache names;
+  std::optional<boost::asio::thread_pool> helpers;  // to pin several sources at once
+};
+
+struct SourceView {
+  std::unique_ptr<RemoteSnapshot> snapshot;
+  std::shared_ptr<NameTable> all_names;  // once a scan has needed them
+};
+
+// What one scan needs of each of its sources.
+struct Needs {
+  NameMatch match;
+  // The scan that will probably follow, given the names that the worker has, if any.
+  std::function<std::optional<ScanRequest>(NameTable*)> early_scan;
+};
+
+struct NamedView {
+  RemoteSnapshot* snapshot = nullptr;
+  std::shared_ptr<NameTable> names;  // holds at least the snapshot's series that match
+
+  // The snapshot's series are the ids in `names` below this.
+  SeriesId series_count() const;
+};
+
+// Thread-safe. Its methods throw, as DuckDB expects, and keep the Status for the client.
+class Query final : public duckdb::ClientContextState {
+ public:
+  static duckdb::shared_ptr<Query> begin(duckdb::ClientContext& context, World& world,
+                                         const std::vector<SourceLocation>& sources);
+  static void end(duckdb::ClientContext& context);
+  static Query& of(duckdb::ClientContext& context);
+  Query(World& world, const std::vector<SourceLocation>& sources);
+
+  std::vector<std::string> source_names() const;
+  // Pins, side by side, those that the statement has not read yet.
+  std::vector<SourceView*> pin(const std::vector<std::string>& sources);
+  std::vector<NamedView> open(const std::vector<std::string>& sources, const Needs& needs);
+  std::vector<AuditEvent> office_audit();
+  size_t threads() const { return world_.setup.threads; }
+
+  [[noreturn]] void fail(const Status& error);
+  [[noreturn]] void fail_scan(const Status& error);
+  template <class T>
+  T take(Result<T> result) {
+    if (!result.ok()) fail(result.status());
+    return *std::move(result);
+  }
+
+  Status failure();
+  bool lost_a_scan() const { return lost_a_scan_; }
+  QueryOutcome outcome();
+
+  // A scan that was begun before DuckDB asked for it.
+  duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
+
+ private:
+  Status pin_one(PinRequest request, SourceView& view);
+  Result<NamedView> open_one(PinRequest request, SourceView& view);
+  // Runs `task` for each index below `count`, and fails if one of them does.
+  void side_by_side(size_t count, const std::function<Status(size_t)>& task);
+
+  World& world_;
+  const std::vector<SourceLocation>& sources_;
+  std::mutex pin_mutex_;
+  std::map<std::string, SourceView> views_;
+  std::mutex failure_mutex_;
+  Status failure_;
+  std::atomic<bool> lost_a_scan_ = false;
+};
+
+// "through TIME", or that nothing has arrived.
+std::string describe_delivery(std::optional<int64_t> complete_through_ns);
+
+}  // namespace weir

@@ -1,0 +1,307 @@
+// Runs a ScanUse: pins its sources, selects its series, and shares them out among DuckDB's threads.
+#include "sql/tables/scan_use.h"
+
+#include <duckdb/execution/partition_info.hpp>
+#include <duckdb/planner/operator/logical_get.hpp>
+#include <ranges>
+
+#include "query/parts.h"
+#include "sql/tables/cells.h"
+#include "sql/tables/query.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// Consecutive series of one source, for one thread.
+struct Part {
+  NamedView view;
+  ScanRequest request;
+};
+
+struct SharedScan final : GlobalTableFunctionState {
+  idx_t MaxThreads() const override { return ahead.empty() ? std::max<idx_t>(parts.size(), 1) : 1; }
+
+  std::vector<column_t> column_ids;
+  std::vector<Part> parts;
+  std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
+  std::atomic<size_t> next_part = 0;
+};
+
+struct ThreadScan final : LocalTableFunctionState {
+  size_t part = 0;
+  std::unique_ptr<RemoteScan> scan;
+  Page page;
+  size_t row = 0;
+};
+
+bool gives_row_per_series(const ScanUse& use) {
+  return !use.kind || std::holds_alternative<NewestScan>(*use.kind);
+}
+
+uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
+  uint32_t wanted = 0;
+  for (const column_t id : column_ids) {
+    const ScanColumn& column = use.columns[id];
+    if (column.cell == ScanColumn::kRowTime) continue;
+    wanted |= (column.shape == Shape::wide ? 0b11U : 0b1U) << column.cell;
+  }
+  return wanted;
+}
+
+// Every source is asked to fit, even one without a matching series: those may be yet to arrive.
+Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
+                                const NamedView& view) {
+  const PinReply& facts = view.snapshot->facts();
+  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
+                                       : Delivered{{}, {}, facts.status.complete_through_ns};
+  if (delivered.as_of > facts.position) {
+    return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
+                   facts.position);
+  }
+  ScanRequest request{.as_of = delivered.as_of,
+                      .selection = filters.select(context, *view.names, view.series_count()),
+                      .kind = use.kind.value_or(SampleScan{}),
+                      .registered = delivered.registered};
+  if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
+  return request;
+}
+
+// What `plan_source` will probably give, if that is little and can be told before the pin.
+std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
+                                   const Filters& filters, NameTable* known) {
+  const std::optional<Selection> range = filters.time_range();
+  if (!use.kind || use.fit || use.mark || !range) return {};
+  ScanRequest request{.selection = *range, .kind = *use.kind};
+  const NameMatch match = filters.name_match();
+  if ((match.keys || match.dbs) && filters.match_is_exact()) return request;
+  if (known == nullptr || match.keys) return {};
+  request.selection = filters.select(context, *known, known->size());
+  const size_t count = request.selection.series.size();
+  if (count == 0 || count > PinRequest::kEarlySeriesMax) return {};
+  return request;
+}
+
+// The replicas can work side by side for a single reader, and an aggregate of a few thousand rows
+// takes DuckDB longer to share out among threads and put together than to compute.
+void ask_ahead_if_small(SharedScan& shared, size_t threads) {
+  constexpr double kRowsMax = 10'000;
+  double rows = 0;
+  for (const Part& part : shared.parts) {
+    rows += partial_rows_max(part.request.selection, part.request.kind);
+  }
+  if (shared.parts.size() < 2 || shared.parts.size() > threads || rows > kRowsMax) return;
+  bool answering = true;
+  for (const Part& part : shared.parts) {
+    shared.ahead.push_back(std::make_unique<RemoteScan>(*part.view.snapshot, part.request,
+                                                        part.view.names->numbering()));
+    answering = answering && shared.ahead.back()->ask_ahead();
+  }
+}
+
+// A source that a mark does not name was enrolled after it.
+std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& use,
+                                         const Filters& filters) {
+  Query& query = Query::of(context);
+  const std::vector<std::string> known = query.source_names();
+  if (!use.mark) return filters.select_sources(context, known);
+  const auto names = std::views::keys(*use.mark);
+  std::vector<std::string> marked = filters.select_sources(context, {names.begin(), names.end()});
+  for (const std::string& source : marked) {
+    if (std::ranges::count(known, source) == 0) {
+      query.fail(refused("the mark names {}, which is not a source here", source));
+    }
+  }
+  return marked;
+}
+
+unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
+                                                TableFunctionInitInput& input) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  Query& query = Query::of(context);
+  if (query.opened_scan) return std::move(query.opened_scan);
+  if (!use.argument_error.ok()) query.fail(use.argument_error);
+  Filters filters = use.filters;
+  std::vector<LogicalType> types;
+  std::ranges::transform(use.columns, std::back_inserter(types), type_of);
+  filters.absorb_hints(input, types);
+  const std::vector<std::string> sources = sources_to_read(context, use, filters);
+
+  auto shared = make_uniq<SharedScan>();
+  shared->column_ids = input.column_ids;
+  const uint32_t cells = wanted_cells(use, shared->column_ids);
+  const auto early_scan = [&](NameTable* known) {
+    std::optional<ScanRequest> request = foresee(context, use, filters, known);
+    if (request) request->wanted_cells = cells;
+    return request;
+  };
+  for (const NamedView& view : query.open(sources, {filters.name_match(), early_scan})) {
+    Result<ScanRequest> request = plan_source(context, use, filters, view);
+    if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
+    request->wanted_cells = cells;
+    if (view.snapshot->has_begun(*request, view.names->catalog_id())) {
+      shared->parts.push_back({view, *std::move(request)});
+      continue;
+    }
+    const Selection whole = std::exchange(request->selection, {});
+    if (whole.series.empty()) continue;
+    const size_t threads = (query.threads() - 1) / sources.size() + 1;
+    for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
+      shared->parts.push_back({view, *request});
+      shared->parts.back().request.selection = std::move(selection);
+    }
+  }
+  ask_ahead_if_small(*shared, query.threads());
+  return shared;
+}
+
+// False once no part is left.
+bool next_page(Query& query, const ScanUse& use, SharedScan& shared, ThreadScan& thread) {
+  while (true) {
+    if (thread.scan) {
+      const Result<std::optional<size_t>> first = thread.scan->next(thread.page);
+      if (!first.ok()) query.fail_scan(first.status());
+      thread.row = first->value_or(thread.page.size());
+      if (first->has_value()) return true;
+      thread.scan.reset();
+    }
+    const size_t index = shared.next_part++;
+    if (index >= shared.parts.size()) return false;
+    thread.part = index;
+    Part& part = shared.parts[index];
+    if (!use.kind) {
+      thread.page.series = std::move(part.request.selection.series);
+      thread.row = 0;
+      return true;
+    }
+    thread.scan = shared.ahead.empty()
+                      ? std::make_unique<RemoteScan>(*part.view.snapshot, std::move(part.request),
+                                                     part.view.names->numbering())
+                      : std::move(shared.ahead[index]);
+  }
+}
+
+// DuckDB handles a name once for a chunk of one series, and otherwise for each row. That repays the
+// cost of another chunk from about 150 rows.
+size_t chunk_rows(std::span<const SeriesId> series) {
+  constexpr size_t kLongRunRows = 160;
+  series = series.first(std::min<size_t>(series.size(), STANDARD_VECTOR_SIZE));
+  const size_t run = std::ranges::upper_bound(series, series.front()) - series.begin();
+  const bool next_is_long =
+      run + kLongRunRows <= series.size() && series[run] == series[run + kLongRunRows - 1];
+  return run >= kLongRunRows || next_is_long ? run : series.size();
+}
+
+void read_rows(ClientContext& context, TableFunctionInput& input, DataChunk& output) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  auto& shared = input.global_state->Cast<SharedScan>();
+  auto& thread = input.local_state->Cast<ThreadScan>();
+  if (thread.row == thread.page.size() && !next_page(Query::of(context), use, shared, thread))
+    return;
+  const size_t count = chunk_rows(std::span(thread.page.series).subspan(thread.row));
+  NameTable& names = *shared.parts[thread.part].view.names;
+  for (size_t index = 0; index < shared.column_ids.size(); ++index) {
+    const column_t id = shared.column_ids[index];
+    if (id < kNameColumnCount) {
+      names.show(NameColumn(id), {&thread.page.series[thread.row], count}, output.data[index]);
+    } else {
+      show_cells(thread.page, thread.row, count, use.columns[id], output.data[index]);
+    }
+  }
+  thread.row += count;
+  output.SetCardinality(count);
+}
+
+// Rough, but enough to make a join build its table from the side with the fewer rows.
+unique_ptr<NodeStatistics> estimate(ClientContext&, const FunctionData* data) {
+  const auto& use = data->Cast<ScanUse>();
+  const idx_t series = use.filters.narrows_series() ? 500 : 500'000;
+  return make_uniq<NodeStatistics>(series * (gives_row_per_series(use) ? 1 : 10'000));
+}
+
+InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& input) {
+  const auto& use = input.bind_data->Cast<ScanUse>();
+  InsertionOrderPreservingMap<std::string> lines;
+  if (std::string filters = use.filters.describe(); !filters.empty()) {
+    lines["Selects"] = std::move(filters);
+  }
+  if (use.kind && std::holds_alternative<PartialScan>(*use.kind))
+    lines["Aggregates"] = "at replicas";
+  return lines;
+}
+
+}  // namespace
+
+LogicalType type_of(const ScanColumn& column) {
+  switch (column.shape) {
+    case Shape::timestamp:
+      return LogicalType::TIMESTAMP_TZ;
+    case Shape::interval:
+      return LogicalType::INTERVAL;
+    case Shape::bigint:
+      return LogicalType::BIGINT;
+    case Shape::hugeint:
+    case Shape::wide:
+      return LogicalType::HUGEINT;
+    case Shape::real:
+      return LogicalType::DOUBLE;
+    case Shape::boolean:
+      return LogicalType::BOOLEAN;
+    default:
+      return column.name == "tags" ? tags_type() : LogicalType::VARCHAR;
+  }
+}
+
+ScanUse::ScanUse(bool timed)
+    : TableUse(Filters(kNameColumnCount, timed)),
+      columns{{"source"}, {"db"}, {"key"}, {"measurement"}, {"tags"}, {"field"}} {}
+
+void ScanUse::add_time_columns() {
+  columns.push_back({"time", Shape::timestamp});
+  columns.push_back({"time_ns", Shape::bigint});
+}
+
+void ScanUse::add_value_columns(const std::string& prefix, int cell) {
+  columns.push_back({prefix + "type", Shape::type_name, cell});
+  columns.push_back({prefix + "value", Shape::real, cell});
+  columns.push_back({prefix + "int_value", Shape::hugeint, cell});
+  columns.push_back({prefix + "text_value", Shape::text, cell});
+}
+
+unique_ptr<FunctionData> ScanUse::Copy() const { return make_uniq<ScanUse>(*this); }
+
+ScanSize open_scan(ClientContext& context, TableFunctionInitInput& input) {
+  auto shared = start_scan(context, input);
+  ScanSize size{.parts = shared->MaxThreads()};
+  for (const Part& part : shared->Cast<SharedScan>().parts) {
+    size.series += part.request.selection.series.size();
+  }
+  Query::of(context).opened_scan = std::move(shared);
+  return size;
+}
+
+void make_scan_function(TableFunction& function) {
+  adopt(function);
+  function.function = read_rows;
+  function.init_global = start_scan;
+  function.init_local = [](ExecutionContext&, TableFunctionInitInput&,
+                           GlobalTableFunctionState*) -> unique_ptr<LocalTableFunctionState> {
+    return make_uniq<ThreadScan>();
+  };
+  // Lets threads scan side by side, and still give rows in order of source, series and time.
+  function.get_partition_data = [](ClientContext&, TableFunctionGetPartitionInput& input) {
+    return OperatorPartitionData(input.local_state->Cast<ThreadScan>().part);
+  };
+  function.projection_pushdown = true;
+  function.cardinality = estimate;
+  function.to_string = explain;
+}
+
+ScanUse* scan_use_of(LogicalOperator& plan) {
+  if (plan.type != LogicalOperatorType::LOGICAL_GET) return nullptr;
+  auto& get = plan.Cast<LogicalGet>();
+  return get.function.function == read_rows ? &get.bind_data->Cast<ScanUse>() : nullptr;
+}
+
+}  // namespace weir

@@ -1,0 +1,74 @@
+// A bound use of a table whose rows belong to series.
+#pragma once
+
+#include "query/scans.h"
+#include "sql/tables/tables.h"
+
+namespace weir {
+
+// How a column shows a cell. A cell of another type shows as NULL.
+enum class Shape : uint8_t {
+  name,       // a NameColumn
+  timestamp,  // from nanoseconds
+  interval,   // from nanoseconds
+  bigint,
+  hugeint,  // from an integer or a boolean
+  wide,     // a hugeint whose upper half is in the next cell
+  real,     // from any number or a boolean
+  boolean,
+  text,
+  type_name,
+};
+
+struct ScanColumn {
+  static constexpr int kRowTime = -1;
+
+  std::string name;
+  Shape shape = Shape::name;
+  int cell = kRowTime;
+};
+
+duckdb::LogicalType type_of(const ScanColumn& column);
+
+// Where one source stood, now or when a mark was taken.
+struct Delivered {
+  std::optional<Position> as_of;
+  std::optional<SeriesId> registered;  // with `as_of`
+  std::optional<int64_t> complete_through_ns;
+};
+
+struct ScanUse final : TableUse {
+  // Adjusts the scan to what a source has delivered, or refuses it.
+  using Fit = std::function<Status(const Delivered&, ScanKind&, Selection&)>;
+
+  // `timed` if conditions on time and time_ns may narrow the scan.
+  explicit ScanUse(bool timed);
+
+  void add_time_columns();
+  // type, value, int_value and text_value, each after `prefix`.
+  void add_value_columns(const std::string& prefix, int cell);
+
+  duckdb::unique_ptr<duckdb::FunctionData> Copy() const override;
+
+  std::vector<ScanColumn> columns;
+  std::optional<ScanKind> kind;  // absent for the series themselves
+  Fit fit;
+  std::optional<std::map<std::string, Delivered>> mark;
+  // A statement is described with NULL for its parameters, so a bad argument fails only on running.
+  Status argument_error;
+};
+
+struct ScanSize {
+  size_t parts = 0;  // for as many threads
+  size_t series = 0;
+};
+
+// Pins and selects ahead of DuckDB, for a plan that has no other scan.
+ScanSize open_scan(duckdb::ClientContext& context, duckdb::TableFunctionInitInput& input);
+
+// All of a table function but its name, arguments and bind.
+void make_scan_function(duckdb::TableFunction& function);
+// Null unless `plan` scans such a table.
+ScanUse* scan_use_of(duckdb::LogicalOperator& plan);
+
+}  // namespace weir

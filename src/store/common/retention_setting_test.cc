@@ -1,0 +1,41 @@
+#include "store/common/retention_setting.h"
+
+#include <gmock/gmock.h>
+
+#include "store/write/merge_plan.h"
+
+namespace weir {
+namespace {
+
+constexpr Duration kDay = 24h;
+
+bool expires(const RetentionSetting& setting, std::string_view key, Duration age) {
+  return storage::Retention({.retention = setting.keep, .retention_rules = setting.rules})
+      .expired({"", key, "energy"}, age);
+}
+
+TEST(RetentionSetting, ASourcesOwnRulesComeFirstAndMayHaveTagsAndSpaces) {
+  const auto office = parse_retention({"meter[, ]* = 3650d", "90d"});
+  ASSERT_EQ(office.status(), ok());
+  const auto source = parse_retention({"meter,bay=7 *=1d"}, *office);
+  ASSERT_EQ(source.status(), ok());
+  EXPECT_TRUE(expires(*source, "meter,bay=7", 2 * kDay));
+  EXPECT_FALSE(expires(*source, "meter,bay=8", 91 * kDay));
+  EXPECT_FALSE(expires(*source, "meter", 91 * kDay));
+  EXPECT_TRUE(expires(*source, "meters", 91 * kDay));
+  EXPECT_EQ(*parse_retention({"1h30m"}, *office), RetentionSetting{.keep = 90min});
+}
+
+TEST(RetentionSetting, RefusesWhatWouldKeepLessThanItSeemsTo) {
+  const auto refusal = [](const std::vector<std::string>& rules) {
+    return message_of(parse_retention(rules).status());
+  };
+  EXPECT_THAT(refusal({"90d", "meter* *=3650d"}), testing::HasSubstr("put it last"));
+  EXPECT_THAT(refusal({"*=90d", "meter* *=3650d"}), testing::HasSubstr("put it last"));
+  EXPECT_THAT(refusal({"meter=3650d", "90d"}), testing::HasSubstr("matches no series"));
+  EXPECT_THAT(refusal({"18m"}), testing::HasSubstr("not months"));
+  EXPECT_THAT(refusal({"pmu* *=6m"}), testing::HasSubstr("not months"));
+}
+
+}  // namespace
+}  // namespace weir

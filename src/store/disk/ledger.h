@@ -1,0 +1,22 @@
+// The store's two small files (docs/formats/store.md).
+#pragma once
+
+#include "store/disk/stored.h"
+
+namespace weir::storage {
+
+// What must be remembered of a lineage's expired spans.
+struct Ledger {
+  uint64_t lineage = 0;
+  Mark floor;  // the end of the last expired span
+  SpanNotes notes;
+  std::vector<NamedSeries> names;
+};
+
+std::string encode_ledger(const Ledger& ledger);
+Result<Ledger> decode_ledger(std::string_view bytes);
+
+std::string encode_breaks(const std::vector<LineageBreak>& breaks);
+Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes);
+
+}  // namespace weir::storage

@@ -1,0 +1,69 @@
+// The folder of one era (docs/formats/store.md). Every call blocks on the disk; any thread may
+// call.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "store/disk/journal.h"
+#include "store/disk/ledger.h"
+
+namespace weir::storage {
+
+// A span file that is still being written. Removed on start-up if it is left behind.
+struct Draft {
+  std::string path;
+  std::shared_ptr<File> file;
+};
+
+struct LostFile {
+  std::string path;
+  Range range;
+};
+
+struct Recovered {
+  std::optional<Ledger> ledger;
+  std::vector<Arrival> spans;  // disjoint files in order, then the journal's live spans
+  std::vector<LostFile> lost;  // unreadable, and left where they are
+};
+
+class SegmentFolder {
+ public:
+  SegmentFolder(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
+
+  // Removes drafts and files that others replace. `journal` may be null. `partial` says that the
+  // era began past a skipped gap. Everything returned is durable.
+  Result<Recovered> recover(Journal* journal, bool partial);
+  // Moves in the files of `earlier` that begin at or after `origin`.
+  Status inherit(const SegmentFolder& earlier, Position origin);
+
+  Result<Draft> begin_draft();
+  void discard(const Draft& draft);
+  // Makes the draft a durable span file, or else discards it.
+  Result<Stored> publish(const Draft& draft, Range range, uint64_t thinned = 0);
+  // A draft, filled by `write`, and published.
+  Result<Stored> make_file(Range range, uint64_t thinned, absl::FunctionRef<Status(File&)> write);
+
+  // Durably.
+  Status remove(const std::vector<std::string>& paths);
+
+  Status write_ledger(std::string_view bytes);
+  // Keeps this much of the disk free for the ledger, since on a full disk expiry must write first.
+  Status reserve(uint64_t bytes);
+
+  std::string journal_folder() const { return folder_ + "/journal"; }
+
+  // Set when the store is gone: work in progress stops, and publishes nothing.
+  std::atomic<bool> abandoned = false;
+
+ private:
+  Result<std::vector<SpanFileName>> list_spans();
+  Result<Ledger> read_ledger();
+  Result<Stored> open_span(const SpanFileName& name);
+  Status recover_files(Recovered& recovered, IdMap* known);
+
+  FileSystem& fs_;
+  std::string folder_;
+  std::atomic<uint64_t> serial_ = 0;
+};
+
+}  // namespace weir::storage

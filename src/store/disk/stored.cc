@@ -1,0 +1,67 @@
+#include "store/disk/stored.h"
+
+#include <algorithm>
+
+#include "span/reader.h"
+
+namespace weir::storage {
+namespace {
+
+// Far above any plant's limit; bounds the id map of a lineage that starts in mid-history.
+constexpr SeriesId kSeriesMax = SeriesId{1} << 27;
+
+Result<std::vector<NamedSeries>> read_new_names(const Span& span, const IdMap* known) {
+  const SpanHeader& header = span.header();
+  if (!known && header.series_after == header.series_before) return std::vector<NamedSeries>();
+  WEIR_ASSIGN(std::vector<NamedSeries> names, span.names());
+  const auto registered = [&](const NamedSeries& named) {
+    return named.id >= header.series_before && named.id < header.series_after;
+  };
+  const size_t count = std::ranges::count_if(names, registered);
+  if (count != header.series_after - header.series_before || header.series_after > kSeriesMax) {
+    return corrupt("a span names {} of the series from {} to {}", count, header.series_before,
+                   header.series_after);
+  }
+  std::erase_if(names, [&](const NamedSeries& named) {
+    if (named.id >= header.series_after) return true;
+    return known ? known->to_store(named.id).has_value() : !registered(named);
+  });
+  names.shrink_to_fit();
+  return names;
+}
+
+Result<std::vector<SeriesId>> read_unnamed(const SpanPtr& span, const SpanNotes& notes,
+                                           const IdMap& known) {
+  WEIR_ASSIGN(Rows rows, read_all_rows(span));
+  std::vector<SeriesId> ids = std::move(rows.series);
+  for (const Deletion& deletion : notes.deletions) {
+    ids.insert(ids.end(), deletion.series.begin(), deletion.series.end());
+  }
+  ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
+  std::erase_if(ids, [&](SeriesId id) {
+    return id >= span->header().series_before || known.to_store(id).has_value();
+  });
+  ids.shrink_to_fit();
+  return ids;
+}
+
+}  // namespace
+
+Status Stored::blame(const Status& failure) const {
+  if (!file) return failure;
+  file->suspect();
+  return at(file->path(), failure);
+}
+
+Result<Arrival> read_arrival(Stored stored, const IdMap* known) {
+  Arrival arrival{.stored = std::move(stored)};
+  const SpanPtr& span = arrival.stored.span;
+  WEIR_ASSIGN(arrival.notes, span->notes());
+  WEIR_ASSIGN(arrival.names, read_new_names(*span, known));
+  if (known && span->header().kind == SpanKind::live) {
+    WEIR_ASSIGN(arrival.unnamed, read_unnamed(span, arrival.notes, *known));
+  }
+  return arrival;
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,49 @@
+// A span inside a store, and what is read from it on the way in so that applying it needs no disk.
+#pragma once
+
+#include "span/span.h"
+#include "store/common/id_map.h"
+#include "store/disk/span_file.h"
+
+namespace weir::storage {
+
+// A boundary, with the counts that go on from it.
+struct Mark {
+  Boundary boundary;
+  uint64_t seals = 0;
+  SeriesId series = 0;
+
+  Position position() const { return boundary.position; }
+  bool operator==(const Mark&) const = default;
+};
+
+inline Mark start_of(const SpanHeader& header) {
+  return {header.after, header.seals_before, header.series_before};
+}
+inline Mark end_of(const SpanHeader& header) {
+  return {header.last, header.seals_after, header.series_after};
+}
+
+struct Stored {
+  SpanPtr span;
+  std::shared_ptr<const SpanFile> file;  // null for a span in memory
+
+  const SpanHeader& header() const { return span->header(); }
+  Range range() const { return range_of(header()); }
+
+  // Returns `failure`, and has the store check the file.
+  Status blame(const Status& failure) const;
+};
+
+struct Arrival {
+  Stored stored;
+  SpanNotes notes;
+  std::vector<NamedSeries> names;  // those that the span registers, or that were unknown
+  std::vector<SeriesId> unnamed;   // used by a live span, and registered in a skipped gap
+};
+
+// `known` is given only in a lineage that began past a skipped gap, where any span may use or name
+// series that are not yet known. Reads the disk.
+Result<Arrival> read_arrival(Stored stored, const IdMap* known);
+
+}  // namespace weir::storage

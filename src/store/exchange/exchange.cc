@@ -1,0 +1,161 @@
+#include "store/exchange/exchange.h"
+
+#include "base/log.h"
+#include "base/wire.h"
+#include "store/exchange/exchange_pull.h"
+#include "store/exchange/exchange_server.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+constexpr Duration kRepairEvery = 2s;
+// Beyond this a request is dropped, and its sender repeats it.
+constexpr size_t kAnswersInProgressMax = 32;
+
+}  // namespace
+
+struct SpanExchange::State {
+  struct Attached {
+    Store* store = nullptr;
+    std::vector<NodeName> peers;
+    std::unique_ptr<exchange::Pull> pull;
+    bool repairing = false;
+
+    bool pulling() const { return pull && !repairing; }
+  };
+
+  void serve(const NodeName& from, const exchange::Request& request) {
+    if (answers_in_progress >= kAnswersInProgressMax) return;
+    const auto found = attached.find(request.source);
+    absl::AnyInvocable<exchange::Answer()> answer = [source = request.source] {
+      return exchange::Failure{fmt::format("{} is not stored here", source)};
+    };
+    Position applied;
+    if (found != attached.end()) {
+      const History& history = found->second.store->history();
+      answer = prepare_answer(history, request);
+      if (request.era < history.ingesters().size()) {
+        applied = history.ingesters()[request.era]->era().applied().position();
+      }
+    }
+    ++answers_in_progress;
+    environment.runtime.offload(
+        "serve-spans",
+        [source = request.source, id = request.id, applied, answer = std::move(answer)]() mutable {
+          return wire::encode(exchange::Reply{source, id, applied, answer()});
+        },
+        lifetime.guard([this, from](std::string reply) {
+          --answers_in_progress;
+          environment.transport.send(from, exchange::kReplyChannel, std::move(reply));
+        }));
+  }
+
+  void receive(const NodeName& from, exchange::Reply reply) {
+    const auto found = attached.find(reply.source);
+    if (found != attached.end() && found->second.pull) {
+      found->second.pull->receive(from, std::move(reply));
+    }
+  }
+
+  void begin(Attached& chain, exchange::Pull::Goal goal, Callback<Status> done) {
+    chain.repairing = goal.repair_only;
+    chain.pull = std::make_unique<exchange::Pull>(
+        environment, chain.store->history(), std::move(goal),
+        [this, &chain, done = std::move(done)](const Status& status) mutable {
+          chain.pull.reset();
+          reply_later(std::move(done), status);
+        });
+    chain.pull->start();
+  }
+
+  void pull(const std::string& source, exchange::Pull::Goal goal, Callback<Status> done) {
+    const auto found = attached.find(source);
+    if (found == attached.end() || found->second.pulling()) {
+      return reply_later(std::move(done), unavailable("cannot pull {} now", source));
+    }
+    Attached& chain = found->second;
+    // Every pull repairs too.
+    if (chain.pull) chain.pull->finish(ok());
+    begin(chain, std::move(goal), std::move(done));
+  }
+
+  void reply_later(Callback<Status> done, const Status& status) const {
+    environment.runtime.post(
+        lifetime.guard([done = std::move(done), status]() mutable { done(status); }));
+  }
+
+  void repair() {
+    for (auto& [source, chain] : attached) {
+      if (chain.pull || chain.peers.empty() || chain.store->stats().damaged_spans == 0) continue;
+      const NodeName& peer = chain.peers[environment.runtime.random() % chain.peers.size()];
+      begin(chain, {.peer = peer, .repair_only = true}, [source = source](const Status& status) {
+        if (!status.ok()) log::warning("cannot repair {} yet: {}", source, message_of(status));
+      });
+    }
+    environment.runtime.after(kRepairEvery, lifetime.guard([this] { repair(); }));
+  }
+
+  Environment environment;
+  std::map<std::string, Attached> attached;
+  size_t answers_in_progress = 0;
+  Lifetime lifetime;
+};
+
+SpanExchange::SpanExchange(Environment environment) : state_(new State{environment}) {
+  State& state = *state_;
+  environment.transport.listen(
+      exchange::kRequestChannel,
+      state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
+        const auto request = wire::decode<exchange::Request>(message);
+        if (request.ok()) state.serve(from, *request);
+      }));
+  environment.transport.listen(
+      exchange::kReplyChannel,
+      state.lifetime.guard([&state](const NodeName& from, const std::string& message) {
+        auto reply = wire::decode<exchange::Reply>(message);
+        if (reply.ok()) state.receive(from, *std::move(reply));
+      }));
+  environment.runtime.after(kRepairEvery, state.lifetime.guard([&state] { state.repair(); }));
+}
+
+SpanExchange::~SpanExchange() = default;
+
+void SpanExchange::attach(Store& store, std::vector<NodeName> peers) {
+  const auto found = state_->attached.find(store.source());
+  if (found != state_->attached.end() && found->second.store != &store) detach(store.source());
+  State::Attached& chain = state_->attached[store.source()];
+  chain.store = &store;
+  chain.peers = std::move(peers);
+  std::erase(chain.peers, state_->environment.transport.self());
+}
+
+void SpanExchange::detach(const std::string& source) {
+  const auto found = state_->attached.find(source);
+  if (found == state_->attached.end()) return;
+  if (found->second.pull) found->second.pull->finish(unavailable("{} has left this node", source));
+  state_->attached.erase(found);
+}
+
+void SpanExchange::pull(const std::string& source, const NodeName& peer,
+                        std::optional<Position> through, Callback<Status> done) {
+  state_->pull(source, {.peer = peer, .through = through}, std::move(done));
+}
+
+void SpanExchange::copy_seals(const std::string& source, const NodeName& peer, Position through,
+                              Callback<Status> done) {
+  state_->pull(source, {.peer = peer, .through = through, .copies_seals = true}, std::move(done));
+}
+
+void SpanExchange::abandon(const std::string& source) {
+  if (pulling(source)) state_->attached.at(source).pull->finish(unavailable("it was abandoned"));
+}
+
+bool SpanExchange::pulling(const std::string& source) const {
+  const auto found = state_->attached.find(source);
+  return found != state_->attached.end() && found->second.pulling();
+}
+
+}  // namespace weir

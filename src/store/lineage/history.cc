@@ -1,0 +1,311 @@
+#include "store/lineage/history.h"
+
+#include "base/log.h"
+#include "store/read/doubt.h"
+#include "store/write/merge_plan.h"
+
+namespace weir::storage {
+namespace {
+
+std::shared_ptr<SegmentFolder> shelf_of(FileSystem& fs, const StoreOptions& options,
+                                        const std::vector<LineageBreak>& breaks, size_t era) {
+  const LineageBreak* facts = era == 0 ? nullptr : &breaks[era - 1];
+  return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts));
+}
+
+// Spans that were held beyond a skipped gap are the new era's first. Safe to repeat.
+Status hand_down(FileSystem& fs, const StoreOptions& options,
+                 const std::vector<LineageBreak>& breaks, size_t era) {
+  const LineageBreak& facts = breaks[era - 1];
+  if (facts.new_after <= facts.old_last) return ok();
+  return shelf_of(fs, options, breaks, era)
+      ->inherit(*shelf_of(fs, options, breaks, era - 1), facts.new_after);
+}
+
+Result<OpenedEra> open_era(FileSystem& fs, const StoreOptions& options,
+                           const std::vector<LineageBreak>& breaks, size_t era) {
+  OpenedEra opened{.shelf = shelf_of(fs, options, breaks, era)};
+  if (options.journal) {
+    opened.journal = std::make_shared<Journal>(fs, opened.shelf->journal_folder());
+  }
+  const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
+  WEIR_ASSIGN(opened.recovered, opened.shelf->recover(opened.journal.get(), partial));
+  return opened;
+}
+
+}  // namespace
+
+Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
+  const std::string path = folder + "/" + kBreaksFileName;
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return std::vector<LineageBreak>();
+  WEIR_TRY(bytes.status());
+  Result<std::vector<LineageBreak>> breaks = decode_breaks(*bytes);
+  if (breaks.ok()) return breaks;
+  if (!absl::IsDataLoss(breaks.status())) return at(path, breaks.status());
+  log::warning("{} is damaged, and must come from a peer", path);
+  return std::vector<LineageBreak>();
+}
+
+std::string era_folder_name(size_t era, const LineageBreak* facts) {
+  if (!facts) return "era-0";
+  return fmt::format("era-{}-{:016x}-{}", era, facts->lineage, facts->new_after);
+}
+
+History::History(Environment environment, StoreOptions options)
+    : context_{environment.runtime, environment.fs, std::move(options)} {
+  context_.changed = [this] { announce_change(); };
+}
+
+Result<std::unique_ptr<History>> History::open(Environment environment,
+                                               const StoreOptions& options) {
+  FileSystem& fs = environment.fs;
+  WEIR_TRY(fs.make_folder(options.folder));
+  WEIR_TRY(fs.sync_folder(options.folder));
+  WEIR_ASSIGN(const std::vector<LineageBreak> breaks, read_breaks(fs, options.folder));
+  for (size_t era = 1; era <= breaks.size(); ++era) WEIR_TRY(hand_down(fs, options, breaks, era));
+
+  auto history = std::make_unique<History>(environment, options);
+  for (size_t era = 0; era <= breaks.size(); ++era) {
+    WEIR_ASSIGN(OpenedEra opened, open_era(fs, options, breaks, era));
+    history->begin_era(std::move(opened), era == 0 ? nullptr : &breaks[era - 1]);
+  }
+  return history;
+}
+
+void History::begin_era(OpenedEra opened, const LineageBreak* facts) {
+  if (!facts) {
+    offsets_.push_back(0);
+    ingesters_.push_back(
+        std::make_unique<SpanIngester>(context_, 0, Position{}, std::move(opened)));
+    return;
+  }
+  newest().close(facts->old_last);
+  const Position start = std::max(facts->old_last + offsets_.back() + 1, facts->new_after);
+  offsets_.push_back(start - facts->new_after);
+  breaks_.push_back(*facts);
+  ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
+                                                      std::move(opened)));
+}
+
+void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
+  if (breaks_before < breaks_.size()) return done(ok());
+  if (breaks_before > breaks_.size() || breaking_) {
+    return done(unavailable("an earlier lineage break is not recorded yet"));
+  }
+  if (facts.old_last < newest().era().origin() || facts.old_last.value >= uint64_t{1} << 56 ||
+      facts.new_after.value >= uint64_t{1} << 56) {
+    return done(
+        invalid("no lineage can end at {} and go on after {}", facts.old_last, facts.new_after));
+  }
+  breaking_ = true;
+  std::vector<LineageBreak> breaks = breaks_;
+  breaks.push_back(facts);
+  // On this lane it comes after any removal of held spans, which it would otherwise hand down.
+  context_.runtime.offload(
+      context_.lanes.live,
+      [&fs = context_.fs, options = context_.options, breaks]() -> Result<OpenedEra> {
+        WEIR_TRY(publish_file(fs, options.folder + "/" + kBreaksFileName, encode_breaks(breaks)));
+        WEIR_TRY(hand_down(fs, options, breaks, breaks.size()));
+        return open_era(fs, options, breaks, breaks.size());
+      },
+      lifetime_.guard([this, facts = std::move(facts),
+                       done = std::move(done)](Result<OpenedEra> opened) mutable {
+        breaking_ = false;
+        if (!opened.ok()) return done(opened.status());
+        begin_era(*std::move(opened), &facts);
+        announce_change();
+        done(ok());
+      }));
+}
+
+// Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
+// old one's rows would count as new. So the span that crosses it is looked up.
+void History::offer(SharedBytes bytes, SpanIngester::Done done) {
+  SpanIngester& ingester = newest();
+  const Position parted = breaks_.empty() ? Position{} : breaks_.back().doubted_through;
+  if (parted == Position{} || parted == Position{UINT64_MAX} ||
+      ingester.era().applied().position() > parted) {
+    return ingester.offer(std::move(bytes), Position{}, std::move(done));
+  }
+  context_.runtime.offload(
+      context_.lanes.live,
+      [bytes, parted, snapshot = snapshot(), shared_era = breaks_.back().shared_era,
+       whole = working_era() == breaks_.size()]() -> Result<std::optional<Verdict>> {
+        const Result<SpanPtr> span = Span::open(bytes);
+        if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) {
+          return std::nullopt;
+        }
+        // What the old history lacks here comes from a peer, and so does this span.
+        if (!whole) return Verdict::discard;
+        const Landmark last = (*span)->header().last.landmark();
+        WEIR_ASSIGN(const Parting parting,
+                    snapshot->parting_from((*span)->header().lineage, {last}));
+        if (parting.shared == last && parting.era == shared_era) return Verdict::fork;
+        return std::nullopt;
+      },
+      lifetime_.guard([&ingester, bytes, done = std::move(done)](
+                          const Result<std::optional<Verdict>>& refusal) mutable {
+        if (!refusal.ok()) return done(refusal.status());
+        if (*refusal) return done(**refusal);
+        ingester.offer(std::move(bytes), Position{}, std::move(done));
+      }));
+}
+
+void History::announce_change() {
+  snapshot_ = nullptr;
+  if (std::exchange(announcing_, true)) return;
+  context_.runtime.post(lifetime_.guard([this] { announcing_ = false; }));
+  // A task each, since a listener may destroy the store.
+  for (const auto& listener : listeners_) context_.runtime.post(lifetime_.guard(listener));
+}
+
+size_t History::working_era() const {
+  size_t era = 0;
+  while (ingesters_[era]->era().complete()) ++era;
+  return era;
+}
+
+size_t History::first_kept_era() const {
+  size_t era = working_era();
+  while (era > 0 && ingesters_[era]->era().floor().position() == ingesters_[era]->era().origin())
+    --era;
+  return era;
+}
+
+// The last later era whose doubted stretch is compared with this position. All such positions age
+// from that break on, and so expire together with the stretch: if some went first, either its
+// repeats or the rows that it has corrected or deleted would come back.
+std::optional<size_t> History::last_doubting(size_t era, Position plant_position) const {
+  for (size_t later = breaks_.size(); later > era; --later) {
+    const LineageBreak& facts = breaks_[later - 1];
+    if (facts.doubted_through > facts.shared_through &&
+        shown(era, plant_position) > shown(facts.shared_era, facts.shared_through)) {
+      return later;
+    }
+  }
+  return std::nullopt;
+}
+
+// Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
+// may begin with times that an earlier one has counted already.
+Duration History::age_of(size_t era, const SpanHeader& header) const {
+  const auto passed_since = [this](size_t index, Duration since) {
+    const Era& spans = ingesters_[index]->era();
+    for (const auto& earlier : std::span(ingesters_).first(index)) {
+      if (earlier->era().lineage() != spans.lineage()) continue;
+      since = std::max(since, earlier->era().applied().boundary.log_time);
+    }
+    return std::max(spans.applied().boundary.log_time - since, Duration{});
+  };
+  const std::optional<size_t> held_by = last_doubting(era, header.last.position);
+  Duration age = passed_since(era, header.last.log_time);
+  Duration age_at_break{};  // what had expired by then stays so
+  for (size_t later = era + 1; later <= working_era(); ++later) {
+    if (later == held_by) age_at_break = std::exchange(age, {});
+    const Era& spans = ingesters_[later]->era();
+    if (spans.applied().position() == spans.floor().position()) continue;
+    age += passed_since(later, spans.entries().begin()->second.stored.header().after.log_time);
+  }
+  return std::max(age, age_at_break);
+}
+
+Position History::shown(size_t era, Position plant_position) const {
+  return plant_position + offsets_[era];
+}
+
+Position History::position() const {
+  const size_t era = working_era();
+  return shown(era, ingesters_[era]->era().applied().position());
+}
+
+EraView History::view_of(size_t era) const {
+  const Era& spans = ingesters_[era]->era();
+  EraView view{.lineage = spans.lineage(),
+               .offset = offsets_[era],
+               .floor = spans.floor().boundary,
+               .repeated = era > 0 ? breaks_[era - 1].shared_through : Position{},
+               .limit = spans.read_through(),
+               .ids = spans.ids(),
+               .notes = spans.notes()};
+  if (era > 0 && view.floor.position == spans.origin()) {
+    view.floor.wall_ns = breaks_[era - 1].wall_ns;
+  }
+  if (era < first_kept_era()) view.floor = {.position = view.limit};
+  return view;
+}
+
+// Files are thinned oldest first, but a peer may supply a later one that is thinned already.
+std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
+  if (context_.options.retention_rules.empty() || context_.options.retention_awaited) return {};
+  const Retention retention(context_.options);
+  std::vector<Lapse> lapses;
+  uint64_t stage = 0;
+  bool overdue = false;
+  for (const Piece& piece : parts.pieces) {
+    const Duration age = age_of(piece.era, piece.stored.header());
+    const uint64_t earlier_stage = std::exchange(stage, retention.stage(age));
+    if (stage == 0) break;
+    if (stage != earlier_stage) {
+      lapses.push_back({.expired = [retention, age](const SeriesView& name) {
+        return retention.expired(name, age);
+      }});
+    }
+    lapses.back().through = shown(piece.era, piece.stored.range().last);
+    overdue |= !piece.stored.file || piece.stored.file->name().thinned != stage;
+  }
+  return overdue ? lapses : std::vector<Lapse>();
+}
+
+// Or a row would come back when the one that it repeats, or that corrected it, is thinned out.
+void History::expire_with_parting(Doubt& doubt) const {
+  if (context_.options.retention_rules.empty() || doubt.since->pieces.empty()) return;
+  const Piece& oldest = doubt.since->pieces.front();
+  // Rules that await their peers' may be wrong, unless they have been in force before.
+  const bool thinned = oldest.stored.file && oldest.stored.file->name().thinned != 0;
+  if (context_.options.retention_awaited && !thinned) return;
+  doubt.expired = [retention = Retention(context_.options), catalog = context_.catalog,
+                   age = age_of(oldest.era, oldest.stored.header())](SeriesId series) {
+    return retention.expired(catalog->name(series), age);
+  };
+}
+
+SnapshotPtr History::snapshot() const {
+  if (snapshot_) return snapshot_;
+  const size_t working = working_era();
+  auto parts = std::make_shared<SnapshotParts>();
+  parts->was_read = was_read_;
+  uint64_t rewrites = working;
+  for (size_t era = 0; era <= working; ++era) {
+    const Era& spans = ingesters_[era]->era();
+    const EraView view = view_of(era);
+    parts->eras.push_back(view);
+    if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
+    for (Era::Readable& readable : spans.readable_after(Position{})) {
+      if (readable.stored.range().after >= view.limit || view.floor.position == view.limit) break;
+      parts->pieces.push_back({std::move(readable.stored), era});
+    }
+    if (era > 0) add_doubt(*parts, breaks_[era - 1]);
+    if (std::optional<Doubt>& doubt = parts->eras.back().doubt) expire_with_parting(*doubt);
+    rewrites += spans.rewrites();
+  }
+  if (!memo_ || rewrites != memo_rewrites_) memo_ = std::make_shared<NewestMemo>();
+  memo_rewrites_ = rewrites;
+
+  const Era& spans = ingesters_[working]->era();
+  parts->source = context_.options.source;
+  parts->lineage = spans.lineage();
+  parts->last =
+      spans.applied() == spans.floor() ? parts->eras.back().floor : spans.applied().boundary;
+  parts->last.position = position();
+  parts->catalog = context_.catalog;
+  // At a plant the catalog runs ahead of the applied spans.
+  parts->series_count = breaks_.empty() ? spans.applied().series : context_.catalog->size();
+  parts->registered = spans.applied().series;
+  parts->has_plant_ids = breaks_.empty();
+  parts->lapses = lapses_of(*parts);
+  if (parts->lapses.empty()) parts->memo = memo_;
+  return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,91 @@
+// Where another history parted from a snapshot's, going by the hashes of its boundaries.
+#include <algorithm>
+
+#include "store/read/snapshot_parts.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+// The plant positions of an era's history that were given up or have expired.
+Range unseen_in(const SnapshotParts& parts, size_t era) {
+  const Position floor = parts.eras[era].floor.position;
+  if (era == 0) return {{}, floor};
+  const LineageBreak& facts = parts.breaks[era - 1].facts;
+  return {facts.skips_a_gap() ? facts.old_last : std::min(facts.shared_through, facts.new_after),
+          floor};
+}
+
+// The piece that a landmark can be checked against. What an era repeats is not read, so it proves
+// nothing.
+const Piece* piece_for(const SnapshotParts& parts, size_t era, Position position) {
+  const EraView& view = parts.eras[era];
+  if (position <= view.repeated || position > view.limit) return nullptr;
+  const auto piece = piece_at(parts, era, position);
+  const bool covers =
+      piece != parts.pieces.end() && piece->era == era && piece->stored.range().after <= position;
+  return covers ? &*piece : nullptr;
+}
+
+Result<bool> lists(const Stored& stored, const Landmark& landmark) {
+  if (landmark.position == stored.range().last) return landmark == stored.header().last.landmark();
+  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored));
+  return std::ranges::count(boundaries, landmark, &Boundary::landmark) > 0;
+}
+
+Position seal_at_or_before(const SnapshotParts& parts, size_t era, Position position) {
+  Position seal = parts.eras[era].floor.position;
+  for (const Piece& piece : parts.pieces) {
+    const Position last = piece.stored.range().last;
+    if (piece.era == era && last <= position && piece.stored.header().closes_seal()) seal = last;
+  }
+  return seal;
+}
+
+}  // namespace
+
+Result<Parting> Snapshot::parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const {
+  const SnapshotParts& parts = *parts_;
+  std::vector<size_t> eras;
+  std::vector<Range> unseen;
+  for (size_t era = 0; era < parts.eras.size(); ++era) {
+    if (parts.eras[era].lineage != lineage) continue;
+    eras.push_back(era);
+    if (const Range range = unseen_in(parts, era); range.after < range.last)
+      unseen.push_back(range);
+  }
+
+  // Hashes run, so all before a shared boundary is shared too.
+  Parting parting{.era = eras.empty() ? 0 : eras.front()};
+  std::ranges::sort(landmarks, std::greater());
+  for (const Landmark& landmark : landmarks) {
+    std::optional<size_t> lacked_by;
+    for (const size_t era : eras) {
+      const Piece* piece = piece_for(parts, era, landmark.position);
+      if (piece == nullptr) continue;
+      WEIR_ASSIGN(const bool shared, lists(piece->stored, landmark));
+      if (!shared) {
+        lacked_by = era;
+        continue;
+      }
+      parting.shared = landmark;
+      parting.era = era;
+      parting.seal = seal_at_or_before(parts, era, landmark.position);
+      break;
+    }
+    if (parting.shared == landmark) break;
+    const auto hides = [&](Range range) {
+      return range.covers({landmark.position - 1, landmark.position});
+    };
+    if (!lacked_by || std::ranges::any_of(unseen, hides)) continue;
+    parting.apart = landmark;
+    parting.from_newest |= *lacked_by + 1 == parts.eras.size();
+  }
+  std::erase_if(unseen, [&](Range range) { return range.last <= parting.shared.position; });
+  if (!unseen.empty()) parting.unseen_after = std::ranges::min(unseen).after;
+  return parting;
+}
+
+}  // namespace weir

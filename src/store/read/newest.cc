@@ -1,0 +1,281 @@
+// Finds each series' latest row by reading spans from the newest back, until no older span can hold
+// a later one.
+#include <algorithm>
+#include <map>
+
+#include "span/rows.h"
+#include "store/read/piece_reader.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+constexpr int64_t kTimeMin = std::numeric_limits<int64_t>::min();
+constexpr int64_t kTimeMax = std::numeric_limits<int64_t>::max();
+
+// The latest time that a sound clock gives a sample written at `wall_ns`.
+int64_t plausible_until(int64_t wall_ns) {
+  const int64_t lead_ns = Snapshot::kClockLeadMax.count();
+  return std::min(wall_ns, kTimeMax - lead_ns) + lead_ns;
+}
+
+int64_t surely_plausible_until(const SpanHeader& header) {
+  return plausible_until(std::min(header.after.wall_ns, header.last.wall_ns));
+}
+
+// `implausible` is for series known to have no other rows, and only lets the search skip spans.
+enum class Counted { all, plausible, implausible };
+
+struct Seeker {
+  SeriesId series = 0;
+  Position known_through;  // `sample` is the answer among the rows up to here
+  bool found_now = false;  // in this search, and so later in write order than all that is left
+  Sample sample;
+  int64_t least_left_out_ns = kTimeMax;  // among the implausible rows that were met
+
+  void take(Sample later) {
+    found_now = true;
+    sample = std::move(later);
+  }
+
+  bool beaten_by(int64_t time_ns) const {
+    return !sample.found || time_ns > sample.time_ns || (!found_now && time_ns == sample.time_ns);
+  }
+};
+
+class Search {
+ public:
+  Search(const SnapshotParts& parts, const Selection& selection, Counted counted)
+      : parts_(parts),
+        counted_(counted),
+        deletions_(deletions_of(parts, &selection)),
+        slice_{.from_ns = selection.from_ns, .to_ns = selection.to_ns, .deletions = deletions_} {}
+
+  Status run(std::span<Seeker* const> seekers) {
+    const std::vector<Piece>& pieces = parts_.pieces;
+    std::vector<int64_t> latest_through(pieces.size());  // in this piece or an older one
+    for (size_t i = 0; i < pieces.size(); ++i) {
+      latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,
+                                   std::min(pieces[i].stored.header().max_time_ns, slice_.to_ns));
+    }
+    for (size_t i = pieces.size(); i-- > 0;) {
+      if (latest_through[i] < slice_.from_ns) break;
+      const Piece& piece = pieces[i];
+      if (i + 1 == pieces.size() || piece.era != pieces[i + 1].era) open_era(piece.era, seekers);
+      const SpanHeader& header = piece.stored.header();
+      if (!may_hold(header, slice_)) continue;
+      if (counted_ == Counted::implausible &&
+          header.max_time_ns <= surely_plausible_until(header)) {
+        continue;
+      }
+      if (unpruned_rows_ >= open_.size()) close_settled(piece, latest_through[i]);
+      if (!open_.empty()) WEIR_TRY(read(piece));
+    }
+    return ok();
+  }
+
+ private:
+  // A span may go on past its lineage's end, where the shown positions are the next one's.
+  Position last_read_of(const Piece& piece) const {
+    const EraView& era = parts_.eras[piece.era];
+    return era.shown(std::min(piece.stored.range().last, era.limit));
+  }
+
+  void open_era(size_t era, std::span<Seeker* const> seekers) {
+    std::vector<std::pair<SeriesId, Seeker*>> by_id;
+    for (Seeker* seeker : seekers) {
+      if (const auto id = parts_.eras[era].ids->to_lineage(seeker->series)) {
+        by_id.emplace_back(*id, seeker);
+      }
+    }
+    if (!parts_.eras[era].ids->is_identity()) std::ranges::sort(by_id);
+    open_.clear();
+    slice_.lineage_ids.clear();
+    slice_.store_ids.clear();
+    for (const auto& [id, seeker] : by_id) {
+      open_.push_back(seeker);
+      slice_.lineage_ids.push_back(id);
+      slice_.store_ids.push_back(seeker->series);
+    }
+    unpruned_rows_ = open_.size();
+  }
+
+  // Costs a step per open series, so it waits until reading has cost as much.
+  void close_settled(const Piece& piece, int64_t latest_ns) {
+    const SpanHeader& header = piece.stored.header();
+    const Position last = last_read_of(piece);
+    size_t kept = 0;
+    for (size_t i = 0; i < open_.size(); ++i) {
+      if (slice_.lineage_ids[i] >= header.series_after || open_[i]->known_through >= last ||
+          !open_[i]->beaten_by(latest_ns)) {
+        continue;
+      }
+      open_[kept] = open_[i];
+      slice_.lineage_ids[kept] = slice_.lineage_ids[i];
+      slice_.store_ids[kept++] = slice_.store_ids[i];
+    }
+    open_.resize(kept);
+    slice_.lineage_ids.resize(kept);
+    slice_.store_ids.resize(kept);
+    unpruned_rows_ = 0;
+  }
+
+  Status read(const Piece& piece) {
+    PieceReader reader(piece, parts_.eras[piece.era], slice_);
+    std::vector<BlockInfo> blocks;
+    for (;;) {
+      WEIR_ASSIGN(const BlockInfo* block, reader.next_block());
+      if (!block) break;
+      blocks.push_back(*block);
+    }
+    boundaries_.clear();
+    const Position last = last_read_of(piece);
+    for (auto block = blocks.rbegin(); block != blocks.rend(); ++block) {
+      if (!may_improve(*block, reader.first_choice(block->first_series), last)) continue;
+      const bool doubtful = counted_ == Counted::plausible &&
+                            block->max_time_ns > surely_plausible_until(piece.stored.header());
+      if (block->has_summary && block->summary.type != ValueType::string && !doubtful &&
+          block->max_time_ns <= slice_.to_ns && !reader.may_hide(*block)) {
+        open_[reader.first_choice(block->first_series)]->take(
+            {true, block->summary.type, block->max_time_ns, block->summary.last_bits});
+        continue;
+      }
+      WEIR_TRY(reader.decode(*block, {.positions = doubtful}, rows_));
+      for (auto run = reader.find_run(rows_, 0, 0); run;
+           run = reader.find_run(rows_, run->choice + 1, run->end)) {
+        if (open_[run->choice]->known_through < last) WEIR_TRY(consider(piece, *run));
+      }
+    }
+    unpruned_rows_ += piece.stored.header().row_count;
+    return ok();
+  }
+
+  bool may_improve(const BlockInfo& block, size_t choice, Position last) const {
+    const int64_t latest_ns = std::min(block.max_time_ns, slice_.to_ns);
+    for (; choice < open_.size() && slice_.lineage_ids[choice] <= block.last_series; ++choice) {
+      if (open_[choice]->known_through < last && open_[choice]->beaten_by(latest_ns)) return true;
+    }
+    return false;
+  }
+
+  Status consider(const Piece& piece, const Run& run) {
+    Seeker& seeker = *open_[run.choice];
+    for (size_t row = run.end; row-- > run.begin;) {
+      if (!seeker.beaten_by(rows_.time_ns[row])) break;
+      WEIR_ASSIGN(const bool counts, plausible(piece, row));
+      if (!counts) {
+        seeker.least_left_out_ns = std::min(seeker.least_left_out_ns, rows_.time_ns[row]);
+        continue;
+      }
+      seeker.take({true, rows_.type[row], rows_.time_ns[row], rows_.bits[row]});
+      if (rows_.type[row] == ValueType::string) seeker.sample.text = rows_.texts[rows_.bits[row]];
+    }
+    return ok();
+  }
+
+  Result<bool> plausible(const Piece& piece, size_t row) {
+    const SpanHeader& header = piece.stored.header();
+    const int64_t time_ns = rows_.time_ns[row];
+    if (counted_ != Counted::plausible || time_ns <= surely_plausible_until(header)) return true;
+    if (boundaries_.empty()) {
+      WEIR_ASSIGN(boundaries_, all_boundaries(piece.stored));
+    }
+    const Position written = rows_.position[row] - parts_.eras[piece.era].offset;
+    const auto boundary = std::ranges::lower_bound(boundaries_, written, {}, &Boundary::position);
+    return boundary != boundaries_.end() && time_ns <= plausible_until(boundary->wall_ns);
+  }
+
+  const SnapshotParts& parts_;
+  Counted counted_;
+  std::vector<Deletion> deletions_;
+  Slice slice_;
+  std::vector<Seeker*> open_;  // in the slice's order
+  size_t unpruned_rows_ = 0;
+  Rows rows_;
+  std::vector<Boundary> boundaries_;  // of the piece being read, once needed
+};
+
+// Once the plant's clock has stepped back, a row that was left out may be a correction of the one
+// that was found.
+Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
+  std::map<int64_t, std::vector<Seeker*>> by_time;
+  for (Seeker& seeker : seekers) {
+    if (!seeker.sample.found || seeker.least_left_out_ns > seeker.sample.time_ns) continue;
+    by_time[seeker.sample.time_ns].push_back(&seeker);
+    seeker = {.series = seeker.series};
+  }
+  for (const auto& [time_ns, doubted] : by_time) {
+    Selection instant{.from_ns = time_ns, .to_ns = time_ns};
+    for (const Seeker* seeker : doubted) instant.series.push_back(seeker->series);
+    WEIR_TRY(Search(parts, instant, Counted::all).run(doubted));
+  }
+  return ok();
+}
+
+void recall(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
+  const std::lock_guard lock(parts.memo->mutex);
+  for (Seeker& seeker : seekers) {
+    if (seeker.series >= parts.memo->by_series.size()) break;
+    const NewestMemo::Entry& entry = parts.memo->by_series[seeker.series];
+    if (entry.through > parts.last.position) continue;
+    seeker.known_through = entry.through;
+    seeker.sample = entry.sample;
+  }
+}
+
+void remember(const SnapshotParts& parts, const std::vector<Seeker>& seekers) {
+  constexpr size_t kTextBytesMax = 256;
+  const std::lock_guard lock(parts.memo->mutex);
+  std::vector<NewestMemo::Entry>& entries = parts.memo->by_series;
+  entries.resize(std::max<size_t>(entries.size(), parts.series_count));
+  for (const Seeker& seeker : seekers) {
+    if (seeker.series < entries.size() && entries[seeker.series].through < parts.last.position &&
+        seeker.sample.text.size() <= kTextBytesMax) {
+      entries[seeker.series] = {parts.last.position, seeker.sample};
+    }
+  }
+}
+
+Rows rows_of(const std::vector<Seeker>& seekers) {
+  Rows rows;
+  for (const Seeker& seeker : seekers) {
+    const Sample& sample = seeker.sample;
+    if (!sample.found) continue;
+    if (sample.type == ValueType::string) {
+      append_text_row(rows, seeker.series, sample.time_ns, sample.text, Position{});
+    } else {
+      append_row(rows, seeker.series, sample.time_ns, sample.type, sample.bits, Position{});
+    }
+  }
+  rows.position.clear();
+  return rows;
+}
+
+}  // namespace
+
+Result<Rows> Snapshot::newest(const Selection& selection) const {
+  *parts_->was_read = true;
+  std::vector<Seeker> seekers(selection.series.size());
+  std::vector<Seeker*> wanted;
+  for (size_t i = 0; i < seekers.size(); ++i) {
+    seekers[i].series = selection.series[i];
+    wanted.push_back(&seekers[i]);
+  }
+  const bool open_ended = selection.to_ns == kTimeMax;
+  const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
+  if (memorable) recall(*parts_, seekers);
+  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all).run(wanted));
+  WEIR_TRY(heed_corrections(*parts_, seekers));
+  if (memorable) remember(*parts_, seekers);
+
+  std::erase_if(wanted, [](const Seeker* seeker) { return seeker->sample.found; });
+  if (open_ended && !wanted.empty()) {
+    for (Seeker* seeker : wanted) seeker->known_through = {};
+    WEIR_TRY(Search(*parts_, selection, Counted::implausible).run(wanted));
+  }
+  return rows_of(seekers);
+}
+
+}  // namespace weir

@@ -1,0 +1,175 @@
+#include "store/read/piece_reader.h"
+
+#include <algorithm>
+
+#include "store/read/doubt.h"
+
+namespace weir::storage {
+
+bool may_hold(const SpanHeader& header, const Slice& slice) {
+  return header.row_count > 0 && header.min_time_ns <= slice.to_ns &&
+         header.max_time_ns >= slice.from_ns && !slice.lineage_ids.empty() &&
+         slice.lineage_ids.front() < header.series_after;
+}
+
+void drop_rows(Rows& rows, std::span<const size_t> dropped) {
+  const auto close_up = [&](auto& column) {
+    if (column.empty() || dropped.empty()) return;
+    auto end = column.begin() + dropped.front();
+    for (size_t i = 0; i < dropped.size(); ++i) {
+      const size_t next = i + 1 < dropped.size() ? dropped[i + 1] : column.size();
+      end = std::copy(column.begin() + dropped[i] + 1, column.begin() + next, end);
+    }
+    column.erase(end, column.end());
+  };
+  close_up(rows.series);
+  close_up(rows.time_ns);
+  close_up(rows.type);
+  close_up(rows.bits);
+  close_up(rows.position);
+}
+
+PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
+    : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {}
+
+void PieceReader::release_memory() {
+  reader_ = SpanReader(stored_.span);
+  positioned_ = false;
+  forget_ticks();
+}
+
+Result<const BlockInfo*> PieceReader::next_block() {
+  if (stored_.range().last <= era_.repeated) return nullptr;
+  if (!std::exchange(positioned_, true)) {
+    const auto series = std::span(slice_.lineage_ids).subspan(first_choice(given_series_));
+    reader_.seek({series, slice_.from_ns, slice_.to_ns});
+  }
+  for (;;) {
+    const Result<const BlockInfo*> block = reader_.next_block();
+    if (!block.ok()) return stored_.blame(block.status());
+    if (*block == nullptr) return nullptr;
+    if ((*block)->offset <= given_offset_) continue;
+    given_series_ = (*block)->first_series;
+    given_offset_ = (*block)->offset;
+    return *block;
+  }
+}
+
+size_t PieceReader::first_choice(SeriesId lineage_id, size_t choice) const {
+  return gallop(slice_.lineage_ids, choice, slice_.lineage_ids.size(), lineage_id);
+}
+
+bool PieceReader::touches(const Deletion& deletion, const BlockInfo& block) const {
+  if (deletion.position <= era_.shown(stored_.range().after) ||
+      deletion.to_ns < block.min_time_ns || deletion.from_ns > block.max_time_ns) {
+    return false;
+  }
+  for (size_t choice = first_choice(block.first_series);
+       choice < slice_.lineage_ids.size() && slice_.lineage_ids[choice] <= block.last_series;
+       ++choice) {
+    if (std::ranges::binary_search(deletion.series, slice_.store_ids[choice])) return true;
+  }
+  return false;
+}
+
+bool PieceReader::is_cut() const {
+  return stored_.range().after < era_.new_after() || stored_.range().last > era_.limit;
+}
+
+bool PieceReader::may_hide(const BlockInfo& block) const {
+  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
+           return touches(deletion, block);
+         });
+}
+
+// A deletion later than the whole span needs no positions to tell which rows it hides.
+bool PieceReader::hides_by_position(const BlockInfo& block) const {
+  const Position last = stored_.range().last;
+  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
+           return deletion.position < era_.shown(last) && touches(deletion, block);
+         });
+}
+
+Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
+  const bool positions = columns.positions;
+  columns.series = slice_.lineage_ids;
+  columns.positions = positions || hides_by_position(block);
+  if (columns.positions && !tick_reader_) tick_reader_.emplace(stored_.span);
+  SpanReader& reader = columns.positions ? *tick_reader_ : reader_;
+  const Status decoded = reader.decode(block, columns, rows);
+  if (!decoded.ok()) return stored_.blame(decoded);
+  if (era_.offset != 0) {
+    for (Position& position : rows.position) position = era_.shown(position);
+  }
+  if (may_hide(block)) WEIR_TRY(hide(block, rows));
+  if (!positions) rows.position.clear();
+  return ok();
+}
+
+Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
+  if (stored_.range().after >= era_.new_after()) return ok();
+  if (!new_after_) {
+    WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored_));
+    const Position wanted = std::min(era_.new_after(), stored_.range().last);
+    new_after_ = std::ranges::lower_bound(boundaries, wanted, {}, &Boundary::position)->position;
+  }
+  std::vector<size_t> doubted;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows.position[row] > era_.shown(*new_after_)) continue;
+    // A sealed span's rows are not checked on arrival, so one may have no name.
+    if (era_.doubt && rows.position[row] > era_.shown(era_.repeated) &&
+        era_.ids->to_store(rows.series[row])) {
+      doubted.push_back(row);
+    } else {
+      hidden[row] = true;
+    }
+  }
+  WEIR_ASSIGN(const std::vector<size_t> overruled, overruled_rows(era_, rows, doubted));
+  for (const size_t row : overruled) hidden[row] = true;
+  return ok();
+}
+
+Status PieceReader::hide(const BlockInfo& block, Rows& rows) {
+  const auto after = [&](size_t row, Position position) {
+    return !rows.position.empty() && rows.position[row] > position;
+  };
+  std::vector<bool> hidden(rows.size());
+  WEIR_TRY(hide_repeats(rows, hidden));
+  for (const Deletion& deletion : slice_.deletions) {
+    if (!touches(deletion, block)) continue;
+    for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
+      if (!std::ranges::binary_search(deletion.series, slice_.store_ids[run->choice])) continue;
+      for (size_t row = run->begin; row < run->end; ++row) {
+        if (!after(row, deletion.position) && rows.time_ns[row] >= deletion.from_ns &&
+            rows.time_ns[row] <= deletion.to_ns) {
+          hidden[row] = true;
+        }
+      }
+    }
+  }
+  const Position limit = era_.shown(era_.limit);
+  std::vector<size_t> dropped;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (hidden[row] || after(row, limit)) dropped.push_back(row);
+  }
+  drop_rows(rows, dropped);
+  return ok();
+}
+
+std::optional<Run> PieceReader::find_run(const Rows& rows, size_t choice, size_t row) const {
+  const std::vector<SeriesId>& ids = slice_.lineage_ids;
+  while (row < rows.size()) {
+    choice = first_choice(rows.series[row], choice);
+    if (choice >= ids.size()) break;
+    Run run{.choice = choice, .begin = gallop(rows.series, row, rows.size(), ids[choice])};
+    run.end = row = gallop(rows.series, run.begin, rows.size(), ids[choice] + 1);
+    run.begin = gallop(rows.time_ns, run.begin, run.end, slice_.from_ns);
+    if (run.begin < run.end && rows.time_ns[run.end - 1] > slice_.to_ns) {
+      run.end = gallop(rows.time_ns, run.begin, run.end, slice_.to_ns + 1);
+    }
+    if (run.begin < run.end) return run;
+  }
+  return std::nullopt;
+}
+
+}  // namespace weir::storage

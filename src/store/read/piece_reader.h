@@ -1,0 +1,72 @@
+#pragma once
+
+#include "span/reader.h"
+#include "store/common/gallop.h"
+#include "store/read/snapshot_parts.h"
+
+namespace weir::storage {
+
+// What to read from the spans of one era.
+struct Slice {
+  std::vector<SeriesId> lineage_ids;  // sorted, not empty
+  std::vector<SeriesId> store_ids;    // of the same series
+  int64_t from_ns = 0;
+  int64_t to_ns = 0;
+  std::span<const Deletion> deletions;
+};
+
+// Rows [begin, end) of a decoded block: those of one series that lie in the slice's time range.
+struct Run {
+  size_t choice = 0;  // an index into the slice's ids
+  size_t begin = 0;
+  size_t end = 0;
+};
+
+bool may_hold(const SpanHeader& header, const Slice& slice);
+
+// Reads one span as its snapshot sees it. The piece, the era and the slice must outlive it.
+class PieceReader {
+ public:
+  PieceReader(const Piece& piece, const EraView& era, const Slice& slice);
+
+  // Frees its buffers, index page and ticks. It keeps its place, and reads them again as needed.
+  void release_memory();
+
+  // Null at the end. Valid until the next call.
+  Result<const BlockInfo*> next_block();
+  // The first of the slice's series, from `choice` on, that is not before `lineage_id`.
+  size_t first_choice(SeriesId lineage_id, size_t choice = 0) const;
+  // Whether a deletion or either end of the era may hide some of the block's rows.
+  bool may_hide(const BlockInfo& block) const;
+
+  // The rows that are not hidden, with lineage ids and (if asked) shown positions. Some may be of
+  // series outside the slice.
+  Status decode(const BlockInfo& block, Columns columns, Rows& rows);
+  // Decoding positions loads a table of the span's ticks, which stays until `forget_ticks`.
+  bool holds_ticks() const { return tick_reader_.has_value(); }
+  void forget_ticks() { tick_reader_.reset(); }
+  // The first run of a series from `choice` on, in the rows from `row` on.
+  std::optional<Run> find_run(const Rows& rows, size_t choice, size_t row) const;
+
+ private:
+  bool is_cut() const;
+  bool touches(const Deletion& deletion, const BlockInfo& block) const;
+  bool hides_by_position(const BlockInfo& block) const;
+  Status hide_repeats(const Rows& rows, std::vector<bool>& hidden);
+  Status hide(const BlockInfo& block, Rows& rows);
+
+  const Stored& stored_;
+  const EraView& era_;
+  const Slice& slice_;
+  SpanReader reader_;
+  bool positioned_ = false;    // whether `reader_` goes on after the last block given
+  SeriesId given_series_ = 0;  // the first series and the offset of that block
+  uint64_t given_offset_ = 0;
+  std::optional<SpanReader> tick_reader_;
+  std::optional<Position> new_after_;  // in a span that repeats: the end of the last such tick
+};
+
+// Removes the rows at these rising indexes; their texts stay.
+void drop_rows(Rows& rows, std::span<const size_t> dropped);
+
+}  // namespace weir::storage

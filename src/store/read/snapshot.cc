@@ -1,0 +1,134 @@
+#include "store/read/snapshot.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "store/read/doubt.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+Boundary shown(const EraView& era, Boundary boundary) {
+  boundary.position = era.shown(boundary.position);
+  return boundary;
+}
+
+size_t era_at(const SnapshotParts& parts, Position position) {
+  return std::ranges::upper_bound(parts.breaks, position, {}, &ShownBreak::position) -
+         parts.breaks.begin();
+}
+
+// Reads a piece's boundaries only when a position lies inside it, and once for a run of these.
+class BoundaryFinder {
+ public:
+  explicit BoundaryFinder(const SnapshotParts& parts) : parts_(parts) {}
+
+  Result<Boundary> at_or_before(Position position) {
+    const size_t era = era_at(parts_, position);
+    const EraView& view = parts_.eras[era];
+    const Position wanted = std::min(position - view.offset, view.limit);
+    const auto piece = piece_at(parts_, era, wanted);
+    if (piece == parts_.pieces.end() || piece->era != era ||
+        wanted <= piece->stored.range().after) {
+      if (wanted < view.floor.position) return refused("position {} has expired", position);
+      return shown(view, view.floor);
+    }
+    if (wanted == piece->stored.range().last) return shown(view, piece->stored.header().last);
+    if (loaded_ != &*piece) {
+      WEIR_ASSIGN(boundaries_, all_boundaries(piece->stored));
+      loaded_ = &*piece;
+    }
+    return shown(view, *--std::ranges::upper_bound(boundaries_, wanted, {}, &Boundary::position));
+  }
+
+ private:
+  const SnapshotParts& parts_;
+  const Piece* loaded_ = nullptr;
+  std::vector<Boundary> boundaries_;
+};
+
+}  // namespace
+
+const std::string& Snapshot::source() const { return parts_->source; }
+uint64_t Snapshot::lineage() const { return parts_->lineage; }
+const Boundary& Snapshot::last() const { return parts_->last; }
+const Catalog& Snapshot::catalog() const { return *parts_->catalog; }
+std::shared_ptr<const Catalog> Snapshot::shared_catalog() const { return parts_->catalog; }
+SeriesId Snapshot::series_count() const { return parts_->series_count; }
+bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
+SeriesId Snapshot::registered() const { return parts_->registered; }
+std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
+std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
+
+bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
+  return std::ranges::any_of(parts_->eras, [&](const EraView& era) {
+    const std::optional<SeriesId> in_lineage = era.ids->to_lineage(id);
+    return in_lineage && (&era != &parts_->eras.back() || *in_lineage < registered);
+  });
+}
+
+Result<SnapshotPtr> Snapshot::as_of(Position position) const {
+  if (position > last().position) {
+    return refused("{} has not reached position {}", source(), position);
+  }
+  auto parts = std::make_shared<SnapshotParts>(*parts_);
+  WEIR_ASSIGN(parts->last, BoundaryFinder(*parts_).at_or_before(position));
+  const size_t era = era_at(*parts, position);
+  parts->eras.resize(era + 1);
+  parts->breaks.resize(era);
+  const Position limit = parts->eras[era].limit = parts->last.position - parts->eras[era].offset;
+  std::erase_if(parts->pieces, [&](const Piece& piece) {
+    return std::pair(piece.era, piece.stored.range().after) >= std::pair(era, limit);
+  });
+  parts->memo = nullptr;
+  return std::make_shared<const Snapshot>(std::move(parts));
+}
+
+std::vector<AuditEvent> Snapshot::audit() const {
+  std::vector<AuditEvent> events;
+  for (const EraView& era : parts_->eras) {
+    for (AuditEvent event : era.notes->audit) {
+      if (event.position > era.limit) break;
+      if (event.position <= era.repeated || was_retried(era, event)) continue;
+      event.position = era.shown(event.position);
+      events.push_back(std::move(event));
+    }
+  }
+  return events;
+}
+
+Result<std::vector<Boundary>> Snapshot::boundaries_at(
+    const std::vector<Position>& positions) const {
+  std::vector<size_t> order(positions.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::sort(order, {}, [&](size_t index) { return positions[index]; });
+  std::vector<Boundary> boundaries(positions.size());
+  BoundaryFinder finder(*parts_);
+  for (const size_t index : order) {
+    Result<Boundary> boundary = finder.at_or_before(positions[index]);
+    if (absl::IsFailedPrecondition(boundary.status())) {
+      boundary = Boundary{.position = positions[index]};
+    }
+    WEIR_ASSIGN(boundaries[index], std::move(boundary));
+  }
+  return boundaries;
+}
+
+std::vector<Selection> split(const Selection& selection, size_t count) {
+  const std::vector<SeriesId>& series = selection.series;
+  count = std::min(std::max<size_t>(count, 1), series.size());
+  std::vector<Selection> parts;
+  parts.reserve(count);
+  for (size_t part = 0; part < count; ++part) {
+    parts.push_back({{series.begin() + series.size() * part / count,
+                      series.begin() + series.size() * (part + 1) / count},
+                     selection.from_ns,
+                     selection.to_ns});
+  }
+  return parts;
+}
+
+}  // namespace weir

@@ -1,0 +1,136 @@
+// A source's history up to one boundary. Positions here are shown positions (holdings.h), and
+// series ids are those of `catalog()`: the same on every replica unless there was a lineage break.
+#pragma once
+
+#include <functional>
+#include <limits>
+#include <memory>
+#include <optional>
+
+#include "span/header.h"
+#include "store/common/catalog.h"
+#include "store/common/holdings.h"
+
+namespace weir {
+
+// Bounds are inclusive.
+struct Selection {
+  std::vector<SeriesId> series;  // sorted; empty selects nothing
+  int64_t from_ns = std::numeric_limits<int64_t>::min();
+  int64_t to_ns = std::numeric_limits<int64_t>::max();
+};
+
+// Stands for consecutive final rows of one series that were not decoded.
+struct RunSummary {
+  SeriesId series = 0;
+  int64_t first_ns = 0;
+  int64_t last_ns = 0;
+  uint64_t row_count = 0;
+  BlockSummary values;
+};
+
+struct ScanOptions {
+  bool positions = false;  // fill in Rows::position, which costs time
+  // If set, a run of rows may come as a RunSummary when it returns true (say, because its times
+  // lie in one bucket).
+  std::function<bool(const RunSummary&)> summarizes;
+  bool values = true;  // fill in Rows::type, bits and texts
+};
+
+// One row per series and time, with its last written value and without those deleted, in order of
+// series, then time. Memory is bounded. For one thread at a time.
+class Scan {
+ public:
+  virtual ~Scan() = default;
+
+  // Replaces `rows` with the next few thousand. False at the end, and `rows` is then empty.
+  // With ScanOptions::summarizes, also read `summaries()` after each true; `rows` may be empty.
+  virtual Result<bool> next(Rows& rows) = 0;
+  virtual const std::vector<RunSummary>& summaries() const = 0;
+};
+
+// Row i of `before` was replaced by row i of `after`, which has another value. Both have positions.
+struct Corrections {
+  Rows before;
+  Rows after;
+};
+
+// In order of series, time and position. For one thread at a time.
+class CorrectionScan {
+ public:
+  virtual ~CorrectionScan() = default;
+  virtual Result<bool> next(Corrections& corrections) = 0;
+};
+
+struct ShownBreak {
+  Position position;  // later than every row before the break, and earlier than every row after
+  LineageBreak facts;
+};
+
+class Snapshot;
+using SnapshotPtr = std::shared_ptr<const Snapshot>;
+
+namespace storage {
+struct SnapshotParts;
+}
+
+// Immutable and thread-safe; methods that return a Result read the disk. It keeps its span files
+// from being removed, and so does a scan, which may outlive it. Damage gives `corrupt`, never rows.
+class Snapshot {
+ public:
+  // A sample stamped later than this after it was written is from a device with a wrong clock.
+  static constexpr Duration kClockLeadMax = 26h;
+
+  explicit Snapshot(std::shared_ptr<const storage::SnapshotParts> parts)
+      : parts_(std::move(parts)) {}
+
+  const std::string& source() const;
+  uint64_t lineage() const;
+  const Boundary& last() const;
+  Position position() const { return last().position; }
+
+  // The catalog goes on growing; this snapshot's series are the ids below `series_count`.
+  const Catalog& catalog() const;
+  std::shared_ptr<const Catalog> shared_catalog() const;
+  SeriesId series_count() const;
+  // Whether the ids are the plant's, and so the same on every replica. Once the store has a break
+  // they are not, even as of an earlier position.
+  bool has_plant_ids() const;
+  // How many series the newest lineage had registered when the store gave this snapshot. Unlike
+  // `series_count`, it is the same on every replica.
+  SeriesId registered() const;
+  // Whether the series existed at this position, given what `registered` was there.
+  bool had_series(SeriesId id, SeriesId registered) const;
+
+  // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
+  // beyond this snapshot, or has expired.
+  Result<SnapshotPtr> as_of(Position position) const;
+
+  std::unique_ptr<Scan> scan(const Selection& selection, ScanOptions options = {}) const;
+  std::unique_ptr<CorrectionScan> corrections(const Selection& selection) const;
+
+  // For each selected series that has any, its latest row in the time range: the value in force at
+  // `to_ns`. By series, without positions. If `to_ns` is left open, a row that leads its write by
+  // more than kClockLeadMax counts only in a series that has no other.
+  Result<Rows> newest(const Selection& selection) const;
+
+  // In order of position.
+  std::vector<Deletion> deletions() const;
+  std::vector<AuditEvent> audit() const;
+  std::vector<ShownBreak> breaks() const;
+
+  // For each of `positions` (any order), the last boundary at or before it: a row's write time.
+  // One that has expired comes back with only its position.
+  Result<std::vector<Boundary>> boundaries_at(const std::vector<Position>& positions) const;
+
+  // `landmarks` are of one history of `lineage`, in plant positions and any order.
+  Result<Parting> parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const;
+
+ private:
+  std::shared_ptr<const storage::SnapshotParts> parts_;
+};
+
+// Up to `count` selections of consecutive series that together equal `selection`, for threads.
+std::vector<Selection> split(const Selection& selection, size_t count);
+
+}  // namespace weir

@@ -1,0 +1,288 @@
+#include "store/write/era.h"
+
+#include <algorithm>
+
+namespace weir::storage {
+namespace {
+
+Position position_of(const Epoch& epoch) { return epoch.first; }
+Position position_of(const Deletion& deletion) { return deletion.position; }
+Position position_of(const AuditEvent& event) { return event.position; }
+
+void copy_notes(const SpanNotes& from, Range range, SpanNotes& to) {
+  const auto copy = [&](const auto& source, auto& target) {
+    for (const auto& note : source) {
+      if (range.after < position_of(note) && position_of(note) <= range.last)
+        target.push_back(note);
+    }
+  };
+  copy(from.epochs, to.epochs);
+  copy(from.deletions, to.deletions);
+  copy(from.audit, to.audit);
+}
+
+}  // namespace
+
+void Tally::count(const Stored& stored, int sign) {
+  (stored.file ? file_bytes : memory_bytes) += sign * stored.span->size_bytes();
+  if (stored.file) files += sign;
+  rows += sign * stored.header().row_count;
+}
+
+Era::Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin)
+    : catalog_(std::move(catalog)),
+      given_lineage_(lineage),
+      lineage_(lineage),
+      origin_(origin),
+      floor_{.boundary = {.position = origin}},
+      sealed_(floor_),
+      applied_(floor_) {}
+
+std::shared_ptr<const IdMap> Era::ids() const {
+  if (!shared_ids_) shared_ids_ = std::make_shared<IdMap>(ids_);
+  return shared_ids_;
+}
+
+void Era::close(Position end) {
+  end_ = end;
+  while (!entries_.empty()) {
+    const Range last = entries_.rbegin()->second.stored.range();
+    if (last.after < end || last.last <= applied_.position()) break;
+    drop_held(last.last);
+  }
+  ++version_;
+}
+
+void Era::stop_expecting(const SpanHeader& header) {
+  expected_.erase(std::ranges::find(expected_, header));
+}
+
+void Era::insert(Arrival arrival, bool durable) {
+  const SpanHeader& header = arrival.stored.header();
+  const Range range = range_of(header);
+  const Entry* cover = covering(range);
+  // Past a skipped gap, held spans may be the only ones to name what the next live span uses.
+  if (origin_.value > 0) learn_names(std::exchange(arrival.names, {}));
+  std::erase_if(arrival.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
+
+  const bool needless =
+      range.last <= floor_.position() || (end_ && range.after >= *end_) ||
+      (cover && !cover->damaged && (cover->stored.file || cover->stored.range() != range));
+  if (needless) return retire(arrival.stored);
+  lineage_ = header.lineage;
+  if (cover && cover->stored.range() != range) {
+    patch(arrival.stored);
+  } else {
+    if (range.last <= applied_.position()) ++rewrites_;
+    put({std::move(arrival), durable});
+  }
+  advance();
+}
+
+void Era::replace(const Stored& merged) {
+  const Entry* cover = covering(merged.range());
+  if (cover ? cover->stored.range() != merged.range() : merged.range().after < floor_.position()) {
+    return retire(merged);
+  }
+  if (cover && cover->stored.file) ++rewrites_;
+  put({{.stored = merged}, true});
+  advance();
+}
+
+void Era::add_bundle(const Stored& bundle) {
+  const Range range = bundle.range();
+  if (range.after < floor_.position()) return;
+  size_t span_count = 0;
+  for (auto next = entries_.upper_bound(range.after);
+       next != entries_.end() && next->second.stored.range().overlaps(range); ++next) {
+    if (next->second.stored.file) return;
+    ++span_count;
+  }
+  std::erase_if(bundles_,
+                [&](const auto& other) { return other.second.stored.range().overlaps(range); });
+  bundles_.emplace(range.last, Readable{bundle, span_count});
+  ++version_;
+}
+
+std::vector<Era::Readable> Era::readable_after(Position position) const {
+  std::vector<Readable> spans;
+  auto bundle = bundles_.upper_bound(position);
+  for (auto next = entries_.upper_bound(position);
+       next != entries_.end() && next->first <= applied_.position();) {
+    if (bundle == bundles_.end() || next->first <= bundle->second.stored.range().after) {
+      spans.push_back({(next++)->second.stored, 1});
+    } else {
+      spans.push_back(bundle->second);
+      next = entries_.upper_bound((bundle++)->first);
+    }
+  }
+  return spans;
+}
+
+void Era::put(Entry entry) {
+  const Range range = entry.stored.range();
+  erase_inside(entries_, range);
+  erase_inside(patches_, range);
+  std::erase_if(bundles_,
+                [&](const auto& bundle) { return bundle.second.stored.range().overlaps(range); });
+  if (range.last <= applied_.position()) entry = {{.stored = entry.stored}, true};
+  tally_of(range.last).add(entry.stored);
+  entries_.emplace(range.last, std::move(entry));
+}
+
+// A peer that has compacted less, or the plant, can only offer a damaged file's parts.
+void Era::patch(const Stored& part) {
+  const Range range = part.range();
+  const Range whole = covering(range)->stored.range();
+  const auto earlier = patches_.lower_bound(range.last);
+  if (!part.file || (earlier != patches_.end() && earlier->second.stored.range().covers(range))) {
+    return retire(part);
+  }
+  erase_inside(patches_, range);
+  patches_.emplace(range.last, Entry{{.stored = part}, true});
+  if (std::ranges::any_of(damage(), [&](Range hole) { return hole.overlaps(whole); })) return;
+
+  erase_inside(entries_, whole);
+  ++rewrites_;
+  for (auto next = patches_.upper_bound(whole.after);
+       next != patches_.end() && next->first <= whole.last;) {
+    readable_.add(next->second.stored);
+    entries_.insert(patches_.extract(next++));
+  }
+}
+
+void Era::erase_inside(Entries& entries, Range range) {
+  for (auto next = entries.upper_bound(range.after);
+       next != entries.end() && next->first <= range.last; next = entries.erase(next)) {
+    const Stored& stored = next->second.stored;
+    if (&entries == &entries_) {
+      tally_of(next->first).remove(stored);
+      damaged_.erase(next->first);
+    }
+    retire(stored);
+  }
+}
+
+void Era::retire(const Stored& stored) {
+  if (stored.file) retired_.push_back(stored.file);
+}
+
+void Era::mark_durable(std::span<const SpanPtr> spans) {
+  for (const SpanPtr& span : spans) {
+    const auto found = entries_.find(span->header().last.position);
+    if (found != entries_.end() && found->second.stored.span == span) found->second.durable = true;
+  }
+  advance();
+}
+
+Era::Entry* Era::entry_of(const Stored& stored) {
+  const auto found = entries_.find(stored.range().last);
+  const bool here = found != entries_.end() && found->second.stored.span == stored.span;
+  return here ? &found->second : nullptr;
+}
+
+void Era::mark_damaged(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry) return;
+  entry->proved = true;
+  mark_unreadable(stored);
+  drop_held(stored.range().last);
+}
+
+void Era::mark_unreadable(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry || stored.range().last > applied_.position()) return;
+  entry->damaged = true;
+  damaged_.insert(stored.range().last);
+}
+
+void Era::mark_readable(const Stored& stored) {
+  Entry* entry = entry_of(stored);
+  if (!entry || entry->proved) return;
+  entry->damaged = false;
+  damaged_.erase(stored.range().last);
+  erase_inside(patches_, stored.range());
+}
+
+void Era::drop_held(Position last) {
+  if (last <= applied_.position()) return;
+  erase_inside(entries_, {last - 1, last});
+  ++version_;
+}
+
+void Era::drop_all_held() {
+  erase_inside(entries_, {reach(), Position{UINT64_MAX}});
+  if (reach() == origin_) lineage_ = given_lineage_;
+  ++version_;
+}
+
+Ledger Era::ledger_at(const Mark& floor) const {
+  Ledger ledger{.lineage = lineage_, .floor = floor};
+  copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
+  return ledger;
+}
+
+void Era::raise_floor(const Ledger& ledger) {
+  const Position position = ledger.floor.position();
+  if (position <= floor_.position()) return;
+  lineage_ = ledger.lineage;
+  floor_ = ledger.floor;
+  erase_inside(entries_, {Position{}, position});
+  erase_inside(patches_, {Position{}, position});
+  std::erase_if(bundles_,
+                [&](const auto& bundle) { return bundle.second.stored.range().after < position; });
+  ++rewrites_;
+  if (position > sealed_.position()) sealed_ = floor_;
+  if (position > applied_.position()) {
+    learn_names(ledger.names);
+    learn_notes(ledger.notes);
+    applied_ = floor_;
+    // Nothing else has shown that a held span here continues the ledger's history.
+    const auto next = entries_.begin();
+    if (next != entries_.end() && next->second.stored.range().after <= position &&
+        start_of(next->second.stored.header()) != floor_) {
+      drop_held(next->first);
+    }
+  }
+  advance();
+}
+
+void Era::advance() {
+  for (auto next = entries_.upper_bound(applied_.position()); next != entries_.end(); ++next) {
+    Entry& entry = next->second;
+    if (entry.stored.range().after > applied_.position()) break;
+    std::erase_if(entry.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
+    if (!entry.durable || !entry.unnamed.empty()) break;
+    learn_names(std::exchange(entry.names, {}));
+    learn_notes(std::exchange(entry.notes, {}));
+    held_.remove(entry.stored);
+    readable_.add(entry.stored);
+    applied_ = end_of(entry.stored.header());
+  }
+  for (auto next = entries_.upper_bound(sealed_.position());
+       next != entries_.end() && next->first <= applied_.position() && next->second.stored.file;
+       ++next) {
+    sealed_ = end_of(next->second.stored.header());
+  }
+  ++version_;
+}
+
+void Era::learn_names(const std::vector<NamedSeries>& names) {
+  for (const auto& [id, name] : names) {
+    if (ids_.to_store(id)) continue;
+    // A plant's catalog has the name already, and comparing is far cheaper than finding.
+    const SeriesView view = SeriesView::of(name);
+    ids_.add(id, id < catalog_->size() && catalog_->name(id) == view ? id : catalog_->add(view));
+    shared_ids_.reset();
+  }
+}
+
+void Era::learn_notes(const SpanNotes& notes) {
+  if (notes == SpanNotes{}) return;
+  auto all = std::make_shared<SpanNotes>(*notes_);
+  copy_notes(notes, {applied_.position(), Position{UINT64_MAX}}, *all);
+  if (all->deletions.size() != notes_->deletions.size()) ++rewrites_;
+  notes_ = std::move(all);
+}
+
+}  // namespace weir::storage

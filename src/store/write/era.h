@@ -1,0 +1,156 @@
+// The spans of one lineage, from one break to the next, and the receiver rule over them. No I/O.
+//
+// The spans are disjoint, and agree at every boundary that two of them share. Those up to `applied`
+// have no gap between them.
+#pragma once
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "store/common/catalog.h"
+#include "store/disk/ledger.h"
+
+namespace weir::storage {
+
+// Kept as spans come and go: status is asked for ten times a second, however long the history.
+struct Tally {
+  uint64_t file_bytes = 0;
+  uint64_t memory_bytes = 0;
+  uint64_t files = 0;
+  uint64_t rows = 0;
+
+  void add(const Stored& stored) { count(stored, 1); }
+  void remove(const Stored& stored) { count(stored, -1); }
+  bool operator==(const Tally&) const = default;
+
+ private:
+  void count(const Stored& stored, int sign);
+};
+
+class Era {
+ public:
+  struct Entry : Arrival {
+    bool durable = false;  // or else waiting for the journal
+    bool damaged = false;  // a sound copy is wanted
+    bool proved = false;   // its bytes are wrong; otherwise they only could not be read
+  };
+  using Entries = std::map<Position, Entry>;  // by last position
+
+  struct Readable {
+    Stored stored;
+    size_t span_count = 0;  // how many entries it stands for
+  };
+
+  // The first era has no lineage yet, and an origin of 0.
+  Era(std::shared_ptr<Catalog> catalog, uint64_t lineage, Position origin);
+
+  uint64_t lineage() const { return lineage_; }
+  Position origin() const { return origin_; }
+  const Mark& floor() const { return floor_; }
+  const Mark& sealed() const { return sealed_; }
+  const Mark& applied() const { return applied_; }
+  const Entries& entries() const { return entries_; }
+  // The entries that end after `applied`, and the others.
+  const Tally& held() const { return held_; }
+  const Tally& readable() const { return readable_; }
+  size_t damaged_count() const { return damaged_.size(); }
+  // The applied spans that end after `position`, with bundles in place of their parts.
+  std::vector<Readable> readable_after(Position position) const;
+  // Of everything applied, expired or not.
+  const std::shared_ptr<const SpanNotes>& notes() const { return notes_; }
+  std::shared_ptr<const IdMap> ids() const;
+
+  // A lineage break reads this era up to `end`, whether or not that much has arrived.
+  void close(Position end);
+  std::optional<Position> end() const { return end_; }
+  bool complete() const { return end_ && applied_.position() >= *end_; }
+  Position read_through() const { return complete() ? *end_ : applied_.position(); }
+
+  // The end of the unbroken run from `applied`, durable or not.
+  Position reach() const;
+  std::vector<Gap> gaps(const Boundary& newest) const;
+  // The parts of damaged files that no patch covers yet.
+  std::vector<Range> damage() const;
+  // The same, without the files that may yet turn out sound.
+  std::vector<Range> proved_damage() const;
+
+  bool wants(Range range, SpanKind kind) const;
+  // `inner` are the span's inner boundaries; they may be left out if no span here lies inside it.
+  Verdict judge(const SpanHeader& header, std::span<const Boundary> inner) const;
+  // Whether the span would be a fork even if nothing were held.
+  bool conflicts_with_applied(const SpanHeader& header, std::span<const Boundary> inner) const;
+  bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
+
+  // Between these two a sealed span is on its way to the disk, and is judged as if it were here.
+  void expect(const SpanHeader& header) { expected_.push_back(header); }
+  void stop_expecting(const SpanHeader& header);
+
+  // Takes a span that was judged `apply` or `hold`, in place of those inside it, and applies all
+  // that it can. A span that has become needless meanwhile is retired.
+  void insert(Arrival arrival, bool durable);
+  // Puts a merger of applied spans in their place.
+  void replace(const Stored& merged);
+  // Keeps a merger of applied live spans beside them: a reader then opens one span, not hundreds.
+  void add_bundle(const Stored& bundle);
+  void mark_durable(std::span<const SpanPtr> spans);
+  // For good. A held file is dropped.
+  void mark_damaged(const Stored& stored);
+  // An applied file then counts as damaged, until `mark_readable`. Neither undoes `mark_damaged`.
+  void mark_unreadable(const Stored& stored);
+  void mark_readable(const Stored& stored);
+  // Drops the span that ends at `last`, unless it is applied.
+  void drop_held(Position last);
+  // Drops all beyond `reach`, and with them a lineage that only they had claimed.
+  void drop_all_held();
+
+  // Without names, which take long to copy: see `ids`. `floor` is `floor()` or ends an applied
+  // span.
+  Ledger ledger_at(const Mark& floor) const;
+  // Forgets the spans up to the ledger's floor, which may lie beyond `applied`.
+  void raise_floor(const Ledger& ledger);
+
+  // The files that have left since the last call.
+  std::vector<std::shared_ptr<const SpanFile>> take_retired() { return std::move(retired_); }
+  // Rises with every change.
+  uint64_t version() const { return version_; }
+  // Rises whenever applied rows may have gone: by deletion, expiry or repair.
+  uint64_t rewrites() const { return rewrites_; }
+
+ private:
+  Entry* entry_of(const Stored& stored);
+  const Entry* covering(Range range) const;
+  bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
+  Tally& tally_of(Position last) { return last > applied_.position() ? held_ : readable_; }
+  void put(Entry entry);
+  void patch(const Stored& part);
+  void erase_inside(Entries& entries, Range range);
+  void retire(const Stored& stored);
+  void advance();
+  void learn_names(const std::vector<NamedSeries>& names);
+  void learn_notes(const SpanNotes& notes);
+
+  std::shared_ptr<Catalog> catalog_;
+  uint64_t given_lineage_;
+  uint64_t lineage_;
+  Position origin_;
+  std::optional<Position> end_;
+  Mark floor_;
+  Mark sealed_;
+  Mark applied_;
+  Entries entries_;
+  Entries patches_;  // files inside a damaged one, until they cover it
+  std::map<Position, Readable> bundles_;
+  std::vector<SpanHeader> expected_;
+  std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
+  IdMap ids_;
+  mutable std::shared_ptr<const IdMap> shared_ids_;
+  std::vector<std::shared_ptr<const SpanFile>> retired_;
+  Tally held_;
+  Tally readable_;
+  std::set<Position> damaged_;  // of entries
+  uint64_t version_ = 0;
+  uint64_t rewrites_ = 0;
+};
+
+}  // namespace weir::storage

@@ -1,0 +1,122 @@
+#include "store/write/merge_plan.h"
+
+#include <fnmatch.h>
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "base/wire.h"
+
+namespace weir::storage {
+namespace {
+
+// An hour at 150,000 samples/s is 540 million rows. Larger files would make repair slow.
+constexpr uint64_t kCompactedRowsMax = 1'000'000'000;
+constexpr uint64_t kCompactedBytesMax = uint64_t{4} << 30;
+// The newest seals stay files of their own until the plant's checksums of them have come.
+constexpr uint64_t kSealsLeftAlone = 3;
+
+bool fits_one_file(const std::vector<Stored>& run, std::optional<Duration> shortest_retention) {
+  uint64_t rows = 0;
+  uint64_t bytes = 0;
+  for (const Stored& stored : run) {
+    rows += stored.header().row_count;
+    bytes += stored.span->size_bytes();
+  }
+  // A file expires with its newest write, so the oldest stays longer by the file's length.
+  const Duration length = run.back().header().last.log_time - run.front().header().after.log_time;
+  return rows <= kCompactedRowsMax && bytes <= kCompactedBytesMax &&
+         (!shortest_retention || length <= *shortest_retention / 8);
+}
+
+}  // namespace
+
+std::vector<Stored> plan_seal(const Era& era, Position after) {
+  std::vector<Stored> spans;
+  if (!era.complete() && era.applied().seals == era.sealed().seals) return spans;
+  for (Era::Readable& next : era.readable_after(std::max(after, era.sealed().position()))) {
+    if (next.stored.file && spans.empty()) continue;
+    if (next.stored.file) return spans;
+    spans.push_back(std::move(next.stored));
+    if (spans.back().header().closes_seal()) return spans;
+  }
+  return era.complete() ? spans : std::vector<Stored>();
+}
+
+std::vector<Stored> plan_bundle(const Era& era) {
+  const std::vector<Era::Readable> spans = era.readable_after(era.sealed().position());
+  for (const size_t size : {size_t{256}, size_t{16}}) {
+    std::vector<Stored> run;
+    size_t count = 0;
+    for (auto next = spans.rbegin(); next != spans.rend() && next->span_count < size &&
+                                     !next->stored.file && !next->stored.header().closes_seal();
+         ++next) {
+      run.push_back(next->stored);
+      count += next->span_count;
+    }
+    if (count >= size) return {run.rbegin(), run.rend()};
+  }
+  return {};
+}
+
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options) {
+  const std::optional<Duration> shortest_retention = Retention(options).shortest();
+  const uint64_t margin = era.complete() ? 0 : kSealsLeftAlone;
+  for (const uint64_t seals : {512, 64, 8}) {
+    std::vector<Stored> run;
+    for (const auto& [last, entry] : era.entries()) {
+      const SpanHeader& header = entry.stored.header();
+      if (last > era.sealed().position() || header.seals_after + margin > era.sealed().seals) break;
+      if (entry.damaged || !header.closes_seal()) {
+        run.clear();
+        continue;
+      }
+      if (header.seals_before % seals == 0) run.clear();
+      if (run.empty() && header.seals_before % seals != 0) continue;
+      run.push_back(entry.stored);
+      if (run.size() > 1 && header.seals_after == run.front().header().seals_before + seals &&
+          fits_one_file(run, shortest_retention)) {
+        return run;
+      }
+    }
+  }
+  return {};
+}
+
+Retention::Retention(const StoreOptions& options) : rules_(options.retention_rules) {
+  rules_.push_back({"*", options.retention});
+}
+
+std::optional<Duration> Retention::longest() const {
+  if (std::ranges::min(rules_, {}, &RetentionRule::keep).keep == 0ns) return std::nullopt;
+  return std::ranges::max(rules_, {}, &RetentionRule::keep).keep;
+}
+
+std::optional<Duration> Retention::shortest() const {
+  std::optional<Duration> shortest;
+  for (const RetentionRule& rule : rules_) {
+    if (rule.keep > 0ns) shortest = std::min(rule.keep, shortest.value_or(rule.keep));
+  }
+  return shortest;
+}
+
+bool Retention::expired(const SeriesView& name, Duration age) const {
+  const std::string text = fmt::format("{} {}", name.key, name.field);
+  const auto rule = std::ranges::find_if(rules_, [&](const RetentionRule& candidate) {
+    return ::fnmatch(candidate.pattern.c_str(), text.c_str(), FNM_NOESCAPE) == 0;
+  });
+  return rule != rules_.end() && rule->keep > 0ns && age >= rule->keep;
+}
+
+uint64_t Retention::stage(Duration age) const {
+  const std::optional<Duration> first = shortest();
+  if (!first || age < *first) return 0;
+  std::vector<std::pair<std::string, bool>> verdicts;
+  verdicts.reserve(rules_.size());
+  for (const RetentionRule& rule : rules_) {
+    verdicts.emplace_back(rule.pattern, rule.keep > 0ns && age >= rule.keep);
+  }
+  return checksum(wire::encode(verdicts)) % 999'999'999 + 1;
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,36 @@
+// Which spans to merge or expire next. Pure, and the same on every replica with the same settings.
+#pragma once
+
+#include "store/common/options.h"
+#include "store/write/era.h"
+
+namespace weir::storage {
+
+// Each of these gives adjacent spans to merge, or none.
+
+// The first closed seal past `after` that is no file yet, or the last live spans of a complete era.
+std::vector<Stored> plan_seal(const Era& era, Position after);
+// The newest live spans, once there are 16 of them, and again at 256.
+std::vector<Stored> plan_bundle(const Era& era);
+// The files of 8, 64 or 512 seals that begin at a multiple of that count, so that whatever two
+// replicas make nests or is disjoint.
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options);
+
+// Answers for rows whose write is `age` old.
+class Retention {
+ public:
+  explicit Retention(const StoreOptions& options);
+
+  // After this, no series is kept. Empty if some are kept for ever.
+  std::optional<Duration> longest() const;
+  std::optional<Duration> shortest() const;
+
+  bool expired(const SeriesView& name, Duration age) const;
+  // Changes whenever `expired` may; 0 while it is false for every series.
+  uint64_t stage(Duration age) const;
+
+ private:
+  std::vector<RetentionRule> rules_;  // the last one matches everything
+};
+
+}  // namespace weir::storage

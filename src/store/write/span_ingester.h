@@ -1,0 +1,131 @@
+// Brings spans into one era, and keeps its folder in step with it. On the loop.
+//
+// A sealed span is verified, judged, written and synced, and only then enters the era. A live span
+// waits in memory until it is next in line, and is applied once the journal has synced it.
+#pragma once
+
+#include "base/hash.h"
+#include "base/runtime.h"
+#include "store/common/options.h"
+#include "store/disk/segment_folder.h"
+#include "store/write/era.h"
+
+namespace weir::storage {
+
+// What arrives has lanes of the chain's own, so that no chain can delay another. Merges share a few
+// among all of a node's chains: they come due together, and each takes much memory.
+struct Lanes {
+  explicit Lanes(const std::string& source)
+      : live("live-" + source),
+        install{Lane("in0-" + source, Priority::bulk), Lane("in1-" + source, Priority::bulk)},
+        seal(fmt::format("seal{}", checksum(source) % 2), Priority::bulk),
+        tidy(fmt::format("tidy{}", checksum(source) % 2), Priority::tidy) {}
+
+  Lane live;                    // verifies and journals live spans
+  std::array<Lane, 2> install;  // one verifies while the other waits for the disk
+  Lane seal;
+  Lane tidy;                  // compaction, thinning and the scrub
+  Lane overdue_seal{"seal"};  // does not yield, since live spans pile up in memory
+  Lane bundle{"bundle", Priority::bulk};
+  Lane files{"store-files"};  // the small files, and removals
+};
+
+// What the parts of one store share.
+struct StoreContext {
+  Runtime& runtime;
+  FileSystem& fs;
+  StoreOptions options;
+  Lanes lanes{options.source};
+  std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
+  std::function<void()> changed;
+  uint64_t evicted_held_spans = 0;
+  Status disk_failure;  // of the latest write
+};
+
+// An era's folder, recovered but not yet in use.
+struct OpenedEra {
+  std::shared_ptr<SegmentFolder> shelf;
+  std::shared_ptr<Journal> journal;  // null at a plant
+  Recovered recovered;
+};
+
+class SpanIngester {
+ public:
+  using Done = Callback<Result<Verdict>>;
+
+  SpanIngester(StoreContext& context, uint64_t lineage, Position origin, OpenedEra opened);
+  SpanIngester(const SpanIngester&) = delete;
+  ~SpanIngester();
+
+  const Era& era() const { return era_; }
+  const std::shared_ptr<SegmentFolder>& shelf() const { return shelf_; }
+  const std::vector<LostFile>& lost() const { return lost_; }
+
+  // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
+  // rival history: those were never shown, and would keep this replica from ever catching up.
+  void offer(SharedBytes bytes, Position vouched, Done done);
+  // The same for a sealed span that the caller has written to a draft, which this call takes over.
+  void offer(Draft draft, Position vouched, Done done);
+  // The same, but if the draft's `range` is applied and still in memory, the draft takes the place
+  // of those live spans, provided that it holds exactly what they do (span/copy_check.h).
+  void offer_seal(Draft draft, Range range, Done done);
+  void append(const SpanPtr& span);
+
+  // For a file that is known to be wrong: it is never read again, even after a restart.
+  void condemn(const Stored& stored);
+  void drop_held(Callback<Status> done);
+  void close(Position end) { era_.close(end); }
+
+  // Changes the era, then catches up with the consequences.
+  template <class Change>
+  void change(Change change) {
+    change(era_);
+    settle();
+  }
+
+  // Durably expires the spans up to `floor`, which ends an applied span.
+  void expire(const Mark& floor, Callback<Status> done);
+  // Takes over a peer's ledger, in place of spans that can no longer be had.
+  void adopt_ledger(std::string bytes, Callback<Status> done);
+  // For a lane: makes the ledger at `floor`.
+  absl::AnyInvocable<Ledger()> ledger_maker(const Mark& floor) const;
+
+  // Removes the retired files that nobody reads any more.
+  void sweep();
+
+ private:
+  struct Candidate;
+  struct Retired {
+    std::weak_ptr<const SpanFile> file;
+    std::string path;
+  };
+
+  std::shared_ptr<const IdMap> known_ids() const;
+  const Lane& next_install_lane();
+  Callback<Result<Candidate>> then_admit(Position vouched, Done done);
+
+  bool sealing_is_far_behind() const;
+  void admit(Candidate candidate, Done done);
+  void install(Candidate candidate, Done done);
+  bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
+  void settle();
+  void write_journal();
+  void fail_journal(Range range, const Status& failure);
+  void write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done);
+
+  StoreContext& context_;
+  Era era_;
+  std::shared_ptr<SegmentFolder> shelf_;
+  std::shared_ptr<Journal> journal_;
+  std::vector<LostFile> lost_;
+  std::vector<Retired> retired_;
+  std::multimap<Position, Done> waiting_;  // for `applied` to reach a live span
+  bool journal_busy_ = false;
+  bool ledger_busy_ = false;
+  Position trimmed_;
+  uint64_t installs_ = 0;
+  uint64_t announced_version_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::storage

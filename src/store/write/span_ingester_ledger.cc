@@ -1,0 +1,63 @@
+// The ingester's ledger: how an era's floor rises, by expiry or from a peer.
+#include <algorithm>
+
+#include "store/write/span_ingester.h"
+
+namespace weir::storage {
+
+absl::AnyInvocable<Ledger()> SpanIngester::ledger_maker(const Mark& floor) const {
+  return [ledger = era_.ledger_at(floor), ids = era_.ids(), catalog = context_.catalog]() mutable {
+    for (SeriesId id = 0; id < std::min(ledger.floor.series, ids->end()); ++id) {
+      if (const auto known = ids->to_store(id)) {
+        ledger.names.push_back({id, catalog->name(*known).copy()});
+      }
+    }
+    return std::move(ledger);
+  };
+}
+
+void SpanIngester::expire(const Mark& floor, Callback<Status> done) {
+  write_ledger(ledger_maker(floor), std::move(done));
+}
+
+void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {
+  context_.runtime.offload(
+      context_.lanes.files, [bytes = std::move(bytes)] { return decode_ledger(bytes); },
+      lifetime_.guard([this, done = std::move(done)](Result<Ledger> ledger) mutable {
+        if (!ledger.ok()) return done(ledger.status());
+        if (ledger->floor.position() <= era_.applied().position()) return done(ok());
+        const bool rival =
+            era_.contradicts(ledger->lineage, ledger->notes.epochs, ledger->floor.boundary);
+        if (rival && era_.reach() > era_.origin()) {
+          return done(refused("the peer holds another history of {}", context_.options.source));
+        }
+        auto write = [this, ledger = std::move(ledger),
+                      done = std::move(done)](const Status& status) mutable {
+          if (!status.ok()) return done(status);
+          write_ledger([ledger = std::move(ledger)]() mutable { return std::move(ledger); },
+                       std::move(done));
+        };
+        rival ? drop_held(std::move(write)) : write(ok());
+      }));
+}
+
+void SpanIngester::write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done) {
+  if (ledger_busy_) return done(unavailable("the ledger is being written"));
+  ledger_busy_ = true;
+  context_.runtime.offload(
+      context_.lanes.files,
+      [shelf = shelf_, make = std::move(make)]() mutable -> Result<Ledger> {
+        WEIR_ASSIGN(Ledger ledger, make());
+        WEIR_TRY(shelf->write_ledger(encode_ledger(ledger)));
+        return ledger;
+      },
+      lifetime_.guard([this, done = std::move(done)](const Result<Ledger>& ledger) mutable {
+        ledger_busy_ = false;
+        context_.disk_failure = ledger.status();
+        if (ledger.ok()) era_.raise_floor(*ledger);
+        sweep();
+        done(ledger.status());
+      }));
+}
+
+}  // namespace weir::storage
