@@ -52,7 +52,7 @@ def signed_again(file, key_file):
 
 
 def from_a_later_release(file, key_file):
-    return signed_again(file[:8] + struct.pack("<H", 2) + file[10:], key_file)
+    return signed_again(file[:8] + struct.pack("<H", 3) + file[10:], key_file)
 
 
 def varint(number):

@@ -15,18 +15,18 @@ const SigningKey& key() {
 
 std::vector<std::string> files() {
   const std::string shard = "12345678";
-  const SpanLabel whole{
-      .range = {{1}, {2}}, .size_bytes = 8, .content_hash = checksum(shard), .shard_bytes = 8};
+  const SpanLabel whole{.range = {{1}, {2}}, .size_bytes = 8, .shard_bytes = 8};
   SpanLabel cut = whole;
+  cut.kind = SpanKind::sealed;
   cut.size_bytes = 15;
   cut.data_shards = 2;
-  const Manifest manifest{
-      .lineage = 7,
-      .epochs = {{{1}, 7}},
-      .seals = {{}},
-      .health = {.nodes_down = {"b"}, .alarms = {{"c", "m", "a"}}},
-      .packets = {
-          {whole, 0, 0, sha256(shard)}, {cut, 0, 1, sha256(shard)}, {cut, 0, 3, sha256(shard)}}};
+  const Manifest manifest{.lineage = 7,
+                          .epochs = {{{1}, 7}},
+                          .seals = {{}},
+                          .health = {.nodes_down = {"b"}, .alarms = {{"c", "m", "a"}}},
+                          .packets = {{{{whole}}, sha256(shard)},
+                                      {{{cut, 0, 1}}, sha256(shard)},
+                                      {{{cut, 0, 0}, {cut, 0, 3}}, sha256(shard)}}};
   return {write_head("s01", manifest, {&key(), 1}) + shard + shard + shard};
 }
 

@@ -29,7 +29,7 @@ class Receiver {
     newest = head.manifest;
     const auto lacks = [&](const SpanLabel& span) { return store->wants(span.range, span.kind); };
     Unpacked unpacked = unpack(head, file, [&](const PacketLabel& label) {
-      return lacks(label.span) && reassembler.wants(label);
+      return lacks(label.terms[0].span) && reassembler.wants(label);
     });
     for (Packet& packet : unpacked.packets) reassembler.add(std::move(packet));
     if (newest.counter % 16 == 0) reassembler.retain(lacks);

@@ -35,6 +35,7 @@ Status Span::load_trailer() {
   if (front.raw(kSpanMagic.size()) != kSpanMagic) return corrupt("this is not a span");
 
   WEIR_ASSIGN(const std::string suffix, read(size_bytes_ - kSpanSuffixBytes, kSpanSuffixBytes));
+  fingerprint_ = ByteReader(std::string_view(suffix).substr(sizeof(uint32_t))).fixed<uint64_t>();
   ByteReader back(suffix);
   const auto trailer_size = back.fixed<uint32_t>();
   if (trailer_size > std::min(size_bytes_ - kFrameBytes, kTrailerBytesMax)) {

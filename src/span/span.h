@@ -35,7 +35,9 @@ class Span {
   // its rows use and, if a merge made it, those that its deletions list.
   Result<std::vector<NamedSeries>> names() const;
 
-  // The encoded form, for shipping.
+  // The encoded form, for shipping. Its fingerprint is the checksum that vouches for every byte, so
+  // two spans with the same one have the same bytes.
+  uint64_t fingerprint() const { return fingerprint_; }
   uint64_t size_bytes() const { return size_bytes_; }
   Result<std::string> read(uint64_t offset, size_t size) const;
   // All of it; without a copy if the span was opened over bytes.
@@ -53,6 +55,7 @@ class Span {
   SharedBytes bytes_;
   std::shared_ptr<const File> file_;
   uint64_t size_bytes_ = 0;
+  uint64_t fingerprint_ = 0;
   std::unique_ptr<SpanLayout> layout_;
 };
 

@@ -7,7 +7,6 @@
 namespace weir {
 namespace {
 
-constexpr size_t kHashChunkBytes = 1 << 20;
 // A span gets a further data shard for each this part of the largest shard.
 constexpr uint32_t kShardSizeRange = 8;
 
@@ -18,18 +17,11 @@ SpanLabel shape_of(const Span& span, uint32_t shard_bytes_max) {
   SpanLabel shape = cut_of(header.kind, span.size_bytes(), shard_bytes_max);
   shape.range = range_of(header);
   shape.last_hash = header.last.hash;
+  shape.fingerprint = span.fingerprint();
   return shape;
 }
 
 }  // namespace
-
-uint64_t content_hash(std::string_view bytes) {
-  uint64_t hash = 0;
-  for (size_t offset = 0; offset < bytes.size(); offset += kHashChunkBytes) {
-    hash = checksum(bytes.substr(offset, kHashChunkBytes), hash);
-  }
-  return hash;
-}
 
 SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max) {
   SpanLabel cut{.kind = kind, .size_bytes = size_bytes};
@@ -47,28 +39,17 @@ CutSpan::CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards)
       shape_(shape_of(*span_, shard_bytes_max)),
       parity_shards_(parity_shards) {}
 
-Result<Packet> CutSpan::packet(uint32_t stripe, uint32_t shard) {
-  if (!content_hash_) content_hash_ = check_and_hash();
-  Packet packet{.label = {.span = shape_, .stripe = stripe, .shard = shard}};
-  WEIR_ASSIGN(packet.label.span.content_hash, *content_hash_);
-  WEIR_ASSIGN(packet.bytes, shard_bytes(stripe, shard));
-  packet.label.hash = sha256(*packet.bytes);
-  return packet;
+Result<SharedBytes> CutSpan::shard(uint32_t stripe, uint32_t shard) {
+  if (!checked_) checked_ = check();
+  WEIR_TRY(*checked_);
+  return shard_bytes(stripe, shard);
 }
 
-Result<uint64_t> CutSpan::check_and_hash() const {
-  if (!PacketLabel{.span = shape_}.well_formed()) {
+Status CutSpan::check() const {
+  if (!Term{.span = shape_}.well_formed()) {
     return too_large("a span of {} bytes cannot cross the link", shape_.size_bytes);
   }
-  WEIR_TRY(verify_bytes(*span_));
-  uint64_t hash = 0;
-  std::string buffer;
-  for (uint64_t offset = 0; offset < shape_.size_bytes; offset += kHashChunkBytes) {
-    const size_t size = std::min(kHashChunkBytes, shape_.size_bytes - offset);
-    WEIR_ASSIGN(const std::string_view chunk, span_->view(offset, size, buffer));
-    hash = checksum(chunk, hash);
-  }
-  return hash;
+  return verify_bytes(*span_);
 }
 
 Result<SharedBytes> CutSpan::shard_bytes(uint32_t stripe, uint32_t shard) {
@@ -96,16 +77,34 @@ Result<std::string> CutSpan::read_padded(uint64_t offset, size_t size) const {
   return bytes;
 }
 
-CutPackets cut(const std::vector<ShardOrder>& orders) {
+CutPackets cut(const std::vector<PacketOrder>& orders) {
   CutPackets made;
-  for (const ShardOrder& order : orders) {
-    if (Result<Packet> packet = order.span->packet(order.stripe, order.shard); packet.ok()) {
-      made.packets.push_back(*std::move(packet));
-    } else {
-      made.failures.emplace_back(order.span->span(), packet.status());
+  for (const PacketOrder& order : orders) {
+    Packet packet;
+    std::string sum;
+    for (const auto& [span, stripe, shard] : order) {
+      Result<SharedBytes> bytes = span->shard(stripe, shard);
+      if (!bytes.ok()) {
+        made.failures.emplace_back(span->span(), bytes.status());
+        break;
+      }
+      packet.label.terms.push_back({span->shape(), stripe, shard});
+      packet.bytes = *std::move(bytes);
+      if (order.size() > 1) xor_into(sum, *packet.bytes);
     }
+    if (packet.label.terms.size() < order.size()) continue;
+    if (order.size() > 1) packet.bytes = share(std::move(sum));
+    packet.label.hash = sha256(*packet.bytes);
+    made.packets.push_back(std::move(packet));
   }
   return made;
+}
+
+CutPackets cut(const std::vector<ShardOrder>& orders) {
+  std::vector<PacketOrder> plain;
+  plain.reserve(orders.size());
+  for (const ShardOrder& order : orders) plain.push_back({order});
+  return cut(plain);
 }
 
 std::vector<SharedBytes> pack(const std::string& source, Manifest manifest,

@@ -10,43 +10,40 @@
 
 namespace weir {
 
-// What a packet adds to its file besides its bytes, at most.
-inline constexpr uint32_t kLabelBytes = 88;
-
-// SpanLabel::content_hash: the checksum of each MiB in turn, seeded with that of the one before.
-uint64_t content_hash(std::string_view bytes);
+// What a packet with one term adds to its file besides its bytes, at most, and each further term.
+inline constexpr uint32_t kLabelBytes = 89;
+inline constexpr uint32_t kTermBytes = 56;
 
 // How a span of `size_bytes` is cut. Only the size and the cut are filled in. A live span is
 // repeated rather than coded, so each of its pieces is a stripe of its own.
 SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max);
 
-// The loop reads `span` and `shape`, which never change. One lane at a time calls `packet`.
+// The loop reads `span` and `shape`, which never change. One lane at a time calls `shard`.
 class CutSpan {
  public:
   CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards);
 
   const SpanPtr& span() const { return span_; }
-  // All but the content hash.
   const SpanLabel& shape() const { return shape_; }
   uint32_t shards_per_stripe() const { return shape_.data_shards + parity_shards_; }
 
   // The first call reads the whole span, so that no damaged one is ever signed. A stripe's parity
   // stays in memory from the first of it that is asked for to the last.
-  Result<Packet> packet(uint32_t stripe, uint32_t shard);
+  Result<SharedBytes> shard(uint32_t stripe, uint32_t shard);
 
  private:
-  Result<uint64_t> check_and_hash() const;
+  Status check() const;
   Result<SharedBytes> shard_bytes(uint32_t stripe, uint32_t shard);
   Result<std::string> read_padded(uint64_t offset, size_t size) const;
 
   const SpanPtr span_;
   const SpanLabel shape_;
   const uint32_t parity_shards_;
-  std::optional<Result<uint64_t>> content_hash_;
+  std::optional<Status> checked_;
   std::map<std::pair<uint32_t, uint32_t>, std::string> parity_;
 };
 
-// A packet that is yet to be made.
+// A shard that is yet to be read.
 struct ShardOrder {
   std::shared_ptr<CutSpan> span;
   uint32_t stripe = 0;
@@ -55,12 +52,17 @@ struct ShardOrder {
   uint64_t cost_bytes() const { return span->shape().shard_bytes + kLabelBytes; }
 };
 
+// A packet that is yet to be made: the XOR of one to kTermsMax different shards.
+using PacketOrder = std::vector<ShardOrder>;
+
 struct CutPackets {
   std::vector<Packet> packets;
   std::vector<std::pair<SpanPtr, Status>> failures;
 };
 
-// On a lane.
+// On a lane. A packet with a shard that cannot be read is left out.
+CutPackets cut(const std::vector<PacketOrder>& orders);
+// The same, with a plain packet for each shard.
 CutPackets cut(const std::vector<ShardOrder>& orders);
 
 // A whole file as pieces to be written in order: the signed head, then each packet's bytes.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "link/format/manifest_v1.h"
 
 namespace weir {
 namespace {
@@ -80,7 +81,8 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
     return reject(head, Rejection::too_new, "format version {}; this release reads up to {}",
                   head.version, kDiodeFileVersion);
   }
-  Result<Manifest> manifest = wire::decode<Manifest>(envelope.manifest);
+  Result<Manifest> manifest = head.version == 1 ? decode_manifest_v1(envelope.manifest)
+                                                : wire::decode<Manifest>(envelope.manifest);
   if (!manifest.ok() || manifest->standing > Standing::exported ||
       manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
       !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
@@ -88,7 +90,7 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
   }
   head.manifest = *std::move(manifest);
   head.file_bytes = head.head_bytes;
-  for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.span.shard_bytes;
+  for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.size_bytes();
   return head.file_bytes <= kFileBytesMax ||
          reject(head, Rejection::corrupt, "it claims {} bytes", head.file_bytes);
 }
@@ -100,10 +102,10 @@ Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wa
   if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
   uint64_t end = head.head_bytes;
   for (const PacketLabel& label : head.manifest.packets) {
-    end += label.span.shard_bytes;
+    end += label.size_bytes();
     if (end > size) break;
     if (!wanted(label)) continue;
-    Result<std::string> bytes = read(end - label.span.shard_bytes, label.span.shard_bytes);
+    Result<std::string> bytes = read(end - label.size_bytes(), label.size_bytes());
     if (bytes.ok() && sha256(*bytes) == label.hash) {
       unpacked.packets.push_back({label, share(*std::move(bytes))});
     } else if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) {

@@ -17,8 +17,7 @@ bool all(const PacketLabel& /*label*/) { return true; }
 Packet packet_of(uint64_t last, const std::string& bytes) {
   SpanLabel span = cut_of(SpanKind::live, bytes.size(), kShardBytesMax);
   span.range = {{last - 1}, {last}};
-  span.content_hash = content_hash(bytes);
-  return {{.span = span, .hash = sha256(bytes)}, share(bytes)};
+  return {{.terms = {{span}}, .hash = sha256(bytes)}, share(bytes)};
 }
 
 std::string make_file(const std::vector<SigningKey>& keys = {kKey}) {
@@ -82,8 +81,8 @@ TEST(DiodeFile, EachWrongSenderHasItsCause) {
   EXPECT_EQ(contents(make_file({})), "unsigned");
   EXPECT_EQ(contents(make_file({kNextKey})), "unknown_key");
   EXPECT_EQ(contents(write_head("s02", {}, {&kKey, 1})), "misdelivered");
-  EXPECT_EQ(contents(write_head("s01", {}, {&kKey, 1}, 2)), "too_new");
-  EXPECT_EQ(contents(write_head("s01", {}, {&kNextKey, 1}, 2)), "unknown_key");
+  EXPECT_EQ(contents(write_head("s01", {}, {&kKey, 1}, 3)), "too_new");
+  EXPECT_EQ(contents(write_head("s01", {}, {&kNextKey, 1}, 3)), "unknown_key");
   EXPECT_EQ(contents("PK\3\4 some other file altogether"), "corrupt");
 }
 
@@ -97,7 +96,7 @@ TEST(DiodeFile, AlteredManifestWithAMendedChecksumIsUnsigned) {
 
 TEST(DiodeFile, SignedNonsenseIsCorrupt) {
   Packet packet = packet_of(1, "first");
-  packet.label.span.data_shards = 0;
+  packet.label.terms[0].span.data_shards = 0;
   EXPECT_EQ(contents(write_head("s01", {.packets = {packet.label}}, {&kKey, 1})), "corrupt");
 }
 

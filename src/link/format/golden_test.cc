@@ -31,11 +31,11 @@ TEST(Golden, DiodeFileOfVersion1Opens) {
   const Rows rows = read_all_rows(Span::open(unpacked.packets[0].bytes).value()).value();
   EXPECT_EQ(rows.bits, std::vector{std::bit_cast<uint64_t>(230.1)});
 
-  const SpanLabel& label = unpacked.packets[1].label.span;
+  const SpanLabel& label = unpacked.packets[1].label.terms.at(0).span;
   std::string stripe = std::string(label.shard_bytes, '\0') + *unpacked.packets[1].bytes;
-  const ParityShard parity{unpacked.packets[2].label.shard, *unpacked.packets[2].bytes};
+  const ParityShard parity{unpacked.packets[2].label.terms.at(0).shard, *unpacked.packets[2].bytes};
   rebuild_stripe(stripe, label.data_shards, {0}, {&parity, 1});
-  EXPECT_EQ(content_hash(stripe.substr(0, label.size_bytes)), label.content_hash);
+  EXPECT_EQ(checksum(stripe.substr(0, label.size_bytes)), label.fingerprint);
 }
 
 TEST(Golden, NoteOfVersion1Opens) {

@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <ranges>
+
 #include "link/format/cut_span.h"
 #include "span/reader.h"
 #include "span/rows.h"
@@ -21,6 +23,12 @@ std::string text_of(Range range) { return fmt::format("{} to {}", range.after + 
 std::string text_of(const Boundary& boundary) {
   return fmt::format("position {}, hash {:016x}, {}", boundary.position, boundary.hash,
                      format_wall(boundary.wall_ns));
+}
+
+std::string text_of(const Term& term) {
+  return fmt::format("{} {}, stripe {} of {}, {} shard {}", name_of(term.span.kind),
+                     text_of(term.span.range), term.stripe + 1, term.span.stripes(),
+                     term.is_parity() ? "parity" : "data", term.shard + 1);
 }
 
 class Inspector {
@@ -154,13 +162,11 @@ class Inspector {
     const Unpacked unpacked = unpack(head, file, [](const PacketLabel&) { return true; });
     line("packets", "{} listed, {} whole", head.manifest.packets.size(), unpacked.packets.size());
     for (const PacketLabel& label : head.manifest.packets) {
-      const SpanLabel& cut = label.span;
       const auto packet = std::ranges::find(unpacked.packets, label, &Packet::label);
       const bool whole = packet != unpacked.packets.end();
-      line("packet", "{} {}, stripe {} of {}, {} shard {}, {} bytes{}", name_of(cut.kind),
-           text_of(cut.range), label.stripe + 1, cut.stripes(),
-           label.shard < cut.data_shards ? "data" : "parity", label.shard + 1, cut.shard_bytes,
+      line("packet", "{}, {} bytes{}", text_of(label.terms.front()), label.size_bytes(),
            whole ? "" : ": MISSING OR DAMAGED");
+      for (const Term& term : label.terms | std::views::drop(1)) line("  xor", "{}", text_of(term));
       if (options_.rows && whole && label.is_whole_span()) {
         WEIR_ASSIGN(const SpanPtr inside, Span::open(packet->bytes));
         WEIR_TRY(span(inside));

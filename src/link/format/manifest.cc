@@ -4,12 +4,30 @@
 
 namespace weir {
 
-bool PacketLabel::well_formed() const {
+bool Term::well_formed() const {
   return span.range.after < span.range.last && span.kind <= SpanKind::sealed &&
          span.size_bytes <= kSpanBytesMax && span.data_shards >= 1 &&
          span.data_shards <= kDataShardsMax && span.shard_bytes >= 1 &&
          span.shard_bytes <= kShardBytesMax && span.stripes() <= kStripesMax &&
          stripe < span.stripes() && shard < kShardsMax;
+}
+
+bool PacketLabel::well_formed() const {
+  const auto fits = [&](const Term& term) {
+    return term.well_formed() && (terms.size() == 1 || term.span.kind == SpanKind::sealed) &&
+           std::ranges::count(terms, term) == 1;
+  };
+  return !terms.empty() && terms.size() <= kTermsMax && std::ranges::all_of(terms, fits);
+}
+
+uint32_t PacketLabel::size_bytes() const {
+  uint32_t size = 0;
+  for (const Term& term : terms) size = std::max(size, term.span.shard_bytes);
+  return size;
+}
+
+bool PacketLabel::is_whole_span() const {
+  return terms.size() == 1 && terms[0].shard == 0 && size_bytes() == terms[0].span.size_bytes;
 }
 
 bool Manifest::still_sends(Range gap) const {

@@ -17,6 +17,7 @@ inline constexpr uint32_t kShardBytesMax = 1 << 20;
 inline constexpr uint32_t kDataShardsMax = 32;
 inline constexpr uint32_t kShardsMax = 128;  // of one stripe, parity included
 inline constexpr uint64_t kStripesMax = 1 << 16;
+inline constexpr size_t kTermsMax = 8;  // of one packet
 // About 34 bytes each. The first that a restored plant opened says just where it parted.
 inline constexpr size_t kEpochsListed = 256;
 inline constexpr size_t kLandmarksMax = 128;  // two for each bit of a position
@@ -28,7 +29,7 @@ struct SpanLabel {
   SpanKind kind = SpanKind::live;
   uint64_t last_hash = 0;  // of the boundary at `range.last`
   uint64_t size_bytes = 0;
-  uint64_t content_hash = 0;
+  uint64_t fingerprint = 0;  // Span::fingerprint
   uint32_t data_shards = 1;
   uint32_t shard_bytes = 0;
 
@@ -37,16 +38,28 @@ struct SpanLabel {
   auto operator<=>(const SpanLabel&) const = default;
 };
 
-// One shard of `span.shard_bytes` bytes. A small live span is its own only shard.
-struct PacketLabel {
+// Names one shard, of `span.shard_bytes` bytes. A small live span is its own only shard.
+struct Term {
   SpanLabel span;
   uint32_t stripe = 0;
   uint32_t shard = 0;  // parity from `span.data_shards` up
-  Digest hash{};
 
   // Whether the numbers are within the limits above, and agree with each other.
   bool well_formed() const;
-  bool is_whole_span() const { return shard == 0 && span.shard_bytes == span.size_bytes; }
+  bool is_parity() const { return shard >= span.data_shards; }
+  auto operator<=>(const Term&) const = default;
+};
+
+// A packet is the XOR of its terms' shards, each padded with zeros to the length of the longest.
+// One with a single term is plain. A live span always travels plain.
+struct PacketLabel {
+  std::vector<Term> terms;
+  Digest hash{};
+
+  bool well_formed() const;
+  uint32_t size_bytes() const;
+  SpanKind kind() const { return terms.front().span.kind; }
+  bool is_whole_span() const;
   bool operator==(const PacketLabel&) const = default;
 };
 

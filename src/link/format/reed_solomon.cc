@@ -47,6 +47,18 @@ std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shar
   return parity;
 }
 
+void xor_into(std::string& sum, std::string_view term) {
+  // ISA-L's own XOR needs aligned buffers. Memory is the limit either way.
+  using Block = uint8_t __attribute__((vector_size(64), aligned(1), may_alias));
+  if (sum.size() < term.size()) sum.resize(term.size());
+  char* const out = sum.data();
+  size_t done = 0;
+  for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
+    *reinterpret_cast<Block*>(out + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
+  }
+  for (; done < term.size(); ++done) out[done] ^= term[done];
+}
+
 void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,
                     const std::vector<uint32_t>& missing, std::span<const ParityShard> parity) {
   WEIR_CHECK(missing.size() == parity.size());

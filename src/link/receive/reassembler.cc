@@ -26,7 +26,7 @@ class Spool {
   Status append(const Packet& packet) {
     WEIR_ASSIGN(const auto file, fs_.open(path_, OpenMode::update));
     WEIR_TRY(file->write(slots_.size() * label_.shard_bytes, *packet.bytes));
-    slots_.emplace_back(packet.label.stripe, packet.label.shard);
+    slots_.emplace_back(packet.label.terms[0].stripe, packet.label.terms[0].shard);
     return ok();
   }
 
@@ -62,8 +62,10 @@ class Spool {
       rebuilt += missing.size();
     }
     bytes.resize(label_.size_bytes);
-    if (content_hash(bytes) != label_.content_hash) return corrupt("wrong content hash");
-    return share(std::move(bytes));
+    SharedBytes whole = share(std::move(bytes));
+    WEIR_ASSIGN(const SpanPtr span, Span::open(whole));
+    WEIR_TRY(verify_bytes(*span));
+    return whole;
   }
 
   void remove() {
@@ -106,7 +108,9 @@ Reassembler::Reassembler(Runtime& runtime, FileSystem& fs, ReassemblerOptions op
 
 Reassembler::~Reassembler() = default;
 
-bool Reassembler::wants(const PacketLabel& label) const {
+bool Reassembler::wants(const PacketLabel& packet) const {
+  if (packet.terms.size() != 1) return false;
+  const Term& label = packet.terms[0];
   const auto partial = partials_.find(label.span);
   if (partial == partials_.end()) return true;
   const auto stripe = partial->second->stripes.find(label.stripe);
@@ -115,11 +119,12 @@ bool Reassembler::wants(const PacketLabel& label) const {
 }
 
 void Reassembler::add(Packet packet) {
-  const PacketLabel label = packet.label;
-  if (!label.well_formed() || packet.bytes->size() != label.span.shard_bytes || !wants(label)) {
+  if (!packet.label.well_formed() || packet.bytes->size() != packet.label.size_bytes() ||
+      !wants(packet.label)) {
     return;
   }
-  const bool whole = label.is_whole_span();
+  const Term label = packet.label.terms[0];
+  const bool whole = packet.label.is_whole_span();
   if (stats_.queue_bytes + packet.bytes->size() > options_.queue_bytes_max ||
       (!whole && !make_room(label.span))) {
     ++stats_.dropped_shards;

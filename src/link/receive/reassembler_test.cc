@@ -30,11 +30,11 @@ class ReassemblerTest : public testing::Test {
 
   // By stripe, then shard.
   static std::vector<Packet> packets_of(const SpanPtr& span, uint32_t parity = kParity) {
-    CutSpan cut_span(span, 256, parity);
+    const auto cut_span = std::make_shared<CutSpan>(span, 256, parity);
     std::vector<Packet> packets;
-    for (uint32_t stripe = 0; stripe < cut_span.shape().stripes(); ++stripe) {
-      for (uint32_t shard = 0; shard < cut_span.shards_per_stripe(); ++shard) {
-        packets.push_back(*cut_span.packet(stripe, shard));
+    for (uint32_t stripe = 0; stripe < cut_span->shape().stripes(); ++stripe) {
+      for (uint32_t shard = 0; shard < cut_span->shards_per_stripe(); ++shard) {
+        packets.push_back(cut(std::vector{ShardOrder{cut_span, stripe, shard}}).packets.at(0));
       }
     }
     return packets;
@@ -60,8 +60,9 @@ TEST_F(ReassemblerTest, AnyShardsAsManyAsTheDataGiveTheSpanInAnyOrder) {
     std::vector<Packet> packets = packets_of(span);
     std::ranges::shuffle(packets, random);
     std::map<uint32_t, uint32_t> lost;
-    std::erase_if(packets,
-                  [&](const Packet& shard) { return ++lost[shard.label.stripe] <= kParity; });
+    std::erase_if(packets, [&](const Packet& shard) {
+      return ++lost[shard.label.terms[0].stripe] <= kParity;
+    });
     add(std::span(packets).subspan(1));
     ASSERT_EQ(delivered_.size(), tick - 1);
     add(std::span(packets).first(1));

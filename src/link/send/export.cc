@@ -40,12 +40,14 @@ Status Export::write(const std::function<Status(std::string_view piece)>& sink) 
   };
 
   for (const SpanPtr& span : spans_) {
-    CutSpan cut_span(span, kShardBytesMax, 0);
-    const SpanLabel& shape = cut_span.shape();
-    for (uint64_t shard = 0; shard < shape.stripes() * shape.data_shards; ++shard) {
+    const auto cut_span = std::make_shared<CutSpan>(span, kShardBytesMax, 0);
+    const SpanLabel& shape = cut_span->shape();
+    for (uint32_t shard = 0; shard < shape.stripes() * shape.data_shards; ++shard) {
       while (!room.take(shape.shard_bytes + kLabelBytes)) WEIR_TRY(flush());
-      WEIR_ASSIGN(packets.emplace_back(),
-                  cut_span.packet(shard / shape.data_shards, shard % shape.data_shards));
+      CutPackets made = cut(
+          std::vector{ShardOrder{cut_span, shard / shape.data_shards, shard % shape.data_shards}});
+      if (!made.failures.empty()) return made.failures.front().second;
+      packets.push_back(std::move(made.packets.front()));
     }
   }
   return flush();

@@ -109,7 +109,7 @@ TEST(Sender, NothingOlderThanTheOutagePlusTwoCatchUpsIsSentAgain) {
   link.plant.outbox->on_put = [&](const std::string& file) {
     const Manifest manifest = manifest_of(file);
     for (const PacketLabel& packet : manifest.packets) {
-      const Duration first_row = *link.plant.written_after(packet.span.range.after);
+      const Duration first_row = *link.plant.written_after(packet.terms[0].span.range.after);
       oldest = std::max(oldest, link.scheduler.now() - first_row);
     }
   };

@@ -32,11 +32,11 @@ struct Destination {
   bool stopped = false;
 
   bool lacks(const PacketLabel& packet) const {
-    const Range range = packet.span.range;
+    const Range range = packet.terms[0].span.range;
     if (stopped) return false;
     // A replica that is still completing an earlier lineage counts in that one's positions.
     if (!holdings || holdings->era != holdings->breaks) return true;
-    const bool live = packet.span.kind == SpanKind::live;
+    const bool live = packet.kind() == SpanKind::live;
     if (range.last <= holdings->applied) {
       return !live && std::ranges::any_of(holdings->damaged,
                                           [&](const Range& run) { return run.overlaps(range); });
@@ -78,7 +78,7 @@ struct Intake::Job {
   Task live_sent;
 
   bool wanted(const PacketLabel& packet, bool bulk) const {
-    return bulk == (patient || packet.span.kind != SpanKind::live) &&
+    return bulk == (patient || packet.kind() != SpanKind::live) &&
            std::ranges::any_of(destinations, [&](const auto& to) { return to.lacks(packet); });
   }
 

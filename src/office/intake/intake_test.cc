@@ -145,9 +145,9 @@ TEST(Landing, AFreshFileStaysUntilItsSealedPacketsHaveBeenRead) {
   uint64_t sealed_from = 0;
   for (const SharedBytes& sent : world.link().sent) {
     const std::vector<PacketLabel> packets = read_head(*sent, keyring).manifest.packets;
-    if (packets.empty() || packets.back().span.kind != SpanKind::sealed) continue;
+    if (packets.empty() || packets.back().kind() != SpanKind::sealed) continue;
     file = *sent;
-    sealed_from = file.size() - packets.back().span.shard_bytes;
+    sealed_from = file.size() - packets.back().size_bytes();
   }
   ASSERT_FALSE(file.empty());
 

@@ -31,7 +31,7 @@ Installer::Installer(Environment environment, Store& store, const std::string& s
 
 void Installer::take(Reassembler& reassembler, std::vector<Packet> packets) {
   for (Packet& packet : packets) {
-    const SpanLabel& span = packet.label.span;
+    const SpanLabel& span = packet.label.terms[0].span;
     if (paused_ || !packet.label.well_formed() || packet.bytes->size() != span.shard_bytes ||
         !store_.wants(span.range, span.kind) || !reassembler.wants(packet.label)) {
       continue;
