@@ -58,8 +58,8 @@ class TwoConnections : public testing::Test {
   fake::Network network{scheduler};
   fake::Machine machine{network, "plant"};
   const Plan plan{Budget{}};
-  const Packet packet{{{.range = {Position{0}, Position{1}}, .size_bytes = 4, .shard_bytes = 4}},
-                      share("span")};
+  const Term term{{.range = {Position{0}, Position{1}}, .size_bytes = 4, .shard_bytes = 4}};
+  const Packet packet{{.terms = {term}}, share("span")};
   std::vector<uint64_t> counters;
   std::shared_ptr<Connection> first = std::make_shared<Connection>(counters);
   std::shared_ptr<Connection> second = std::make_shared<Connection>(counters);
