@@ -54,6 +54,29 @@ Files whose sensors run forward or backward pay two comparisons a row. Otherwise
 cells only where rows differ, so a shuffled wide file spills 32 bytes a row and not a cell. A test compares the
 result with trying every pair of rows, with room for seven marks in memory.
 
+## Sensors that never clash
+
+The check for clashes finds a missed sensor column only if two sensors share a time. InfluxDB 1's export of two meters that
+report a second apart loaded as one series, with `tags` as a text field beside it.
+
+| Option | |
+|---|---|
+| Add `tags` to the names of sensor columns | mends one file; `host`, `Plats` and `OBIS` merge as before |
+| Make every column of words a tag | `Status` would split one meter into a Good and a Bad series, just as silently |
+| Look for times that jump back or interleave | two meters that alternate evenly look like one at twice the rate |
+| Ask about any column whose words change under one key, unless its name or its words describe a reading | chosen |
+
+A needless question costs one option, and a wrong merge cannot be undone, so the lists of words only excuse. Numbers are the
+other way round, since most are readings: they are doubted only under a name such as Bay, or to the left of the times. None of the five real CSV
+data sets is asked about. Both of InfluxDB's exports say what their columns are, and so are read, not doubted. Version 2's has a header
+and types for each table, which the one-header walk could not take; it has a reader of its own.
+
+"Saved" counted cells sent, so 1,000 rows over 120 times said 1,000. The sort that finds clashes now counts repeats too. Only
+a file with repeated rows, or files that overlap, are counted again sample by sample, on the very lines that will be sent.
+
+306 variants of five samples, both exports among them, then found two faults: `Name,Tags` in capitals was refused, and row numbers
+written `0.0` were stored as a series. Both are mended.
+
 ## Speed
 
 Millions of samples a second into a running plant, on a machine with 30 to 60 other runnable threads. The last

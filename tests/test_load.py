@@ -151,6 +151,47 @@ def test_two_sensors_files_do_not_overwrite_each_other(tmp_path):
     assert weir("preview", *overlapping, "--measurement=m", check=False).returncode == 1
 
 
+def test_files_whose_rows_name_different_meters_are_not_merged(tmp_path):
+    files = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    for second, file in enumerate(files):
+        file.write_text(f"time,Plats,kWh\n{1700000000 + second},{file.stem},5\n")
+    done = weir("preview", *files, "--measurement=m", check=False)
+    assert done.returncode == 1 and "Column 'Plats' holds 'a'" in done.stderr
+    done = weir("preview", *files, "--measurement=m", "--tag-column=Plats", "--lines")
+    assert [line.split()[0] for line in done.stdout.splitlines()] == ["m,Plats=a", "m,Plats=b"]
+
+
+TIMES = [(1700000000 + row % 120) * 10**9 for row in range(1000)]
+REPEATING = {
+    "same rows": ({"m.csv": "time,a,b\n" + "".join(f"{t},1,NaN\n" for t in TIMES)}, []),
+    "corrections": (
+        {"m.csv": "time,a\n" + "".join(f"{t},{row}\n" for row, t in enumerate(TIMES))},
+        ["--keep-last"],
+    ),
+    "lines": (
+        {"m.lp": "".join(f"m,x=1,y=2 a=1 {t}\nm,y=2,x=1 a=2 {t}\n" for t in TIMES[:500])},
+        [],
+    ),
+    "two files": (
+        {
+            "m.csv": "time,a\n" + "".join(f"{t},1\n" for t in TIMES[:100]),
+            "m.lp": "".join(f"m a=2 {t}\n" for t in TIMES[100:]),
+        },
+        [],
+    ),
+}
+
+
+@pytest.mark.parametrize("name", REPEATING)
+def test_the_count_saved_is_the_count_stored(shared_cluster, tmp_path, name):
+    files, options = REPEATING[name]
+    for file, text in files.items():
+        (tmp_path / file).write_text(text)
+    done = load(shared_cluster, name, *(tmp_path / file for file in files), *options)
+    assert "Saved 120 samples" in done.stdout and "880 more repeated" in done.stdout
+    assert len(stored(shared_cluster, name)) == 120
+
+
 def test_a_wrong_token_or_node_is_refused_at_once(shared_cluster, tmp_path):
     (tmp_path / "m.csv").write_text("time,a\n1700000000,1\n")
     plant, office = shared_cluster.substations[0].nodes[0], shared_cluster.office[0]

@@ -1,13 +1,13 @@
 #include <map>
 
 #include "load/repeats.h"
+#include "load/sample_counter.h"
+#include "load/sensor_columns.h"
 #include "load/source.h"
 #include "load/values.h"
 
 namespace weir::load {
 namespace {
-
-constexpr size_t kMarksInMemory = (size_t{64} << 20) / sizeof(Mark);
 
 // The first few of many.
 std::string listed(const std::vector<std::string>& names) {
@@ -29,23 +29,24 @@ class CsvSource {
     WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order));
     TableWalk walk(layout_, options_, std::move(times));
     Doubts& doubts = walk.doubts();
-    RepeatFinder repeats(layout_, [this] {
-      return MarkSorter(file_.file_system(), options_.scratch_folder, kMarksInMemory);
-    });
+    RepeatFinder repeats(layout_, sorters_in(file_.file_system(), options_.scratch_folder));
+    SensorColumnFinder sensor_columns(layout_);
     Preview preview;
     WEIR_TRY(walk.run(file_, [&](const DataRow& data) {
       values.observe(data, doubts);
-      if (!options_.keep_last) repeats.add(data);
-      preview.add(data.time_ns, 0);
+      repeats.add(data);
+      sensor_columns.observe(data);
+      preview.cover(data.time_ns);
       return ok();
     }));
     if (walk.times().needs_month_first()) return survey(DateOrder::mdy);
 
     values.settle(doubts);
+    sensor_columns.settle(doubts);
     WEIR_ASSIGN(const auto clash, repeats.finish([this](const RepeatFinder::Visit& visit) {
       return walk_again(visit).status();
     }));
-    if (clash && !doubts.has(Doubt::skipped_hour)) {
+    if (clash && !options_.keep_last && !doubts.has(Doubt::skipped_hour)) {
       doubts.raise(
           Doubt::repeated_time,
           "lines {} and {} give different values for the same time. If a column tells "
@@ -55,6 +56,13 @@ class CsvSource {
     }
     WEIR_TRY(doubts.status());
     preview.samples = values.sample_count();
+    if (repeats.repeated_rows() > 0) {
+      const Source lines{{}, [this](const LineSink& sink) { return convert(sink); }};
+      WEIR_ASSIGN(const SampleCount count, count_samples({&lines}, file_.file_system(), options_));
+      preview.samples = count.kept;
+      preview.repeated = count.repeated;
+    }
+    preview.labels = sensor_columns.labels();
     preview.series = values.series_hashes();
     describe(walk, values, preview);
     return preview;
@@ -92,7 +100,7 @@ class CsvSource {
     for (size_t i = 0; i < layout_.columns.size(); ++i) {
       const Column& column = layout_.columns[i];
       std::string label = column.role == ColumnRole::time ? "time" : "ignored";
-      if (column.role == ColumnRole::tag) label = "tag";
+      if (column.names_series()) label = column.role == ColumnRole::measurement ? "name" : "tag";
       if (column.is_field()) label = values.describe(i);
       names[label].push_back(shown(column.name));
     }
@@ -105,8 +113,9 @@ class CsvSource {
     facts.emplace_back("time", listed(names["time"]) + ": " + walk.times().describe());
     names.erase("time");
     for (const auto& [label, columns] : names) facts.emplace_back(label, listed(columns));
-    facts.emplace_back(
-        "series", fmt::format("{} under {}", preview.series.size(), shown(build_key(layout_.key))));
+    const std::string under =
+        names.contains("name") ? "" : " under " + shown(build_key(layout_.key));
+    facts.emplace_back("series", fmt::format("{}{}", preview.series.size(), under));
     if (walk.skipped_rows() + values.dropped_count() > 0) {
       facts.emplace_back("left out", fmt::format("{} bad rows, {} cells that hold no value",
                                                  walk.skipped_rows(), values.dropped_count()));

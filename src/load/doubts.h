@@ -19,6 +19,8 @@ enum class Doubt : uint8_t {
   open_quote,
   bad_row,
   sensor_name,
+  sensor_column,
+  second_table,
   decimal_mark,
   stray_text,
   bad_value,

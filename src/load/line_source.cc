@@ -1,8 +1,7 @@
-#include <absl/container/flat_hash_set.h>
 #include <absl/strings/match.h>
 
-#include "base/hash.h"
 #include "load/cell.h"
+#include "load/sample_counter.h"
 #include "load/source.h"
 #include "plant/line_protocol.h"
 
@@ -16,7 +15,6 @@ constexpr int64_t kLikelyNsMin = 100'000'000'000'000'000;
 
 constexpr size_t kUntrustedBytes = kLineBytesMax + 1024;
 constexpr size_t kWindowBytes = kUntrustedBytes + (256 << 10);
-constexpr size_t kKnownKeysMax = 2'000'000;
 
 // A string may hold newlines, so only the parser knows where a line ends. It is given a window of
 // the file, and trusted for the lines that begin more than a line's limit before the window's end.
@@ -49,17 +47,10 @@ Status read_lines(const TextFile& file, int64_t unit_ns,
   return drain(true);
 }
 
-Status check_line(const Line& line, absl::flat_hash_set<uint64_t>& known_keys) {
+Status check_line(const Line& line, SampleCounter& counter) {
   if (line.fault != nullptr) return invalid("{}", line.fault);
   if (line.time_ns == kNoTimeNs) return invalid("it has no time, and would be stored as of now");
-  if (known_keys.size() > kKnownKeysMax) known_keys.clear();
-  if (known_keys.insert(checksum(line.key)).second) WEIR_TRY(canonical_key(line.key).status());
-  for (const Line::Field& field : line.fields) {
-    if (line.key.size() + field.name.size() > kNameBytesMax) {
-      return invalid("key and field are longer than {} bytes", kNameBytesMax);
-    }
-  }
-  return ok();
+  return counter.add(line);
 }
 
 Status convert(const TextFile& file, int64_t unit_ns, const LineSink& sink) {
@@ -84,6 +75,15 @@ Result<bool> begins_with_line_protocol(const TextFile& file) {
   return found;
 }
 
+// A user who says what the columns are for overrules the file's annotations.
+Result<Source> survey_table(const TextFile& file, const Options& options) {
+  const bool is_told = !options.time_column.empty() || !options.tag_columns.empty() ||
+                       !options.integer_columns.empty() || !options.text_columns.empty() ||
+                       !options.ignored_columns.empty();
+  const std::optional<char> delimiter = is_told ? std::nullopt : find_flux_delimiter(file);
+  return delimiter ? survey_flux(file, options, *delimiter) : survey_csv(file, options);
+}
+
 }  // namespace
 
 Result<Source> survey_line_protocol(const TextFile& file, const Options& options) {
@@ -92,14 +92,19 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   }
   WEIR_ASSIGN(const int64_t unit_ns, parse_precision(options.precision));
   Preview preview;
-  absl::flat_hash_set<uint64_t> known_keys;
+  SampleCounter counter(file.file_system(), options);
   WEIR_TRY(read_lines(file, unit_ns, [&](const Line& line) {
-    if (const Status status = check_line(line, known_keys); !status.ok()) {
+    if (const Status status = check_line(line, counter); !status.ok()) {
       return invalid("line {}: {}: {}", line.number, message_of(status), shown(line.source));
     }
-    preview.add(line.time_ns, line.fields.size());
+    preview.cover(line.time_ns);
     return ok();
   }));
+  WEIR_ASSIGN(const SampleCount count, counter.finish([&](const SampleCounter::Visit& visit) {
+    return read_lines(file, unit_ns, visit);
+  }));
+  preview.samples = count.kept;
+  preview.repeated = count.repeated;
   if (options.precision.empty() && preview.samples > 0 && preview.last_ns < kLikelyNsMin) {
     return invalid(
         "read as nanoseconds, its newest time, {}, is {}. Give the times' unit with --precision "
@@ -121,7 +126,7 @@ Result<Source> survey(const TextFile& file, const Options& options) {
     WEIR_ASSIGN(is_lines, begins_with_line_protocol(file));
   }
   WEIR_ASSIGN(Source source,
-              is_lines ? survey_line_protocol(file, options) : survey_csv(file, options));
+              is_lines ? survey_line_protocol(file, options) : survey_table(file, options));
   if (source.preview.samples == 0) return invalid("it holds no samples");
   return source;
 }

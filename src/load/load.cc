@@ -2,6 +2,7 @@
 
 #include "load/cell.h"
 #include "load/progress.h"
+#include "load/sample_counter.h"
 #include "load/source.h"
 #include "load/uploader.h"
 
@@ -26,6 +27,11 @@ Status print_preview(const Input& input) {
   for (const auto& [label, text] : preview.facts) print(label, text);
   print("samples", fmt::format("{}, from {} to {}", preview.samples, format_wall(preview.first_ns),
                                format_wall(preview.last_ns)));
+  if (preview.repeated > 0) {
+    print("repeats",
+          fmt::format("{} more, each replaced by a later row of the same series and time",
+                      preview.repeated));
+  }
   size_t count = 0;
   const Status stopped = input.source.convert([&](std::string_view line) {
     print(count == 0 ? "begins" : "", shortened(line, kPreviewLineBytes));
@@ -45,16 +51,58 @@ Result<Input> survey_file(const std::string& path, const Options& options) {
   return Input{std::move(file), std::move(source)};
 }
 
+bool share_series(const Preview& earlier, const Preview& later) {
+  return std::ranges::any_of(later.series, [&](uint64_t series) {
+    return std::ranges::binary_search(earlier.series, series);
+  });
+}
+
 // As two meters' exports do if nothing in them tells the meters apart. One file may well end at the
 // time at which the next begins.
 bool may_overwrite(const Preview& earlier, const Preview& later) {
   const int64_t from_ns = std::max(earlier.first_ns, later.first_ns);
   const int64_t to_ns = std::min(earlier.last_ns, later.last_ns);
   const bool an_instant = earlier.first_ns == earlier.last_ns || later.first_ns == later.last_ns;
-  return (from_ns < to_ns || (from_ns == to_ns && an_instant)) &&
-         std::ranges::any_of(later.series, [&](uint64_t series) {
-           return std::ranges::binary_search(earlier.series, series);
-         });
+  return (from_ns < to_ns || (from_ns == to_ns && an_instant)) && share_series(earlier, later);
+}
+
+Status check_labels(const Input& earlier, const Input& later) {
+  const auto& known = earlier.source.preview.labels;
+  for (const auto& [series, label] : later.source.preview.labels) {
+    const auto other = known.find(series);
+    if (other == known.end() || other->second.cell == label.cell) continue;
+    return invalid(
+        "Column {} holds {} in {} and {} in {}. If it says whose rows they are, name it with "
+        "--tag-column. If it is a reading, use --text-column or --integer-column.\n"
+        "Nothing was written.",
+        shown(label.column), shown(other->second.cell), earlier.file->path(), shown(label.cell),
+        later.file->path());
+  }
+  return ok();
+}
+
+// Files that may give the same series and time are counted again, together.
+Result<SampleCount> count_all(const std::vector<Input>& inputs, const Options& options) {
+  SampleCount total;
+  std::vector<const Source*> overlapping;
+  for (const Input& input : inputs) {
+    const Preview& own = input.source.preview;
+    const auto overlaps = [&](const Input& other_input) {
+      const Preview& other = other_input.source.preview;
+      return &other != &own && own.first_ns <= other.last_ns && other.first_ns <= own.last_ns &&
+             (own.series.empty() || other.series.empty() || share_series(own, other));
+    };
+    if (std::ranges::any_of(inputs, overlaps)) {
+      overlapping.push_back(&input.source);
+    } else {
+      total.kept += own.samples;
+      total.repeated += own.repeated;
+    }
+  }
+  WEIR_ASSIGN(const SampleCount shared, count_samples(overlapping, posix_file_system(), options));
+  total.kept += shared.kept;
+  total.repeated += shared.repeated;
+  return total;
 }
 
 Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
@@ -68,6 +116,7 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
     }
     if (prints_previews) WEIR_TRY(print_preview(*input));
     for (const Input& earlier : inputs) {
+      WEIR_TRY(check_labels(earlier, *input));
       if (options.keep_last || !may_overwrite(earlier.source.preview, input->source.preview))
         continue;
       return invalid(
@@ -121,6 +170,7 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
   }
 
   WEIR_ASSIGN(const std::vector<Input> inputs, survey_files(paths, options, true));
+  WEIR_ASSIGN(const SampleCount count, count_all(inputs, options));
   std::vector<Uploader::Post> posts(kLanes);
   for (Uploader::Post& post : posts) {
     post = [call = write, lane = std::make_shared<HttpClient>(destination.credentials)](
@@ -130,10 +180,11 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
     };
   }
   WEIR_TRY(upload(inputs, posts, destination.patience));
-  uint64_t samples = 0;
-  for (const Input& input : inputs) samples += input.source.preview.samples;
-  fmt::print("Saved {} samples in {:.1f} s.\n", samples,
+  fmt::print("Saved {} samples in {:.1f} s.\n", count.kept,
              to_seconds(std::chrono::steady_clock::now() - started));
+  if (count.repeated > 0) {
+    fmt::print("{} more repeated a series and time. The last of each was kept.\n", count.repeated);
+  }
   return ok();
 }
 

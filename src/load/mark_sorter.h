@@ -41,4 +41,9 @@ class MarkSorter {
   uint64_t spilled_ = 0;
 };
 
+// Makes sorters that each hold 64 MiB in memory.
+inline std::function<MarkSorter()> sorters_in(FileSystem& fs, const std::string& folder) {
+  return [&fs, folder] { return MarkSorter(fs, folder, (size_t{64} << 20) / sizeof(Mark)); };
+}
+
 }  // namespace weir::load

@@ -50,8 +50,10 @@ Result<std::optional<RepeatFinder::Lines>> RepeatFinder::compare(const Walk& wal
   std::optional<Lines> clash;
   std::optional<Mark> before;
   WEIR_TRY(sorter.visit_in_order([&](const Mark& mark) {
-    if (before && before->key_index == mark.key_index && before->column == mark.column &&
-        before->time_ns == mark.time_ns && before->value_hash != mark.value_hash) {
+    const bool repeats = before && before->key_index == mark.key_index &&
+                         before->column == mark.column && before->time_ns == mark.time_ns;
+    if (repeats && grain == Grain::rows) ++repeated_rows_;
+    if (repeats && before->value_hash != mark.value_hash) {
       doubt(mark.key_index, mark.time_ns);
       if (!clash || mark.line < clash->second) clash = {before->line, mark.line};
     }

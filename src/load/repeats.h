@@ -25,6 +25,8 @@ class RepeatFinder {
   void add(const DataRow& data);
   // The first line that clashes with an earlier one, after that one.
   Result<std::optional<Lines>> finish(const Walk& walk);
+  // After `finish`: the rows that have the key and time of an earlier one, clashing or not.
+  uint64_t repeated_rows() const { return repeated_rows_; }
 
  private:
   struct Times {
@@ -48,6 +50,7 @@ class RepeatFinder {
   std::function<MarkSorter()> make_sorter_;
   std::vector<Times> seen_;  // these two by key
   std::vector<Times> doubtful_;
+  uint64_t repeated_rows_ = 0;
 };
 
 }  // namespace weir::load

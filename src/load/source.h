@@ -3,7 +3,9 @@
 #pragma once
 
 #include <limits>
+#include <map>
 #include <memory>
+#include <optional>
 
 #include "load/options.h"
 #include "load/text_file.h"
@@ -14,15 +16,22 @@ namespace weir::load {
 using LineSink = std::function<Status(std::string_view line)>;
 
 struct Preview {
+  // A column that may name the sensor, and the one cell that it holds throughout.
+  struct Label {
+    std::string column;
+    std::string cell;
+  };
+
   // How the file was read: pairs of a label and a line of text.
   std::vector<std::pair<std::string, std::string>> facts;
-  std::vector<uint64_t> series;  // sorted hashes of their names, if the loader made those up
-  uint64_t samples = 0;
+  std::vector<uint64_t> series;      // sorted hashes of their names, if the loader made those up
+  std::map<uint64_t, Label> labels;  // by a hash of key and column
+  uint64_t samples = 0;              // that a plant will keep
+  uint64_t repeated = 0;             // further samples, which a later row replaces
   int64_t first_ns = std::numeric_limits<int64_t>::max();
   int64_t last_ns = std::numeric_limits<int64_t>::min();
 
-  void add(int64_t time_ns, uint64_t count) {
-    samples += count;
+  void cover(int64_t time_ns) {
     first_ns = std::min(first_ns, time_ns);
     last_ns = std::max(last_ns, time_ns);
   }
@@ -37,7 +46,10 @@ struct Source {
 // `file` and `options` must outlive the result.
 Result<Source> survey_csv(const TextFile& file, const Options& options);
 Result<Source> survey_line_protocol(const TextFile& file, const Options& options);
-// One of the two, by the options, the file's name or its first line.
+// InfluxDB 2's CSV. A file is one if it has such a delimiter.
+std::optional<char> find_flux_delimiter(const TextFile& file);
+Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter);
+// One of the three, by the options, the file's name or its first lines.
 Result<Source> survey(const TextFile& file, const Options& options);
 
 }  // namespace weir::load

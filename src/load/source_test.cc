@@ -120,6 +120,25 @@ TEST(Csv, EachDoubtNamesItsLineAndItsOption) {
            {"Meter;time;Value\n7,35999E+17;1700000000;5\n", {}, "line 2", "rounded"},
            {"time,a,b\n1700000000,1,\"\n1700000001,2,\"\n", {}, "line 2", "--text-column"},
            {"Start;a\n2024-03-14;1\nDate;a\n2024-03-16;3\n", kUtc, "line 3", "--skip-bad-rows"},
+           {"time,Plats,kWh\n1700000000,Norr,5\n1700000001,Syd,9\n", {}, "'Plats'", "--tag-column"},
+           {"time,Bay No.,kWh\n1700000000,7,5\n1700000001,8,9\n", {}, "'Bay No.'", "--tag-column"},
+           {"Kund,time,kWh\n7,1700000000,5\n8,1700000001,9\n", {}, "'Kund'", "--tag-column"},
+           {"Meter,time,OBIS,Value\nA,1700000000,1.8.0,5\nA,1700000001,2.8.0,9\n",
+            {},
+            "'OBIS'",
+            "--tag-column"},
+           {"Meter,Phase,time,A\nM1,a,1700000000,5\nM2,a,1700000001,9\n",
+            {.tag_columns = {"Phase"}},
+            "'Meter'",
+            "--tag-column"},
+           {"# Meter 7\ntime,a\n1700000000,5\n# Meter 8\ntime,a\n1700000001,9\n",
+            {},
+            "line 4",
+            "split the file"},
+           {"time,a\n1700000000,5\ntime,b\n1700000001,9\n",
+            {.skip_bad_rows = true},
+            "line 3",
+            "Split the file"},
            {"time,a,a\n1700000000,1,2\n", {}, "'a' is used twice", "--ignore-column 3"},
            {"time,a\n1700000000,1\n1700000001,\"2\n", {}, "line 3", "never closed"},
            {"time,tag,value\n1700000000,a\\,1\n", {}, "line 2", "backslash"},
@@ -162,6 +181,54 @@ TEST(Csv, SensorsMayGoByNumbers) {
   EXPECT_EQ(read("Meter,time,kWh\n7,1700000000,5\n,1700000001,6\n", {.tag_columns = {"Meter"}}),
             "m,Meter=7 kWh=5 1700000000000000000\nm kWh=6 1700000001000000000\n");
   EXPECT_EQ(read("time,Meter\n1700000000,7\n"), "m Meter=7 1700000000000000000\n");
+}
+
+TEST(Csv, TextThatDescribesAReadingNamesNoSensor) {
+  EXPECT_EQ(read("time,Grid,Pump,Op note\n1700000000,1,ON,a\n1700000001,2,OFF,b\n"),
+            "m Grid=1,Pump=\"ON\",Op\\ note=\"a\" 1700000000000000000\n"
+            "m Grid=2,Pump=\"OFF\",Op\\ note=\"b\" 1700000001000000000\n");
+  EXPECT_EQ(read("time,a,b\n1700000000,1,x\n1700000001,2,y\n", {.text_columns = {"b"}}),
+            "m a=1,b=\"x\" 1700000000000000000\nm a=2,b=\"y\" 1700000001000000000\n");
+}
+
+TEST(Csv, RowNumbersAreNoSamplesEvenWithAPoint) {
+  EXPECT_EQ(read(",time,a\n0.0,1700000000,5\n1.0,1700000001,6\n"),
+            "m a=5 1700000000000000000\nm a=6 1700000001000000000\n");
+}
+
+TEST(Influx, AnExportOfVersion1KeepsItsSeries) {
+  EXPECT_EQ(read("Name,Tags,Time,Value\nmeter,bay=7,1700000000,1\n"),
+            "meter,bay=7 Value=1 1700000000000000000\n");
+  EXPECT_EQ(read("name,tags,time,value\nmeter,\"bay=7,phase=a\",1700000000000000000,1\n"
+                 "name,tags,time,value\nmeter,\"phase=,bay=8\\ b\",1700000001000000000,2\n"
+                 "hz,,1700000002000000000,50\n"),
+            "meter,bay=7,phase=a value=1 1700000000000000000\n"
+            "meter,bay=8\\ b value=2 1700000001000000000\nhz value=50 1700000002000000000\n");
+}
+
+TEST(Influx, AnnotatedTablesEachHaveTheirOwnColumnsAndTypes) {
+  const std::string first =
+      "#group,false,false,true,true,false,false,true,true,true\r\n"
+      "#datatype,string,long,dateTime:RFC3339,dateTime:RFC3339,dateTime:RFC3339,long,string,string,"
+      "string\r\n#default,_result,,,,,,,,\r\n"
+      ",result,table,_start,_stop,_time,_value,_field,_measurement,bay\r\n"
+      ",,0,2024-03-01T00:00:00Z,2024-04-01T00:00:00Z,2024-03-14T10:00:00.000000001Z,5,wh,meter,"
+      "7\r\n";
+  const std::string pivoted =
+      "\r\n#group,false,false,false,true,true,false,false\r\n"
+      "#datatype,string,long,dateTime:RFC3339,string,string,string,double\r\n"
+      ",result,table,_time,_measurement,id,note,A\r\n,,1,2024-03-14T10:00:00Z,log,a b,12,0.5\r\n";
+  EXPECT_EQ(read(first + pivoted),
+            "meter,bay=7 wh=5i 1710410400000000001\n"
+            "log,id=a\\ b note=\"12\",A=0.5 1710410400000000000\n");
+  EXPECT_THAT(read(first + ",max,1,,,2024-03-14T11:00:00Z,9,wh,meter,7\n"), HasSubstr("'result'"));
+  EXPECT_THAT(read(first + ",,1,,,2024-03-14T10:00:00.000000001Z,9,wh,meter,7\n"),
+              HasSubstr("lines 5 and 6"));
+  EXPECT_THAT(read(first + "\n#datatype,string,string\n,error,reference\n,timed out,\n"),
+              HasSubstr("line 8: this table has no _time"));
+  EXPECT_EQ(read(",result,table,_time,_value,_field,_measurement,bay\n"
+                 ",_result,0,2024-03-14T10:00:00Z,1.5,A,feeder,7\n"),
+            "feeder,bay=7 A=1.5 1710410400000000000\n");
 }
 
 TEST(Csv, TheHourThatOccursTwiceIsToldApartForEachSensor) {

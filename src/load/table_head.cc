@@ -275,6 +275,7 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
   while (first_data < first_timed && std::ranges::none_of(sample[first_data].cells, is_number)) {
     ++first_data;
   }
+  head.titles.assign(sample.begin(), sample.begin() + header);
   head.data.assign(sample.begin() + first_data, sample.end());
   if (head.data.empty()) return invalid("it has no rows below its header");
   WEIR_ASSIGN(head.unit_ns, find_unit_ns(head, options));

@@ -22,7 +22,8 @@ struct TableHead {
   SampleRow header;
   std::vector<SampleRow> data;  // the first rows after the header and any rows of units
   size_t time_column = 0;
-  int64_t unit_ns = 0;  // of times that are plain numbers; zero for dates
+  int64_t unit_ns = 0;            // of times that are plain numbers; zero for dates
+  std::vector<SampleRow> titles;  // the rows above the header
 };
 
 Result<TableHead> find_table_head(const TextFile& file, const Options& options);

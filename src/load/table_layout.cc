@@ -52,6 +52,7 @@ std::optional<size_t> find_clock_column(const TableHead& head) {
 bool is_row_number(const TableHead& head, size_t column) {
   std::string_view before;
   return column == 0 && most_cells(head, column, [&](std::string_view cell) {
+           if (cell.ends_with(".0")) cell.remove_suffix(2);
            const bool rises = std::pair(cell.size(), cell) > std::pair(before.size(), before);
            before = cell;
            return rises && cell.find_first_not_of("0123456789") == std::string_view::npos;
@@ -75,6 +76,21 @@ void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& co
       column.role = ColumnRole::tag;
     }
   }
+}
+
+// InfluxDB 1 exports `name,tags,time,...`: the measurement, then tags as line protocol lists them.
+void find_influx_columns(const TableHead& head, const Options& options,
+                         std::vector<Column>& columns) {
+  const auto plain = [](const Column& column) { return plain_name(column.name); };
+  const auto tags = std::ranges::find(columns, "tags", plain);
+  const auto name = std::ranges::find(columns, "name", plain);
+  const auto is_list = [](std::string_view cell) {
+    return cell.empty() || cell.find('=') != std::string_view::npos;
+  };
+  if (tags == columns.end() || !most_cells(head, tags - columns.begin(), is_list)) return;
+  tags->role = ColumnRole::tag_list;
+  if (name == columns.end()) return;
+  name->role = options.measurement.empty() ? ColumnRole::measurement : ColumnRole::tag;
 }
 
 Status assign_role(TableLayout& layout, std::string_view option,
@@ -129,6 +145,8 @@ Status check_names(const TableLayout& layout) {
   return ok();
 }
 
+}  // namespace
+
 KeyParts common_key(const std::string& path, const Options& options) {
   KeyParts key{on_one_line(options.measurement.empty() ? std::filesystem::path(path).stem().string()
                                                        : options.measurement)};
@@ -139,7 +157,18 @@ KeyParts common_key(const std::string& path, const Options& options) {
   return key;
 }
 
-}  // namespace
+Result<std::string> checked_key(KeyParts parts) {
+  std::ranges::sort(parts.tags);
+  std::string key = build_key(parts);
+  if (!canonical_key(key).ok() || split_key(key) != parts || key.ends_with('\\') ||
+      key.starts_with('#') || key.size() > kNameBytesMax / 2) {
+    return invalid(
+        "{} cannot name a series. It must be UTF-8, under 32 KiB and not start with #, and its "
+        "parts cannot be empty, repeat a tag or end in a backslash; see --measurement and --tag",
+        shown(key));
+  }
+  return key;
+}
 
 std::string on_one_line(std::string_view text) {
   std::string line;
@@ -152,6 +181,7 @@ std::string on_one_line(std::string_view text) {
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options) {
   WEIR_ASSIGN(const TableHead head, find_table_head(file, options));
   TableLayout layout{.delimiter = head.delimiter,
+                     .titles = head.titles,
                      .header = head.header,
                      .first_line = head.data[0].line,
                      .time_column = head.time_column,
@@ -161,6 +191,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   for (const std::string& name : head.header.cells) layout.columns.push_back({on_one_line(name)});
   layout.columns.resize(std::max(layout.columns.size(), head.time_column + 1));
   guess_roles(head, options.tag_columns.empty(), layout.columns);
+  find_influx_columns(head, options, layout.columns);
   WEIR_TRY(assign_role(layout, "--tag-column", options.tag_columns, ColumnRole::tag));
   WEIR_TRY(
       assign_role(layout, "--integer-column", options.integer_columns, ColumnRole::integer_field));

@@ -7,17 +7,31 @@
 
 namespace weir::load {
 
-enum class ColumnRole : uint8_t { ignored, time, tag, field, integer_field, text_field };
+// A plant's own limit is a million series.
+inline constexpr size_t kFileSeriesMax = 2'000'000;
+
+enum class ColumnRole : uint8_t {
+  ignored,
+  time,
+  measurement,
+  tag_list,  // such as `bay=7,phase=a`
+  tag,
+  field,
+  integer_field,
+  text_field,
+};
 
 struct Column {
   std::string name;
   ColumnRole role = ColumnRole::field;
 
+  bool names_series() const { return role >= ColumnRole::measurement && !is_field(); }
   bool is_field() const { return role >= ColumnRole::field; }
 };
 
 struct TableLayout {
   char delimiter = ',';
+  std::vector<SampleRow> titles;  // the rows above the header
   SampleRow header;
   uint64_t first_line = 0;  // of the data
   size_t time_column = 0;
@@ -28,6 +42,11 @@ struct TableLayout {
 };
 
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options);
+
+// What the file's name and the options give to every key.
+KeyParts common_key(const std::string& path, const Options& options);
+// Refuses parts that line protocol cannot spell.
+Result<std::string> checked_key(KeyParts parts);
 
 // Line protocol has no escape for a line break in a name, so it becomes a space.
 std::string on_one_line(std::string_view text);

@@ -5,23 +5,27 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/hash.h"
 #include "load/cell.h"
-#include "plant/line_protocol.h"
 
 namespace weir::load {
 namespace {
 
-// A plant's own limit is a million series.
-constexpr size_t kSeriesMax = 2'000'000;
 constexpr size_t kKeyBytesMax = 128 << 20;
 constexpr size_t kTimeBytesMin = 8;
+
+bool is_rule(const Row& row) {
+  return std::ranges::all_of(row.cells, [](std::string_view cell) {
+    return cell.find_first_not_of("-=_*+ \x1a") == std::string_view::npos;
+  });
+}
 
 }  // namespace
 
 TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeReader times)
     : layout_(layout), options_(options), times_(std::move(times)) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
-    if (layout.columns[i].role == ColumnRole::tag) tag_columns_.push_back(i);
+    if (layout.columns[i].names_series()) tag_columns_.push_back(i);
   }
 }
 
@@ -38,6 +42,11 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   if (row.cells.size() > layout_.columns.size()) {
     reject(row, fmt::format("it has {} cells, but line {} names only {}", row.cells.size(),
                             layout_.header.line, layout_.columns.size()));
+    return ok();
+  }
+  if (!layout_.header.cell(layout_.time_column).empty() &&
+      row.cell(layout_.time_column) == layout_.header.cell(layout_.time_column)) {
+    reject(row, "it has a column's name for a time");
     return ok();
   }
   // Exports go round their sensors in one order, or finish one before the next.
@@ -57,6 +66,7 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   }
   if (key.cursor.last_ns == TimeReader::Cursor().last_ns) doubt_sensor_names(row);
   doubt_quotes(row);
+  new_title_line_ = 0;
   key.cursor.last_ns = *time_ns;
   return visit({row, key_index, key.text, *time_ns});
 }
@@ -116,28 +126,44 @@ bool TableWalk::has_key(const Row& row, const Key& key) const {
                              [&](size_t column) { return cells.sized() == row.cell(column); });
 }
 
+Result<std::string> TableWalk::key_of(const Row& row) const {
+  KeyParts parts = layout_.key;
+  for (const size_t index : tag_columns_) {
+    const Column& column = layout_.columns[index];
+    std::string cell = on_one_line(row.cell(index));
+    if (cell.empty()) continue;
+    if (column.role == ColumnRole::measurement) {
+      parts.measurement = std::move(cell);
+    } else if (column.role == ColumnRole::tag) {
+      parts.tags.push_back({column.name, std::move(cell)});
+    } else {
+      // InfluxDB lists a tag that a series lacks as `phase=`.
+      for (Tag& tag : split_key("m," + cell).tags) {
+        if (!tag.value.empty()) {
+          parts.tags.push_back(std::move(tag));
+        } else if (cell.find(tag.name + '=') == std::string::npos) {
+          return invalid("{} is no list of NAME=VALUE. Use --tag-column tags", shown(cell));
+        }
+      }
+    }
+  }
+  return checked_key(std::move(parts));
+}
+
 Result<size_t> TableWalk::find_key(const Row& row) {
   scratch_.clear();
   for (const size_t column : tag_columns_) ByteWriter(scratch_).sized(row.cell(column));
   const auto [entry, added] = key_indexes_.try_emplace(scratch_, keys_.size());
   if (!added) return entry->second;
 
-  KeyParts parts = layout_.key;
-  for (const size_t column : tag_columns_) {
-    if (row.cell(column).empty()) continue;
-    parts.tags.push_back({layout_.columns[column].name, on_one_line(row.cell(column))});
-  }
-  std::ranges::sort(parts.tags);
-  std::string key = build_key(parts);
-  if (!canonical_key(key).ok() || split_key(key) != parts || key.ends_with('\\') ||
-      key.starts_with('#') || key.size() > kNameBytesMax / 2) {
-    return invalid(
-        "line {}: {} cannot name a series. It must be UTF-8, under 32 KiB and not start with #, "
-        "and its parts cannot be empty or end in a backslash; see --measurement and --tag",
-        row.line, shown(key));
-  }
+  Result<std::string> named = key_of(row);
+  if (!named.ok()) return invalid("line {}: {}", row.line, message_of(named.status()));
+  std::string key = *std::move(named);
+  // Tags may be listed in another order, and still name the same series.
+  const auto [spelling, is_new] = indexes_by_text_.try_emplace(checksum(key), keys_.size());
+  if (!is_new) return entry->second = spelling->second;
   key_bytes_ += key.size();
-  if (keys_.size() * (layout_.columns.size() - tag_columns_.size() - 1) > kSeriesMax ||
+  if (keys_.size() * (layout_.columns.size() - tag_columns_.size() - 1) > kFileSeriesMax ||
       key_bytes_ > kKeyBytesMax) {
     return invalid("line {}: the file has more series than a plant takes. Is --tag-column right?",
                    row.line);
@@ -148,16 +174,36 @@ Result<size_t> TableWalk::find_key(const Row& row) {
 
 // A comment, a rule, or the header again where files were joined.
 bool TableWalk::is_decoration(const Row& row) const {
-  const auto is_rule = [](std::string_view cell) {
-    return cell.find_first_not_of("-=_*+ \x1a") == std::string_view::npos;
-  };
   return row.cells[0].starts_with("# ") ||
-         (row.cells.size() == 1 && row.cells[0].starts_with('#')) ||
-         std::ranges::all_of(row.cells, is_rule) ||
+         (row.cells.size() == 1 && row.cells[0].starts_with('#')) || is_rule(row) ||
          std::ranges::equal(row.cells, layout_.header.cells);
 }
 
+// Joined exports are one table only if they have the same columns, and titles that say the same:
+// a title may be all that names the meter.
+void TableWalk::doubt_second_table(const Row& row) {
+  const std::string_view time_name = layout_.header.cell(layout_.time_column);
+  const auto equals_row = [&](const SampleRow& other) {
+    return std::ranges::equal(row.cells, other.cells);
+  };
+  if (equals_row(layout_.header)) {
+    if (new_title_line_ == 0 || layout_.titles.empty()) return;
+    doubts_.raise(Doubt::second_table,
+                  "line {} begins another table under a title of its own. If it is another "
+                  "sensor's, split the file and load each part with its own --tag; else remove "
+                  "the title.",
+                  new_title_line_);
+  } else if (!time_name.empty() && std::ranges::find(row.cells, time_name) != row.cells.end()) {
+    doubts_.raise(Doubt::second_table,
+                  "line {} names other columns than line {}. Split the file there.", row.line,
+                  layout_.header.line);
+  } else if (!is_rule(row) && std::ranges::none_of(layout_.titles, equals_row)) {
+    new_title_line_ = row.line;
+  }
+}
+
 void TableWalk::reject(const Row& row, std::string_view cause) {
+  doubt_second_table(row);
   if (is_decoration(row)) return;
   ++skipped_rows_;
   if (options_.skip_bad_rows) return;

@@ -37,8 +37,10 @@ class TableWalk {
 
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
   bool has_key(const Row& row, const Key& key) const;
+  Result<std::string> key_of(const Row& row) const;
   Result<size_t> find_key(const Row& row);
   void doubt_sensor_names(const Row& row);
+  void doubt_second_table(const Row& row);
   void doubt_quotes(const Row& row);
   std::string_view time_text(const Row& row);
   bool is_decoration(const Row& row) const;
@@ -49,11 +51,13 @@ class TableWalk {
   TimeReader times_;
   Doubts doubts_;
   std::vector<size_t> tag_columns_;
-  absl::flat_hash_map<std::string, size_t> key_indexes_;  // by the tags' cells, joined
+  absl::flat_hash_map<std::string, size_t> key_indexes_;   // by the tags' cells, joined
+  absl::flat_hash_map<uint64_t, size_t> indexes_by_text_;  // by a hash of the key
   std::vector<Key> keys_;
   size_t last_key_ = 0;
   size_t key_bytes_ = 0;
   uint64_t skipped_rows_ = 0;
+  uint64_t new_title_line_ = 0;  // since the last data row
   std::string scratch_;
 };
 

@@ -40,6 +40,8 @@ bool has_fraction(std::string_view cell, CellReading reading) {
          cell.find(reading.with_point ? '.' : ',') != std::string_view::npos;
 }
 
+}  // namespace
+
 bool is_huge(std::string_view cell) {
   std::string number;
   if (!append_number(number, cell, '.') && !append_number(number, cell, ',')) return false;
@@ -57,8 +59,6 @@ void append_string(std::string& out, std::string_view text) {
   }
   out += '"';
 }
-
-}  // namespace
 
 ValueRules::ValueRules(const TableLayout& layout, const Options& options)
     : layout_(layout), options_(options), decimal_mark_(options.decimal == "comma" ? ',' : '.') {

@@ -6,6 +6,11 @@
 
 namespace weir::load {
 
+// A whole number of 64 bits that a double would round.
+bool is_huge(std::string_view cell);
+// In quotes, as line protocol spells a string.
+void append_string(std::string& out, std::string_view text);
+
 class ValueRules {
  public:
   ValueRules(const TableLayout& layout, const Options& options);

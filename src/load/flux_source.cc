@@ -1,0 +1,234 @@
+// InfluxDB 2's annotated CSV. It is a row of tables, each with its own annotations and header, and
+// says itself what every column is for:
+//
+//   #group,false,false,false,false,true,true,true
+//   #datatype,string,long,dateTime:RFC3339,long,string,string,string
+//   ,result,table,_time,_value,_field,_measurement,bay
+//   ,_result,0,2024-03-14T10:00:00Z,5,wh,meter,7        is   meter,bay=7 wh=5i 1710410400000000000
+#include <algorithm>
+
+#include "load/cell.h"
+#include "load/sample_counter.h"
+#include "load/source.h"
+#include "load/values.h"
+
+namespace weir::load {
+namespace {
+
+constexpr uint64_t kHeadLinesMax = 20;
+
+bool has(Cells cells, std::string_view name) {
+  return std::ranges::find(cells, name) != cells.end();
+}
+
+bool is_header(Cells cells) { return has(cells, "result") && has(cells, "table"); }
+
+// Without a `#datatype` row, the cell itself must tell.
+std::string_view likely_type(std::string_view cell) {
+  const CellKind kind = read_cell(cell).kind;
+  if (kind == CellKind::number) return is_huge(cell) ? "long" : "double";
+  return kind == CellKind::boolean ? "boolean" : "string";
+}
+
+// One pass over the file.
+class FluxWalk {
+ public:
+  FluxWalk(const TextFile& file, const Options& options, TimeReader times,
+           const SampleCounter::Visit& visit)
+      : options_(options),
+        common_key_(common_key(file.path(), options)),
+        times_(std::move(times)),
+        visit_(visit) {}
+
+  Status take(const Row& row) {
+    if (row.cells[0].starts_with('#')) {
+      if (!table_.header.cells.empty() && is_annotation(row.cells[0])) table_ = {};
+      if (row.cells[0] == "#group") table_.groups = kept(row);
+      if (row.cells[0] == "#datatype") table_.types = kept(row);
+      if (row.cells[0] == "#default") table_.defaults = kept(row);
+      return ok();
+    }
+    const bool is_annotated = !table_.types.cells.empty() || !table_.groups.cells.empty();
+    if (is_header(row.cells) || (is_annotated && table_.header.cells.empty())) {
+      table_.header = kept(row);
+      if (has(row.cells, "_time")) return ok();
+      return invalid("this table has no _time. Did the query fail, or drop that column?");
+    }
+    if (table_.header.cells.empty()) return ok();
+    if (row.cells.size() > table_.header.cells.size())
+      return invalid("it has more cells than line {} names", table_.header.line);
+    return take_record(row);
+  }
+
+  Status finish() {
+    times_.finish(doubts_);
+    return doubts_.status();
+  }
+
+ private:
+  struct Table {
+    SampleRow groups, types, defaults, header;
+  };
+
+  static bool is_annotation(std::string_view cell) {
+    return cell == "#group" || cell == "#datatype" || cell == "#default";
+  }
+  static SampleRow kept(const Row& row) { return {row.line, {row.cells.begin(), row.cells.end()}}; }
+
+  Status take_record(const Row& row) {
+    const std::vector<std::string>& names = table_.header.cells;
+    const auto cell_at = [&](size_t column) {
+      return row.cell(column).empty() ? table_.defaults.cell(column) : row.cell(column);
+    };
+    const auto cell_of = [&](std::string_view name) {
+      return cell_at(std::ranges::find(names, name) - names.begin());
+    };
+    const bool is_pivoted = std::ranges::find(names, "_value") == names.end();
+    KeyParts key = common_key_;
+    std::string fields;
+    for (size_t column = 0; column < names.size(); ++column) {
+      const std::string& name = names[column];
+      const std::string_view cell = cell_at(column);
+      if (cell.empty() || name.empty() || name == "table" || name == "_start" || name == "_stop" ||
+          name == "_time" || (name == "_field" && !is_pivoted))
+        continue;
+      const std::string_view type = table_.types.cell(column);
+      if (name == "result") {
+        WEIR_TRY(check_result(cell));
+      } else if (name == "_measurement" && options_.measurement.empty()) {
+        key.measurement = on_one_line(cell);
+      } else if (name == "_value") {
+        const std::string_view field = cell_of("_field");
+        WEIR_TRY(append_field(fields, field.empty() ? name : field, type, cell));
+      } else if (is_tag(column, is_pivoted)) {
+        key.tags.push_back({on_one_line(name), on_one_line(cell)});
+      } else {
+        WEIR_TRY(append_field(fields, name, type, cell));
+      }
+    }
+    const std::string_view time = cell_of("_time");
+    const std::optional<int64_t> time_ns = times_.read(time, row.line, cursor_, doubts_);
+    if (!time_ns) return invalid("{} is not a time between the years 1678 and 2261", shown(time));
+    if (fields.empty()) return ok();
+    WEIR_ASSIGN(const std::string key_text, checked_key(std::move(key)));
+    const std::string text = fmt::format("{} {} {}", key_text, fields, *time_ns);
+    LineReader(text, 1, 0).next(line_);
+    if (line_.fault != nullptr) return invalid("{}", line_.fault);
+    line_.number = row.line;
+    return visit_(line_);
+  }
+
+  // A query that ends in `group()` marks no column as a tag, but its tags are still there.
+  bool is_tag(size_t column, bool is_pivoted) const {
+    if (table_.groups.cell(column) == "true" || table_.groups.cell(column) == "TRUE") return true;
+    const std::string_view type = table_.types.cell(column);
+    if (!is_pivoted) return type.empty() || type == "string";
+    const bool is_grouped = std::ranges::any_of(
+        table_.groups.cells, [](const std::string& cell) { return plain_name(cell) == "true"; });
+    return !is_grouped && type == "string";
+  }
+
+  Status check_result(std::string_view name) {
+    if (result_.empty()) result_ = name;
+    if (result_ == name) return ok();
+    return invalid(
+        "column 'result' holds both {} and {}, which would fill the same series. Export each by "
+        "itself, and load it with a --tag of its own",
+        shown(result_), shown(name));
+  }
+
+  Status append_field(std::string& out, std::string_view name, std::string_view type,
+                      std::string_view cell) const {
+    if (type.empty()) type = likely_type(cell);
+    std::string value;
+    if (type == "double" || type == "long" || type == "unsignedLong") {
+      if (read_cell(cell).kind == CellKind::missing) return ok();
+      // InfluxDB marks no thousands, so the other mark is a spreadsheet's work.
+      const bool comma = options_.decimal == "comma";
+      if (cell.find(comma ? '.' : ',') != std::string_view::npos ||
+          !append_number(value, cell, comma ? ',' : '.')) {
+        if (options_.stray_text == "skip") return ok();
+        return invalid("{} is not a number. See --decimal and --stray-text skip", shown(cell));
+      }
+      if (type != "double") value += type == "long" ? 'i' : 'u';
+    } else if (type == "boolean") {
+      if (read_cell(cell).kind != CellKind::boolean)
+        return invalid("{} is neither true nor false", shown(cell));
+      value = is_true(cell) ? "true" : "false";
+    } else {
+      append_string(value, cell);
+    }
+    if (!out.empty()) out += ',';
+    append_escaped_name(out, on_one_line(name));
+    out.append("=").append(value);
+    return ok();
+  }
+
+  const Options& options_;
+  KeyParts common_key_;
+  TimeReader times_;
+  TimeReader::Cursor cursor_;
+  const SampleCounter::Visit& visit_;
+  Doubts doubts_;
+  Table table_;
+  std::string result_;
+  Line line_;
+};
+
+Status read_lines(const TextFile& file, const Options& options, char delimiter,
+                  const SampleCounter::Visit& visit) {
+  WEIR_ASSIGN(TimeReader times, TimeReader::make(options, 0, DateOrder::dmy));
+  FluxWalk walk(file, options, std::move(times), visit);
+  WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) -> Result<bool> {
+    const Status status = walk.take(row);
+    if (!status.ok()) return invalid("line {}: {}", row.line, message_of(status));
+    return true;
+  }));
+  return walk.finish();
+}
+
+}  // namespace
+
+std::optional<char> find_flux_delimiter(const TextFile& file) {
+  for (const char delimiter : {',', ';', '\t'}) {
+    bool found = false;
+    bool is_typed = false;
+    const Status read = read_rows(file, delimiter, [&](const Row& row) {
+      // Without types, the tags of a pivoted table cannot be told from its fields.
+      found = has(row.cells, "_time") &&
+              (is_typed || (is_header(row.cells) && has(row.cells, "_value")));
+      is_typed |= row.cells[0] == "#datatype";
+      return !found && row.line < kHeadLinesMax;
+    });
+    if (read.ok() && found) return delimiter;
+  }
+  return std::nullopt;
+}
+
+Result<Source> survey_flux(const TextFile& file, const Options& options, char delimiter) {
+  const auto walk = [&file, &options, delimiter](const SampleCounter::Visit& visit) {
+    return read_lines(file, options, delimiter, visit);
+  };
+  Preview preview;
+  SampleCounter counter(file.file_system(), options);
+  WEIR_TRY(walk([&](const Line& line) {
+    preview.cover(line.time_ns);
+    return counter.add(line);
+  }));
+  WEIR_ASSIGN(const SampleCount count, counter.finish(walk));
+  if (count.clash && !options.keep_last) {
+    return invalid(
+        "lines {} and {} give different values for the same series and time. Export them with all "
+        "their tags; if the later row is a correction, use --keep-last",
+        count.clash->first, count.clash->second);
+  }
+  preview.samples = count.kept;
+  preview.repeated = count.repeated;
+  preview.facts = {{"format", "InfluxDB 2's annotated CSV"},
+                   {"series", std::to_string(count.series)}};
+  return Source{std::move(preview), [walk](const LineSink& sink) {
+                  return walk([&](const Line& line) { return sink(line.source); });
+                }};
+}
+
+}  // namespace weir::load

@@ -1,0 +1,40 @@
+// Finds a column that was taken for readings, but may say whose row it is. Two meters whose rows
+// have different times never clash, so nothing else would keep them from becoming one series.
+#pragma once
+
+#include "load/source.h"
+#include "load/table_walk.h"
+
+namespace weir::load {
+
+// A column is watched if it holds words, or whole numbers under a name such as `Bay` or to the left
+// of the times. It is doubted once it holds two different ones under one key. Columns that the user
+// has settled, and names and words that describe a reading (`Status`, `Good`), are passed over.
+class SensorColumnFinder {
+ public:
+  explicit SensorColumnFinder(const TableLayout& layout);
+
+  void observe(const DataRow& data);
+  void settle(Doubts& doubts) const;
+  // Of the watched columns that never changed, to be compared with other files'.
+  std::map<uint64_t, Preview::Label> labels() const;
+
+ private:
+  struct Watched {
+    size_t column = 0;
+    bool may_be_numbered = false;
+    bool holds_readings = false;
+    std::string change;  // the first, in words
+  };
+  struct First {
+    uint64_t series = 0;
+    uint64_t line = 0;
+    std::string cell;
+  };
+
+  const TableLayout& layout_;
+  std::vector<Watched> watched_;
+  std::vector<First> firsts_;  // by key, then watched column
+};
+
+}  // namespace weir::load
