@@ -1,8 +1,10 @@
 """Stored files on running processes: rot is repaired from peers, and each side expires alone."""
 
+import re
 from pathlib import Path
 
-from harness import wait_until
+import pytest
+from harness import wait_until, weir
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -67,3 +69,47 @@ def test_a_retention_rule_in_a_config_file_may_name_tags(start_cluster):
         return cluster.rows("SELECT value FROM samples WHERE time_ns = 1") == [[8]]
 
     wait_until(expired, "expiry")
+
+
+def admin(node, *arguments):
+    return wait_until(lambda: weir(*arguments, *node.target), f"answer to {arguments}").stdout
+
+
+def count_on(node):
+    return node.sql("SELECT count(*) FROM samples WHERE measurement = 'old'")["rows"][0][0]
+
+
+def wait_for_alarm(node, code):
+    wait_until(lambda: code in node.get("/status").text, code)
+
+
+@pytest.mark.parametrize("side", ["office", "plant"])
+def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster, side):
+    cluster = start_cluster(settings=SMALL_BUDGET | {f"{side}.retention": "5y"})
+    plant = cluster.substations[0]
+    nodes = cluster.replicas() if side == "office" else plant.nodes
+    plant.write("\n".join(f"old v={time} {time}" for time in range(100)))
+    cluster.wait_current(plant)
+    assert "5y. No change is waiting" in admin(nodes[0], "retention")
+
+    for node in nodes:
+        node.restart("--set", f"{side}.retention=2s")
+    wait_for_alarm(nodes[0], "retention_unconfirmed")
+
+    def all_would_go():
+        plant.write("clock v=1")
+        erased = re.search(r"would at once erase (\d+) of", admin(nodes[0], "retention"))
+        return erased and int(erased[1]) > 100
+
+    wait_until(all_would_go, "a preview of the rows that are past the new retention")
+    nodes[1].wipe()
+    nodes[1].start("--set", f"{side}.retention=2s")
+    for node in nodes:
+        wait_until(lambda: count_on(node) == 100, f"all rows on {node}")
+    assert weir("retention", "--confirm", *nodes[0].target, check=False).returncode != 0
+
+    assert "old v" in admin(nodes[1], "retention", "s01", "--confirm")
+    for node in nodes:
+        wait_until(lambda: plant.write("clock v=1") or count_on(node) == 0, f"expiry on {node}")
+    audit = "SELECT detail FROM audit WHERE action = 'retention'"
+    assert "going from 5y to" in wait_until(lambda: cluster.rows(audit), "an audit row")[0][0]

@@ -1,5 +1,6 @@
 // Retention across the replicas of a chain.
 #include "office/test_world.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 namespace {
@@ -8,7 +9,7 @@ Position floor_on(World& world, const NodeName& node) {
   return world.office(node).replica("s01")->store().floor().position;
 }
 
-TEST(Retention, OneNodesMistypedSettingErasesNothingAndASecondMakesItCount) {
+TEST(Retention, AMistypedSettingErasesNothingUntilMostNodesHaveItAndItIsConfirmed) {
   std::set<NodeName> brief{"o1"};
   World world({.nodes = 3, .adjust = [&](const NodeName& node, OfficeOptions& options) {
                  if (brief.contains(node)) options.chain.store.retention = 5s;
@@ -22,11 +23,19 @@ TEST(Retention, OneNodesMistypedSettingErasesNothingAndASecondMakesItCount) {
   EXPECT_THAT(world.alarm_codes(), testing::Contains("retention_differs"));
 
   brief = {"o1", "o2", "o3"};
-  world.restart("o2");
+  for (const char* node : {"o2", "o3", "o1"}) {
+    world.restart(node);
+    world.run_for(5s);
+  }
+  for (const NodeName& node : world.replicas()) EXPECT_EQ(floor_on(world, node), Position{});
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("retention_unconfirmed"));
+
+  world.crash("o3");
+  ASSERT_EQ(world.office("o1").replica("s01")->store().retention_control().confirm({5s}), ok());
   world.run_for(5s);
+  world.start("o3");
+  world.run_for(10s);
   for (const NodeName& node : world.replicas()) EXPECT_GT(floor_on(world, node), Position{});
-  world.restart("o3");
-  world.run_for(5s);
   EXPECT_THAT(world.alarm_codes(), testing::IsEmpty());
 }
 

@@ -6,6 +6,7 @@
 #include "node/token_routes.h"
 #include "office/backup.h"
 #include "office/status/status_json.h"
+#include "store/retention_review.h"
 
 namespace weir::office {
 namespace {
@@ -63,7 +64,8 @@ HttpResponse say(const Result<std::string>& done) {
 HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& request) {
   const std::string verb = request.path.substr(std::min(kCommandPath.size(), request.path.size()));
   // These have routes of their own, which do more than change the directory.
-  if (verb == "token" || verb == "override") return say(not_found("no such route"));
+  if (verb == "token" || verb == "override" || verb == "retention")
+    return say(not_found("no such route"));
   return say(
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
 }
@@ -83,6 +85,21 @@ Result<std::string> back_up(Environment environment, const Office& office,
   WEIR_ASSIGN(const BackupReport report, backup.write(environment.fs, folder));
   return fmt::format("{}: through position {}; {} files kept, {} files and {} bytes copied", source,
                      report.position, report.files_kept, report.files_copied, report.bytes_copied);
+}
+
+HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& request) {
+  const std::string source = request.parameter("source");
+  const auto find = [&office, source]() -> Result<Store*> {
+    Replica* replica = office.replica(source);
+    if (replica != nullptr && replica->report().state == ReplicaState::open)
+      return &replica->store();
+    return unavailable("this node has no open copy of {}", source);
+  };
+  return say(review_retention(
+      runtime, find, request.parameter("confirm") == "true", [&](const std::string& change) {
+        return run(runtime, office, {"retention", {{"change", change}}, {}, request.principal})
+            .status();
+      }));
 }
 
 HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& request) {
@@ -120,6 +137,7 @@ void mount_office(Host& host, Office& office) {
   host.http().route("GET", "/status", Role::read, bound(status));
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
+  host.http().route("POST", "/admin/retention", Role::admin, bound(retention));
   host.http().route("POST", kBackupPath, Role::admin, [&](const HttpRequest& request) {
     return say(back_up(host.environment(), office, request));
   });

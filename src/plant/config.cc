@@ -40,6 +40,8 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
     if (peer.name == node.name) options.own_url = peer.url;
   }
   WEIR_ASSIGN(options.sender, SenderOptions::from(settings, posix_file_system(), node.name));
+  // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.
+  if (*keep > 0s) options.replica.retention = std::max(*keep, options.sender.budget.outage);
   return options;
 }
 

@@ -17,7 +17,7 @@ struct NodeReport {
   LogRole role = LogRole::gated;
   Boundary floor;
   Position sealed;
-  RetentionSetting retention;
+  RetentionReport retention;
   Registers registers;
   bool outbox_writable = false;
   DiskSpace disk;

@@ -1,6 +1,7 @@
 // How a Plant describes itself: to its peers, to the office and to monitoring.
 #include "base/version.h"
 #include "plant/plant.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir {
 namespace {
@@ -49,7 +50,7 @@ NodeReport Plant::own_report() const {
           .role = role(),
           .floor = replica_->store().floor(),
           .sealed = replica_->store().sealed().position,
-          .retention = replica_->store().own_retention(),
+          .retention = replica_->store().retention_control().report(),
           .registers = replica_->registers(),
           .outbox_writable = sender_.outbox_writable(),
           .disk = replica_->store().stats().disk,

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir {
 namespace {
@@ -228,11 +229,12 @@ void Replica::merge_registers(const Registers& theirs) {
 }
 
 void Replica::heed_retention() {
-  std::vector<RetentionSetting> heard{store_->own_retention()};
+  RetentionControl& control = store_->retention_control();
+  std::vector<RetentionReport> heard{control.report()};
   for (const NodeName& peer : reports_.peers()) {
     if (const NodeReport* report = reports_.fresh(peer)) heard.push_back(report->retention);
   }
-  store_->heed_retention(heard, options_.log.voters.size());
+  control.heed(heard, options_.log.voters.size());
 }
 
 void Replica::regulate() {

@@ -18,6 +18,9 @@ void mount_admin_routes(Host& host, Plant& plant);
 // /delete.
 void mount_delete_route(Host& host, Plant& plant);
 
+// /admin/retention.
+void mount_retention_route(Host& host, Plant& plant);
+
 // On the loop: where `node` has its peer port now.
 std::string peer_url(const Host& host, const Plant& plant, const NodeName& node);
 

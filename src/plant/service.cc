@@ -20,6 +20,7 @@ Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
   mount_influx_routes(host, plant);
   mount_admin_routes(host, plant);
   mount_delete_route(host, plant);
+  mount_retention_route(host, plant);
   mount_token_routes(host, std::bind_front(&PlantService::commit_token, service.get()));
   plant.start(std::bind_front(&PlantService::register_changed, service.get()));
   return service;

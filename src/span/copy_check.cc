@@ -52,7 +52,8 @@ Status check_place(const SpanHeader& copy, const SpanHeader& own) {
 // All but the names, for a verified copy. `own` has its row checksum filled in.
 Status check_against(const Span& copy, const SpanContents& own) {
   const SpanHeader& header = copy.header();
-  if (header.row_checksum != own.header.row_checksum || header.expired_checksum != 0) {
+  if (header.row_checksum != own.header.row_checksum ||
+      header.expired_checksum != own.header.expired_checksum) {
     return refused("its rows differ");
   }
   const auto counts_of = [](const SpanHeader& of) {
@@ -81,8 +82,9 @@ Status check_encoding(const Span& copy, const SpanContents& contents, const Rows
 }
 
 Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
-                  absl::FunctionRef<bool(const NamedSeries&)> knows) {
-  WEIR_ASSIGN(const SpanContents own, merged_contents(parts, SpanKind::sealed));
+                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t expired_checksum) {
+  WEIR_ASSIGN(SpanContents own, merged_contents(parts, SpanKind::sealed));
+  own.header.expired_checksum = expired_checksum;
   WEIR_TRY(check_place(copy.header(), own.header));
   WEIR_TRY(verify(copy));
   WEIR_TRY(check_against(copy, own));

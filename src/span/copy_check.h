@@ -16,8 +16,9 @@ namespace weir {
 // In place of `encode_span(contents, rows)`, for one tick.
 Status check_encoding(const Span& copy, const SpanContents& contents, const Rows& rows);
 
-// In place of sealing `parts`, of which it reads no row. `knows` says whether a name is right.
+// In place of merging `parts` into a file, and reads no row of theirs. `knows` says whether a name
+// is right. `expired_checksum` is that of the rows which the copy may lack.
 Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
-                  absl::FunctionRef<bool(const NamedSeries&)> knows);
+                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t expired_checksum = 0);
 
 }  // namespace weir

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/common/retention_vote.h"
+#include "store/upkeep/retention_control.h"
 #include "store/upkeep/upkeep.h"
 
 namespace weir {
@@ -43,26 +43,25 @@ std::optional<Alarm> disk_alarm(const StoreStats& stats) {
 }  // namespace
 
 struct Store::State {
-  State(std::unique_ptr<History> opened, std::string node_name)
+  State(std::unique_ptr<History> opened, std::optional<RetentionRecord> record, NodeName node)
       : history(std::move(opened)),
         upkeep(*history),
-        vote(history->context().options),
-        node(std::move(node_name)) {}
+        retention(*history, std::move(record), std::move(node)) {}
 
   const Era& era() const { return history->newest().era(); }
 
   std::unique_ptr<History> history;
   Upkeep upkeep;
-  RetentionVote vote;
-  std::string node;
+  RetentionControl retention;
   std::optional<Range> mismatch;  // the latest seal that differed from the plant's
   Lifetime lifetime;
 };
 
 Result<std::unique_ptr<Store>> Store::open(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
-  return std::unique_ptr<Store>(
-      new Store(std::make_unique<State>(std::move(history), environment.transport.self())));
+  WEIR_ASSIGN(auto record, RetentionControl::load(environment.fs, options.folder));
+  return std::unique_ptr<Store>(new Store(std::make_unique<State>(
+      std::move(history), std::move(record), environment.transport.self())));
 }
 
 Store::Store(std::unique_ptr<State> state) : state_(std::move(state)) {}
@@ -102,7 +101,7 @@ std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) con
   return spans;
 }
 
-const RetentionSetting& Store::own_retention() const { return state_->vote.own(); }
+RetentionControl& Store::retention_control() const { return state_->retention; }
 
 RetentionSetting Store::retention() const {
   const StoreOptions& options = state_->history->context().options;
@@ -110,20 +109,11 @@ RetentionSetting Store::retention() const {
   return {options.retention, options.retention_rules};
 }
 
-void Store::heed_retention(const std::vector<RetentionSetting>& heard, size_t replica_count) {
-  if (!state_->vote.count(heard, replica_count)) return;
-  StoreContext& context = state_->history->context();
-  context.options.retention = state_->vote.agreed()->keep;
-  context.options.retention_rules = state_->vote.agreed()->rules;
-  context.options.retention_awaited = false;
-  context.changed();
-}
-
 Catalog& Store::catalog() { return *state_->history->context().catalog; }
 void Store::append(const SpanPtr& span) { state_->history->newest().append(span); }
-void Store::hold_sealing(bool held) { state_->upkeep.hold_sealing(held); }
-void Store::pin_after(Position position) { state_->upkeep.pin_after(position); }
-void Store::evict_oldest() { state_->upkeep.evict_oldest(); }
+void Store::hold_sealing(bool held) { state_->upkeep.merger().hold_sealing(held); }
+void Store::pin_after(Position position) { state_->upkeep.expiry().pin_after(position); }
+void Store::evict_oldest() { state_->upkeep.expiry().evict_oldest(); }
 
 bool Store::wants(Range range, SpanKind kind) const { return state_->era().wants(range, kind); }
 
@@ -272,7 +262,8 @@ std::vector<Alarm> Store::alarms() const {
                      range->after + 1, range->last),
          "The plant's copy replaces them. Test this node's memory, and report a bug."});
   }
-  if (auto alarm = state_->vote.alarm(source(), state_->node)) alarms.push_back(*std::move(alarm));
+  if (auto alarm = state_->upkeep.merger().alarm()) alarms.push_back(*std::move(alarm));
+  std::ranges::copy(state_->retention.alarms(), std::back_inserter(alarms));
   if (std::optional<Alarm> alarm = disk_alarm(now)) alarms.push_back(*std::move(alarm));
   return alarms;
 }
@@ -295,7 +286,7 @@ void Store::report(Metrics& metrics) const {
   metrics.counter("weir_store_evicted_held_spans_total", "Held spans dropped to make room.",
                   now.evicted_held_spans, labels);
   metrics.counter("weir_store_scrubbed_bytes_total", "Bytes read back and checked.",
-                  state_->upkeep.scrubbed_bytes(), labels);
+                  state_->upkeep.scrub().scrubbed_bytes(), labels);
 }
 
 }  // namespace weir

@@ -31,6 +31,7 @@ struct StoreStats {
   DiskSpace disk;                        // as of a moment ago
 };
 
+class RetentionControl;
 namespace storage {
 class History;
 }
@@ -76,12 +77,10 @@ class Store {
 
   // ---- Retention ----
 
-  // This node's setting, for its peers to hear.
-  const RetentionSetting& own_retention() const;
+  // Which retention the store follows, and the change that waits to be confirmed.
+  RetentionControl& retention_control() const;
   // The setting that the store follows: for ever, until one is agreed.
   RetentionSetting retention() const;
-  // Follows what a majority of the chain's replicas has set. See RetentionVote::count.
-  void heed_retention(const std::vector<RetentionSetting>& heard, size_t replica_count);
 
   // ---- At a plant ----
 

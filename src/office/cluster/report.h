@@ -114,7 +114,7 @@ struct ReplicaReport {
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;
-  RetentionSetting retention;  // by this node's own settings
+  RetentionReport retention;
   std::optional<Fork> fork;
   std::vector<Alarm> alarms;  // about this copy, not the chain
   ChainReport chain;

@@ -30,7 +30,8 @@ class Planner {
         {"replace-node", &Planner::replace_node}, {"enrol", &Planner::enrol},
         {"add-key", &Planner::add_key},           {"revoke-key", &Planner::revoke_key},
         {"new-lineage", &Planner::new_lineage},   {"dismiss-fork", &Planner::dismiss_fork},
-        {"token", &Planner::change_token},        {"override", &Planner::note_gate}};
+        {"token", &Planner::change_token},        {"override", &Planner::note_gate},
+        {"retention", &Planner::note_retention}};
     const auto verb = kVerbs.find(command_.verb);
     if (verb == kVerbs.end()) return not_found("the office has no command '{}'", command_.verb);
     for (const auto& [name, value] : command_.arguments) {
@@ -244,6 +245,9 @@ class Planner {
     return fmt::format("{} was opened on {} at {}", argument("source"), argument("nodes"),
                        argument("time"));
   }
+
+  // Once this is on record, the replica that asked puts the change in force.
+  Result<std::string> note_retention() { return argument("change"); }
 
   const OfficeCommand& command_;
   const Directory& directory_;

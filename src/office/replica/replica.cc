@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "office/cluster/state_file.h"
 #include "office/lineage/succession.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 namespace {
@@ -253,14 +254,15 @@ void Replica::heed_peers() {
 }
 
 void Replica::heed_retention() {
-  std::vector<RetentionSetting> heard;
-  if (record_.placement.is_replica(self())) heard.push_back(store_->own_retention());
+  RetentionControl& control = store_->retention_control();
+  std::vector<RetentionReport> heard;
+  if (record_.placement.is_replica(self())) heard.push_back(control.report());
   for (const NodeName& peer : peers()) {
     const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
     if (report != nullptr && report->state != ReplicaState::failed)
       heard.push_back(report->retention);
   }
-  store_->heed_retention(heard, record_.placement.replicas.size());
+  control.heed(heard, record_.placement.replicas.size());
 }
 
 // Where all peers stand on a stopped chain, if a damaged file keeps them from coming this far.

@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "office/replica/replica.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::office {
 namespace {
@@ -48,7 +49,7 @@ ReplicaReport Replica::report() const {
           .dissenters = dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
-          .retention = store_->own_retention(),
+          .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
           .alarms = alarms(),
           .chain = chain_report_};

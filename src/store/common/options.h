@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,23 @@ struct RetentionSetting {
   std::vector<RetentionRule> rules;
 
   bool operator==(const RetentionSetting&) const = default;
+};
+
+// The retention that is in force for a chain. Replicas keep it on disk, and pass it to each other.
+struct RetentionRecord {
+  uint64_t version = 0;  // rises with each change
+  RetentionSetting setting;
+  // Those with rules that were in force before it, and so may have thinned files.
+  std::vector<RetentionSetting> earlier;
+
+  bool operator==(const RetentionRecord&) const = default;
+};
+
+// What a replica tells its peers.
+struct RetentionReport {
+  RetentionSetting setting;  // by its own settings
+  std::optional<RetentionRecord> in_force;
+  bool has_rows = false;
 };
 
 struct StoreOptions {
@@ -45,8 +63,7 @@ struct StoreOptions {
   // matches it, and otherwise `retention`.
   Duration retention{};
   std::vector<RetentionRule> retention_rules;
-  // Nothing expires until Store::heed_retention has found a majority. Set on every replicated
-  // store.
+  // Nothing expires until RetentionControl has found a majority. Set on every replicated store.
   bool retention_awaited = false;
 
   // Each stored byte is read and checked this often; zero never.

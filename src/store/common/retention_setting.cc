@@ -1,6 +1,7 @@
 #include "store/common/retention_setting.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 namespace weir {
 namespace {
@@ -12,9 +13,65 @@ std::string stripped(std::string text) {
 
 bool matches_all(std::string_view pattern) { return pattern == "*" || pattern == "* *"; }
 
+constexpr Duration kDay = 24h;
+constexpr Duration kYear = 366 * kDay;
+constexpr double kYearsMax = 199;
+
+std::string describe_keep(Duration keep) {
+  if (keep == 0ns) return "for ever";
+  if (keep % kYear == 0ns) return fmt::format("{}y", keep / kYear);
+  return keep % kDay == 0ns ? fmt::format("{}d", keep / kDay) : format_duration(keep);
+}
+
+// With a last rule for all series, and a length that compares.
+std::vector<RetentionRule> all_rules(const RetentionSetting& setting) {
+  std::vector<RetentionRule> rules = setting.rules;
+  rules.push_back({"*", setting.keep});
+  for (RetentionRule& rule : rules) {
+    if (rule.keep == 0ns) rule.keep = Duration::max();
+  }
+  return rules;
+}
+
 }  // namespace
 
+std::string describe(const RetentionSetting& setting) {
+  std::string text;
+  for (const RetentionRule& rule : setting.rules) {
+    text += fmt::format("'{}' {}, ", rule.pattern, describe_keep(rule.keep));
+  }
+  return text + (text.empty() ? "" : "the rest ") + describe_keep(setting.keep);
+}
+
+// A series can go by one old rule and one new rule, unless either's pattern comes earlier in the
+// other's list.
+bool shortens(const RetentionSetting& before, const RetentionSetting& after) {
+  const std::vector<RetentionRule> old_rules = all_rules(before);
+  const std::vector<RetentionRule> new_rules = all_rules(after);
+  const auto lists = [](auto first, auto end, const std::string& pattern) {
+    return std::ranges::find(first, end, pattern, &RetentionRule::pattern) != end;
+  };
+  for (auto old_rule = old_rules.begin(); old_rule != old_rules.end(); ++old_rule) {
+    for (auto new_rule = new_rules.begin(); new_rule != new_rules.end(); ++new_rule) {
+      if (new_rule->keep < old_rule->keep &&
+          !lists(old_rules.begin(), old_rule, new_rule->pattern) &&
+          !lists(new_rules.begin(), new_rule, old_rule->pattern)) {
+        return true;
+      }
+    }
+  }
+  return false;
+}
+
 Result<Duration> parse_keep(std::string_view text) {
+  if (text.ends_with('y')) {
+    double years = 0;
+    if (!absl::SimpleAtod(std::string(text.substr(0, text.size() - 1)), &years) ||
+        !(years >= 0 && years <= kYearsMax)) {
+      return invalid("'{}' is not a number of years from 0y to {}y", text, kYearsMax);
+    }
+    return std::chrono::ceil<std::chrono::seconds>(years * 366 * 24h);
+  }
   WEIR_ASSIGN(const Duration keep, parse_duration(text));
   if (keep == 0ns || !text.ends_with('m') || text.find('h') != text.npos) return keep;
   return invalid("'{}' is minutes, not months: write days, as in 180d, or hours or seconds", text);

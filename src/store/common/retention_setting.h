@@ -7,12 +7,20 @@
 
 namespace weir {
 
-// A length of time, but not bare minutes, which may have been meant as months.
+// A length of time, or of years as in "5y", but not bare minutes, which may have been meant as
+// months. A year is 366 days, so that no run of calendar years is cut short.
 Result<Duration> parse_keep(std::string_view text);
 
 // Each of `rules` is "PATTERN=KEEP", or last of all just "KEEP". Whatever `rules` do not match goes
 // by `otherwise`.
 Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
                                          const RetentionSetting& otherwise = {});
+
+// As in "'pmu* *' 90d, the rest 10y" or "for ever".
+std::string describe(const RetentionSetting& setting);
+
+// Whether `after` may keep some series for less time than `before`. Patterns are compared as text,
+// so a change that only rewrites one counts as shortening.
+bool shortens(const RetentionSetting& before, const RetentionSetting& after);
 
 }  // namespace weir

@@ -10,8 +10,7 @@ namespace {
 constexpr Duration kDay = 24h;
 
 bool expires(const RetentionSetting& setting, std::string_view key, Duration age) {
-  return storage::Retention({.retention = setting.keep, .retention_rules = setting.rules})
-      .expired({"", key, "energy"}, age);
+  return storage::Retention(setting).expired({"", key, "energy"}, age);
 }
 
 TEST(RetentionSetting, ASourcesOwnRulesComeFirstAndMayHaveTagsAndSpaces) {
@@ -35,6 +34,26 @@ TEST(RetentionSetting, RefusesWhatWouldKeepLessThanItSeemsTo) {
   EXPECT_THAT(refusal({"meter=3650d", "90d"}), testing::HasSubstr("matches no series"));
   EXPECT_THAT(refusal({"18m"}), testing::HasSubstr("not months"));
   EXPECT_THAT(refusal({"pmu* *=6m"}), testing::HasSubstr("not months"));
+}
+
+TEST(RetentionSetting, AYearIsNeverShorterThanTheCalendars) {
+  EXPECT_EQ(parse_retention({"5y"})->keep, 1830 * kDay);
+  EXPECT_EQ(describe(*parse_retention({"pmu* *=0.5y", "10y"})), "'pmu* *' 183d, the rest 10y");
+  for (const char* text : {"y", "-1y", "nany", "5000y"}) EXPECT_FALSE(parse_keep(text).ok());
+}
+
+TEST(RetentionSetting, AChangeShortensIfAnySeriesMayGoSooner) {
+  const auto from_usual_to = [](const std::vector<std::string>& rules) {
+    return shortens(*parse_retention({"pmu* *=90d", "10y"}), *parse_retention(rules));
+  };
+  EXPECT_FALSE(from_usual_to({"pmu* *=90d", "10y"}));
+  EXPECT_FALSE(from_usual_to({"pmu* *=180d"}));
+  EXPECT_FALSE(from_usual_to({"meter* *=0", "pmu* *=90d", "10y"}));
+  EXPECT_FALSE(from_usual_to({"10y"}));
+  EXPECT_TRUE(from_usual_to({"pmu* *=9d", "10y"}));
+  EXPECT_TRUE(from_usual_to({"p* *=90d", "10y"}));
+  EXPECT_TRUE(from_usual_to({"pmu* *=0", "9y"}));
+  EXPECT_TRUE(from_usual_to({"* energy=1y", "pmu* *=90d", "10y"}));
 }
 
 }  // namespace

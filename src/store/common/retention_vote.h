@@ -1,5 +1,12 @@
-// Which retention a replicated chain follows. Replicas copy each other's expiries, and any of them
-// may answer a read, so a setting counts only once a majority has it, and then on all of them.
+// Decides which retention a replicated chain follows. No I/O.
+//
+// A setting is *agreed* once a majority of the replicas has it in their settings. It comes *in
+// force* at once if it keeps everything at least as long as the one in force does, or if the chain
+// has no rows yet. Otherwise it is *pending* until an operator confirms it.
+//
+// Say 10y is in force. One node restarts with 2h: it is outvoted. A second does: 2h is agreed and
+// pending, and all three go on following 10y. An operator confirms on one replica: 2h is in force
+// there, in a record with a higher version, which the others adopt as soon as they hear it.
 #pragma once
 
 #include <optional>
@@ -11,21 +18,32 @@ namespace weir::storage {
 
 class RetentionVote {
  public:
-  explicit RetentionVote(const StoreOptions& options)
-      : own_{options.retention, options.retention_rules} {}
+  // A store that has never had rows may have no record.
+  RetentionVote(RetentionSetting own, std::optional<RetentionRecord> in_force)
+      : own_(std::move(own)), in_force_(std::move(in_force)) {}
 
   const RetentionSetting& own() const { return own_; }
-  // The last setting that had a majority.
-  const std::optional<RetentionSetting>& agreed() const { return agreed_; }
+  const std::optional<RetentionRecord>& in_force() const { return in_force_; }
+  std::optional<RetentionSetting> pending() const;
+  // What to expire by. Empty until a setting is agreed, and while the one in force would erase
+  // something that the agreed one keeps.
+  std::optional<RetentionSetting> followed() const;
 
-  // `heard` has the settings of those of the chain's `replica_count` replicas that are up, this
-  // one's included. Returns whether `agreed` has changed.
-  bool count(const std::vector<RetentionSetting>& heard, size_t replica_count);
-  std::optional<Alarm> alarm(const std::string& source, const std::string& node) const;
+  // `heard` has the reports of those of the chain's `replica_count` replicas that are up, this
+  // one's included.
+  void count(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
+  bool confirm(const RetentionSetting& setting);
+
+  std::vector<Alarm> alarms(const std::string& source, const std::string& node) const;
 
  private:
+  void adopt(const RetentionRecord& theirs);
+  void put_in_force(const RetentionSetting& setting);
+
   RetentionSetting own_;
-  std::optional<RetentionSetting> agreed_;
+  std::optional<RetentionRecord> in_force_;
+  std::optional<RetentionSetting> agreed_;  // the last that had a majority
   bool differs_ = false;  // from the agreed setting, or without one from any other
 };
 

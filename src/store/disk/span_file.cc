@@ -48,6 +48,8 @@ class OpenFiles {
   absl::flat_hash_map<const SpanFile*, List::iterator> places_;
 };
 
+std::atomic<uint64_t> suspicion_count = 0;
+
 }  // namespace
 
 std::optional<SpanFileName> SpanFileName::parse(const std::string& text) {
@@ -71,6 +73,13 @@ SpanFile::SpanFile(FileSystem& fs, const std::string& folder, const SpanFileName
     : fs_(fs), name_(name), path_(folder + "/" + name.text()) {}
 
 SpanFile::~SpanFile() { OpenFiles::of_process().close(this); }
+
+void SpanFile::suspect() const {
+  suspected_ = true;
+  ++suspicion_count;
+}
+
+uint64_t SpanFile::suspicions() { return suspicion_count; }
 
 Status SpanFile::read_into(uint64_t offset, char* out, size_t size) const {
   if (condemned_) return corrupt("its rows differ from the plant's");

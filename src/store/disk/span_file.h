@@ -38,8 +38,10 @@ class SpanFile final : public File {
   Status sync() override { return ok(); }
 
   // Any thread that meets damage says so here, and the store then checks the file.
-  void suspect() const { suspected_ = true; }
+  void suspect() const;
   bool take_suspicion() const { return suspected_.exchange(false); }
+  // Rises with each call of `suspect` in this process.
+  static uint64_t suspicions();
 
   // For a file that passes its own checksums but is known to be wrong: every read now fails.
   void condemn() const { condemned_ = true; }

@@ -83,8 +83,8 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options)
   return {};
 }
 
-Retention::Retention(const StoreOptions& options) : rules_(options.retention_rules) {
-  rules_.push_back({"*", options.retention});
+Retention::Retention(const RetentionSetting& setting) : rules_(setting.rules) {
+  rules_.push_back({"*", setting.keep});
 }
 
 std::optional<Duration> Retention::longest() const {
@@ -100,12 +100,12 @@ std::optional<Duration> Retention::shortest() const {
   return shortest;
 }
 
-bool Retention::expired(const SeriesView& name, Duration age) const {
+Duration Retention::keep_of(const SeriesView& name) const {
   const std::string text = fmt::format("{} {}", name.key, name.field);
   const auto rule = std::ranges::find_if(rules_, [&](const RetentionRule& candidate) {
     return ::fnmatch(candidate.pattern.c_str(), text.c_str(), FNM_NOESCAPE) == 0;
   });
-  return rule != rules_.end() && rule->keep > 0ns && age >= rule->keep;
+  return rule != rules_.end() && rule->keep > 0ns ? rule->keep : Duration::max();
 }
 
 uint64_t Retention::stage(Duration age) const {

@@ -19,13 +19,17 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options)
 // Answers for rows whose write is `age` old.
 class Retention {
  public:
-  explicit Retention(const StoreOptions& options);
+  explicit Retention(const RetentionSetting& setting);
+  explicit Retention(const StoreOptions& options)
+      : Retention(RetentionSetting{options.retention, options.retention_rules}) {}
 
   // After this, no series is kept. Empty if some are kept for ever.
   std::optional<Duration> longest() const;
   std::optional<Duration> shortest() const;
 
-  bool expired(const SeriesView& name, Duration age) const;
+  // Duration::max() is for ever.
+  Duration keep_of(const SeriesView& name) const;
+  bool expired(const SeriesView& name, Duration age) const { return age >= keep_of(name); }
   // Changes whenever `expired` may; 0 while it is false for every series.
   uint64_t stage(Duration age) const;
 

@@ -1,0 +1,80 @@
+#include "store/retention_review.h"
+
+#include "base/await.h"
+#include "store/common/retention_setting.h"
+#include "store/upkeep/erasure_preview.h"
+#include "store/upkeep/retention_control.h"
+
+namespace weir {
+namespace {
+
+using storage::Erasure;
+using storage::ErasurePreview;
+
+constexpr Duration kLoopTimeout = 10s;
+constexpr size_t kAuditBytesMax = 1000;
+
+struct Standing {
+  std::string source;
+  RetentionSetting in_force;
+  std::optional<ErasurePreview> pending;
+};
+
+Result<Standing> standing_of(Store& store) {
+  const storage::RetentionVote& vote = store.retention_control().vote();
+  const std::optional<RetentionRecord>& in_force = vote.in_force();
+  const std::optional<RetentionSetting> pending = vote.pending();
+  if (!in_force || (!pending && !vote.followed())) {
+    return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
+  }
+  Standing standing{store.source(), in_force->setting};
+  if (pending) standing.pending.emplace(store.history(), in_force->setting, *pending);
+  return standing;
+}
+
+std::string describe(const Erasure& erasure) {
+  if (erasure.row_count == 0) return fmt::format("none of {} rows", erasure.stored_row_count);
+  return fmt::format("{} of {} rows, written up to {}", erasure.row_count, erasure.stored_row_count,
+                     format_wall(erasure.written_through_ns));
+}
+
+}  // namespace
+
+Result<std::string> review_retention(Runtime& runtime, const std::function<Result<Store*>()>& find,
+                                     bool confirm,
+                                     const std::function<Status(const std::string&)>& audit) {
+  WEIR_ASSIGN(const Standing standing,
+              await<Result<Standing>>(runtime, kLoopTimeout, [find](auto reply) {
+                const Result<Store*> store = find();
+                reply(store.ok() ? standing_of(**store) : store.status());
+              }));
+  if (!standing.pending) {
+    return fmt::format("{}: the retention is {}. No change is waiting.", standing.source,
+                       describe(standing.in_force));
+  }
+  const RetentionSetting& setting = standing.pending->setting();
+  WEIR_ASSIGN(const Erasure erasure, standing.pending->count());
+  const std::string change =
+      fmt::format("from {} to {}", describe(standing.in_force), describe(setting));
+  std::string series = fmt::format("{} series for less time:", erasure.series_count);
+  for (const std::string& name : erasure.examples) series += "\n  " + name;
+  if (erasure.examples.size() < erasure.series_count) series += "\n  ...";
+  if (!confirm) {
+    return fmt::format(
+        "{0}: the settings shorten the retention {1}.\nThat would at once erase {2}.\n"
+        "It would keep {3}\nNothing was erased. To go ahead: weir retention {0} --confirm",
+        standing.source, change, describe(erasure), series);
+  }
+
+  const std::string outcome = fmt::format("{} erases {}", standing.source, describe(erasure));
+  const std::string line = fmt::format("{}, going {}", outcome, change);
+  WEIR_TRY(audit(line.size() <= kAuditBytesMax ? line : outcome));
+  WEIR_TRY(await<Status>(runtime, kLoopTimeout, [find, setting](auto reply) {
+    const Result<Store*> store = find();
+    reply(store.ok() ? (*store)->retention_control().confirm(setting) : store.status());
+  }));
+  return fmt::format("{}: the retention has gone {}.\nThat erases {}.\nIt keeps {}",
+                     standing.source, change, describe(erasure), series);
+}
+
+}  // namespace weir

@@ -1,0 +1,38 @@
+// Counts what a change of retention would erase from a store, and erases nothing.
+#pragma once
+
+#include "store/lineage/history.h"
+
+namespace weir::storage {
+
+struct Erasure {
+  uint64_t stored_row_count = 0;   // counting rewrites
+  uint64_t row_count = 0;          // of those, how many are past the new retention already
+  int64_t written_through_ns = 0;  // when the last of them was written, by the plant's clock
+  uint64_t series_count = 0;       // that would be kept for less time
+  std::vector<std::string> examples;
+};
+
+class ErasurePreview {
+ public:
+  // On the loop.
+  ErasurePreview(const History& history, RetentionSetting before, RetentionSetting after);
+
+  const RetentionSetting& setting() const { return after_; }
+  // Blocks, on any thread. Reads the files that would lose only some of their series.
+  Result<Erasure> count() const;
+
+ private:
+  struct AgedSpan {
+    Stored stored;
+    Duration age;
+    std::shared_ptr<const IdMap> ids;
+  };
+
+  RetentionSetting before_;
+  RetentionSetting after_;
+  std::shared_ptr<const Catalog> catalog_;
+  std::vector<AgedSpan> spans_;
+};
+
+}  // namespace weir::storage

@@ -1,0 +1,23 @@
+// One merge of adjacent spans: a seal, a bundle, a compaction or a thinning.
+#pragma once
+
+#include <functional>
+
+#include "store/common/catalog.h"
+#include "store/disk/segment_folder.h"
+
+namespace weir::storage {
+
+struct MergeJob {
+  // Blocks. A file is read back, decoded and compared with the inputs before it gets its name,
+  // since from then on a restart removes them. If it differs, the error is `refused`.
+  Result<Stored> perform(SegmentFolder& folder, const Catalog& catalog, const IdMap& ids) const;
+
+  std::vector<Stored> inputs;
+  SpanKind kind = SpanKind::sealed;  // a live merger is a bundle, and stays in memory
+  // For thinning: the new file's SpanFileName::thinned, and the series to leave out.
+  uint64_t thinned = 0;
+  std::function<bool(const SeriesView&)> expired;
+};
+
+}  // namespace weir::storage

@@ -1,0 +1,149 @@
+#include "store/upkeep/merger.h"
+
+#include "base/log.h"
+#include "store/write/merge_plan.h"
+
+namespace weir::storage {
+namespace {
+
+// Bundles cost a second encoding of every row, so they are made only while someone reads.
+constexpr Duration kBundleAfterRead = 5min;
+constexpr Duration kRestAfterFailure = 1s;
+constexpr Duration kRestAfterTidyFailure = 1min;
+
+uint64_t size_of(const std::vector<Stored>& spans) {
+  uint64_t bytes = 0;
+  for (const Stored& stored : spans) bytes += stored.span->size_bytes();
+  return bytes;
+}
+
+}  // namespace
+
+Merger::Merger(History& history, const DiskSpace& disk, const Expiry& expiry)
+    : history_(history),
+      context_(history.context()),
+      disk_(disk),
+      expiry_(expiry),
+      sealing_(context_.options.seal_lanes) {}
+
+void Merger::begin_urgent() {
+  seal();
+  bundle();
+}
+
+void Merger::begin_all() {
+  begin_urgent();
+  thin();
+  compact();
+}
+
+void Merger::hold_sealing(bool held) {
+  if (std::exchange(sealing_held_, held)) seal();
+}
+
+void Merger::seal() {
+  if (sealing_held_) return;
+  const auto slot =
+      std::ranges::find_if(sealing_, [this](const WorkSlot& one) { return is_free(one); });
+  if (slot == sealing_.end()) return;
+  const bool alone = std::ranges::none_of(sealing_, &WorkSlot::busy);
+  for (const auto& ingester : history_.ingesters()) {
+    const Era& era = ingester->era();
+    std::vector<Stored> spans = plan_seal(era, alone ? Position{} : sealing_through_);
+    if (spans.empty()) continue;
+    sealing_through_ = spans.back().range().last;
+    const bool overdue = era.applied().seals > era.sealed().seals + 1;
+    Lane lane = overdue ? context_.lanes.overdue_seal : context_.lanes.seal;
+    if (slot != sealing_.begin()) lane.name += fmt::format("-{}", slot - sealing_.begin());
+    run(*slot, lane, *ingester, {std::move(spans)});
+    return seal();
+  }
+}
+
+void Merger::bundle() {
+  const Duration now = context_.runtime.now();
+  if (history_.take_was_read()) bundle_until_ = now + kBundleAfterRead;
+  if (now >= bundle_until_ || !is_free(bundling_)) return;
+  std::vector<Stored> spans = plan_bundle(history_.newest().era());
+  if (spans.empty()) return;
+  run(bundling_, context_.lanes.bundle, history_.newest(), {std::move(spans), SpanKind::live});
+}
+
+void Merger::compact() {
+  if (!context_.options.compact || !is_free(tidying_)) return;
+  for (const auto& ingester : history_.ingesters()) {
+    // While a chain catches up, the disk has better things to do.
+    if (ingester->era().held().file_bytes > 0) continue;
+    std::vector<Stored> spans = plan_compaction(ingester->era(), context_.options);
+    if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
+    return run(tidying_, context_.lanes.tidy, *ingester, {std::move(spans)});
+  }
+}
+
+// Oldest first, or removing a correction would bring back the value that it replaced.
+void Merger::thin() {
+  if (context_.options.retention_rules.empty() || context_.options.retention_awaited ||
+      !is_free(tidying_))
+    return;
+  const Retention rules(context_.options);
+  const std::optional<Duration> longest = rules.longest();
+  for (size_t era = 0; era <= history_.working_era(); ++era) {
+    SpanIngester& ingester = *history_.ingesters()[era];
+    for (const auto& [last, entry] : ingester.era().entries()) {
+      if (last > ingester.era().sealed().position() || entry.damaged) return;
+      const Duration age = history_.age_of(era, entry.stored.header());
+      const uint64_t stage = rules.stage(age);
+      if (stage == 0 || (longest && age >= *longest && expiry_.is_busy())) return;
+      if (stage == entry.stored.file->name().thinned) continue;
+      const auto expired = [rules, age](const SeriesView& name) {
+        return rules.expired(name, age);
+      };
+      return run(tidying_, context_.lanes.tidy, ingester,
+                 {{entry.stored}, SpanKind::sealed, stage, expired});
+    }
+  }
+}
+
+void Merger::run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job) {
+  slot.busy = true;
+  context_.runtime.offload(
+      lane,
+      [job = std::move(job), folder = ingester.shelf(), catalog = context_.catalog,
+       ids = ingester.era().ids()] {
+        Result<Stored> merged = job.perform(*folder, *catalog, *ids);
+        if (merged.ok() || absl::IsResourceExhausted(merged.status())) return merged;
+        for (const Stored& input : job.inputs) {
+          if (input.file) input.file->suspect();
+        }
+        return merged;
+      },
+      lifetime_.guard([this, &slot, &ingester](const Result<Stored>& merged) {
+        slot.busy = false;
+        if (!merged.ok()) return note_failure(slot, merged.status());
+        if (merged->file) context_.disk_failure = ok();
+        ingester.change(
+            [&](Era& era) { merged->file ? era.replace(*merged) : era.add_bundle(*merged); });
+        begin_all();
+      }));
+}
+
+void Merger::note_failure(WorkSlot& slot, const Status& failure) {
+  log::warning("{}: cannot merge spans: {}", context_.options.source, message_of(failure));
+  const bool tidying = &slot == &tidying_;
+  if (absl::IsFailedPrecondition(failure)) {
+    wrong_merge_ = failure;
+  } else if (!tidying) {
+    context_.disk_failure = failure;
+  }
+  slot.rest_until = context_.runtime.now() + (tidying ? kRestAfterTidyFailure : kRestAfterFailure);
+}
+
+std::optional<Alarm> Merger::alarm() const {
+  if (wrong_merge_.ok()) return std::nullopt;
+  return Alarm{"merge_wrong",
+               fmt::format("{}: {}. It was thrown away, and no row was lost",
+                           context_.options.source, message_of(wrong_merge_)),
+               "Test this node's memory and disk. If several nodes say so, report a bug."};
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,54 @@
+// Decides when a store's spans are merged, and puts each result in their place. On the loop.
+//
+// Sealing turns live spans into a file. Bundling merges live spans in memory, for readers.
+// Compaction joins files. Thinning rewrites a file without the series that a rule has expired.
+#pragma once
+
+#include "base/alarm.h"
+#include "store/lineage/history.h"
+#include "store/upkeep/expiry.h"
+#include "store/upkeep/merge_job.h"
+#include "store/upkeep/work_slot.h"
+
+namespace weir::storage {
+
+class Merger {
+ public:
+  // `disk` is kept up to date by the caller.
+  Merger(History& history, const DiskSpace& disk, const Expiry& expiry);
+  Merger(const Merger&) = delete;
+
+  // Begins whatever is due: the seals and bundles that a new span may call for, or all kinds.
+  void begin_urgent();
+  void begin_all();
+
+  // While held, closed seals stay in memory.
+  void hold_sealing(bool held);
+
+  // Raised once a merged file has failed its check.
+  std::optional<Alarm> alarm() const;
+
+ private:
+  bool is_free(const WorkSlot& slot) const { return slot.is_free(context_.runtime.now()); }
+  void seal();
+  void bundle();
+  void compact();
+  void thin();
+  void run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job);
+  void note_failure(WorkSlot& slot, const Status& failure);
+
+  History& history_;
+  StoreContext& context_;
+  const DiskSpace& disk_;
+  const Expiry& expiry_;
+  std::vector<WorkSlot> sealing_;
+  bool sealing_held_ = false;
+  Position sealing_through_;  // the end of the newest seal being merged
+  WorkSlot bundling_;
+  WorkSlot tidying_;  // compaction and thinning
+  Duration bundle_until_ = Duration::min();
+  Status wrong_merge_;  // the latest
+  Lifetime lifetime_;
+};
+
+}  // namespace weir::storage

@@ -1,0 +1,47 @@
+// Makes a store follow the retention that its replicas' vote gives (retention_vote.h), and keeps
+// the one in force in the store's folder, so that no restart can shorten it. On the loop.
+#pragma once
+
+#include "base/file_system.h"
+#include "base/runtime.h"
+#include "store/common/retention_vote.h"
+
+namespace weir {
+
+namespace storage {
+class History;
+}
+
+class RetentionControl {
+ public:
+  // Blocks on the disk. Empty if the file is missing or damaged.
+  static Result<std::optional<RetentionRecord>> load(FileSystem& fs, const std::string& folder);
+
+  // A store with rows and no `record` was upgraded or restored. If its files are as this node's
+  // settings would have left them, those count as in force. Otherwise "for ever" does.
+  RetentionControl(storage::History& history, std::optional<RetentionRecord> record,
+                   std::string node);
+  RetentionControl(const RetentionControl&) = delete;
+
+  const storage::RetentionVote& vote() const { return vote_; }
+  RetentionReport report() const;
+  // As RetentionVote::count. Call it regularly.
+  void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
+  // `refused` unless the replicas agree on `setting`. The caller has audited it.
+  Status confirm(const RetentionSetting& setting);
+
+  std::vector<Alarm> alarms() const;
+
+ private:
+  void follow();
+  void save();
+
+  storage::History& history_;
+  std::string node_;
+  std::optional<RetentionRecord> saved_;
+  storage::RetentionVote vote_;
+  Duration save_at_ = Duration::min();  // no sooner; never while one is under way
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

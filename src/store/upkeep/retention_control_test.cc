@@ -1,0 +1,101 @@
+#include "store/upkeep/retention_control.h"
+
+#include "base/test_golden.h"
+#include "store/test_node.h"
+#include "store/upkeep/erasure_preview.h"
+
+namespace weir::test_store {
+namespace {
+
+class RetentionControlTest : public testing::Test {
+ protected:
+  RetentionControlTest() { chain.add_seals(50); }
+
+  RetentionControl& control() const { return node.store->retention_control(); }
+
+  void restart_with(const RetentionSetting& setting) {
+    node.options.retention = setting.keep;
+    node.options.retention_rules = setting.rules;
+    node.options.retention_awaited = true;
+    node.power_cycle();
+    control().heed({control().report()}, 1);
+    world.scheduler.run_for(5s);
+  }
+
+  // As the first release did, which kept no record.
+  void fill_under(const RetentionSetting& setting) {
+    node.options.retention = setting.keep;
+    node.options.retention_rules = setting.rules;
+    node.start();
+    node.offer(chain.sealed);
+    world.scheduler.run_for(5s);
+  }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+};
+
+TEST_F(RetentionControlTest, NoNumberOfRestartsPutsAShorterRetentionInForce) {
+  restart_with({200s});
+  node.offer(chain.sealed);
+  for (int restart = 0; restart < 3; ++restart) {
+    restart_with({10s});
+    EXPECT_EQ(node.table().size(), 200);
+    EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
+  }
+  EXPECT_NE(control().confirm({20s}), ok());
+  ASSERT_EQ(control().confirm({10s}), ok());
+  world.scheduler.run_for(5s);
+  restart_with({10s});
+  EXPECT_LT(node.table().size(), 200);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, AnUpgradeKeepsTheRetentionThatTheFilesShow) {
+  const RetentionSetting setting{60s, {{"a *", 20s}}};
+  fill_under(setting);
+  restart_with(setting);
+  EXPECT_EQ(node.store->retention(), setting);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothing) {
+  fill_under({60s});
+  const Table table = node.table();
+  for (const RetentionSetting& typo : {RetentionSetting{40s}, {60s, {{"a *", 20s}}}}) {
+    ASSERT_EQ(node.machine.disk.remove("data/retention"), ok());
+    ASSERT_EQ(node.machine.disk.sync_folder("data"), ok());
+    restart_with(typo);
+    EXPECT_EQ(node.table(), table);
+    EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
+  }
+}
+
+TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
+  node.options.compact = false;
+  fill_under({});
+  restart_with({});
+  const RetentionSetting shorter{61s, {{"a *", 20s}}};
+  restart_with(shorter);
+  const storage::Erasure erasure =
+      must(storage::ErasurePreview(node.store->history(), {}, shorter).count());
+  EXPECT_EQ(erasure.stored_row_count, 200);
+  EXPECT_EQ(erasure.examples, (std::vector<std::string>{"a v", "b v"}));
+  EXPECT_EQ(erasure.written_through_ns, kStartNs + 80 * kSecondNs);
+
+  ASSERT_EQ(control().confirm(shorter), ok());
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(erasure.row_count, 80 + 38);
+  EXPECT_EQ(node.table().size(), 200 - erasure.row_count);
+}
+
+TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
+  ASSERT_EQ(publish_file(node.machine.disk, "data/retention", golden("store-retention-1.bin")),
+            ok());
+  const RetentionRecord record{1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}};
+  EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")), record);
+}
+
+}  // namespace
+}  // namespace weir::test_store

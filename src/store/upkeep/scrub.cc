@@ -1,0 +1,92 @@
+#include "store/upkeep/scrub.h"
+
+#include "base/log.h"
+
+namespace weir::storage {
+namespace {
+
+constexpr Duration kRecheckAfter = 5s;
+
+}  // namespace
+
+void Scrub::advance(Duration elapsed) {
+  const bool recheck = checks_running_ == 0 && context_.runtime.now() >= recheck_at_;
+  check_suspects(recheck);
+  const Duration period = context_.options.scrub_period;
+  if (period == 0ns || checks_running_ > 0) return;
+
+  double total_bytes = 0;
+  for (const auto& ingester : history_.ingesters()) {
+    const Era& era = ingester->era();
+    total_bytes += static_cast<double>(era.readable().file_bytes + era.held().file_bytes);
+  }
+  if (total_bytes == 0) return;
+  credit_bytes_ += total_bytes * std::min(1.0, to_seconds(elapsed) / to_seconds(period));
+  if (!cursor_) cursor_ = random_place();
+  while (const std::optional<EraPosition> next = file_after(*cursor_)) {
+    SpanIngester& ingester = *history_.ingesters()[next->era];
+    const Era::Entry& entry = ingester.era().entries().at(next->position);
+    const auto bytes = static_cast<double>(entry.stored.span->size_bytes());
+    if (bytes > credit_bytes_) return;
+    credit_bytes_ -= bytes;
+    cursor_ = next;
+    if (!entry.damaged) check(ingester, entry.stored, verify_bytes);
+  }
+}
+
+// A store may have 100,000 files, so they are gone through only when one is known to need it.
+void Scrub::check_suspects(bool recheck) {
+  const uint64_t suspicions = SpanFile::suspicions();
+  const bool any_suspected = std::exchange(suspicions_seen_, suspicions) != suspicions;
+  for (const auto& ingester : history_.ingesters()) {
+    if (!any_suspected && !(recheck && ingester->era().damaged_count() > 0)) continue;
+    for (const auto& [last, entry] : ingester->era().entries()) {
+      if (!entry.stored.file || entry.proved) continue;
+      if (entry.damaged ? recheck : entry.stored.file->take_suspicion()) {
+        check(*ingester, entry.stored, verify);
+      }
+    }
+  }
+}
+
+// So that a node that restarts often still comes to every file.
+EraPosition Scrub::random_place() const {
+  const size_t index = context_.runtime.random() % history_.ingesters().size();
+  const Era& era = history_.ingesters()[index]->era();
+  const uint64_t length = era.applied().position() - era.floor().position();
+  return {index, era.floor().position() + context_.runtime.random() % (length + 1)};
+}
+
+// After the last file comes the first.
+std::optional<EraPosition> Scrub::file_after(EraPosition place) const {
+  const size_t era_count = history_.ingesters().size();
+  for (size_t step = 0; step <= era_count; ++step) {
+    const Era::Entries& entries = history_.ingesters()[place.era]->era().entries();
+    for (auto next = entries.upper_bound(place.position); next != entries.end(); ++next) {
+      if (next->second.stored.file) return EraPosition{place.era, next->first};
+    }
+    place = {(place.era + 1) % era_count, Position{}};
+  }
+  return std::nullopt;
+}
+
+void Scrub::check(SpanIngester& ingester, const Stored& stored, Status (*verifier)(const Span&)) {
+  ++checks_running_;
+  context_.runtime.offload(
+      context_.lanes.tidy, [stored, verifier] { return verifier(*stored.span); },
+      lifetime_.guard([this, &ingester, stored](const Status& status) {
+        --checks_running_;
+        scrubbed_bytes_ += stored.span->size_bytes();
+        if (status.ok()) return ingester.change([&](Era& era) { era.mark_readable(stored); });
+        if (absl::IsDataLoss(status)) {
+          log::error("{} is damaged: {}", stored.file->path(), message_of(status));
+          return ingester.change([&](Era& era) { era.mark_damaged(stored); });
+        }
+        // A bad sector needs a peer's copy, and a lack of descriptors only time. Both are tried.
+        log::error("{} cannot be read: {}", stored.file->path(), message_of(status));
+        recheck_at_ = context_.runtime.now() + kRecheckAfter;
+        ingester.change([&](Era& era) { era.mark_unreadable(stored); });
+      }));
+}
+
+}  // namespace weir::storage
