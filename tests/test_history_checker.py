@@ -142,7 +142,7 @@ BOOK = {
 A1 = write("1", 1, ["x", "y"], 1, 2)
 B1 = write("2", 1, ["x", "y"], 1, 2)
 A2 = write("1", 2, ["x"], 3, 4)
-UNKNOWN = write("3", 1, ["z"], 3, 4, status=503)
+UNKNOWN = write("3", 1, ["z"], 3, 4, status=None)
 B2 = write("2", 2, ["x"], 5, 6)
 A3 = write("1", 3, ["y"], 41, 42) | shut_out("closed", 3, 41)
 ORDER = [A1, B1, A2, B2, UNKNOWN, A3]
@@ -191,6 +191,8 @@ DOCTORED = {
     "a receipt twice": ("duplicate", "early", {"receipts": {"1": [2, 1, 2]}}),
     "a hole in one writer's requests": ("skipped", "middle", {"receipts": {"1": [1, 2, 2]}}),
     "a hole between writers": ("skipped", "middle", read("office", 7, 20, [A1, B1, B2])),
+    "a write placed after its 503": ("revived", "write 4", {"status": 503}),
+    "a write placed after its life": ("revived", "write 4", {"start": -0.5}),
     "a request never sent": ("invented", "middle", {"receipts": {"9": [1, 1, 1]}}),
     "a request not yet sent": ("invented", "early", read("office", 2.1, 10, ORDER[:3])),
     "two histories": ("diverged", "plant", read("plant", 4, 20, [A1, B1, A2, UNKNOWN])),

@@ -65,7 +65,7 @@ void ThreadRuntime::stop() {
   for (auto& [lane, worker] : state_->lanes) worker.stop();
 }
 
-Duration ThreadRuntime::now() const { return std::chrono::steady_clock::now().time_since_epoch(); }
+Duration ThreadRuntime::now() const { return monotonic_now(); }
 
 int64_t ThreadRuntime::wall_ns() const {
   return Duration(std::chrono::system_clock::now().time_since_epoch()).count();

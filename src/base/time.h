@@ -15,6 +15,9 @@ using namespace std::chrono_literals;
 // Wall times are plain `int64_t ..._ns` since 1970 UTC, and never decide order, identity or age.
 using Duration = std::chrono::nanoseconds;
 
+// The real one. Logic that runs in the simulator asks its Runtime instead.
+inline Duration monotonic_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
+
 inline double to_seconds(Duration length) { return std::chrono::duration<double>(length).count(); }
 inline Duration from_seconds(double seconds) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(seconds));

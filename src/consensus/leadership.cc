@@ -133,9 +133,12 @@ void Leadership::append_pending(Clocks clocks) {
          log_.bytes_between(settled, log_.last().position) < kUnsettledBytesMax) {
     auto& [proposer, forward] = pending_.front();
     pending_bytes_ -= sizeof forward + forward.payload->size();
-    append(clocks, {.point = {.membership = membership()}, .proposal = forward.id},
-           std::move(forward.payload));
-    if (followers_.contains(proposer)) followers_[proposer].awaited = log_.last().position;
+    // A pause after the clock was read does no harm: all that precedes this entry came before that.
+    if (clocks.now < forward.expires_at) {
+      append(clocks, {.point = {.membership = membership()}, .proposal = forward.id},
+             std::move(forward.payload));
+      if (followers_.contains(proposer)) followers_[proposer].awaited = log_.last().position;
+    }
     pending_.pop_front();
   }
 }

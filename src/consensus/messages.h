@@ -66,6 +66,7 @@ struct Forward {
   ProposalId id;
   bool oldest = false;  // its proposer waits for no earlier serial
   SharedBytes payload;
+  Duration expires_at = Duration::max();  // on the leader's monotonic clock
 };
 
 // A leader's hand-over: stand at once.
@@ -76,6 +77,7 @@ struct Message {
   std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Append, Reject, Heartbeat, Commit, Ack,
                Forward, TakeOver>
       body;
+  Duration sent_at{};  // on the sender's monotonic clock; filled in as the message leaves
 };
 
 struct Outgoing {

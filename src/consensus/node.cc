@@ -6,7 +6,6 @@
 namespace weir {
 namespace {
 
-constexpr char kMessageVersion = 1;
 constexpr int kReopenTicks = 10;
 // Lets a leader pass its intact entries on before it cuts its log.
 constexpr int kRepairDelayTicks = 40;
@@ -131,24 +130,34 @@ void ReplicatedLog::Node::tick() {
 
 void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) {
   if (!core_) return;
-  Result<raft::Message> message = bytes.starts_with(kMessageVersion)
-                                      ? wire::decode<raft::Message>(bytes.substr(1))
-                                      : too_new("unknown message version");
+  Result<raft::Message> message = wire::decode<raft::Message>(bytes);
   if (!message.ok()) {
     ++bad_messages_;
     return;
+  }
+  // Only a leader sends these. Any other may be from its next life, whose clock is another.
+  const auto& body = message->body;
+  if (message->term >= core_->term() &&
+      (std::holds_alternative<raft::Heartbeat>(body) ||
+       std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Commit>(body))) {
+    leader_clock_.hear(message->term, message->sent_at, environment_.runtime.now());
   }
   core_->receive(from, *std::move(message));
   if (core_->diverged()) return stop_diverged();
   wake();
 }
 
-void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done) {
+void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done,
+                                  std::optional<Duration> asked_at) {
   WEIR_CHECK(payload && !payload->empty());
+  const Duration now = environment_.runtime.now();
+  const Duration expires_at = std::min(now, asked_at.value_or(now)) + options_.proposal_timeout;
   const size_t waiting = proposals_.waiting_bytes();
   Status refusal;
   if (payload->size() > kPayloadBytesMax) {
     refusal = too_large("a log entry of {} bytes is over {}", payload->size(), kPayloadBytesMax);
+  } else if (expires_at <= now) {
+    refusal = unavailable("the write waited too long, and nothing of it was saved");
   } else if (stopped_) {
     refusal = unavailable("{}", stopped_->message);
   } else if (!disk_error_.ok()) {
@@ -160,8 +169,7 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     return environment_.runtime.post(
         lifetime_.guard([done = std::move(done), refusal]() mutable { done(refusal); }));
   }
-  const Duration deadline = environment_.runtime.now() + options_.proposal_timeout;
-  proposals_.add(std::move(payload), deadline, std::move(done));
+  proposals_.add(std::move(payload), expires_at, now + options_.proposal_timeout, std::move(done));
   wake();
 }
 
@@ -192,17 +200,24 @@ void ReplicatedLog::Node::wake() {
   }));
 }
 
-void ReplicatedLog::Node::advance() {
-  if (core_ && in_leaders_epoch()) {
-    for (raft::Forward& forward : proposals_.take_forwards()) {
-      raft::Message message{core_->term(), std::move(forward)};
-      if (core_->leads()) {
-        core_->receive(group_.self, std::move(message));
-      } else {
-        transmit({core_->leader(), std::move(message)});
-      }
+void ReplicatedLog::Node::forward_proposals() {
+  const bool leads = core_->leads();
+  if (!leads && !leader_clock_.is_of(core_->term())) return;
+  const auto by_leaders_clock = [&](Duration own) {
+    return leads ? own : leader_clock_.at_least(own);
+  };
+  for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
+    raft::Message message{core_->term(), std::move(forward)};
+    if (leads) {
+      core_->receive(group_.self, std::move(message));
+    } else {
+      transmit({core_->leader(), std::move(message)});
     }
   }
+}
+
+void ReplicatedLog::Node::advance() {
+  if (core_ && in_leaders_epoch()) forward_proposals();
   if (core_) {
     if (applied_point_) core_->trim(trim_wanted_);
     Runtime& runtime = environment_.runtime;
@@ -234,7 +249,7 @@ void ReplicatedLog::Node::send(raft::Outbox messages) {
   std::vector<raft::Entry*> blanks;
   for (raft::Outgoing& outgoing : messages) {
     if (!std::holds_alternative<raft::Append>(outgoing.message.body)) {
-      transmit(outgoing);
+      transmit(std::move(outgoing));
       continue;
     }
     // Once one append waits for the disk, the later ones queue behind it to keep their order.
@@ -262,7 +277,9 @@ void ReplicatedLog::Node::send_loaded_appends() {
     return entries.empty() || entries.front().payload;
   };
   for (auto& [peer, queue] : queued_appends_) {
-    for (; !queue.empty() && loaded(queue.front()); queue.pop_front()) transmit(queue.front());
+    for (; !queue.empty() && loaded(queue.front()); queue.pop_front()) {
+      transmit(std::move(queue.front()));
+    }
   }
 }
 
@@ -279,15 +296,15 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
       }));
 }
 
-void ReplicatedLog::Node::transmit(const raft::Outgoing& outgoing) {
+void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
   constexpr size_t kHeadBytes = 128;
+  outgoing.message.sent_at = environment_.runtime.now();
   const auto& body = outgoing.message.body;
   const bool bulky =
       std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Forward>(body);
   std::string bytes;
   bytes.reserve(kHeadBytes + payload_bytes_of(outgoing.message));
   ByteWriter out(bytes);
-  out.fixed(kMessageVersion);
   wire::write(out, outgoing.message);
   environment_.transport.send(outgoing.to, bulky ? data_channel_ : options_.channel,
                               std::move(bytes));

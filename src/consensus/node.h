@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "consensus/leader_clock.h"
 #include "consensus/proposals.h"
 #include "consensus/replicated_log.h"
 #include "consensus/storage.h"
@@ -14,7 +15,8 @@ class ReplicatedLog::Node {
   Node(Environment environment, Options options, Application& application);
 
   void start(LogMark snapshot);
-  void propose(SharedBytes payload, Callback<Result<Position>> done);
+  void propose(SharedBytes payload, Callback<Result<Position>> done,
+               std::optional<Duration> asked_at);
   void trim(Position position);
   void pause_applying(bool paused);
   Status hand_over(const NodeName& successor);
@@ -39,12 +41,13 @@ class ReplicatedLog::Node {
   void receive(const NodeName& from, std::string_view bytes);
   void wake();
   void advance();
+  void forward_proposals();
   void write(raft::Write write);
   void send(raft::Outbox messages);
   void send_loaded_appends();
   // Reads the payloads that are on disk only. After an error `done` gets no entries.
   void load(Entries entries, Callback<Entries> done);
-  void transmit(const raft::Outgoing& outgoing);
+  void transmit(raft::Outgoing outgoing);
   bool has_peers() const { return group_.voters.size() > 1; }
 
   // applying.cc
@@ -68,6 +71,7 @@ class ReplicatedLog::Node {
   std::shared_ptr<raft::Storage> storage_;  // used on the lane only
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
+  raft::LeaderClock leader_clock_;
   bool awake_ = false;
   std::map<NodeName, std::deque<raft::Outgoing>> queued_appends_;
   LogRole announced_role_ = LogRole::gated;

@@ -10,16 +10,19 @@ constexpr unsigned kRepeatTicksMin = 4;
 
 }  // namespace
 
-void Proposals::add(SharedBytes payload, Duration deadline, Done done) {
+void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline, Done done) {
   waiting_bytes_ += sizeof(Waiting) + payload->size();
-  waiting_.push_back({++newest_, std::move(payload), deadline, std::move(done)});
+  waiting_.push_back({++newest_, std::move(payload), expires_at, deadline, std::move(done)});
 }
 
-std::vector<Forward> Proposals::take_forwards() {
+std::vector<Forward> Proposals::take_forwards(
+    absl::FunctionRef<Duration(Duration)> by_leaders_clock) {
   std::vector<Forward> forwards;
   const size_t unsent = std::min<size_t>(newest_ - resume_, waiting_.size());
   for (size_t i = waiting_.size() - unsent; i < waiting_.size(); ++i) {
-    forwards.push_back({{proposer_, waiting_[i].serial}, i == 0, waiting_[i].payload});
+    Waiting& next = waiting_[i];
+    if (!next.expires_at_leader) next.expires_at_leader = by_leaders_clock(next.expires_at);
+    forwards.push_back({{proposer_, next.serial}, i == 0, next.payload, *next.expires_at_leader});
   }
   sent_ = resume_ = newest_;
   return forwards;
@@ -27,7 +30,11 @@ std::vector<Forward> Proposals::take_forwards() {
 
 void Proposals::tick(Duration now, ProposalId taken) {
   while (!waiting_.empty() && waiting_.front().deadline <= now) {
-    finish_oldest(unavailable("no quorum confirmed the write in time; it may yet be saved"));
+    finish_oldest(
+        unavailable("no quorum confirmed the write in time; it may be saved nonetheless"));
+  }
+  while (!abandoned_.empty() && abandoned_.begin()->first <= now) {
+    abandoned_.extract(abandoned_.begin()).mapped()();
   }
   if (taken.proposer == proposer_ && taken.serial > taken_) {
     taken_ = taken.serial;
@@ -38,8 +45,14 @@ void Proposals::tick(Duration now, ProposalId taken) {
 }
 
 void Proposals::applied(const EntryHead& head) {
-  if (head.epoch != 0) sent_ = resume_ = taken_ = 0;
+  if (head.epoch != 0) {
+    sent_ = resume_ = taken_ = 0;
+    for (Waiting& waiting : waiting_) waiting.expires_at_leader.reset();
+  }
   if (head.proposal.proposer != proposer_) return;
+  while (!waiting_.empty() && waiting_.front().serial < head.proposal.serial) {
+    finish_oldest(unavailable("the write waited too long, and nothing of it was saved"));
+  }
   if (!waiting_.empty() && waiting_.front().serial == head.proposal.serial) {
     finish_oldest(head.point.position);
   }
@@ -47,19 +60,27 @@ void Proposals::applied(const EntryHead& head) {
 
 void Proposals::abandon_sent() {
   while (!waiting_.empty() && waiting_.front().serial <= sent_) {
-    finish_oldest(unavailable("this node fell behind; the write may yet be saved"));
+    abandon_oldest(unavailable("this node fell behind; the write may be saved nonetheless"));
   }
 }
 
 void Proposals::abandon_all(const Status& cause) {
-  while (!waiting_.empty()) finish_oldest(cause);
+  while (!waiting_.empty()) abandon_oldest(cause);
 }
 
-void Proposals::finish_oldest(Result<Position> outcome) {
+Proposals::Waiting Proposals::take_oldest() {
   Waiting oldest = std::move(waiting_.front());
   waiting_.pop_front();
   waiting_bytes_ -= sizeof(Waiting) + oldest.payload->size();
-  oldest.done(std::move(outcome));
+  return oldest;
 }
+
+void Proposals::abandon_oldest(const Status& cause) {
+  Waiting oldest = take_oldest();
+  abandoned_.emplace(oldest.expires_at,
+                     [cause, done = std::move(oldest.done)]() mutable { done(cause); });
+}
+
+void Proposals::finish_oldest(Result<Position> outcome) { take_oldest().done(std::move(outcome)); }
 
 }  // namespace weir::raft

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
+#include <map>
 
 #include "base/runtime.h"
 #include "consensus/messages.h"
@@ -10,6 +13,9 @@ namespace weir::raft {
 // One node's proposals, from `add` until their outcome. A leader takes each serial once and in
 // order, so repeating a forward is harmless. A proposal goes to a second leader only once it is
 // certain that the first did not commit it: when that leader's opening is applied without it.
+//
+// No leader appends a proposal once it has expired, and none is reported as failed before then
+// unless it is certain to stay out of the log. So it never follows what its proposer sends next.
 class Proposals {
  public:
   using Done = Callback<Result<Position>>;
@@ -17,10 +23,11 @@ class Proposals {
   explicit Proposals(uint64_t proposer) : proposer_(proposer) {}
 
   size_t waiting_bytes() const { return waiting_bytes_; }
-  void add(SharedBytes payload, Duration deadline, Done done);
+  // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`.
+  void add(SharedBytes payload, Duration expires_at, Duration deadline, Done done);
 
   // What to send now to the leader whose opening was applied last.
-  std::vector<Forward> take_forwards();
+  std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock);
   // `taken` is that leader's word.
   void tick(Duration now, ProposalId taken);
   void applied(const EntryHead& head);
@@ -32,14 +39,20 @@ class Proposals {
   struct Waiting {
     uint64_t serial = 0;
     SharedBytes payload;
+    Duration expires_at{};
     Duration deadline{};
     Done done;
+    // Reckoned once for each leader, in case this node's clock later stands still.
+    std::optional<Duration> expires_at_leader;
   };
 
+  Waiting take_oldest();
+  void abandon_oldest(const Status& cause);
   void finish_oldest(Result<Position> outcome);
 
   uint64_t proposer_;
-  std::deque<Waiting> waiting_;  // with consecutive serials
+  std::deque<Waiting> waiting_;              // with consecutive serials
+  std::multimap<Duration, Task> abandoned_;  // their answers, by when they expire
   size_t waiting_bytes_ = 0;
   uint64_t newest_ = 0;
   uint64_t sent_ = 0;    // the newest serial that this leader was ever sent

@@ -11,8 +11,9 @@ ReplicatedLog::~ReplicatedLog() = default;
 
 void ReplicatedLog::start(LogMark snapshot) { node_->start(snapshot); }
 
-void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done) {
-  node_->propose(std::move(payload), std::move(done));
+void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done,
+                            std::optional<Duration> asked_at) {
+  node_->propose(std::move(payload), std::move(done), asked_at);
 }
 
 void ReplicatedLog::trim(Position position) { node_->trim(position); }

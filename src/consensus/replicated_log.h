@@ -58,7 +58,12 @@ class ReplicatedLog {
   // then saved. With `unavailable` the outcome is unknown: the entry may yet be applied, whole and
   // once. That comes at once if too much is waiting or this node is unwell. A change of leader
   // only delays a proposal, and one node's proposals keep their order. `payload` is not empty.
-  void propose(SharedBytes payload, Callback<Result<Position>> done);
+  //
+  // An entry gets its place in the log within `proposal_timeout` of `asked_at` (by default, now)
+  // and before `done` runs, or never. It may be applied later, but not after one that is proposed
+  // later.
+  void propose(SharedBytes payload, Callback<Result<Position>> done,
+               std::optional<Duration> asked_at = std::nullopt);
 
   // The application's state up to `position` is durable, and peers can `catch_up` from it.
   void trim(Position position);

@@ -299,6 +299,33 @@ TEST(CatchingUp, GoesOnFromTheLogIfTheOnlySnapshotIsLost) {
   EXPECT_TRUE(cluster.write(laggard));
 }
 
+TEST_F(Group, AProposalThatWaitsForAPausedLeaderExpires) {
+  cluster.options.proposal_timeout = 200ms;
+  restart(*third);
+  ASSERT_TRUE(cluster.write(*third));
+  const Position before = cluster.history.last();
+  leader->machine.pause_for(300ms);  // too short for an election
+  EXPECT_FALSE(cluster.write(*third));
+  wait(2s);
+  EXPECT_EQ(cluster.history.last(), before);
+  EXPECT_TRUE(cluster.write(*third));
+}
+
+TEST_F(Group, AProposalExpiresByWhenItWasAskedForAndHoldsUpNoOther) {
+  const Position before = cluster.history.last();
+  leader->machine.pause_for(300ms);
+  std::vector<bool> saved;
+  for (const Duration age : {5000ms, 3900ms, 3000ms}) {
+    third->log->propose(
+        share(format_duration(age)),
+        [&](const Result<Position>& position) { saved.push_back(position.ok()); },
+        third->machine.now() - age);
+  }
+  wait(500ms);
+  EXPECT_EQ(saved, (std::vector{false, false, true}));
+  EXPECT_EQ(cluster.history.last(), before + 1);
+}
+
 // Or a backup of that leader would hold requests that count as new after a restore.
 TEST(NewLeader, AppendsNoRequestBeforeItsOpeningIsCommitted) {
   Cluster cluster;

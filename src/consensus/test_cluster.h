@@ -26,7 +26,18 @@ class History {
     entries_.push_back(entry);
     if (entry.payload->empty()) return;
     EXPECT_TRUE(positions_.emplace(*entry.payload, entry.position).second) << "applied twice";
+    const auto life = lives.find(*entry.payload);
+    if (life == lives.end()) return;
+    EXPECT_GE(life->second.ended, newest_began_) << "an expired proposal follows a later one";
+    newest_began_ = std::max(newest_began_, life->second.began);
   }
+
+  // From when a payload was proposed, until it expired or its proposer had an answer.
+  struct Life {
+    Duration began{};
+    Duration ended{};
+  };
+  std::map<std::string, Life> lives;
 
   Position last() const { return {entries_.size()}; }
   Position position_of(const std::string& payload) const {
@@ -36,6 +47,7 @@ class History {
  private:
   std::vector<CommittedEntry> entries_;
   std::map<std::string, Position> positions_;
+  Duration newest_began_{};
 };
 
 class Cluster;
@@ -115,11 +127,16 @@ class Cluster {
   std::shared_ptr<std::optional<bool>> propose(Member& member, size_t padding = 0) {
     const std::string payload = std::to_string(++proposed_) + std::string(padding, '.');
     auto saved = std::make_shared<std::optional<bool>>();
-    member.log->propose(share(payload), [this, saved, payload](const Result<Position>& position) {
-      *saved = position.ok();
-      if (!position.ok()) return;
-      EXPECT_EQ(*position, history.position_of(payload));
-    });
+    Duration& ended =
+        (history.lives[payload] = {scheduler.now(), scheduler.now() + options.proposal_timeout})
+            .ended;
+    member.log->propose(share(payload),
+                        [this, saved, payload, &ended](const Result<Position>& position) {
+                          ended = std::min(ended, scheduler.now());
+                          *saved = position.ok();
+                          if (!position.ok()) return;
+                          EXPECT_EQ(*position, history.position_of(payload));
+                        });
     return saved;
   }
   bool write(Member& member, size_t padding = 0) {

@@ -40,6 +40,12 @@ std::string value_in(const std::map<std::string, std::string>& values, const std
 
 }  // namespace
 
+Status HttpRequest::check_still_wanted() const {
+  if (came_at_once && monotonic_now() - arrived_at < kAtOnce) return ok();
+  return abandoned && abandoned() ? unavailable("the caller has hung up; nothing was changed")
+                                  : ok();
+}
+
 std::string HttpRequest::parameter(const std::string& name) const { return value_in(query, name); }
 
 std::string HttpRequest::header(const std::string& lower_case_name) const {

@@ -8,6 +8,7 @@
 #include <string_view>
 
 #include "base/status.h"
+#include "base/time.h"
 
 namespace weir {
 
@@ -17,6 +18,9 @@ enum class Role : uint8_t { anyone, read, write, admin };
 class Socket;
 
 struct HttpRequest {
+  // Shorter than any client's patience.
+  static constexpr Duration kAtOnce = 500ms;
+
   std::string method;
   std::string path;                            // percent-decoded, without the query
   std::map<std::string, std::string> query;    // decoded
@@ -25,6 +29,14 @@ struct HttpRequest {
   std::string principal;                       // the name of the caller's token
   // Whether the caller has hung up. Valid while the handler and its stream run.
   std::function<bool()> abandoned;
+  // When it reached this machine, on the monotonic clock, plus the time that its upload took.
+  Duration arrived_at{};
+  // It is its connection's first, and the connection was made just before it was read.
+  bool came_at_once = false;
+
+  // Fails if the caller has given up, and so may have gone on to ask for something else. Call it
+  // just before changing anything. A caller that connects, sends and leaves has not given up.
+  Status check_still_wanted() const;
 
   // Empty if absent.
   std::string parameter(const std::string& name) const;

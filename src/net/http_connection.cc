@@ -92,6 +92,8 @@ struct HttpConnection::State {
   }
 
   bool body_consumed = false;
+  bool answered_before = false;
+  Duration unread_for{};  // how long the request lay in the socket before it was first read
 };
 
 HttpConnection::HttpConnection(Socket& socket) : state_(new State{.socket = socket}) {}
@@ -99,6 +101,11 @@ HttpConnection::~HttpConnection() = default;
 
 Result<HttpRequest> HttpConnection::read_head() {
   state_->body_consumed = false;
+  // Reading lets further bytes in, which would hide how long the first have waited.
+  if (state_->unparsed.size() == 0) WEIR_TRY(state_->socket.await_input());
+  const Socket::Activity activity = state_->socket.last_activity();
+  const Duration now = monotonic_now();
+  state_->unread_for = now - activity.received_at;
   auto& parser = state_->parser.emplace();
   parser.header_limit(kHeadBytesMax);
   parser.body_limit(std::numeric_limits<uint64_t>::max());
@@ -114,7 +121,14 @@ Result<HttpRequest> HttpConnection::read_head() {
     request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
   }
   request.abandoned = [&socket = state_->socket] { return socket.peer_hung_up(); };
+  request.arrived_at = activity.received_at;
+  request.came_at_once = !std::exchange(state_->answered_before, true) &&
+                         now - activity.sent_at < HttpRequest::kAtOnce;
   return request;
+}
+
+Duration HttpConnection::arrival_of_body() const {
+  return std::min(monotonic_now() - state_->unread_for, state_->socket.last_activity().received_at);
 }
 
 Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)>& may_grow_to) {

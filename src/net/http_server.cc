@@ -75,6 +75,7 @@ Status read_body(HttpConnection& connection, const Route& route, Holding& holdin
     return too_large("the body is larger than the limit of {} bytes", route.body_bytes_max);
   };
   WEIR_ASSIGN(request.body, connection.read_body(may_grow_to));
+  request.arrived_at = connection.arrival_of_body();
   const std::string encoding = absl::AsciiStrToLower(request.header("content-encoding"));
   if (encoding.empty() || encoding == "identity") return ok();
   if (encoding != "gzip") return invalid("the only Content-Encoding understood is gzip");
@@ -136,6 +137,8 @@ struct HttpServer::State {
       const Status confirmed = confirm_admin(request);
       if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
       if (!confirmed.ok()) return refuse(request, confirmed);
+      const Status wanted = request.method == "GET" ? ok() : request.check_still_wanted();
+      if (!wanted.ok()) return refuse(request, wanted);
     }
     try {
       return (*route)->handler(request);

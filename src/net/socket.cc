@@ -107,6 +107,14 @@ void Socket::set_timeout(Duration timeout) {
   set_option(descriptor_, SOL_SOCKET, SO_SNDTIMEO, value);
 }
 
+Status Socket::await_input() {
+  if (tls_ != nullptr && SSL_has_pending(tls_) == 1) return ok();
+  char first = 0;
+  const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, &first, 1, MSG_PEEK));
+  if (got > 0) return ok();
+  return got == 0 ? unavailable("the connection ended") : failure("read");
+}
+
 Result<size_t> Socket::read_some(char* out, size_t size) {
   if (tls_ != nullptr) {
     size_t got = 0;
@@ -151,6 +159,15 @@ void Socket::linger(Duration patience) {
   while (std::chrono::steady_clock::now() < end &&
          ::recv(descriptor_, discarded.data(), discarded.size(), 0) > 0) {
   }
+}
+
+Socket::Activity Socket::last_activity() const {
+  const Duration now = monotonic_now();  // first, so that a pause makes the answer earlier
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(descriptor_, IPPROTO_TCP, TCP_INFO, &info, &size);
+  return {.received_at = now - info.tcpi_last_data_recv * 1ms,
+          .sent_at = now - info.tcpi_last_data_sent * 1ms};
 }
 
 bool Socket::peer_hung_up() const {

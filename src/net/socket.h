@@ -31,6 +31,8 @@ class Socket {
   // How long one read or write may make no progress. Zero waits for ever.
   void set_timeout(Duration timeout);
 
+  // Returns once there is something to read, and takes nothing.
+  Status await_input();
   // At least one byte.
   Result<size_t> read_some(char* out, size_t size);
   Status read(char* out, size_t size);
@@ -42,6 +44,14 @@ class Socket {
   // Stops writing, and discards what the peer still sends for up to `patience`. Closing with
   // unread input resets the connection, and the peer could lose our last words.
   void linger(Duration patience);
+
+  // When bytes last came in and last went out, on the monotonic clock; at first, when the
+  // connection was made. The kernel keeps these, so they hold although this process was stopped.
+  struct Activity {
+    Duration received_at{};
+    Duration sent_at{};
+  };
+  Activity last_activity() const;
 
   bool peer_hung_up() const;
   // Wakes a thread that is blocked on this socket.

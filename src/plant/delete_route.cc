@@ -50,6 +50,7 @@ Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequ
   WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
   const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {
+    WEIR_TRY(http.check_still_wanted());
     WEIR_TRY(save_act(runtime, plant,
                       {http.principal, "delete", describe(request, plan), plan.deletion}));
   }

@@ -64,10 +64,8 @@ class WriteHandler {
     WEIR_ASSIGN(const Prepared prepared, prepare(request));
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
-      WEIR_TRY(await<Status>(runtime_, kOutcomeTimeout,
-                             [&plant = plant_, entry = prepared.entry](auto reply) {
-                               plant.write(entry, std::move(reply));
-                             }));
+      WEIR_TRY(request.check_still_wanted());
+      WEIR_TRY(save_entry(runtime_, plant_, prepared.entry, request.arrived_at));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
     }

@@ -49,8 +49,8 @@ Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
   return parse_write(body, options, catalog_, spellings_);
 }
 
-void Plant::write(SharedBytes entry, Callback<Status> done) {
-  replica_->submit(std::move(entry), std::move(done));
+void Plant::write(SharedBytes entry, Callback<Status> done, std::optional<Duration> arrived_at) {
+  replica_->submit(std::move(entry), std::move(done), arrived_at);
 }
 
 void Plant::read(Callback<Result<SnapshotPtr>> done) {

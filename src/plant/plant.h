@@ -49,7 +49,8 @@ class Plant final : private SenderHost {
   const PlantOptions& options() const { return options_; }
 
   // As Replica::submit.
-  void write(SharedBytes entry, Callback<Status> done);
+  void write(SharedBytes entry, Callback<Status> done,
+             std::optional<Duration> arrived_at = std::nullopt);
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
   // As Replica::read.
   void read(Callback<Result<SnapshotPtr>> done);

@@ -108,13 +108,15 @@ void Replica::restart_machine() {
 
 // ---- Proposing ----
 
-void Replica::submit(SharedBytes entry, Callback<Status> done) {
-  log_.propose(std::move(entry),
-               [this, done = std::move(done)](const Result<Position>& position) mutable {
-                 if (!position.ok()) return done(position.status());
-                 if (!failure().ok()) return done(unavailable("{}", message_of(failure())));
-                 done(last_outcome_.ok() ? ok() : unavailable("{}", message_of(last_outcome_)));
-               });
+void Replica::submit(SharedBytes entry, Callback<Status> done, std::optional<Duration> asked_at) {
+  log_.propose(
+      std::move(entry),
+      [this, done = std::move(done)](const Result<Position>& position) mutable {
+        if (!position.ok()) return done(position.status());
+        if (!failure().ok()) return done(unavailable("{}", message_of(failure())));
+        done(last_outcome_.ok() ? ok() : unavailable("{}", message_of(last_outcome_)));
+      },
+      asked_at);
 }
 
 void Replica::close_tick(Task done) {

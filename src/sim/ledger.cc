@@ -26,6 +26,8 @@ void Ledger::submitted(RequestId id, Effects effects, Duration now) {
 
 void Ledger::saved(RequestId id, Duration now) { requests_.at(id).saved_at = now; }
 
+void Ledger::failed(RequestId id, Duration now) { requests_.at(id).failed_at = now; }
+
 void Ledger::doubt_since(Duration time) {
   for (auto& [id, request] : requests_) request.doubted = request.saved_at > time;
   parted_at_ = time;
@@ -99,9 +101,17 @@ Status Ledger::judge_step(const View& before, const View& after, const Origin& o
   for (const View* view : {&before, &after}) {
     for (const auto& [cell, value] : view->cells) writers[cell];
   }
+  Duration newest_before = Duration::min();
+  for (const auto& [id, request] : requests_) {
+    if (!before.requests.contains(id) || origin.base.requests.contains(id)) continue;
+    newest_before = std::max(newest_before, request.submitted_at);
+  }
   for (const RequestId id : after.requests) {
     if (before.requests.contains(id)) continue;
     if (!requests_.contains(id)) return violation("P2: request {} is from another history", id);
+    if (requests_.at(id).placed_by() < newest_before) {
+      return violation("P2: request {} had expired, yet follows a later one", id);
+    }
     for (const auto& [cell, value] : requests_.at(id).effects) writers[cell].push_back(id);
   }
 
@@ -113,10 +123,10 @@ Status Ledger::judge_step(const View& before, const View& after, const Origin& o
         std::ranges::all_of(requests, [&](RequestId id) { return may_yield(id, origin); })) {
       continue;
     }
-    // A request may have come last unless it was saved before another was made.
+    // A request may have come last unless it had its place before another was made.
     const auto explains = [&, &cell = cell](RequestId id) {
       const Request& request = requests_.at(id);
-      return request.saved_at >= newest && request.effects.at(cell) == value;
+      return request.placed_by() >= newest && request.effects.at(cell) == value;
     };
     if (requests.empty() ? value != value_in(before, cell)
                          : std::ranges::none_of(requests, explains)) {

@@ -2,6 +2,7 @@
 // inside the system. It judges whether what a reader saw can be a prefix of that history.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 #include <set>
@@ -42,10 +43,15 @@ struct Origin {
   std::optional<std::set<RequestId>> within_doubt;
 };
 
+// A request takes its place in the history within this long, or never (docs/guarantees.md).
+inline constexpr Duration kRequestLife = 4s;
+
 class Ledger {
  public:
   void submitted(RequestId id, Effects effects, Duration now);
   void saved(RequestId id, Duration now);
+  // The answer was that it may or may not be saved.
+  void failed(RequestId id, Duration now);
   // Two histories parted at `time`. The requests so far that had no answer by then may rank below
   // what the other went on to write.
   void doubt_since(Duration time);
@@ -65,7 +71,13 @@ class Ledger {
     Effects effects;
     Duration submitted_at{};
     Duration saved_at = Duration::max();
+    Duration failed_at = Duration::max();
     bool doubted = false;
+
+    // No request that was made after this can precede it.
+    Duration placed_by() const {
+      return doubted ? saved_at : std::min({saved_at, failed_at, submitted_at + kRequestLife});
+    }
   };
 
   bool may_yield(RequestId id, const Origin& origin) const;

@@ -157,7 +157,10 @@ void Site::stay_dead(Server& server) {
   if (long_dead_ != nullptr) crash(server, true);
 }
 
-void Site::pause(Server& server) { server.machine.pause_for(run_.between(0s, 3s)); }
+// Now and then for longer than a client waits.
+void Site::pause(Server& server) {
+  server.machine.pause_for(run_.between(0s, run_.chance(0.25) ? 8s : 3s));
+}
 
 void Site::isolate(Server& server) { network_.isolate(server.name()); }
 

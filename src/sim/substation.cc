@@ -6,6 +6,8 @@
 namespace weir::sim {
 namespace {
 
+constexpr Duration kClientPatience = 5s;
+
 // Tiny, so that a short run trims, evicts and votes out.
 ReplicatedLog::Options small_log_options(Run& run, std::vector<NodeName> voters) {
   return {.voters = std::move(voters),
@@ -108,17 +110,26 @@ void Substation::make_request() {
   if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
   Node& node = *run_.pick(nodes_);
   if (!node.running()) return;
-  node.machine.post([this, &node] {
-    const uint64_t kind = run_.below(20);
-    if (kind == 0) return erase(node);
-    if (kind < 4) return read(node, [](const View&) {});
-    write(node, [] {});
-  });
+  const uint64_t kind = run_.below(20);
+  if (kind == 0) return erase(node);
+  if (kind < 4) return node.machine.post([this, &node] { read(node, [](const View&) {}); });
+  const RequestId id = run_.next_id();
+  write_or_retry(node, id, random_write(run_, id));
 }
 
-void Substation::write(Node& node, Callback<> saved) {
-  const RequestId id = run_.next_id();
-  Effects effects = random_write(run_, id);
+// As Telegraf does. The copy is a request of its own to the plant, and so to the ledger.
+void Substation::write_or_retry(Node& node, RequestId id, const Effects& effects) {
+  const auto saved = std::make_shared<bool>(false);
+  write(node, id, effects, [saved] { *saved = true; });
+  run_.at(run_.now() + kClientPatience, retries_.guard([this, saved, effects] {
+    Node& other = *run_.pick(nodes_);
+    if (*saved || !other.running()) return;
+    run_.mark("request retried");
+    write(other, run_.next_id(), effects, [] {});
+  }));
+}
+
+void Substation::write(Node& node, RequestId id, Effects effects, Callback<> saved) {
   const Result<ParsedWrite> parsed = node.plant->parse(lines_of(id, effects), {});
   if (!parsed.ok() || parsed->refused_lines > 0) {
     return run_.require(violation("good lines were refused: {:.200}", lines_of(id, effects)));
@@ -136,13 +147,19 @@ void Substation::submit(Node& node, RequestId id, Effects effects, SharedBytes e
                         Callback<> saved) {
   run_.note("{}: takes request {}", node.name(), id);
   ledger_.submitted(id, std::move(effects), run_.now());
-  node.plant->write(std::move(entry), [this, id, open = awaited_,
-                                       saved = std::move(saved)](const Status& outcome) mutable {
+  auto answered = [this, id, open = awaited_,
+                   saved = std::move(saved)](const Status& outcome) mutable {
     run_.note("request {}: {}", id, outcome.ToString());
     run_.mark(outcome.ok() ? "request saved" : "request of unknown outcome");
-    if (!outcome.ok()) return;
+    if (!outcome.ok()) return ledger_.failed(id, run_.now());
     ledger_.saved(id, run_.now());
     saved();
+  };
+  // While the node is paused, the request waits as it would in a socket.
+  node.machine.post([this, &node, entry = std::move(entry), answered = std::move(answered),
+                     arrived_at = node.machine.now()]() mutable {
+    if (node.machine.now() - arrived_at > kRequestLife) run_.mark("request expired in a socket");
+    node.plant->write(std::move(entry), std::move(answered), arrived_at);
   });
 }
 
@@ -169,13 +186,15 @@ void Substation::read(Node& node, Callback<const View&> seen) {
 }
 
 std::optional<View> Substation::settle(Duration limit) {
+  retries_.renew();
   const Duration deadline = run_.now() + limit;
   std::optional<View> whole;
   for (const auto& node : nodes_) {
     const auto shown = std::make_shared<std::optional<View>>();
     while (!*shown && run_.now() < deadline && !run_.failed()) {
       node->machine.post([this, &node = *node, shown] {
-        write(node,
+        const RequestId id = run_.next_id();
+        write(node, id, random_write(run_, id),
               [this, &node, shown] { read(node, [shown](const View& view) { *shown = view; }); });
       });
       run_.await([&] { return shown->has_value(); }, 5s);

@@ -44,7 +44,8 @@ class Substation {
  private:
   class Node;
 
-  void write(Node& node, Callback<> saved);
+  void write_or_retry(Node& node, RequestId id, const Effects& effects);
+  void write(Node& node, RequestId id, Effects effects, Callback<> saved);
   void erase(Node& node);
   void submit(Node& node, RequestId id, Effects effects, SharedBytes entry, Callback<> saved);
   void read(Node& node, Callback<const View&> seen);
@@ -56,6 +57,7 @@ class Substation {
   Ledger ledger_;
   std::shared_ptr<int> awaited_ = std::make_shared<int>();  // each open request holds a share
   std::map<Position, Views> views_;  // by the floor of the node that showed them
+  Lifetime retries_;
 };
 
 }  // namespace weir::sim

@@ -17,10 +17,10 @@ TEST_P(Worlds, KeepEveryPromiseAndConverge) {
     EXPECT_EQ(outcome.violation, "") << "seed " << seed;
     for (const auto& [name, count] : outcome.marks) marks[name] += count;
   }
-  for (const char* name :
-       {"request saved", "request of unknown outcome", "deletion saved", "office read, live",
-        "office read, repairing", "deposed sender", "recovery from a lost disk",
-        "crash in mid-file", "replay", "office read after a fork"}) {
+  for (const char* name : {"request saved", "request of unknown outcome", "request retried",
+                           "request expired in a socket", "deletion saved", "office read, live",
+                           "office read, repairing", "deposed sender", "recovery from a lost disk",
+                           "crash in mid-file", "replay", "office read after a fork"}) {
     EXPECT_GT(marks[name], 0) << name;
   }
 }

@@ -8,6 +8,7 @@ from threading import Event as Flag
 from typing import Any
 
 from checker.history import Event, Recorder, value_of
+from checker.order import PATIENCE_S
 from harness import Node, Response, Substation
 
 HOT_KEYS, HOT_TIMES = 3, 2
@@ -28,8 +29,8 @@ _sessions = itertools.count(1)
 class Roamer:
     """Asks a node at random, avoiding for a moment any that has just failed it."""
 
-    def __init__(self, nodes: list[Node], chance: random.Random):
-        self._connections = {node: node.connect(TIMEOUT_S) for node in nodes}
+    def __init__(self, nodes: list[Node], chance: random.Random, timeout_s: float = TIMEOUT_S):
+        self._connections = {node: node.connect(timeout_s) for node in nodes}
         self._shunned_until = dict.fromkeys(nodes, 0.0)
         self._seen_open = 0.0
         self._chance = chance
@@ -76,15 +77,18 @@ def request_lines(session: str, number: int, cells: list[str], chance: random.Ra
 
 
 def write(plant: Substation, record: Recorder, stop: Flag, chance: random.Random) -> None:
-    roamer = Roamer(plant.nodes, chance)
+    """As Telegraf, it gives up after 5 s, and sends what was not saved to another node."""
+    roamer = Roamer(plant.nodes, chance, PATIENCE_S)
     hot = [f"{key}@{at}" for key in range(HOT_KEYS) for at in range(HOT_TIMES)]
     session, number = str(next(_sessions)), 1
+    unsaved: list[str] = []
     while not stop.wait(chance.expovariate(20)):
-        cells = chance.sample(hot, chance.randint(1, 3))
+        cells = unsaved or chance.sample(hot, chance.randint(1, 3))
         lines = request_lines(session, number, cells, chance)
         event, saved = roamer.ask("POST", "/write?db=check", lines)
         record.add("write", source=plant.name, session=session, number=number, cells=cells, **event)
         session, number = (session, number + 1) if saved else (str(next(_sessions)), 1)
+        unsaved = [] if saved else cells
 
 
 def position_in(answer: Any, source: str) -> int:

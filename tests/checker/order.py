@@ -1,9 +1,9 @@
 """Whether one order of a source's write requests explains every read of it.
 
 The reads must nest, so they cut the order into stretches. Within a stretch, the order is found
-backward: a request can be the last if no other began after its 204, and it owns each of its cells
-that no later request wrote. Taking such a request never rules out another, so no search is needed,
-and the verdict is exact.
+backward: a request can be the last if no other began after it had its place, and it owns each of its
+cells that no later request wrote. Taking such a request never rules out another, so no search is
+needed, and the verdict is exact.
 """
 
 import math
@@ -13,6 +13,7 @@ from checker.history import Event, value_of
 
 Violation = tuple[str, str]  # the rule's name, and the evidence
 Prefix = dict[str, int]  # how many requests of each session
+PATIENCE_S = 5  # a request lives 4 s, and may take 1 s to reach its node
 
 
 def describe(event: Event) -> str:
@@ -25,8 +26,15 @@ def describe(event: Event) -> str:
 
 
 def saved_at(write: Event) -> float:
-    """A request with no 204, or 200 for a delete, may take effect at any later time."""
+    """A request with no 204, or 200 for a delete, may show at any later time."""
     return write["end"] if write["status"] in (200, 204) else math.inf
+
+
+def placed_by(write: Event) -> float:
+    """No request that began after this precedes it: its answer, or its client's giving up."""
+    if write.get("restored"):
+        return math.inf
+    return write["end"] if write["status"] is not None else write["start"] + PATIENCE_S
 
 
 def prefix_of(read: Event) -> Prefix:
@@ -85,13 +93,17 @@ def check_stretch(before: Event, read: Event, writes: Writes) -> Iterator[Violat
         yield "skipped", f"{describe(read)} has {describe(newest)}, not {describe(missing)}"
 
     left = {session: count for session, count in prefix.items() if count > floor.get(session, 0)}
+    newest_before = writes.newest_start(floor)
+    for write in writes.last_of(left):
+        if saved_at(write) == math.inf and placed_by(write) < newest_before:
+            yield "revived", f"{describe(write)} had expired, and is new in {describe(read)}"
     shown, owned = dict(read["cells"]), set()
     while left:
         candidates = writes.last_of(left)
         latest_start = max(write["start"] for write in candidates)
         for write in candidates:
             session, value = write["session"], value_of(write["session"], write["number"])
-            if saved_at(write) >= latest_start and all(
+            if placed_by(write) >= latest_start and all(
                 cell in owned or shown.get(cell) == value for cell in write["cells"]
             ):
                 owned.update(write["cells"])

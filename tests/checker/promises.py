@@ -270,9 +270,8 @@ def across_the_break(before: list[Event], after: list[Event]) -> list[Event]:
 
     def as_ranked(event: Event) -> Event:
         if event["kind"] == "write" and event["source"] == source:
-            return event | (
-                {"cells": []} if event["number"] > kept.get(event["session"], 0) else {}
-            )
+            if event["number"] > kept.get(event["session"], 0):
+                return event | {"cells": [], "restored": event["status"] != 204}
         return event
 
     return [

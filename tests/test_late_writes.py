@@ -1,0 +1,83 @@
+"""A write that its client has given up on never undoes a later one."""
+
+import socket
+import time
+import urllib.parse
+
+import pytest
+
+from harness import wait_until
+
+VALUE = "SELECT int_value FROM samples WHERE db = 'late' AND key = '{}'"
+
+
+def connect(node):
+    return socket.create_connection(("127.0.0.1", urllib.parse.urlsplit(node.http).port), 30)
+
+
+def send(connection, node, line):
+    head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
+    connection.sendall(f"{head}Content-Length: {len(line)}\r\n\r\n{line}".encode())
+
+
+def save(node, line):
+    wait_until(lambda: node.post("/write?db=late", line).status == 204, f"a write to {node}")
+
+
+def value_of(node, key):
+    return wait_until(lambda: node.sql(VALUE.format(key))["rows"], f"a read of {key}")[0][0]
+
+
+@pytest.mark.parametrize("role", ["leader", "follower"])
+def test_writes_that_waited_in_a_frozen_node_expire(shared_cluster, role):
+    nodes = shared_cluster.substations[0].nodes
+    for node in nodes:
+        save(node, "warm v=1i 1")
+    frozen = next(node for node in nodes if node.status()["role"] == role)
+    other = next(node for node in nodes if node is not frozen)
+    keys = [f"{role}-{how}" for how in ("closed", "left-open", "kept-alive", "impatient")]
+    kept_alive = connect(frozen)
+    send(kept_alive, frozen, "warm v=2i 1")
+    assert b" 204 " in kept_alive.recv(1000)
+
+    frozen.pause()
+    closed, left_open, impatient = connect(frozen), connect(frozen), connect(frozen)
+    for connection, key in zip([closed, left_open, kept_alive], keys):
+        send(connection, frozen, f"{key} rev=1i 1")
+    time.sleep(4)
+    send(impatient, frozen, f"{keys[3]} rev=1i 1")
+    time.sleep(1)
+    closed.close()
+    impatient.close()
+    save(other, "\n".join(f"{key} rev=2i 1" for key in keys))
+    frozen.resume()
+
+    for connection in (left_open, kept_alive):
+        with connection:
+            assert b" 503 " in connection.recv(1000)
+    save(frozen, "warm v=3i 1")
+    assert [value_of(frozen, key) for key in keys] == [2, 2, 2, 2]
+
+
+def test_a_client_that_sends_and_leaves_at_once_is_served(shared_cluster):
+    node = shared_cluster.substations[0].nodes[0]
+    save(node, "warm v=1i 1")
+
+    def is_saved():
+        with connect(node) as connection:
+            send(connection, node, "leaving rev=7i 1")
+        return node.sql(VALUE.format("leaving"))["rows"] == [[7]]
+
+    wait_until(is_saved, "a write that awaits no answer")
+
+
+def test_a_slow_upload_does_not_use_up_a_writes_life(shared_cluster):
+    node = shared_cluster.substations[0].nodes[0]
+    save(node, "warm v=1i 1")
+    with connect(node) as connection:
+        head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
+        connection.sendall(f"{head}Content-Length: 13\r\n\r\nslow ".encode())
+        time.sleep(4.5)
+        connection.sendall(b"rev=3i 1")
+        assert b" 204 " in connection.recv(1000)
+    assert value_of(node, "slow") == 3
