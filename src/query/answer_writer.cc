@@ -39,9 +39,8 @@ Status AnswerWriter::send(const Page& page) {
 }
 
 Status AnswerWriter::pulse() {
-  const std::scoped_lock lock(mutex_);
-  pulses_without_progress_ = 0;
-  return connection_;
+  pulses_without_progress_.store(0, std::memory_order_relaxed);
+  return worker_has_left_ ? unavailable("the worker has left") : ok();
 }
 
 Status AnswerWriter::finish(const Result<std::string>& outcome) {
@@ -58,7 +57,7 @@ void AnswerWriter::send_pulses() {
       changed_.wait(lock, [&] { return stopping_ || !asleep_; });
     } else if (pulses_without_progress_ < kPulsesWithoutProgressMax) {
       ++pulses_without_progress_;
-      connection_.Update(writer_.write(FrameKind::pulse));
+      if (!writer_.write(FrameKind::pulse).ok()) worker_has_left_ = true;
     }
   }
 }

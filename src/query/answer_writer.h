@@ -1,6 +1,7 @@
 // The replica's end of a worker's connection.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -33,11 +34,11 @@ class AnswerWriter final : public PageSink {
   std::mutex mutex_;
   std::condition_variable changed_;
   FrameWriter writer_;
-  Status connection_;
+  std::atomic<bool> worker_has_left_ = false;
   bool answering_ = false;
   bool asleep_ = false;
   bool stopping_ = false;
-  int pulses_without_progress_ = 0;
+  std::atomic<int> pulses_without_progress_ = 0;
   std::thread pulser_;
 };
 

@@ -71,8 +71,7 @@ Status decode_page(std::string_view bytes, uint32_t wanted, Page& page) {
 }
 
 Status PageBuilder::begin_row(SeriesId series, int64_t time_ns) {
-  const bool full = page_.size() >= kPageRows || text_bytes_ >= kPageTextBytes;
-  if (full && (page_.series.back() != series || page_.time_ns.back() != time_ns)) WEIR_TRY(flush());
+  if (page_.size() >= kPageRows || text_bytes_ >= kPageTextBytes) WEIR_TRY(flush());
   page_.series.push_back(series);
   page_.time_ns.push_back(time_ns);
   return ok();

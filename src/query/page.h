@@ -75,8 +75,7 @@ class PageSink {
   virtual Status pulse() = 0;
 };
 
-// Gathers rows into pages. Rows with one series and time stay in one page, so that a reader can
-// resume after the last series and time that it got.
+// Gathers rows into pages.
 class PageBuilder {
  public:
   explicit PageBuilder(PageSink& sink) : sink_(sink) {}

@@ -22,6 +22,10 @@ bool is_the_replicas_fault(const Status& error) {
          !absl::IsFailedPrecondition(error);
 }
 
+std::pair<SeriesId, int64_t> place_of(const Page& page, size_t row) {
+  return {page.series[row], page.time_ns[row]};
+}
+
 }  // namespace
 
 RemoteSnapshot::RemoteSnapshot(ReplicaLinks& links, SourceLocation location, PinRequest request)
@@ -147,6 +151,7 @@ Status RemoteScan::begin() {
   // A scan resumes at the start of the series that it was in; `next` drops the repeats.
   std::vector<SeriesId>& series = request_.selection.series;
   if (last_) series.erase(series.begin(), std::ranges::lower_bound(series, last_->first));
+  repeats_left_ = rows_at_last_;
   holder_ = snapshot_.holder();
   request_.lease = holder_.lease;
   request_.names.reset();
@@ -172,6 +177,24 @@ Result<bool> RemoteScan::read(Page& page) {
   return true;
 }
 
+size_t RemoteScan::skip_repeats(const Page& page) {
+  size_t row = 0;
+  for (; row < page.size() && repeats_left_ > 0; ++row) {
+    if (place_of(page, row) > last_) break;
+    if (place_of(page, row) == last_) --repeats_left_;
+  }
+  return row;
+}
+
+void RemoteScan::note_given(const Page& page, size_t first_row) {
+  const auto last = place_of(page, page.size() - 1);
+  if (std::exchange(last_, last) != last) rows_at_last_ = 0;
+  for (size_t row = page.size(); row > first_row && place_of(page, row - 1) == last; --row) {
+    ++rows_at_last_;
+  }
+  repeats_left_ = 0;
+}
+
 Result<std::optional<size_t>> RemoteScan::next(Page& page) {
   while (true) {
     const Result<bool> more = read(page);
@@ -185,12 +208,9 @@ Result<std::optional<size_t>> RemoteScan::next(Page& page) {
       continue;
     }
     if (!*more) return std::nullopt;
-    size_t row = 0;
-    while (row < page.size() && last_ && std::pair(page.series[row], page.time_ns[row]) <= *last_) {
-      ++row;
-    }
+    const size_t row = skip_repeats(page);
     if (row == page.size()) continue;
-    last_ = {page.series.back(), page.time_ns.back()};
+    note_given(page, row);
     failures_ = 0;
     return row;
   }

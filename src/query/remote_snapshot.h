@@ -85,6 +85,8 @@ class RemoteScan {
  private:
   Status begin();
   Result<bool> read(Page& page);
+  size_t skip_repeats(const Page& page);
+  void note_given(const Page& page, size_t first_row);
 
   RemoteSnapshot& snapshot_;
   ScanRequest request_;
@@ -93,8 +95,11 @@ class RemoteScan {
   std::optional<ReplicaLinks::Call> call_;
   bool asked_ahead_ = false;
   Frame frame_;
-  std::optional<std::pair<SeriesId, int64_t>> last_;  // the last row given
-  int failures_ = 0;                                  // since then
+  // Of the last row given. Corrections and deletions may have any number of rows in one place.
+  std::optional<std::pair<SeriesId, int64_t>> last_;
+  uint64_t rows_at_last_ = 0;
+  uint64_t repeats_left_ = 0;  // of those, in the answer being read
+  int failures_ = 0;           // since that row
 };
 
 }  // namespace weir

@@ -11,6 +11,7 @@ namespace {
 
 // `newest` holds all its rows at once.
 constexpr size_t kNewestSeriesAtOnce = 8192;
+constexpr size_t kDeletionRowsAtOnce = 250'000;
 
 // The store's columns are sent as they are.
 Status send_samples(const Snapshot& snapshot, const Selection& selection, PageSink& sink) {
@@ -108,30 +109,35 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Correcti
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const DeletionsScan&,
             PageBuilder& out) {
-  const std::vector<Deletion> deletions = snapshot.deletions();
+  const std::vector<Deletion> all = snapshot.deletions({});
   std::vector<Position> positions;
-  std::vector<std::tuple<SeriesId, int64_t, size_t>> rows;
-  for (const Deletion& deletion : deletions) {
-    for (const SeriesId series : deletion.series) {
-      if (!std::ranges::binary_search(selection.series, series)) continue;
-      rows.emplace_back(series, deletion.from_ns, positions.size());
-    }
-    positions.push_back(deletion.position);
-  }
-  std::ranges::sort(rows);
+  std::ranges::transform(all, std::back_inserter(positions), &Deletion::position);
   WEIR_ASSIGN(const auto boundaries, snapshot.boundaries_at(positions));
-  for (const auto& [series, from_ns, index] : rows) {
-    WEIR_TRY(out.add_row(series, from_ns,
-                         {Cell::of(deletions[index].to_ns), Cell::of(boundaries[index].wall_ns),
-                          Cell::of(positions[index].value)}));
+  const size_t rows_max = all.size() * selection.series.size();
+  for (const Selection& part : split(selection, rows_max / kDeletionRowsAtOnce + 1)) {
+    std::vector<std::tuple<SeriesId, int64_t, size_t>> rows;
+    for (size_t index = 0; const Deletion& deletion : snapshot.deletions(part.series)) {
+      for (const SeriesId series : deletion.series) {
+        rows.emplace_back(series, deletion.from_ns, index);
+      }
+      ++index;
+    }
+    std::ranges::sort(rows);
+    for (const auto& [series, from_ns, index] : rows) {
+      WEIR_TRY(out.add_row(series, from_ns,
+                           {Cell::of(all[index].to_ns), Cell::of(boundaries[index].wall_ns),
+                            Cell::of(positions[index].value)}));
+    }
+    WEIR_TRY(out.pulse());
   }
   return ok();
 }
 
 }  // namespace
 
-Status run_scan(const Snapshot& snapshot, const Selection& selection, const ScanKind& kind,
+Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
                 PageSink& sink) {
+  const Snapshot snapshot = pinned.reporting_to([&] { return sink.pulse(); });
   if (const auto* samples = std::get_if<SampleScan>(&kind); samples && !samples->quality) {
     return send_samples(snapshot, selection, sink);
   }

@@ -92,7 +92,7 @@ using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, En
                               CorrectionsScan, DeletionsScan>;
 
 // Trends and energy take their time range from their edges, which must rise.
-Status run_scan(const Snapshot& snapshot, const Selection& selection, const ScanKind& kind,
+Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
                 PageSink& sink);
 
 // The parts of `run_scan` that have files of their own.

@@ -47,11 +47,11 @@ struct Seeker {
 
 class Search {
  public:
-  Search(const SnapshotParts& parts, const Selection& selection, Counted counted)
+  Search(const SnapshotParts& parts, const Selection& selection, Counted counted, const Progress& progress)
       : parts_(parts),
         counted_(counted),
-        deletions_(deletions_of(parts, &selection)),
-        slice_{.from_ns = selection.from_ns, .to_ns = selection.to_ns, .deletions = deletions_} {}
+        deletions_(parts, selection),
+        slice_{.from_ns = selection.from_ns, .to_ns = selection.to_ns, .deletions = &deletions_, .progress = &progress} {}
 
   Status run(std::span<Seeker* const> seekers) {
     const std::vector<Piece>& pieces = parts_.pieces;
@@ -189,7 +189,7 @@ class Search {
 
   const SnapshotParts& parts_;
   Counted counted_;
-  std::vector<Deletion> deletions_;
+  DeletionIndex deletions_;
   Slice slice_;
   std::vector<Seeker*> open_;  // in the slice's order
   size_t unpruned_rows_ = 0;
@@ -199,7 +199,7 @@ class Search {
 
 // Once the plant's clock has stepped back, a row that was left out may be a correction of the one
 // that was found.
-Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers) {
+Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers, const Progress& progress) {
   std::map<int64_t, std::vector<Seeker*>> by_time;
   for (Seeker& seeker : seekers) {
     if (!seeker.sample.found || seeker.least_left_out_ns > seeker.sample.time_ns) continue;
@@ -209,7 +209,7 @@ Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers
   for (const auto& [time_ns, doubted] : by_time) {
     Selection instant{.from_ns = time_ns, .to_ns = time_ns};
     for (const Seeker* seeker : doubted) instant.series.push_back(seeker->series);
-    WEIR_TRY(Search(parts, instant, Counted::all).run(doubted));
+    WEIR_TRY(Search(parts, instant, Counted::all, progress).run(doubted));
   }
   return ok();
 }
@@ -266,14 +266,14 @@ Result<Rows> Snapshot::newest(const Selection& selection) const {
   const bool open_ended = selection.to_ns == kTimeMax;
   const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
   if (memorable) recall(*parts_, seekers);
-  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all).run(wanted));
-  WEIR_TRY(heed_corrections(*parts_, seekers));
+  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all, progress_).run(wanted));
+  WEIR_TRY(heed_corrections(*parts_, seekers, progress_));
   if (memorable) remember(*parts_, seekers);
 
   std::erase_if(wanted, [](const Seeker* seeker) { return seeker->sample.found; });
   if (open_ended && !wanted.empty()) {
     for (Seeker* seeker : wanted) seeker->known_through = {};
-    WEIR_TRY(Search(*parts_, selection, Counted::implausible).run(wanted));
+    WEIR_TRY(Search(*parts_, selection, Counted::implausible, progress_).run(wanted));
   }
   return rows_of(seekers);
 }

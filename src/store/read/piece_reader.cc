@@ -1,5 +1,7 @@
 #include "store/read/piece_reader.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "store/read/doubt.h"
@@ -41,6 +43,7 @@ void PieceReader::release_memory() {
 Result<const BlockInfo*> PieceReader::next_block() {
   if (stored_.range().last <= era_.repeated) return nullptr;
   if (!std::exchange(positioned_, true)) {
+    WEIR_TRY(report_progress());
     const auto series = std::span(slice_.lineage_ids).subspan(first_choice(given_series_));
     reader_.seek({series, slice_.from_ns, slice_.to_ns});
   }
@@ -59,17 +62,31 @@ size_t PieceReader::first_choice(SeriesId lineage_id, size_t choice) const {
   return gallop(slice_.lineage_ids, choice, slice_.lineage_ids.size(), lineage_id);
 }
 
-bool PieceReader::touches(const Deletion& deletion, const BlockInfo& block) const {
-  if (deletion.position <= era_.shown(stored_.range().after) ||
-      deletion.to_ns < block.min_time_ns || deletion.from_ns > block.max_time_ns) {
-    return false;
+Status PieceReader::report_progress() const { return *slice_.progress ? (*slice_.progress)() : ok(); }
+
+auto PieceReader::reach_of(const Timeline& timeline, const BlockInfo& block) const -> Reach {
+  Reach reach = Reach::none;
+  for (const DeletedRange& range : overlapping(timeline, block.min_time_ns, block.max_time_ns)) {
+    if (range.position <= era_.shown(stored_.range().after)) continue;
+    if (range.position < era_.shown(stored_.range().last)) return Reach::by_position;
+    reach = Reach::by_time;
   }
+  return reach;
+}
+
+auto PieceReader::reach_of_deletions(const BlockInfo& block) const -> Reach {
+  Reach reach = Reach::none;
+  if (reach_of(slice_.deletions->of_any_series(), block) == Reach::none) return reach;
+  absl::flat_hash_set<const Timeline*> seen;
   for (size_t choice = first_choice(block.first_series);
-       choice < slice_.lineage_ids.size() && slice_.lineage_ids[choice] <= block.last_series;
+       choice < slice_.lineage_ids.size() && slice_.lineage_ids[choice] <= block.last_series &&
+       reach != Reach::by_position;
        ++choice) {
-    if (std::ranges::binary_search(deletion.series, slice_.store_ids[choice])) return true;
+    for (const Timeline* timeline : slice_.deletions->of(slice_.store_ids[choice])) {
+      if (seen.insert(timeline).second) reach = std::max(reach, reach_of(*timeline, block));
+    }
   }
-  return false;
+  return reach;
 }
 
 bool PieceReader::is_cut() const {
@@ -77,23 +94,15 @@ bool PieceReader::is_cut() const {
 }
 
 bool PieceReader::may_hide(const BlockInfo& block) const {
-  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
-           return touches(deletion, block);
-         });
-}
-
-// A deletion later than the whole span needs no positions to tell which rows it hides.
-bool PieceReader::hides_by_position(const BlockInfo& block) const {
-  const Position last = stored_.range().last;
-  return is_cut() || std::ranges::any_of(slice_.deletions, [&](const Deletion& deletion) {
-           return deletion.position < era_.shown(last) && touches(deletion, block);
-         });
+  return is_cut() || reach_of_deletions(block) != Reach::none;
 }
 
 Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
+  WEIR_TRY(report_progress());
+  const Reach reach = is_cut() ? Reach::by_position : reach_of_deletions(block);
   const bool positions = columns.positions;
   columns.series = slice_.lineage_ids;
-  columns.positions = positions || hides_by_position(block);
+  columns.positions = positions || reach == Reach::by_position;
   if (columns.positions && !tick_reader_) tick_reader_.emplace(stored_.span);
   SpanReader& reader = columns.positions ? *tick_reader_ : reader_;
   const Status decoded = reader.decode(block, columns, rows);
@@ -101,7 +110,7 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
   if (era_.offset != 0) {
     for (Position& position : rows.position) position = era_.shown(position);
   }
-  if (may_hide(block)) WEIR_TRY(hide(block, rows));
+  if (reach != Reach::none) WEIR_TRY(hide(rows));
   if (!positions) rows.position.clear();
   return ok();
 }
@@ -129,28 +138,35 @@ Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
   return ok();
 }
 
-Status PieceReader::hide(const BlockInfo& block, Rows& rows) {
-  const auto after = [&](size_t row, Position position) {
-    return !rows.position.empty() && rows.position[row] > position;
-  };
+// Rows and ranges leap over each other, so the cost follows whichever are fewer.
+void PieceReader::hide_deleted(const Timeline& timeline, const Rows& rows, Run run,
+                               std::vector<bool>& hidden) const {
+  const Position span_begins = era_.shown(stored_.range().after);
+  auto range = timeline.begin();
+  for (size_t row = run.begin; row < run.end;) {
+    range = std::ranges::lower_bound(range, timeline.end(), rows.time_ns[row], {},
+                                     &DeletedRange::to_ns);
+    if (range == timeline.end()) return;
+    row = gallop(rows.time_ns, row, run.end, range->from_ns);
+    for (; row < run.end && rows.time_ns[row] <= range->to_ns; ++row) {
+      if (range->position <= span_begins) continue;
+      if (rows.position.empty() || rows.position[row] <= range->position) hidden[row] = true;
+    }
+  }
+}
+
+Status PieceReader::hide(Rows& rows) {
   std::vector<bool> hidden(rows.size());
   WEIR_TRY(hide_repeats(rows, hidden));
-  for (const Deletion& deletion : slice_.deletions) {
-    if (!touches(deletion, block)) continue;
-    for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
-      if (!std::ranges::binary_search(deletion.series, slice_.store_ids[run->choice])) continue;
-      for (size_t row = run->begin; row < run->end; ++row) {
-        if (!after(row, deletion.position) && rows.time_ns[row] >= deletion.from_ns &&
-            rows.time_ns[row] <= deletion.to_ns) {
-          hidden[row] = true;
-        }
-      }
+  for (auto run = find_run(rows, 0, 0); run; run = find_run(rows, run->choice + 1, run->end)) {
+    for (const Timeline* timeline : slice_.deletions->of(slice_.store_ids[run->choice])) {
+      hide_deleted(*timeline, rows, *run, hidden);
     }
   }
   const Position limit = era_.shown(era_.limit);
   std::vector<size_t> dropped;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (hidden[row] || after(row, limit)) dropped.push_back(row);
+    if (hidden[row] || (!rows.position.empty() && rows.position[row] > limit)) dropped.push_back(row);
   }
   drop_rows(rows, dropped);
   return ok();

@@ -2,7 +2,7 @@
 
 #include "span/reader.h"
 #include "store/common/gallop.h"
-#include "store/read/snapshot_parts.h"
+#include "store/read/deletion_index.h"
 
 namespace weir::storage {
 
@@ -12,7 +12,8 @@ struct Slice {
   std::vector<SeriesId> store_ids;    // of the same series
   int64_t from_ns = 0;
   int64_t to_ns = 0;
-  std::span<const Deletion> deletions;
+  const DeletionIndex* deletions = nullptr;
+  const Progress* progress = nullptr;
 };
 
 // Rows [begin, end) of a decoded block: those of one series that lie in the slice's time range.
@@ -49,11 +50,17 @@ class PieceReader {
   std::optional<Run> find_run(const Rows& rows, size_t choice, size_t row) const;
 
  private:
+  // What deletions do to a block. One later than the whole span hides rows by their times alone.
+  enum class Reach : uint8_t { none, by_time, by_position };
+
+  Status report_progress() const;
   bool is_cut() const;
-  bool touches(const Deletion& deletion, const BlockInfo& block) const;
-  bool hides_by_position(const BlockInfo& block) const;
+  Reach reach_of(const Timeline& timeline, const BlockInfo& block) const;
+  Reach reach_of_deletions(const BlockInfo& block) const;
+  void hide_deleted(const Timeline& timeline, const Rows& rows, Run run,
+                    std::vector<bool>& hidden) const;
   Status hide_repeats(const Rows& rows, std::vector<bool>& hidden);
-  Status hide(const BlockInfo& block, Rows& rows);
+  Status hide(Rows& rows);
 
   const Stored& stored_;
   const EraView& era_;

@@ -65,8 +65,8 @@ class Batches {
 class FinalScan final : public Scan {
  public:
   FinalScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection,
-            ScanOptions options)
-      : batches_(parts, selection, std::move(options), deletions_of(*parts, &selection)) {}
+            ScanOptions options, const Progress& progress)
+      : batches_(parts, selection, std::move(options), DeletionIndex(*parts, selection), progress) {}
 
   Result<bool> next(Rows& rows) override {
     clear_rows(rows);
@@ -112,8 +112,8 @@ std::vector<Selection> split_by_time(const SnapshotParts& parts, const Selection
 // first read without them, and then only the series and times that changed are read again.
 class ChangeScan final : public CorrectionScan {
  public:
-  ChangeScan(std::shared_ptr<const SnapshotParts> parts, const Selection& selection)
-      : parts_(std::move(parts)),
+  ChangeScan(std::shared_ptr<const SnapshotParts> parts, const Selection& selection, Progress progress)
+      : parts_(std::move(parts)), progress_(std::move(progress)),
         groups_(split(selection, 1 + selection.series.size() / kGroupSeries)) {}
 
   Result<bool> next(Corrections& corrections) override {
@@ -167,7 +167,7 @@ class ChangeScan final : public CorrectionScan {
   // Summaries skip the blocks that nothing rewrites. A deletion does not erase a correction.
   void begin(const Selection& selection, bool positions) {
     const ScanOptions options{positions, [](const RunSummary&) { return true; }};
-    batches_.emplace(parts_, selection, options, std::vector<Deletion>());
+    batches_.emplace(parts_, selection, options, DeletionIndex(), progress_);
   }
 
   // The rows of the next batch that a different value replaces.
@@ -197,6 +197,7 @@ class ChangeScan final : public CorrectionScan {
   }
 
   std::shared_ptr<const SnapshotParts> parts_;
+  Progress progress_;
   std::vector<Selection> groups_;
   size_t next_group_ = 0;
   std::optional<Batches> batches_;
@@ -206,11 +207,11 @@ class ChangeScan final : public CorrectionScan {
 }  // namespace
 
 std::unique_ptr<Scan> Snapshot::scan(const Selection& selection, ScanOptions options) const {
-  return std::make_unique<FinalScan>(parts_, selection, std::move(options));
+  return std::make_unique<FinalScan>(parts_, selection, std::move(options), progress_);
 }
 
 std::unique_ptr<CorrectionScan> Snapshot::corrections(const Selection& selection) const {
-  return std::make_unique<ChangeScan>(parts_, selection);
+  return std::make_unique<ChangeScan>(parts_, selection, progress_);
 }
 
 }  // namespace weir

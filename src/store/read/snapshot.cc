@@ -60,8 +60,11 @@ std::shared_ptr<const Catalog> Snapshot::shared_catalog() const { return parts_-
 SeriesId Snapshot::series_count() const { return parts_->series_count; }
 bool Snapshot::has_plant_ids() const { return parts_->has_plant_ids; }
 SeriesId Snapshot::registered() const { return parts_->registered; }
-std::vector<Deletion> Snapshot::deletions() const { return deletions_of(*parts_, nullptr); }
 std::vector<ShownBreak> Snapshot::breaks() const { return parts_->breaks; }
+
+std::vector<Deletion> Snapshot::deletions(const std::vector<SeriesId>& series) const {
+  return deletions_of(*parts_, &series);
+}
 
 bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
   return std::ranges::any_of(parts_->eras, [&](const EraView& era) {

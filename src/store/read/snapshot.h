@@ -62,6 +62,9 @@ class CorrectionScan {
   virtual Result<bool> next(Corrections& corrections) = 0;
 };
 
+// A read calls this for each block that it visits, whether or not that gives rows. An error ends it.
+using Progress = std::function<Status()>;
+
 struct ShownBreak {
   Position position;  // later than every row before the break, and earlier than every row after
   LineageBreak facts;
@@ -81,8 +84,11 @@ class Snapshot {
   // A sample stamped later than this after it was written is from a device with a wrong clock.
   static constexpr Duration kClockLeadMax = 26h;
 
-  explicit Snapshot(std::shared_ptr<const storage::SnapshotParts> parts)
-      : parts_(std::move(parts)) {}
+  explicit Snapshot(std::shared_ptr<const storage::SnapshotParts> parts, Progress progress = {})
+      : parts_(std::move(parts)), progress_(std::move(progress)) {}
+
+  // The same snapshot, for a reader that must show that it is alive, or may want to give up.
+  Snapshot reporting_to(Progress progress) const { return Snapshot(parts_, std::move(progress)); }
 
   const std::string& source() const;
   uint64_t lineage() const;
@@ -114,8 +120,8 @@ class Snapshot {
   // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
 
-  // In order of position.
-  std::vector<Deletion> deletions() const;
+  // In order of position. Every deletion is there, and lists those of `series` (sorted) that it hit.
+  std::vector<Deletion> deletions(const std::vector<SeriesId>& series) const;
   std::vector<AuditEvent> audit() const;
   std::vector<ShownBreak> breaks() const;
 
@@ -128,6 +134,7 @@ class Snapshot {
 
  private:
   std::shared_ptr<const storage::SnapshotParts> parts_;
+  Progress progress_;
 };
 
 // Up to `count` selections of consecutive series that together equal `selection`, for threads.

@@ -19,41 +19,59 @@ std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t e
       [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });
 }
 
-std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection) {
+std::span<const Deletion> deletions_in(const EraView& era) {
+  const std::vector<Deletion>& all = era.notes->deletions;
+  const auto first = std::ranges::upper_bound(all, era.repeated, {}, &Deletion::position);
+  return {first, std::ranges::upper_bound(first, all.end(), era.limit, {}, &Deletion::position)};
+}
+
+std::vector<Deletion> deletions_of(const SnapshotParts& parts,
+                                   const std::vector<SeriesId>* series) {
   std::vector<Deletion> found;
   for (const EraView& era : parts.eras) {
-    for (const Deletion& deletion : era.notes->deletions) {
-      if (deletion.position > era.limit) break;
-      if (deletion.position <= era.repeated) continue;
-      if (selection &&
-          (deletion.to_ns < selection->from_ns || deletion.from_ns > selection->to_ns)) {
-        continue;
-      }
-      Deletion kept{era.shown(deletion.position), {}, deletion.from_ns, deletion.to_ns};
-      if (selection && era.may_be_dropped(deletion.position) &&
-          deletion.position <= era.new_after()) {
-        kept.position = era.doubt->elected;
-      }
-      for (const SeriesId lineage_id : deletion.series) {
-        const std::optional<SeriesId> id = era.ids->to_store(lineage_id);
-        if (id && (!selection || std::ranges::binary_search(selection->series, *id))) {
-          kept.series.push_back(*id);
-        }
-      }
-      std::ranges::sort(kept.series);
-      if (!selection || !kept.series.empty()) found.push_back(std::move(kept));
-    }
-  }
-  if (!selection) return found;
-  for (const Lapse& lapse : parts.lapses) {
-    Deletion& lapsed =
-        found.emplace_back(Deletion{lapse.through, {}, selection->from_ns, selection->to_ns});
-    for (const SeriesId id : selection->series) {
-      if (id < parts.series_count && lapse.expired(parts.catalog->name(id)))
-        lapsed.series.push_back(id);
+    const auto selected = series ? lineage_ids_of(era, *series) : std::vector<SeriesId>();
+    for (const Deletion& deletion : deletions_in(era)) {
+      found.push_back({era.shown(deletion.position),
+                       store_ids_in_both(era, deletion.series, series ? selected : deletion.series),
+                       deletion.from_ns, deletion.to_ns});
     }
   }
   return found;
+}
+
+std::vector<SeriesId> lineage_ids_of(const EraView& era, std::span<const SeriesId> store_ids) {
+  std::vector<SeriesId> ids;
+  for (const SeriesId store_id : store_ids) {
+    if (const std::optional<SeriesId> id = era.ids->to_lineage(store_id)) ids.push_back(*id);
+  }
+  if (!era.ids->is_identity()) std::ranges::sort(ids);
+  return ids;
+}
+
+std::span<const SeriesId> within_bounds_of(std::span<const SeriesId> ids,
+                                           std::span<const SeriesId> others) {
+  if (others.empty()) return {};
+  const auto first = std::ranges::lower_bound(ids, others.front());
+  return {first, std::upper_bound(first, ids.end(), others.back())};
+}
+
+std::vector<SeriesId> store_ids_in_both(const EraView& era, std::span<const SeriesId> lineage_ids,
+                                        std::span<const SeriesId> other_lineage_ids) {
+  std::span<const SeriesId> few = within_bounds_of(lineage_ids, other_lineage_ids);
+  std::span<const SeriesId> many = within_bounds_of(other_lineage_ids, few);
+  if (few.size() > many.size()) std::swap(few, many);
+  std::vector<SeriesId> ids;
+  auto next = many.begin();
+  for (const SeriesId lineage_id : few) {
+    if (next != many.end() && *next < lineage_id) {
+      next = std::lower_bound(next, many.end(), lineage_id);
+    }
+    if (next == many.end() || *next != lineage_id) continue;
+    ++next;
+    if (const std::optional<SeriesId> id = era.ids->to_store(lineage_id)) ids.push_back(*id);
+  }
+  if (!era.ids->is_identity()) std::ranges::sort(ids);
+  return ids;
 }
 
 }  // namespace weir::storage

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <mutex>
+#include <span>
 
 #include "store/disk/stored.h"
 #include "store/read/snapshot.h"
@@ -90,9 +91,18 @@ struct SnapshotParts {
   std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making
 };
 
-// In shown positions and store ids, and cut down to `selection` if one is given. For a
-// selection, lapses count as deletions too, and a doubted one stands where it ranks.
-std::vector<Deletion> deletions_of(const SnapshotParts& parts, const Selection* selection);
+// Those that the snapshot reads from this era, in its plant positions and lineage ids.
+std::span<const Deletion> deletions_in(const EraView& era);
+// In shown positions and store ids. If `series` is given, each lists only those among them.
+std::vector<Deletion> deletions_of(const SnapshotParts& parts, const std::vector<SeriesId>* series);
+
+// These take and give sorted ids.
+std::vector<SeriesId> lineage_ids_of(const EraView& era, std::span<const SeriesId> store_ids);
+// The `ids` from the first of `others` to the last.
+std::span<const SeriesId> within_bounds_of(std::span<const SeriesId> ids,
+                                           std::span<const SeriesId> others);
+std::vector<SeriesId> store_ids_in_both(const EraView& era, std::span<const SeriesId> lineage_ids,
+                                        std::span<const SeriesId> other_lineage_ids);
 
 // The first piece that is in `era` and ends at or after `plant_position`, or is in a later era.
 std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t era,

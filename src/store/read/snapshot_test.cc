@@ -231,7 +231,7 @@ TEST_F(SnapshotTest, ListsDeletionsAuditEventsAndWriteTimes) {
   load();
   node.power_cycle();
   const SnapshotPtr snapshot = node.store->snapshot();
-  EXPECT_EQ(snapshot->deletions(), (std::vector<Deletion>{{Position{15}, {1}, 1, 2}}));
+  EXPECT_EQ(snapshot->deletions({0, 1}), (std::vector<Deletion>{{Position{15}, {1}, 1, 2}}));
   EXPECT_EQ(snapshot->audit().at(0).position, Position{15});
   EXPECT_TRUE(must(snapshot->as_of(Position{14}))->audit().empty());
   EXPECT_EQ(

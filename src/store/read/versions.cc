@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "span/rows.h"
+#include "store/read/scan_memory.h"
 
 namespace weir::storage {
 namespace {
@@ -16,8 +17,19 @@ constexpr size_t kSummaryCost = 8;
 constexpr size_t kOpenFilesMax = 512;
 // What the parked cursors keep of their blocks, in equal shares: at 29 bytes a row, 116 MB.
 constexpr size_t kParkedRowsMax = 4'000'000;
+constexpr size_t kSpareRowsMax = 16;
+// Roughly, for ScanMemory.
+constexpr size_t kRowBytes = 29;
+constexpr size_t kIndexPageBytes = 16 << 10;
+constexpr size_t kPositionBytes = 16;
 // A bound for tables of ticks. A tick has at least two positions and takes 32 bytes: 128 MB.
 constexpr uint64_t kPositionsHeldMax = 8'000'000;
+
+size_t text_bytes(const Rows& rows) {
+  size_t bytes = 0;
+  for (const std::string& text : rows.texts) bytes += sizeof text + text.size();
+  return bytes;
+}
 
 size_t row_cost(const Rows& rows) {
   size_t longest = 0;
@@ -43,6 +55,13 @@ struct Versions::Cursor {
   size_t rows_dropped = 0;  // by parking, from the block's start
   bool cut_short = false;   // by parking, so the block has rows after these
   size_t row_cost = 1;
+  size_t text_bytes = 0;
+  ScanMemory memory;
+
+  void account() {
+    memory.hold(rows.time_ns.capacity() * kRowBytes + (decoded ? text_bytes : 0) +
+                (open ? kIndexPageBytes : 0) + (within_budget ? positions * kPositionBytes : 0));
+  }
 
   Key key(uint32_t index) const {
     const int64_t time_ns =
@@ -52,11 +71,12 @@ struct Versions::Cursor {
 };
 
 Versions::Versions(std::shared_ptr<const SnapshotParts> parts, Selection selection,
-                   ScanOptions options, std::vector<Deletion> deletions)
+                   ScanOptions options, DeletionIndex deletions, Progress progress)
     : parts_(std::move(parts)),
       selection_(std::move(selection)),
       options_(std::move(options)),
-      deletions_(std::move(deletions)) {
+      deletions_(std::move(deletions)),
+ progress_(std::move(progress)) {
   *parts_->was_read = true;
 }
 
@@ -97,7 +117,7 @@ void Versions::choose_group() {
   const std::vector<EraView>& eras = parts_->eras;
   slices_.assign(
       eras.size(),
-      {.from_ns = selection_.from_ns, .to_ns = selection_.to_ns, .deletions = deletions_});
+      {.from_ns = selection_.from_ns, .to_ns = selection_.to_ns, .deletions = &deletions_, .progress = &progress_});
   for (; next_series_ < selection_.series.size(); ++next_series_) {
     const SeriesId series = selection_.series[next_series_];
     for (size_t era = 0; era < eras.size(); ++era) {
@@ -200,10 +220,14 @@ void Versions::set_open(Cursor& cursor, bool open) {
 }
 
 void Versions::park_if_crowded(Cursor& cursor) {
-  if (!cursor.open || !cursor.piece->stored.file || open_files_ <= kOpenFilesMax) return;
+  if (!cursor.open) return;
+  const bool tight = ScanMemory::is_tight();
+  if (!tight && (!cursor.piece->stored.file || open_files_ <= kOpenFilesMax)) return;
   set_open(cursor, false);
-  if (!cursor.decoded) return;
-  const size_t share = 1 + kParkedRowsMax / cursor.row_cost / std::max(heap_.size(), kOpenFilesMax);
+  if (!cursor.decoded) return cursor.account();
+  size_t share = kParkedRowsMax / std::max(heap_.size(), kOpenFilesMax);
+  if (tight) share = std::min(share, ScanMemory::share_bytes() / kRowBytes);
+  share = 1 + share / cursor.row_cost;
   const size_t begin = cursor.run.begin;
   const size_t end = std::min(cursor.rows.size(), begin + share);
   cursor.rows_dropped += begin;
@@ -211,7 +235,10 @@ void Versions::park_if_crowded(Cursor& cursor) {
   cursor.run = {cursor.run.choice, 0, std::min(cursor.run.end, end) - begin};
   Rows kept;
   append_rows(kept, cursor.rows, begin, end);
-  spare_rows_.push_back(std::exchange(cursor.rows, std::move(kept)));
+  Rows whole = std::exchange(cursor.rows, std::move(kept));
+  if (spare_rows_.empty()) spare_rows_.push_back(std::move(whole));
+  cursor.text_bytes = text_bytes(cursor.rows);
+  cursor.account();
 }
 
 // Goes on from the block's row number `row`.
@@ -229,12 +256,14 @@ Status Versions::decode(Cursor& cursor, size_t row) {
   cursor.rows_dropped = 0;
   cursor.cut_short = false;
   cursor.row_cost = row_cost(cursor.rows);
+  cursor.text_bytes = text_bytes(cursor.rows);
+  cursor.account();
   return begin_run(cursor, cursor.run.choice, row);
 }
 
 // The first cursors keep their tables. Once those fill the budget, the others take turns.
 void Versions::account_for_ticks(Cursor& cursor) {
-  if (positions_held_ + cursor.positions <= kPositionsHeldMax) {
+  if (positions_held_ + cursor.positions <= kPositionsHeldMax && !ScanMemory::is_tight()) {
     positions_held_ += cursor.positions;
     cursor.within_budget = true;
     return;
@@ -253,14 +282,18 @@ Status Versions::begin_run(Cursor& cursor, size_t choice, size_t row) {
 
 Status Versions::next_block(Cursor& cursor) {
   Rows used = std::exchange(cursor.rows, {});
-  if (std::exchange(cursor.decoded, false) && cursor.open) spare_rows_.push_back(std::move(used));
+  if (std::exchange(cursor.decoded, false) && cursor.open && spare_rows_.size() < kSpareRowsMax) {
+    spare_rows_.push_back(std::move(used));
+  }
   set_open(cursor, true);
+  cursor.account();
   const std::vector<SeriesId>& ids = cursor.slice->lineage_ids;
   do {
     WEIR_ASSIGN(const BlockInfo* block, cursor.reader.next_block());
     if (!block) {
       cursor.ended = true;
       set_open(cursor, false);
+      cursor.account();
       return ok();
     }
     cursor.continues = cursor.block.continues_time;

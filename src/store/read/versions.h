@@ -10,9 +10,8 @@ namespace weir::storage {
 // A cursor decodes a block only when the merge reaches it, and hands over whole runs of rows.
 class Versions {
  public:
-  // `deletions` are applied; see deletions_of.
   Versions(std::shared_ptr<const SnapshotParts> parts, Selection selection, ScanOptions options,
-           std::vector<Deletion> deletions);
+           DeletionIndex deletions, Progress progress = {});
   ~Versions();
 
   // Appends a few thousand rows and summaries. A summary stands only for rows written once.
@@ -55,7 +54,8 @@ class Versions {
   std::shared_ptr<const SnapshotParts> parts_;
   Selection selection_;
   ScanOptions options_;
-  std::vector<Deletion> deletions_;
+  DeletionIndex deletions_;
+  Progress progress_;
   size_t next_series_ = 0;     // in the selection: the first after this group
   std::vector<Slice> slices_;  // by era
   std::vector<Cursor> cursors_;

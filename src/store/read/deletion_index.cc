@@ -1,0 +1,100 @@
+#include "store/read/deletion_index.h"
+
+#include <algorithm>
+#include <set>
+
+namespace weir::storage {
+namespace {
+
+// Where ranges overlap, the latest position wins.
+Timeline without_overlaps(const std::vector<DeletedRange>& ranges) {
+  struct Edge {
+    __int128 time_ns = 0;
+    bool opens = false;
+    Position position;
+  };
+  std::vector<Edge> edges;
+  for (const DeletedRange& range : ranges) {
+    if (range.from_ns > range.to_ns) continue;
+    edges.push_back({range.from_ns, true, range.position});
+    edges.push_back({__int128{range.to_ns} + 1, false, range.position});
+  }
+  std::ranges::sort(edges, {}, &Edge::time_ns);
+  Timeline timeline;
+  std::multiset<Position> open;
+  for (size_t i = 0; i + 1 < edges.size(); ++i) {
+    edges[i].opens ? open.insert(edges[i].position) : open.erase(open.find(edges[i].position));
+    if (open.empty() || edges[i].time_ns == edges[i + 1].time_ns) continue;
+    timeline.push_back({static_cast<int64_t>(edges[i].time_ns),
+                        static_cast<int64_t>(edges[i + 1].time_ns - 1), *open.rbegin()});
+  }
+  return timeline;
+}
+
+// A deletion in a doubted stretch stands where it ranks.
+Position rank_of(const Deletion& deletion, const EraView& era) {
+  const bool doubted =
+      era.may_be_dropped(deletion.position) && deletion.position <= era.new_after();
+  return doubted ? era.doubt->elected : era.shown(deletion.position);
+}
+
+}  // namespace
+
+std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
+                                          int64_t to_ns) {
+  const auto first = std::ranges::lower_bound(timeline, from_ns, {}, &DeletedRange::to_ns);
+  return {first,
+          std::ranges::upper_bound(first, timeline.end(), to_ns, {}, &DeletedRange::from_ns)};
+}
+
+DeletionIndex::DeletionIndex(const SnapshotParts& parts, const Selection& selection) {
+  for (const EraView& era : parts.eras) add_era(era, selection);
+  for (const Lapse& lapse : parts.lapses) {
+    std::vector<SeriesId> lapsed = selection.series;
+    std::erase_if(lapsed, [&](SeriesId id) {
+      return id >= parts.series_count || !lapse.expired(parts.catalog->name(id));
+    });
+    if (lapsed.empty()) continue;
+    add_timeline(lapsed).push_back({selection.from_ns, selection.to_ns, lapse.through});
+  }
+  for (Timeline& timeline : timelines_) {
+    timeline = without_overlaps(timeline);
+    of_any_series_.insert(of_any_series_.end(), timeline.begin(), timeline.end());
+  }
+  of_any_series_ = without_overlaps(of_any_series_);
+}
+
+void DeletionIndex::add_era(const EraView& era, const Selection& selection) {
+  if (deletions_in(era).empty()) return;
+  const std::vector<SeriesId> selected = lineage_ids_of(era, selection.series);
+  // Comparing bytes finds a repeated set many times sooner than matching its ids would.
+  std::map<std::string_view, Timeline*> by_set;
+  for (const Deletion& deletion : deletions_in(era)) {
+    if (deletion.to_ns < selection.from_ns || deletion.from_ns > selection.to_ns) continue;
+    const std::span<const SeriesId> set = within_bounds_of(deletion.series, selected);
+    if (set.empty()) continue;
+    const std::string_view bytes(reinterpret_cast<const char*>(set.data()), set.size_bytes());
+    auto known = by_set.lower_bound(bytes);
+    if (known == by_set.end() || known->first != bytes) {
+      const std::vector<SeriesId> store_ids = store_ids_in_both(era, set, selected);
+      known = by_set.emplace_hint(known, bytes,
+                                  store_ids.empty() ? nullptr : &add_timeline(store_ids));
+    }
+    if (known->second == nullptr) continue;
+    known->second->push_back({deletion.from_ns, deletion.to_ns, rank_of(deletion, era)});
+  }
+}
+
+Timeline& DeletionIndex::add_timeline(std::span<const SeriesId> store_ids) {
+  Timeline& timeline = timelines_.emplace_back();
+  for (const SeriesId id : store_ids) by_series_[id].push_back(&timeline);
+  return timeline;
+}
+
+std::span<const Timeline* const> DeletionIndex::of(SeriesId store_id) const {
+  const auto found = by_series_.find(store_id);
+  if (found == by_series_.end()) return {};
+  return found->second;
+}
+
+}  // namespace weir::storage

@@ -1,0 +1,51 @@
+// The deletions that a scan must heed, arranged so that their number hardly affects its cost.
+//
+// Deletions mostly repeat one set of series, such as a measurement's, with other times. All those
+// of one set become one timeline, and each series points to the timelines of the sets that hold it.
+// Deleting times 1 to 9 at position 20, and then 4 to 5 at position 30, gives the timeline
+// {1, 3, 20}, {4, 5, 30}, {6, 9, 20}.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <deque>
+
+#include "store/read/snapshot_parts.h"
+
+namespace weir::storage {
+
+// Rows at these times are gone, unless they were written after `position`, a shown position.
+struct DeletedRange {
+  int64_t from_ns = 0;
+  int64_t to_ns = 0;
+  Position position;
+};
+
+// In order of time, without overlaps.
+using Timeline = std::vector<DeletedRange>;
+
+std::span<const DeletedRange> overlapping(std::span<const DeletedRange> timeline, int64_t from_ns,
+                                          int64_t to_ns);
+
+class DeletionIndex {
+ public:
+  DeletionIndex() = default;
+  // Series that retention has expired count as deleted.
+  DeletionIndex(const SnapshotParts& parts, const Selection& selection);
+  DeletionIndex(DeletionIndex&&) = default;
+
+  // All timelines in one, to rule a block out without looking at its series.
+  const Timeline& of_any_series() const { return of_any_series_; }
+  std::span<const Timeline* const> of(SeriesId store_id) const;
+
+ private:
+  void add_era(const EraView& era, const Selection& selection);
+  Timeline& add_timeline(std::span<const SeriesId> store_ids);
+
+  std::deque<Timeline> timelines_;
+  Timeline of_any_series_;
+  absl::flat_hash_map<SeriesId, absl::InlinedVector<const Timeline*, 2>> by_series_;
+};
+
+}  // namespace weir::storage
