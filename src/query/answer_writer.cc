@@ -31,11 +31,15 @@ Status AnswerWriter::head(std::string_view body) {
   return writer_.write(FrameKind::head, body);
 }
 
-Status AnswerWriter::send(const Page& page) {
-  encode_page(page, wanted_cells_, page_bytes_);
+Status AnswerWriter::data(std::string_view body) {
   const std::scoped_lock lock(mutex_);
   pulses_without_progress_ = 0;
-  return writer_.write(FrameKind::data, page_bytes_);
+  return writer_.write(FrameKind::data, body);
+}
+
+Status AnswerWriter::send(const Page& page) {
+  encode_page(page, wanted_cells_, page_bytes_);
+  return data(page_bytes_);
 }
 
 Status AnswerWriter::pulse() {

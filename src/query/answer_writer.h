@@ -21,6 +21,7 @@ class AnswerWriter final : public PageSink {
   void begin();
   void want_cells(uint32_t wanted) { wanted_cells_ = wanted; }
   Status head(std::string_view body);
+  Status data(std::string_view body);
   Status send(const Page& page) override;
   Status pulse() override;
   Status finish(const Result<std::string>& outcome);

@@ -2,16 +2,65 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "span/series_key.h"
+
 namespace weir {
 namespace {
 
-// Checking this many names takes some tens of microseconds.
-constexpr size_t kCandidatesMax = 4 * NameMatch::kSeriesMax;
+// Beyond this many candidates for each match that is allowed, the matches are probably too many.
+constexpr size_t kCandidatesPerMatch = 4;
 
 uint32_t hash_of(std::string_view text) { return std::hash<std::string_view>()(text); }
 
-bool allows(const NameMatch::Texts& texts, std::string_view text) {
-  return !texts || std::ranges::find(*texts, text) != texts->end();
+// Four bits of 64. A measurement goes by the empty name, which no tag has.
+uint64_t sign_of(std::string_view name, std::string_view value) {
+  const uint64_t hash = checksum(value, hash_of(name));
+  uint64_t sign = 0;
+  for (const int shift : {0, 6, 12, 18}) sign |= uint64_t{1} << (hash >> shift) % 64;
+  return sign;
+}
+
+// Calls `visit` with the name and value of the measurement, then of each tag.
+template <class Visit>
+void visit_parts(std::string_view key, Visit visit) {
+  if (key.find('\\') != std::string_view::npos) {
+    const KeyParts parts = split_key(key);
+    visit("", parts.measurement);
+    for (const Tag& tag : parts.tags) visit(tag.name, tag.value);
+    return;
+  }
+  // Nearly all keys have no escapes, and need no copies.
+  const auto take_until = [](std::string_view& rest, char separator) {
+    const std::string_view taken = rest.substr(0, rest.find(separator));
+    rest.remove_prefix(std::min(taken.size() + 1, rest.size()));
+    return taken;
+  };
+  visit("", take_until(key, ','));
+  while (!key.empty()) {
+    std::string_view tag = take_until(key, ',');
+    const std::string_view name = take_until(tag, '=');
+    visit(name, tag);
+  }
+}
+
+bool lists(const std::vector<std::string>& texts, std::string_view text) {
+  return std::ranges::find(texts, text) != texts.end();
+}
+
+bool matches(const NameMatch& match, const SeriesView& name) {
+  const auto allows = [](const NameMatch::Texts& texts, std::string_view text) {
+    return !texts || lists(*texts, text);
+  };
+  const auto has_part = [&](const NameMatch::KeyPart& part) {
+    bool found = false;
+    visit_parts(name.key, [&](std::string_view part_name, std::string_view value) {
+      found = found || (part_name == part.tag && lists(part.values, value));
+    });
+    return found;
+  };
+  return allows(match.dbs, name.db) && allows(match.fields, name.field) &&
+         allows(match.keys, name.key) && std::ranges::all_of(match.key_parts, has_part);
 }
 
 }  // namespace
@@ -21,46 +70,82 @@ void NameIndex::Lists::add(std::string_view text) {
   previous_.push_back(std::exchange(last_.try_emplace(hash_of(text), id).first->second, id));
 }
 
-bool NameIndex::Lists::gather(std::string_view text, std::vector<SeriesId>& series) const {
+bool NameIndex::Lists::gather(std::string_view text, size_t count_max,
+                              std::vector<SeriesId>& series) const {
   const auto last = last_.find(hash_of(text));
   if (last == last_.end()) return true;
-  for (SeriesId id = last->second; series.size() < kCandidatesMax; id = previous_[id]) {
+  for (SeriesId id = last->second; series.size() < count_max; id = previous_[id]) {
     series.push_back(id);
     if (previous_[id] == id) return true;
   }
   return false;
 }
 
-std::optional<std::vector<SeriesId>> NameIndex::find(const Snapshot& snapshot,
-                                                     const NameMatch& match) {
-  if (!match.keys && !match.dbs) return {};
-  const Catalog& catalog = snapshot.catalog();
-  const SeriesId count = snapshot.series_count();
-  std::vector<SeriesId> series;
-  {
-    const std::scoped_lock lock(mutex_);
-    if (indexed_.lock().get() != &catalog) {
-      indexed_ = snapshot.shared_catalog();
-      by_key_ = by_db_ = {};
-    }
-    Lists& lists = match.keys ? by_key_ : by_db_;
-    while (lists.size() < count) {
-      const SeriesView name = catalog.name(lists.size());
-      lists.add(match.keys ? name.key : name.db);
-    }
-    for (const std::string& text : match.keys ? *match.keys : *match.dbs) {
-      if (!lists.gather(text, series)) return {};
-    }
+std::optional<std::vector<SeriesId>> NameIndex::by_signs(const Snapshot& snapshot,
+                                                         const NameMatch& match, size_t count_max) {
+  while (signs_.size() < snapshot.series_count()) {
+    uint64_t signs = 0;
+    visit_parts(snapshot.catalog().name(signs_.size()).key,
+                [&](std::string_view name, std::string_view value) { signs |= sign_of(name, value); });
+    signs_.push_back(signs);
   }
-  std::erase_if(series, [&](SeriesId id) {
-    if (id >= count) return true;
-    const SeriesView name = catalog.name(id);
-    return !allows(match.dbs, name.db) || !allows(match.fields, name.field) ||
-           !allows(match.keys, name.key);
-  });
+  uint64_t required = 0;
+  std::vector<std::vector<uint64_t>> choices;
+  for (const NameMatch::KeyPart& part : match.key_parts) {
+    std::vector<uint64_t>& choice = choices.emplace_back();
+    for (const std::string& value : part.values) choice.push_back(sign_of(part.tag, value));
+    if (choice.size() == 1) required |= choice.front();
+  }
+  std::vector<SeriesId> series;
+  const auto has_required = [required](uint64_t signs) { return (signs & required) == required; };
+  for (auto signs = std::ranges::find_if(signs_, has_required); signs != signs_.end();
+       signs = std::find_if(signs + 1, signs_.end(), has_required)) {
+    const auto has = [&](uint64_t sign) { return (*signs & sign) == sign; };
+    const auto has_one = [&](const auto& choice) { return std::ranges::any_of(choice, has); };
+    if (!std::ranges::all_of(choices, has_one)) continue;
+    if (series.size() == count_max) return {};
+    series.push_back(signs - signs_.begin());
+  }
+  return series;
+}
+
+std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snapshot,
+                                                           const NameMatch& match,
+                                                           size_t count_max) {
+  const Catalog& catalog = snapshot.catalog();
+  const std::scoped_lock lock(mutex_);
+  if (indexed_.lock().get() != &catalog) {
+    indexed_ = snapshot.shared_catalog();
+    by_key_ = by_db_ = {};
+    signs_.clear();
+  }
+  if (!match.keys && (!match.dbs || !match.key_parts.empty())) {
+    return by_signs(snapshot, match, count_max);
+  }
+  Lists& index = match.keys ? by_key_ : by_db_;
+  while (index.size() < snapshot.series_count()) {
+    const SeriesView name = catalog.name(index.size());
+    index.add(match.keys ? name.key : name.db);
+  }
+  std::vector<SeriesId> series;
+  for (const std::string& text : match.keys ? *match.keys : *match.dbs) {
+    if (!index.gather(text, count_max, series)) return {};
+  }
   std::ranges::sort(series);
   series.erase(std::ranges::unique(series).begin(), series.end());
-  if (series.size() > NameMatch::kSeriesMax) return {};
+  return series;
+}
+
+std::optional<std::vector<SeriesId>> NameIndex::find(const Snapshot& snapshot,
+                                                     const NameMatch& match, size_t count_max) {
+  if (!match.is_indexed() && !match.fields) return {};
+  std::optional<std::vector<SeriesId>> series =
+      candidates(snapshot, match, kCandidatesPerMatch * count_max);
+  if (!series) return {};
+  std::erase_if(*series, [&](SeriesId id) {
+    return id >= snapshot.series_count() || !matches(match, snapshot.catalog().name(id));
+  });
+  if (series->size() > count_max) return {};
   return series;
 }
 

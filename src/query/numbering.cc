@@ -42,6 +42,13 @@ class Run final : public PageSink {
 
 }  // namespace
 
+void append_name(std::string& bytes, const SeriesView& name) {
+  ByteWriter out(bytes);
+  out.sized(name.db);
+  out.sized(name.key);
+  out.sized(name.field);
+}
+
 Status scan_by_name(const Catalog& catalog, const std::vector<SeriesId>& series,
                     std::string_view names, const ScanOwnSeries& scan, PageSink& sink) {
   ByteReader in(names);

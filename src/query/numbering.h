@@ -16,19 +16,8 @@ struct Numbering {
   std::function<SeriesView(SeriesId)> name;
 };
 
-// For each series: db, key and field, each after its length.
-template <class Series, class NameOf>
-std::string encode_names(const Series& series, const NameOf& name_of) {
-  std::string bytes;
-  ByteWriter out(bytes);
-  for (const SeriesId id : series) {
-    const SeriesView name = name_of(id);
-    out.sized(name.db);
-    out.sized(name.key);
-    out.sized(name.field);
-  }
-  return bytes;
-}
+// Its db, key and field, each after its length.
+void append_name(std::string& bytes, const SeriesView& name);
 
 using ScanOwnSeries = std::function<Status(std::vector<SeriesId>, PageSink&)>;
 

@@ -9,7 +9,7 @@
 namespace weir {
 
 // A worker upgrades a request for this path on a peer port. The last part is the version.
-inline constexpr const char* kScanPath = "/scan/1";
+inline constexpr const char* kScanPath = "/scan/2";
 
 // Random for each worker, which gives it as the parameter `worker` of that request.
 using WorkerId = std::string;
@@ -31,18 +31,27 @@ struct ScanRequest {
   std::optional<std::string> names;
 };
 
-// The series whose db, key and field are each in their list, where there is one.
+// The series whose db, key, field, measurement and tags are each in their list, where there is one.
 struct NameMatch {
   using Texts = std::optional<std::vector<std::string>>;
-  // Beyond this, a worker does better to keep all names than to fetch these for each statement.
+  struct KeyPart {
+    std::string tag;  // empty for the measurement
+    std::vector<std::string> values;
+  };
+  // Beyond this, a worker that can keep all names does better to search those itself.
   static constexpr size_t kSeriesMax = 256;
+
+  // Whether a replica can find the series without reading all names.
+  bool is_indexed() const { return dbs || keys || !key_parts.empty(); }
 
   Texts dbs;
   Texts keys;
   Texts fields;
+  std::vector<KeyPart> key_parts;
 };
 
-// The names that match, if they are few. Otherwise all that the worker lacks.
+// The names that match, if they are few, or far fewer than those that the worker lacks. Otherwise
+// all that it lacks.
 struct NamesWanted {
   NameMatch match;
   uint64_t catalog_id = 0;  // of those that it has
@@ -55,6 +64,8 @@ struct Names {
   std::string bytes;   // for each: db, key and field, each after its length
   // Catalogs with one id give the same names to the ids that both have.
   uint64_t catalog_id = 0;
+  // If so, the rest of `bytes` follows in `data` frames, of which the last is empty.
+  bool continued = false;
 };
 
 // Answered by a `head` with a PinReply, the pages of the early scan if any, and an empty `end`.
@@ -83,7 +94,7 @@ struct PinReply {
   std::vector<SeriesId> scanned;  // by the early scan
 };
 
-// Answered by an `end` with Names.
+// Answered by a `head` with Names, and an empty `end`.
 struct NamesRequest {
   LeaseId lease = 0;
   NamesWanted wanted;

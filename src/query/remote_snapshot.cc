@@ -4,6 +4,8 @@
 #include <numeric>
 #include <thread>
 
+#include "query/name_transfer.h"
+
 namespace weir {
 namespace {
 
@@ -54,6 +56,7 @@ Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   WEIR_TRY(call.next(frame));
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   WEIR_ASSIGN(PinReply reply, wire::decode<PinReply>(frame.body));
+  WEIR_TRY(receive_names(call, reply.names));
   if (reply.scanned.empty() || !request_.early_scan) {
     WEIR_TRY(call.next(frame));
     return reply;
@@ -108,12 +111,8 @@ Status RemoteSnapshot::move_from(const Holder& failed) {
   return ok();
 }
 
-template <class Reply, class Request>
-Result<Reply> RemoteSnapshot::ask_holder(Request request) {
-  const auto ask = [&](const Holder& at) {
-    request.lease = at.lease;
-    return links_.ask<Reply>(url_of(at), request, kPatience);
-  };
+template <class Reply>
+Result<Reply> RemoteSnapshot::ask_holder(const std::function<Result<Reply>(const Holder&)>& ask) {
   const Holder first = holder();
   if (auto reply = ask(first); reply.ok()) return reply;
   WEIR_TRY(move_from(first));
@@ -121,11 +120,23 @@ Result<Reply> RemoteSnapshot::ask_holder(Request request) {
 }
 
 Result<Names> RemoteSnapshot::names(const NamesWanted& wanted) {
-  return ask_holder<Names>(NamesRequest{.wanted = wanted});
+  return ask_holder<Names>([&](const Holder& at) -> Result<Names> {
+    WEIR_ASSIGN(ReplicaLinks::Call call,
+                links_.call(url_of(at), NamesRequest{at.lease, wanted}, kPatience));
+    Frame frame;
+    WEIR_TRY(call.next(frame));
+    if (frame.kind != FrameKind::head) return corrupt("series names are missing");
+    WEIR_ASSIGN(Names names, wire::decode<Names>(frame.body));
+    WEIR_TRY(receive_names(call, names));
+    WEIR_TRY(call.next(frame));
+    return names;
+  });
 }
 
 Result<std::vector<AuditEvent>> RemoteSnapshot::audit() {
-  return ask_holder<std::vector<AuditEvent>>(AuditRequest{});
+  return ask_holder<std::vector<AuditEvent>>([&](const Holder& at) {
+    return links_.ask<std::vector<AuditEvent>>(url_of(at), AuditRequest{at.lease}, kPatience);
+  });
 }
 
 bool RemoteSnapshot::has_begun(const ScanRequest& request, uint64_t catalog_id) {
@@ -156,7 +167,8 @@ Status RemoteScan::begin() {
   request_.lease = holder_.lease;
   request_.names.reset();
   if (holder_.catalog_id != numbering_.catalog_id) {
-    request_.names = encode_names(series, numbering_.name);
+    std::string& names = request_.names.emplace();
+    for (const SeriesId id : series) append_name(names, numbering_.name(id));
   }
   WEIR_ASSIGN(call_, snapshot_.links_.call(snapshot_.url_of(holder_), request_,
                                            kPatience * (1 << failures_)));

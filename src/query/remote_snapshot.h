@@ -56,8 +56,8 @@ class RemoteSnapshot {
   Result<PinReply> pin_at(size_t replica, Duration patience);
   std::optional<EarlyScan> take_early_scan(const ScanRequest& request, uint64_t catalog_id);
   // Tries a second replica if the first fails.
-  template <class Reply, class Request>
-  Result<Reply> ask_holder(Request request);
+  template <class Reply>
+  Result<Reply> ask_holder(const std::function<Result<Reply>(const Holder&)>& ask);
 
   ReplicaLinks& links_;
   SourceLocation location_;

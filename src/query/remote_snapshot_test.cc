@@ -122,6 +122,61 @@ TEST_F(RemoteSnapshotTest, OnlyTheNamesThatMatchAreSent) {
   EXPECT_EQ(matches({}), std::nullopt);
 }
 
+// A stuck clock gives any number of corrections one series and time.
+TEST(RemoteSnapshot, AScanResumesAmongRowsOfOneSeriesAndTime) {
+  Chain chain(1);
+  test_store::Tick tick;
+  for (int64_t row = 0; row <= 2 * kRowsPerSeries; ++row) {
+    tick.writes.push_back(whole("stuck", 5, noise_of(row)));
+  }
+  chain.add(std::move(tick));
+  const Holding holding(chain);
+  Replica first(holding.snapshot());
+  Replica second(holding.snapshot());
+  ReplicaLinks links({.token = Replica::kSecret});
+  const auto snapshot = must(RemoteSnapshot::pin(
+      links, {"s01", {first.address(), second.address()}}, {.source = "s01", .lease = 10min}));
+  RemoteScan scan(*snapshot,
+                  {.selection = {.series = {0}}, .kind = CorrectionsScan{}, .wanted_cells = 0b11},
+                  {snapshot->facts().catalog_id});
+  int64_t count = 0;
+  for (Page page; const auto begin = must(scan.next(page)); first.crash()) {
+    for (size_t row = *begin; row < page.size(); ++row) {
+      ASSERT_EQ(page.cells[CorrectionsScan::old_value].bits[row], noise_of(count++));
+    }
+  }
+  EXPECT_EQ(count, 2 * kRowsPerSeries);
+  EXPECT_EQ(second.pin_count, 1);
+}
+
+TEST(RemoteSnapshot, ALargeCatalogIsSearchedAtTheReplicaOrSentInPieces) {
+  constexpr SeriesId kCount = 120'000;
+  Chain chain(1);
+  test_store::Tick tick;
+  for (SeriesId id = 0; id < kCount; ++id) {
+    tick.writes.push_back(whole(fmt::format("m,bay={},n={}", id % 3, id), 0, 0));
+  }
+  tick.writes.push_back(whole(R"(m\,x,bay=1\,n\=1)", 0, 0));
+  chain.add(std::move(tick));
+  const Holding holding(chain);
+  Replica replica(holding.snapshot());
+  ReplicaLinks links({.token = Replica::kSecret});
+  const auto snapshot = must(RemoteSnapshot::pin(
+      links, {"s01", {replica.address()}}, {.source = "s01", .lease = 10min, .names = NamesWanted{}}));
+  std::string all;
+  for (SeriesId id = 0; id <= kCount; ++id) append_name(all, holding.snapshot()->catalog().name(id));
+  EXPECT_TRUE(snapshot->facts().names.bytes == all);
+
+  const auto matches = [&](std::vector<NameMatch::KeyPart> parts) {
+    return must(snapshot->names({.match = {.key_parts = std::move(parts)}})).matches;
+  };
+  using Ids = std::vector<SeriesId>;
+  EXPECT_EQ(matches({{"bay", {"2"}}}).value().size(), kCount / 3);
+  EXPECT_EQ(matches({{"bay", {"1"}}, {"n", {"1", "2", "4"}}}), (Ids{1, 4}));
+  EXPECT_EQ(matches({{"", {"m,x"}}, {"bay", {"1,n=1"}}}), Ids{kCount});
+  EXPECT_EQ(matches({{"", {"m"}}}), std::nullopt);
+}
+
 // A replica that has taken a clone's files is outvoted, and fetches the chain again while it runs.
 TEST(RemoteSnapshot, NamesOfAHistoryThatWasNeverConfirmedAreForgotten) {
   Chain chain(1);

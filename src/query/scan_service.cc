@@ -3,10 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 
 #include <algorithm>
-#include <ranges>
 
 #include "base/await.h"
 #include "base/priority.h"
+#include "query/name_transfer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
 
@@ -14,6 +14,8 @@ namespace weir {
 namespace {
 
 constexpr Duration kAnswerWithoutLeaseMax = 1min;
+// A worker takes about 50 ms to fetch and split this many names, which later statements repay.
+constexpr size_t kNamesWorthKeepingMax = 100'000;
 
 std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinReply& reply) {
   if (!request.early_scan || !request.names) return {};
@@ -106,13 +108,12 @@ Names ScanService::names_of(const std::string& source, const Snapshot& snapshot,
   std::unique_lock lock(mutex_);
   NameIndex& index = indexes_[source];
   lock.unlock();
-  Names names{.matches = index.find(snapshot, wanted.match), .catalog_id = catalog_id_of(snapshot)};
-  if (!names.matches && wanted.catalog_id == names.catalog_id) names.first = wanted.known;
-  const auto name_of = std::bind_front(&Catalog::name, &snapshot.catalog());
-  const SeriesId count = snapshot.series_count();
-  names.bytes = names.matches
-                    ? encode_names(*names.matches, name_of)
-                    : encode_names(std::views::iota(std::min(names.first, count), count), name_of);
+  Names names{.catalog_id = catalog_id_of(snapshot)};
+  const SeriesId known = wanted.catalog_id == names.catalog_id ? wanted.known : 0;
+  const size_t lacked = snapshot.series_count() - std::min(known, snapshot.series_count());
+  names.matches = index.find(snapshot, wanted.match,
+                             lacked > kNamesWorthKeepingMax ? lacked / 2 : NameMatch::kSeriesMax);
+  if (!names.matches) names.first = known;
   return names;
 }
 
@@ -144,7 +145,8 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     if (superseded) return unavailable("a later snapshot was pinned");
     reply.status = pinned->status;
     WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
-    return writer.head(wire::encode(reply));
+    if (!request.names) return writer.head(wire::encode(reply));
+    return send_names(**snapshot, reply.names, [&] { return wire::encode(reply); }, writer);
   };
   HeldSink sink(pinning, send_reply, writer);
   Status scanned;
@@ -183,7 +185,9 @@ Result<std::string> ScanService::answer(ScanRequest& request, Connection& connec
 
 Result<std::string> ScanService::answer(const NamesRequest& request, Connection& connection) {
   WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
-  return wire::encode(names_of(lease.source, *lease.snapshot, request.wanted));
+  Names names = names_of(lease.source, *lease.snapshot, request.wanted);
+  WEIR_TRY(send_names(*lease.snapshot, names, [&] { return wire::encode(names); }, connection.writer));
+  return "";
 }
 
 Result<std::string> ScanService::answer(const AuditRequest& request, Connection& connection) {

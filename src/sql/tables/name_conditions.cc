@@ -20,6 +20,10 @@ struct TextMatch {
   absl::flat_hash_set<std::string_view> texts;
 };
 
+bool is_plain_text(const LogicalType& type) {
+  return type.id() == LogicalTypeId::VARCHAR && StringType::GetCollation(type).empty();
+}
+
 std::optional<TextMatch> text_match(const Expression& condition) {
   if (condition.GetExpressionType() != ExpressionType::COMPARE_EQUAL &&
       condition.GetExpressionType() != ExpressionType::COMPARE_IN) {
@@ -28,8 +32,7 @@ std::optional<TextMatch> text_match(const Expression& condition) {
   TextMatch match;
   bool plain = true;
   ExpressionIterator::EnumerateChildren(condition, [&](const Expression& child) {
-    plain = plain && child.return_type.id() == LogicalTypeId::VARCHAR &&
-            StringType::GetCollation(child.return_type).empty();
+    plain = plain && is_plain_text(child.return_type);
     if (match.subject == nullptr) {
       match.subject = &child;
     } else if (const Value* text = constant_of(child); text != nullptr && plain) {
@@ -41,17 +44,24 @@ std::optional<TextMatch> text_match(const Expression& condition) {
   return plain ? std::optional(std::move(match)) : std::nullopt;
 }
 
-// The text in `tags[...] = 'text'`.
-std::optional<std::string_view> tag_value_in(const Expression& condition) {
-  const std::optional<TextMatch> match = text_match(condition);
-  if (!match || match->texts.size() != 1 ||
-      match->subject->GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) {
+// The name in `tags['name']`.
+std::optional<std::string_view> tag_named_by(const Expression& subject) {
+  if (subject.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return {};
+  const auto& call = subject.Cast<BoundFunctionExpression>();
+  if (call.function.name != "map_extract_value" ||
+      column_of(*call.children[0]) != static_cast<size_t>(NameColumn::tags)) {
     return {};
   }
-  const auto& call = match->subject->Cast<BoundFunctionExpression>();
-  const bool of_tags = call.function.name == "map_extract_value" &&
-                       column_of(*call.children[0]) == static_cast<size_t>(NameColumn::tags);
-  return of_tags ? std::optional(*match->texts.begin()) : std::nullopt;
+  const Value* name = constant_of(*call.children[1]);
+  if (name == nullptr || !is_plain_text(name->type()) || StringValue::Get(*name).empty()) return {};
+  return StringValue::Get(*name);
+}
+
+// The text in `tags['name'] = 'text'`.
+std::optional<std::string_view> tag_value_in(const Expression& condition) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || match->texts.size() != 1 || !tag_named_by(*match->subject)) return {};
+  return *match->texts.begin();
 }
 
 idx_t select_matches(ExpressionExecutor& executor, DataChunk& chunk, const TextMatch& match,
@@ -108,6 +118,11 @@ bool add_to_match(const Expression& condition, NameMatch& names) {
   const std::optional<TextMatch> match = text_match(condition);
   if (!match || match->texts.size() > NameMatch::kSeriesMax) return false;
   const auto column = NameColumn(column_of(*match->subject).value_or(0));
+  if (const auto tag = tag_named_by(*match->subject); tag || column == NameColumn::measurement) {
+    names.key_parts.push_back(
+        {std::string(tag.value_or("")), {match->texts.begin(), match->texts.end()}});
+    return true;
+  }
   NameMatch::Texts* texts = column == NameColumn::db      ? &names.dbs
                             : column == NameColumn::key   ? &names.keys
                             : column == NameColumn::field ? &names.fields

@@ -4,6 +4,7 @@
 #include "base/hash.h"
 #include "span/series_key.h"
 #include "sql/tables/volatility.h"
+#include "store/common/gallop.h"
 
 namespace weir {
 namespace {
@@ -87,7 +88,7 @@ void NameTable::show(NameColumn column, std::span<const SeriesId> series, Vector
   std::vector<SeriesId> rows;
   rows.reserve(series.size());
   for (SeriesId row = 0; const SeriesId id : series) {
-    while (row < size() && (*matches_)[row] < id) ++row;
+    row = gallop(*matches_, row, size(), id);
     if (row == size() || (*matches_)[row] != id) throw IOException("a row of an unknown series");
     rows.push_back(row);
   }

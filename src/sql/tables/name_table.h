@@ -1,4 +1,4 @@
-// A worker's copy of one source's series names, as DuckDB vectors: all of them, or the few that
+// A worker's copy of one source's series names, as DuckDB vectors: all of them, or those that
 // matched one scan.
 #pragma once
 

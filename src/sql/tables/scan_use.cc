@@ -75,7 +75,7 @@ std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
   if (!use.kind || use.fit || use.mark || !range) return {};
   ScanRequest request{.selection = *range, .kind = *use.kind};
   const NameMatch match = filters.name_match();
-  if ((match.keys || match.dbs) && filters.match_is_exact()) return request;
+  if (match.is_indexed() && filters.match_is_exact()) return request;
   if (known == nullptr || match.keys) return {};
   request.selection = filters.select(context, *known, known->size());
   const size_t count = request.selection.series.size();

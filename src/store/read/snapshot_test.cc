@@ -1,6 +1,7 @@
 #include <set>
 
 #include "store/disk/span_file.h"
+#include "store/read/scan_memory.h"
 #include "store/test_node.h"
 #include "store/test_selection.h"
 
@@ -259,6 +260,63 @@ TEST_F(SnapshotTest, ReadsMoreFilesThanMayBeOpenOrDecoded) {
   EXPECT_EQ(changes_of(*node.store->snapshot()), changes_of(chain));
   for (int round = 0; round < 3; ++round)
     check_reads(*node.store->snapshot(), chain, world.scheduler);
+}
+
+TEST_F(SnapshotTest, OverlappingDeletionsHideOnlyWhatWasWrittenBeforeEach) {
+  const std::vector<std::vector<std::string>> sets{{"a"}, {"a", "b"}, {"a", "c"}, {"a", "b", "c"}};
+  for (uint64_t round = 0; round < 80; ++round) {
+    Tick tick{.closes_seal = round % 9 == 8};
+    for (const char* key : {"a", "b", "c", "a", "b", "c"}) {
+      tick.writes.push_back(integer(key, chain.random() % 60, round));
+    }
+    const auto from_ns = static_cast<int64_t>(chain.random() % 60);
+    const auto to_ns = static_cast<int64_t>(from_ns + chain.random() % 12);
+    tick.erasure = Erasure{sets[chain.random() % sets.size()], from_ns, to_ns};
+    node.offer(chain.add(std::move(tick)));
+    world.scheduler.run_for(100ms);
+    check_reads(*node.store->snapshot(), chain, world.scheduler);
+  }
+}
+
+TEST_F(SnapshotTest, AReadThatFindsNoRowsStillReportsProgressAndCanBeStopped) {
+  Tick tick{.erasure = Erasure{{"a"}, 0, 100'000}, .closes_seal = true};
+  for (int64_t i = 0; i < 100'000; ++i) tick.writes.push_back(integer("a", i / 2, i / 2));
+  chain.add(tick);
+  int reports = 0;
+  const Snapshot snapshot = load()->reporting_to(
+      [&] { return ++reports % 5 == 0 ? unavailable("the client has left") : ok(); });
+  Rows rows;
+  Corrections corrections;
+  EXPECT_TRUE(absl::IsUnavailable(snapshot.scan({{0}})->next(rows).status()));
+  EXPECT_TRUE(absl::IsUnavailable(snapshot.corrections({{0}})->next(corrections).status()));
+  EXPECT_TRUE(absl::IsUnavailable(snapshot.newest({{0}}).status()));
+  EXPECT_EQ(reports, 15);
+}
+
+TEST_F(SnapshotTest, AScanKeepsOnlyItsShareWhileOthersHoldAllMemory) {
+  using storage::ScanMemory;
+  node.options.compact = false;
+  node.start();
+  for (int64_t seal = 0; seal < 20; ++seal) {
+    Tick tick{.closes_seal = seal < 15};
+    for (int row = 0; row < 4000; ++row) {
+      tick.writes.push_back({fmt::format("s{}", row / 40), seal * 30 + row % 40});
+    }
+    chain.add(std::move(tick));
+  }
+  const SnapshotPtr snapshot = load();
+  const auto bytes_held = [&] {
+    const size_t before = ScanMemory::total_bytes();
+    const auto scan = snapshot->scan(everything(*snapshot));
+    Rows rows;
+    must(scan->next(rows));
+    return ScanMemory::total_bytes() - before;
+  };
+  const size_t alone = bytes_held();
+  std::vector<ScanMemory> others(100'000);
+  others.front().hold(ScanMemory::kBytesMax + 1);
+  EXPECT_LT(bytes_held(), alone / 4);
+  EXPECT_EQ(table_of(snapshot), chain.table_at(snapshot->position()));
 }
 
 TEST_F(SnapshotTest, KeepsItsFilesUntilItIsGone) {

@@ -1,0 +1,123 @@
+#!/usr/bin/python3
+"""What one small query costs the office: CPU and context switches, over all nodes and SQL workers.
+
+One client asks the six nodes in turn, at a steady pace, each time for another series and another
+range, and checks every answer. What the idle office uses meanwhile is subtracted. WEIR_BINARY
+chooses the program.
+"""
+
+import argparse
+import contextlib
+import json
+import random
+import statistics
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
+
+from harness import BINARY, Cluster  # noqa: E402
+from harness.process import children_of  # noqa: E402
+from racing import cluster_on_four_cores, send, settle  # noqa: E402
+
+SERIES, SECONDS = 40_000, 100
+START_S = int(time.time()) - 3600
+PICKS = {
+    "key": "key = 'volts,bay={bay},device=d{device}'",
+    "tag": "measurement = 'volts' AND tags['device'] = 'd{device}'",
+}
+
+
+def value_of(device: int, second: int) -> float:
+    return (device * 31 + second * second) % 1009 / 4
+
+
+def fill(cluster: Cluster) -> None:
+    def body(second: int) -> bytes:
+        return "".join(
+            f"volts,bay={d % 40},device=d{d} v={value_of(d, second)} {START_S + second}000000000\n"
+            for d in range(SERIES)
+        ).encode()
+
+    send(map(body, range(SECONDS)), [(cluster.substations[0].leader().http, cluster.token)])
+
+
+def statement_and_rows(kind: str, rng: random.Random) -> tuple[str, list[list[float]]]:
+    device, first = rng.randrange(SERIES), rng.randrange(SECONDS // 2)
+    table, _, pick = kind.partition("-by-")
+    where = "source = 's01' AND " + PICKS[pick].format(bay=device % 40, device=device)
+    if table == "latest":
+        return f"SELECT value FROM latest WHERE {where}", [[value_of(device, SECONDS - 1)]]
+    where += f" AND time >= to_timestamp({START_S + first})"
+    rows = [[(START_S + s) * 10**9, value_of(device, s)] for s in range(first, SECONDS)]
+    if table == "max":
+        return f"SELECT max(value) FROM samples WHERE {where}", [[max(v for _, v in rows)]]
+    return f"SELECT time_ns, value FROM samples WHERE {where} ORDER BY time_ns", rows
+
+
+def usage(cluster: Cluster) -> tuple[float, int]:
+    """CPU seconds and context switches so far."""
+    seconds, switches = 0.0, 0
+    for node in cluster.office:
+        assert node.pid
+        for pid in (node.pid, *children_of(node.pid)):
+            seconds += time.clock_gettime(~pid << 3 | 2)  # what clock_getcpuclockid gives
+            for status in Path(f"/proc/{pid}/task").glob("*/status"):
+                with contextlib.suppress(OSError):
+                    lines = status.read_text().splitlines()
+                    switches += sum(int(line.split()[1]) for line in lines if "ctxt_sw" in line)
+    return seconds, switches
+
+
+def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> None:
+    rng = random.Random(1)
+    connections = [node.connect() for node in cluster.office]
+    waits_s: list[float] = []
+
+    def spend(seconds: float, asks: bool) -> tuple[float, float]:
+        """CPU milliseconds and context switches for each turn."""
+        turns, before, began = int(seconds * options.rate), usage(cluster), time.monotonic()
+        for turn in range(turns):
+            time.sleep(max(0, began + turn / options.rate - time.monotonic()))
+            if not asks:
+                continue
+            statement, rows = statement_and_rows(kind, rng)
+            asked = time.monotonic()
+            answer = connections[turn % len(connections)].request("POST", "/sql", statement)
+            waits_s.append(time.monotonic() - asked)
+            assert json.loads(answer.ok().body)["rows"] == rows, statement
+        after = usage(cluster)
+        return (after[0] - before[0]) / turns * 1e3, (after[1] - before[1]) / turns
+
+    spend(1, True)
+    waits_s.clear()
+    rounds = [(spend(0.5, False), spend(1.5, True)) for _ in range(options.rounds)]
+    cpu_ms, switches = (statistics.median(b[i] - idle[i] for idle, b in rounds) for i in (0, 1))
+    print(
+        f"{kind}: median {statistics.median(waits_s) * 1e3:.2f} ms, {switches:.1f} context "
+        f"switches, {cpu_ms:.3f} CPU ms a query",
+        flush=True,
+    )
+
+
+def main() -> None:
+    kinds = [f"{table}-by-{pick}" for table in ("samples", "max", "latest") for pick in PICKS]
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("kinds", nargs="*", default=kinds[:1], help=", ".join(kinds))
+    parser.add_argument("--rate", type=int, default=200, help="queries a second")
+    parser.add_argument("--rounds", type=int, default=7, help="of two seconds each")
+    options = parser.parse_args()
+    with (
+        tempfile.TemporaryDirectory() as folder,
+        cluster_on_four_cores(Path(folder), BINARY) as cluster,
+    ):
+        fill(cluster)
+        settle(cluster, 5)
+        for kind in options.kinds:
+            measure(cluster, kind, options)
+
+
+if __name__ == "__main__":
+    main()
