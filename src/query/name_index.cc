@@ -85,8 +85,9 @@ std::optional<std::vector<SeriesId>> NameIndex::by_signs(const Snapshot& snapsho
                                                          const NameMatch& match, size_t count_max) {
   while (signs_.size() < snapshot.series_count()) {
     uint64_t signs = 0;
-    visit_parts(snapshot.catalog().name(signs_.size()).key,
-                [&](std::string_view name, std::string_view value) { signs |= sign_of(name, value); });
+    visit_parts(
+        snapshot.catalog().name(signs_.size()).key,
+        [&](std::string_view name, std::string_view value) { signs |= sign_of(name, value); });
     signs_.push_back(signs);
   }
   uint64_t required = 0;

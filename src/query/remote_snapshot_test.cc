@@ -161,10 +161,12 @@ TEST(RemoteSnapshot, ALargeCatalogIsSearchedAtTheReplicaOrSentInPieces) {
   const Holding holding(chain);
   Replica replica(holding.snapshot());
   ReplicaLinks links({.token = Replica::kSecret});
-  const auto snapshot = must(RemoteSnapshot::pin(
-      links, {"s01", {replica.address()}}, {.source = "s01", .lease = 10min, .names = NamesWanted{}}));
+  const auto snapshot =
+      must(RemoteSnapshot::pin(links, {"s01", {replica.address()}},
+                               {.source = "s01", .lease = 10min, .names = NamesWanted{}}));
   std::string all;
-  for (SeriesId id = 0; id <= kCount; ++id) append_name(all, holding.snapshot()->catalog().name(id));
+  for (SeriesId id = 0; id <= kCount; ++id)
+    append_name(all, holding.snapshot()->catalog().name(id));
   EXPECT_TRUE(snapshot->facts().names.bytes == all);
 
   const auto matches = [&](std::vector<NameMatch::KeyPart> parts) {

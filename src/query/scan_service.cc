@@ -186,7 +186,8 @@ Result<std::string> ScanService::answer(ScanRequest& request, Connection& connec
 Result<std::string> ScanService::answer(const NamesRequest& request, Connection& connection) {
   WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
   Names names = names_of(lease.source, *lease.snapshot, request.wanted);
-  WEIR_TRY(send_names(*lease.snapshot, names, [&] { return wire::encode(names); }, connection.writer));
+  WEIR_TRY(
+      send_names(*lease.snapshot, names, [&] { return wire::encode(names); }, connection.writer));
   return "";
 }
 

@@ -6,8 +6,8 @@
 
 namespace weir {
 
-// Adds a condition that lists dbs, keys, fields, measurements or a tag's values, which a replica can
-// apply by itself. False for any other, and for a second one on db, key or field.
+// Adds a condition that lists dbs, keys, fields, measurements or a tag's values, which a replica
+// can apply by itself. False for any other, and for a second one on db, key or field.
 bool add_to_match(const duckdb::Expression& condition, NameMatch& names);
 
 // Quickly drops series that cannot pass a `tags[...] = 'text'`; the others may yet fail it. Only

@@ -77,8 +77,8 @@ void DeletionIndex::add_era(const EraView& era, const Selection& selection) {
     auto known = by_set.lower_bound(bytes);
     if (known == by_set.end() || known->first != bytes) {
       const std::vector<SeriesId> store_ids = store_ids_in_both(era, set, selected);
-      known = by_set.emplace_hint(known, bytes,
-                                  store_ids.empty() ? nullptr : &add_timeline(store_ids));
+      known =
+          by_set.emplace_hint(known, bytes, store_ids.empty() ? nullptr : &add_timeline(store_ids));
     }
     if (known->second == nullptr) continue;
     known->second->push_back({deletion.from_ns, deletion.to_ns, rank_of(deletion, era)});

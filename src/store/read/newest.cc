@@ -47,11 +47,15 @@ struct Seeker {
 
 class Search {
  public:
-  Search(const SnapshotParts& parts, const Selection& selection, Counted counted, const Progress& progress)
+  Search(const SnapshotParts& parts, const Selection& selection, Counted counted,
+         const Progress& progress)
       : parts_(parts),
         counted_(counted),
         deletions_(parts, selection),
-        slice_{.from_ns = selection.from_ns, .to_ns = selection.to_ns, .deletions = &deletions_, .progress = &progress} {}
+        slice_{.from_ns = selection.from_ns,
+               .to_ns = selection.to_ns,
+               .deletions = &deletions_,
+               .progress = &progress} {}
 
   Status run(std::span<Seeker* const> seekers) {
     const std::vector<Piece>& pieces = parts_.pieces;
@@ -199,7 +203,8 @@ class Search {
 
 // Once the plant's clock has stepped back, a row that was left out may be a correction of the one
 // that was found.
-Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers, const Progress& progress) {
+Status heed_corrections(const SnapshotParts& parts, std::vector<Seeker>& seekers,
+                        const Progress& progress) {
   std::map<int64_t, std::vector<Seeker*>> by_time;
   for (Seeker& seeker : seekers) {
     if (!seeker.sample.found || seeker.least_left_out_ns > seeker.sample.time_ns) continue;
@@ -266,7 +271,8 @@ Result<Rows> Snapshot::newest(const Selection& selection) const {
   const bool open_ended = selection.to_ns == kTimeMax;
   const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
   if (memorable) recall(*parts_, seekers);
-  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all, progress_).run(wanted));
+  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all, progress_)
+               .run(wanted));
   WEIR_TRY(heed_corrections(*parts_, seekers, progress_));
   if (memorable) remember(*parts_, seekers);
 

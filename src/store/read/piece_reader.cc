@@ -62,7 +62,9 @@ size_t PieceReader::first_choice(SeriesId lineage_id, size_t choice) const {
   return gallop(slice_.lineage_ids, choice, slice_.lineage_ids.size(), lineage_id);
 }
 
-Status PieceReader::report_progress() const { return *slice_.progress ? (*slice_.progress)() : ok(); }
+Status PieceReader::report_progress() const {
+  return *slice_.progress ? (*slice_.progress)() : ok();
+}
 
 auto PieceReader::reach_of(const Timeline& timeline, const BlockInfo& block) const -> Reach {
   Reach reach = Reach::none;
@@ -166,7 +168,8 @@ Status PieceReader::hide(Rows& rows) {
   const Position limit = era_.shown(era_.limit);
   std::vector<size_t> dropped;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (hidden[row] || (!rows.position.empty() && rows.position[row] > limit)) dropped.push_back(row);
+    if (hidden[row] || (!rows.position.empty() && rows.position[row] > limit))
+      dropped.push_back(row);
   }
   drop_rows(rows, dropped);
   return ok();

@@ -66,7 +66,8 @@ class FinalScan final : public Scan {
  public:
   FinalScan(const std::shared_ptr<const SnapshotParts>& parts, const Selection& selection,
             ScanOptions options, const Progress& progress)
-      : batches_(parts, selection, std::move(options), DeletionIndex(*parts, selection), progress) {}
+      : batches_(parts, selection, std::move(options), DeletionIndex(*parts, selection), progress) {
+  }
 
   Result<bool> next(Rows& rows) override {
     clear_rows(rows);
@@ -112,8 +113,10 @@ std::vector<Selection> split_by_time(const SnapshotParts& parts, const Selection
 // first read without them, and then only the series and times that changed are read again.
 class ChangeScan final : public CorrectionScan {
  public:
-  ChangeScan(std::shared_ptr<const SnapshotParts> parts, const Selection& selection, Progress progress)
-      : parts_(std::move(parts)), progress_(std::move(progress)),
+  ChangeScan(std::shared_ptr<const SnapshotParts> parts, const Selection& selection,
+             Progress progress)
+      : parts_(std::move(parts)),
+        progress_(std::move(progress)),
         groups_(split(selection, 1 + selection.series.size() / kGroupSeries)) {}
 
   Result<bool> next(Corrections& corrections) override {

@@ -62,7 +62,8 @@ class CorrectionScan {
   virtual Result<bool> next(Corrections& corrections) = 0;
 };
 
-// A read calls this for each block that it visits, whether or not that gives rows. An error ends it.
+// A read calls this for each block that it visits, whether or not that gives rows. An error ends
+// it.
 using Progress = std::function<Status()>;
 
 struct ShownBreak {
@@ -120,7 +121,8 @@ class Snapshot {
   // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
 
-  // In order of position. Every deletion is there, and lists those of `series` (sorted) that it hit.
+  // In order of position. Every deletion is there, and lists those of `series` (sorted) that it
+  // hit.
   std::vector<Deletion> deletions(const std::vector<SeriesId>& series) const;
   std::vector<AuditEvent> audit() const;
   std::vector<ShownBreak> breaks() const;

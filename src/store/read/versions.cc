@@ -76,7 +76,7 @@ Versions::Versions(std::shared_ptr<const SnapshotParts> parts, Selection selecti
       selection_(std::move(selection)),
       options_(std::move(options)),
       deletions_(std::move(deletions)),
- progress_(std::move(progress)) {
+      progress_(std::move(progress)) {
   *parts_->was_read = true;
 }
 
@@ -115,9 +115,10 @@ bool Versions::may_rewrite(SeriesId series, int64_t time_ns) const {
 // rebuilt plant numbered its series differently.
 void Versions::choose_group() {
   const std::vector<EraView>& eras = parts_->eras;
-  slices_.assign(
-      eras.size(),
-      {.from_ns = selection_.from_ns, .to_ns = selection_.to_ns, .deletions = &deletions_, .progress = &progress_});
+  slices_.assign(eras.size(), {.from_ns = selection_.from_ns,
+                               .to_ns = selection_.to_ns,
+                               .deletions = &deletions_,
+                               .progress = &progress_});
   for (; next_series_ < selection_.series.size(); ++next_series_) {
     const SeriesId series = selection_.series[next_series_];
     for (size_t era = 0; era < eras.size(); ++era) {
