@@ -74,6 +74,10 @@ and types for each table, which the one-header walk could not take; it has a rea
 "Saved" counted cells sent, so 1,000 rows over 120 times said 1,000. The sort that finds clashes now counts repeats too. Only
 a file with repeated rows, or files that overlap, are counted again sample by sample, on the very lines that will be sent.
 
+The two checks cost this much user CPU in `weir preview --lines`, old and new alternately, three times: a long file of 3M rows went from
+1.83 to 1.99 s to 1.95 to 2.03, a wide one of 6M samples from 0.65 to 0.76 s to 0.73 to 0.77, and 2M lines of line protocol, whose
+series were not tracked before, from 0.90 to 1.01 s to 1.20 to 1.24.
+
 306 variants of five samples, both exports among them, then found two faults: `Name,Tags` in capitals was refused, and row numbers
 written `0.0` were stored as a series. Both are mended.
 

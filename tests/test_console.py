@@ -6,6 +6,7 @@ import time
 
 import pytest
 from selenium.webdriver.common.by import By
+from selenium.webdriver.support.select import Select
 
 from harness import BINARY, wait_until
 from harness.browser import open_page
@@ -17,6 +18,87 @@ MARKUP = "<img src=x onerror=alert(1)>"
 def page(tmp_path):
     with open_page(tmp_path) as opened:
         yield opened
+
+
+def open_data(page, node):
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.find("a[href='#data']").click()
+    page.wait_for("#search-note", "found")
+
+
+def plot(page, plant, cluster, db, lines, period="All time"):
+    """Writes the lines, and plots all their sensors."""
+    plant.write("\n".join(lines), db=db)
+    cluster.wait_current(plant)
+    open_data(page, cluster.office[0])
+    page.driver.execute_script(RECORD_DRAWING)
+    Select(page.find("#period")).select_by_visible_text(period)
+    sensors = len({line.split("=")[0] for line in lines})
+    page.type("#search", db)
+    wait_until(lambda: page.text("#search-note") == f"{sensors} found.", "the sensors")
+    page.driver.execute_script(
+        "document.querySelectorAll('#sensors input').forEach(b => b.click())"
+    )
+    page.wait_for("#trend-note", "samples from")
+    wait_until(lambda: len(drawn(page, "lines")) == sensors, "the charts")
+
+
+def run(page, statement, outcome):
+    page.type("#sql", statement)
+    page.find("#run").click()
+    page.wait_for("#sql-note", outcome)
+
+
+def download(page, folder):
+    page.find("#download").click()
+    wait_until((folder / "weir.csv").exists, "the download")
+    with open(folder / "weir.csv", encoding="utf-8-sig", newline="") as saved:
+        rows = list(csv.reader(saved))
+    (folder / "weir.csv").unlink()
+    return rows
+
+
+# Keeps, on each canvas, the labels and the strokes of the line that it last drew.
+RECORD_DRAWING = """
+    const spy = (type, name, note) => {
+      const real = type.prototype[name];
+      type.prototype[name] = function (...given) {
+        note(this, ...given);
+        return real.apply(this, given);
+      };
+    };
+    const Pen = CanvasRenderingContext2D;
+    spy(Pen, "clearRect", ({ canvas }) => {
+      Object.assign(canvas, { labels: [], times: [], lines: null });
+    });
+    spy(Pen, "fillText", (pen, text, x) => {
+      const left = x - pen.measureText(text).width;
+      if (pen.textAlign === "right") pen.canvas.labels.push([text, left]);
+      else pen.canvas.times.push(text);
+    });
+    spy(Path2D, "lineTo", (path, x, y) => (path.corners ??= []).push([x, y]));
+    spy(Pen, "stroke", (pen, path) => { if (path?.corners) pen.canvas.lines = path.corners; });
+"""
+# Whether the line crosses the middle of each tenth of the plot's width.
+INKED_TENTHS = """
+    const canvas = document.querySelector("#trend-chart canvas");
+    const area = document.querySelector("#trend-chart .u-over");
+    return [...Array(10).keys()].map((tenth) => {
+      const x = area.offsetLeft + (area.offsetWidth * (tenth + 0.5)) / 10;
+      const pixels = canvas.getContext("2d").getImageData(x, 0, 1, area.offsetHeight).data;
+      return pixels.some((red, i) => i % 4 === 0 && pixels[i + 2] > red + 100);
+    });
+"""
+PLOT = "#trend-chart .u-over"
+MAY_1_NS = 1714521600 * 10**9
+
+
+def drawn(page, what):
+    """For each chart."""
+    script = (
+        "return [...document.querySelectorAll('#trend-chart canvas')].map(c => c[arguments[0]])"
+    )
+    return [found for found in page.driver.execute_script(script, what) if found]
 
 
 def status(node):
@@ -81,13 +163,10 @@ def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_pat
     )
     page.find("#run").click()
     page.wait_for("#sql-result", MARKUP)
-    page.find("#download").click()
-    wait_until((tmp_path / "weir.csv").exists, "the download")
-    with open(tmp_path / "weir.csv", encoding="utf-8-sig", newline="") as saved:
-        assert list(csv.reader(saved)) == [
-            ["time_ns", "text_value", MARKUP],
-            [str(2**60 + 1), "'=1+1", "-1.5"],
-        ]
+    assert download(page, tmp_path) == [
+        ["time_ns", "text_value", MARKUP],
+        [str(2**60 + 1), "'=1+1", "-1.5"],
+    ]
 
     assert not page.driver.find_elements(By.TAG_NAME, "img")
     fetched = page.driver.execute_script(
@@ -96,29 +175,188 @@ def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_pat
     assert fetched and all(address.startswith(node.http) for address in fetched)
 
 
-RECORD_LABELS = """
-    window.labels = [];
-    const draw = CanvasRenderingContext2D.prototype.fillText;
-    CanvasRenderingContext2D.prototype.fillText = function (text, x, y) {
-      if (this.textAlign === "right") labels.push([text, x - this.measureText(text).width]);
-      draw.call(this, text, x, y);
-    };
-"""
+@pytest.fixture
+def show(shared_cluster, page):
+    """show(lines) plots them."""
+    plant, db = shared_cluster.substations[0], f"db{time.time_ns()}"
+    return lambda lines, **options: plot(page, plant, shared_cluster, db, lines, **options)
+
+
+def each_second(name, values):
+    return [f"{name}={value} {MAY_1_NS + i * 10**9}" for i, value in enumerate(values)]
 
 
 @pytest.mark.parametrize("first, step", [(71_000_000_000, 7), (1e-6, 1e-7)])
-def test_a_trend_labels_its_axis_whole_and_distinctly(cluster, page, first, step):
-    now_ns, plant = time.time_ns(), cluster.substations[0]
-    plant.write("\n".join(f"meter wh={first + i * step} {now_ns - i * 10**9}" for i in range(9)))
-    cluster.wait_current(plant)
-    page.driver.get(f"{cluster.office[0].http}/#token={cluster.token}")
-    page.driver.execute_script(RECORD_LABELS)
-    page.find("a[href='#data']").click()
-    page.type("#search", "meter")
-    page.wait_for("#search-note", "1 found")
-    page.driver.execute_script("labels.length = 0")
-    page.find("#sensors input").click()
-    page.wait_for("#trend-note", "9 samples")
-    labels = wait_until(lambda: page.driver.execute_script("return labels"), "labels")
+def test_a_trend_labels_its_axis_whole_and_distinctly(show, page, first, step):
+    show(each_second("meter wh", (first + i * step for i in range(9))))
+    (labels,) = drawn(page, "labels")
     assert len({text for text, _ in labels}) > 2
     assert min(left for _, left in labels) >= 0
+
+
+def test_a_zoom_ends_when_another_period_is_picked(show, page, tmp_path):
+    show(each_second("feeder amps", range(1000)))
+    run(page, "SELECT 'earlier' AS a", "1 row")
+    width = page.find(PLOT).size["width"]
+    page.point_at(PLOT, 0.25).click_and_hold().move_by_offset(width // 4, 0).release().perform()
+    page.wait_for("#trend-note", "from 2024-05-01 00:04")
+    zoomed = int(page.text("#trend-note").split()[0])
+    assert 245 < zoomed < 255
+    page.find("#trend-sql").click()
+    page.wait_for("#sql-note", f"{zoomed} rows")
+    assert len(download(page, tmp_path)) == 1 + zoomed
+
+    page.find("#zoom-out").click()
+    page.wait_for("#trend-note", "1,000 samples")
+    for somewhere in ("#sql", PLOT, "#search", "#trend-sql"):
+        page.find(somewhere).click()
+    page.wait_for("#sql-note", "1,000 rows")
+    assert "1,000 samples" in page.text("#trend-note")
+    header, *rows = download(page, tmp_path)
+    assert [float(row[header.index("value")]) for row in rows] == list(range(1000))
+    page.find("#sql").send_keys(" LIMIT 1")
+    assert not page.find("#download").is_enabled()
+
+
+def test_numbers_keep_every_digit(show, page, tmp_path):
+    show(each_second("meter wh", (f"{2**60 + i}i" for i in range(1, 10))))
+    page.point_at(PLOT, 0.5).perform()
+    page.wait_for("#trend-chart .u-legend", str(2**60 + 5))
+    assert f"{2**60 + 5:,}" in [text for text, _ in drawn(page, "labels")[0]]
+
+    exact = ["9007199254740993", "12345678901234567.890", "0.100000000000000000001", str(2**100)]
+    odd = """[9007199254740993], 'a"],\\', NULL, {'rows': [1]}"""
+    run(page, f"SELECT {', '.join(exact)}, {odd}", "1 row")
+    cells = [*exact, "[9007199254740993]", 'a"],\\', "", '{"rows":[1]}']
+    assert page.text("#sql-result tr:last-child").split("\t") == cells
+    assert download(page, tmp_path)[1] == cells
+
+
+@pytest.mark.parametrize("shut, opened", [("true", "false"), ("2i", "1i")])
+def test_a_breaker_is_drawn_in_steps_and_keeps_its_state(show, page, shut, opened):
+    changes = {0: shut, 1: opened, 2: shut, 3: opened, 500: shut, 1000: opened}
+    show([f"breaker shut={value} {MAY_1_NS + at * 10**9}" for at, value in changes.items()])
+    (corners,) = drawn(page, "lines")
+    assert len({y for _, y in corners}) == 2
+    assert all(x0 == x1 or y0 == y1 for (x0, y0), (x1, y1) in zip(corners, corners[1:]))
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 10
+
+    page.point_at(PLOT, 0.2).click_and_hold().move_by_offset(50, 0).release().perform()
+    page.wait_for("#trend-note", "0 samples from 2024-05-01 00:03")
+    wait_until(lambda: page.driver.execute_script(INKED_TENTHS) == [True] * 10, "the held state")
+
+
+def test_a_polled_sensor_that_reads_zero_is_not_held_through_its_hole(show, page):
+    show(
+        [line for at, line in enumerate(each_second("feeder amps", [0] * 101)) if not 40 < at < 70]
+    )
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [True] * 3
+
+
+@pytest.mark.parametrize("step_s", [60, 3600])
+def test_three_days_show_their_dates_and_their_hole(show, page, step_s):
+    end_s = 3 * 86400
+    times_s = [at for at in range(0, end_s + 1, step_s) if not 0.4 < at / end_s < 0.7]
+    show([f"feeder amps={100.5 + at % 7} {MAY_1_NS + at * 10**9}" for at in times_s])
+    assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [True] * 3
+    assert {"2024-05-01", "2024-05-02", "2024-05-03"} <= set(drawn(page, "times")[0])
+
+
+def test_six_sensors_have_an_axis_each_and_fit_a_phone(show, page):
+    screen = {"width": 360, "height": 740, "deviceScaleFactor": 1, "mobile": False}
+    page.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", screen)
+    show([line for n in range(6) for line in each_second(f"m f{n}", (10**n, 2 * 10**n))])
+    for n, labels in enumerate(drawn(page, "labels")):
+        ticks = [float(text.replace(",", "")) for text, _ in labels if text]
+        assert 0.9 * 10**n <= min(ticks) < max(ticks) <= 2.1 * 10**n
+    for statement, outcome in (("FROM chains", "2 rows"), (f"SELECT {'1 + ' * 40} FRM", "^")):
+        run(page, statement, outcome)
+        assert page.driver.execute_script("return document.documentElement.scrollWidth") <= 360
+
+
+LEFT_EDGES = """
+    const text = document.querySelector("#sql-note pre").firstChild;
+    return [arguments[0], "^"].map((part) => {
+      const range = new Range();
+      range.setStart(text, text.data.indexOf(part));
+      range.setEnd(text, text.data.indexOf(part) + 1);
+      return range.getBoundingClientRect().left;
+    });
+"""
+
+
+@pytest.mark.parametrize(
+    "start", ["SELECT 'Will', 'mätare'", "\n  SELECT 1,\n" + "1 + " * 60 + "1"]
+)
+def test_the_caret_of_an_error_stands_under_its_word(shared_cluster, page, start):
+    open_data(page, shared_cluster.office[0])
+    run(page, f"{start}, wrong FROM samples WHERE key = 'a'", "^")
+    word, caret = page.driver.execute_script(LEFT_EDGES, "wrong")
+    assert abs(word - caret) < 1
+
+
+def test_signing_out_leaves_nothing_behind(show, page):
+    show(each_second("secret amps", range(9)))
+    run(page, "SELECT 'secret'", "1 row")
+    page.find("#sign-out").click()
+    page.wait_for("#sign-in:not([hidden])", "Sign in")
+    assert "secret" not in page.driver.page_source and "s01" not in page.driver.page_source
+    assert page.find("#sql").get_property("value") == "SELECT * FROM chains"
+    assert not page.find("#download").is_enabled()
+    page.driver.back()
+    assert "secret" not in page.driver.page_source
+
+
+def test_a_large_answer_can_be_cancelled_or_saved(shared_cluster, page, tmp_path):
+    open_data(page, shared_cluster.office[0])
+    run(page, "SELECT range FROM range(100000000000)", "so far")
+    page.find("#cancel").click()
+    page.wait_for("#sql-note", "Cancelled")
+    assert not page.find("#download").is_enabled()
+
+    run(page, """SELECT range, 'å"' || range AS text FROM range(1000000)""", "1,000,000 rows")
+    assert download(page, tmp_path)[1:] == [[str(n), f'å"{n}'] for n in range(1_000_000)]
+    run(page, "SELECT if(range < 2e6, range, error('late')) FROM range(3000000)", "cut off")
+    assert not page.find("#download").is_enabled()
+
+
+def test_a_chain_whose_replicas_are_down_says_so_and_spares_the_others(start_cluster, page):
+    cluster = start_cluster(substations=2)
+    for plant in cluster.substations:
+        plant.write("feeder amps=1")
+        cluster.wait_current(plant)
+    doomed = cluster.replicas("s01")
+    node = next(node for node in cluster.replicas("s02") if node not in doomed)
+    open_data(page, node)
+    page.type("#search", "amps")
+    page.wait_for("#search-note", "2 found")
+    for replica in doomed:
+        replica.kill()
+    page.wait_for("#search-notices", "s01 is left out")
+    page.wait_for("#search-note", "1 found")
+    page.find("a[href='#chains']").click()
+    page.wait_for("#headline", "s01 replicas down")
+    assert "never heard" not in page.text("#chains") + status(node)[1]
+
+
+def test_a_chain_that_is_behind_or_alarmed_is_not_green(shared_cluster, page):
+    node = shared_cluster.office[0]
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.wait_for("#headline.good", "All 2 chains are live")
+    change = """
+        const real = (window.real ??= Response.prototype.json);
+        Response.prototype.json = async function () {
+          const status = await real.call(this);
+          Object.assign(status.chains[1], change);
+          return status;
+        };
+        const change = arguments[0];
+    """
+    page.driver.execute_script(change, {"lag_s": 90})
+    page.wait_for("#headline.warn", "s02 behind")
+    page.wait_for(".tile.warn", "s02")
+    alarms = [{"code": "any", "message": "m", "action": "a"}]
+    for state in ("live", "repairing"):
+        page.driver.execute_script(change, {"state": state, "alarms": alarms})
+        page.wait_for("#chain-rows .pill.bad", f"{state}, alarm")
+        page.wait_for("#headline.bad", "s02")

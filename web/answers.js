@@ -1,26 +1,31 @@
 import { byId, el, fill } from "./dom.js";
 
+/** @typedef {{note: string, notices?: string[]}} Outcome */
+
 /**
- * Waits for an answer, and shows its error in `${panel}-note` or its notices in `${panel}-notices`.
+ * Shows how a piece of work ends, in `${panel}-note` and `${panel}-notices`.
  * @param {string} panel
- * @param {Promise<import('./api.js').Answer>} pending
- * @param {(answer: import('./api.js').Answer) => string} show gives the note
+ * @param {AbortSignal} signal once it is aborted, the panel belongs to later work
+ * @param {() => Promise<Outcome>} work
  */
-export async function present(panel, pending, show) {
+export async function present(panel, signal, work) {
   const note = byId(`${panel}-note`);
   note.className = "dim";
   note.textContent = "Running…";
   fill(`${panel}-notices`, []);
   try {
-    const answer = await pending;
+    const outcome = await work();
+    signal.throwIfAborted();
+    note.textContent = outcome.note;
     fill(
       `${panel}-notices`,
-      (answer.notices ?? []).map((notice) => el("p.alarm.warn", notice)),
+      [...new Set(outcome.notices)].map((notice) => el("p.alarm.warn", notice)),
     );
-    note.textContent = show(answer);
   } catch (error) {
-    if (!(error instanceof Error) || error.name === "AbortError") return;
+    if (signal.aborted) return;
     note.className = "problem";
-    note.textContent = error.message;
+    // An SQL error ends by quoting its line above a caret, and those two must not wrap.
+    const [words, place] = /** @type {Error} */ (error).message.split(/\n+(?=LINE \d+:)/);
+    note.replaceChildren(words, place ? el("pre", place) : "");
   }
 }

@@ -23,18 +23,7 @@ export function hasToken() {
 }
 
 /**
- * Keeps every digit of an integer that a double cannot hold, such as time_ns.
- * @param {string} _key
- * @param {unknown} value
- * @param {{source: string}} [context]
- */
-function exactly(_key, value, context) {
-  if (typeof value !== "number" || Math.abs(value) <= Number.MAX_SAFE_INTEGER) return value;
-  if (!context) throw new Error("This browser cannot show 64-bit integers. Cast them to VARCHAR.");
-  return /^-?\d+$/.test(context.source) ? BigInt(context.source) : value;
-}
-
-/**
+ * The response, if it is a success.
  * @param {string} path
  * @param {RequestInit} options
  */
@@ -44,26 +33,41 @@ async function call(path, options) {
   if (/[^ -~]/.test(token)) throw new Refusal(401, "no token has such letters");
   const headers = { Authorization: `Token ${token}` };
   const response = await fetch(path, { ...options, headers });
-  const body = JSON.parse(await response.text(), exactly);
-  if (!response.ok || body.error) throw new Refusal(response.status, body.error);
-  return body;
+  if (!response.ok) throw new Refusal(response.status, (await response.json()).error);
+  return response;
 }
 
 /** @returns {Promise<Status>} */
-export function status() {
-  return call("status?history=1", { signal: AbortSignal.timeout(4000) });
+export async function status() {
+  return (await call("status?history=1", { signal: AbortSignal.timeout(4000) })).json();
 }
 
 /**
- * Gives a function that runs SQL, and abandons the statement that it ran before.
- * @returns {(statement: string) => Promise<Answer>}
+ * Starts a statement, and leaves its answer unread.
+ * @param {string} statement
+ * @param {AbortSignal} signal
  */
-export function sqlLane() {
+export function startSql(statement, signal) {
+  return call("sql", { method: "POST", body: statement, signal });
+}
+
+/**
+ * For the page's own statements, whose answers are small. Numbers become doubles.
+ * @param {string} statement
+ * @param {AbortSignal} signal
+ * @returns {Promise<Answer>}
+ */
+export async function sql(statement, signal) {
+  return (await startSql(statement, signal)).json();
+}
+
+/** Gives a function that aborts the signal that it gave before, and gives a new one. */
+export function signalLane() {
   let running = new AbortController();
-  return (statement) => {
+  return () => {
     running.abort();
     running = new AbortController();
-    return call("sql", { method: "POST", body: statement, signal: running.signal });
+    return running.signal;
   };
 }
 

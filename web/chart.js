@@ -1,15 +1,35 @@
-import { byId } from "./dom.js";
+// A line over time, in UTC, drawn by uPlot.
 
-const COLOURS = ["#2b7de9", "#e8710a", "#1e9e62", "#c2419b", "#8a63d2", "#0fa3b1"];
 const AXIS_MARGIN_PX = 24;
-export const LINES_MAX = COLOURS.length;
+const DIGIT_PX = 7;
+const DAY_S = 86400;
 
 /**
- * With every digit that tells one tick from the next.
- * @param {number} value
+ * @typedef {object} TrendLook
+ * @property {[number, number]} range_s
+ * @property {number} digits room for labels, the same for trends whose times must line up
+ * @property {boolean} isWhole whole numbers are drawn as steps, since they have nothing in between
+ * @property {(index: number) => string|null|undefined} textAt a point's value with all its digits
+ * @property {(from_s: number, to_s: number) => void} onZoom
  */
-function inFull(value) {
-  return value.toLocaleString(undefined, { maximumSignificantDigits: 15 });
+
+/** @param {number} seconds */
+function clock(seconds) {
+  return new Date(Math.round(seconds * 1000)).toISOString();
+}
+
+/**
+ * The date stands below the first time, and wherever it changes.
+ * @param {number[]} ticks
+ * @param {number} step_s
+ */
+function timeLabels(ticks, step_s) {
+  const dates = ticks.map((tick) => clock(tick).slice(0, 10));
+  if (step_s >= DAY_S) return dates;
+  return ticks.map((tick, index) => {
+    const time = clock(tick).slice(11, step_s < 1 ? 23 : 19);
+    return dates[index] === dates[index - 1] ? time : `${time}\n${dates[index]}`;
+  });
 }
 
 /**
@@ -24,62 +44,104 @@ function widthOf(chart, labels) {
 }
 
 /**
- * A time chart in UTC that fills the width of its element.
- * @param {string} id
- * @param {{labels: string[], height: number, format?: (value: number) => string, joinGaps?: boolean,
- *          onZoom?: (from_s: number, to_s: number) => void}} look
+ * With room above and below, so that an open breaker's line does not hide on the time axis.
+ * @param {number} low
+ * @param {number} high
+ * @returns {[number, number]}
  */
-export function timeChart(id, { labels, height, format, joinGaps, onZoom }) {
-  const parent = byId(id);
+function padded(low, high) {
+  const room = low === high ? 1 : (high - low) / 10;
+  // Ticks closer than this would be the same double.
+  const least = Math.abs(high) * 1e-13;
+  return [low - Math.max(room, least), high + Math.max(room, least)];
+}
+
+/**
+ * Points with a hole on each side, which no line would show.
+ * @param {uPlot} chart
+ */
+function lonePoints(chart) {
+  const heights = [...chart.data[1]];
+  const isDrawn = (/** @type {number} */ index) => typeof heights[index] === "number";
+  const x = (/** @type {number} */ index) => chart.valToPos(chart.data[0][index], "x");
+  const lone = [];
+  for (let first = 0, last = 0; first < heights.length; first = ++last) {
+    while (isDrawn(last) && isDrawn(last + 1)) last++;
+    if (isDrawn(first) && x(last) - x(first) < 2) lone.push(first);
+  }
+  return lone;
+}
+
+/**
+ * @param {uPlot} chart
+ * @param {TrendLook["onZoom"]} onZoom
+ */
+function zoomToSelection(chart, onZoom) {
+  const { left, width } = chart.select;
+  if (width < 2) return;
+  const [from_s, to_s] = [left, left + width].map((x) => chart.posToVal(x, "x"));
+  chart.setSelect({ left: 0, top: 0, width: 0, height: 0 }, false);
+  // Zooming destroys the chart. Done within its mouse handler, that would leave the handler on the
+  // document, to fire at every later click.
+  setTimeout(() => onZoom(from_s, to_s));
+}
+
+/**
+ * A chart that fills the width of `parent`. Without `trend` it starts at zero and takes no input.
+ * @param {HTMLElement} parent
+ * @param {{height: number, format: (value: number) => string, trend?: TrendLook}} look
+ */
+export function timeChart(parent, { height, format, trend }) {
   const style = getComputedStyle(parent);
-  const line = { stroke: () => style.getPropertyValue("--line"), width: 1 };
-  const axis = { stroke: () => style.getPropertyValue("--dim"), grid: line, ticks: line };
-  const clock = (/** @type {number} */ seconds) => new Date(seconds * 1000).toISOString();
+  const colour = (/** @type {string} */ name) => () => style.getPropertyValue(name);
+  const line = { stroke: colour("--line"), width: 1 };
+  const axis = { stroke: colour("--dim"), grid: line, ticks: line };
   const chart = new uPlot(
     {
       width: parent.clientWidth,
       height,
-      legend: { show: Boolean(onZoom) },
-      cursor: { drag: { x: Boolean(onZoom), setScale: false } },
-      scales: format ? { y: { range: (_chart, _low, high) => [0, 1.1 * (high || 1)] } } : {},
+      padding: [10, 36, 0, 0],
+      legend: { show: Boolean(trend) },
+      cursor: { drag: { x: Boolean(trend), setScale: false } },
+      scales: trend
+        ? { x: { range: trend.range_s }, y: { range: (_chart, low, high) => padded(low, high) } }
+        : { y: { range: (_chart, _low, high) => [0, 1.1 * (high || 1)] } },
       axes: [
         {
           ...axis,
           space: 90,
-          values: (_chart, ticks, _axis, _space, step) =>
-            ticks.map((tick) =>
-              step >= 86400 ? clock(tick).slice(0, 10) : clock(tick).slice(11, step < 1 ? 23 : 19),
-            ),
+          values: (_chart, ticks, _axis, _space, step_s) => timeLabels(ticks, step_s),
         },
         {
           ...axis,
-          size: (chart, values) => widthOf(chart, values ?? []),
-          values: (_chart, ticks) => ticks.map(format ?? inFull),
+          space: 24,
+          size: (chart, labels) =>
+            Math.max(
+              widthOf(chart, labels ?? []),
+              AXIS_MARGIN_PX + DIGIT_PX * (trend?.digits ?? 0),
+            ),
+          values: (_chart, ticks) =>
+            ticks.map((tick) => (trend?.isWhole && !Number.isInteger(tick) ? "" : format(tick))),
         },
       ],
       series: [
         { label: "UTC", value: (_chart, seconds) => (seconds === null ? "--" : clock(seconds)) },
-        ...labels.map((label, index) => ({
-          label,
-          value: (/** @type {uPlot} */ _chart, /** @type {number | null} */ value) =>
-            value === null ? "--" : inFull(value),
-          stroke: COLOURS[index],
+        {
+          label: "Value",
+          value: (_chart, _value, _series, index) => trend?.textAt(index ?? -1) ?? "--",
+          stroke: colour("--accent"),
           width: 1.5,
-          spanGaps: joinGaps,
-        })),
+          paths: trend?.isWhole ? uPlot.paths.stepped?.({ align: 1 }) : uPlot.paths.linear?.(),
+          points: { show: false, filter: lonePoints, fill: colour("--accent") },
+        },
       ],
       tzDate: (seconds) => uPlot.tzDate(new Date(seconds * 1000), "UTC"),
       hooks: {
-        setSelect: [
-          (self) => {
-            const { left, width } = self.select;
-            if (width > 0) onZoom?.(self.posToVal(left, "x"), self.posToVal(left + width, "x"));
-          },
-        ],
+        setSelect: [(self) => trend && zoomToSelection(self, trend.onZoom)],
         destroy: [() => resizing.disconnect()],
       },
     },
-    [[]],
+    [[], []],
     parent,
   );
   const resizing = new ResizeObserver(() => chart.setSize({ width: parent.clientWidth, height }));

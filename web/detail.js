@@ -1,9 +1,9 @@
 // Why one chain is as it is, and what to do next.
 
 import { timeChart } from "./chart.js";
-import { bar, el, fill } from "./dom.js";
+import { bar, byId, el, fill } from "./dom.js";
 import { bytes, count, duration, moment, percent } from "./format.js";
-import { alarmCard, lossAgainstBudget, plantSummary, statePill } from "./health.js";
+import { alarmCard, isUnreported, lossAgainstBudget, plantSummary, statePill } from "./health.js";
 
 /** @type {ReturnType<typeof timeChart>|undefined} */
 let lagChart;
@@ -68,6 +68,7 @@ function catchUp({ catch_up: up, state }) {
 /** @param {Chain} chain */
 function linkFacts(chain) {
   const { link, budget } = chain;
+  if (isUnreported(chain)) return el("p.dim", "unknown");
   return facts({
     "Loss / budget": lossAgainstBudget(chain),
     "Files lost": `${count(link.files_lost)} of ${count(link.files + link.files_lost)}`,
@@ -90,7 +91,7 @@ function lagSentence(chain) {
 /** @param {Chain} chain */
 function plantFacts(chain) {
   const { plant, clock_offset_s: offset } = chain;
-  if (!plant) return el("p.dim", "Nothing has been heard from this plant.");
+  if (!plant) return el("p", plantSummary(chain));
   return facts({
     Nodes: plantSummary(chain),
     Sender: `${plant.sender}, version ${plant.version}`,
@@ -112,7 +113,11 @@ export function showDetail(chain, now) {
   fill("detail-top", [
     el("h2", `${chain.source} `, statePill(chain)),
     ...chain.alarms.map(alarmCard),
-    el("p", `Complete through ${moment(chain.complete_through)}. `, lagSentence(chain)),
+    el(
+      "p",
+      chain.complete_through && `Complete through ${moment(chain.complete_through)}. `,
+      lagSentence(chain),
+    ),
     ...chain.breaks.map((split) =>
       el(
         "p.toned.warn",
@@ -125,7 +130,7 @@ export function showDetail(chain, now) {
 
   const { step_s: step, lag_s: lags } = chain.history;
   const times = lags.map((_, index) => Date.parse(now) / 1000 - (lags.length - 1 - index) * step);
-  lagChart ??= timeChart("lag-chart", { labels: ["lag"], height: 150, format: duration });
+  lagChart ??= timeChart(byId("lag-chart"), { height: 150, format: duration });
   lagChart.setData([times, lags]);
 
   fill("detail-bottom", [
@@ -133,7 +138,7 @@ export function showDetail(chain, now) {
     linkFacts(chain),
     el("h3", "Plant, as last heard"),
     plantFacts(chain),
-    el("h3", `Replicas, ${bytes(chain.stored_bytes)} each`),
+    el("h3", isUnreported(chain) ? "Replicas" : `Replicas, ${bytes(chain.stored_bytes)} each`),
     el(
       "p",
       ...chain.replica_details.flatMap(({ node, state }) => [

@@ -27,3 +27,14 @@ export function moment(time) {
 export function count(number) {
   return number.toLocaleString("en");
 }
+
+/**
+ * With every digit that tells one tick of an axis from the next.
+ * @param {number|bigint} value
+ */
+export function inFull(value) {
+  return value.toLocaleString(
+    "en",
+    typeof value === "bigint" ? {} : { maximumSignificantDigits: 15 },
+  );
+}

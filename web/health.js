@@ -6,24 +6,62 @@ import { moment, percent } from "./format.js";
 /** Worst first. */
 export const STATES = ["forked", "halted", "silent", "repairing", "live"];
 
-/** @param {string} state */
-export function toneOfState(state) {
-  return { live: "good", repairing: "warn" }[state] ?? "bad";
+const LAG_PROMISED_S = 10;
+
+/**
+ * @param {string} state
+ * @param {number|null} lag_s
+ */
+export function toneOfState(state, lag_s) {
+  if (state === "live") return (lag_s ?? 0) > LAG_PROMISED_S ? "warn" : "good";
+  return state === "repairing" ? "warn" : "bad";
+}
+
+/**
+ * Whether a majority of its replicas can answer a query.
+ * @param {Chain} chain
+ */
+export function isReadable({ replica_details: replicas, alarms }) {
+  if (alarms.some(({ code }) => code === "chain_unreadable")) return false;
+  const voters = replicas.filter(({ state }) => state !== "joining");
+  return (
+    2 * voters.filter(({ state }) => ["open", "leaving"].includes(state)).length > voters.length
+  );
+}
+
+/**
+ * With every replica down, the status knows nothing of the plant or the link.
+ * @param {Chain} chain
+ */
+export function isUnreported(chain) {
+  return chain.replica_details.every(({ state }) => state === "down");
 }
 
 /** @param {Chain} chain */
 export function toneOf(chain) {
-  return chain.state === "live" && chain.alarms.length > 0 ? "warn" : toneOfState(chain.state);
+  return chain.alarms.length > 0 ? "bad" : toneOfState(chain.state, chain.lag_s);
+}
+
+/**
+ * In a word or two.
+ * @param {Chain} chain
+ */
+export function condition(chain) {
+  if (isUnreported(chain)) return "replicas down";
+  if (chain.state !== "live") return chain.state;
+  return (chain.lag_s ?? 0) > LAG_PROMISED_S ? "behind" : "live";
 }
 
 /** @param {Chain} chain */
 export function statePill(chain) {
-  const alarmed = chain.state === "live" && chain.alarms.length > 0;
-  return el(`span.pill.${toneOf(chain)}`, alarmed ? "live, alarm" : chain.state);
+  const hidesAlarm = chain.alarms.length > 0 && toneOfState(chain.state, chain.lag_s) !== "bad";
+  return el(`span.pill.${toneOf(chain)}`, condition(chain), hidesAlarm && ", alarm");
 }
 
 /** @param {Chain} chain */
-export function lossAgainstBudget({ link, budget, alarms }) {
+export function lossAgainstBudget(chain) {
+  if (isUnreported(chain)) return el("span.dim", "unknown");
+  const { link, budget, alarms } = chain;
   const over = alarms.some((alarm) => alarm.code.startsWith("loss"));
   return el(
     over ? "span.toned.bad" : "span",
@@ -32,8 +70,10 @@ export function lossAgainstBudget({ link, budget, alarms }) {
 }
 
 /** @param {Chain} chain */
-export function plantSummary({ plant }) {
-  if (!plant) return el("span.dim", "never heard");
+export function plantSummary(chain) {
+  const { plant } = chain;
+  if (!plant)
+    return el("span.dim", isReadable(chain) && chain.applied === 0 ? "never heard" : "unknown");
   if (!plant.quorum) return el("span.toned.bad", "no quorum");
   if (plant.nodes_down.length > 0)
     return el("span.toned.warn", `${plant.nodes_down.join(", ")} down`);

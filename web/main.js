@@ -1,34 +1,40 @@
 // Signing in, choosing the view, and polling the node.
 
-import "./query.js";
-
 import { hasToken, Refusal, setToken, status } from "./api.js";
 import { byId } from "./dom.js";
 import { moment } from "./format.js";
 import { showOverview } from "./overview.js";
-import { search } from "./sensors.js";
+import { followChains, search } from "./sensors.js";
 
 let lastHeard = "";
+
+/** Loading the page again is the one way to be sure that nothing of the last user's stays. */
+function startAfresh() {
+  document.body.hidden = true;
+  location.reload();
+}
 
 function showView() {
   // A link may carry the token after the "#", which a browser never sends.
   if (location.hash.startsWith("#token=")) {
+    const wasSignedIn = hasToken() && lastHeard !== "";
     setToken(location.hash.slice("#token=".length));
     history.replaceState(null, "", "#chains");
+    if (wasSignedIn) startAfresh();
   }
   const view = !hasToken() ? "sign-in" : location.hash === "#data" ? "data" : "chains";
   for (const id of ["sign-in", "chains", "data"]) byId(id).hidden = id !== view;
   for (const link of document.querySelectorAll("a"))
     link.ariaCurrent = String(link.hash === `#${view}`);
   byId("sign-out").hidden = !hasToken();
-  if (view === "data") search();
+  search();
 }
 
 /** @param {string} why */
 function signOut(why) {
   setToken("");
-  byId("sign-in-problem").textContent = why;
-  showView();
+  sessionStorage.setItem("why-signed-out", why);
+  startAfresh();
 }
 
 /** @param {string} problem empty if the node answered */
@@ -46,6 +52,7 @@ async function poll() {
     lastHeard = now.time;
     byId("whoami").textContent = `${now.node} · version ${now.version} · ${moment(now.time)}`;
     showOverview(now);
+    followChains(now.chains);
     showReachability("");
   } catch (error) {
     if (error instanceof Refusal && [401, 403].includes(error.status)) {
@@ -64,7 +71,11 @@ byId("sign-in").onsubmit = (event) => {
 };
 byId("sign-out").onclick = () => signOut("");
 window.onhashchange = showView;
+// The Back button may bring back the page as it was before its user signed out.
+window.onpageshow = (event) => event.persisted && startAfresh();
 
+byId("sign-in-problem").textContent = sessionStorage.getItem("why-signed-out");
+sessionStorage.removeItem("why-signed-out");
 showView();
 for (;;) {
   await poll();

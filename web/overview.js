@@ -5,6 +5,7 @@ import { bar, byId, el, fill } from "./dom.js";
 import { duration } from "./format.js";
 import {
   alarmCard,
+  condition,
   lossAgainstBudget,
   plantSummary,
   statePill,
@@ -21,7 +22,7 @@ let picked = "";
 /** @param {Chain[]} chains */
 function sickestFirst(chains) {
   const rank = (/** @type {Chain} */ chain) =>
-    STATES.indexOf(chain.state) - (chain.alarms.length > 0 ? 0.5 : 0);
+    ["bad", "warn", "good"].indexOf(toneOf(chain)) * STATES.length + STATES.indexOf(chain.state);
   return [...chains].sort((a, b) => rank(a) - rank(b));
 }
 
@@ -31,7 +32,8 @@ function showHeadline({ chains, alarms }) {
   const named = sick
     .slice(0, 4)
     .map(
-      (chain) => `${chain.source} ${chain.state === "live" ? chain.alarms[0].code : chain.state}`,
+      (chain) =>
+        `${chain.source} ${condition(chain) === "live" ? chain.alarms[0].code : condition(chain)}`,
     );
   const parts = [
     sick.length === 0
@@ -45,11 +47,11 @@ function showHeadline({ chains, alarms }) {
   document.title = tone === "good" ? "Weir" : `(${sick.length + alarms.length}) Weir`;
 }
 
-/** @param {string[]} states */
-function historyBar(states) {
+/** @param {Chain["history"]} history */
+function historyBar({ state: states, lag_s: lags }) {
   /** @type {Array<[string, number]>} */
   const runs = [];
-  for (const tone of states.map(toneOfState)) {
+  for (const tone of states.map((state, index) => toneOfState(state, lags[index]))) {
     if (runs.at(-1)?.[0] !== tone) runs.push([tone, 0]);
     runs[runs.length - 1][1] += 1;
   }
@@ -78,7 +80,7 @@ function chainRow(chain, selected) {
     el("strong", chain.source),
     statePill(chain),
     lag,
-    historyBar(chain.history.state),
+    historyBar(chain.history),
     lossAgainstBudget(chain),
     plantSummary(chain),
   ];

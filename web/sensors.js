@@ -1,15 +1,18 @@
 // Searching for sensors, and ticking those to plot.
 
 import { present } from "./answers.js";
-import { literal, sqlLane } from "./api.js";
-import { LINES_MAX } from "./chart.js";
+import { literal, signalLane, sql } from "./api.js";
 import { byId, el } from "./dom.js";
+import { isReadable } from "./health.js";
 import { plot } from "./trend.js";
 
 const SHOWN_MAX = 200;
-const run = sqlLane();
+const PLOTTED_MAX = 6;
+const nextSignal = signalLane();
 /** @type {Map<string, string[]>} each one's source, db, key and field */
 const ticked = new Map();
+/** @type {string[]|undefined} sources that would fail the search; unknown until the first status */
+let unreadable;
 
 /** @param {string[]} sensor */
 function sensorLine(sensor) {
@@ -19,9 +22,9 @@ function sensorLine(sensor) {
   box.type = "checkbox";
   box.checked = ticked.has(id);
   box.onchange = () => {
-    if (box.checked && ticked.size === LINES_MAX) {
+    if (box.checked && ticked.size === PLOTTED_MAX) {
       box.checked = false;
-      byId("search-note").textContent = `A trend shows up to ${LINES_MAX} sensors.`;
+      byId("search-note").textContent = `A trend shows up to ${PLOTTED_MAX} sensors.`;
       return;
     }
     if (!ticked.delete(id)) ticked.set(id, sensor);
@@ -35,20 +38,37 @@ function sensorLine(sensor) {
 }
 
 export function search() {
+  if (!unreadable || byId("data").hidden) return;
+  const notices = unreadable.map((source) => `${source} is left out: it cannot be read now.`);
   const words = byId("search").value.toLowerCase().split(/\s+/).filter(Boolean);
-  const tests = words.map(
-    (word) => `contains(lower(concat_ws(' ', source, db, key, field)), ${literal(word)})`,
-  );
+  const tests = [
+    ...unreadable.map((source) => `source <> ${literal(source)}`),
+    ...words.map(
+      (word) => `contains(lower(concat_ws(' ', source, db, key, field)), ${literal(word)})`,
+    ),
+  ];
   const statement = `SELECT source, db, key, field FROM series WHERE ${tests.join(" AND ") || "true"}
                      ORDER BY ALL LIMIT ${SHOWN_MAX + 1}`;
-  return present("search", run(statement), ({ rows }) => {
+  const signal = nextSignal();
+  return present("search", signal, async () => {
+    const { rows } = await sql(statement, signal);
     const found = /** @type {string[][]} */ (rows.slice(0, SHOWN_MAX));
     const others = found.filter((sensor) => !ticked.has(JSON.stringify(sensor)));
     byId("sensors").replaceChildren(...[...ticked.values(), ...others].map(sensorLine));
-    return rows.length > SHOWN_MAX
-      ? `The first ${SHOWN_MAX}. Add a word to narrow them.`
-      : `${rows.length} found.`;
+    const more = `The first ${SHOWN_MAX}. Add a word to narrow them.`;
+    return { note: rows.length > SHOWN_MAX ? more : `${rows.length} found.`, notices };
   });
+}
+
+/**
+ * Searches again when a chain stops or starts being readable.
+ * @param {Chain[]} chains
+ */
+export function followChains(chains) {
+  const now = chains.filter((chain) => !isReadable(chain)).map((chain) => chain.source);
+  if (now.join() === unreadable?.join()) return;
+  unreadable = now;
+  search();
 }
 
 let typing = 0;

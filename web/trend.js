@@ -1,89 +1,135 @@
-// Plots sensors. Each bucket gives its lowest and highest sample, so that no spike is lost.
+// Plots sensors, one below the other, each on an axis of its own and all over one period.
 
 import { present } from "./answers.js";
-import { literal, sqlLane } from "./api.js";
+import { literal, signalLane, sql } from "./api.js";
 import { timeChart } from "./chart.js";
-import { byId } from "./dom.js";
-import { count } from "./format.js";
+import { byId, el } from "./dom.js";
+import { count, moment } from "./format.js";
+import { runStatement } from "./query.js";
+import { fetchTrace, whereClause } from "./trace.js";
 
-const BUCKETS = 600;
-const run = sqlLane();
+/** @typedef {import('./trace.js').Period} Period */
+
+const PERIOD_MIN_US = 1000;
+const LABEL_DIGITS_MIN = 7;
+const nextSignal = signalLane();
 /** @type {string[][]} each one's source, db, key and field */
 let sensors = [];
-/** @type {ReturnType<typeof timeChart>|undefined} */
-let chart;
-/** The condition on `time` of the last zoom, if any. */
-let zoom = "";
+/** @type {Array<ReturnType<typeof timeChart>>} */
+let charts = [];
+/** @type {Period|undefined} what was dragged over, until the user zooms out */
+let zoom;
+/** @type {Period|undefined} what the charts show */
+let shown;
 
-/** @param {string[]} sensor */
-function samplesOf(sensor) {
-  const period = byId("period").value;
-  const tests = ["source", "db", "key", "field"].map(
-    (column, index) => `${column} = ${literal(sensor[index])}`,
-  );
-  if (zoom || period)
-    tests.push(zoom || `time BETWEEN now() - INTERVAL ${literal(period)} AND now()`);
-  return `FROM samples WHERE ${tests.join(" AND ")}`;
+/**
+ * @param {number} from_us
+ * @param {number} to_us
+ */
+function periodOf(from_us, to_us) {
+  const margin = Math.max(0, PERIOD_MIN_US - (to_us - from_us)) / 2;
+  return { from_us: Math.floor(from_us - margin), to_us: Math.ceil(to_us + margin) };
+}
+
+/**
+ * The period picked in the list, by the office's clock. None if there is nothing in all time.
+ * @param {AbortSignal} signal
+ */
+async function pickedPeriod(signal) {
+  const length = byId("period").value;
+  const statements = length
+    ? [`SELECT epoch_us(now() - INTERVAL ${literal(length)}), epoch_us(now())`]
+    : sensors.map(
+        (sensor) =>
+          `SELECT epoch_us(min(time)), epoch_us(max(time)) FROM samples ${whereClause(sensor)}`,
+      );
+  const pending = statements.map((statement) => sql(statement, signal));
+  const ends = (await Promise.allSettled(pending))
+    .flatMap((answer) => (answer.status === "fulfilled" ? answer.value.rows[0] : []))
+    .filter((end) => typeof end === "number");
+  if (ends.length > 0) return periodOf(Math.min(...ends), Math.max(...ends));
+  // Gives the first failure, if that is the reason.
+  await Promise.all(pending);
 }
 
 /**
  * @param {string[]} sensor
- * @param {number} index
+ * @param {PromiseSettledResult<Awaited<ReturnType<typeof fetchTrace>>>} fetched
+ * @param {Period} period
+ * @param {number} digits
  */
-function extremesOf(sensor, index) {
-  return `(WITH bounds AS (SELECT min(time_ns) AS since, max(time_ns) AS until ${samplesOf(sensor)})
-    SELECT ${index}, arg_min(time_ns, value) / 1e9, min(value), arg_max(time_ns, value) / 1e9, max(value), count(*)
-    FROM bounds, (SELECT time_ns, value ${samplesOf(sensor)} AND isfinite(value))
-    GROUP BY floor((time_ns / 1 - since) / (until / 1 - since + 1) * ${BUCKETS}))`;
-}
-
-/** @param {number[][]} rows */
-function draw(rows) {
-  const lines = sensors.map((_, index) => {
-    const points = rows
-      .filter((row) => row[0] === index)
-      .flatMap((row) => [row.slice(1, 3), row.slice(3, 5)]);
-    points.sort((a, b) => a[0] - b[0]);
-    return /** @type {[number[], number[]]} */ ([
-      points.map((point) => point[0]),
-      points.map((point) => point[1]),
-    ]);
-  });
-  chart = timeChart("trend-chart", {
-    labels: sensors.map(([source, , key, field]) => `${source} ${key} ${field}`),
-    height: 300,
-    joinGaps: true,
-    onZoom: (from, to) => {
-      zoom = `time BETWEEN to_timestamp(${from}) AND to_timestamp(${to})`;
-      plot(sensors);
+function draw([source, db, key, field], fetched, period, digits) {
+  const name = el("p", el("strong", field), ` ${key} `, el("span.dim", `${source} ${db}`));
+  const figure = el("figure", name);
+  byId("trend-chart").append(figure);
+  if (fetched.status === "rejected") return figure.append(el("p.problem", fetched.reason.message));
+  const { points, heights, format, isWhole } = fetched.value;
+  if (points.length === 0) return figure.append(el("p.dim", "No numbers in this period."));
+  const chart = timeChart(figure, {
+    height: sensors.length === 1 ? 300 : 170,
+    format,
+    trend: {
+      range_s: [period.from_us / 1e6, period.to_us / 1e6],
+      digits,
+      isWhole,
+      textAt: (index) => points[index]?.text,
+      onZoom: (from_s, to_s) => {
+        zoom = periodOf(from_s * 1e6, to_s * 1e6);
+        plot(sensors);
+      },
     },
   });
-  chart.setData(uPlot.join(lines));
+  chart.setData([points.map((point) => point.seconds), heights]);
+  charts.push(chart);
 }
 
 /** @param {string[][]} chosen */
 export function plot(chosen) {
+  const signal = nextSignal();
   sensors = chosen;
-  chart?.destroy();
-  chart = undefined;
-  const statement = sensors.map(extremesOf).join(" UNION ALL ") || "SELECT 1 WHERE false";
-  return present("trend", run(statement), (answer) => {
-    const rows = /** @type {number[][]} */ (answer.rows);
-    if (sensors.length === 0) return "Tick sensors to plot them.";
-    if (rows.length === 0) return "No numbers in this period.";
-    draw(rows);
-    return `${count(rows.reduce((sum, row) => sum + row[5], 0))} samples. Drag to zoom.`;
+  shown = undefined;
+  for (const chart of charts) chart.destroy();
+  charts = [];
+  byId("trend-chart").replaceChildren();
+  byId("zoom-out").hidden = !zoom;
+  byId("trend-sql").disabled = true;
+  return present("trend", signal, async () => {
+    if (chosen.length === 0) return { note: "Tick sensors to plot them." };
+    const period = zoom ?? (await pickedPeriod(signal));
+    if (!period) return { note: "These sensors have no samples." };
+    const fetched = await Promise.allSettled(
+      chosen.map((sensor) => fetchTrace(sensor, period, signal)),
+    );
+    signal.throwIfAborted();
+    const traces = fetched.flatMap((trace) => (trace.status === "fulfilled" ? trace.value : []));
+    const lengths = traces.map(({ heights, format }) => format(Math.round(heights[0] ?? 0)).length);
+    const digits = Math.max(LABEL_DIGITS_MIN, ...lengths);
+    for (const [index, sensor] of chosen.entries()) draw(sensor, fetched[index], period, digits);
+    shown = period;
+    byId("trend-sql").disabled = false;
+    const samples = count(traces.reduce((sum, trace) => sum + trace.samples, 0));
+    const [from, to] = [period.from_us, period.to_us].map((micros) =>
+      moment(new Date(micros / 1000).toISOString()),
+    );
+    return {
+      note: `${samples} samples from ${from} to ${to}. Drag to zoom.`,
+      notices: traces.flatMap((trace) => trace.notices),
+    };
   });
 }
 
-byId("period").onchange = byId("trend-refresh").onclick = () => {
-  zoom = "";
+function zoomOut() {
+  zoom = undefined;
   plot(sensors);
-};
+}
 
+byId("period").onchange = zoomOut;
+byId("zoom-out").onclick = zoomOut;
+byId("trend-refresh").onclick = zoomOut;
 byId("trend-sql").onclick = () => {
+  const columns = "source, db, key, field, time, time_ns, value, int_value, text_value";
   const parts = sensors.map(
-    (sensor) => `SELECT source, key, field, time, value, text_value ${samplesOf(sensor)}`,
+    (sensor) => `SELECT ${columns} FROM samples\n${whereClause(sensor, shown)}`,
   );
-  if (parts.length > 0) byId("sql").value = `${parts.join("\nUNION ALL ")}\nORDER BY time`;
+  runStatement(`${parts.join("\nUNION ALL ")}\nORDER BY time_ns`);
 };

@@ -29,8 +29,15 @@ std::string percent(const json::value& share) {
   return share.is_null() ? "?" : fmt::format("{:.2f}%", 100 * share.to_number<double>());
 }
 
-std::string plant_summary(const json::value& plant) {
-  if (plant.is_null()) return "never heard";
+std::string plant_summary(const json::value& chain) {
+  const json::value& plant = chain.at("plant");
+  if (plant.is_null()) {
+    // Only a replica that is open knows whether anything has ever come.
+    const auto is_open = [](const json::value& replica) { return replica.at("state") == "open"; };
+    const bool is_empty = std::ranges::any_of(chain.at("replica_details").as_array(), is_open) &&
+                          chain.at("applied").to_number<uint64_t>() == 0;
+    return is_empty ? "never heard" : "unknown";
+  }
   if (!plant.at("quorum").as_bool()) return "no quorum";
   const json::array& down = plant.at("nodes_down").as_array();
   return down.empty() ? text(plant.at("nodes")) + " up" : text(down.front()) + " down";
@@ -56,8 +63,7 @@ void print_chains(const json::array& chains) {
     const json::value& budget = chain.at("budget");
     fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), lag_summary(chain),
                text(chain.at("applied")), percent(chain.at("link").at("loss")),
-               percent(budget.is_null() ? budget : budget.at("loss")),
-               plant_summary(chain.at("plant")), gaps);
+               percent(budget.is_null() ? budget : budget.at("loss")), plant_summary(chain), gaps);
   }
   if (std::ranges::any_of(chains, lag_is_unconfirmed)) {
     fmt::print(

@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Any
 
 from selenium import webdriver
+from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 
@@ -25,10 +26,19 @@ class Page:
         self.find(selector).clear()
         self.find(selector).send_keys(text)
 
+    def text(self, selector: str) -> str:
+        script = "return document.querySelector(arguments[0])?.innerText ?? ''"
+        return str(self.driver.execute_script(script, selector))
+
+    def point_at(self, selector: str, share: float) -> Any:
+        """Mouse actions that begin this far across an element; finish them with `perform`."""
+        element = self.find(selector)
+        offset = round((share - 0.5) * element.size["width"])
+        return ActionChains(self.driver).move_to_element_with_offset(element, offset, 0)
+
     def wait_for(self, selector: str, text: str) -> None:
         def shown() -> bool:
-            script = "return document.querySelector(arguments[0])?.innerText ?? ''"
-            assert text in (seen := self.driver.execute_script(script, selector)), seen
+            assert text in (seen := self.text(selector)), seen
             return True
 
         wait_until(shown, f"'{text}' in {selector}", 90)

@@ -1,0 +1,171 @@
+// One sensor's line over a period. The period is cut into buckets, and each gives its first, last,
+// lowest and highest sample, so that the line loses no spike and its holes have their true ends.
+
+import { literal, sql } from "./api.js";
+import { inFull } from "./format.js";
+
+const BUCKETS = 600;
+/** A pause is a hole if it is this many times the usual one, among as many on each side. */
+const HOLE_RATIO = 4;
+const NEIGHBOURS = 5;
+/** Breakers and disconnectors report 0 or 1, or 0 to 3 with their in-between positions. */
+const STATE_TEXT = /^[0-3](\.0)?$/;
+
+/** @typedef {{from_us: number, to_us: number}} Period both ends included */
+/** @typedef {{seconds: number, text: string|null}} Point a value with all its digits, or a hole */
+/** @typedef {{count: number, points: Point[]}} Bucket */
+
+/** @param {number} micros */
+function instant(micros) {
+  const whole = new Date(Math.floor(micros / 1e6) * 1000).toISOString().slice(0, 19);
+  const fraction = String(((micros % 1e6) + 1e6) % 1e6).padStart(6, "0");
+  return `TIMESTAMPTZ '${whole}.${fraction}Z'`;
+}
+
+/**
+ * @param {string[]} sensor its source, db, key and field
+ * @param {Period} [period]
+ */
+export function whereClause(sensor, period) {
+  const tests = ["source", "db", "key", "field"].map(
+    (column, index) => `${column} = ${literal(sensor[index])}`,
+  );
+  if (period) tests.push(`time BETWEEN ${instant(period.from_us)} AND ${instant(period.to_us)}`);
+  return `WHERE ${tests.join(" AND ")}`;
+}
+
+/** @param {string} column */
+function cornersOf(column) {
+  return `{'seconds': [min(time_ns) / 1e9, arg_min(time_ns, ${column}) / 1e9,
+                       arg_max(time_ns, ${column}) / 1e9, max(time_ns) / 1e9],
+           'texts': [arg_min(${column}, time_ns), min(${column}), max(${column}),
+                     arg_max(${column}, time_ns)]::VARCHAR[]}`;
+}
+
+/**
+ * @param {string[]} sensor
+ * @param {Period} period
+ * @param {AbortSignal} signal
+ */
+async function fetchBuckets(sensor, period, signal) {
+  const bucket_ns = Math.ceil((period.to_us - period.from_us + 1) / BUCKETS) * 1000;
+  const { rows, notices } = await sql(
+    `SELECT count(*), if(bool_and(type <> 'float'), ${cornersOf("int_value")}, ${cornersOf("value")})
+     FROM samples ${whereClause(sensor, period)} AND isfinite(value)
+     GROUP BY time_ns // ${BigInt(bucket_ns)} ORDER BY min(time_ns)`,
+    signal,
+  );
+  const typed = /** @type {[number, {seconds: number[], texts: string[]}][]} */ (rows);
+  const buckets = typed.map(([count, { seconds, texts }]) => ({
+    count,
+    points: texts
+      .map((text, index) => ({ seconds: seconds[index], text }))
+      .sort((a, b) => a.seconds - b.seconds),
+  }));
+  return { buckets, notices: notices ?? [] };
+}
+
+/**
+ * The value in force when the period begins, and how far the office has the sensor's history.
+ * @param {string[]} sensor
+ * @param {Period} period
+ * @param {AbortSignal} signal
+ */
+async function fetchEdges(sensor, period, signal) {
+  const { rows } = await sql(
+    `SELECT (SELECT coalesce(int_value::VARCHAR, value::VARCHAR)
+             FROM values_at(${instant(period.from_us)}) ${whereClause(sensor)}),
+            complete_through_ns / 1e9 FROM chains WHERE source = ${literal(sensor[0])}`,
+    signal,
+  );
+  return /** @type {[string|null, number|null]} */ (rows[0]);
+}
+
+/**
+ * The buckets' points, with a hole wherever the sensor paused for much longer than it does nearby.
+ * @param {Bucket[]} buckets
+ */
+function withHoles(buckets) {
+  /** @type {number[]} */
+  const pauses = [];
+  const places = buckets.map(({ count, points }, index) => {
+    if (index > 0) pauses.push(points[0].seconds - buckets[index - 1].points[3].seconds);
+    const place = pauses.length - 1;
+    const within = (points[3].seconds - points[0].seconds) / (count - 1);
+    pauses.push(...Array(Math.min(count - 1, NEIGHBOURS)).fill(within));
+    return place;
+  });
+  return buckets.flatMap(({ points }, index) => {
+    const place = places[index];
+    if (place < 0) return points;
+    const nearby = [
+      ...pauses.slice(Math.max(0, place - NEIGHBOURS), place),
+      ...pauses.slice(place + 1, place + 1 + NEIGHBOURS),
+    ].sort((a, b) => a - b);
+    const isHole = pauses[place] > HOLE_RATIO * nearby[Math.floor(nearby.length * 0.7)];
+    const hole = { seconds: points[0].seconds - pauses[place] / 2, text: null };
+    return isHole ? [hole, ...points] : points;
+  });
+}
+
+/**
+ * Whether most samples repeat the one before. Such a sensor is polled, so its silence is a hole.
+ * @param {Bucket[]} buckets
+ * @param {number} samples
+ */
+function isPolled(buckets, samples) {
+  let repeats = 0;
+  buckets.forEach(({ count, points }, index) => {
+    if (points.every(({ text }) => text === points[0].text)) repeats += count - 1;
+    if (points[0].text === buckets[index - 1]?.points[3].text) repeats += 1;
+  });
+  return repeats > Math.max(2, samples / 2);
+}
+
+/**
+ * Integers that a double would round are drawn as their distance from the first.
+ * @param {Point[]} points
+ */
+function heightsOf(points) {
+  const texts = points.flatMap(({ text }) => text ?? []);
+  const isHuge =
+    texts.every((text) => /^-?\d+$/.test(text)) && texts.some((text) => text.length > 15);
+  const base = isHuge ? BigInt(texts[0]) : 0n;
+  return {
+    heights: points.map(({ text }) =>
+      text === null ? null : Number(isHuge ? BigInt(text) - base : text),
+    ),
+    /** @param {number} height */
+    format: (height) => inFull(isHuge ? base + BigInt(Math.round(height)) : height),
+  };
+}
+
+/**
+ * @param {string[]} sensor
+ * @param {Period} period
+ * @param {AbortSignal} signal
+ */
+export async function fetchTrace(sensor, period, signal) {
+  const { buckets, notices } = await fetchBuckets(sensor, period, signal);
+  /** @type {Point[]} */
+  let points = buckets.flatMap((bucket) => bucket.points);
+  const samples = buckets.reduce((sum, bucket) => sum + bucket.count, 0);
+  const isWhole = points.every(({ text }) => Number.isInteger(Number(text)));
+  if (points.every(({ text }) => STATE_TEXT.test(text ?? "")) && !isPolled(buckets, samples)) {
+    // A state holds until the next sample, however long that takes.
+    const [text, through_s] = await fetchEdges(sensor, period, signal);
+    // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
+    const isState = STATE_TEXT.test(text ?? "") && (samples > 0 || !text?.includes("."));
+    if (isState) points.unshift({ seconds: period.from_us / 1e6, text });
+    const last = points.at(-1);
+    const seconds = Math.min(period.to_us / 1e6, through_s ?? Number.NEGATIVE_INFINITY);
+    if (last && seconds > last.seconds) points.push({ seconds, text: last.text });
+  } else {
+    points = withHoles(buckets);
+  }
+  points = points.filter(
+    (point, index) =>
+      point.seconds !== points[index - 1]?.seconds || point.text !== points[index - 1].text,
+  );
+  return { points, ...heightsOf(points), isWhole, samples, notices };
+}
