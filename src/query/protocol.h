@@ -17,6 +17,7 @@ using WorkerId = std::string;
 // Names a pinned snapshot on one node, until it is released, runs out, or its worker has no
 // connection to that node.
 using LeaseId = uint64_t;
+inline constexpr LeaseId kNoLease = 0;
 
 // Answered by a `data` frame for each page, and an empty `end`.
 struct ScanRequest {
@@ -80,6 +81,9 @@ struct PinRequest {
   // The scan that the worker expects to ask for next. If it lists series, it runs unless the worker
   // lacks some names. If it lists none, it runs over the matches, if those are few.
   std::optional<ScanRequest> early_scan;
+  // The statement has no other scan. If that one runs early, or no series matches, the snapshot is
+  // then not leased, and needs no release.
+  bool is_only_scan = false;
 };
 
 struct PinReply {

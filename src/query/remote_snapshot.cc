@@ -46,6 +46,7 @@ Result<std::unique_ptr<RemoteSnapshot>> RemoteSnapshot::pin(ReplicaLinks& links,
   snapshot->request_.as_of = snapshot->facts_.position;
   snapshot->request_.names.reset();
   snapshot->request_.early_scan.reset();
+  snapshot->request_.is_only_scan = false;
   return snapshot;
 }
 

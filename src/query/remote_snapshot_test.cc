@@ -93,6 +93,15 @@ TEST_F(RemoteSnapshotTest, AScanThatBeganWithItsPinResumesElsewhere) {
   EXPECT_EQ(second.pin_count, 1);
 }
 
+TEST_F(RemoteSnapshotTest, AStatementsOnlyScanNeedsNoLeaseAndStillResumesElsewhere) {
+  ask_for_an_early_scan();
+  request.is_only_scan = true;
+  const auto snapshot = must(pin());
+  EXPECT_EQ(snapshot->facts().lease, kNoLease);
+  EXPECT_EQ(must(count_rows(*snapshot, [&] { first.crash(); })), 3 * kRowsPerSeries);
+  EXPECT_EQ(second.pin_count, 1);
+}
+
 TEST_F(RemoteSnapshotTest, NothingIsSentFromASnapshotOtherThanTheConfirmed) {
   ask_for_an_early_scan();
   first.guess = ahead.snapshot();

@@ -66,7 +66,7 @@ Result<ReplicaLinks::Call> ReplicaLinks::call(const std::string& url, const Repl
 }
 
 void ReplicaLinks::release(const std::string& url, LeaseId lease) {
-  if (failed_lately(url)) return;
+  if (lease == kNoLease || failed_lately(url)) return;
   Result<Call> sent = call(url, ReleaseRequest{lease}, kReleasePatience);
   if (sent.ok()) keep(url, std::move(sent->socket_));
 }

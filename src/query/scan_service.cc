@@ -29,6 +29,11 @@ std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinR
   return knows_all ? listed : std::vector<SeriesId>();
 }
 
+bool needs_lease(const PinRequest& request, const PinReply& reply) {
+  const bool matches_nothing = reply.names.matches && reply.names.matches->empty();
+  return !request.is_only_scan || (reply.scanned.empty() && !matches_nothing);
+}
+
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
@@ -144,7 +149,9 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     superseded = pinned->snapshot != expected;
     if (superseded) return unavailable("a later snapshot was pinned");
     reply.status = pinned->status;
-    WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
+    if (needs_lease(request, reply)) {
+      WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
+    }
     if (!request.names) return writer.head(wire::encode(reply));
     return send_names(**snapshot, reply.names, [&] { return wire::encode(reply); }, writer);
   };

@@ -8,6 +8,10 @@ namespace {
 // Short enough to ask again within a read, in case a message was lost.
 constexpr Duration kConfirmTimeout = 1s;
 constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
+// Several round trips in an office's network, and all that a paused peer adds to a read.
+constexpr Duration kAskSecondAfter = 2ms;
+// For this long after the reader has synced a span, either peer may still be syncing it.
+constexpr Duration kPeersMayTrailFor = 15ms;
 constexpr uint64_t kNoRead = 0;
 
 // What keeps an answer from completing a read, if the read fails.
@@ -70,8 +74,29 @@ void QuorumRead::advance_read(uint64_t id) {
   if (pinned.snapshot->position() < read.floor.value_or(Position{})) return;
   const std::vector<NodeName> peers = reader_.peers();
   if (peers.empty()) return finish(id, pinned);
+  const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
+  const bool one_will_do = is_first_try && expects_quick_answer(peers, pinned.snapshot->position());
   for (const NodeName& peer : peers) {
-    if (read.asking.insert(peer).second) ask(id, peer, pinned, read.floor.has_value());
+    if (!read.asking.insert(peer).second) continue;
+    if (one_will_do && peer != quickest_ && !read.held_back) {
+      read.held_back = {peer, pinned};
+      runtime_.after(kAskSecondAfter, lifetime_.guard([this, id] { ask_held_back(id); }));
+    } else {
+      ask(id, peer, pinned, read.floor.has_value());
+    }
+  }
+}
+
+bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Position position) const {
+  return std::ranges::count(peers, quickest_) > 0 && position == position_ &&
+         runtime_.now() - advanced_at_ >= kPeersMayTrailFor;
+}
+
+void QuorumRead::ask_held_back(uint64_t id) {
+  const auto read = reads_.find(id);
+  if (read == reads_.end()) return;
+  if (const auto held = std::exchange(read->second.held_back, std::nullopt)) {
+    ask(id, held->first, held->second, false);
   }
 }
 
@@ -89,8 +114,9 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->open_at) return;
-    if (above_floor || *reply->open_at <= last.position) return finish(id, pinned);
-    lower_floor(id, *reply->open_at);
+    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply->open_at);
+    quickest_ = peer;
+    finish(id, pinned);
   };
   calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
               lifetime_.guard(std::move(answered)));
@@ -178,6 +204,10 @@ void QuorumRead::note_opinion(const NodeName& peer, bool agrees, Position positi
 }
 
 void QuorumRead::advance() {
+  if (const Position position = reader_.pin_own().snapshot->position();
+      std::exchange(position_, position) != position) {
+    advanced_at_ = runtime_.now();
+  }
   for (auto question = questions_.begin(); question != questions_.end();) {
     SnapshotPtr snapshot = reader_.pin_own().snapshot;
     if (question->request.chain.placement_version != reader_.chain().placement_version) {

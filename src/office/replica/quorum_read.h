@@ -6,6 +6,9 @@
 // A peer that cannot reach p says where it stands. If that is on the reader's history, the other's
 // confirmation will do. So three replicas that are stuck at three positions, as on full disks,
 // answer from the middle one.
+//
+// One answer is nearly always enough, so the question to the second peer is held back for a moment,
+// and mostly never sent. To the rules above, that is only a slow message.
 #pragma once
 
 #include <list>
@@ -60,6 +63,7 @@ class QuorumRead {
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
     std::set<NodeName> asking;
+    std::optional<std::pair<NodeName, PinnedSource>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
   };
   struct Question {
@@ -73,6 +77,8 @@ class QuorumRead {
   void advance_read(uint64_t id);
   std::string why_unfinished(const Read& read) const;
   void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
+  bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
+  void ask_held_back(uint64_t id);
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
   void lower_floor(uint64_t id, Position open_at);
@@ -88,6 +94,9 @@ class QuorumRead {
   std::list<Question> questions_;
   std::set<NodeName> dissenters_;
   std::map<NodeName, Position> differed_at_;
+  NodeName quickest_;  // the peer that completed the last read
+  Position position_;  // the reader's, at the last `advance`
+  Duration advanced_at_{};
   std::string failure_;
   Lifetime lifetime_;
 };

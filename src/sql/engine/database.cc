@@ -40,6 +40,17 @@ void configure(DBConfig& config, const WorkerSetup& setup) {
   config.options.autoinstall_known_extensions = false;
 }
 
+// DuckDB reads some settings for each expression that it runs, and parses the default of one that
+// was never set each time. That was a twelfth of a worker's time for a small statement.
+void spell_out_defaults(DBConfig& config) {
+  for (const ConfigurationOption& option : DBConfig::GetOptions()) {
+    if (Value value;
+        option.default_value != nullptr && config.TryGetCurrentSetting(option.name, value)) {
+      config.options.set_variables.emplace(option.name, std::move(value));
+    }
+  }
+}
+
 }  // namespace
 
 struct Database::State {
@@ -176,6 +187,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     for (const char* script : {kTableViewsSql, kLockDownSql}) {
       run_script(connection, script);
     }
+    spell_out_defaults(state->database->instance->config);
     state->runner.emplace(*state->database, setup.threads);
   } catch (const std::exception& exception) {
     return at("cannot start DuckDB", status_of_exception(exception));

@@ -151,6 +151,7 @@ bool SelectPlan::open(ClientContext& context) {
   if (dynamic_cast<const ScanUse*>(scan_->bind_data.get()) == nullptr) return false;
   TableFunctionInitInput input(scan_->bind_data.get(), scan_->column_ids, scan_->projection_ids,
                                nullptr);
+  Query::of(context).has_one_scan = true;
   const ScanSize size = open_scan(context, input);
   if (instead_of_sort_ != nullptr) skip_sort(size.series <= 1);
   return size.parts > 1;

@@ -5,6 +5,7 @@
 #include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
+#include <sys/timerfd.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -108,18 +109,29 @@ uint64_t WorkerProcess::resident_bytes() const {
 }
 
 WorkerPool::WorkerPool(WorkerSetup setup, size_t workers_max)
-    : setup_(std::move(setup)), workers_max_(workers_max), supervisor_([this] { supervise(); }) {}
+    : setup_(std::move(setup)),
+      workers_max_(workers_max),
+      timer_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC)),
+      supervisor_([this] { supervise(); }) {}
 
 WorkerPool::~WorkerPool() {
   {
     const std::scoped_lock lock(mutex_);
     stopping_ = true;
+    wake_supervisor_every(1ns);
   }
-  busied_.notify_one();
   supervisor_.join();
+  close(timer_);
+}
+
+void WorkerPool::wake_supervisor_every(Duration interval) const {
+  const timespec span{.tv_sec = interval / 1s, .tv_nsec = (interval % 1s).count()};
+  const itimerspec setting{.it_interval = span, .it_value = span};
+  timerfd_settime(timer_, 0, &setting, nullptr);
 }
 
 Status WorkerPool::start() {
+  if (timer_ < 0) return unavailable("cannot make a timer to watch SQL workers");
   const std::scoped_lock lock(mutex_);
   return add_worker();
 }
@@ -143,7 +155,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire() {
   busy_.insert(worker);
   // A spare that cannot start now is tried again when it is needed.
   if (idle_.empty() && busy_.size() < workers_max_) add_worker().IgnoreError();
-  if (!std::exchange(watching_, true)) busied_.notify_one();
+  if (busy_.size() == 1) wake_supervisor_every(kWatchInterval);
   return worker;
 }
 
@@ -155,22 +167,26 @@ void WorkerPool::release(std::shared_ptr<WorkerProcess> worker, bool finished) {
   if (!reusable) worker->kill(absl::CancelledError("the query was abandoned"));
   const std::scoped_lock lock(mutex_);
   busy_.erase(worker);
+  if (busy_.empty()) wake_supervisor_every(kIdleLife / 4);
   worker->since = now;
   if (reusable) idle_.push_back(std::move(worker));
+  end_unused_workers();
   freed_.notify_one();
 }
 
 void WorkerPool::supervise() {
-  std::unique_lock lock(mutex_);
-  while (!stopping_) {
-    watching_ = !busy_.empty();
-    if (!watching_) busied_.wait_for(lock, kIdleLife);
-    busied_.wait_for(lock, kWatchInterval, [&] { return stopping_; });
+  for (uint64_t count = 0; TEMP_FAILURE_RETRY(read(timer_, &count, sizeof count)) > 0;) {
+    const std::scoped_lock lock(mutex_);
+    if (stopping_) return;
     for (const auto& worker : busy_) enforce_limits(*worker);
-    while (idle_.size() > kIdleKept &&
-           WorkerProcess::Clock::now() - idle_.front()->since > kIdleLife) {
-      idle_.pop_front();
-    }
+    end_unused_workers();
+  }
+}
+
+void WorkerPool::end_unused_workers() {
+  while (idle_.size() > kIdleKept &&
+         WorkerProcess::Clock::now() - idle_.front()->since > kIdleLife) {
+    idle_.pop_front();
   }
 }
 

@@ -65,18 +65,20 @@ class WorkerPool {
 
  private:
   Status add_worker();
+  void wake_supervisor_every(Duration interval) const;
   void supervise();
+  void end_unused_workers();
   void enforce_limits(WorkerProcess& worker) const;
 
   const WorkerSetup setup_;
   const size_t workers_max_;
   std::mutex mutex_;
   std::condition_variable freed_;
-  std::condition_variable busied_;
   // The last used is at the back, and is used next: it has the series names cached.
   std::deque<std::shared_ptr<WorkerProcess>> idle_;
   std::set<std::shared_ptr<WorkerProcess>> busy_;
-  bool watching_ = false;
+  // Wakes the supervisor. A statement that ends before it fires has then woken nobody.
+  const int timer_;
   bool stopping_ = false;
   std::thread supervisor_;
 };

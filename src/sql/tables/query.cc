@@ -133,7 +133,8 @@ std::vector<NamedView> Query::open(const std::vector<std::string>& sources, cons
     opened.push_back({view.snapshot.get(), view.all_names});
     if (view.all_names) continue;
     const std::shared_ptr<NameTable> known = world_.names.find(source);
-    PinRequest request{.source = source, .names = NamesWanted{needs.match}};
+    PinRequest request{
+        .source = source, .names = NamesWanted{needs.match}, .is_only_scan = has_one_scan};
     if (known) request.names = {needs.match, known->catalog_id(), known->size()};
     // Each early scan holds a connection until it is read.
     if (!view.snapshot && sources.size() <= kPinsAtOnce) {

@@ -71,6 +71,7 @@ class Query final : public duckdb::ClientContextState {
   bool lost_a_scan() const { return lost_a_scan_; }
   QueryOutcome outcome();
 
+  bool has_one_scan = false;
   // A scan that was begun before DuckDB asked for it.
   duckdb::unique_ptr<duckdb::GlobalTableFunctionState> opened_scan;
 
