@@ -29,25 +29,59 @@ const SettingSpec* find_spec(const std::string& key) {
   return nullptr;
 }
 
-std::string text_of_node(const toml::node& node) {
+std::vector<std::string> split_list(const std::string& text) {
+  const std::string parted = absl::StrReplaceAll(text, {{"\\,", ","}, {",", "\n"}});
+  std::vector<std::string> items = absl::StrSplit(parted, '\n', absl::SkipWhitespace());
+  for (std::string& item : items) absl::StripAsciiWhitespace(&item);
+  return items;
+}
+
+constexpr std::string_view kTakesOne = "takes one value, not a list";
+
+Result<std::string> text_of_value(const toml::node& node) {
   if (const auto* text = node.as_string()) return text->get();
   if (const auto* number = node.as_integer()) return fmt::to_string(number->get());
   if (const auto* number = node.as_floating_point()) return fmt::to_string(number->get());
   if (const auto* flag = node.as_boolean()) return fmt::to_string(flag->get());
+  if (node.is_table()) return invalid("takes no table");
+  if (node.is_array()) return invalid("takes no list inside a list");
+  return invalid("takes no date or time of day");
+}
+
+// What the file gives for a setting, spelled as after `--set KEY=`.
+Result<std::string> text_of_node(const toml::node& node, const SettingSpec& spec) {
+  const toml::array* array = node.as_array();
+  if (array == nullptr) return text_of_value(node);
+  if (!spec.is_list) {
+    if (array->size() != 1) return invalid("{}", kTakesOne);
+    return text_of_value(array->front());
+  }
   std::vector<std::string> items;
-  if (const auto* array = node.as_array()) {
-    for (const toml::node& item : *array) {
-      items.push_back(absl::StrReplaceAll(text_of_node(item), {{",", "\\,"}}));
-    }
+  for (const toml::node& item : *array) {
+    WEIR_ASSIGN(const std::string text, text_of_value(item));
+    items.push_back(absl::StrReplaceAll(text, {{",", "\\,"}}));
   }
   return fmt::to_string(fmt::join(items, ","));
+}
+
+// Refuses a list or a table that was typed as text. It would pass for one odd file name.
+Status check_shape(const std::string& text, const SettingSpec& spec) {
+  if (text.starts_with('{') && text.ends_with('}')) return invalid("takes no table");
+  const bool bracketed = text.starts_with('[') && text.ends_with(']');
+  if (spec.is_list) return bracketed ? invalid("give the items as A,B with no brackets") : ok();
+  const std::vector<std::string> items = split_list(text);
+  const bool several_places =
+      items.size() > 1 && std::ranges::all_of(items, [](const std::string& item) {
+        return item.starts_with('/') || item.find("://") != std::string::npos;
+      });
+  return bracketed || several_places ? invalid("{}", kTakesOne) : ok();
 }
 
 void flatten(const toml::table& table, const std::string& prefix,
              std::map<std::string, const toml::node*>& leaves) {
   for (const auto& [name, node] : table) {
     const std::string key = prefix + std::string(name.str());
-    if (const auto* inner = node.as_table()) {
+    if (const auto* inner = node.as_table(); inner != nullptr && find_spec(key) == nullptr) {
       flatten(*inner, key + ".", leaves);
     } else {
       leaves[key] = &node;
@@ -64,10 +98,7 @@ Result<std::string> parse_setting(const std::string& text) {
 
 template <>
 Result<std::vector<std::string>> parse_setting(const std::string& text) {
-  const std::string parted = absl::StrReplaceAll(text, {{"\\,", ","}, {",", "\n"}});
-  std::vector<std::string> items = absl::StrSplit(parted, '\n', absl::SkipWhitespace());
-  for (std::string& item : items) absl::StripAsciiWhitespace(&item);
-  return items;
+  return split_list(text);
 }
 
 template <>
@@ -127,16 +158,17 @@ Result<Settings> Settings::load(const std::string& path,
   }
 
   std::vector<std::string> mistakes;
-  const auto take = [&](const std::string& key, const std::string& value) {
-    if (Status status = settings.set(key, value); !status.ok()) {
-      mistakes.push_back(message_of(status));
-    }
+  const auto take = [&](const std::string& key, const Result<std::string>& value) {
+    const Status status =
+        value.ok() ? settings.set(key, *value) : at(settings.where(key), value.status());
+    if (!status.ok()) mistakes.push_back(message_of(status));
   };
   std::map<std::string, const toml::node*> leaves;
   flatten(table, "", leaves);
   for (const auto& [key, node] : leaves) {
     settings.lines_[key] = node->source().begin.line;
-    take(key, text_of_node(*node));
+    const SettingSpec* spec = find_spec(key);
+    take(key, spec != nullptr ? text_of_node(*node, *spec) : std::string());
   }
   for (const std::string& assignment : overrides) {
     const size_t split = assignment.find('=');
@@ -152,6 +184,7 @@ Status Settings::set(const std::string& key, const std::string& value) {
   const SettingSpec* spec = find_spec(key);
   if (spec == nullptr)
     return invalid("{}: no such setting; `weir settings` lists them", where(key));
+  WEIR_TRY(at(where(key), check_shape(value, *spec)));
   WEIR_TRY(at(where(key), spec->check(value)));
   values_[key] = value;
   return ok();

@@ -30,6 +30,7 @@ struct SettingSpec {
   std::string fallback;
   std::string help;
   Status (*check)(const std::string& text);
+  bool is_list = false;
 };
 
 // Every declared setting, by key.
@@ -39,9 +40,10 @@ template <class T>
 class Setting {
  public:
   Setting(const char* key, const char* fallback, const char* help) : key_(key) {
-    declared_settings()[key] = {key, fallback, help, [](const std::string& text) {
-                                  return parse_setting<T>(text).status();
-                                }};
+    declared_settings()[key] = {
+        key, fallback, help,
+        [](const std::string& text) { return parse_setting<T>(text).status(); },
+        std::is_same_v<T, std::vector<std::string>>};
   }
   const char* key() const { return key_; }
 
