@@ -1,5 +1,6 @@
 """The relay alone, between plain folders and mock office nodes."""
 
+import itertools
 import json
 import os
 import time
@@ -110,6 +111,53 @@ def test_dead_paused_and_refusing_nodes_lose_no_file(start_relay):
         relay.request("PUT", f"/files/{name}", body).ok()
     wait_until(lambda: set(healthy.files) == sent)
     paused.awake.set()
+
+
+def test_files_go_to_one_node_until_it_fails_and_return_when_it_is_back(start_relay):
+    first, second = MockOffice(), MockOffice()
+    relay = start_relay(f"{first.url},{second.url}")
+    names = (f"f{number}" for number in itertools.count())
+
+    def send():
+        name = next(names)
+        relay.request("PUT", f"/files/{name}", bytes(100_000)).ok()
+        wait_until(lambda: name in first.arrived_at | second.arrived_at)
+        return name
+
+    def goes_to_the_first_alone():
+        batch = {send() for _ in range(20)}
+        return batch.isdisjoint(list(second.arrived_at))
+
+    wait_until(goes_to_the_first_alone)
+    first.awake.clear()
+    assert send() in second.arrived_at
+    first.awake.set()
+    wait_until(goes_to_the_first_alone)
+    first.status = 503
+    assert send() in second.arrived_at
+
+
+def test_a_file_may_have_its_full_size_before_its_bytes(start_relay, tmp_path):
+    relay = start_relay()
+    faults(relay, slow_write_ms=3000, full_size_first=True, scan_s=0.2, two_scans=True)
+    drop_in(tmp_path / "in", "a", b"x" * 4000)
+
+    def arrived():
+        return contents_of(tmp_path / "out").get("a", b"")
+
+    partial = wait_until(arrived)
+    assert len(partial) == 4000 and partial.endswith(bytes(1000))
+    wait_until(lambda: arrived() == b"x" * 4000)
+
+
+def test_a_diode_with_a_buffer_takes_every_file_and_loses_the_excess(start_relay, tmp_path):
+    relay = start_relay()
+    faults(relay, mbit=0.0001, buffer_mb=0.004)
+    for number in range(10):
+        relay.request("PUT", f"/files/f{number}", bytes(1000)).ok()
+    faults(relay, mbit=0)
+    wait_until(lambda: sorted(contents_of(tmp_path / "out")) == ["f0", "f1", "f2", "f3"])
+    assert stats(relay)["files_lost"] == 6
 
 
 def test_the_sending_side_cannot_tell_that_the_office_is_gone(start_relay):

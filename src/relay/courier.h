@@ -13,8 +13,8 @@ namespace weir {
 
 class Courier {
  public:
-  // Two seconds at 1 Gbit/s. A file that would take the undelivered bytes past this is lost.
-  static constexpr uint64_t kBacklogBytesMax = 256'000'000;
+  // Four seconds at 1 Gbit/s. A file that would take the undelivered bytes past this is lost.
+  static constexpr uint64_t kBacklogBytesMax = 512'000'000;
 
   virtual ~Courier() = default;
 
@@ -25,7 +25,7 @@ class Courier {
 // Each file appears whole, unless the faults say `slow_write_ms`. Must outlive the runtime's tasks.
 std::unique_ptr<Courier> make_folder_courier(Environment environment, std::string folder);
 
-// Uploads each file to the first of `urls` that takes it promptly.
+// Uploads to one of `urls` at a time: the first that takes files.
 std::unique_ptr<Courier> make_upload_courier(const std::vector<std::string>& urls,
                                              const Credentials& credentials);
 

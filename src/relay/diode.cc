@@ -46,7 +46,7 @@ void Diode::restart_random() {
 
 bool Diode::takes() const {
   if (faults_.mode == DiodeMode::stall) return false;
-  if (faults_.mode == DiodeMode::queue) return true;
+  if (faults_.mode == DiodeMode::queue || faults_.buffer_mb > 0) return true;
   return in_transit_bytes_ + stats_.bytes_waiting < kInTransitBytesMax &&
          crossing_time(stats_.bytes_waiting) < kReadAhead &&
          capped_wait(waiting_.size(), faults_.files_per_s) < kReadAhead;
@@ -56,11 +56,16 @@ bool Diode::would_queue(uint64_t size) const {
   return faults_.mode == DiodeMode::queue && stats_.bytes_waiting + size <= faults_.queue_mb * 1e6;
 }
 
+bool Diode::overflows(uint64_t size) const {
+  if (faults_.mode == DiodeMode::queue) return !would_queue(size);
+  return faults_.buffer_mb > 0 && !waiting_.empty() &&
+         stats_.bytes_waiting + size > faults_.buffer_mb * 1e6;
+}
+
 void Diode::take(DiodeFile file, Duration now) {
   ++stats_.files_in;
   stats_.bytes_in += file.size;
-  const bool overflows = faults_.mode == DiodeMode::queue && !would_queue(file.size);
-  if (overflows || (faults_.file_mb > 0 && file.size > faults_.file_mb * 1e6)) {
+  if (overflows(file.size) || (faults_.file_mb > 0 && file.size > faults_.file_mb * 1e6)) {
     ++stats_.files_lost;
     return;
   }

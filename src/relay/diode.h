@@ -72,6 +72,7 @@ class Diode {
     uint64_t overtakers = 0;  // of a reordered file: how many more may pass it
   };
 
+  bool overflows(uint64_t size) const;
   Duration crossing_time(uint64_t size) const;
   std::optional<Duration> next_crossing_start() const;
   void cross(Passenger passenger);

@@ -15,7 +15,7 @@ struct NumberKey {
   double highest;
 };
 
-constexpr std::array<NumberKey, 13> kNumbers = {{
+constexpr std::array<NumberKey, 14> kNumbers = {{
     {"drop", &DiodeFaults::drop, 0, 1},
     {"truncate", &DiodeFaults::truncate, 0, 1},
     {"corrupt", &DiodeFaults::corrupt, 0, 1},
@@ -26,14 +26,17 @@ constexpr std::array<NumberKey, 13> kNumbers = {{
     {"mbit", &DiodeFaults::mbit, 0, 1e9},
     {"files_per_s", &DiodeFaults::files_per_s, 0, 1e9},
     {"queue_mb", &DiodeFaults::queue_mb, 0, 1e9},
+    {"buffer_mb", &DiodeFaults::buffer_mb, 0, 4000},
     {"file_mb", &DiodeFaults::file_mb, 0, 1e9},
     {"scan_s", &DiodeFaults::scan_s, 0, 1e6},
     {"slow_write_ms", &DiodeFaults::slow_write_ms, 0, 1e6},
 }};
 
-constexpr std::array<std::pair<const char*, bool DiodeFaults::*>, 2> kFlags = {{
+constexpr std::array<std::pair<const char*, bool DiodeFaults::*>, 4> kFlags = {{
     {"rename", &DiodeFaults::rename},
     {"never_delete", &DiodeFaults::never_delete},
+    {"two_scans", &DiodeFaults::two_scans},
+    {"full_size_first", &DiodeFaults::full_size_first},
 }};
 
 // In the order of DiodeMode.

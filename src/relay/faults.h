@@ -32,13 +32,17 @@ struct DiodeFaults {
   double mbit = 0;
   double files_per_s = 0;
   double queue_mb = 1000;
+  // With a buffer, the caps hold nothing back: every file is taken, and lost if it does not fit.
+  double buffer_mb = 0;
   double file_mb = 0;   // larger files are lost
   bool rename = false;  // files arrive under random names
 
   // These two ends are the business of whoever moves files in and out of a Diode.
-  double scan_s = 0;          // how often the inbox is read; zero is at once
-  bool never_delete = false;  // taken files stay in the inbox
-  double slow_write_ms = 0;   // files grow under their final name for this long
+  double scan_s = 0;             // how often the inbox is read; zero is at once
+  bool two_scans = false;        // a file is taken only by the second scan that finds it
+  bool never_delete = false;     // taken files stay in the inbox
+  double slow_write_ms = 0;      // files grow under their final name for this long
+  bool full_size_first = false;  // and are given their size before their bytes
 };
 
 // `faults` with the keys of `changes` replaced. An unknown key or a bad value is `invalid`.

@@ -18,9 +18,9 @@ class FolderCourier final : public Courier {
     if (backlog_bytes_ + file.size > kBacklogBytesMax) return;
     backlog_bytes_ += file.size;
     const Duration pause = from_seconds(faults.slow_write_ms / 1000 / (kSlowPieces - 1));
-    runtime_.on_lane(kLane, [this, file = std::move(file), pause] {
+    runtime_.on_lane(kLane, [this, file = std::move(file), pause, sized = faults.full_size_first] {
       if (pause > 0s) {
-        write_piece(file, nullptr, 0, pause);
+        write_slowly(file, sized, pause);
       } else {
         finish(file, write_whole(file));
       }
@@ -35,18 +35,24 @@ class FolderCourier final : public Courier {
     return fs_.rename(staged, folder_ + "/" + file.name);
   }
 
-  // Keeps the file open between pieces, as a diode's receiver does.
-  void write_piece(const DiodeFile& file, std::shared_ptr<File> out, uint64_t piece,
-                   Duration pause) {
-    const Status status = [&]() -> Status {
-      if (out == nullptr) {
-        WEIR_ASSIGN(out, fs_.open(folder_ + "/" + file.name, OpenMode::replace));
-      }
-      const SharedBytes bytes = file.bytes();
-      const uint64_t from = bytes->size() * piece / kSlowPieces;
-      const uint64_t to = bytes->size() * (piece + 1) / kSlowPieces;
-      return out->write(from, std::string_view(*bytes).substr(from, to - from));
+  // Keeps the file open between pieces, as a diode's receiver does. Windows sets a copy's size
+  // first, so that what is still to come reads as zeros.
+  void write_slowly(const DiodeFile& file, bool full_size_first, Duration pause) {
+    const Status opened = [&]() -> Status {
+      WEIR_ASSIGN(const auto out, fs_.open(folder_ + "/" + file.name, OpenMode::replace));
+      if (full_size_first) WEIR_TRY(out->truncate(file.size));
+      write_piece(file, out, 0, pause);
+      return ok();
     }();
+    if (!opened.ok()) finish(file, opened);
+  }
+
+  void write_piece(const DiodeFile& file, const std::shared_ptr<File>& out, uint64_t piece,
+                   Duration pause) {
+    const SharedBytes bytes = file.bytes();
+    const uint64_t from = bytes->size() * piece / kSlowPieces;
+    const uint64_t to = bytes->size() * (piece + 1) / kSlowPieces;
+    const Status status = out->write(from, std::string_view(*bytes).substr(from, to - from));
     if (!status.ok() || piece + 1 == kSlowPieces) {
       finish(file, status);
       return;

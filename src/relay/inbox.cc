@@ -67,14 +67,17 @@ void Inbox::wait_for_arrival() {
 void Inbox::scan() {
   const std::set<std::string> present = paths_in(folders_, fs_);
   std::erase_if(left_behind_, [&](const std::string& path) { return !present.contains(path); });
+  const std::set<std::string> found_before = std::exchange(last_found_, present);
+  const DiodeFaults faults = relay_.faults();
   std::multimap<stdfs::file_time_type, std::string> oldest_first;
   for (const std::string& path : present) {
     std::error_code gone;
     if (left_behind_.contains(path) || !stdfs::is_regular_file(path, gone)) continue;
+    if (faults.two_scans && !found_before.contains(path)) continue;
     oldest_first.emplace(stdfs::last_write_time(path, gone), path);
   }
 
-  const bool deletes = !relay_.faults().never_delete;
+  const bool deletes = !faults.never_delete;
   const auto cleared = [&](const std::string& path) { return deletes && fs_.remove(path).ok(); };
   std::erase_if(left_behind_, cleared);
   for (const auto& [written, path] : oldest_first) {

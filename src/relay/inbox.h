@@ -29,6 +29,7 @@ class Inbox {
   const std::vector<std::string> folders_;
   Relay& relay_;
   const int notifications_;
+  std::set<std::string> last_found_;
   std::set<std::string> left_behind_;  // taken, but not deleted
   std::jthread watcher_;
 };

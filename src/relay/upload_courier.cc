@@ -1,10 +1,12 @@
-// Each office node has a thread. Files go to the first node, in order, while it keeps up. A file
-// that is refused, or not accepted promptly, is also offered to the next: the office discards
-// duplicates, so a second copy is cheaper than waiting to learn whether a node is dead.
+// Like a real diode, the relay delivers to one office node. It turns to the next of its list when
+// that node refuses a file or stops answering, and the files in flight are sent again there: the
+// office discards duplicates. Nodes earlier in the list get a copy now and then, and one that takes
+// it has the files back.
 #include <algorithm>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
+#include <span>
 #include <thread>
 
 #include "base/log.h"
@@ -15,12 +17,15 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr Duration kQueuePatience = 25ms;   // behind another file
-constexpr Duration kAnswerPatience = 75ms;  // for a node's answer, plus the bytes at 400 Mbit/s
-constexpr Duration kPatiencePerByte = 20ns;
-constexpr Duration kRestAfterFailure = 500ms;
+constexpr size_t kConnectionsPerNode = 3;
+// Files go one by one, and so in order, unless this much waits.
+constexpr uint64_t kParallelFromBytes = 1'000'000;
+// A node that owes an answer is given this long, plus the time of its files at 1 Gbit/s.
+constexpr Duration kAnswerPatience = 750ms;
+constexpr Duration kPatiencePerByte = 8ns;
+constexpr Duration kWatchInterval = 50ms;
+constexpr Duration kTrialInterval = 5s;
 constexpr Duration kUploadTimeout = 5s;  // also how long a file waits for any node
-constexpr size_t kHeadParcels = 64;
 constexpr uint64_t kParcelOverheadBytes = 256;
 
 class UploadCourier final : public Courier {
@@ -29,138 +34,157 @@ class UploadCourier final : public Courier {
     for (const std::string& url : urls) {
       nodes_.push_back({.url = url.substr(0, url.find_last_not_of('/') + 1)});
     }
-    for (size_t node = 0; node < nodes_.size(); ++node) {
-      threads_.emplace_back(
-          [=, this](const std::stop_token& stop) { work(node, credentials, stop); });
+    for (size_t i = 0; i < nodes_.size() * kConnectionsPerNode; ++i) {
+      threads_.emplace_back([=, this](const std::stop_token& stop) {
+        work(i / kConnectionsPerNode, credentials, stop);
+      });
+    }
+    if (nodes_.size() > 1) {
+      threads_.emplace_back([this](const std::stop_token& stop) { watch(stop); });
     }
   }
 
   void deliver(DiodeFile file, const DiodeFaults& /*faults*/) override {
     const std::lock_guard lock(mutex_);
-    if (backlog_bytes_ + file.size > kBacklogBytesMax) forget_finished();
-    if (backlog_bytes_ + file.size > kBacklogBytesMax) return;
-    backlog_bytes_ += file.size + kParcelOverheadBytes;
-    parcels_.push_back(
-        std::make_shared<Parcel>(Parcel{.file = std::move(file),
-                                        .arrived = Clock::now(),
-                                        .offered = std::vector<bool>(nodes_.size())}));
+    forget_stale();
+    if (waiting_bytes_ + file.size > kBacklogBytesMax) return;
+    if (waiting_.empty() && in_flight_.empty()) answered_at_ = Clock::now();
+    waiting_bytes_ += file.size + kParcelOverheadBytes;
+    waiting_.push_back({.file = std::move(file), .number = ++parcels_, .arrived = Clock::now()});
     changed_.notify_all();
   }
 
  private:
-  struct Node {
-    std::string url;
-    bool busy = false;
-    bool failing = false;     // its last upload failed
-    Clock::time_point since;  // when its last upload began or ended
-  };
-
   struct Parcel {
     DiodeFile file;
+    uint64_t number = 0;
     Clock::time_point arrived;
-    std::vector<bool> offered;  // by node
-    Clock::time_point next_offer;
-    bool delivered = false;
+    size_t failures = 0;
   };
 
-  using Parcels = std::deque<std::shared_ptr<Parcel>>;
+  struct Node {
+    std::string url;
+    bool failing = false;
+    Clock::time_point tried_at;
+    std::optional<DiodeFile> trial;  // a copy that will show whether it is back
+  };
 
   void work(size_t index, const Credentials& credentials, const std::stop_token& stop) {
     HttpClient client(credentials);
     Node& node = nodes_[index];
     std::unique_lock lock(mutex_);
-    while (!stop.stop_requested()) {
-      const std::shared_ptr<Parcel> parcel = claim(index);
-      if (parcel == nullptr) {
-        changed_.wait_for(lock, parcels_.empty() ? 250ms : 5ms);
+    while (changed_.wait(lock, stop, [&] { return node.trial || may_start(index); })) {
+      if (const std::optional<DiodeFile> trial = std::exchange(node.trial, std::nullopt)) {
+        const Clock::time_point deadline = Clock::now() + patience(trial->size);
+        const bool taken = upload(client, node.url, *trial, lock).ok();
+        if (taken && Clock::now() < deadline && index < current_) turn_to(index);
         continue;
       }
-      lock.unlock();
-      const Status status = upload(client, node.url, parcel->file);
-      lock.lock();
-      if (!status.ok() && !node.failing) log::warning("{}: {}", node.url, message_of(status));
-      if (!status.ok() && !node.failing) parcel->next_offer = {};
-      parcel->delivered |= status.ok();
-      node.busy = false;
-      node.failing = !status.ok();
-      node.since = Clock::now();
-      if (node.failing) changed_.notify_all();
+      const Parcel parcel = start_next();
+      const uint64_t turn = turns_;
+      const Status status = upload(client, node.url, parcel.file, lock);
+      if (turn == turns_) finish(parcel, status);
     }
   }
 
-  static Status upload(HttpClient& client, const std::string& url, const DiodeFile& file) {
+  void watch(const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::this_thread::sleep_for(kWatchInterval);
+      const std::lock_guard lock(mutex_);
+      forget_stale();
+      if (waiting_.empty() && in_flight_.empty()) continue;
+      uint64_t bytes = 0;
+      for (const Parcel& parcel : in_flight_) bytes += parcel.file.size;
+      if (Clock::now() > answered_at_ + patience(bytes)) give_up_node("it does not answer");
+    }
+  }
+
+  static Duration patience(uint64_t bytes) {
+    return kAnswerPatience + static_cast<int64_t>(bytes) * kPatiencePerByte;
+  }
+
+  // Lets go of `lock` meanwhile.
+  static Status upload(HttpClient& client, const std::string& url, const DiodeFile& file,
+                       std::unique_lock<std::mutex>& lock) {
+    lock.unlock();
     const SharedBytes bytes = file.bytes();
-    WEIR_ASSIGN(const HttpResponse response,
-                client.call({.method = "PUT",
-                             .url = url + "/files/" + url_escape(file.name),
-                             .body = *bytes,
-                             .timeout = kUploadTimeout}));
+    const Result<HttpResponse> response =
+        client.call({.method = "PUT",
+                     .url = url + "/files/" + url_escape(file.name),
+                     .body = *bytes,
+                     .timeout = kUploadTimeout});
+    lock.lock();
+    WEIR_TRY(response.status());
     // A verdict on the file itself would be the same at every node.
-    return response.status == 400 || response.status == 413 ? ok() : status_of(response);
+    return response->status == 400 || response->status == 413 ? ok() : status_of(*response);
   }
 
-  std::shared_ptr<Parcel> claim(size_t index) {
-    forget_finished();
-    const Clock::time_point now = Clock::now();
-    const auto mine = std::ranges::find_if(head(), [&](const auto& parcel) {
-      return now >= parcel->next_offer && next_node(*parcel, now) == index;
-    });
-    if (mine == head().end()) return nullptr;
-    Parcel& parcel = **mine;
-    Node& node = nodes_[index];
-    parcel.offered[index] = true;
-    node.busy = true;
-    node.since = now;
-    // No file waits for a failing node: it gets a copy, to show whether it is back.
-    if (node.failing) {
+  bool may_start(size_t index) const {
+    if (index != current_ || waiting_.empty()) return false;
+    return in_flight_.empty() || waiting_bytes_ >= kParallelFromBytes;
+  }
+
+  Parcel start_next() {
+    const Parcel& parcel = in_flight_.emplace_back(pop_waiting());
+    for (Node& preferred : std::span(nodes_).first(current_)) {
+      if (Clock::now() < preferred.tried_at + kTrialInterval) continue;
+      preferred.tried_at = Clock::now();
+      preferred.trial = parcel.file;
       changed_.notify_all();
-    } else {
-      parcel.next_offer = now + kAnswerPatience + parcel.file.size * kPatiencePerByte;
     }
-    return *mine;
+    return parcel;
   }
 
-  std::optional<size_t> next_node(const Parcel& parcel, Clock::time_point now) const {
-    std::optional<size_t> resting;
-    for (size_t index = 0; index < nodes_.size(); ++index) {
-      const Node& node = nodes_[index];
-      if (parcel.offered[index]) continue;
-      if (node.busy) {
-        const bool worth_waiting = now < std::min(node.since, parcel.arrived) + kQueuePatience;
-        if (worth_waiting && !node.failing) return std::nullopt;
-      } else if (!node.failing || now >= node.since + kRestAfterFailure) {
-        return index;
-      } else if (!resting) {
-        resting = index;
-      }
-    }
-    return resting;
+  void finish(const Parcel& parcel, const Status& status) {
+    if (!status.ok()) return give_up_node(message_of(status));
+    nodes_[current_].failing = false;
+    answered_at_ = Clock::now();
+    std::erase_if(in_flight_, [&](const Parcel& other) { return other.number == parcel.number; });
   }
 
-  // The oldest parcels: the only ones that are offered, so that a long line costs nothing.
-  std::ranges::subrange<Parcels::iterator> head() {
-    return {parcels_.begin(), parcels_.begin() + std::min(parcels_.size(), kHeadParcels)};
+  void give_up_node(const std::string& reason) {
+    Node& node = nodes_[current_];
+    if (!std::exchange(node.failing, true)) log::warning("{}: {}", node.url, reason);
+    node.tried_at = Clock::now();
+    for (Parcel& parcel : in_flight_) ++parcel.failures;
+    turn_to((current_ + 1) % nodes_.size());
   }
 
-  void forget_finished() {
-    const Clock::time_point now = Clock::now();
-    for (size_t i = 0; i < head().size();) {
-      const Parcel& parcel = *parcels_[i];
-      if (parcel.delivered || now > parcel.arrived + kUploadTimeout ||
-          std::ranges::count(parcel.offered, false) == 0) {
-        backlog_bytes_ -= parcel.file.size + kParcelOverheadBytes;
-        parcels_.erase(parcels_.begin() + i);
-      } else {
-        ++i;
-      }
+  // Uploads that are under way run on, but no longer count.
+  void turn_to(size_t index) {
+    for (; !in_flight_.empty(); in_flight_.pop_back()) {
+      if (in_flight_.back().failures >= nodes_.size()) continue;
+      waiting_bytes_ += in_flight_.back().file.size + kParcelOverheadBytes;
+      waiting_.push_front(std::move(in_flight_.back()));
     }
+    current_ = index;
+    ++turns_;
+    answered_at_ = Clock::now();
+    changed_.notify_all();
+  }
+
+  Parcel pop_waiting() {
+    Parcel parcel = std::move(waiting_.front());
+    waiting_.pop_front();
+    waiting_bytes_ -= parcel.file.size + kParcelOverheadBytes;
+    return parcel;
+  }
+
+  void forget_stale() {
+    const Clock::time_point oldest = Clock::now() - kUploadTimeout;
+    while (!waiting_.empty() && waiting_.front().arrived < oldest) pop_waiting();
   }
 
   std::mutex mutex_;
-  std::condition_variable changed_;
+  std::condition_variable_any changed_;
   std::vector<Node> nodes_;
-  Parcels parcels_;
-  uint64_t backlog_bytes_ = 0;
+  size_t current_ = 0;
+  uint64_t turns_ = 0;
+  Clock::time_point answered_at_;  // or when the current node began to owe an answer
+  std::deque<Parcel> waiting_;
+  uint64_t waiting_bytes_ = 0;
+  std::deque<Parcel> in_flight_;  // to the current node, oldest first
+  uint64_t parcels_ = 0;
   std::vector<std::jthread> threads_;
 };
 
