@@ -62,6 +62,8 @@ class Inspector {
     Status signature = check_signature(head, start);
     manifest(head.manifest);
     health(head.manifest.health);
+    line("outbox", "{} bytes in earlier files, remove_after {}", head.manifest.outbox.bytes_before,
+         format_duration(head.manifest.outbox.remove_after));
     WEIR_TRY(packets(head, file));
     if (size > head.file_bytes) {
       return corrupt("{} bytes follow the last packet", size - head.file_bytes);

@@ -108,6 +108,17 @@ struct PlantHealth {
   bool operator==(const PlantHealth&) const = default;
 };
 
+// Any diode takes a file of this size: it is the least `link.file_max`.
+inline constexpr uint64_t kSmallFileBytes = 256'000;
+
+// For the office to tell why files are lost. All zero from a plant of the first release.
+struct OutboxFacts {
+  uint64_t bytes_before = 0;  // of this node's earlier files, which gives the size of lost ones
+  Duration remove_after{};    // the setting; zero where the diode deletes
+
+  bool operator==(const OutboxFacts&) const = default;
+};
+
 struct Manifest {
   Standing standing = Standing::leading;
   uint64_t lineage = 0;       // 0 before the first span
@@ -131,6 +142,7 @@ struct Manifest {
   std::vector<SealSum> seals;  // the newest few
   KeptBudget budget;
   PlantHealth health;
+  OutboxFacts outbox;
   std::vector<PacketLabel> packets;  // live ones first; a file with none is a heartbeat
 
   // Whether all of `gap` will cross again without anyone's help.

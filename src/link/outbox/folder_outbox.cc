@@ -1,10 +1,15 @@
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <array>
+
 #include "link/outbox/outbox.h"
 
 namespace weir {
 namespace {
 
 // Nothing is synced: a file that a power cut tears is one more lost file.
-class FolderOutbox final : public Outbox {
+class FolderOutbox : public Outbox {
  public:
   FolderOutbox(FileSystem& fs, std::string folder, std::string staging)
       : fs_(fs),
@@ -24,6 +29,7 @@ class FolderOutbox final : public Outbox {
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
     Status status = stage(pieces);
+    if (status.ok()) mark_unread(staged_);
     if (status.ok()) status = fs_.rename(staged_, folder_ + "/" + name);
     if (!status.ok()) fs_.remove(staged_).IgnoreError();
     return status;
@@ -37,7 +43,12 @@ class FolderOutbox final : public Outbox {
 
   Status remove(const std::string& name) override { return fs_.remove(folder_ + "/" + name); }
 
+ protected:
+  const std::string& folder() const { return folder_; }
+
  private:
+  virtual void mark_unread(const std::string& /*path*/) {}
+
   Status stage(const std::vector<SharedBytes>& pieces) {
     WEIR_ASSIGN(const auto file, fs_.open(staged_, OpenMode::replace));
     uint64_t offset = 0;
@@ -54,7 +65,32 @@ class FolderOutbox final : public Outbox {
   std::string staged_;
 };
 
+// A file starts with an access time of zero, which the first read moves even under `relatime`.
+class MirroredFolderOutbox final : public FolderOutbox {
+ public:
+  using FolderOutbox::FolderOutbox;
+
+  bool has_been_read(const std::string& name) override {
+    struct stat facts{};
+    return marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
+           facts.st_atim.tv_sec != 0;
+  }
+
+ private:
+  void mark_unread(const std::string& path) override {
+    const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
+    marks_ = ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+  }
+
+  bool marks_ = false;  // whether the volume lets the time be set
+};
+
 }  // namespace
+
+std::unique_ptr<Outbox> mirrored_folder_outbox(std::string folder, std::string staging) {
+  return std::make_unique<MirroredFolderOutbox>(posix_file_system(), std::move(folder),
+                                                std::move(staging));
+}
 
 std::unique_ptr<Outbox> folder_outbox(FileSystem& fs, std::string folder, std::string staging) {
   return std::make_unique<FolderOutbox>(fs, std::move(folder), std::move(staging));

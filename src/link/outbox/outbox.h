@@ -13,6 +13,11 @@ namespace weir {
 
 inline constexpr std::string_view kDiodeFileSuffix = ".weir";
 
+struct OutboxFile {
+  std::string name;
+  bool read = false;  // somebody has read it; false where that does not show
+};
+
 class Outbox {
  public:
   virtual ~Outbox() = default;
@@ -25,6 +30,8 @@ class Outbox {
   // The diode files that have not been taken, whoever wrote them.
   virtual Result<std::vector<std::string>> waiting() = 0;
   virtual Status remove(const std::string& name) = 0;
+  // Of a file that waits.
+  virtual bool has_been_read(const std::string& /*name*/) { return false; }
 
   // The same outbox by a connection of its own, if it takes two files at once. Does not block.
   virtual std::shared_ptr<Outbox> second_connection() { return nullptr; }
@@ -32,5 +39,8 @@ class Outbox {
 
 // Writes in `staging`, which is this node's alone and on the same volume, then renames.
 std::unique_ptr<Outbox> folder_outbox(FileSystem& fs, std::string folder, std::string staging);
+
+// The same on the real disk, for a diode that never deletes. Access times show what it has read.
+std::unique_ptr<Outbox> mirrored_folder_outbox(std::string folder, std::string staging);
 
 }  // namespace weir

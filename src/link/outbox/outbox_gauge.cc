@@ -2,13 +2,11 @@
 
 #include <algorithm>
 #include <cmath>
-#include <set>
+#include <map>
 
 namespace weir {
 namespace {
 
-constexpr Duration kPickUpMax = 60s;
-constexpr Duration kVisitMemory = 150s;  // two of the slowest pick-ups
 constexpr Duration kStallAfter = 30s;
 constexpr Duration kPassedOverLife = 5min;
 
@@ -19,6 +17,12 @@ constexpr double kClimb = 1.02;  // with each file, while none queue
 // Each climb past a slow link's rate delays live spans for a second, so climbs must be rare.
 constexpr double kCeilingShare = 0.95;
 constexpr Duration kCeilingLife = 2min;
+// A diode that polls this seldom shows a queue too late to steer by. But each visit shows how fast
+// it can take files, and the allowance is this share of that.
+constexpr Duration kSlowPickUp = 1s;
+constexpr double kVisitShare = 0.85;
+constexpr Duration kMeanMemory = 20s;
+constexpr int kIntervalFiles = 32;
 // A diode may be short of files a second rather than bytes; the carousels must not stop for that.
 constexpr double kAllowanceShareMin = 1.0 / 64;
 
@@ -32,8 +36,22 @@ OutboxGauge::OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Dur
     : plan_(plan),
       bytes_max_(bytes_max),
       remove_after_(remove_after),
+      pick_ups_(plan.tick),
+      mean_interval_(plan.tick),
+      mean_granted_(plan.tick),
       allowance_(plan.budget.link_bytes_per_s()),
       mean_allowance_(allowance_) {}
+
+void OutboxGauge::begin_file(Duration now) {
+  Duration elapsed = std::max(now - began_at_.value_or(now), plan_.tick);
+  // A longer time without files was a stall, or another node's turn to send.
+  if (elapsed > kStallAfter) elapsed = plan_.tick;
+  began_at_ = now;
+  mean_granted_ += (granted_time(elapsed) - mean_granted_) / kIntervalFiles;
+  mean_interval_ += (elapsed - mean_interval_) / kIntervalFiles;
+  const double share = to_seconds(mean_granted_) / to_seconds(mean_interval_);
+  mean_allowance_ = smooth(mean_allowance_, allowance_ * share, elapsed, kMeanMemory);
+}
 
 void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began,
                         Duration now) {
@@ -47,61 +65,80 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
   // A slow link's queue grows file by file. A stalled upload comes out of nothing.
   const bool grew = delay_before > tolerated / 2 && delay_before <= tolerated;
   if (delay > tolerated && grew && !in_backlog) learn_ceiling(now);
-  adapt(delay > tolerated, std::max(plan_.tick, now - began));
+  adapt(delay > tolerated);
 }
 
-std::vector<std::string> OutboxGauge::observe(const std::vector<std::string>& waiting,
+std::vector<std::string> OutboxGauge::observe(const std::vector<OutboxFile>& listing,
                                               Duration now) {
   const Duration wait = longest_wait(now);
-  const Taken taken = forget_taken(waiting, now);
-  if (!remove_after_) {
-    learn_pick_up(taken, wait, now);
-    overdue_ = std::max(longest_wait(now) - pick_up_ * 11 / 10, Duration{});
-  }
+  const TakenFiles taken = forget_taken(listing, now);
   measure(taken, now);
-  std::vector<std::string> stale;
-  std::erase_if(entries_, [&](const Entry& entry) {
-    const bool useless = remove_after_ || entry.passed_over;
-    if (!useless || now - entry.since < remove_after_.value_or(kPassedOverLife)) return false;
-    stale.push_back(entry.name);
-    return true;
-  });
-  return stale;
+  if (sees_takes(now)) {
+    learn_pick_up(taken, wait, now);
+    overdue_ = std::max(longest_wait(now) - pick_ups_.wait_max(), Duration{});
+  } else {
+    overdue_ = {};
+  }
+  return forget_stale(now);
 }
 
-OutboxGauge::Taken OutboxGauge::forget_taken(const std::vector<std::string>& waiting,
-                                             Duration now) {
-  std::set<std::string_view> strangers(waiting.begin(), waiting.end());
+void OutboxGauge::limit(std::optional<double> bytes_per_s) {
+  if (std::exchange(limit_, bytes_per_s) == bytes_per_s) return;
+  allowance_ = std::min(allowance_, top_bytes_per_s());
+  mean_allowance_ = std::min(mean_allowance_, allowance_);
+}
+
+TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Duration now) {
+  std::map<std::string_view, bool> strangers;  // whether each has been read
+  for (const OutboxFile& file : listing) strangers.emplace(file.name, file.read);
+  std::erase_if(read_, [&](const Entry& entry) { return strangers.erase(entry.name) == 0; });
   std::deque<Entry> left;
-  Taken taken;
+  TakenFiles taken;
   for (auto entry = entries_.rbegin(); entry != entries_.rend(); ++entry) {
-    if (strangers.erase(entry->name) == 0) {
-      ++taken.files;
-      taken.bytes += entry->bytes;
-      taken.largest_bytes = std::max(taken.largest_bytes, entry->bytes);
+    const auto listed = strangers.extract(entry->name);
+    if (listed && !listed.mapped()) {
+      entry->passed_over |= taken.files > 0;
+      left.push_front(std::move(*entry));
       continue;
     }
-    entry->passed_over |= taken.files > 0;
-    left.push_front(std::move(*entry));
+    taken.add({1, entry->bytes, entry->bytes});
+    if (!listed) continue;
+    read_.push_back({std::move(entry->name), entry->bytes, now});
+    read_at_ = now;
   }
   // An earlier sender's files are ahead in the queue just the same.
-  for (const std::string_view name : strangers) left.push_back({std::string(name), 0, now});
+  for (const auto& [name, read] : strangers) {
+    (read ? read_ : left).push_back({std::string(name), 0, now});
+  }
   entries_ = std::move(left);
   return taken;
 }
 
-void OutboxGauge::measure(const Taken& taken, Duration now) {
+std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
+  std::vector<std::string> stale;
+  const auto expires = [&](const Entry& entry, Duration life) {
+    if (now - entry.since >= life) stale.push_back(entry.name);
+    return now - entry.since >= life;
+  };
+  const Duration read_life = remove_after_.value_or(Duration{});
+  std::erase_if(read_, [&](const Entry& entry) { return expires(entry, read_life); });
+  std::erase_if(entries_, [&](const Entry& entry) {
+    if (!sees_takes(now)) return expires(entry, read_life);
+    return entry.passed_over && expires(entry, kPassedOverLife);
+  });
+  return stale;
+}
+
+// The one who read a file may not have been the diode, so reads count only while they go on.
+bool OutboxGauge::sees_takes(Duration now) const {
+  return !remove_after_ || (read_at_ && now - *read_at_ < *remove_after_);
+}
+
+void OutboxGauge::measure(const TakenFiles& taken, Duration now) {
   const Duration elapsed = std::max(now - observed_at_.value_or(now), plan_.tick / 2);
   observed_at_ = now;
   taken_bytes_per_s_ = smooth(taken_bytes_per_s_, taken.bytes / to_seconds(elapsed), elapsed,
-                              std::max<Duration>(12 * plan_.tick, pick_up_));
-  if (taken.files > 0 || longest_wait(now) == Duration{}) {
-    quiet_since_.reset();
-  } else if (!quiet_since_) {
-    quiet_since_ = now;
-  } else if (now - *quiet_since_ > kStallAfter) {
-    forget_rate();  // a stall says nothing about the rate
-  }
+                              std::max<Duration>(12 * plan_.tick, pick_up()));
 }
 
 Duration OutboxGauge::longest_wait(Duration now) const {
@@ -109,30 +146,19 @@ Duration OutboxGauge::longest_wait(Duration now) const {
   return next == entries_.end() ? Duration{} : now - next->since;
 }
 
-// A poller takes nothing for a while and then much at once, again and again. A slow link never
-// takes more than its rate and the file that it has begun, and a stall ends only once.
-void OutboxGauge::learn_pick_up(const Taken& taken, Duration wait, Duration now) {
-  const double steady_bytes = taken_bytes_per_s_ * to_seconds(plan_.tick);
-  if (quiet_since_ && static_cast<double>(taken.bytes - taken.largest_bytes) > 1.5 * steady_bytes) {
-    // A diode that wants two unchanged scans makes a file wait for two of its pauses.
-    const Duration quiet = now - *quiet_since_ + plan_.tick;
-    visits_.push_back({now, std::min({wait, 2 * quiet + plan_.tick, kPickUpMax})});
-  }
-  while (!visits_.empty() && now - visits_.front().at > kVisitMemory) visits_.pop_front();
-
-  Duration longest{};
-  Duration second{};
-  for (const Visit& visit : visits_) {
-    second = std::max(second, std::min(longest, visit.wait));
-    longest = std::max(longest, visit.wait);
-  }
-  // What looked like a slow link until now was only the diode's rhythm.
-  if (second > 2 * pick_up_ + 4 * plan_.tick) {
+void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration now) {
+  const Duration before = pick_up();
+  const bool polled_seldom = polls_seldom();
+  pick_ups_.observe(taken, wait, longest_wait(now) == Duration{}, now);
+  // A stall says nothing about the rate, and what looked like a slow link may have been a rhythm.
+  const bool learnt = pick_up() > 2 * before + 4 * plan_.tick;
+  if (learnt || polls_seldom() != polled_seldom || pick_ups_.quiet_for(now) > kStallAfter) {
     forget_rate();
-    mean_allowance_ = allowance_;
   }
-  pick_up_ = second;
+  if (learnt && !polls_seldom()) mean_allowance_ = allowance_;
 }
+
+bool OutboxGauge::polls_seldom() const { return pick_up() >= kSlowPickUp; }
 
 // A queue has just begun. That shows the link's rate only if the allowance was climbing, well below
 // the configured rate, and was all in use. Otherwise the diode may only have been late once.
@@ -144,33 +170,50 @@ void OutboxGauge::learn_ceiling(Duration now) {
 }
 
 void OutboxGauge::forget_rate() {
-  allowance_ = plan_.budget.link_bytes_per_s();
+  allowance_ = top_bytes_per_s();
   ceiling_.reset();
 }
 
-void OutboxGauge::adapt(bool queueing, Duration elapsed) {
-  const double link = plan_.budget.link_bytes_per_s();
+void OutboxGauge::adapt(bool queueing) {
   if (queueing) {
     allowance_ = std::clamp(kFall * taken_bytes_per_s_, kFall * allowance_, allowance_);
+  } else if (polls_seldom()) {
+    allowance_ = top_bytes_per_s();
   } else {
-    allowance_ = std::min(allowance_ * kClimb, ceiling_ ? ceiling_->bytes_per_s : link);
+    allowance_ *= kClimb;
+    if (ceiling_) allowance_ = std::min(allowance_, ceiling_->bytes_per_s);
   }
-  allowance_ = std::clamp(allowance_, link * kAllowanceShareMin, link);
-  mean_allowance_ = smooth(mean_allowance_, allowance_, elapsed, 20s);
+  allowance_ = std::clamp(allowance_, least_bytes_per_s(), top_bytes_per_s());
+}
+
+double OutboxGauge::top_bytes_per_s() const {
+  const double link = plan_.budget.link_bytes_per_s();
+  const double visits = polls_seldom() ? kVisitShare * pick_ups_.visit_bytes_per_s() : link;
+  return std::max(std::min({link, visits, limit_.value_or(link)}), least_bytes_per_s());
+}
+
+double OutboxGauge::least_bytes_per_s() const {
+  const double least = plan_.budget.link_bytes_per_s() * kAllowanceShareMin;
+  return std::min(least, limit_.value_or(least));
+}
+
+// Of a time without files only the least allowance is made up for, and evenly over the next files.
+// One large file after each pause would cause the next pause, and hide a poller's rhythm.
+Duration OutboxGauge::granted_time(Duration elapsed) const {
+  const double made_up_s = to_seconds(mean_interval_) * least_bytes_per_s() / allowance_;
+  return std::max(std::min(elapsed, plan_.tick * 3 / 2), from_seconds(made_up_s));
 }
 
 void OutboxGauge::grant(Credit& credit, Duration elapsed) const {
-  // Of a time without files only the least allowance is made up for, or each pause would end in a
-  // burst that causes the next.
-  const double least_share = plan_.budget.link_bytes_per_s() * kAllowanceShareMin / allowance_;
-  const Duration made_up = from_seconds(to_seconds(std::min<Duration>(elapsed, 10s)) * least_share);
-  credit.earn(allowance_, elapsed, std::max(plan_.tick * 3 / 2, made_up));
+  const Duration granted = granted_time(elapsed);
+  credit.earn(allowance_, granted, std::max(granted, plan_.tick * 3 / 2));
 }
 
 bool OutboxGauge::full() const {
   uint64_t bytes = plan_.file_bytes_max;
   for (const Entry& entry : entries_) bytes += entry.bytes;
-  return overdue_ > patience() || (bytes > bytes_max_ && !entries_.empty());
+  for (const Entry& entry : read_) bytes += entry.bytes;
+  return overdue_ > patience() || (bytes > bytes_max_ && entries_.size() + read_.size() > 0);
 }
 
 }  // namespace weir

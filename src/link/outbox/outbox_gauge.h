@@ -1,5 +1,7 @@
 // Judges from the files that wait in the outbox how much the diode takes. The outbox is a queue, so
 // whatever waits in it delays the next live span: the aim is that nothing waits beyond one pick-up.
+//
+// The *allowance* is the rate that repeats may fill the link up to.
 #pragma once
 
 #include <deque>
@@ -7,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "link/outbox/outbox.h"
+#include "link/outbox/pick_up_meter.h"
 #include "link/plan/credit.h"
 #include "link/plan/plan.h"
 
@@ -14,15 +18,19 @@ namespace weir {
 
 class OutboxGauge {
  public:
-  // With `remove_after`, the diode never deletes, so waiting files say nothing about it.
+  // With `remove_after`, the diode never deletes. A file then counts as taken once it has been
+  // read. Where the outbox does not show that, waiting files say nothing about the diode.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
+  void begin_file(Duration now);
   // A file that took from `began` to `now` to write. Behind a backlog, live spans wait at the
   // office anyway, so a short queue costs nothing and keeps the link full.
   void wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began, Duration now);
   // Takes a listing, once a tick. Returns the files to remove: those that the diode passed over
   // long ago, or that one which never deletes has had its time to read.
-  std::vector<std::string> observe(const std::vector<std::string>& waiting, Duration now);
+  std::vector<std::string> observe(const std::vector<OutboxFile>& listing, Duration now);
+  // Holds the allowance below a rate that is known some other way, or lets go of it.
+  void limit(std::optional<double> bytes_per_s);
 
   // No more files should be written.
   bool full() const;
@@ -30,12 +38,13 @@ class OutboxGauge {
   Duration patience() const { return std::max<Duration>(4 * plan_.tick, 400ms); }
   size_t waiting_files() const { return entries_.size(); }
   double taken_bytes_per_s() const { return taken_bytes_per_s_; }
-  // The time between a polling diode's visits, once it has shown twice.
-  Duration pick_up() const { return pick_up_; }
+  // How long files wait for a diode that polls.
+  Duration pick_up() const { return pick_ups_.pick_up(); }
 
   // Adds what repeats may use of the time since the last file. The allowance falls quickly while
   // files queue, and climbs back to the link's rate.
   void grant(Credit& credit, Duration elapsed) const;
+  // What has been granted lately, over all the time: also that in which no file could be written.
   double mean_allowance_bytes_per_s() const { return mean_allowance_; }
 
  private:
@@ -45,15 +54,6 @@ class OutboxGauge {
     Duration since{};
     bool passed_over = false;  // a later file was taken
   };
-  struct Taken {
-    size_t files = 0;
-    uint64_t bytes = 0;
-    uint64_t largest_bytes = 0;
-  };
-  struct Visit {
-    Duration at{};
-    Duration wait{};
-  };
 
   // A rate that a slow link was found to carry without a queue.
   struct Ceiling {
@@ -61,23 +61,33 @@ class OutboxGauge {
     Duration until{};
   };
 
-  Taken forget_taken(const std::vector<std::string>& waiting, Duration now);
+  TakenFiles forget_taken(const std::vector<OutboxFile>& listing, Duration now);
+  std::vector<std::string> forget_stale(Duration now);
+  bool polls_seldom() const;
+  bool sees_takes(Duration now) const;
   Duration longest_wait(Duration now) const;
-  void learn_pick_up(const Taken& taken, Duration wait, Duration now);
-  void measure(const Taken& taken, Duration now);
+  void learn_pick_up(const TakenFiles& taken, Duration wait, Duration now);
+  void measure(const TakenFiles& taken, Duration now);
   void learn_ceiling(Duration now);
-  void adapt(bool queueing, Duration elapsed);
+  void adapt(bool queueing);
   void forget_rate();
+  double top_bytes_per_s() const;
+  double least_bytes_per_s() const;
+  Duration granted_time(Duration elapsed) const;
 
   const Plan& plan_;
   uint64_t bytes_max_;
   std::optional<Duration> remove_after_;
-  std::deque<Entry> entries_;  // oldest first
-  std::deque<Visit> visits_;
-  std::optional<Duration> quiet_since_;  // files have waited, and none was taken
+  std::optional<double> limit_;
+  std::deque<Entry> entries_;  // not taken yet, oldest first
+  std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
+  std::optional<Duration> read_at_;
+  PickUpMeter pick_ups_;
   std::optional<Duration> observed_at_;
-  Duration pick_up_{};
-  Duration overdue_{};  // the wait of the next file in line, beyond the usual pick-up
+  std::optional<Duration> began_at_;
+  Duration mean_interval_;  // between files
+  Duration mean_granted_;   // the part of that which a file had the allowance of
+  Duration overdue_{};      // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
   Duration delay_{};  // of the last file
   std::optional<Ceiling> ceiling_;

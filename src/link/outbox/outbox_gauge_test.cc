@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
+#include "relay/diode.h"
+
 namespace weir {
 namespace {
 
@@ -13,6 +17,7 @@ class Uploads {
     gauge_.observe({}, now_);
     const double bytes = std::min(kWantedBytesPerS * to_seconds(interval_), granted(interval_));
     const Duration took = takes(bytes);
+    gauge_.begin_file(now_);
     gauge_.wrote("file", static_cast<uint64_t>(bytes), false, now_, now_ + took);
     interval_ = std::max(took, plan_.tick);
     now_ += interval_;
@@ -70,6 +75,205 @@ TEST(OutboxGauge, ThePlannedRateFollowsInTimeHoweverFewTheFiles) {
   Uploads link;
   for (int file = 0; file < 150; ++file) link.upload([](double) { return 1s; });
   EXPECT_LT(link.planned(), 1.1 * link.allowed());
+}
+
+// A sender with 3 Mbit/s of live data and 240 of repeats, a folder, and the relay's diode.
+class Folder {
+ public:
+  explicit Folder(const DiodeFaults& faults, std::optional<Duration> remove_after = {})
+      : diode_(faults), gauge(plan_, uint64_t{8} << 30, remove_after) {}
+
+  void run_for(Duration length) {
+    lag_max = {};
+    uint64_t bytes = 0;
+    double planned_bytes = 0;
+    for (const Duration end = now_ + length; now_ < end; now_ += 4ms) {
+      if (now_ % plan_.tick == Duration{}) tick();
+      carry();
+      planned_bytes += std::min(gauge.mean_allowance_bytes_per_s(), wanted_bytes_per_s) * 0.004;
+      for (const DiodeFile& file : diode_.deliver(now_)) {
+        bytes += file.size;
+        lag_max = std::max(lag_max, now_ - complete_at_);
+        complete_at_ = std::max(complete_at_, Duration(std::stoll(file.name)));
+      }
+    }
+    planned_mbit = 8e-6 * planned_bytes / to_seconds(length);
+    carried_mbit = 8e-6 * static_cast<double>(bytes) / to_seconds(length);
+  }
+
+  void set_mode(DiodeMode mode) {
+    DiodeFaults faults = diode_.faults();
+    faults.mode = mode;
+    diode_.set_faults(faults, now_);
+  }
+
+  double wanted_bytes_per_s = 30e6;
+  bool reads_show = true;
+  Duration lag_max{};
+  double carried_mbit = 0;
+  double planned_mbit = 0;  // what the sender would state its catch-up by
+  int removed_unread = 0;
+
+ private:
+  struct File {
+    uint64_t bytes = 0;
+    bool read = false;
+    int scans = 0;
+  };
+
+  void tick() {
+    std::vector<OutboxFile> listing;
+    for (const auto& [name, file] : files_) listing.push_back({name, file.read && reads_show});
+    for (const std::string& name : gauge.observe(listing, now_)) {
+      removed_unread += files_.extract(name).mapped().read ? 0 : 1;
+    }
+    if (gauge.full()) return;
+    const Duration elapsed = now_ - std::exchange(wrote_at_, now_);
+    gauge.grant(credit_, elapsed);
+    const double live = 375e3 * to_seconds(elapsed);
+    wanted_.earn(wanted_bytes_per_s, elapsed, 10s);
+    const double allowed = std::min(credit_.bytes(), wanted_.bytes());
+    const auto bytes =
+        std::min(static_cast<uint64_t>(std::max(live, allowed)) + 500, plan_.file_bytes_max);
+    credit_.spend(bytes);
+    wanted_.spend(bytes);
+    const std::string name = fmt::format("{:016}", now_.count());
+    files_[name] = {bytes};
+    gauge.begin_file(now_);
+    gauge.wrote(name, bytes, false, now_, now_);
+  }
+
+  void carry() {
+    const DiodeFaults& faults = diode_.faults();
+    if (found_.empty() && now_ - scanned_at_ >= from_seconds(faults.scan_s)) {
+      scanned_at_ = now_;
+      for (auto& [name, file] : files_) {
+        if (!file.read && ++file.scans >= (faults.two_scans ? 2 : 1)) found_.insert(name);
+      }
+    }
+    while (!found_.empty() && diode_.takes()) {
+      const auto file = files_.find(found_.extract(found_.begin()).value());
+      if (file == files_.end()) continue;
+      diode_.take({file->first, file->second.bytes}, now_);
+      file->second.read = true;
+      if (!faults.never_delete) files_.erase(file);
+    }
+  }
+
+  const Plan plan_{Budget{}};
+  Diode diode_;
+  std::map<std::string, File> files_;
+  std::set<std::string> found_;
+  Credit credit_;
+  Credit wanted_;
+  Duration now_{};
+  Duration wrote_at_{};
+  Duration scanned_at_{};
+  Duration complete_at_{};
+
+ public:
+  OutboxGauge gauge;
+};
+
+struct Poller {
+  DiodeFaults faults;
+  double wanted_mbit = 240;
+  double carried_mbit_min = 235;
+};
+
+TEST(OutboxGauge, APollerCostsItsPickUpAndCarriesWhatIsPlanned) {
+  for (const auto& [faults, wanted_mbit, carried_mbit_min] : std::vector<Poller>{
+           {{.mbit = 1000, .files_per_s = 50, .scan_s = 10}},
+           {{.mbit = 1000, .files_per_s = 20, .scan_s = 10}},
+           {{.mbit = 1000, .scan_s = 10}},
+           {{.mbit = 1000, .scan_s = 2}},
+           {{.mbit = 1000, .scan_s = 30}},
+           {{.scan_s = 10}},
+           {{.scan_s = 10}, 3, 2.9},
+           {{.scan_s = 10, .two_scans = true}},
+           {{.mbit = 1000, .files_per_s = 50, .scan_s = 10, .two_scans = true}},
+           {{.mbit = 1000, .files_per_s = 50, .scan_s = 10, .two_scans = true}, 3, 2.9},
+           {{.mbit = 1000, .scan_s = 10}, 950, 700},
+           {{.mbit = 100, .scan_s = 10}, 240, 75},
+           {{.mbit = 100, .scan_s = 10, .two_scans = true}, 240, 75}}) {
+    SCOPED_TRACE(testing::Message() << to_json(faults) << " " << wanted_mbit);
+    const double pick_up_s = faults.scan_s * (faults.two_scans ? 2 : 1);
+    Folder link(faults);
+    link.wanted_bytes_per_s = wanted_mbit * 1e6 / 8;
+    link.run_for(from_seconds(6 * pick_up_s));
+    link.run_for(4min);
+    EXPECT_LT(to_seconds(link.lag_max), pick_up_s + 1);
+    EXPECT_NEAR(to_seconds(link.gauge.pick_up()), pick_up_s, 1);
+    EXPECT_GT(link.carried_mbit, carried_mbit_min);
+    EXPECT_NEAR(link.planned_mbit, link.carried_mbit, 0.1 * link.carried_mbit);
+  }
+}
+
+TEST(OutboxGauge, APollerIsBelievedFromItsFirstVisit) {
+  for (const bool two_scans : {false, true}) {
+    const Duration pick_up = two_scans ? 20s : 10s;
+    Folder link({.mbit = 1000, .files_per_s = 50, .scan_s = 10, .two_scans = two_scans});
+    link.run_for(2 * pick_up + 5s);
+    link.run_for(1min);
+    EXPECT_LT(link.lag_max, pick_up + 1s);
+  }
+}
+
+TEST(OutboxGauge, AStallOfASlowLinkIsNoPoll) {
+  Folder link({.mbit = 100});
+  link.run_for(1min);
+  link.set_mode(DiodeMode::stall);
+  link.run_for(10s);
+  link.set_mode(DiodeMode::pass);
+  link.run_for(8s);
+  EXPECT_EQ(link.gauge.pick_up(), 0s);
+  link.run_for(1min);
+  EXPECT_LT(link.lag_max, 1s);
+}
+
+TEST(OutboxGauge, ASlowLinkIsNotTakenForAPoller) {
+  for (const double mbit : {20, 40, 100, 200}) {
+    SCOPED_TRACE(mbit);
+    Folder link({.mbit = mbit});
+    link.run_for(1min);
+    link.run_for(10min);
+    EXPECT_LT(link.lag_max, 1s);
+    EXPECT_GT(link.carried_mbit, 0.8 * mbit);
+    EXPECT_NEAR(link.planned_mbit, link.carried_mbit, 0.15 * link.carried_mbit);
+  }
+}
+
+TEST(OutboxGauge, ADiodeThatIsShortOfFilesIsPlannedByWhatItCarries) {
+  for (const double files_per_s : {0.5, 2.0, 7.0}) {
+    SCOPED_TRACE(files_per_s);
+    Folder link({.files_per_s = files_per_s});
+    link.run_for(2min);
+    link.run_for(5min);
+    EXPECT_LT(link.planned_mbit, 1.15 * link.carried_mbit);
+  }
+}
+
+TEST(OutboxGauge, NoFileIsRemovedUnreadBeforeASlowDiodeThatNeverDeletes) {
+  for (const double scan_s : {0, 10}) {
+    SCOPED_TRACE(scan_s);
+    Folder link({.mbit = 80, .scan_s = scan_s, .never_delete = true}, 30s);
+    link.run_for(2min);
+    link.run_for(5min);
+    EXPECT_EQ(link.removed_unread, 0);
+    EXPECT_LT(to_seconds(link.lag_max), scan_s + 1);
+    EXPECT_GT(link.carried_mbit, 60);
+  }
+}
+
+TEST(OutboxGauge, WhereReadsStopShowingFilesAreRemovedByAge) {
+  Folder link({.never_delete = true}, 5s);
+  link.run_for(10s);
+  link.reads_show = false;
+  link.run_for(30s);
+  link.run_for(1min);
+  EXPECT_LT(link.lag_max, 200ms);
+  EXPECT_GT(link.carried_mbit, 235);
+  EXPECT_LT(link.gauge.waiting_files(), 75);
 }
 
 }  // namespace

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kRetryInterval = 250ms;
 constexpr Duration kCheckInterval = 2s;
 constexpr Duration kProbeAfter = 2s;
+// A diode that loses large files would otherwise leave the office with nothing to diagnose it by.
+constexpr int kLargeFilesInARowMax = 100;
 constexpr Duration kReliefAfter = 2s;
 // A small test write may succeed where files fail, so a failure is remembered for this long.
 constexpr Duration kBrokenMemory = 30s;
@@ -19,6 +21,14 @@ std::string file_name(const Manifest& manifest, uint64_t random) {
                      random >> 32, kDiodeFileSuffix);
 }
 
+Result<std::vector<OutboxFile>> list_files(Outbox& outbox) {
+  WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
+  std::vector<OutboxFile> files;
+  files.reserve(names.size());
+  for (const std::string& name : names) files.push_back({name, outbox.has_been_read(name)});
+  return files;
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
@@ -28,6 +38,7 @@ Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
       connections_{{options.outbox, "outbox"}},
       source_(std::move(source)),
       keys_(options.keys),
+      remove_after_(options.remove_after.value_or(Duration{})),
       gauge_(plan, options.outbox_bytes_max, options.remove_after),
       retry_at_(runtime.now()),
       check_at_(runtime.now()) {
@@ -58,8 +69,8 @@ void Dispatcher::survey() {
   surveying_ = true;
   const auto connection = next_connection();
   runtime_.offload(
-      connection->lane, [outbox = connection->outbox] { return outbox->waiting(); },
-      lifetime_.guard([this, connection](const Result<std::vector<std::string>>& waiting) {
+      connection->lane, [outbox = connection->outbox] { return list_files(*outbox); },
+      lifetime_.guard([this, connection](const Result<std::vector<OutboxFile>>& waiting) {
         surveying_ = false;
         if (!waiting.ok()) return failed(waiting.status());
         for (std::string& name : gauge_.observe(*waiting, runtime_.now())) {
@@ -108,7 +119,9 @@ bool Dispatcher::ready() const {
 bool Dispatcher::flowing() const { return stalled_for() == Duration{}; }
 
 bool Dispatcher::wants_probe() const {
-  return full_since_ && !probed_ && !awaits_upload() && runtime_.now() - *full_since_ > kProbeAfter;
+  if (awaits_upload()) return false;
+  if (full_since_) return !probed_ && runtime_.now() - *full_since_ > kProbeAfter;
+  return large_files_in_a_row_ >= kLargeFilesInARowMax && ready();
 }
 
 bool Dispatcher::wants_relief() const {
@@ -145,9 +158,11 @@ uint64_t Dispatcher::next_counter(uint64_t session) const {
 void Dispatcher::send(Cargo cargo, Task done) {
   const auto connection = next_connection();
   cargo.manifest.counter = next_counter(cargo.manifest.session);
+  cargo.manifest.outbox = {.bytes_before = bytes_, .remove_after = remove_after_};
   connection->upload = {++uploads_begun_, runtime_.now(), cargo.manifest.session,
                         cargo.manifest.counter};
   probed_ = full_since_.has_value();
+  gauge_.begin_file(runtime_.now());
   std::string name = file_name(cargo.manifest, runtime_.random());
   auto shared = std::make_shared<Cargo>(std::move(cargo));
   runtime_.offload(
@@ -197,6 +212,7 @@ void Dispatcher::sent(Connections::iterator connection, std::string name,
   }
   ++files_;
   bytes_ += *size;
+  large_files_in_a_row_ = *size > kSmallFileBytes ? large_files_in_a_row_ + 1 : 0;
   failing_since_.reset();
   broken_at_.reset();
   check_at_ = runtime_.now() + kCheckInterval;

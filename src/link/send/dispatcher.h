@@ -36,8 +36,9 @@ class Dispatcher {
   bool ready() const;
   // Whether files are leaving about as fast as they are made.
   bool flowing() const;
-  // Whether to send one heartbeat into a stalled outbox. If the diode takes it, the files before it
-  // were passed over, and hold nothing up any more.
+  // Whether to send a heartbeat out of turn. One goes into a stalled outbox: if the diode takes it,
+  // the files before it were passed over, and hold nothing up any more. And one follows each
+  // hundred large files, in case only small ones cross.
   bool wants_probe() const;
   // The packets of a file that could not be written, which belong in the next.
   std::optional<Cargo> take_returned();
@@ -47,6 +48,8 @@ class Dispatcher {
   // Whether writing has failed for a while, for a reason that another node may not have.
   bool wants_relief() const;
 
+  // Holds the link below this rate, or lets go of it.
+  void limit(std::optional<double> bytes_per_s) { gauge_.limit(bytes_per_s); }
   const OutboxGauge& gauge() const { return gauge_; }
   uint64_t files() const { return files_; }
   uint64_t bytes() const { return bytes_; }
@@ -86,6 +89,7 @@ class Dispatcher {
   std::shared_ptr<std::mutex> cutting_ = std::make_shared<std::mutex>();
   std::string source_;
   std::vector<SigningKey> keys_;
+  Duration remove_after_;
   OutboxGauge gauge_;
 
   Upload newest_written_;
@@ -99,6 +103,7 @@ class Dispatcher {
   bool surveying_ = false;
   bool checking_ = false;
   bool probed_ = false;
+  int large_files_in_a_row_ = 0;
   std::deque<Cargo> returned_;
   uint64_t uploads_begun_ = 0;
   uint64_t files_ = 0;

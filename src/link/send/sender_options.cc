@@ -23,7 +23,8 @@ const Text kSshKeyFile{"link.ssh_key_file", "", "The private key to log in to SF
 const Setting<ByteSize> kOutboxMax{"link.outbox_max", "2GiB", "The most that waits in the outbox."};
 const Setting<Duration> kRemoveAfter{
     "link.remove_after", "0",
-    "For a diode that never deletes: the sender removes its files this long after writing them."};
+    "For a diode that never deletes: the sender removes each file this long after the diode has "
+    "read it, or after writing it where reads do not show."};
 
 Result<std::unique_ptr<Outbox>> open_outbox(const Settings& settings, FileSystem& fs,
                                             const std::string& node) {
@@ -32,8 +33,10 @@ Result<std::unique_ptr<Outbox>> open_outbox(const Settings& settings, FileSystem
   const size_t scheme_size = place.find("://");
   if (scheme_size == std::string::npos) {
     const std::string folder = settings.path(kOutbox);
-    const std::string staging = settings.path(kStaging);
-    return folder_outbox(fs, folder, (staging.empty() ? folder : staging) + "/.staging-" + node);
+    const std::string beside = settings.path(kStaging);
+    const std::string staging = (beside.empty() ? folder : beside) + "/.staging-" + node;
+    const bool mirrored = settings.get(kRemoveAfter) > Duration{};
+    return mirrored ? mirrored_folder_outbox(folder, staging) : folder_outbox(fs, folder, staging);
   }
   UrlOutboxOptions options{.url = place.ends_with('/') ? place : place + '/',
                            .node = node,
