@@ -113,3 +113,29 @@ def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster,
         wait_until(lambda: plant.write("clock v=1") or count_on(node) == 0, f"expiry on {node}")
     audit = "SELECT detail FROM audit WHERE action = 'retention'"
     assert "going from 5y to" in wait_until(lambda: cluster.rows(audit), "an audit row")[0][0]
+
+
+def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "4s"})
+    plant, node, backup = cluster.substations[0], cluster.replicas()[0], tmp_path / "backup"
+
+    def rows_in_backup():
+        return sum(map(int, re.findall(r"(\d+) rows", weir("verify-backup", backup).stdout)))
+
+    plant.write("\n".join(f"old v={time} {time}" for time in range(10_000)))
+    cluster.wait_current(plant)
+    admin(node, "backup", backup)
+    for replica in cluster.replicas():
+        wait_until(lambda: plant.write("clock v=1") or count_on(replica) == 0, "expiry")
+    admin(node, "backup", backup)
+    assert rows_in_backup() >= 10_000
+
+    admin(node, "backup", backup, "--prune")
+    assert 0 < rows_in_backup() < 10_000
+    rotten = next(backup.glob("**/*.span"))
+    rotten.write_bytes(rotten.read_bytes()[:-1])
+    verdict = weir("verify-backup", backup, check=False)
+    assert verdict.returncode != 0 and rotten.name in verdict.stdout
+    rotten.unlink()
+    admin(node, "backup", backup)
+    assert rows_in_backup() > 0

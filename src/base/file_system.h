@@ -48,6 +48,7 @@ class FileSystem {
   virtual Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) = 0;
   // Names of the files and folders directly inside, sorted.
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
+  // A file, or a folder.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
   // A file, or a folder with all that it holds. A missing path is fine.
   virtual Status remove(const std::string& path) = 0;

@@ -2,6 +2,8 @@
 
 #include <filesystem>
 
+#include "base/hash.h"
+#include "cli/chains.h"
 #include "cli/command.h"
 #include "cli/owner.h"
 #include "node/host.h"
@@ -11,28 +13,7 @@ namespace {
 
 namespace json = boost::json;
 
-// From the first replica that can. Prints what it says.
-Status back_up_chain(const Credentials& credentials, const json::value& chain,
-                     const std::string& folder, const std::string& word) {
-  const std::string source(chain.at("source").as_string());
-  const Target::Call call{.method = "POST",
-                          .path = "/admin/backup",
-                          .parameters = {{"source", source}, {"folder", folder}, {"word", word}},
-                          .timeout = 0s};
-  Status outcome = unavailable("it has no replicas");
-  for (const json::value& url : chain.at("replicas").as_array()) {
-    const Target replica{std::string(url.as_string()), credentials};
-    const Result<json::object> said = replica.fetch_json(call);
-    outcome = said.status();
-    if (absl::IsUnavailable(outcome)) continue;
-    WEIR_TRY(outcome);
-    fmt::print("{}\n", std::string_view(said->at("done").as_string()));
-    break;
-  }
-  return outcome;
-}
-
-Status back_up(const Target& target, const std::string& relative_folder) {
+Status back_up(const Target& target, const std::string& relative_folder, bool prune) {
   WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
 
@@ -44,13 +25,38 @@ Status back_up(const Target& target, const std::string& relative_folder) {
   }));
   size_t failed = 0;
   for (const json::value& chain : status["chains"].get_array()) {
-    const Status saved = back_up_chain(target.credentials, chain, folder, word);
+    const std::string source(chain.at("source").as_string());
+    const Status saved = ask_a_replica(target.credentials, chain,
+                                       {.method = "POST",
+                                        .path = "/admin/backup",
+                                        .parameters = {{"source", source},
+                                                       {"folder", folder},
+                                                       {"word", word},
+                                                       {"prune", fmt::to_string(prune)}},
+                                        .timeout = 0s});
     if (saved.ok()) continue;
     ++failed;
-    fmt::print(stderr, "{}: {}\n", std::string_view(chain.at("source").as_string()),
-               message_of(saved));
+    fmt::print(stderr, "{}: {}\n", source, message_of(saved));
   }
   return failed == 0 ? ok() : unavailable("{} chains are not backed up", failed);
+}
+
+Status verify(const std::string& folder) {
+  FileSystem& fs = posix_file_system();
+  const std::string scratch =
+      std::filesystem::temp_directory_path() / ("weir-verify-" + to_hex(secure_random(8)));
+  const auto checks = office::verify_office_backup(fs, folder, scratch);
+  WEIR_TRY(fs.remove(scratch));
+  WEIR_TRY(checks.status());
+  bool sound = true;
+  for (const auto& [path, check] : *checks) {
+    fmt::print("{}: {} rows, {} files, {}\n", path, check.row_count, check.file_count,
+               check.faults.empty() ? "sound" : "FAULTY");
+    for (const std::string& fault : check.faults) fmt::print("  {}\n", fault);
+    sound = sound && check.faults.empty();
+  }
+  if (sound) return ok();
+  return corrupt("the backup is faulty. Move any file named above out of it, and back up again");
 }
 
 // No backup can know what was revoked after it, so only the operator can tell.
@@ -102,8 +108,16 @@ const Command kBackup("backup", "Bring a backup of the running office up to date
                       [](Arguments& arguments) {
                         auto folder = arguments.required<std::string>(
                             "folder", "At the same path here and on every office node");
+                        auto prune = arguments.flag(
+                            "--prune", "Erase from the backup what retention has erased");
                         auto target = arguments.target();
-                        return [=] { return back_up(*target, *folder); };
+                        return [=] { return back_up(*target, *folder, *prune); };
+                      });
+
+const Command kVerify("verify-backup", "Read every row of a backup, and check that none is missing",
+                      [](Arguments& arguments) {
+                        auto folder = arguments.required<std::string>("folder", "The backup");
+                        return [=] { return verify(*folder); };
                       });
 
 const Command kRestore("restore", "Fill a stopped office node's data folder from a backup",

@@ -119,8 +119,33 @@ Result<std::vector<std::string>> Disk::list(const std::string& folder) {
 
 Status Disk::rename(const std::string& from, const std::string& to) {
   WEIR_TRY(begin_change());
+  if (folders_.contains(from) && has_folder(folder_of(to))) return rename_folder(from, to);
   if (!names_.contains(from) || !has_folder(folder_of(to))) return not_found("no {}", from);
   if (from != to) rebind({{from, nullptr}, {to, names_.at(from)}});
+  return ok();
+}
+
+// Durable at once, as all changes to folders are here.
+Status Disk::rename_folder(const std::string& from, const std::string& to) {
+  const auto move_all = [&](auto& paths, auto path_of) {
+    for (auto next = paths.begin(); next != paths.end();) {
+      auto one = next++;
+      if (!(std::string(path_of(*one)) + "/").starts_with(from + "/")) continue;
+      auto node = paths.extract(one);
+      if constexpr (requires { node.key(); }) {
+        node.key().replace(0, from.size(), to);
+      } else {
+        node.value().replace(0, from.size(), to);
+      }
+      paths.insert(std::move(node));
+    }
+  };
+  for (const std::string& folder : folders_) {
+    if ((folder + "/").starts_with(from + "/")) WEIR_TRY(sync_folder(folder));
+  }
+  move_all(folders_, std::identity());
+  move_all(names_, [](const auto& name) { return name.first; });
+  move_all(durable_names_, [](const auto& name) { return name.first; });
   return ok();
 }
 

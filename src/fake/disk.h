@@ -57,6 +57,7 @@ class Disk final : public FileSystem {
 
   Status begin_read(const std::string& path, std::optional<uint64_t> offset) const;
   Status begin_change();
+  Status rename_folder(const std::string& from, const std::string& to);
   void rebind(const Names& change);
   void make_durable(const Names& change);
   bool has_folder(const std::string& folder) const;

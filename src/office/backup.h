@@ -1,9 +1,12 @@
 // An office's backup is a folder that holds the directory, and a store's backup for each chain.
 // Office nodes write it themselves, so they must all see it at one path.
+//
+// What a chain's backup sets aside goes to earlier/SOURCE/NUMBER, as an office's backup of that one
+// chain.
 #pragma once
 
 #include "office/office.h"
-#include "store/backup.h"
+#include "store/backup/backup.h"
 
 namespace weir::office {
 
@@ -18,8 +21,9 @@ class ChainBackup {
   // On the loop. `unavailable` unless this node has an open replica.
   static Result<ChainBackup> prepare(const Office& office, const std::string& source);
 
-  // Blocks. Only one at a time may write to a folder.
-  Result<BackupReport> write(FileSystem& fs, const std::string& folder);
+  // Blocks. Only one at a time may write to a folder. Returns what it did, for the operator. With
+  // `prune`, the backup forgets the rows that the store has erased, and those set aside.
+  Result<std::string> write(FileSystem& fs, const std::string& folder, bool prune);
 
  private:
   ChainBackup(Store& store, Directory directory)
@@ -29,6 +33,11 @@ class ChainBackup {
   Backup store_;
   Directory directory_;
 };
+
+// Reads all of a backup, and of what it has set aside, several chains at a time. By chain folder.
+Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
+                                                                const std::string& folder,
+                                                                const std::string& scratch);
 
 // The directory in a backup, which must know of `node`.
 Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,

@@ -82,9 +82,7 @@ Result<std::string> back_up(Environment environment, const Office& office,
               await<Result<ChainBackup>>(
                   environment.runtime, kCommandTimeout,
                   [&office, source](auto reply) { reply(ChainBackup::prepare(office, source)); }));
-  WEIR_ASSIGN(const BackupReport report, backup.write(environment.fs, folder));
-  return fmt::format("{}: through position {}; {} files kept, {} files and {} bytes copied", source,
-                     report.position, report.files_kept, report.files_copied, report.bytes_copied);
+  return backup.write(environment.fs, folder, request.parameter("prune") == "true");
 }
 
 HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& request) {

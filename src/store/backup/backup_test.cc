@@ -1,20 +1,43 @@
-#include "store/backup.h"
+#include "store/backup/backup.h"
 
 #include <ranges>
 
+#include "base/test_golden.h"
+#include "store/backup/files.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
 namespace {
 
+Result<BackupReport> write_backup(Store& store, fake::Disk& disk) {
+  return Backup(store).write(disk, "backup", [&]() -> Result<std::string> {
+    WEIR_TRY(disk.make_folder("aside"));
+    return fmt::format("aside/{}", must(disk.list("aside")).size());
+  });
+}
+
 class BackupTest : public testing::Test {
  protected:
-  Result<BackupReport> back_up() { return Backup(*node.store).write(node.machine.disk, "backup"); }
+  Result<BackupReport> back_up() { return write_backup(*node.store, node.machine.disk); }
 
-  BackupReport restore() {
+  BackupCheck check(const std::string& backup = "backup") {
+    return must(verify_backup(node.machine.disk, backup, "scratch"));
+  }
+
+  void keep_only(const RetentionSetting& setting) {
+    node.options.retention = setting.keep;
+    node.options.retention_rules = setting.rules;
+    node.start();
+    world.scheduler.run_for(5s);
+  }
+
+  BackupReport restore(const std::string& backup = "backup") {
+    EXPECT_EQ(check(backup).faults.empty(), !damaged)
+        << testing::PrintToString(check(backup).faults);
+    node.options = office_options();
     node.stop();
     EXPECT_EQ(node.machine.disk.remove("data"), ok());
-    BackupReport report = must(restore_backup(node.machine.disk, "backup", "data"));
+    BackupReport report = must(restore_backup(node.machine.disk, backup, "data"));
     node.power_cycle();
     return report;
   }
@@ -22,6 +45,7 @@ class BackupTest : public testing::Test {
   World world;
   Chain chain{1};
   Node node{world, "a"};
+  bool damaged = false;
 };
 
 TEST_F(BackupTest, ALaterBackupCopiesOnlyWhatIsNew) {
@@ -40,7 +64,7 @@ TEST_F(BackupTest, ALaterBackupCopiesOnlyWhatIsNew) {
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
-TEST_F(BackupTest, FollowsCompactionExpiryAndLineageBreaks) {
+TEST_F(BackupTest, KeepsWhatExpiresAcrossCompactionAndLineageBreaksUntilItIsPruned) {
   node.options.retention = 400s;
   node.start();
   Chain rebuilt(2);
@@ -57,6 +81,17 @@ TEST_F(BackupTest, FollowsCompactionExpiryAndLineageBreaks) {
   }
   const Table table = node.table();
   const size_t file_count = node.span_files().size();
+  const fake::Disk::Image image = node.machine.disk.image();
+  const uint64_t offset = node.store->shown(Position{}).value;
+  restore();
+  Table whole = chain.table_at(chain.last().position);
+  rebuilt.play({Position{}, rebuilt.last().position}, whole, offset);
+  EXPECT_EQ(node.table(), whole);
+
+  node.stop();
+  node.machine.disk.restore(image);
+  node.start();
+  must(Backup(*node.store).write_and_prune(node.machine.disk, "backup"));
   EXPECT_EQ(restore().damaged.size(), 0);
   EXPECT_EQ(node.span_files().size(), file_count);
   EXPECT_EQ(node.table(), table);
@@ -91,7 +126,7 @@ TEST_F(BackupTest, RefusesAnotherHistoryAndAFolderInUse) {
   other.offer(other_chain.sealed);
   chain.add_seals(3);
   node.offer(chain.sealed);
-  ASSERT_TRUE(Backup(*other.store).write(node.machine.disk, "backup").ok());
+  ASSERT_TRUE(write_backup(*other.store, node.machine.disk).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(back_up().status()));
   EXPECT_TRUE(
       absl::IsFailedPrecondition(restore_backup(node.machine.disk, "backup", "data").status()));
@@ -129,7 +164,7 @@ TEST_F(BackupTest, RefusesAHistoryThatPartedInsideAFile) {
   add_seal(rival, "rival", 5);
   Node other(world, "b");
   other.offer(rival.sealed);
-  ASSERT_TRUE(Backup(*other.store).write(node.machine.disk, "backup").ok());
+  ASSERT_TRUE(write_backup(*other.store, node.machine.disk).ok());
   for (int seal = 0; seal < 4; ++seal) {
     chain.add_seals(1);
     node.offer(chain.sealed);
@@ -144,7 +179,7 @@ TEST_F(BackupTest, AReplicaThatIsBehindTakesNothingFromTheBackup) {
   must(back_up());
   Node behind(world, "b");
   behind.offer(part(chain.live, 0, 5));
-  EXPECT_EQ(Backup(*behind.store).write(node.machine.disk, "backup").status(), ok());
+  EXPECT_EQ(write_backup(*behind.store, node.machine.disk).status(), ok());
   restore();
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
@@ -155,7 +190,7 @@ TEST_F(BackupTest, ARebuiltOfficeTakesNoHeldFileFromTheBackup) {
   node.offer(part(chain.sealed, 2, 4));
   must(back_up());
   const Node rebuilt(world, "b");
-  EXPECT_EQ(Backup(*rebuilt.store).write(node.machine.disk, "backup").status(), ok());
+  EXPECT_EQ(write_backup(*rebuilt.store, node.machine.disk).status(), ok());
   restore();
   node.offer(chain.sealed[1]);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
@@ -177,7 +212,7 @@ TEST(Backup, ReplicasInTurnKeepItEqualToTheHistory) {
       node.offer(chain.sealed);
       node.offer(part(chain.live, chain.live.size() - 40, chain.live.size()));
       world.scheduler.run_for(world.scheduler.between(0s, 3s));
-      ASSERT_EQ(Backup(*node.store).write(restored.machine.disk, "backup").status(), ok()) << seed;
+      ASSERT_EQ(write_backup(*node.store, restored.machine.disk).status(), ok()) << seed;
     }
     restored.stop();
     ASSERT_EQ(restored.machine.disk.remove("data"), ok());
@@ -196,12 +231,93 @@ TEST(Backup, ReplicasInTurnKeepItEqualToTheHistory) {
   }
 }
 
+TEST_F(BackupTest, KeepsTheRowsThatARuleHasSinceErased) {
+  chain.add_seals(7);
+  node.offer(chain.sealed);
+  must(back_up());
+  chain.add_seals(1);
+  node.offer(chain.sealed);
+  keep_only({.rules = {{"a *", 5s}}});
+  ASSERT_LT(node.table().size(), 32);
+  EXPECT_EQ(must(back_up()).files_copied, 1);
+  restore();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
+TEST_F(BackupTest, SetsAllAsideIfRowsExpiredBeforeItHadThem) {
+  chain.add_seals(3);
+  node.offer(chain.sealed);
+  const Position first = must(back_up()).position;
+  chain.add_seals(10);
+  node.offer(chain.sealed);
+  keep_only({5s});
+  const Table table = node.table();
+  const std::vector<std::string> aside = must(back_up()).set_aside;
+  ASSERT_EQ(aside.size(), 1);
+  EXPECT_TRUE(must(back_up()).set_aside.empty());
+  restore();
+  EXPECT_EQ(node.table(), table);
+  restore(aside[0]);
+  EXPECT_EQ(node.table(), chain.table_at(first));
+}
+
+TEST_F(BackupTest, SetsAsideWhatAThinnedFileWouldReplace) {
+  Chain old(2);
+  old.add_seals(1);
+  node.offer(old.sealed);
+  ASSERT_EQ(node.start_lineage({old.last().position, chain.lineage()}), ok());
+  chain.add_seals(30);
+  node.offer(part(chain.live, 0, 21));
+  world.scheduler.run_for(3s);
+  must(back_up());
+  Table expected;
+  chain.play({end_of(chain.sealed[7]), end_of(chain.live[20])}, expected,
+             node.store->shown(Position{}).value);
+
+  node.offer(chain.sealed);
+  world.scheduler.run_for(3s);
+  keep_only({.rules = {{"a *", 20s}}});
+  const std::vector<std::string> aside = must(back_up()).set_aside;
+  ASSERT_EQ(aside.size(), 1);
+  restore(aside[0]);
+  EXPECT_EQ(node.table(), expected);
+}
+
+TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing) {
+  chain.add_seals(5);
+  chain.add({.writes = {{"c", 1}}});
+  node.offer(chain.live);
+  keep_only({5s});
+  must(back_up());
+  EXPECT_EQ(check().row_count, node.table().size());
+  node.stop();
+  fake::Disk& disk = node.machine.disk;
+  const fake::Disk::Image image = disk.image();
+  for (const auto& [path, bytes] : image) {
+    if (!path.starts_with("backup/")) continue;
+    fake::Disk::Image changed = image;
+    changed[path][bytes.size() / 2] ^= 1;
+    disk.restore(changed);
+    EXPECT_FALSE(check().faults.empty()) << path;
+    EXPECT_TRUE(disk.image() == changed) << path;
+    changed.erase(path);
+    disk.restore(changed);
+    EXPECT_EQ(check().faults.empty(), path == "backup/extent") << path;
+  }
+}
+
+TEST_F(BackupTest, ReadsTheFirstVersionOfItsExtent) {
+  ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-1.bin")), ok());
+  EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")), (EraPosition{1, Position{9}}));
+}
+
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {
   chain.add_seals(3);
   node.offer(chain.sealed);
   must(back_up());
   const std::string path = "backup/era-0/" + must(node.machine.disk.list("backup/era-0")).at(1);
   node.machine.disk.flip_bit(path, 100);
+  damaged = true;
   EXPECT_EQ(restore().damaged, std::vector{path});
   EXPECT_EQ(node.store->gaps().size(), 1);
   EXPECT_EQ(node.store->position(), end_of(chain.sealed[0]));

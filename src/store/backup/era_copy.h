@@ -1,0 +1,31 @@
+// One era of a store, as a backup sees it, and how that compares with what the backup has of it.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include "store/disk/segment_folder.h"
+
+namespace weir::storage {
+
+struct EraCopy {
+  // What a store must remember if it has nothing up to `mark`, which the era has applied.
+  Ledger ledger_at(const Mark& mark);
+
+  std::string folder_name;
+  uint64_t lineage = 0;
+  Mark floor;
+  Mark applied;
+  Range read;  // from the era's origin; later spans are held, or past its end
+  bool complete = false;
+  std::vector<Stored> spans;
+  // Gives the ledger at `applied`, once. That is slow, and seldom needed.
+  absl::AnyInvocable<Ledger()> make_ledger;
+  std::optional<Ledger> ledger;
+};
+
+// Refuses a backup that has applied another history. Of the files that it merely holds beyond a
+// gap, returns those that the store has come to without them: a ruling may have set them aside.
+Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
+                                         const std::string& folder);
+
+}  // namespace weir::storage

@@ -1,0 +1,71 @@
+#include <algorithm>
+
+#include "store/backup/backup.h"
+#include "store/backup/files.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+// Relative to a store's folder, which has eras, and in each a journal.
+Result<std::vector<std::string>> list_store(FileSystem& fs, const std::string& folder,
+                                            const std::string& within = "") {
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
+  std::vector<std::string> paths;
+  for (const std::string& name : names) {
+    if (name.starts_with("era-") || name == "journal") {
+      WEIR_ASSIGN(const auto inside, list_store(fs, fmt::format("{}/{}", folder, name),
+                                                fmt::format("{}{}/", within, name)));
+      paths.insert(paths.end(), inside.begin(), inside.end());
+    } else if (!name.ends_with(kTemporarySuffix) && name != kExtentFileName) {
+      paths.push_back(within + name);
+    }
+  }
+  return paths;
+}
+
+Status restore_file(FileSystem& fs, const std::string& from, const std::string& to,
+                    BackupReport& report) {
+  WEIR_TRY(fs.make_folder(folder_of(to)));
+  const std::string temporary = to + std::string(kTemporarySuffix);
+  WEIR_ASSIGN(const auto source, fs.open(from, OpenMode::read));
+  WEIR_ASSIGN(const auto target, fs.open(temporary, OpenMode::stream));
+  WEIR_TRY(copy_bytes(*source, *target));
+  const Status checked = to.ends_with(".span") ? check_span_file(target) : ok();
+  if (absl::IsDataLoss(checked)) {
+    report.damaged.push_back(from);
+    return fs.remove(temporary);
+  }
+  WEIR_TRY(checked);
+  WEIR_ASSIGN(const uint64_t size, target->size());
+  ++report.files_copied;
+  report.bytes_copied += size;
+  return publish_written(fs, *target, temporary, to);
+}
+
+}  // namespace
+
+Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
+                                    const std::string& folder) {
+  WEIR_ASSIGN(const std::vector<std::string> paths, list_store(fs, backup));
+  if (std::ranges::none_of(paths, [](const auto& path) { return path.starts_with("era-0/"); })) {
+    return invalid("{} is not the backup of a chain", backup);
+  }
+  WEIR_TRY(fs.make_folder(folder));
+  WEIR_ASSIGN(const std::vector<std::string> present, list_store(fs, folder));
+  for (const std::string& path : present) {
+    if (std::ranges::find(paths, path) == paths.end()) {
+      return refused("{} is not empty: it holds {}", folder, path);
+    }
+  }
+  BackupReport report;
+  for (const std::string& path : paths) {
+    WEIR_TRY(restore_file(fs, fmt::format("{}/{}", backup, path),
+                          fmt::format("{}/{}", folder, path), report));
+  }
+  return report;
+}
+
+}  // namespace weir

@@ -1,0 +1,139 @@
+#include <algorithm>
+
+#include "store/backup/backup.h"
+#include "store/backup/files.h"
+#include "store/lineage/history.h"
+
+namespace weir {
+
+using namespace storage;
+
+namespace {
+
+class Verifier {
+ public:
+  Verifier(FileSystem& fs, std::string backup, std::string scratch)
+      : fs_(fs), backup_(std::move(backup)), scratch_(std::move(scratch)) {}
+
+  Result<BackupCheck> run() {
+    WEIR_TRY(fs_.list(backup_).status());
+    const EraPosition extent = sound(read_extent(fs_, backup_)).value_or(EraPosition{});
+    const std::vector<LineageBreak> breaks =
+        read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
+            .value_or(std::vector<LineageBreak>());
+    if (breaks.size() < extent.era) fault("{}/{} is missing", backup_, kBreaksFileName);
+    for (size_t era = 0; era <= breaks.size(); ++era) {
+      const LineageBreak* before = era == 0 ? nullptr : &breaks[era - 1];
+      Range wanted{before ? before->new_after : Position{}, Position{}};
+      if (era == extent.era) wanted.last = extent.position;
+      if (era < std::min<size_t>(extent.era, breaks.size())) wanted.last = breaks[era].old_last;
+      check_era(backup_ + "/" + era_folder_name(era, before), wanted);
+    }
+    return check_;
+  }
+
+ private:
+  template <class... Args>
+  void fault(fmt::format_string<Args...> text, Args&&... args) {
+    check_.faults.push_back(fmt::format(text, std::forward<Args>(args)...));
+  }
+
+  template <class T>
+  std::optional<T> sound(Result<T> result, const std::string& path = "") {
+    if (result.ok()) return *std::move(result);
+    fault("{}", message_of(path.empty() ? result.status() : at(path, result.status())));
+    return std::nullopt;
+  }
+
+  // Empty if it is missing or faulty.
+  template <class T>
+  std::optional<T> read_small(const std::string& path, Result<T> (*decode)(std::string_view)) {
+    const Result<std::string> bytes = read_file(fs_, path);
+    if (absl::IsNotFound(bytes.status())) return std::nullopt;
+    return sound<T>(bytes.ok() ? decode(*bytes) : bytes.status(), path);
+  }
+
+  Result<SpanHeader> check_file(const std::string& path, Range range) {
+    WEIR_ASSIGN(const std::shared_ptr<const File> file, fs_.open(path, OpenMode::read));
+    WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+    if (range_of(span->header()) != range) return corrupt("its name gives another range");
+    WEIR_TRY(verify(*span));
+    ++check_.file_count;
+    return span->header();
+  }
+
+  // Opening a journal may cut it short, so a copy is opened.
+  Result<std::vector<SpanHeader>> check_journal(const std::string& folder) {
+    const Result<std::vector<std::string>> names = fs_.list(folder);
+    std::vector<SpanHeader> headers;
+    if (absl::IsNotFound(names.status())) return headers;
+    WEIR_TRY(names.status());
+    WEIR_TRY(fs_.remove(scratch_));
+    WEIR_TRY(fs_.make_folder(scratch_));
+    for (const std::string& name : *names) {
+      WEIR_ASSIGN(const auto from, fs_.open(folder + "/" + name, OpenMode::read));
+      WEIR_ASSIGN(const auto to, fs_.open(scratch_ + "/" + name, OpenMode::replace));
+      WEIR_TRY(copy_bytes(*from, *to));
+    }
+    WEIR_ASSIGN(const std::vector<SpanPtr> spans, Journal(fs_, scratch_).recover(Position{}));
+    for (const SpanPtr& span : spans) {
+      WEIR_TRY(verify(*span));
+      headers.push_back(span->header());
+    }
+    return headers;
+  }
+
+  void check_era(const std::string& folder, Range wanted) {
+    std::vector<SpanHeader> spans = sound(check_journal(folder + "/journal"), folder + "/journal")
+                                        .value_or(std::vector<SpanHeader>());
+    for (const std::string& text : fs_.list(folder).value_or(std::vector<std::string>())) {
+      const std::optional<SpanFileName> name = SpanFileName::parse(text);
+      if (!name) continue;
+      const std::string path = fmt::format("{}/{}", folder, text);
+      if (const auto header = sound(check_file(path, name->range), path)) spans.push_back(*header);
+    }
+    const std::optional<Ledger> ledger = read_small(folder + "/ledger", decode_ledger);
+    check_run(folder, std::move(spans), ledger ? std::optional(ledger->floor) : std::nullopt,
+              wanted);
+  }
+
+  // Spans beyond `wanted` may be held behind a gap, as they were in the store.
+  void check_run(const std::string& folder, std::vector<SpanHeader> spans, std::optional<Mark> end,
+                 Range wanted) {
+    std::ranges::sort(spans, [](const SpanHeader& a, const SpanHeader& b) {
+      return std::pair(a.after.position, b.last.position) <
+             std::pair(b.after.position, a.last.position);
+    });
+    Position reach = end ? end->position() : wanted.after;
+    const auto expect_through = [&](Position last) {
+      if (reach < last) fault("{} lacks positions {} to {}", folder, reach + 1, last);
+    };
+    for (const SpanHeader& span : spans) {
+      if (span.last.position <= reach) continue;
+      expect_through(std::min(span.after.position, wanted.last));
+      if (end && span.after.position == reach && reach > wanted.after && start_of(span) != *end) {
+        fault("{} has another history after position {}", folder, reach);
+      }
+      check_.row_count += span.row_count;
+      end = end_of(span);
+      reach = span.last.position;
+    }
+    expect_through(wanted.last);
+  }
+
+  FileSystem& fs_;
+  std::string backup_;
+  std::string scratch_;
+  BackupCheck check_;
+};
+
+}  // namespace
+
+Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
+                                  const std::string& scratch) {
+  Result<BackupCheck> check = Verifier(fs, backup, scratch).run();
+  WEIR_TRY(fs.remove(scratch));
+  return check;
+}
+
+}  // namespace weir
