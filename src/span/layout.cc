@@ -73,9 +73,9 @@ uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer) {
   return checksum(trailer, checksum(prefix));
 }
 
-std::string encode_trailer(const SpanLayout& layout) {
+std::string encode_trailer(const SpanLayout& layout, std::string_view prefix) {
   std::string bytes = wire::encode(layout);
-  const uint64_t sum = trailer_checksum(span_prefix(), bytes);
+  const uint64_t sum = trailer_checksum(prefix, bytes);
   ByteWriter out(bytes);
   out.fixed(static_cast<uint32_t>(bytes.size()));
   out.fixed(sum);

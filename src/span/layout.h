@@ -7,6 +7,7 @@
 namespace weir {
 
 inline constexpr std::string_view kSpanMagic = "WSPN";
+// What this release writes. It reads every version from 1 up to that.
 inline constexpr uint32_t kSpanVersion = 1;
 inline constexpr size_t kSpanPrefixBytes = 8;   // magic and version
 inline constexpr size_t kSpanSuffixBytes = 12;  // the trailer's size, and a checksum
@@ -52,7 +53,7 @@ struct Sections {
 
 std::string span_prefix();
 // The trailer with its suffix.
-std::string encode_trailer(const SpanLayout& layout);
+std::string encode_trailer(const SpanLayout& layout, std::string_view prefix = span_prefix());
 uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer);
 
 std::string encode_page(std::vector<BlockInfo> blocks);

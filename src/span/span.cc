@@ -47,8 +47,10 @@ Status Span::load_trailer() {
   if (codec::trailer_checksum(prefix, trailer) != back.fixed<uint64_t>()) {
     return corrupt("the span's trailer fails its checksum");
   }
-  if (const auto version = front.fixed<uint32_t>(); version != kSpanVersion) {
-    return too_new("the span has format version {}, and this release reads {}", version,
+  const auto version = front.fixed<uint32_t>();
+  if (version == 0) return corrupt("the span has no format version");
+  if (version > kSpanVersion) {
+    return too_new("the span has format version {}, and this release reads up to {}", version,
                    kSpanVersion);
   }
   WEIR_ASSIGN(SpanLayout layout, wire::decode<SpanLayout>(trailer));

@@ -96,10 +96,12 @@ Status verify_bytes(const Span& span) {
   for (const Extent& extent : {layout.ticks, layout.boundaries, layout.notes, layout.names}) {
     WEIR_TRY(check(extent));
   }
-  // The file may have been damaged since it was opened.
+  // The file may have been damaged since it was opened. The fingerprint covers the prefix too.
   WEIR_ASSIGN(const std::string prefix, span.read(0, kSpanPrefixBytes));
-  const std::string expected = codec::encode_trailer(layout);
-  if (prefix == codec::span_prefix() && offset + expected.size() == span.size_bytes()) {
+  const std::string expected = codec::encode_trailer(layout, prefix);
+  ByteReader closing(std::string_view(expected).substr(expected.size() - sizeof(uint64_t)));
+  if (closing.fixed<uint64_t>() == span.fingerprint() &&
+      offset + expected.size() == span.size_bytes()) {
     WEIR_ASSIGN(const std::string_view trailer, span.view(offset, expected.size(), buffer));
     if (trailer == expected) return ok();
   }
