@@ -286,39 +286,45 @@ def test_check_names_a_mistake_by_key_and_line(tmp_path, old, new, key, cause):
     assert f"weir.toml:{line}: {key}: " in result.stderr and cause in result.stderr
 
 
-def test_the_first_node_of_a_grown_office_is_told_that_its_disk_is_old(tmp_path):
-    site, hosts = tmp_path / "office", free_hosts(3).split(",")
+def test_an_office_of_one_grows_and_its_first_node_never_answers_from_an_old_disk(tmp_path):
+    small, site, hosts = tmp_path / "small", tmp_path / "office", free_hosts(3).split(",")
     init_plant(tmp_path / "s01")
-    init = ("init", "office", "--dir", site, "--data", tmp_path / "data")
-    init += ("--source", tmp_path / "s01/s01.pub")
-    weir(*init, "--hosts", hosts[0])
-    [first] = site_nodes(site, "office")
+    key = (tmp_path / "s01/s01.pub").read_text().strip().partition("=")[2]
+    init = ("init", "office", "--data", tmp_path / "data", "--source", tmp_path / "s01/s01.pub")
+    weir(*init, "--dir", small, "--hosts", hosts[0])
+    for count, cause in [(2, "three and more"), (3, "another --dir")]:
+        update = ("--update", "--dir", small, "--hosts", ",".join(hosts[:count]))
+        assert cause in weir(*init, *update, check=False).stderr
+    weir(*init, "--dir", site, "--hosts", ",".join(hosts))
+    [lone], (first, *added) = site_nodes(small, "office"), site_nodes(site, "office")
+    query = "SELECT source FROM chains ORDER BY 1"
 
-    def admin(*arguments):
-        wait_until(lambda: weir(*arguments, *first.target, "--ca", first.authority))
-
-    def first_answer():
-        return wait_until(lambda: first.sql("SELECT source FROM chains ORDER BY 1"))["rows"]
+    def enrol(node, source):
+        command = ("source", "enrol", source, f"{source}={key}", "--ca", node.authority)
+        wait_until(lambda: weir(*command, *node.target))
 
     with contextlib.ExitStack() as stack:
-        stack.callback(first.kill)
-        first.start()
-        assert first_answer() == [["s01"]]
-        first.back_up(tmp_path / "old")
-        first.start()
-        old_settings = (first.folder / "weir.toml").read_text()
-        weir(*init, "--update", "--hosts", ",".join(hosts))
-        added = site_nodes(site, "office")[1:]
-        for number, node in enumerate(added, 2):
+        for node in (lone, first, *added):
             stack.callback(node.kill)
+        lone.start()
+        enrol(lone, "s02")
+        lone.back_up(tmp_path / "old")
+        for node in (*added, first):
             node.start()
-            peer = f"https://127.0.0.1:{int(node.http.rpartition(':')[2]) + 1}"
-            admin("node", "add", f"office{number}", "--peer-url", peer, "--http", node.http)
-        key = (tmp_path / "s01/s01.pub").read_text().strip().partition("=")[2]
-        wait_until(lambda: len(first.status()["chains"][0]["replicas"]) == 3, "three replicas")
-        admin("source", "enrol", "s02", f"s02={key}")
+        wait_until(lambda: len(first.status()["chains"][1]["replicas"]) == 3, "three replicas")
+        enrol(first, "s03")
 
+        for node in added:
+            node.pause()
         first.restore(tmp_path / "old")
-        (first.folder / "weir.toml").write_text(old_settings)
         first.start()
-        assert first_answer() == [["s01"], ["s02"]]
+        assert first.post("/sql", query).status == 503
+        for node in added:
+            node.resume()
+        assert wait_until(lambda: first.sql(query))["rows"] == [["s01"], ["s02"], ["s03"]]
+
+        # The whole machine is reverted: its clients no longer take it for their office.
+        first.restore(tmp_path / "old")
+        lone.start()
+        with pytest.raises(OSError, match="CERTIFICATE_VERIFY_FAILED"):
+            first.sql(query)

@@ -164,17 +164,65 @@ def test_a_revoked_admin_makes_no_token_as_the_office_is_joined_again(cluster, c
     assert "heir" not in wait_until(lambda: admin(rest[0], "token", "list").stdout)
 
 
-def test_a_restore_lists_the_tokens_and_keys_that_it_would_revive(cluster, tmp_path):
-    node, backup = cluster.office[0], tmp_path / "backup"
+def test_in_an_even_split_a_revoked_token_gets_no_answer_from_the_other_half(cluster):
+    near, far = cluster.office[:2] + cluster.office[3:4], cluster.office[2:3] + cluster.office[4:]
+    secret = admin(near[0], "token", "add", "eve", "--role", "read").stdout.strip()
+    for node in far:
+        node.kill()
+    wait_until(lambda: admin(near[0], "token", "revoke", "eve"), "the revocation")
+    for node in near:
+        node.pause()
+    for node in far:
+        node.start()
+    for node in far:
+        assert node.get("/status", token=secret).status == 200
+        assert node.post("/sql", "SELECT count(*) FROM samples", token=secret).status == 503
+
+
+@pytest.mark.parametrize("machines", ["the same", "new"])
+def test_a_restored_office_revives_no_token_and_no_key(cluster, tmp_path, machines):
+    first, backup = cluster.office[0], tmp_path / "backup"
     key = cluster.chain()["keys"][0]
-    for name in ("early", "late"):
-        admin(node, "token", "add", name, "--role", "read")
-    admin(node, "token", "revoke", "early")
-    wait_until(lambda: admin(node, "backup", backup), "a backup")
-    admin(node, "token", "revoke", "late")
-    node.wipe()
-    refusal = weir("restore", backup, "--config", node.folder / "weir.toml", check=False)
-    assert refusal.returncode == 1 and "--confirm" in refusal.stderr
-    assert not (node.data / "directory").exists()
-    assert all(text in refusal.stdout for text in ("token late", "token demo (admin)", key))
-    assert "early" not in refusal.stdout
+    kept, late = (admin(first, "token", "add", n, "--role", "read").stdout.strip() for n in "ab")
+    wait_until(lambda: admin(first, "backup", backup), "a backup")
+    admin(first, "token", "revoke", "b")
+    admin(first, "source", "revoke-key", "s01", key)
+
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        restore = ("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
+        if machines == "new":
+            (node.folder / "access").unlink()
+            refusal = weir(*restore, check=False)
+            assert refusal.returncode == 1 and "--keep" in refusal.stderr
+            assert all(text in refusal.stdout for text in ("token b", "demo (admin)", key[:16]))
+            assert not (node.data / "directory").exists()
+            restore += ("--keep", "demo,a")
+        weir(*restore)
+    for node in cluster.office:
+        node.start()
+        assert node.get("/status", token=late).status == 401
+        assert node.status()["chains"][0]["keys"] == []
+    for node in cluster.office:
+        wait_until(lambda: node.post("/sql", "SELECT 1", token=kept).status == 200, "a read")
+
+
+def test_a_restored_plant_revives_no_token(cluster, tmp_path):
+    plant = cluster.substations[0]
+    secret = admin(plant.nodes[0], "token", "add", "eve", "--role", "write").stdout.strip()
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    for node in plant.nodes:
+        node.start()
+    wait_until(lambda: admin(plant.nodes[0], "token", "revoke", "eve"), "the revocation")
+    for node in plant.nodes:
+        wait_until(lambda: node.get("/status", token=secret).status == 401, "the revocation")
+
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+    for node in plant.nodes:
+        node.start()
+    plant.write("a b=1 1")
+    for node in plant.nodes:
+        assert node.post("/write", "a b=2 2", token=secret).status in (401, 503)

@@ -1,5 +1,7 @@
 #include "office/backup.h"
 
+#include <absl/strings/str_split.h>
+
 #include <filesystem>
 
 #include "base/hash.h"
@@ -7,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/owner.h"
 #include "node/host.h"
+#include "office/restored_access.h"
 
 namespace weir {
 namespace {
@@ -59,40 +62,48 @@ Status verify(const std::string& folder) {
   return corrupt("the backup is faulty. Move any file named above out of it, and back up again");
 }
 
-// No backup can know what was revoked after it, so only the operator can tell.
-Status print_credentials(const Host& host, const std::string& folder) {
+// The backup's directory, less what may have been revoked since.
+Result<office::Directory> safe_directory(const Host& host, const std::string& folder,
+                                         const std::set<std::string>& kept) {
   FileSystem& fs = posix_file_system();
-  WEIR_ASSIGN(const office::Directory directory,
-              office::directory_in_backup(fs, folder, host.name()));
+  WEIR_ASSIGN(office::Directory directory, office::directory_in_backup(fs, folder, host.name()));
+  WEIR_ASSIGN(const auto options, office::OfficeOptions::from(host.settings(), host.config()));
+  WEIR_ASSIGN(const bool remembers,
+              office::remembers_revocations(fs, options.access_file, directory));
+  if (remembers) {
+    fmt::print("What was revoked after this backup stays revoked, as {} has noted it.\n",
+               options.access_file);
+    return directory;
+  }
   WEIR_ASSIGN(const std::string tokens_text, read_file(fs, host.config().tokens_file));
   TokenTable tokens;
   WEIR_TRY(at(host.config().tokens_file, tokens.set_file(tokens_text)));
   tokens.set_changes(directory.tokens);
 
   fmt::print(
-      "This backup knows of no revocation{}. Unless a node with a newer directory is left,\n"
-      "the office will accept all of these, even one that has been revoked since:\n",
+      "This machine has no record of which of these were revoked{}:\n",
       directory.audit.empty() ? "" : " after " + format_wall(directory.audit.back().wall_ns));
   for (const Principal& token : tokens.list()) {
     fmt::print("  token {} ({})\n", token.name, name_of(token.role));
   }
   for (const auto& [source, record] : directory.sources) {
-    for (const std::string& key : record.keys) fmt::print("  key of {}: {}\n", source, key);
+    for (const std::string& key : record.keys) {
+      fmt::print("  key {} of {}\n", office::key_id(key), source);
+    }
   }
-  fmt::print(
-      "If one has, keep clients and diodes away from the office until you have repeated\n"
-      "`weir token revoke` or `weir source revoke-key`.\n");
-  return ok();
+  return office::keep_only(std::move(directory), tokens.list(), kept);
 }
 
-Status restore(const Result<Settings>& settings, const std::string& folder, bool confirmed) {
+Status restore(const Result<Settings>& settings, const std::string& folder, const std::string& keep,
+               bool confirmed) {
   WEIR_TRY(settings.status());
   // Takes the data folder's lock, so that a running node is refused.
   WEIR_ASSIGN(const auto host, Host::create(*settings));
-  WEIR_TRY(print_credentials(*host, folder));
-  if (!confirmed) return refused("nothing was restored; check that list, and add --confirm");
-  WEIR_ASSIGN(const auto reports,
-              office::restore_node(posix_file_system(), folder, host->name(), host->data_folder()));
+  WEIR_ASSIGN(const office::Directory directory,
+              safe_directory(*host, folder, absl::StrSplit(keep, ',', absl::SkipEmpty())));
+  if (!confirmed) return refused("nothing was restored; add --confirm");
+  WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, directory,
+                                                       host->name(), host->data_folder()));
   for (const auto& [source, report] : reports) {
     fmt::print("{}: {} files, {} bytes\n", source, report.files_copied, report.bytes_copied);
     for (const std::string& path : report.damaged) fmt::print("  left out as damaged: {}\n", path);
@@ -120,14 +131,16 @@ const Command kVerify("verify-backup", "Read every row of a backup, and check th
                         return [=] { return verify(*folder); };
                       });
 
-const Command kRestore("restore", "Fill a stopped office node's data folder from a backup",
-                       [](Arguments& arguments) {
-                         auto folder = arguments.required<std::string>("folder", "The backup");
-                         auto confirm = arguments.flag("--confirm",
-                                                       "Accept the tokens and keys that it lists");
-                         auto settings = arguments.node_settings();
-                         return [=] { return restore(settings(), *folder, *confirm); };
-                       });
+const Command kRestore(
+    "restore", "Fill a stopped office node's data folder from a backup", [](Arguments& arguments) {
+      auto folder = arguments.required<std::string>("folder", "The backup");
+      auto confirm = arguments.flag("--confirm", "Restore, and not only check");
+      auto keep = arguments.option<std::string>(
+          "--keep",
+          "On a new machine: the tokens, sources or key ids that are to work, with commas between");
+      auto settings = arguments.node_settings();
+      return [=] { return restore(settings(), *folder, *keep, *confirm); };
+    });
 
 }  // namespace
 }  // namespace weir

@@ -1,5 +1,6 @@
 #include "cli/command.h"
 #include "node/process.h"
+#include "node/revoked_tokens.h"
 #include "pg/server.h"
 #include "plant/service.h"
 #include "sql/server/service.h"
@@ -14,6 +15,7 @@ Status run_plant(const Result<Settings>& settings) {
   WEIR_TRY(settings.status());
   bound_free_memory();
   WEIR_ASSIGN(const auto host, Host::create(*settings, kHeldBytesMax));
+  WEIR_TRY(remember_revoked_tokens(host->tokens(), host->config().revoked_file));
   WEIR_ASSIGN(const auto plant, PlantService::mount(*host));
   WEIR_ASSIGN(const auto sql, mount_sql(*host, *plant));
   mount_postgresql(*host, *sql);

@@ -25,8 +25,8 @@ Status revoke_and_name_absent(const Target& target, const std::function<Status()
   if (!status.ok()) return ok();
   for (const json::value& name : nodes_down(*status)) {
     fmt::print(stderr,
-               "{} is down or cut off, and learns of this only when it returns. If it is running, "
-               "stop it until then.\n",
+               "{} is down or cut off, and learns of this only when it returns. Until then it "
+               "answers no query, but if it is running it still takes files.\n",
                std::string_view(name.as_string()));
   }
   return ok();

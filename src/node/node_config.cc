@@ -21,6 +21,9 @@ const Text kPeerUrl{"peers.*.url", "", "The URL of a node's peer port."};
 const Text kPeerHttp{"peers.*.http", "", "The URL of a node's client port."};
 const Text kSecretFile{"cluster.secret_file", "", "The secret that this cluster's nodes share."};
 const Text kTokensFile{"auth.tokens_file", "", "The first tokens. Read again every second."};
+const Text kRevokedFile{
+    "auth.revoked_file", "revoked",
+    "Where a plant node notes revoked tokens, so that a restore cannot bring them back."};
 const Text kCertificate{"tls.certificate", "", "This node's certificate, in PEM."};
 const Text kKey{"tls.key", "", "The certificate's private key, in PEM."};
 const Text kAuthority{"tls.authority", "", "The authority that signs this cluster's nodes."};
@@ -48,6 +51,7 @@ class Reader {
                       .connections_max = kPeerConnectionsMax},
         .pg_address = settings_.get(kPgListen),
         .tokens_file = settings_.path(kTokensFile),
+        .revoked_file = settings_.path(kRevokedFile),
         .tls = {settings_.path(kCertificate), settings_.path(kKey), settings_.path(kAuthority)},
         .webhook_url = settings_.get(kWebhook),
         .log_level = settings_.get(kLogDebug) ? log::Level::debug : log::Level::info,

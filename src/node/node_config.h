@@ -27,6 +27,7 @@ struct NodeConfig {
   std::vector<Peer> peers;
   std::string cluster_secret;
   std::string tokens_file;
+  std::string revoked_file;
   TlsFiles tls;
   std::string webhook_url;  // may be empty
   log::Level log_level = log::Level::info;

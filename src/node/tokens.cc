@@ -99,17 +99,37 @@ Status TokenTable::set_file(std::string_view text) {
 
 void TokenTable::set_changes(TokenChanges changes) {
   const std::lock_guard lock(mutex_);
-  changes_ = std::move(changes);
+  bar_replaced(std::exchange(changes_, std::move(changes)));
   combine();
 }
 
+void TokenTable::bar_revoked(std::set<std::string> hashes,
+                             std::function<void(const std::set<std::string>&)> grown) {
+  const std::lock_guard lock(mutex_);
+  barred_ = std::move(hashes);
+  barred_grown_ = std::move(grown);
+  combine();
+}
+
+void TokenTable::bar_replaced(const TokenChanges& earlier) {
+  if (!barred_grown_) return;
+  const size_t before = barred_.size();
+  for (const auto& [name, record] : earlier) {
+    const auto change = changes_.find(name);
+    if (!record || change == changes_.end() || change->second == record) continue;
+    barred_.insert(to_hex(view_of(record->secret_hash)));
+  }
+  if (barred_.size() > before) barred_grown_(barred_);
+}
+
 void TokenTable::combine() {
+  bar_replaced(from_file_);
   TokenChanges all = changes_;
   all.insert(from_file_.begin(), from_file_.end());
   by_name_.clear();
   by_hash_.clear();
   for (const auto& [name, record] : all) {
-    if (!record) continue;
+    if (!record || barred_.contains(to_hex(view_of(record->secret_hash)))) continue;
     by_name_[name] = *record;
     by_hash_[record->secret_hash] = {name, record->role};
   }

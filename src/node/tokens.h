@@ -1,9 +1,11 @@
 // Named tokens. A node keeps only what checks a secret, never the secret.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/hash.h"
@@ -55,6 +57,10 @@ class TokenTable {
   // The contents of a tokens file. On an error nothing changes.
   Status set_file(std::string_view text);
   void set_changes(TokenChanges changes);
+  // From now on a secret that a change has revoked never works again, nor one of `hashes` (in hex).
+  // `grown` gets all such hashes whenever there is a new one.
+  void bar_revoked(std::set<std::string> hashes,
+                   std::function<void(const std::set<std::string>&)> grown);
 
   std::optional<Principal> authenticate(const std::string& secret) const;
   std::optional<TokenRecord> find(const std::string& name) const;
@@ -62,10 +68,13 @@ class TokenTable {
 
  private:
   void combine();
+  void bar_replaced(const TokenChanges& earlier);
 
   mutable std::mutex mutex_;
   TokenChanges from_file_;
   TokenChanges changes_;
+  std::set<std::string> barred_;
+  std::function<void(const std::set<std::string>&)> barred_grown_;
   std::map<std::string, TokenRecord> by_name_;
   std::map<Digest, Principal> by_hash_;
 };

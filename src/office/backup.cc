@@ -144,9 +144,9 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
 }
 
 Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
+                                                         const Directory& directory,
                                                          const NodeName& node,
                                                          const std::string& data_folder) {
-  WEIR_ASSIGN(const Directory directory, directory_in_backup(fs, folder, node));
   std::map<std::string, BackupReport> reports;
   for (const auto& [source, record] : directory.sources) {
     if (!record.placement.is_replica(node)) continue;

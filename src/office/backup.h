@@ -43,9 +43,10 @@ Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
 Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
                                       const NodeName& node);
 
-// Fills a stopped node's data folder with the directory and the chains that it gives that node.
+// Fills a stopped node's data folder with `directory` and the chains that it gives that node.
 // Safe to repeat; `refused` if the folder holds other data. Says what it did, by source.
 Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
+                                                         const Directory& directory,
                                                          const NodeName& node,
                                                          const std::string& data_folder);
 

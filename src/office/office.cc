@@ -17,7 +17,6 @@ constexpr Duration kCommandTimeout = 8s;
 constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
 // The roster's clock moves once a report, and a last report may still be on its way.
 constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
-constexpr Duration kAdoptionPatience = 1s;
 constexpr Duration kGateTimeout = 2s;
 constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
@@ -32,8 +31,7 @@ Alarm deaf_alarm(const NodeName& node, const std::string& url) {
 
 Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOptions options) {
   WEIR_TRY(environment.fs.make_folder(options.data_folder));
-  WEIR_ASSIGN(Directory directory,
-              DirectoryCopy::load(environment.fs, options.data_folder, options.seed));
+  WEIR_ASSIGN(Directory directory, DirectoryCopy::open(environment.fs, options));
   std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(directory)));
   office->directory_changed();
   environment.runtime.post([node = office.get()] { node->start(); });
@@ -47,7 +45,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       calls_(environment, "office"),
       bulk_calls_(environment, "office-bulk"),
       exchange_(environment),
-      directory_(environment, options_.data_folder, std::move(directory), options_.seed, roster_,
+      directory_(environment, options_, std::move(directory), roster_,
                  [this] { directory_changed(); }),
       roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
@@ -59,17 +57,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seated_log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
-    if (command.verb != "token" && directory_.get().seats.size() > 1) {
-      return log->run(std::move(command), std::move(respond));
-    }
-    // Whoever adds or revokes a token tries it next, on any node. And what an only voter has
-    // committed is on no other disk yet.
-    log->run(std::move(command), [this, log, respond = std::move(respond)](
-                                     const Result<std::string>& outcome) mutable {
-      if (!outcome.ok()) return respond(outcome);
-      once_adopted(log->agreed_version(), environment_.runtime.now() + kAdoptionPatience,
-                   [outcome, respond = std::move(respond)]() mutable { respond(outcome); });
-    });
+    log->run(std::move(command), std::move(respond));
   });
 }
 
@@ -149,6 +137,7 @@ void Office::send_report() {
                     .sequence = ticks_ + 1,
                     .version = std::string(version()),
                     .directory_version = directory().version,
+                    .access_digest = directory_.access_digest(),
                     .directory_unsaved = directory_.is_unsaved(),
                     .votes = log != nullptr && log->votes(),
                     .leads = log != nullptr && log->leads(),
@@ -160,7 +149,7 @@ void Office::send_report() {
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
        {intake_.alarms(), too_new_.alarms(), landing_.alarms(), directory_.alarms(),
-        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+        roll_call_.alarms(), log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
   for (const auto& [node, record] : nodes_) {
@@ -169,7 +158,7 @@ void Office::send_report() {
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
   }
   const std::string message = kReportVersion + wire::encode(report);
-  for (const auto& [node, record] : nodes_) {
+  for (const auto& [node, record] : directory_.intended().nodes) {
     if (node == self()) continue;
     // Reports to a silent node only pile up, so they slow down until it speaks.
     const bool wanted =
@@ -246,18 +235,6 @@ void Office::send_to_leader(const OfficeCommand& command, Duration given_at,
   });
 }
 
-// By every node that is up, or until the deadline.
-void Office::once_adopted(uint64_t version, Duration deadline, Callback<> then) {
-  const auto lags = [&](const auto& node) {
-    const NodeReport* report = roster_.report_of(node.first);
-    return report != nullptr && report->directory_version < version;
-  };
-  if (environment_.runtime.now() >= deadline || std::ranges::none_of(nodes_, lags)) return then();
-  environment_.runtime.after(Roster::kReportEvery, [=, this, then = std::move(then)]() mutable {
-    once_adopted(version, deadline, std::move(then));
-  });
-}
-
 void Office::run_until_done(const OfficeCommand& command) {
   run(command, [this, command](const Result<std::string>& outcome) {
     if (!absl::IsUnavailable(outcome.status())) return;
@@ -289,7 +266,10 @@ void Office::open_gate(const std::string& source, const std::string& actor,
   const auto progress = std::make_shared<Progress>(Progress{replicas.size(), {}, std::move(done)});
   for (const NodeName& node : replicas) {
     calls_.call(node, OpenGate{source}, kGateTimeout, [=, this](const Result<Done>& opened) {
-      if (opened.ok()) progress->opened.push_back(node);
+      if (opened.ok()) {
+        progress->opened.push_back(node);
+        calls_.call(node, VouchForDisk{}, kGateTimeout, [](const Result<Done>& /*noted*/) {});
+      }
       if (--progress->pending > 0) return;
       if (progress->opened.empty())
         return progress->done(refused("no replica of {} waits", source));
@@ -303,8 +283,9 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
   DirectoryLog* log = seated_log();
   if (!directory_.excuse_silent_nodes()) {
-    if (log == nullptr) return refused("{} is no voter in the directory's log", self());
-    WEIR_TRY(log->override_gate());
+    const Status opened = log != nullptr ? log->override_gate()
+                                         : refused("{} is no voter in the directory's log", self());
+    if (directory().version == 0 || !roll_call_.vouch_for_self()) WEIR_TRY(opened);
   }
   audit_gate("the directory", self(), actor);
   return fmt::format("the directory no longer waits on {}", self());

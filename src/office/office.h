@@ -34,11 +34,11 @@ class Office final : public Sources {
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return readers_; }
   void confirm_sources(Callback<Status> done) override {
-    roll_call_.confirm(RollCall::Quorum::members, std::move(done));
+    roll_call_.confirm(RollCall::Voices::vouched_for, std::move(done));
   }
-  // Succeeds once the directory's listener has had each revocation that `quorum` knows of.
-  void confirm_tokens(RollCall::Quorum quorum, Callback<Status> done) {
-    roll_call_.confirm(quorum, std::move(done));
+  // Succeeds once the directory's listener has had each revocation that those voices know of.
+  void confirm_tokens(RollCall::Voices voices, Callback<Status> done) {
+    roll_call_.confirm(voices, std::move(done));
   }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   SnapshotPtr peek(const std::string& source) const override;
@@ -80,7 +80,6 @@ class Office final : public Sources {
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
                       Calls::Respond<OfficeCommand> done);
-  void once_adopted(uint64_t version, Duration deadline, Callback<> then);
   void run_until_done(const OfficeCommand& command);
 
   Environment environment_;

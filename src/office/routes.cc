@@ -109,17 +109,18 @@ HttpResponse override_gate(Runtime& runtime, Office& office, const HttpRequest& 
       }));
 }
 
-// A change to the directory needs its voters in any case. A backup or an override may be needed
-// just when they are down, so for those the nodes that a query takes will also do.
+// A backup and the list of tokens give data away, as a query does. The other commands may be needed
+// just when nodes are waiting.
 Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& request) {
   const bool is_override = request.path == kOverridePath;
-  const auto quorum = is_override || request.path == kBackupPath ? RollCall::Quorum::either
-                                                                 : RollCall::Quorum::voters;
-  return await<Status>(runtime, kCommandTimeout, [&office, is_override, quorum](auto reply) {
+  const auto voices = request.path == kBackupPath || request.method == "GET"
+                          ? RollCall::Voices::vouched_for
+                          : RollCall::Voices::all;
+  return await<Status>(runtime, kCommandTimeout, [&office, is_override, voices](auto reply) {
     // The first start. No gate exists until most nodes have said that they have no directory
     // either.
     if (is_override && office.directory().version == 0) return reply(ok());
-    office.confirm_tokens(quorum, std::move(reply));
+    office.confirm_tokens(voices, std::move(reply));
   });
 }
 

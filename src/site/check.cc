@@ -31,6 +31,7 @@ class Checker {
       if (kind != nullptr) note(kind->check(settings_, *node));
     }
     check_folders_are_writable();
+    if (kind != nullptr) check_revocations_can_be_noted(*kind);
     check_secrets_are_private();
     if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
     return fmt::format("{} is a sound {} node on {}, {} TLS", node->name, kind->name,
@@ -71,11 +72,21 @@ class Checker {
     for (const char* key : {"node.data", "link.outbox", "link.staging", "office.landing"}) {
       const std::string place = settings_.text_of(key);
       if (place.empty() || place.find("://") != std::string::npos) continue;
-      const std::string existing = nearest_existing(settings_.resolve(place));
-      std::error_code error;
-      if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
-        note(key, invalid("{} is not a folder that the node's user can write", existing));
-      }
+      check_writable(key, settings_.resolve(place));
+    }
+  }
+
+  void check_revocations_can_be_noted(const NodeKind& kind) {
+    if (kind.name == "relay") return;
+    const std::string key = kind.name == "office" ? "office.access_file" : "auth.revoked_file";
+    check_writable(key, stdfs::absolute(settings_.resolve(settings_.text_of(key))).parent_path());
+  }
+
+  void check_writable(const std::string& key, const std::string& folder) {
+    const std::string existing = nearest_existing(folder);
+    std::error_code error;
+    if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
+      note(key, invalid("{} is not a folder that the node's user can write", existing));
     }
   }
 
@@ -100,6 +111,7 @@ class Checker {
   void check_secrets_are_private() {
     for (const auto& [key, spec] : declared_settings()) {
       if (!key.ends_with("_file") && key != kTlsKey) continue;
+      if (key == "office.access_file" || key == "auth.revoked_file") continue;  // the node's own
       const std::string path = settings_.resolve(settings_.text_of(key));
       std::error_code missing;
       const stdfs::perms mode = stdfs::status(path, missing).permissions();

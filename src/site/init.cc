@@ -80,6 +80,20 @@ Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) 
   return plan;
 }
 
+// A machine that is one day reverted to before its office grew must not pass for that office. So
+// the larger one gets an authority and secrets of its own.
+Status check_office_size(const InitOptions& options, size_t nodes) {
+  if (nodes == 2) return invalid("--hosts: an office has one node, or three and more");
+  const auto has = [&](const char* node) {
+    return posix_file_system().list(options.folder + "/" + node).ok();
+  };
+  if (nodes == 1 || !has("office1") || has("office2")) return ok();
+  return refused(
+      "{} is an office of one node. To grow it, make a new site in another --dir, with the same "
+      "options and that host first. Its node keeps its data",
+      options.folder);
+}
+
 Result<std::string> write_site(const InitOptions& options, SitePlan plan, const std::string& role) {
   const SiteFolder site(options.folder);
   WEIR_TRY(site.check_keeps_settings(plan));
@@ -139,6 +153,7 @@ Result<std::string> init_plant(const InitOptions& options, const std::string& so
 Result<std::string> init_office(const InitOptions& options,
                                 const std::vector<std::string>& sources) {
   WEIR_ASSIGN(SitePlan plan, plan_site(options, "office"));
+  WEIR_TRY(check_office_size(options, plan.nodes.size()));
   std::map<std::string, boost::json::array> keys;
   for (const std::string& argument : sources) {
     WEIR_ASSIGN(const auto source, read_source(argument));

@@ -1,6 +1,8 @@
 #include "site/site.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <absl/strings/match.h>
+#include <absl/strings/str_split.h>
 #include <sys/stat.h>
 
 #include <boost/json/serialize.hpp>
@@ -93,7 +95,12 @@ Result<std::string> SiteFolder::add_token(const std::string& name, Role role) co
   const auto make = [&]() -> Result<std::string> {
     WEIR_ASSIGN(const NewToken token, make_token(name, role));
     WEIR_ASSIGN(const std::string earlier, tokens());
-    WEIR_TRY(write("tokens", earlier + token_line(token.record)));
+    // Deleting NAME.token is the way to a new secret of that name.
+    std::string lines;
+    for (const auto line : absl::StrSplit(earlier, '\n', absl::SkipEmpty())) {
+      if (!absl::StartsWith(line, name + " ")) lines += std::string(line) + "\n";
+    }
+    WEIR_TRY(write("tokens", lines + token_line(token.record)));
     return token.secret + "\n";
   };
   WEIR_TRY(keep(name + ".token", make).status());

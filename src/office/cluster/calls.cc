@@ -32,15 +32,40 @@ Calls::Calls(Environment environment, std::string channel)
 
 std::string Calls::begin(uint8_t id, Duration timeout, const NodeName& to, RawDone done) {
   const uint64_t nonce = environment_.runtime.random();
-  waiting_[nonce] = std::move(done);
-  environment_.runtime.after(timeout, [this, nonce, to] {
-    if (waiting_.contains(nonce)) finish(nonce, unavailable("{} did not answer", to));
-  });
+  const Duration deadline = environment_.runtime.now() + timeout;
+  waiting_[nonce] = {to, deadline, std::move(done)};
+  wake_by(deadline);
   return envelope(id, nonce);
 }
 
+// Nearly all calls are answered, so a timer for each would only wake the loop for nothing.
+void Calls::wake_by(Duration deadline) {
+  if (!timers_.empty() && *timers_.begin() <= deadline) return;
+  timers_.insert(deadline);
+  environment_.runtime.after(std::max<Duration>(deadline - environment_.runtime.now(), 0s),
+                             [this, deadline] {
+                               timers_.erase(deadline);
+                               expire();
+                             });
+}
+
+void Calls::expire() {
+  const Duration now = environment_.runtime.now();
+  std::map<std::pair<Duration, uint64_t>, NodeName> overdue;
+  std::optional<Duration> next;
+  for (const auto& [nonce, call] : waiting_) {
+    if (call.deadline <= now) {
+      overdue[{call.deadline, nonce}] = call.to;
+    } else {
+      next = std::min(call.deadline, next.value_or(call.deadline));
+    }
+  }
+  if (next) wake_by(*next);
+  for (const auto& [key, to] : overdue) finish(key.second, unavailable("{} did not answer", to));
+}
+
 void Calls::finish(uint64_t nonce, Result<std::string_view> reply) {
-  if (auto call = waiting_.extract(nonce)) call.mapped()(std::move(reply));
+  if (auto call = waiting_.extract(nonce)) call.mapped().done(std::move(reply));
 }
 
 void Calls::respond(const NodeName& to, uint64_t nonce, const Result<std::string>& reply) {

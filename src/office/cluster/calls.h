@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 
 #include "base/environment.h"
@@ -48,15 +49,23 @@ class Calls {
 
  private:
   using RawDone = Callback<Result<std::string_view>>;
+  struct Call {
+    NodeName to;
+    Duration deadline{};
+    RawDone done;
+  };
 
   std::string begin(uint8_t id, Duration timeout, const NodeName& to, RawDone done);
+  void wake_by(Duration deadline);
+  void expire();
   void finish(uint64_t nonce, Result<std::string_view> reply);
   void respond(const NodeName& to, uint64_t nonce, const Result<std::string>& reply);
   void receive(const NodeName& from, std::string_view message);
 
   Environment environment_;
   std::string channel_;
-  std::map<uint64_t, RawDone> waiting_;
+  std::map<uint64_t, Call> waiting_;  // by nonce
+  std::set<Duration> timers_;
   std::map<uint8_t, std::function<void(const NodeName&, uint64_t, std::string_view)>> handlers_;
 };
 

@@ -56,18 +56,33 @@ std::vector<NodeName> Directory::members() const {
   return names;
 }
 
+Electorate Directory::electorate() const {
+  Electorate electorate{.members = members()};
+  for (const auto& [seat, holder] : seats) electorate.voters.push_back(holder);
+  return electorate;
+}
+
+void Directory::merge_access(const Access& other) {
+  access.merge(other);
+  for (const auto& [name, entry] : access.tokens) tokens[name] = entry.value;
+  for (const auto& [name, entry] : access.keys) {
+    if (const auto source = sources.find(name); source != sources.end()) {
+      source->second.keys = entry.value;
+    }
+  }
+}
+
 bool apply(const Patch& patch, Directory& directory) {
   if (patch.based_on != directory.version) return false;
   ++directory.version;
-  const bool was_small = directory.members().size() <= kSmallOfficeMax;
+  const Electorate before = directory.electorate();
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
-  overwrite(patch.tokens, directory.tokens);
-  if (was_small) {
-    for (auto& [name, record] : directory.nodes) record.may_think_small = true;
-  }
+  directory.merge_access(patch.access);
+  if (patch.settles_electorate) directory.earlier.clear();
+  if (directory.electorate() != before) directory.earlier.push_back(before);
   if (patch.event) {
     directory.audit.push_back(*patch.event);
     directory.audit.back().position = Position{directory.version};

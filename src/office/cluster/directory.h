@@ -10,6 +10,7 @@
 
 #include "base/transport.h"
 #include "node/tokens.h"
+#include "office/cluster/access.h"
 #include "office/cluster/report.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
@@ -17,8 +18,7 @@
 namespace weir::office {
 
 inline constexpr size_t kReplicasPerChain = 3;
-// An office of three has four members while it replaces one, and only two of them may be up.
-inline constexpr size_t kSmallOfficeMax = 4;
+inline constexpr size_t kVoters = 3;
 
 struct NodeRecord {
   std::string url;   // its peer port
@@ -26,8 +26,6 @@ struct NodeRecord {
   bool draining = false;
   // Named in the settings at the first start, so each node's own settings say where it is.
   bool founder = false;
-  // Its copy may still be that of a small office, whose list of sources takes fewer voices.
-  bool may_think_small = false;
 };
 
 // `joining` copies the chain first. Then `leaving`, if it is alive, stops; `joining` copies up to
@@ -66,12 +64,19 @@ struct SourceRecord {
   std::vector<BreakRecord> breaks;
   // Replicas neither apply nor answer until they agree on where the old lineage ends.
   std::optional<BreakRecord> pending_break;
-  bool awaited = false;  // it takes no file until enough nodes know of it (roll_call.h)
+  bool awaited = false;  // it takes no file until its enrolment is settled (quorum.h)
+  NodeName lands_on;     // where its diode delivers; empty if that is not known
+};
+
+// The nodes among which a quorum is counted (quorum.h).
+struct Electorate {
+  std::vector<NodeName> members;
+  std::vector<NodeName> voters;
+
+  bool operator==(const Electorate&) const = default;
 };
 
 struct Directory {
-  static constexpr std::string_view kMagic = "WEIRODIR";
-
   uint64_t version = 0;  // 0 until the settings of one node have been agreed on
   std::map<NodeName, NodeRecord> nodes;
   // The directory's log has one voter or three, each named for the node that first had its seat.
@@ -80,6 +85,9 @@ struct Directory {
   std::map<std::string, SourceRecord> sources;
   TokenChanges tokens;
   std::vector<AuditEvent> audit;
+  Access access;  // outranks `tokens` and each source's keys
+  // Those of versions that a quorum of stale nodes could still go by.
+  std::vector<Electorate> earlier;
 
   // How many chains the node holds or is about to.
   size_t load_of(const NodeName& node) const;
@@ -90,6 +98,9 @@ struct Directory {
   bool is_retired(const NodeName& node) const;
   // All nodes but the retired.
   std::vector<NodeName> members() const;
+  Electorate electorate() const;
+
+  void merge_access(const Access& other);
 };
 
 // A change to one version of the directory. Each record replaces the one of its name.
@@ -98,7 +109,8 @@ struct Patch {
   std::map<NodeName, NodeRecord> nodes;
   std::map<NodeName, NodeName> seats;
   std::map<std::string, SourceRecord> sources;
-  TokenChanges tokens;
+  Access access;
+  bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "office/cluster/directory_file.h"
+#include "office/cluster/growth.h"
 #include "office/cluster/state_file.h"
 
 namespace weir::office {
@@ -11,8 +13,6 @@ namespace {
 constexpr std::string_view kChannel = "office-directory";
 constexpr Duration kResendAfter = 500ms;
 constexpr Duration kSaveAgainAfter = 1s;
-// The first call may be lost on a connection from before the start, and the second must make one.
-constexpr Duration kListenFor = 3 * kResendAfter;
 constexpr Duration kAlarmAfter = 5s;
 
 std::string path_in(const std::string& folder) { return folder + "/directory"; }
@@ -21,76 +21,99 @@ std::string path_in(const std::string& folder) { return folder + "/directory"; }
 
 Result<Directory> DirectoryCopy::load(FileSystem& fs, const std::string& folder,
                                       const Directory& seed) {
-  return load_state(fs, path_in(folder), seed);
+  return load_directory(fs, path_in(folder), seed);
 }
 
 Status DirectoryCopy::save(FileSystem& fs, const std::string& folder, const Directory& directory) {
-  return save_state(fs, path_in(folder), directory);
+  return save_directory(fs, path_in(folder), directory);
 }
 
-DirectoryCopy::DirectoryCopy(Environment environment, std::string folder, Directory directory,
-                             const Directory& seed, const Roster& roster,
+Result<Directory> DirectoryCopy::open(FileSystem& fs, const OfficeOptions& options) {
+  WEIR_ASSIGN(Directory directory, load(fs, options.data_folder, options.seed));
+  WEIR_TRY(grown(directory, options.seed).status());
+  WEIR_ASSIGN(const Access remembered, load_state<Access>(fs, options.access_file));
+  directory.merge_access(remembered);
+  return directory;
+}
+
+DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& options,
+                             Directory directory, const Roster& roster,
                              std::function<void()> changed)
     : environment_(environment),
-      folder_(std::move(folder)),
-      directory_(std::move(directory)),
-      seed_(seed),
+      options_(options),
       roster_(roster),
       changed_(std::move(changed)),
-      newest_version_(directory_.version) {
+      newest_(directory),
+      started_(environment.runtime.now()) {
+  adopt(std::move(directory));
+  // The data folder and the access file may each have what the other lacks.
+  if (directory_.version > 0) retry_at_ = started_;
   environment_.transport.listen(kChannel, [this](const NodeName&, const std::string& message) {
     if (const auto received = wire::decode<Directory>(message); received.ok()) offer(*received);
   });
 }
 
 void DirectoryCopy::offer(const Directory& directory) {
-  if (directory.version <= newest_version_) return;
-  newest_version_ = directory.version;
-  next_ = directory;
+  const bool newer = directory.version > newest_.version;
+  const Access known = newest_.access;
+  if (newer) newest_ = directory;
+  newest_.merge_access(newer ? known : directory.access);
+  if (!newer && newest_.access.digest() == known.digest()) return;
+  must_save_ = true;
   save_next();
 }
 
 void DirectoryCopy::save_next() {
-  if (!next_ || std::exchange(saving_, true)) return;
+  if (!must_save_ || std::exchange(saving_, true)) return;
+  must_save_ = false;
+  retry_at_.reset();
+  struct Outcome {
+    Directory directory;
+    Status access_saved;
+    Status saved;
+  };
   environment_.runtime.offload(
       "office-directory",
-      [this, directory = *std::exchange(next_, std::nullopt)]() mutable {
-        Status saved = save(environment_.fs, folder_, directory);
-        return std::pair(std::move(directory), std::move(saved));
+      [this, directory = newest_] {
+        return Outcome{directory,
+                       save_state(environment_.fs, options_.access_file, directory.access),
+                       save(environment_.fs, options_.data_folder, directory)};
       },
-      [this](std::pair<Directory, Status> outcome) {
-        auto& [directory, saved] = outcome;
+      [this](Outcome outcome) {
         saving_ = false;
-        if (!saved.ok() && !failed_at_) log::error("saving the directory: {}", message_of(saved));
-        failed_at_ = saved.ok() ? std::nullopt : std::optional(environment_.runtime.now());
+        if (!outcome.saved.ok() && !unsaved_) {
+          log::error("saving the directory: {}", message_of(outcome.saved));
+        }
+        unsaved_ = !outcome.saved.ok();
+        access_saved_ = outcome.access_saved;
+        if (unsaved_ || !access_saved_.ok()) {
+          retry_at_ = environment_.runtime.now() + kSaveAgainAfter;
+        }
         // A revoked token must stop working even on a full disk.
-        if (directory.version > directory_.version) {
-          directory_ = std::move(directory);
+        if (outcome.directory.version > directory_.version ||
+            outcome.directory.access.digest() != access_digest_) {
+          adopt(std::move(outcome.directory));
           changed_();
         }
         save_next();
       });
 }
 
-bool DirectoryCopy::may_be_outgrown() const {
-  const auto has_few_replicas = [](const auto& source) {
-    return source.second.placement.replicas.size() < kReplicasPerChain;
-  };
-  // Such an office has one voter. That has seen every change, so the others learn from it.
-  if (current_ || !directory_.seat_of(environment_.transport.self())) return false;
-  return directory_.members().size() < kReplicasPerChain ||
-         std::ranges::any_of(directory_.sources, has_few_replicas);
+void DirectoryCopy::adopt(Directory directory) {
+  directory_ = std::move(directory);
+  access_digest_ = directory_.access.digest();
+  grown_ = grown(directory_, options_.seed).value_or(std::nullopt);
+  sent_at_.clear();
+}
+
+bool DirectoryCopy::is_lone_voter() const {
+  return grown_ && directory_.seat_of(environment_.transport.self());
 }
 
 // Those that are silent, or have a newer copy.
-std::set<NodeName> DirectoryCopy::awaited_nodes() const {
-  std::set<NodeName> nodes;
-  if (!may_be_outgrown()) return nodes;
-  for (const NodeName& node : directory_.members()) nodes.insert(node);
-  for (const auto& [node, record] : seed_.nodes) {
-    if (!directory_.nodes.contains(node)) nodes.insert(node);
-  }
-  nodes.erase(environment_.transport.self());
+std::vector<NodeName> DirectoryCopy::awaited_nodes() const {
+  if (!is_lone_voter()) return {};
+  std::vector<NodeName> nodes = intended().members();
   std::erase_if(nodes, [&](const NodeName& node) {
     const NodeReport* report = roster_.report_of(node);
     return report == nullptr ? excused_ : report->directory_version <= directory_.version;
@@ -98,34 +121,34 @@ std::set<NodeName> DirectoryCopy::awaited_nodes() const {
   return nodes;
 }
 
-Status DirectoryCopy::check_not_outgrown() const {
-  const NodeName& self = environment_.transport.self();
-  if (const std::set<NodeName> nodes = awaited_nodes(); !nodes.empty()) {
-    return unavailable("{} cannot tell whether the office has grown until it hears from {}", self,
-                       fmt::join(nodes, " and "));
-  }
-  if (may_be_outgrown() && (listened_ < kListenFor || newest_version_ > directory_.version)) {
-    return unavailable("{} is starting", self);
-  }
-  return ok();
+Status DirectoryCopy::check_not_growing() const {
+  if (!grown_) return ok();
+  const std::vector<NodeName> nodes = awaited_nodes();
+  return unavailable("the office is growing to three voters, and waits for {}",
+                     fmt::join(nodes.empty() ? directory_.electorate().voters : nodes, " and "));
 }
 
 bool DirectoryCopy::excuse_silent_nodes() {
-  // Without a directory there is nothing to go on with, and half the office is needed anyway.
-  if (directory_.version == 0 || awaited_nodes().empty()) return false;
-  return !std::exchange(excused_, true);
+  return !awaited_nodes().empty() && !std::exchange(excused_, true);
 }
 
 std::vector<Alarm> DirectoryCopy::alarms() const {
-  if (listened_ < kAlarmAfter || awaited_nodes().empty()) return {};
-  return {{"directory_waiting", message_of(check_not_outgrown()),
-           "It answers no query until then. Start those nodes. If this node has kept its disk "
-           "and they cannot be started, run `weir override` against it."}};
+  std::vector<Alarm> alarms;
+  if (grown_ && environment_.runtime.now() - started_ >= kAlarmAfter) {
+    alarms.push_back({"directory_waiting", message_of(check_not_growing()),
+                      "No query is answered until then. Start those nodes. If one cannot be "
+                      "started, and the first node has kept its disk, run `weir override` there."});
+  }
+  if (!access_saved_.ok()) {
+    alarms.push_back({"access_unsaved", message_of(access_saved_),
+                      "A restore could bring back a revoked token or key. Let this node write "
+                      "that file, or set office.access_file to a place outside node.data."});
+  }
+  return alarms;
 }
 
 bool DirectoryCopy::has_heard_enough() const {
-  if (!check_not_outgrown().ok()) return false;
-  if (excused_ && may_be_outgrown()) return true;
+  if (grown_) return false;
   const std::vector<NodeName> members = directory_.members();
   size_t heard = 0;
   for (const NodeName& node : members) {
@@ -138,31 +161,31 @@ bool DirectoryCopy::has_heard_enough() const {
   return directory_.version == 0 ? 2 * heard > members.size() : 2 * heard >= members.size();
 }
 
-// In an office that began small, a node on an old disk may not know whom to report to.
-bool DirectoryCopy::may_lack_this_copy(const NodeName& node) const {
+bool DirectoryCopy::lacks_this_copy(const NodeName& node) const {
   if (directory_.version == 0 || node == environment_.transport.self()) return false;
-  if (directory_.seats.size() == 1 && !directory_.is_retired(node) &&
-      roster_.silent_for(node) >= kResendAfter) {
-    return true;
-  }
   const NodeReport* report = roster_.report_of(node);
-  return report != nullptr && report->directory_version < directory_.version;
+  return report != nullptr && (report->directory_version < directory_.version ||
+                               (report->directory_version == directory_.version &&
+                                report->access_digest != access_digest_));
 }
 
 void DirectoryCopy::tick() {
-  current_ = current_ || has_heard_enough();
-  listened_ += Roster::kReportEvery;
+  current_ = !grown_ && (current_ || has_heard_enough());
   const Duration now = environment_.runtime.now();
-  if (failed_at_ && !saving_ && now - *failed_at_ >= kSaveAgainAfter) {
-    next_ = directory_;
+  if (is_lone_voter() && awaited_nodes().empty()) {
+    Directory next = intended();
+    next.audit.back().wall_ns = environment_.runtime.wall_ns();
+    offer(next);
+  }
+  if (retry_at_ && now >= *retry_at_) {
+    must_save_ = true;
     save_next();
   }
   for (const auto& [node, record] : directory_.nodes) {
-    if (!may_lack_this_copy(node)) continue;
-    auto& [version, sent_at] = sent_[node];
-    if (version == directory_.version && now - sent_at < kResendAfter) continue;
-    version = directory_.version;
-    sent_at = now;
+    if (!lacks_this_copy(node)) continue;
+    const auto [sent, first] = sent_at_.try_emplace(node, now);
+    if (!first && now - sent->second < kResendAfter) continue;
+    sent->second = now;
     environment_.transport.send(node, kChannel, wire::encode(directory_));
   }
 }

@@ -3,63 +3,69 @@
 #pragma once
 
 #include "base/environment.h"
-#include "office/cluster/directory.h"
+#include "office/cluster/options.h"
 #include "office/cluster/roster.h"
 
 namespace weir::office {
 
 class DirectoryCopy {
  public:
-  // Blocks on the disk. Gives `seed` if there is no copy yet.
+  // These block on the disk. `load` gives `seed` if the folder has no copy yet.
   static Result<Directory> load(FileSystem& fs, const std::string& folder, const Directory& seed);
   static Status save(FileSystem& fs, const std::string& folder, const Directory& directory);
+  // What a node starts with: its copy, with each change of access that its machine remembers.
+  static Result<Directory> open(FileSystem& fs, const OfficeOptions& options);
 
-  // `seed` is what the settings say, and must outlive this. `changed` runs after each adoption.
-  DirectoryCopy(Environment environment, std::string folder, Directory directory,
-                const Directory& seed, const Roster& roster, std::function<void()> changed);
+  // `options` must outlive this. `changed` runs after each adoption.
+  DirectoryCopy(Environment environment, const OfficeOptions& options, Directory directory,
+                const Roster& roster, std::function<void()> changed);
 
   // The same object for as long as this one lives.
   const Directory& get() const { return directory_; }
-  // Adopts a newer directory, once it is on disk or has failed to get there.
+  uint64_t access_digest() const { return access_digest_; }
+  // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
 
-  // Whether this node has, since it started, heard enough of the office to know that its copy is
-  // not from an old disk.
+  // Whether this node has, since it started, heard enough of the office to open its replicas.
   bool is_current() const { return current_; }
-
-  // With fewer than three replicas of a chain, no peer need have seen the office grow. A starting
-  // voter then waits for every node in its copy or its settings, and listens a while for others.
-  // This is `unavailable` until then.
-  Status check_not_outgrown() const;
-  // Stops that wait for the nodes that are silent. False if there are none.
-  bool excuse_silent_nodes();
-  std::vector<Alarm> alarms() const;
-
   // Whether the disk has an older copy. The save is tried again until it succeeds.
-  bool is_unsaved() const { return failed_at_.has_value(); }
+  bool is_unsaved() const { return unsaved_; }
+
+  // The directory that the office is growing into (growth.h), or else the present one.
+  const Directory& intended() const { return grown_ ? *grown_ : directory_; }
+  // `unavailable` while the office is growing.
+  Status check_not_growing() const;
+  // Lets it grow without the nodes that are silent. False if it waits for none.
+  bool excuse_silent_nodes();
+
+  std::vector<Alarm> alarms() const;
 
  private:
   void save_next();
-  bool may_be_outgrown() const;
-  std::set<NodeName> awaited_nodes() const;
+  void adopt(Directory directory);
+  bool is_lone_voter() const;
+  std::vector<NodeName> awaited_nodes() const;
   bool has_heard_enough() const;
-  bool may_lack_this_copy(const NodeName& node) const;
+  bool lacks_this_copy(const NodeName& node) const;
 
   Environment environment_;
-  std::string folder_;
-  Directory directory_;
-  const Directory& seed_;
+  const OfficeOptions& options_;
   const Roster& roster_;
   std::function<void()> changed_;
-  std::optional<Directory> next_;
-  uint64_t newest_version_;  // adopted, or about to be
+  Directory directory_;
+  uint64_t access_digest_ = 0;
+  std::optional<Directory> grown_;
+  Directory newest_;  // adopted, or about to be
+  bool must_save_ = false;
   bool saving_ = false;
-  std::optional<Duration> failed_at_;  // the last save, if it did
+  bool unsaved_ = false;
+  Status access_saved_;
+  std::optional<Duration> retry_at_;
   bool current_ = false;
-  Duration listened_{};  // counted in ticks, so a pause adds nothing
   bool excused_ = false;
-  std::map<NodeName, std::pair<uint64_t, Duration>> sent_;  // which version, and when
+  Duration started_;
+  std::map<NodeName, Duration> sent_at_;  // of the present copy
 };
 
 }  // namespace weir::office

@@ -20,6 +20,9 @@ const Setting<Duration> kTransit{"sources.*.transit", "0",
                                  "The least time that a file takes to cross this diode."};
 const Setting<std::string> kLanding{
     "office.landing", "", "A folder that the diode writes to. Weir removes its own files."};
+const Setting<std::string> kAccessFile{
+    "office.access_file", "access",
+    "Where the node notes revoked tokens and keys, so that a restore cannot bring them back."};
 const Setting<Duration> kLandingPoll{"office.landing_poll", "20ms", "How often to look there."};
 const Setting<Duration> kLandingSettle{
     "office.landing_settle", "10s", "A short file that has not grown for this long is truncated."};
@@ -93,12 +96,18 @@ Status check_landing(const Settings& settings, const std::string& landing,
 
 Result<OfficeOptions> OfficeOptions::from(const Settings& settings, const NodeConfig& node) {
   OfficeOptions options{.data_folder = node.data_folder,
+                        .access_file = settings.path(kAccessFile),
                         .landing = {.folder = settings.path(kLanding),
                                     .poll = std::max<Duration>(settings.get(kLandingPoll), 1ms),
                                     .settle = settings.get(kLandingSettle)},
                         .replace_after = std::max<Duration>(settings.get(kReplaceAfter), 5s),
                         .too_new_bytes_max = settings.get(kTooNewMax).bytes};
   if (node.peers.empty()) return invalid("peers: must name this office's nodes, this one included");
+  if (node.peers.size() == 2) {
+    return invalid(
+        "peers: an office has one node, or three and more. Add a host with `weir init office "
+        "--update`, and give each node its new folder");
+  }
   WEIR_TRY(check_landing(settings, options.landing.folder, node.data_folder));
   WEIR_ASSIGN(options.chain, read_chain(settings, {}));
 
@@ -119,7 +128,7 @@ Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource>
     directory.nodes[peer.name] = {.url = peer.url, .http = peer.http, .founder = true};
   }
   const std::vector<NodeName> names = directory.members();
-  for (size_t seat = 0; seat < (names.size() >= 3 ? 3 : 1); ++seat) {
+  for (size_t seat = 0; seat < (names.size() >= kVoters ? kVoters : 1); ++seat) {
     directory.seats[names.at(seat)] = names.at(seat);
   }
   std::ranges::sort(sources, {}, [](const SeedSource& source) {

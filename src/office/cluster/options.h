@@ -23,7 +23,8 @@ struct LandingOptions {
 
 struct OfficeOptions {
   std::string data_folder;
-  Directory seed;  // for a node that has no directory yet
+  std::string access_file = "/access";  // outside `data_folder` (access.h)
+  Directory seed;                       // for a node that has no directory yet
   LandingOptions landing;
   ChainOptions chain;
   std::map<std::string, ChainOptions> chains;  // for the sources that differ

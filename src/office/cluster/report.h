@@ -129,6 +129,7 @@ struct NodeReport {
   uint64_t sequence = 0;
   std::string version;
   uint64_t directory_version = 0;
+  uint64_t access_digest = 0;
   bool directory_unsaved = false;  // so that a restart would bring back an older one
   bool votes = false;              // in the directory's log, and through its gate
   bool leads = false;

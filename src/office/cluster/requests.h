@@ -52,7 +52,17 @@ struct OpenGate {
 
 struct DirectoryVersion {
   static constexpr uint8_t kId = 6;
-  using Reply = uint64_t;
+  struct Reply {
+    uint64_t version = 0;
+    uint64_t access_digest = 0;
+    bool vouched_for = false;  // roll_call.h
+  };
+};
+
+// An operator has overridden a gate on the receiver, and so takes its disk to be current.
+struct VouchForDisk {
+  static constexpr uint8_t kId = 20;
+  using Reply = Done;
 };
 
 // Verified packets of one history of a source. Any holder of the chain may have them, so they need

@@ -2,51 +2,19 @@
 
 #include <algorithm>
 
+#include "office/cluster/quorum.h"
+
 namespace weir::office {
 namespace {
 
-// Only as many are asked at first as are needed, and the rest if those are slow.
-constexpr Duration kAskAllAfter = 10ms;
+// At first only as many voters are asked as are needed. If they are slow, the third is, and after
+// as long again all nodes are.
+constexpr Duration kAskMoreAfter = 10ms;
 constexpr Duration kAnswerTimeout = 500ms;
-constexpr Duration kRoundTimeout = 2s;
-
-size_t voices_needed(const Directory& directory, const NodeName& self) {
-  // An office that has yet to outgrow its one node: no other has a say, or a copy to read.
-  const auto is_only_here = [&](const auto& source) {
-    return source.second.placement.replicas == std::vector{self};
-  };
-  if (!directory.sources.empty() && std::ranges::all_of(directory.sources, is_only_here)) return 1;
-  const size_t members = directory.members().size();
-  return members > kSmallOfficeMax ? 3 : std::min<size_t>(members, 2);
-}
-
-// Why the node would not learn of a source, and what helps.
-std::string remedy_for(const NodeName& node, const Directory& directory, const Roster& roster) {
-  if (roster.is_up(node)) return fmt::format("{} cannot write to its disk: make room there", node);
-  if (directory.nodes.at(node).draining) {
-    return fmt::format("{} is down: start it, or wait until it is drained", node);
-  }
-  const size_t active =
-      std::ranges::count_if(directory.nodes, [](const auto& one) { return !one.second.draining; });
-  return fmt::format("{} is down: start it or, if it is gone for good, run `weir node {}`", node,
-                     active > kReplicasPerChain ? "drain " + node : "replace " + node + " NEW ...");
-}
+constexpr Duration kRequestTimeout = 2s;
+constexpr Duration kAlarmAfter = 10s;
 
 }  // namespace
-
-Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster) {
-  std::vector<NodeName> absent = directory.members();
-  const bool large = absent.size() > kSmallOfficeMax;
-  std::erase_if(absent, std::bind_front(&Roster::keeps_directory, &roster));
-  const auto thinks_small = [&](const NodeName& node) {
-    return directory.nodes.at(node).may_think_small;
-  };
-  const size_t excused = large && std::ranges::none_of(absent, thinks_small) ? 1 : 0;
-  if (absent.size() <= excused) return ok();
-  for (std::string& node : absent) node = remedy_for(node, directory, roster);
-  return unavailable("a new source must reach all office nodes{}. {}",
-                     excused > 0 ? " but one" : "", fmt::join(absent, ". "));
-}
 
 RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& copy,
                    const Roster& roster)
@@ -55,111 +23,163 @@ RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& c
       copy_(copy),
       directory_(copy.get()),
       roster_(roster),
-      tokens_(directory_.tokens) {
+      electorate_(directory_.electorate()),
+      tokens_(directory_.tokens),
+      started_(environment.runtime.now()) {
   calls_.serve<DirectoryVersion>([this](const NodeName&, DirectoryVersion, auto respond) {
     if (directory_.version == 0) return respond(unavailable("it has only its settings"));
-    respond(directory_.version);
+    respond(DirectoryVersion::Reply{directory_.version, copy_.access_digest(), vouched_for_});
+  });
+  calls_.serve<VouchForDisk>([this](const NodeName&, VouchForDisk, auto respond) {
+    vouch_for_self();
+    respond(Done{});
   });
 }
 
-void RollCall::confirm(Quorum quorum, Callback<Status> done) {
-  const uint64_t id = ++rounds_begun_;
-  rounds_[id] = {.quorum = quorum, .done = std::move(done), .began = environment_.runtime.now()};
-  const size_t others = voices_needed(directory_, environment_.transport.self()) - 1;
-  ask(id, quorum == Quorum::members ? others : SIZE_MAX);
-  finish_if_decided(id);
-  environment_.runtime.after(kAskAllAfter, [this, id] { ask(id, SIZE_MAX); });
+void RollCall::confirm(Voices voices, Callback<Status> done) {
+  requests_.push_back({++serial_, voices, std::move(done), environment_.runtime.now()});
+  finish_decided();
+  ask_around();
 }
 
-// Those heard from last come first.
-void RollCall::ask(uint64_t id, size_t count) {
-  const auto round = rounds_.find(id);
-  if (round == rounds_.end()) return;
-  std::vector<NodeName> nodes = directory_.members();
-  std::erase_if(nodes, [&](const NodeName& node) {
-    return node == environment_.transport.self() || round->second.versions.contains(node) ||
-           round->second.asking.contains(node);
-  });
-  std::ranges::stable_sort(nodes, {}, std::bind_front(&Roster::silent_for, &roster_));
-  nodes.resize(std::min(count, nodes.size()));
-  for (const NodeName& node : nodes) {
-    round->second.asking.insert(node);
-    calls_.call(node, DirectoryVersion{}, kAnswerTimeout,
-                [this, id, node](const Result<uint64_t>& version) {
-                  const auto asked = rounds_.find(id);
-                  if (asked == rounds_.end()) return;
-                  asked->second.asking.erase(node);
-                  if (version.ok()) asked->second.versions[node] = *version;
-                  finish_if_decided(id);
-                });
+bool RollCall::agrees(const NodeName& node, const Request& request) const {
+  const auto counts = [&](bool vouched_for) {
+    return vouched_for || request.voices != Voices::vouched_for;
+  };
+  if (node == environment_.transport.self()) {
+    return electorate_.members.size() == 1 ||
+           (request.voices != Voices::others && counts(vouched_for_));
   }
+  const auto peer = peers_.find(node);
+  if (peer == peers_.end() || peer->second.answered_for < request.serial) return false;
+  const DirectoryVersion::Reply& answer = peer->second.answer;
+  return answer.version <= directory_.version && answer.access_digest == copy_.access_digest() &&
+         counts(answer.vouched_for);
 }
 
-void RollCall::finish_if_decided(uint64_t id) {
-  const auto found = rounds_.find(id);
-  if (found == rounds_.end()) return;
-  const Round& round = found->second;
-  const NodeName& self = environment_.transport.self();
-  const auto agrees = [&](const NodeName& node) {
-    const auto answer = round.versions.find(node);
-    return node == self || (answer != round.versions.end() && answer->second <= directory_.version);
-  };
-  const auto most_voters_agree = [&] {
-    const size_t votes = std::ranges::count_if(
-        directory_.seats, [&](const auto& seat) { return agrees(seat.second); });
-    return 2 * votes > directory_.seats.size();
-  };
-  const size_t voices = std::ranges::count_if(directory_.members(), agrees);
-  const size_t needed = voices_needed(directory_, self);
-  // An override must get through, since it is what ends that wait.
-  const Status started = round.quorum == Quorum::either ? ok() : copy_.check_not_outgrown();
-  const bool confirmed = directory_.version > 0 && started.ok() &&
-                         ((round.quorum != Quorum::voters && voices >= needed) ||
-                          (round.quorum != Quorum::members && most_voters_agree()));
-  if (!confirmed && environment_.runtime.now() - round.began < kRoundTimeout) return;
+bool RollCall::is_confirmed(const Request& request) const {
+  // An override must get through while the office grows, since it is what ends that wait.
+  return directory_.version > 0 &&
+         (request.voices == Voices::all || copy_.check_not_growing().ok()) &&
+         is_quorum(electorate_, [&](const NodeName& node) { return agrees(node, request); });
+}
 
-  Status outcome;
+Status RollCall::why_unconfirmed(const Request& request) const {
+  const NodeName& self = environment_.transport.self();
   if (directory_.version == 0) {
-    outcome = unavailable(
+    return unavailable(
         "{} does not know the office's sources yet: add it with `weir node add`, or start the "
         "other nodes",
         self);
-  } else if (!started.ok()) {
-    outcome = started;
-  } else if (!confirmed && round.quorum != Quorum::members) {
-    outcome = unavailable(
-        "{} cannot tell whether your token has been revoked: it reaches too few of the directory's "
-        "voters, or they are down. Ask another node, or start them",
-        self);
-  } else if (!confirmed) {
-    outcome = unavailable(
-        "{} cannot tell whether it knows every source: that takes {} office nodes with its "
-        "directory, and it reaches {}, itself included",
-        self, needed, voices);
-  } else if (round.token_revoked && round.quorum == Quorum::members) {
-    outcome = unavailable("{} has just learned that a token was revoked; try again", self);
   }
-  rounds_.extract(found).mapped().done(outcome);
+  WEIR_TRY(copy_.check_not_growing());
+  const auto agreeing = [&](const NodeName& node) { return agrees(node, request); };
+  return unavailable(
+      "{} cannot tell whether it knows every source and every revoked token. That takes two of "
+      "{}, or {} office nodes, and it reaches {} that can tell. Ask another node",
+      self, fmt::join(electorate_.voters, ", "), electorate_.members.size() / 2 + 1,
+      std::ranges::count_if(electorate_.members, agreeing));
 }
 
-void RollCall::advance() {
-  // A waiting statement may have come in with that token.
+void RollCall::finish_decided() {
+  const Duration now = environment_.runtime.now();
+  std::vector<std::pair<Callback<Status>, Status>> decided;
+  for (Request& request : requests_) {
+    Status outcome;
+    if (!is_confirmed(request)) {
+      if (now - request.began < kRequestTimeout) continue;
+      outcome = why_unconfirmed(request);
+    } else if (request.token_revoked && request.voices == Voices::vouched_for) {
+      outcome = unavailable("{} has just learned that a token was revoked; try again",
+                            environment_.transport.self());
+    }
+    decided.emplace_back(std::move(request.done), std::move(outcome));
+    request.serial = 0;
+  }
+  std::erase_if(requests_, [](const Request& request) { return request.serial == 0; });
+  for (auto& [done, outcome] : decided) done(outcome);
+}
+
+// For the oldest request. The voters that were heard from last come first.
+std::vector<NodeName> RollCall::nodes_to_ask() const {
+  const Duration waited = environment_.runtime.now() - requests_.front().began;
+  if (waited >= 2 * kAskMoreAfter) return electorate_.members;
+  std::vector<NodeName> voters = electorate_.voters;
+  if (waited >= kAskMoreAfter || !vouched_for_) return voters;
+  std::ranges::sort(voters, {}, [&](const NodeName& node) {
+    return std::tuple(node != environment_.transport.self(), roster_.silent_for(node), node);
+  });
+  voters.resize(voters.size() / 2 + 1);
+  return voters;
+}
+
+void RollCall::ask_around() {
+  if (requests_.empty()) return;
+  for (const NodeName& node : nodes_to_ask()) ask(node);
+  // Once all have been asked, the ticks take over.
+  const bool all_asked = environment_.runtime.now() - requests_.front().began >= 2 * kAskMoreAfter;
+  if (all_asked || std::exchange(timer_set_, true)) return;
+  environment_.runtime.after(kAskMoreAfter, [this] {
+    timer_set_ = false;
+    ask_around();
+  });
+}
+
+// A node has one question at a time. The next stands for all requests that have come meanwhile.
+void RollCall::ask(const NodeName& node) {
+  if (node == environment_.transport.self()) return;
+  PeerState& peer = peers_[node];
+  if (peer.asking || peer.asked_for == serial_) return;
+  peer.asking = true;
+  peer.asked_for = serial_;
+  calls_.call(node, DirectoryVersion{}, kAnswerTimeout,
+              [this, &peer, serial = serial_](const Result<DirectoryVersion::Reply>& answer) {
+                peer.asking = false;
+                if (answer.ok()) {
+                  peer.answered_for = serial;
+                  peer.answer = *answer;
+                }
+                finish_decided();
+                ask_around();
+              });
+}
+
+// A waiting statement may have come in with such a token.
+void RollCall::note_revocations() {
+  if (tokens_ == directory_.tokens) return;
   const bool revoked = std::ranges::any_of(directory_.tokens, [&](const auto& change) {
     const auto known = tokens_.find(change.first);
     return known == tokens_.end() ? !change.second
                                   : known->second && known->second != change.second;
   });
   tokens_ = directory_.tokens;
-  std::vector<uint64_t> ids;
-  ids.reserve(rounds_.size());
-  for (auto& [id, round] : rounds_) {
-    round.token_revoked |= revoked;
-    ids.push_back(id);
+  for (Request& request : requests_) request.token_revoked |= revoked;
+}
+
+void RollCall::advance() {
+  electorate_ = directory_.electorate();
+  note_revocations();
+  if (!vouched_for_ && !std::exchange(seeking_voucher_, true)) {
+    confirm(Voices::others, [this](const Status& confirmed) {
+      seeking_voucher_ = false;
+      vouched_for_ |= confirmed.ok();
+    });
   }
-  for (const uint64_t id : ids) {
-    finish_if_decided(id);
-    ask(id, SIZE_MAX);
+  finish_decided();
+  // Those that disagreed may have caught up.
+  for (auto& [node, peer] : peers_) peer.asked_for = 0;
+  ask_around();
+}
+
+std::vector<Alarm> RollCall::alarms() const {
+  if (vouched_for_ || directory_.version == 0 || !copy_.check_not_growing().ok() ||
+      environment_.runtime.now() - started_ < kAlarmAfter) {
+    return {};
   }
+  return {{"directory_waiting",
+           "it has heard too few other nodes to tell whether its copy of the directory is old",
+           "Until then it does not count among the nodes that a query needs. Start the missing "
+           "nodes. If this node has kept its disk, `weir override` against it also helps."}};
 }
 
 }  // namespace weir::office

@@ -1,9 +1,12 @@
-// Tells a statement that this node's directory lists every source that any read has shown.
+// Tells a statement that this node knows every source that any read has shown, and every
+// revocation that has succeeded. For that, a quorum (quorum.h) must say, after the statement has
+// begun, that it has no newer directory. No clock is involved, so a pause cannot fool it.
 //
-// A new source takes no file until all members but one have it in their directory (all, of four or
-// fewer). One more may since have lost its disk. So of any three members (two), one knows of it.
-// The one that is excused must know that the office has outgrown four, or it would ask only two.
+// A starting node may be on an old disk, so its word counts only once a quorum of other nodes has
+// vouched for it. Statements that overlap share their questions.
 #pragma once
+
+#include <deque>
 
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/requests.h"
@@ -11,47 +14,64 @@
 
 namespace weir::office {
 
-// Whether as many members are up as must know of a source before it takes files.
-Status check_enough_are_up_to_enrol(const Directory& directory, const Roster& roster);
-
 class RollCall {
  public:
-  // Whose word is enough.
-  enum class Quorum : uint8_t {
-    members,  // as many as above
-    voters,   // most of those that order the directory's changes, so that no revocation is missed
-    either,
+  // Whose word counts.
+  enum class Voices : uint8_t {
+    vouched_for,  // for whatever gives data away
+    all,          // for commands, which must work while nodes wait, and which the log checks again
+    others,       // for vouching for this node
   };
 
   RollCall(Environment environment, Calls& calls, const DirectoryCopy& copy, const Roster& roster);
 
-  // Succeeds once enough members, asked after this call, have had no newer directory than this
-  // node has by then. Gives `unavailable` after a few seconds.
-  void confirm(Quorum quorum, Callback<Status> done);
+  // Gives `unavailable` after a few seconds.
+  void confirm(Voices voices, Callback<Status> done);
   // Call it when the directory has changed, and every tick.
   void advance();
 
+  // Takes the operator's word for this node's disk. False if it needed none.
+  bool vouch_for_self() { return !std::exchange(vouched_for_, true); }
+  std::vector<Alarm> alarms() const;
+
  private:
-  struct Round {
-    Quorum quorum = Quorum::members;
+  struct Request {
+    uint64_t serial = 0;
+    Voices voices = Voices::vouched_for;
     Callback<Status> done;
     Duration began{};
-    std::map<NodeName, uint64_t> versions;  // as answered
-    std::set<NodeName> asking;
     bool token_revoked = false;
   };
+  struct PeerState {
+    bool asking = false;
+    uint64_t asked_for = 0;     // the newest request when it was last asked
+    uint64_t answered_for = 0;  // the same, for `answer`
+    DirectoryVersion::Reply answer;
+  };
 
-  void ask(uint64_t id, size_t count);
-  void finish_if_decided(uint64_t id);
+  bool agrees(const NodeName& node, const Request& request) const;
+  bool is_confirmed(const Request& request) const;
+  Status why_unconfirmed(const Request& request) const;
+  void finish_decided();
+  std::vector<NodeName> nodes_to_ask() const;
+  void ask_around();
+  void ask(const NodeName& node);
+  void note_revocations();
 
   Environment environment_;
   Calls& calls_;
   const DirectoryCopy& copy_;
   const Directory& directory_;
   const Roster& roster_;
-  TokenChanges tokens_;  // as of the last `advance`
-  uint64_t rounds_begun_ = 0;
-  std::map<uint64_t, Round> rounds_;
+  Electorate electorate_;  // as of the last `advance`
+  TokenChanges tokens_;    // the same
+  uint64_t serial_ = 0;
+  std::deque<Request> requests_;  // oldest first
+  std::map<NodeName, PeerState> peers_;
+  bool timer_set_ = false;
+  bool vouched_for_ = false;
+  bool seeking_voucher_ = false;
+  Duration started_;
 };
 
 }  // namespace weir::office

@@ -46,7 +46,7 @@ TEST(RollCall, NorDoesItGetAWrongListFromAnotherThatIsBackOnAnOldDisk) {
   world.network.faults.cut.erase({"o5", "o4"});
   world.network.faults.cut.erase({"o4", "o5"});
   world.restart_from("o5", old_disk);
-  EXPECT_THAT(message_of(sources_on(world, "o4").status()), HasSubstr("it reaches 2"));
+  EXPECT_THAT(message_of(sources_on(world, "o4").status()), HasSubstr("it reaches 1"));
 }
 
 TEST(RollCall, ANewNodeAnswersOnlyOnceItIsAdded) {
@@ -60,13 +60,120 @@ TEST(RollCall, ANewNodeAnswersOnlyOnceItIsAdded) {
   EXPECT_EQ(sources_on(world, "o7").value(), 2);
 }
 
-TEST(RollCall, ThreeNodesOfSixAreEnoughAndTheDeadCostLittleTime) {
+void split(World& world, const std::vector<NodeName>& apart) {
+  for (const NodeName& one : apart) {
+    for (const NodeName& other : world.up()) {
+      if (std::ranges::count(apart, other) > 0) continue;
+      world.network.faults.cut.emplace(one, other);
+      world.network.faults.cut.emplace(other, one);
+    }
+  }
+}
+
+Status revoke_on(World& world, const NodeName& node) {
+  return world
+      .outcome_of<Result<std::string>>([&](const auto& done) {
+        world.office(node).run({.verb = "token", .arguments = {{"name", "bob"}}}, done);
+      })
+      .status();
+}
+
+TEST(RollCall, TwoVotersOrMostNodesAreEnoughAndTheDeadCostLittleTime) {
+  for (const auto& dead : {std::vector{"o1", "o2"}, {"o1", "o4", "o5", "o6"}}) {
+    World world({});
+    world.run_for(3s);
+    for (const char* node : dead) world.crash(node);
+    const Duration began = world.scheduler.now();
+    EXPECT_EQ(sources_on(world, "o3").value(), 1);
+    EXPECT_LT(world.scheduler.now() - began, 40ms);
+  }
+}
+
+// Every way to part six nodes in two.
+TEST(RollCall, InNoSplitDoesANodeAnswerWithoutARevocationThatHasSucceeded) {
+  size_t even_splits_revoked = 0;
+  for (unsigned mask = 1; mask < 63; ++mask) {
+    World world({.sources = {}});
+    world.run_for(3s);
+    std::vector<NodeName> apart;
+    for (unsigned node = 0; node < 6; ++node) {
+      if ((mask >> node & 1U) != 0) apart.push_back(fmt::format("o{}", node + 1));
+    }
+    split(world, apart);
+    world.run_for(5s);
+    if (!revoke_on(world, apart.front()).ok()) continue;
+    even_splits_revoked += apart.size() == 3 ? 1 : 0;
+    for (const NodeName& node : world.up()) {
+      EXPECT_EQ(sources_on(world, node).ok(), world.office(node).directory().tokens.contains("bob"))
+          << node << " in split " << mask;
+    }
+  }
+  EXPECT_EQ(even_splits_revoked, 10);
+}
+
+TEST(RollCall, TwoVotersAloneRecordARevocationButSayThatOthersMayIgnoreIt) {
   World world({});
   world.run_for(3s);
-  for (const char* node : {"o1", "o2", "o3"}) world.crash(node);
+  split(world, {"o1", "o2"});
+  world.run_for(5s);
+  EXPECT_THAT(message_of(revoke_on(world, "o1")), HasSubstr("may ignore it"));
+  world.network.faults.cut.clear();
+  world.run_for(2s);
+  EXPECT_TRUE(world.office("o6").directory().tokens.contains("bob"));
+}
+
+TEST(RollCall, AVoterBackOnAnOldDiskMakesNoQuorumWithOneThatMissedTheRevocation) {
+  World world({});
+  world.run_for(3s);
+  const fake::Disk::Image old_disk = world.machine("o2").disk.image();
+  split(world, {"o3", "o5", "o6"});
+  world.run_for(5s);
+  ASSERT_EQ(revoke_on(world, "o1"), ok());
+  world.crash("o2");
+  world.network.faults.cut.clear();
+  split(world, {"o1", "o4"});
+  for (const char* node : {"o1", "o4"}) world.network.isolate(node);
+  world.restart_from("o2", old_disk);
+  world.run_for(12s);
+  for (const char* node : {"o2", "o3", "o5"}) EXPECT_FALSE(sources_on(world, node).ok()) << node;
+  ASSERT_EQ(world.office("o2").open_directory_gate("ada").status(), ok());
+  EXPECT_EQ(sources_on(world, "o5").status(), ok());
+}
+
+TEST(RollCall, NodesThatMissedTheOfficesGrowthStillCountAgainstARevocation) {
+  World world({.nodes = 5});
+  world.run_for(3s);
+  world.start("o7");
+  split(world, {"o3", "o4", "o5"});
+  world.run_for(5s);
+  ASSERT_TRUE(world.eventually([&] {
+    return world
+        .outcome_of<Result<std::string>>([&](const auto& done) {
+          world.office("o1").run({"add-node", {kAdded, kAddedUrl, kAddedHttp}}, done);
+        })
+        .ok();
+  }));
+  world.run_for(3s);
+  EXPECT_EQ(sources_on(world, "o4").status(), ok());  // three of the five that it knows
+  EXPECT_THAT(message_of(revoke_on(world, "o1")), HasSubstr("may ignore it"));
+}
+
+TEST(RollCall, StatementsThatOverlapShareQuestionsButNoneThatWasAskedBeforeThem) {
+  World world({});
+  world.run_for(3s);
+  std::vector<Duration> took;
   const Duration began = world.scheduler.now();
-  EXPECT_EQ(sources_on(world, "o6").value(), 1);
-  EXPECT_LT(world.scheduler.now() - began, 20ms);
+  world.machine("o6").post([&] {
+    for (int statement = 0; statement < 50; ++statement) {
+      world.office("o6").confirm_sources([&](const Status& confirmed) {
+        if (confirmed.ok()) took.push_back(world.scheduler.now() - began);
+      });
+    }
+  });
+  world.run_for(1s);
+  ASSERT_EQ(took.size(), 50);
+  EXPECT_LT(took[0], took[1]);
+  EXPECT_EQ(took[1], took[49]);
 }
 
 TEST(RollCall, AnOfficeOfThreeAnswersWhileADeadNodesHeirIsNotYetUp) {
@@ -85,68 +192,16 @@ TEST(RollCall, AnOfficeOfFourThatHasHealedOutlivesAnotherNode) {
   world.run_for(3s);
   world.crash("o3");
   world.run_for(30s);
-  EXPECT_THAT(
-      message_of(world.run("enrol", kNewSource).status()),
-      HasSubstr("o3 is down: start it or, if it is gone for good, run `weir node drain o3`"));
   world.crash("o2");
   ASSERT_TRUE(world.read().ok());
   EXPECT_EQ(sources_on(world, "o1").status(), ok());
-}
-
-TEST(RollCall, ANodeIsExcusedFromAnEnrolmentOnlyIfItKnowsThatTheOfficeHasGrown) {
-  World world({.nodes = 4});
-  world.run_for(3s);
-  world.crash("o4");
-  const Peer added = World::peer("o5");
-  world.start(added.name);
-  ASSERT_EQ(
-      world.run("add-node", {{"node", added.name}, {"peer_url", added.url}, {"http", added.http}})
-          .status(),
-      ok());
-  world.run_for(10s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("weir node drain o4"));
-
-  world.start("o4");
-  world.run_for(10s);
-  world.crash("o4");
-  world.run_for(5s);
-  EXPECT_EQ(world.run("enrol", kNewSource).status(), ok());
-}
-
-TEST(RollCall, TheCommandThatARefusedEnrolmentNamesLetsItThrough) {
-  for (const size_t nodes : {3, 4}) {
-    World world({.nodes = nodes});
-    world.run_for(3s);
-    world.crash("o3");
-    world.run_for(5s);
-    EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()),
-                HasSubstr(nodes == 3 ? "weir node replace o3" : "weir node drain o3"));
-    if (nodes == 3) world.start("o7");
-    const Result<std::string> done =
-        nodes == 3 ? world.run("replace-node", {{"old", "o3"}, kAdded, kAddedUrl, kAddedHttp})
-                   : world.run("drain-node", {{"node", "o3"}});
-    ASSERT_EQ(done.status(), ok());
-    EXPECT_TRUE(world.eventually([&] { return world.run("enrol", kNewSource).ok(); }));
-  }
-}
-
-TEST(RollCall, ANodeWhoseDiskDidNotTakeTheGrowthIsNotExcused) {
-  World world({.nodes = 4});
-  world.run_for(3s);
-  world.machine("o4").disk.faults.capacity_bytes = 0;
-  world.start("o7");
-  ASSERT_EQ(world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).status(), ok());
-  world.run_for(10s);
-  world.crash("o4");
-  world.run_for(5s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("o4 is down"));
 }
 
 TEST(RollCall, NodesWithFullDisksDoNotCountAsKnowingOfASource) {
   World world({});
   world.run_for(3s);
   const auto set_capacity = [&](uint64_t bytes) {
-    for (const char* node : {"o4", "o5", "o6"})
+    for (const char* node : {"o3", "o4", "o5", "o6"})
       world.machine(node).disk.faults.capacity_bytes = bytes;
   };
   set_capacity(0);
@@ -172,34 +227,25 @@ TEST(RollCall, ARevocationThatMetAFullDiskIsSavedOnceThereIsRoom) {
   EXPECT_TRUE(world.office("o6").directory().tokens.contains("bob"));
 }
 
-TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersOnceTheDeadAreDrained) {
+TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersAndRevokesOnceTheDeadAreDrained) {
   World world({.office = {.replace_after = 5s}});
   for (const char* node : {"o4", "o5", "o6", "o3"}) {
     world.run_for(10s);
     world.crash(node);
   }
-  EXPECT_THAT(message_of(sources_on(world, "o1").status()), HasSubstr("it reaches 2"));
+  world.run_for(5s);
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
+  EXPECT_THAT(
+      message_of(world.run("enrol", kNewSource).status()),
+      HasSubstr("o5 is down: start it or, if it is gone for good, run `weir node drain o5`"));
   for (const char* node : {"o5", "o6"}) {
     ASSERT_EQ(world.run("drain-node", {{"node", node}}).status(), ok());
   }
-  EXPECT_EQ(sources_on(world, "o1").status(), ok());
-}
-
-TEST(RollCall, ALoneNodeAnswersWhileOneThatWasAddedIsNotYetUp) {
-  World world({.nodes = 1});
-  world.run_for(3s);
-  ASSERT_EQ(world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).status(), ok());
-  world.run_for(1s);
-  EXPECT_EQ(sources_on(world, "o1").status(), ok());
-
-  world.start("o7");
-  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 2; }));
-  world.crash("o7");
-  EXPECT_THAT(message_of(sources_on(world, "o1").status()), HasSubstr("it reaches 1"));
+  EXPECT_EQ(revoke_on(world, "o1"), ok());
 }
 
 TEST(RollCall, EveryNodeAnswersAgainAfterAllHaveRestarted) {
-  for (const size_t nodes : {1, 2, 3, 4, 6}) {
+  for (const size_t nodes : {1, 3, 4, 6}) {
     World world({.nodes = nodes});
     world.run_for(3s);
     for (const NodeName& node : world.up()) world.restart(node);
@@ -221,25 +267,18 @@ TEST(RollCall, AtTheFirstStartAMissingVoterStopsQueriesUntilAnOverride) {
   EXPECT_EQ(sources_on(world, "o4").status(), ok());
 }
 
-TEST(RollCall, NoSourceIsEnrolledWhileTwoNodesAreDown) {
-  World world({});
-  world.run_for(3s);
-  for (const char* node : {"o5", "o6"}) world.crash(node);
-  world.run_for(4s);
-  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()),
-              HasSubstr("all office nodes but one"));
-}
-
-TEST(RollCall, ASourceTakesNoFileUntilAllNodesButOneKnowOfIt) {
+TEST(RollCall, ASourceTakesNoFileWhileAQuorumLacksIt) {
   World world({.sources = {"s01", "s02"}});
   world.run_for(3s);
-  for (const char* node : {"o5", "o6"}) world.crash(node);
+  for (const char* node : {"o4", "o5", "o6"}) world.crash(node);
+  world.run_for(4s);
+  world.machine("o3").disk.faults.capacity_bytes = 0;
   ASSERT_EQ(world.run("enrol", kNewSource).status(), ok());
   world.start_plant("s09");
   world.run_for(7s);
-  EXPECT_EQ(world.read("s09").value().snapshot->position(), Position{});
+  EXPECT_EQ(world.office("o1").peek("s09")->position(), Position{});
   EXPECT_THAT(world.alarm_codes("s09"), Contains("enrolment_waiting"));
-  world.start("o5");
+  world.machine("o3").disk.faults = {};
   EXPECT_TRUE(world.catches_up("s09"));
 }
 

@@ -8,11 +8,11 @@
 
 namespace weir::office {
 
-std::string frame_state(std::string_view magic, std::string_view body);
+std::string frame_state(std::string_view magic, std::string_view body, uint32_t version = 1);
 
 // The body. Empty if the file is missing or damaged: all such state is also on other nodes.
 Result<std::optional<std::string>> read_state(FileSystem& fs, const std::string& path,
-                                              std::string_view magic);
+                                              std::string_view magic, uint32_t version = 1);
 
 // T is a wire struct with a `kMagic` of eight characters.
 template <class T>

@@ -5,6 +5,7 @@
 
 #include "base/test_golden.h"
 #include "fake/disk.h"
+#include "office/cluster/directory_file.h"
 #include "office/replica/replica.h"
 
 namespace weir::office {
@@ -12,7 +13,7 @@ namespace {
 
 TEST(StateFile, ADirectoryOfVersion1Opens) {
   const auto directory =
-      load_state<Directory>(posix_file_system(), golden_path("office-directory-1.bin")).value();
+      load_directory(posix_file_system(), golden_path("office-directory-1.bin"), {}).value();
   EXPECT_EQ(directory.version, 9);
   EXPECT_EQ(directory.nodes.at("o1").http, "http://o1");
   EXPECT_EQ(directory.seat_of("o1"), "o0");

@@ -5,8 +5,8 @@
 #include "base/name.h"
 #include "link/format/keys.h"
 #include "office/cluster/options.h"
+#include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
-#include "office/cluster/roll_call.h"
 #include "office/control/placement_planner.h"
 #include "office/lineage/risks.h"
 
@@ -39,6 +39,11 @@ class Planner {
       return too_large("an argument may have {} bytes at most", kArgumentBytesMax);
     }
     WEIR_ASSIGN(std::string detail, (this->*verb->second)());
+    for (const auto& [name, source] : patch_.sources) {
+      const auto before = directory_.sources.find(name);
+      if (before != directory_.sources.end() && before->second.keys == source.keys) continue;
+      patch_.access.keys[name] = next_entry(directory_.access.keys, name, source.keys);
+    }
     patch_.based_on = directory_.version;
     patch_.event = AuditEvent{{}, wall_ns_, command_.actor, command_.verb, std::move(detail)};
     return patch_;
@@ -60,6 +65,11 @@ class Planner {
   Result<std::string> add_node() {
     const std::string name = argument("node");
     WEIR_TRY(check_name(name));
+    if (directory_.seats.size() == 1) {
+      return refused(
+          "an office of one node grows by its settings. Make a new site folder with `weir init "
+          "office`, with this host first of three or more, and start each node on its new folder");
+    }
     const NodeRecord record{.url = argument("peer_url"), .http = argument("http")};
     for (const std::string& url : {record.url, record.http}) {
       if (url.starts_with("http://") || url.starts_with("https://")) continue;
@@ -71,9 +81,7 @@ class Planner {
       return refused("{} already listens at {}. To move it, replace it with itself", other,
                      known.url);
     }
-    const auto before = directory_.nodes.find(name);
-    (patch_.nodes[name] = record).may_think_small =
-        before != directory_.nodes.end() && before->second.may_think_small;
+    patch_.nodes[name] = record;
     for (const auto& [source, known] : directory_.sources) {
       if (known.pinned) (patch_.sources[source] = known).pinned = false;
     }
@@ -92,10 +100,6 @@ class Planner {
         std::ranges::count_if(after.nodes, [](const auto& node) { return !node.second.draining; });
     if (active < kReplicasPerChain) {
       return refused("that would leave {} nodes for three replicas; add one first", active);
-    }
-    if (directory_.seats.size() == 1 && directory_.seat_of(name)) {
-      return refused("{} is the only voter of an office that began with fewer than three nodes",
-                     name);
     }
     return fmt::format("{} hands over its {} chains", name, directory_.load_of(name));
   }
@@ -129,7 +133,7 @@ class Planner {
     WEIR_TRY(check_name(name));
     if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
     WEIR_ASSIGN(const std::string key, key_argument());
-    WEIR_TRY(check_enough_are_up_to_enrol(directory_, roster_));
+    WEIR_TRY(at("a new source", check_settled(0, directory_, roster_)));
     // A chain cannot open until all its replicas have answered once.
     std::vector<NodeName> replicas =
         least_loaded(directory_, available_nodes(directory_, roster_), kReplicasPerChain);
@@ -234,10 +238,10 @@ class Planner {
   }
 
   Result<std::string> change_token() {
-    patch_.tokens[argument("name")] = command_.token;
-    if (!command_.token) return fmt::format("revoked {}", argument("name"));
-    return fmt::format("added {} with the role {}", argument("name"),
-                       name_of(command_.token->role));
+    const std::string name = argument("name");
+    patch_.access.tokens[name] = next_entry(directory_.access.tokens, name, command_.token);
+    if (!command_.token) return fmt::format("revoked {}", name);
+    return fmt::format("added {} with the role {}", name, name_of(command_.token->role));
   }
 
   // The gate is opened first, since this log may be waiting for the same dead node.

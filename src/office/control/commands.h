@@ -14,6 +14,8 @@ struct OfficeCommand {
   std::map<std::string, std::string> arguments;
   std::optional<TokenRecord> token;
   std::string actor;
+
+  bool revokes() const { return verb == "revoke-key" || (verb == "token" && !token); }
 };
 
 // The change that carries `command` out, with its audit event, or why it cannot be done.

@@ -1,6 +1,7 @@
 #include "office/control/directory_log.h"
 
 #include "base/log.h"
+#include "office/cluster/quorum.h"
 #include "office/control/placement_planner.h"
 
 namespace weir::office {
@@ -8,10 +9,14 @@ namespace {
 
 constexpr size_t kCommandsMax = 256;
 constexpr Duration kCommandWaitMax = 3s;
+constexpr Duration kSpreadWaitMax = 1s;
+constexpr Duration kSettleWaitMax = 4s;
 
 ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory& directory,
                                    const NodeName& seat) {
-  ReplicatedLog::Options options{.folder = office.data_folder + "/log-" + seat,
+  // A lone node's log ends when the office grows, and three voters start a new one.
+  const std::string name = directory.seats.size() == 1 ? "/lone-log" : "/seat-" + seat;
+  ReplicatedLog::Options options{.folder = office.data_folder + name,
                                  .channel = "office-log",
                                  .tick = 100ms,
                                  .segment_bytes = 1 << 20};
@@ -61,7 +66,7 @@ void DirectoryLog::apply(const CommittedEntry& entry) {
     return;
   }
   last_change_ = entry.position;
-  if (agreed_.version > adopted_.version) committed_(agreed_);
+  if (agreed_.version >= adopted_.version) committed_(agreed_);
 }
 
 void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*peers*/,
@@ -89,33 +94,79 @@ void DirectoryLog::run(OfficeCommand command, Calls::Respond<OfficeCommand> done
 }
 
 void DirectoryLog::carry_out(Waiting waiting) {
+  // The node that let the command in may have been behind. An override has taken effect already.
+  const auto token = adopted_.tokens.find(waiting.command.actor);
+  if (token != adopted_.tokens.end() && !token->second && waiting.command.verb != "override") {
+    return waiting.done(refused("the token '{}' has been revoked", token->first));
+  }
   Result<Patch> patch = plan(waiting.command, adopted_, roster_, runtime_.wall_ns());
   if (!patch.ok()) return waiting.done(patch.status());
-  propose(*patch, [detail = patch->event.value_or(AuditEvent{}).detail,
-                   done = std::move(waiting.done)](const Status& status) mutable {
-    done(status.ok() ? Result<std::string>(detail) : status);
+  Spreading change{std::move(waiting), patch->based_on + 1,
+                   patch->event.value_or(AuditEvent{}).detail};
+  propose(*patch, [this, change = std::move(change)](const Status& status) mutable {
+    if (!status.ok()) return change.waiting.done(status);
+    change.waiting.deadline = runtime_.now() + kSpreadWaitMax;
+    spreading_.push_back(std::move(change));
   });
+}
+
+// Whoever gives a command looks for its effect next, on any node. And a lone node's log is dropped
+// when the office grows, so its copy must have the change.
+bool DirectoryLog::answer_if_spread(Spreading& change) {
+  const Duration overdue = runtime_.now() - change.waiting.deadline;
+  const auto lags = [&](const auto& node) {
+    const NodeReport* report = roster_.report_of(node.first);
+    return report != nullptr && report->directory_version < change.version;
+  };
+  if (adopted_.version < change.version) return false;
+  if (overdue < 0s && std::ranges::any_of(adopted_.nodes, lags)) return false;
+  const Status settled =
+      change.waiting.command.revokes() ? check_settled(change.version, adopted_, roster_) : ok();
+  if (settled.ok()) {
+    change.waiting.done(change.detail);
+  } else if (overdue >= kSettleWaitMax - kSpreadWaitMax) {
+    change.waiting.done(
+        unavailable("the revocation is recorded, but nodes that are cut off may ignore it: {}",
+                    message_of(settled)));
+  } else {
+    return false;
+  }
+  return true;
 }
 
 // So that a source added to the settings is enrolled, as at the first start.
 std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
   for (const auto& [name, seeded] : options_.seed.sources) {
-    if (adopted_.sources.contains(name) || seeded.keys.empty()) continue;
+    if (adopted_.sources.contains(name)) continue;
+    // After a restore, the settings may name a key that has been revoked.
+    const auto known = adopted_.access.keys.find(name);
+    const std::vector<std::string>& keys =
+        known == adopted_.access.keys.end() ? seeded.keys : known->second.value;
+    if (keys.empty()) continue;
     const OfficeCommand command{
-        "enrol", {{"source", name}, {"key", seeded.keys.front()}}, std::nullopt, "settings"};
+        "enrol", {{"source", name}, {"key", keys.front()}}, std::nullopt, "settings"};
     Result<Patch> patch = plan(command, adopted_, roster_, runtime_.wall_ns());
     if (!patch.ok()) continue;
-    patch->sources.at(name).keys = seeded.keys;
+    patch->access.keys.at(name).value = keys;
     return *std::move(patch);
   }
   return std::nullopt;
+}
+
+bool DirectoryLog::hears_of_newer_copy() const {
+  return std::ranges::any_of(adopted_.nodes, [&](const auto& node) {
+    const NodeReport* report = roster_.report_of(node.first);
+    return report != nullptr && report->directory_version > adopted_.version;
+  });
 }
 
 void DirectoryLog::work() {
   if (!leads() || proposing_ || agreed_.version > adopted_.version) return;
   const auto ignore = [](const Status& /*outcome*/) {};
   if (agreed_.version < std::max<uint64_t>(adopted_.version, 1)) {
+    if (hears_of_newer_copy()) return;
     Directory whole = adopted_;
+    if (whole.access.origin == 0) whole.access.origin = runtime_.random();
     whole.version = std::max<uint64_t>(whole.version, 1);
     return propose(whole, ignore);
   }
@@ -136,6 +187,9 @@ void DirectoryLog::tick() {
   for (; !commands_.empty() && commands_.front().deadline <= runtime_.now();
        commands_.pop_front()) {
     commands_.front().done(unavailable("the office's directory is busy, or has lost its leader"));
+  }
+  for (Spreading& change : std::exchange(spreading_, {})) {
+    if (!answer_if_spread(change)) spreading_.push_back(std::move(change));
   }
   work();
 }

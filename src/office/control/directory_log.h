@@ -49,11 +49,12 @@ class DirectoryLog final : ReplicatedLog::Application {
                std::function<void(const Directory&)> committed);
 
   void tick();
+  // Answers once the nodes that are up have the change. A revocation fails unless it is settled
+  // by then (quorum.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   Status override_gate() { return log_.override_gate(); }
 
   bool seated() const { return transport_.seated(); }
-  uint64_t agreed_version() const { return agreed_.version; }
   bool votes() const;
   bool leads() const { return log_.role() == LogRole::leader; }
   std::vector<Alarm> alarms() const;
@@ -66,6 +67,11 @@ class DirectoryLog final : ReplicatedLog::Application {
     Calls::Respond<OfficeCommand> done;
     Duration deadline{};
   };
+  struct Spreading {
+    Waiting waiting;
+    uint64_t version = 0;
+    std::string detail;
+  };
 
   void apply(const CommittedEntry& entry) override;
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
@@ -73,6 +79,8 @@ class DirectoryLog final : ReplicatedLog::Application {
 
   void work();
   void carry_out(Waiting waiting);
+  bool answer_if_spread(Spreading& change);
+  bool hears_of_newer_copy() const;
   std::optional<Patch> enrolment_from_settings() const;
   void propose(const Entry& entry, Callback<Status> done);
 
@@ -86,6 +94,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   Directory agreed_;
   Position last_change_;  // of the last entry that took effect
   std::deque<Waiting> commands_;
+  std::vector<Spreading> spreading_;
   bool proposing_ = false;
   Lifetime lifetime_;
 };

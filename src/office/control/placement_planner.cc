@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "office/cluster/roll_call.h"
+#include "office/cluster/quorum.h"
 
 namespace weir::office {
 namespace {
@@ -21,11 +21,15 @@ class PlacementPlanner {
       : directory_(directory), roster_(roster), replace_after_(replace_after) {}
 
   std::optional<Patch> next() const {
+    if (!directory_.earlier.empty() && is_settled()) {
+      return Patch{.based_on = directory_.version, .settles_electorate = true};
+    }
+    for (const auto& [name, source] : directory_.sources) {
+      if (std::optional<Patch> patch = admit(name, source)) return patch;
+    }
     if (!all_have_this_version()) return std::nullopt;
-    if (std::optional<Patch> patch = note_growth()) return patch;
-    for (const auto step :
-         {&PlacementPlanner::admit, &PlacementPlanner::finish_break,
-          &PlacementPlanner::advance_move, &PlacementPlanner::mend, &PlacementPlanner::balance}) {
+    for (const auto step : {&PlacementPlanner::finish_break, &PlacementPlanner::advance_move,
+                            &PlacementPlanner::mend, &PlacementPlanner::balance}) {
       for (const auto& [name, source] : directory_.sources) {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
@@ -48,16 +52,7 @@ class PlacementPlanner {
     return 2 * up > members.size();
   }
 
-  // All that are up have this version.
-  std::optional<Patch> note_growth() const {
-    if (directory_.members().size() <= kSmallOfficeMax) return std::nullopt;
-    Patch patch{.based_on = directory_.version};
-    for (const auto& [name, record] : directory_.nodes) {
-      if (!record.may_think_small || directory_.is_retired(name)) continue;
-      if (roster_.keeps_directory(name)) (patch.nodes[name] = record).may_think_small = false;
-    }
-    return patch.nodes.empty() ? std::nullopt : std::optional(patch);
-  }
+  bool is_settled() const { return check_settled(directory_.version, directory_, roster_).ok(); }
 
   bool must_go(const NodeName& node) const {
     return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_;
@@ -108,10 +103,8 @@ class PlacementPlanner {
             .event = std::move(noted)};
   }
 
-  // All that are up have this version.
   std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
-    if (!source.awaited || !check_enough_are_up_to_enrol(directory_, roster_).ok())
-      return std::nullopt;
+    if (!source.awaited || !is_settled()) return std::nullopt;
     SourceRecord next = source;
     next.awaited = false;
     return change(name, std::move(next));
@@ -236,7 +229,7 @@ class PlacementPlanner {
   std::optional<Patch> move_seat() const {
     std::vector<NodeName> spare = available_nodes(directory_, roster_);
     std::erase_if(spare, [&](const NodeName& node) { return directory_.seat_of(node); });
-    if (spare.empty() || directory_.seats.size() == 1) return std::nullopt;
+    if (spare.empty()) return std::nullopt;
     for (const auto& [seat, holder] : directory_.seats) {
       const bool others_vote = std::ranges::all_of(directory_.seats, [&](const auto& other) {
         const NodeReport* report = roster_.report_of(other.second);

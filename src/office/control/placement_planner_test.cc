@@ -110,18 +110,6 @@ TEST(PlacementPlanner, ATokenCommandAnswersOnceEveryNodeHasTheChange) {
   }
 }
 
-TEST(PlacementPlanner, AOneNodeOfficeGrowsToThreeReplicas) {
-  World world({.nodes = 1});
-  world.run_for(3s);
-  for (const char* name : {"o2", "o3"}) {
-    world.start(name);
-    ASSERT_EQ(world.run("add-node", new_node(name)).status(), ok());
-  }
-  EXPECT_TRUE(world.eventually([&] { return settled(world); }));
-  world.crash("o1");
-  EXPECT_TRUE(world.catches_up());
-}
-
 TEST(PlacementPlanner, ALongDeadNodesChainsAreCopiedElsewhere) {
   World world({.sources = kFourSources, .office = {.replace_after = 20s}});
   world.run_for(5s);

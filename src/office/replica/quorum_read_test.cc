@@ -205,7 +205,7 @@ TEST(Gate, AChainOpensWhileTheDirectoryHasNoLeader) {
 }
 
 TEST(QuorumRead, SmallOfficesKeepWhatReplicasTheyCan) {
-  for (const size_t nodes : {1, 2}) {
+  for (const size_t nodes : {1, 3}) {
     World world({.nodes = nodes});
     world.run_for(2s);
     EXPECT_EQ(world.replicas().size(), nodes);

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "office/cluster/roll_call.h"
+#include "office/cluster/quorum.h"
 
 namespace weir::office {
 namespace {
@@ -197,7 +197,7 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
   for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
   for (const auto& [source, record] : directory.sources) {
     ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
-    const Status enough = record.awaited ? check_enough_are_up_to_enrol(directory, roster) : ok();
+    const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
     if (enough.ok()) continue;
     chain.report.alarms.push_back(
         {{"enrolment_waiting",

@@ -1,0 +1,79 @@
+#include "office/restored_access.h"
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+Status add_token(World& world, const std::string& name) {
+  return world
+      .outcome_of<Result<std::string>>([&](const auto& done) {
+        world.any().run({"token", {{"name", name}}, make_token(name, Role::admin)->record}, done);
+      })
+      .status();
+}
+
+// As `weir restore` leaves a node. Its machine keeps the access file, or is new.
+void restore(World& world, const NodeName& node, const Directory& directory, bool same_machine) {
+  world.crash(node);
+  fake::Disk& disk = world.machine(node).disk;
+  ASSERT_EQ(disk.remove("/data"), ok());
+  if (!same_machine) ASSERT_EQ(disk.remove("/access"), ok());
+  ASSERT_EQ(disk.make_folder("/data"), ok());
+  ASSERT_EQ(DirectoryCopy::save(disk, "/data", directory), ok());
+}
+
+TEST(Access, OneMachineThatRemembersKeepsRevocationsThroughARestoreOfTheWholeOffice) {
+  World world({});
+  world.run_for(3s);
+  ASSERT_EQ(add_token(world, "bob"), ok());
+  const Directory backup = world.any().directory();
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  ASSERT_EQ(add_token(world, "eve"), ok());
+  const std::map<std::string, std::string> key{{"source", "s01"}, {"key", World::key_of("s01")}};
+  ASSERT_EQ(world.run("revoke-key", key).status(), ok());
+
+  const std::vector<NodeName> nodes = world.up();
+  for (const NodeName& node : nodes) restore(world, node, backup, node == "o5");
+  for (const NodeName& node : nodes) world.start(node);
+  EXPECT_FALSE(world.office("o5").directory().tokens.at("bob"));
+  world.run_for(5s);
+  for (const NodeName& node : nodes) {
+    const Directory& directory = world.office(node).directory();
+    EXPECT_FALSE(directory.tokens.at("bob"));
+    EXPECT_TRUE(directory.tokens.at("eve"));
+    EXPECT_THAT(directory.sources.at("s01").keys, IsEmpty());
+  }
+  ASSERT_EQ(world.run("add-key", key).status(), ok());
+  world.run_for(1s);
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST(Access, OnNewMachinesOnlyWhatIsKeptWorksUnlessANodeHasSurvived) {
+  for (const bool whole_office : {true, false}) {
+    World world({.nodes = 3, .sources = {"s01", "s02"}});
+    world.run_for(3s);
+    for (const char* name : {"bob", "eve"}) ASSERT_EQ(add_token(world, name), ok());
+    const std::vector<Principal> tokens{{"bob", Role::admin}, {"eve", Role::admin}};
+    EXPECT_FALSE(keep_only(world.any().directory(), tokens, {"s02"}).ok());
+    EXPECT_FALSE(keep_only(world.any().directory(), tokens, {"eve", "typo"}).ok());
+    const Directory kept = keep_only(world.any().directory(), tokens, {"eve", "s02"}).value();
+
+    const std::vector<NodeName> nodes = whole_office ? world.up() : std::vector<NodeName>{"o1"};
+    for (const NodeName& node : nodes) restore(world, node, kept, false);
+    for (const NodeName& node : nodes) world.start(node);
+    world.run_for(5s);
+    for (const NodeName& node : world.up()) {
+      const Directory& directory = world.office(node).directory();
+      EXPECT_EQ(directory.tokens.at("bob").has_value(), !whole_office);
+      EXPECT_EQ(directory.sources.at("s01").keys.empty(), whole_office);
+      EXPECT_TRUE(directory.tokens.at("eve"));
+      EXPECT_THAT(directory.sources.at("s02").keys, ElementsAre(World::key_of("s02")));
+    }
+  }
+}
+
+}  // namespace
+}  // namespace weir::office

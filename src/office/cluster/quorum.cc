@@ -1,0 +1,46 @@
+#include "office/cluster/quorum.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+// Why the node would not learn of a change, and what helps.
+std::string remedy_for(const NodeName& node, const Directory& directory, const Roster& roster) {
+  if (roster.keeps_directory(node)) return fmt::format("{} has yet to copy the directory", node);
+  if (roster.is_up(node)) return fmt::format("{} cannot write to its disk: make room there", node);
+  if (directory.nodes.at(node).draining) {
+    return fmt::format("{} is down: start it, or wait until it is drained", node);
+  }
+  const size_t active =
+      std::ranges::count_if(directory.nodes, [](const auto& one) { return !one.second.draining; });
+  return fmt::format("{} is down: start it or, if it is gone for good, run `weir node {}`", node,
+                     active > kReplicasPerChain ? "drain " + node : "replace " + node + " NEW ...");
+}
+
+}  // namespace
+
+bool is_quorum(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts) {
+  const auto most_of = [&](const std::vector<NodeName>& nodes) {
+    return 2 * std::ranges::count_if(nodes, counts) > std::ssize(nodes);
+  };
+  return most_of(electorate.voters) || most_of(electorate.members);
+}
+
+Status check_settled(uint64_t version, const Directory& directory, const Roster& roster) {
+  const Electorate present = directory.electorate();
+  // A drained node is left out: the operator has said that it will not run on its old disk.
+  std::vector<NodeName> lacking = present.members;
+  std::erase_if(lacking, [&](const NodeName& node) {
+    return roster.keeps_directory(node) && roster.report_of(node)->directory_version >= version;
+  });
+  const auto could_answer = [&](const Electorate& electorate) {
+    return is_quorum(electorate,
+                     [&](const NodeName& node) { return std::ranges::count(lacking, node) > 0; });
+  };
+  if (!could_answer(present) && std::ranges::none_of(directory.earlier, could_answer)) return ok();
+  for (std::string& node : lacking) node = remedy_for(node, directory, roster);
+  return unavailable("too few office nodes can learn of it. {}", fmt::join(lacking, ". "));
+}
+
+}  // namespace weir::office

@@ -1,0 +1,24 @@
+// How a node knows that it has missed no enrolment and no revocation, without asking everyone.
+//
+// A quorum is most of the directory's voters, or most of all members. A version of the directory
+// is settled once the nodes that lack it are no quorum. So every quorum has a node that knows of
+// it. A new source takes files, and a revocation succeeds, only once it is settled.
+//
+// Split six nodes evenly. The half with two voters is a quorum, and can settle a revocation. The
+// other half is none, and answers no query.
+#pragma once
+
+#include <functional>
+
+#include "office/cluster/directory.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+bool is_quorum(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts);
+
+// `unavailable` unless `version` is settled, with what would settle it. Version 0 asks only whether
+// enough nodes are up.
+Status check_settled(uint64_t version, const Directory& directory, const Roster& roster);
+
+}  // namespace weir::office
