@@ -3,6 +3,7 @@
 import itertools
 import json
 import random
+import struct
 import time
 
 import pytest
@@ -46,6 +47,10 @@ def readings():
     }
 
 
+def source_of(meter):
+    return f"s0{meter % 2 + 1}"
+
+
 def write_meters(cluster):
     rng = random.Random(0)
     for meter, taken in readings().items():
@@ -76,11 +81,11 @@ def test_quarter_hours_are_exact_or_flagged(node):
     expected[2][wrap - 1] = [None, "reset"]
     expected[3][99:101] = [[None, "missing,stray_zero"], [sum(consumption(3)[99:101]), "gap"]]
     expected[4][49:60] = [[None, "missing"]] * 10 + [[sum(consumption(4)[49:60]), "gap"]]
-    expected[5][699][0] += 300  # only its serial number tells
+    expected[5][699] = [None, "exchange"]  # only its serial number tells
     assert rows == [
-        [f"meter,id={meter}", start, *quarter]
-        for meter, quarters in expected.items()
-        for start, quarter in zip(EDGES, quarters)
+        [source_of(meter), f"meter,id={meter}", start, *quarter]
+        for meter in sorted(expected, key=source_of)
+        for start, quarter in zip(EDGES, expected[meter])
     ]
 
 
@@ -88,33 +93,35 @@ def test_local_days_have_92_to_100_quarters(node):
     used = consumption(1)[25 * 96 :]
     local = Examples("billing.md", "Europe/Stockholm")
     assert local.rows(node, "Local days, with the session's zone set") == [
-        ["2024-10-26", 96, sum(used[:96])],
-        ["2024-10-27", 100, sum(used[96:196])],
-        ["2024-10-28", 96, sum(used[196:292])],
+        ["s02", "2024-10-26", sum(used[:96]), True],
+        ["s02", "2024-10-27", sum(used[96:196]), True],
+        ["s02", "2024-10-28", sum(used[196:292]), True],
     ]
     spring = "SELECT count(*) FROM energy('2024-03-31', '2024-04-01') WHERE key = 'meter,id=1'"
     answer = node.post("/sql?time_zone=Europe/Stockholm", spring + " AND field = 'wh'")
     assert answer.ok().json()["rows"] == [[92]]
 
 
-def test_the_invoice_adds_up_and_shows_what_is_missing(node):
-    def line(meter, inexact=0, missing=0, to_settle=0, unknown=0):
-        coverage = pytest.approx(1 - inexact / QUARTERS)
-        return [
-            f"meter,id={meter}",
-            sum(consumption(meter)) - unknown,
-            coverage,
-            missing,
-            to_settle,
-        ]
+def test_each_total_is_right_or_withheld_with_its_reason(node):
+    def bills(title):
+        return {int(key[-1]): bill for _, _, key, *bill in EXAMPLES.rows(node, title)}
 
-    assert EXAMPLES.rows(node, "Invoice with coverage") == [
-        line(1),
-        line(2),
-        line(3, inexact=2, missing=1),
-        line(4, inexact=11, missing=10),
-        line(5, inexact=1, to_settle=1, unknown=consumption(5)[699]),
-    ]
+    right = {meter: [sum(consumption(meter)), None] for meter in range(1, 5)}
+    plain = bills("Invoice")
+    assert [plain[meter] for meter in (1, 3, 4)] == [right[meter] for meter in (1, 3, 4)]
+    assert plain[2][0] is None and "fell from 99999" in plain[2][1]
+    assert plain[5][0] is None and "serial number changed" in plain[5][1]
+    assert bills("Invoice for meters with eight digits") == right | {5: plain[5]}
+
+
+def test_a_total_names_its_readings_exactly(node):
+    registers = register(1, 2**63 + 5)
+    rows = node.sql(
+        f"""SELECT start_register::TEXT, end_register::TEXT, end_time, flags
+        FROM energy_total({START}, {STOP}) WHERE key = 'meter,id=1' AND field = 'wh'"""
+    )["rows"]
+    ends = [f"{registers[0]}.000000", f"{registers[-1]}.000000"]
+    assert rows == [[*ends, "2024-10-31T23:00:00Z", "ok"]]
 
 
 def test_a_mark_that_was_cut_or_mistyped_is_refused(node):
@@ -124,13 +131,59 @@ def test_a_mark_that_was_cut_or_mistyped_is_refused(node):
         assert refusal.status == 400 and "whole and unchanged" in refusal.text
 
 
-def test_a_wild_last_reading_is_to_be_settled(cluster):
-    registers = [*register(1, 7000)[:-1], 4_294_967_295]
-    lines = (f"meter,id=1 wh={value}u {edge}" for value, edge in zip(registers, EDGES))
+def test_troubles_at_the_edges_need_no_options(start_cluster):
+    cluster = start_cluster(substations=2)
+    first, second = cluster.substations
+    sound = register(1, 7000)
+    kwh = [struct.unpack("f", struct.pack("f", wh / 1000))[0] for wh in sound]
+    meters = {
+        "1": sound,
+        "float32": kwh,
+        "higher": [wh + (60_193 if i > 700 else 0) for i, wh in enumerate(sound)],
+        "idle": [1421] + [15_000_000] * QUARTERS,
+        "wild": [*sound[:-1], 4_294_967_295],
+    }
+    for name, values in meters.items():
+        first.write("\n".join(f"meter,id={name} wh={v} {t}" for v, t in zip(values, EDGES)))
+    first.write("\n".join(f"meter,id=idle wh=15000000 {START - i * QUARTER}" for i in (1, 2)))
+    second.write("\n".join(f"meter,id=1 wh={v}i {t}" for v, t in zip(register(2, 9), EDGES)))
+    for plant in cluster.substations:
+        cluster.wait_current(plant)
+
+    node, used = cluster.office[0], sum(consumption(1))
+    assert [(row[0], row[2], row[3]) for row in EXAMPLES.rows(node, "Invoice")] == [
+        ("s01", "meter,id=1", used),
+        ("s01", "meter,id=float32", pytest.approx(used / 1000, abs=1e-4)),
+        ("s01", "meter,id=higher", None),
+        ("s01", "meter,id=idle", 0),
+        ("s01", "meter,id=wild", None),
+        ("s02", "meter,id=1", sum(consumption(2))),
+    ]
+    month = f"SELECT energy FROM energy({START}, {STOP}, step := '32 days', scale := 1000)"
+    picked = "WHERE tags['id'] IN ('float32', 'wild') ORDER BY key"
+    assert node.sql(f"{month} {picked}")["rows"] == [[used], [None]]
+
+
+def test_readings_of_bad_quality_are_not_billed(cluster):
+    lines = (
+        f'meter,id=1 wh={7000 + 500 * i + (90 if i == 2 else 0)}i,q="{"bad" if i == 2 else "ok"}"'
+        f" {EDGES[i]}"
+        for i in range(5)
+    )
     cluster.substations[0].write("\n".join(lines))
     cluster.wait_current(cluster.substations[0])
-    [[*_, to_settle]] = EXAMPLES.rows(cluster.office[0], "Invoice with coverage")
-    assert to_settle == 1
+
+    def good(function, column, stop):
+        call = f"{function}({START}, {EDGES[stop]}, quality := 'q', good := 'ok')"
+        return cluster.office[0].sql(f"SELECT {column}, flags FROM {call} WHERE field = 'wh'")
+
+    assert good("energy_total", "total", 4)["rows"] == [[2000, "bad_quality"]]
+    assert good("energy_total", "total", 2)["rows"] == [[None, "gap,bad_quality"]]
+    assert good("energy", "energy", 3)["rows"] == [
+        [500, "ok"],
+        [None, "missing,bad_quality"],
+        [1000, "gap"],
+    ]
 
 
 def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
@@ -138,8 +191,8 @@ def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
     plant, node = cluster.substations[0], cluster.office[0]
     [[mark]] = EXAMPLES.rows(node, "Take a mark")
     billed = EXAMPLES.rows(node, "Bill as of a mark", mark)
-    assert billed[0] == ["meter,id=1", sum(consumption(1))]
-    assert billed == [line[:2] for line in EXAMPLES.rows(node, "Invoice with coverage")]
+    assert billed[0] == ["s01", "", "meter,id=1", sum(consumption(1)), None]
+    assert billed == EXAMPLES.rows(node, "Invoice")
 
     began = time.time_ns() // SECOND * SECOND
     old = register(1, 2**63 + 5)[-1]
@@ -152,11 +205,12 @@ def test_an_invoice_is_reproduced_after_corrections_and_deletes(cluster):
     assert EXAMPLES.rows(node, "Bill as of a mark", mark) == billed
     [[now]] = EXAMPLES.rows(node, "Take a mark")
     rebilled = EXAMPLES.rows(node, "Bill as of a mark", now)
-    assert (rebilled[0][1], rebilled[2][1]) == (billed[0][1] + 7, sum(consumption(3)[9:]))
-    [corrected] = EXAMPLES.rows(node, "What was corrected")
+    assert rebilled[0][3] == billed[0][3] + 7
+    assert rebilled[2][3] is None and "no good reading at the period's start" in rebilled[2][4]
+    [[_, *corrected]] = EXAMPLES.rows(node, "What was corrected")
     assert corrected[:4] == ["meter,id=1", STOP, old, old + 7]
     assert began <= ns(corrected[4]) <= time.time_ns()
-    [deleted] = EXAMPLES.rows(node, "What was deleted")
+    [[_, *deleted]] = EXAMPLES.rows(node, "What was deleted")
     assert deleted[:4] == ["meter,id=3", "wh", START, EDGES[9] - 1] and deleted[4]
 
 
@@ -180,6 +234,8 @@ def test_an_undelivered_period_is_refused(start_cluster):
     invoice = f"SELECT sum(energy) FROM energy({period}) WHERE measurement = 'meter'"
     refusal = node.post("/sql", invoice)
     assert refusal.status == 409 and "s02" in json.loads(refusal.body)["error"]
+    total = node.post("/sql", f"FROM energy_total({period})")
+    assert total.status == 409 and "s02" in total.text
     assert node.sql(invoice + " AND source <> 's02'")["notices"] == []
     [notice] = node.sql("SELECT count(*) FROM samples WHERE false OR key = 'none'")["notices"]
     assert notice.startswith("s02 is silent")

@@ -138,3 +138,98 @@ def test_no_value_is_carried_past_what_was_delivered(node):
     period = "now() - INTERVAL 90 MINUTE, now() + INTERVAL 90 MINUTE, '1 hour'"
     rows = node.sql(f"SELECT mean, coverage FROM trend({period}) {where}")["rows"]
     assert rows == [[4.0, 1.0], [4.0, pytest.approx(0.5, abs=0.05)], [None, 0.0]]
+
+
+def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
+    plant, node = cluster.substations[0], cluster.office[0]
+    plant.write("\n".join(f"bay amps={i % 7}.5 {NOON - i * 10 * SECOND}" for i in range(60)))
+    plant.write(f"bay closed=t {NOON - 400 * 86400 * SECOND}")
+    cluster.wait_current(plant)
+
+    def weeks(options=""):
+        call = f"trend('2024-05-01 12:00Z', '2024-06-12 12:00Z', '3 weeks'{options})"
+        return node.sql(
+            f"SELECT mean, round(coverage * 21 * 86400) FROM {call} WHERE key = 'bay' ORDER BY field, time"
+        )
+
+    whole = [1.0, 21 * 86400]
+    assert weeks()["rows"] == [[0.5, 30], [None, 0], whole, whole]
+    assert weeks(", hold := '1 hour'")["rows"] == [[0.5, 3600], [None, 0], [None, 0], [None, 0]]
+
+
+def test_age_grows_while_a_chain_stands_still(cluster):
+    plant, node = cluster.substations[0], cluster.office[0]
+    stamp = time.time_ns()
+    plant.write(f"bay amps=1 {stamp}")
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    [[mark]] = node.sql("SELECT mark()")["rows"]
+    marked = f"SELECT age FROM read_latest(as_of := '{mark}')"
+    then = node.sql(marked)["rows"]
+    for _ in range(3):
+        time.sleep(0.7)
+        passed = (time.time_ns() - stamp) / SECOND
+        [[age]] = node.sql("SELECT epoch(age) FROM latest WHERE key = 'bay'")["rows"]
+        assert passed - 0.001 <= age <= (time.time_ns() - stamp) / SECOND + 1
+    assert node.sql(marked)["rows"] == then
+
+
+@pytest.mark.parametrize(
+    "instant, closed",
+    [
+        ("'2024-05-01T12:00:00.000000001Z'", 0),
+        ("'2024-05-01 14:00:00,000000001 Europe/Stockholm'", 0),
+        ("TIMESTAMP_NS '2024-05-01 12:00:00.000000001'", 0),
+        (f"{NOON + 1}", 0),
+        (f"'{NOON + 1}'", 0),
+        (f"{NOON}", 1),
+        ("' 2024-05-01t14:00 +02:00 '", 1),
+        ("'2024/05/01 12:00 UTC'", 1),
+        ("'2024-05-02 Europe/Stockholm'", 0),
+        ("DATE '2024-05-01'", 1),
+    ],
+)
+def test_an_instant_is_exact_however_it_is_typed(node, instant, closed):
+    query = f"SELECT int_value FROM values_at({instant}) WHERE key = 'breaker,bay=7'"
+    assert node.sql(query)["rows"] == [[closed]]
+
+
+def test_edges_keep_their_nanoseconds(node):
+    for call in (
+        f"trend({NOON + 1}, {NOON + STEP + 2}, '5m')",
+        f"energy({NOON + 1}, {NOON + STEP + 2}, step := '5m')",
+    ):
+        rows = node.sql(f"SELECT time_ns FROM {call} WHERE key = 'breaker,bay=7'")["rows"]
+        assert rows == [[NOON + 1], [NOON + STEP + 1]]
+
+
+@pytest.mark.parametrize(
+    "table, cause",
+    [
+        ("values_at(1714564800)", "is in 1970"),
+        ("values_at('20240501')", "is in 1970"),
+        (f"values_at({NOON}::DOUBLE)", "whole nanoseconds"),
+        ("values_at('01/05/24')", "is not a time"),
+        ("values_at('2024-05-01 12:00:00 BST')", "no clear time zone"),
+        ("values_at('2024-05-01 01:00:00 PM')", "24-hour clock"),
+        ("trend('2024-01-01', '2024-06-01', '1M')", "minutes or months"),
+        ("energy('2024-01-01', '2024-06-01', step := '1 day 12')", "without a unit"),
+        ("samples WHERE time > '2024-05-01 12:00:00 BST'", "no clear time zone"),
+        ("(SELECT now() AT TIME ZONE 'IST')", "no clear time zone"),
+        ("samples WHERE time > '01/05/24'", "year first"),
+    ],
+)
+def test_a_time_that_could_mean_two_things_is_refused(node, table, cause):
+    refusal = node.post("/sql", f"FROM {table}")
+    assert refusal.status == 400 and cause in refusal.text
+
+
+def test_a_value_of_bad_quality_is_not_in_force(node):
+    good = "quality := 'Quality', good := '*(0x0)'"
+    where = "WHERE key = 'feeder,bay=7' AND field = 'amps'"
+    assert {is_good for *_, is_good in AMPS[:20]} == {True, False}
+    for t, value, is_good in AMPS[:20]:
+        rows = node.sql(f"SELECT time_ns, value FROM values_at({t}, {good}) {where}")["rows"]
+        assert rows == [[t, value if is_good else None]]
+    newest = node.sql(f"SELECT value FROM read_latest({good}) {where}")["rows"]
+    assert newest == [[AMPS[-1][1] if AMPS[-1][2] else None]]

@@ -1,57 +1,38 @@
 #include <gmock/gmock.h>
 
-#include "query/test_replica.h"
+#include "query/test_meter.h"
 
 namespace weir::test_query {
 namespace {
 
 using testing::ElementsAre;
+using testing::HasSubstr;
 
-constexpr int64_t kMinuteNs = 60'000'000'000;
-
-// Each interval as "ENERGY FLAGS".
-struct Intervals final : PageSink {
-  Status send(const Page& page) override {
-    for (size_t row = 0; row < page.size(); ++row) {
-      const CellColumn& energy = page.cells[EnergyScan::energy];
-      const bool known = energy.type[row] != kNullType;
-      total += known ? energy.bits[row] : 0;
-      readings.push_back(page.cells[EnergyScan::readings].bits[row]);
-      lines.push_back((known ? std::to_string(energy.bits[row]) : "?") + " " +
-                      page.texts[page.cells[EnergyScan::flags].bits[row]]);
-    }
-    return ok();
-  }
-  Status pulse() override { return ok(); }
-
+std::vector<std::string> lines_of(const std::vector<Interval>& intervals) {
   std::vector<std::string> lines;
-  std::vector<uint64_t> readings;
-  uint64_t total = 0;
-};
-
-Intervals bill(const Snapshot& snapshot, int first_quarter, int last_quarter, EnergyScan scan) {
-  scan.horizon_ns = 100'000 * kMinuteNs;
-  scan.tolerance_ns = kMinuteNs;
-  for (int quarter = first_quarter; quarter <= last_quarter; ++quarter) {
-    scan.edges_ns.push_back(quarter * 15 * kMinuteNs);
-  }
-  Intervals intervals;
-  EXPECT_EQ(run_scan(snapshot, {.series = {0}}, scan, intervals), ok());
-  return intervals;
+  std::ranges::transform(intervals, std::back_inserter(lines), &Interval::line);
+  return lines;
 }
 
 // The first three quarter hours, of readings given as minute and value.
 template <class Value = int64_t>
 std::vector<std::string> bill(const std::vector<std::pair<double, Value>>& readings,
-                              const EnergyScan& scan = {}) {
+                              const Metering& metering = {}) {
   test_store::Tick tick;
   for (const auto& [minute, value] : readings) {
     const Cell cell = Cell::of(value);
     tick.writes.push_back({"m", std::llround(minute * kMinuteNs), cell.type, cell.bits});
   }
-  Chain chain(1);
-  chain.add(tick);
-  return bill(*Holding(chain).snapshot(), 0, 3, scan).lines;
+  return lines_of(Meter(tick).intervals(0, 3, metering));
+}
+
+// Read every quarter hour from a day before quarter 0 to quarter `last`.
+Meter meter_of(int last, const std::function<int64_t(int quarter)>& register_at) {
+  test_store::Tick tick;
+  for (int quarter = -96; quarter <= last; ++quarter) {
+    tick.writes.push_back(whole("m", quarter * kQuarterNs, register_at(quarter)));
+  }
+  return Meter(tick);
 }
 
 TEST(Energy, TheReadingNearestToAnEdgeCloses) {
@@ -85,7 +66,7 @@ TEST(Energy, AStrayZeroIsIgnoredAndAResetIsNot) {
 }
 
 TEST(Energy, AStrayZeroLongBeforeThePeriodDoesNotBillTheWholeRegister) {
-  EXPECT_THAT(bill({{-9000, 5000}, {-3000, 0}, {15, 5100}, {30, 5150}, {45, 5200}}),
+  EXPECT_THAT(bill({{-9000, 95000}, {-3000, 0}, {15, 95100}, {30, 95150}, {45, 95200}}),
               ElementsAre("100 gap", "50 ok", "50 ok"));
 }
 
@@ -96,22 +77,68 @@ TEST(Energy, AZeroThatNothingFollowsIsNotGuessedAt) {
 TEST(Energy, ALeapIsSuspectOrPastALimitUnknown) {
   const std::vector<std::pair<double, int64_t>> readings{
       {0, 1}, {15, 11}, {30, 90011}, {45, 90020}};
-  EXPECT_THAT(bill(readings), ElementsAre("10 ok", "90000 suspect", "9 ok"));
+  EXPECT_THAT(bill(readings), ElementsAre("10 ok", "? suspect", "9 ok"));
   EXPECT_THAT(bill(readings, {.energy_max = 50}), ElementsAre("10 ok", "? jump", "9 ok"));
 }
 
-TEST(Energy, FloatsCountOnlyIfScalingMakesThemWhole) {
+TEST(Energy, FloatsCountIfScalingMakesThemWholeOrLeavesUnderAThousandth) {
   const std::vector<std::pair<double, double>> readings{
-      {0, 1234567.001}, {15, 1234567.004}, {20, 1234567.0045}, {30, 1234567.1}, {45, 1234568}};
-  EXPECT_THAT(bill(readings, {.scale = 1000}), ElementsAre("3 ok", "96 unreadable", "900 ok"));
+      {0, 1234567.1}, {15, 1234567.4}, {20, 1234567.45}, {30, 1234567.6}, {45, 1234568}};
+  EXPECT_THAT(bill(readings, {.scale = 10}), ElementsAre("3 ok", "2 unreadable", "4 ok"));
+  EXPECT_THAT(bill(readings, {.scale = 1000}), ElementsAre("300 ok", "200 ok", "400 ok"));
+  const std::vector<std::pair<double, double>> narrow{
+      {0, 1234.1F}, {15, 1234.4F}, {30, 1234.6F}, {45, 1235.1F}};
+  EXPECT_THAT(bill(narrow, {.scale = 10}), ElementsAre("3 ok", "2 ok", "5 ok"));
+  EXPECT_THAT(bill(narrow, {.scale = 1000}), ElementsAre("300 ok", "200 ok", "500 ok"));
 }
 
 TEST(Energy, AnExchangeBeforeThePeriodIsSeenInTheIntervalThatItSpoils) {
-  Chain chain(1);
-  chain.add({.writes = {whole("m", -60 * kMinuteNs, 500), whole("m serial", -60 * kMinuteNs, 1),
-                        whole("m serial", -20 * kMinuteNs, 2), whole("m", 15 * kMinuteNs, 7000)}});
-  EXPECT_THAT(bill(*Holding(chain).snapshot(), 0, 1, {.serial_field = "serial"}).lines,
+  const Meter meter(
+      {.writes = {whole("m", -60 * kMinuteNs, 500), whole("m serial", -60 * kMinuteNs, 1),
+                  whole("m serial", -20 * kMinuteNs, 2), whole("m", 15 * kMinuteNs, 7000)}});
+  EXPECT_THAT(lines_of(meter.intervals(0, 1, {.serial_field = "serial"})),
               ElementsAre("? gap,exchange"));
+}
+
+TEST(Energy, AnIdleMetersGlitchOnAnEdgeBillsNothing) {
+  const Meter meter = meter_of(200, [](int quarter) { return quarter == 0 ? 1421 : 15'000'000; });
+  EXPECT_THAT(lines_of(meter.intervals(-1, 2)), ElementsAre("? missing,glitch", "0 gap", "0 ok"));
+  EXPECT_EQ(meter.total(0, 96).amount, 0);
+  EXPECT_EQ(meter.total(-96, 0).amount, 0);
+}
+
+TEST(Energy, AWildLastReadingIsNotBilled) {
+  const Meter meter = meter_of(96, [](int at) { return at == 96 ? 4294967295 : 99000 + at * 500; });
+  EXPECT_THAT(meter.total(0, 96).reason, HasSubstr("to 4294967295 at 1970-01-02T00:00:00"));
+  EXPECT_EQ(meter.total(0, 95).amount, 95 * 500);
+  const Meter twice({.writes = {whole("m", 0, 7000), whole("m", 96 * kQuarterNs, 4294967295)}});
+  EXPECT_EQ(twice.total(0, 96).flags, "suspect");
+}
+
+TEST(Energy, AnExchangeToAHigherRegisterNeedsNoSerialNumber) {
+  const Meter meter = meter_of(8, [](int at) { return 200'000 + at * 1000 + (at > 1) * 60'193; });
+  EXPECT_THAT(lines_of(meter.intervals(0, 3)), ElementsAre("1000 ok", "? suspect", "1000 ok"));
+  EXPECT_EQ(meter.total(0, 3).flags, "suspect");
+  EXPECT_EQ(meter.total(0, 3, {.energy_max = 70'000}).amount, 63'193);
+}
+
+TEST(Energy, ASmallFallCastsDoubtOnBothItsSides) {
+  const Meter meter = meter_of(9, [](int at) { return 200'000 + at * 500 + (at == 2) * 700; });
+  EXPECT_THAT(lines_of(meter.intervals(0, 5)),
+              ElementsAre("500 ok", "? suspect", "? reset", "? suspect", "500 ok"));
+}
+
+TEST(Energy, AFrozenValueThatCatchesUpDoesNotCloseAPeriod) {
+  const Meter meter = meter_of(99, [](int at) { return 200'000 + (at / 20 == 1 ? 20 : at) * 500; });
+  EXPECT_EQ(meter.total(0, 30).flags, "stuck");
+  EXPECT_EQ(meter.total(0, 20).amount, 10'000);
+}
+
+TEST(Energy, ATemporaryMeterIsNoGlitch) {
+  const Meter meter = meter_of(99, [](int at) {
+    return at / 20 == 1 ? at * 500 : 200'000 + (at < 20 ? at : at - 20) * 500;
+  });
+  EXPECT_EQ(meter.total(0, 96).flags, "reset,suspect");
 }
 
 TEST(Energy, ASilenceThatBeganBeforeThePeriodRaisesTheLimitToo) {
@@ -124,9 +151,7 @@ TEST(Energy, EveryZeroAfterAResetIsAReading) {
   for (int minute = 1; minute <= 30; ++minute) {
     tick.writes.push_back(whole("m", minute * kMinuteNs, 0));
   }
-  Chain chain(1);
-  chain.add(tick);
-  EXPECT_THAT(bill(*Holding(chain).snapshot(), 0, 2, {}).readings, ElementsAre(15, 15));
+  for (const Interval& interval : Meter(tick).intervals(0, 2)) EXPECT_EQ(interval.readings, 15);
 }
 
 // With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.
@@ -150,16 +175,15 @@ test_store::Tick troubled_meter(Chain& chain) {
 }
 
 TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
-  const EnergyScan scan{.modulus = 1000, .energy_max = 150, .serial_field = "serial"};
+  const Metering metering{.modulus = 1000, .energy_max = 150, .serial_field = "serial"};
   for (uint64_t seed = 0; seed < 100; ++seed) {
     Chain chain(seed);
-    chain.add(troubled_meter(chain));
-    const Holding holding(chain);
-    const Intervals all = bill(*holding.snapshot(), 0, 60, scan);
+    const Meter meter(troubled_meter(chain));
+    const std::vector<Interval> all = meter.intervals(0, 60, metering);
     for (int quarter = 0; quarter < 60; ++quarter) {
-      const Intervals one = bill(*holding.snapshot(), quarter, quarter + 1, scan);
-      ASSERT_EQ(one.lines[0], all.lines[quarter]) << seed << " " << quarter;
-      ASSERT_EQ(one.readings[0], all.readings[quarter]) << seed << " " << quarter;
+      const Interval one = meter.intervals(quarter, quarter + 1, metering).at(0);
+      ASSERT_EQ(one.line(), all[quarter].line()) << seed << " " << quarter;
+      ASSERT_EQ(one.readings, all[quarter].readings) << seed << " " << quarter;
     }
   }
 }
@@ -167,22 +191,23 @@ TEST(Energy, AnIntervalIsTheSameInEveryPeriodThatHoldsIt) {
 TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {
   for (uint64_t seed = 0; seed < 30; ++seed) {
     Chain chain(seed);
-    test_store::Tick tick{.writes = {whole("m", 0, 1000)}};
-    int64_t value = 1000;
+    test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
+    int64_t value = 100000;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
       value += chain.random() % 50;
       tick.writes.push_back(whole("m", time_ns, chain.random() % 10 == 0 ? 0 : value));
     }
     tick.writes.push_back(whole("m", 3000 * kMinuteNs, value));
-    chain.add(tick);
-    const Holding holding(chain);
-    ASSERT_EQ(bill(*holding.snapshot(), 0, 200, {}).total, value - 1000) << seed;
+    const Meter meter(tick);
+    const auto sum = [&](int first, int last) {
+      int64_t energy = 0;
+      for (const Interval& one : meter.intervals(first, last)) energy += one.energy.value_or(0);
+      return energy;
+    };
+    ASSERT_EQ(sum(0, 200), value - 100000) << seed;
     for (int cut = 1; cut < 200; ++cut) {
-      ASSERT_EQ(bill(*holding.snapshot(), 0, cut, {}).total +
-                    bill(*holding.snapshot(), cut, 200, {}).total,
-                value - 1000)
-          << seed << " " << cut;
+      ASSERT_EQ(sum(0, cut) + sum(cut, 200), value - 100000) << seed << " " << cut;
     }
   }
 }

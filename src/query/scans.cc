@@ -3,14 +3,12 @@
 #include <algorithm>
 #include <tuple>
 
-#include "query/companion.h"
+#include "query/sibling_fields.h"
 #include "span/rows.h"
 
 namespace weir {
 namespace {
 
-// `newest` holds all its rows at once.
-constexpr size_t kNewestSeriesAtOnce = 8192;
 constexpr size_t kDeletionRowsAtOnce = 250'000;
 
 // The store's columns are sent as they are.
@@ -36,11 +34,11 @@ Status send_samples(const Snapshot& snapshot, const Selection& selection, PageSi
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const SampleScan& kind,
             PageBuilder& out) {
-  WEIR_ASSIGN(const Companions qualities,
+  WEIR_ASSIGN(const SiblingFields qualities,
               read_quality(snapshot, selection, {}, *kind.quality, out));
   const auto samples = snapshot.scan(selection);
   std::optional<SeriesId> series;
-  CompanionCursor quality;
+  SiblingCursor quality;
   for (Rows rows;;) {
     WEIR_ASSIGN(const bool more, samples->next(rows));
     if (!more) return ok();
@@ -52,40 +50,6 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const SampleSc
     }
     WEIR_TRY(out.pulse());
   }
-}
-
-// The store remembers each series' very newest row, which is nearly always the one wanted now.
-Result<Rows> newest_of_present(const Snapshot& snapshot, const Selection& selection) {
-  WEIR_ASSIGN(Rows newest, snapshot.newest({.series = selection.series}));
-  Selection ahead{.to_ns = selection.to_ns};
-  for (size_t row = 0; row < newest.size(); ++row) {
-    if (newest.time_ns[row] > selection.to_ns) ahead.series.push_back(newest.series[row]);
-  }
-  if (ahead.series.empty()) return newest;
-  WEIR_ASSIGN(Rows rows, snapshot.newest(ahead));
-  for (size_t row = 0; row < newest.size(); ++row) {
-    if (newest.time_ns[row] <= selection.to_ns) append_rows(rows, newest, row, row + 1);
-  }
-  sort_rows(rows);
-  return rows;
-}
-
-Status scan(const Snapshot& snapshot, const Selection& selection, const NewestScan& kind,
-            PageBuilder& out) {
-  for (const Selection& part :
-       split(selection, selection.series.size() / kNewestSeriesAtOnce + 1)) {
-    WEIR_ASSIGN(const Rows rows,
-                kind.present ? newest_of_present(snapshot, part) : snapshot.newest(part));
-    for (size_t row = 0; row < rows.size(); ++row) {
-      int64_t age_ns = 0;
-      const bool overflowed = __builtin_sub_overflow(kind.instant_ns, rows.time_ns[row], &age_ns);
-      WEIR_TRY(out.begin_row(rows.series[row], rows.time_ns[row]));
-      out.end_row({kind.delivered ? out.value(rows, row) : Cell{},
-                   Cell::when(kind.delivered && !overflowed, age_ns)});
-    }
-    WEIR_TRY(out.pulse());
-  }
-  return ok();
 }
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const CorrectionsScan&,

@@ -8,16 +8,13 @@
 #include <variant>
 #include <vector>
 
+#include "query/energy.h"
+#include "query/newest.h"
 #include "query/page.h"
+#include "query/trend.h"
 #include "store/read/snapshot.h"
 
 namespace weir {
-
-// Keeps a sample only while another field of its key matches a pattern.
-struct QualityFilter {
-  std::string field;
-  std::string good;  // with * and ?
-};
 
 struct SampleScan {
   enum Cells : uint8_t { value };
@@ -50,35 +47,6 @@ struct PartialScan {
   int64_t merge_to_ns = std::numeric_limits<int64_t>::max();
 };
 
-// The sample in force at the selection's end.
-struct NewestScan {
-  enum Cells : uint8_t { value, age_ns };
-  int64_t instant_ns = 0;  // what ages count from
-  bool delivered = true;   // if not, values are null
-  bool present = false;    // if so, a sample stamped far ahead of its write never counts
-};
-
-// A row for each series and bucket [edges_ns[i], edges_ns[i + 1]), with the time of its start.
-// The means are weighted by time, over the share of the bucket in which a value was in force.
-struct TrendScan {
-  enum Cells : uint8_t { samples, mean, mean_linear, coverage, min, min_ns, max, max_ns };
-  std::vector<int64_t> edges_ns;
-  int64_t horizon_ns = 0;  // no value is carried past this
-  std::optional<QualityFilter> quality;
-};
-
-// A row for each cumulative register and interval (docs/billing.md).
-struct EnergyScan {
-  enum Cells : uint8_t { energy, exact, flags, readings, start_register, end_register };
-  std::vector<int64_t> edges_ns;
-  int64_t horizon_ns = 0;    // no reading after this decides anything
-  int64_t tolerance_ns = 0;  // a reading this close to an edge counts as taken on it
-  uint64_t scale = 1;        // readings are multiplied by this, and must then be whole
-  uint64_t modulus = 0;      // where the scaled register rolls over, if known
-  uint64_t energy_max = 0;   // the most that one interval can take, if known
-  std::string serial_field;  // a field of the same key that names the meter, if any
-};
-
 struct CorrectionsScan {
   enum Cells : uint8_t { old_value, new_value, written_ns, corrected_ns, position };
 };
@@ -89,16 +57,14 @@ struct DeletionsScan {
 };
 
 using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
-                              CorrectionsScan, DeletionsScan>;
+                              CorrectionsScan, DeletionsScan, EnergyTotalScan>;
 
 // Trends and energy take their time range from their edges, which must rise.
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
                 PageSink& sink);
 
-// The parts of `run_scan` that have files of their own.
+// The part of `run_scan` that is in partials.cc.
 Status scan(const Snapshot&, const Selection&, const PartialScan&, PageBuilder&);
-Status scan(const Snapshot&, Selection, const TrendScan&, PageBuilder&);
-Status scan(const Snapshot&, Selection, const EnergyScan&, PageBuilder&);
 
 // Stops at the limits of int64_t.
 int64_t add_saturating(int64_t time_ns, int64_t change_ns);

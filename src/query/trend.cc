@@ -1,8 +1,11 @@
 // Time-weighted means and extremes for each bucket, with or without samples in it.
+#include "query/trend.h"
+
 #include <algorithm>
 
-#include "query/companion.h"
 #include "query/fold.h"
+#include "query/rhythm.h"
+#include "query/sibling_fields.h"
 #include "span/rows.h"
 
 namespace weir {
@@ -41,13 +44,14 @@ double elapsed_ns(int64_t from_ns, int64_t to_ns) {
 
 class TrendFold final : public SeriesFold {
  public:
-  TrendFold(const TrendScan& kind, const Companions* qualities, PageBuilder& out)
+  TrendFold(const TrendScan& kind, const SiblingFields* qualities, PageBuilder& out)
       : kind_(kind), edges_(kind.edges_ns), qualities_(qualities), out_(out) {}
 
   void begin(SeriesId series) override {
     series_ = series;
     index_ = 0;
     held_.reset();
+    rhythm_ = {};
     if (qualities_ != nullptr) quality_ = qualities_->of(series);
   }
 
@@ -62,6 +66,7 @@ class TrendFold final : public SeriesFold {
       } else {
         WEIR_TRY(release(time_ns));
       }
+      rhythm_.note(rows, row, row + 1);
     }
     return ok();
   }
@@ -80,28 +85,50 @@ class TrendFold final : public SeriesFold {
     const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
     Bucket bucket = bucket_;  // locals stay in registers
     Point held = *held_;
+    const size_t begin = row;
+    int64_t hold_ns = kind_.hold_ns.value_or(rhythm_.least_hold_ns());
     for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] != ValueType::string;
          ++row) {
+      const int64_t gap_ns = rows.time_ns[row] - held.time_ns;
+      if (gap_ns > hold_ns) break;
+      if (!kind_.hold_ns && gap_ns < hold_ns / Rhythm::kPeriodsHeld) {
+        hold_ns = gap_ns * Rhythm::kPeriodsHeld;
+      }
       const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
-      bucket.cover(point.time_ns - held.time_ns, held.value, (held.value + point.value) / 2);
+      bucket.cover(gap_ns, held.value, (held.value + point.value) / 2);
       bucket.count(point);
       held = point;
     }
     bucket_ = bucket;
     held_ = held;
+    rhythm_.note(rows, begin, row);
     return row;
   }
 
   // Whether a sample at `time_ns` is good. A quality that turns bad ends the value in force.
   Result<bool> follow_quality(int64_t time_ns) {
     if (qualities_ == nullptr) return true;
-    while (const CompanionChange* change = quality_.step(time_ns)) {
+    while (const SiblingChange* change = quality_.step(time_ns)) {
       if (change->state != kGoodQuality) WEIR_TRY(release(change->time_ns));
     }
     return quality_.state_at(time_ns) == kGoodQuality;
   }
 
+  // Ends the held value if it does not last until `time_ns`.
+  Status expire_before(int64_t time_ns) {
+    const auto lasts = [&](int64_t hold_ns) {
+      return time_ns <= add_saturating(held_->time_ns, hold_ns);
+    };
+    if (!held_ || (!kind_.hold_ns && lasts(rhythm_.least_hold_ns()))) return ok();
+    const int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns();
+    if (lasts(hold_ns)) return ok();
+    WEIR_TRY(advance(held_->time_ns + hold_ns, 0));
+    held_.reset();
+    return ok();
+  }
+
   Status reach(const Point& point) {
+    WEIR_TRY(expire_before(point.time_ns));
     const bool sloped = held_ && point.time_ns <= kind_.horizon_ns;
     WEIR_TRY(advance(
         point.time_ns,
@@ -112,6 +139,7 @@ class TrendFold final : public SeriesFold {
   }
 
   Status release(int64_t time_ns) {
+    WEIR_TRY(expire_before(time_ns));
     WEIR_TRY(advance(time_ns, 0));
     held_.reset();
     return ok();
@@ -148,14 +176,15 @@ class TrendFold final : public SeriesFold {
 
   const TrendScan& kind_;
   const std::vector<int64_t>& edges_;
-  const Companions* qualities_;
+  const SiblingFields* qualities_;
   PageBuilder& out_;
 
   SeriesId series_ = 0;
   size_t index_ = 0;
   Bucket bucket_;
   std::optional<Point> held_;
-  CompanionCursor quality_;
+  Rhythm rhythm_;  // up to the held sample
+  SiblingCursor quality_;
 };
 
 }  // namespace
@@ -167,9 +196,14 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   selection.from_ns = kind.edges_ns.front();
   selection.to_ns = kind.edges_ns.back() - 1;
   WEIR_ASSIGN(Neighbours neighbours, neighbours_of(snapshot, selection, kind.horizon_ns, out));
-  std::optional<Companions> qualities;
+  if (kind.hold_ns.value_or(0) < 0) return invalid("a value cannot be held for a negative time");
+  std::optional<SiblingFields> qualities;
   if (kind.quality) {
     WEIR_ASSIGN(qualities, read_quality(snapshot, selection, neighbours, *kind.quality, out));
+  }
+  // The older rows only tell the rhythm, so their quality does not matter.
+  if (!kind.hold_ns) {
+    WEIR_ASSIGN(neighbours.before, with_rhythm(snapshot, neighbours.before, out));
   }
   TrendFold fold(kind, qualities ? &*qualities : nullptr, out);
   return fold_series(snapshot, selection, std::move(neighbours), fold, out);

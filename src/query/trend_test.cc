@@ -16,6 +16,7 @@ constexpr int kText = -1;
 struct History {
   std::map<int, int> values;
   std::map<int, bool> good;
+  int hold_s = kHistoryS;
 
   bool is_good(int second) const {
     const auto next = good.upper_bound(second);
@@ -26,6 +27,7 @@ struct History {
   std::optional<int> in_force(int second) const {
     const auto next = values.upper_bound(second);
     if (next == values.begin() || std::prev(next)->second == kText) return {};
+    if (second >= std::prev(next)->first + hold_s) return {};
     for (int since = std::prev(next)->first; since <= second; ++since) {
       if (!is_good(since)) return {};
     }
@@ -53,6 +55,7 @@ History random_history(Chain& chain) {
     if (chain.random() % value_gap_s == 0) history.values[second] = chain.random() % 20 + kText;
     if (chain.random() % quality_gap_s == 0) history.good[second] = chain.random() % 4 != 0;
   }
+  if (chain.random() % 2 == 0) history.hold_s = 1 + chain.random() % 30;
   test_store::Tick tick;
   for (const auto& [second, value] : history.values) {
     tick.writes.push_back(whole("m", second * kSecondNs, value));
@@ -110,13 +113,80 @@ TEST(Trend, MeansOfGoodSamplesAreThoseOfAPlainModelInAnyPeriod) {
     const Holding holding(chain);
     for (int start = -kBucketS; start < kHistoryS; start += 7) {
       const int buckets = 1 + chain.random() % 4;
-      TrendScan scan{.horizon_ns = kHorizonS * kSecondNs, .quality = QualityFilter{"ok", "1"}};
+      TrendScan scan{.horizon_ns = kHorizonS * kSecondNs,
+                     .quality = QualityFilter{"ok", "1"},
+                     .hold_ns = history.hold_s * kSecondNs};
       for (int edge = 0; edge <= buckets; ++edge) {
         scan.edges_ns.push_back((start + edge * kBucketS) * kSecondNs);
       }
       Checker checker(history);
       ASSERT_EQ(run_scan(*holding.snapshot(), {.series = {0}}, scan, checker), ok());
       ASSERT_EQ(checker.buckets, buckets);
+    }
+  }
+}
+
+// The seconds in which the first series has a value, in each of `buckets` from `start_s`.
+std::vector<double> covered(const Holding& holding, int64_t start_s, int64_t step_s, int buckets) {
+  struct Coverage final : PageSink {
+    Status send(const Page& page) override {
+      for (const uint64_t bits : page.cells[TrendScan::coverage].bits) {
+        seconds.push_back(std::round(std::bit_cast<double>(bits) * step_s));
+      }
+      return ok();
+    }
+    Status pulse() override { return ok(); }
+    double step_s = 0;
+    std::vector<double> seconds;
+  } coverage;
+  coverage.step_s = static_cast<double>(step_s);
+  TrendScan scan{.horizon_ns = INT64_MAX};
+  for (int edge = 0; edge <= buckets; ++edge) {
+    scan.edges_ns.push_back((start_s + edge * step_s) * kSecondNs);
+  }
+  EXPECT_EQ(run_scan(*holding.snapshot(), {.series = {0}}, scan, coverage), ok());
+  return coverage.seconds;
+}
+
+TEST(Trend, ASilentSensorLosesCoverageAndASwitchKeepsItsState) {
+  constexpr int64_t kDayS = 86400;
+  // For how long after its last sample, at time zero, a series has a value, of five weeks.
+  const auto held_s = [](const std::function<Write(int64_t before)>& sample) {
+    Chain chain(1);
+    test_store::Tick tick;
+    for (int64_t before = 40; before >= 0; --before) tick.writes.push_back(sample(before));
+    chain.add(tick);
+    const Holding holding(chain);
+    const double all = covered(holding, 0, 35 * kDayS, 1).at(0);
+    EXPECT_EQ(covered(holding, 34 * kDayS, kDayS, 1).at(0), all > 34 * kDayS ? kDayS : 0);
+    return all;
+  };
+  const auto every = [](int64_t seconds, int64_t before) { return -before * seconds * kSecondNs; };
+  const auto uneven = [](int64_t before) { return -(before * 90 + before % 3 * 40) * kSecondNs; };
+  EXPECT_EQ(held_s([&](int64_t n) { return real("m", every(10, n), 0.5 * n); }), 30);
+  EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(kDayS, n), 7); }), 3 * kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return real("m", uneven(n), 0.5 * n); }), kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return whole("tap", uneven(n), n % 9); }), 35 * kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(3600, n), 1 + n % 2); }), 35 * kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return Write{"m", every(1, n), ValueType::boolean, 1}; }),
+            35 * kDayS);
+}
+
+TEST(Trend, ABucketHasTheSameCoverageInEveryPeriodThatHoldsIt) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Chain chain(seed);
+    test_store::Tick tick;
+    for (int64_t second = 0, period_s = 1; second < 6000; second += period_s) {
+      if (chain.random() % 60 == 0) period_s = 1 + chain.random() % 9;
+      if (chain.random() % 25 == 0) second += chain.random() % 150;
+      tick.writes.push_back(real("m", second * kSecondNs, 0.5));
+    }
+    chain.add(tick);
+    const Holding holding(chain);
+    const std::vector<double> all = covered(holding, 0, 50, 120);
+    EXPECT_LT(std::ranges::min(all), 50);
+    for (int bucket = 0; bucket < 120; ++bucket) {
+      ASSERT_EQ(covered(holding, bucket * 50, 50, 1).at(0), all[bucket]) << seed << " " << bucket;
     }
   }
 }

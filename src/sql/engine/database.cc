@@ -7,11 +7,14 @@
 
 #include "sql/engine/containment.h"
 #include "sql/engine/fractions.h"
+#include "sql/engine/patterns.h"
 #include "sql/engine/runner.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
+#include "sql/tables/time_literals.h"
+#include "sql/tables/time_text.h"
 #include "sql/tables/volatility.h"
 
 namespace weir {
@@ -83,6 +86,9 @@ void Database::State::apply_session(const WorkerRequest& request) const {
   // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
   if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
     throw NotImplementedException("a time zone is a name such as Europe/Stockholm, not an offset");
+  }
+  if (const Status clear = check_zone_name(request.time_zone); !clear.ok()) {
+    throw NotImplementedException(message_of(clear));
   }
   Value zone(request.time_zone);
   if (request.time_zone != "UTC") {
@@ -175,6 +181,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     // The constructor would drop optimizer extensions from `config`.
     add_plan_checks(state->database->instance->config);
     add_fraction_rules(state->database->instance->config);
+    add_time_literal_checks(state->database->instance->config);
     add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);
@@ -184,7 +191,8 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     declare_volatility(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
-    for (const char* script : {kTableViewsSql, kLockDownSql}) {
+    register_pattern_functions(loader);
+    for (const char* script : {kTableViewsSql, kPatternMacrosSql, kLockDownSql}) {
       run_script(connection, script);
     }
     spell_out_defaults(state->database->instance->config);

@@ -224,7 +224,8 @@ TEST_F(DatabaseTest, ParametersAreReadAsLiterals) {
 }
 
 TEST_F(DatabaseTest, AMalformedTimeIsAnErrorWhereverItIsGiven) {
-  for (const std::string text : {"yesterday", "2024-10-27 00:45Z", "2024-10-27 00:45:00 Nowhere"}) {
+  for (const std::string text :
+       {"yesterday", "2024-10-27 00:65:00Z", "2024-10-27 00:45:00 Nowhere"}) {
     const auto expect_error = [&](const char* statement, SqlType type) {
       EXPECT_THAT(message_of(try_run(statement, {{text, type}}).status()),
                   HasSubstr(text.substr(text.rfind(' ') + 1)))

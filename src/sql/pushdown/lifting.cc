@@ -13,6 +13,7 @@
 
 #include "sql/pushdown/scan_views.h"
 #include "sql/tables/tables.h"
+#include "sql/tables/time_literals.h"
 
 namespace weir {
 namespace {
@@ -223,7 +224,7 @@ bool Lifting::add_to(Filters& filters, ClientContext& context, const Expression&
                      const Outline& outline) const {
   ExpressionPtr copy = condition.Copy();
   fill_in(*copy, outline);
-  return fold(context, copy) && filters.add(std::move(copy));
+  return check_time_literals(*copy).ok() && fold(context, copy) && filters.add(std::move(copy));
 }
 
 bool Lifting::apply(ClientContext& context, const Outline& outline, Filters& filters) const {

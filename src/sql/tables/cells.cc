@@ -92,6 +92,7 @@ void show_cells(const Page& page, size_t begin, size_t count, const ScanColumn& 
         return hugeint_t(type == ValueType::integer ? static_cast<int64_t>(bits) >> 63 : 0, bits);
       });
     case Shape::wide:
+    case Shape::millionths:
       cells.show<hugeint_t>(out, whole,
                             [](ValueType, uint64_t bits) { return hugeint_t(0, bits); });
       for (size_t row = 0; row < count; ++row) {

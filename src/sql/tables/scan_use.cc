@@ -1,8 +1,11 @@
 // Runs a ScanUse: pins its sources, selects its series, and shares them out among DuckDB's threads.
 #include "sql/tables/scan_use.h"
 
+#include <cmath>
+#include <duckdb/common/types/decimal.hpp>
 #include <duckdb/execution/partition_info.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
 #include <ranges>
 
 #include "query/parts.h"
@@ -37,7 +40,8 @@ struct ThreadScan final : LocalTableFunctionState {
 };
 
 bool gives_row_per_series(const ScanUse& use) {
-  return !use.kind || std::holds_alternative<NewestScan>(*use.kind);
+  return !use.kind || std::holds_alternative<NewestScan>(*use.kind) ||
+         std::holds_alternative<EnergyTotalScan>(*use.kind);
 }
 
 uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_ids) {
@@ -45,17 +49,27 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
   for (const column_t id : column_ids) {
     const ScanColumn& column = use.columns[id];
     if (column.cell == ScanColumn::kRowTime) continue;
-    wanted |= (column.shape == Shape::wide ? 0b11U : 0b1U) << column.cell;
+    const bool two_cells = column.shape == Shape::wide || column.shape == Shape::millionths;
+    wanted |= (two_cells ? 0b11U : 0b1U) << column.cell;
   }
   return wanted;
+}
+
+// The present is by this node's clock or by the plant's, whichever is later, so that neither a slow
+// clock nor a stalled chain makes old data look fresh.
+Delivered delivered_now(ClientContext& context, const SourceStatus& status) {
+  const int64_t here_ns = MetaTransaction::Get(context).start_timestamp.value * 1000;
+  const int64_t there_ns = add_saturating(status.complete_through_ns.value_or(0),
+                                          std::llround(status.lag_s.value_or(0) * 1e9));
+  return {.complete_through_ns = status.complete_through_ns, .now_ns = std::max(here_ns, there_ns)};
 }
 
 // Every source is asked to fit, even one without a matching series: those may be yet to arrive.
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 const NamedView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
-                                       : Delivered{{}, {}, facts.status.complete_through_ns};
+  const Delivered delivered =
+      use.mark ? use.mark->at(view.snapshot->source()) : delivered_now(context, facts.status);
   if (delivered.as_of > facts.position) {
     return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
@@ -244,6 +258,8 @@ LogicalType type_of(const ScanColumn& column) {
     case Shape::hugeint:
     case Shape::wide:
       return LogicalType::HUGEINT;
+    case Shape::millionths:
+      return LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, EnergyTotalScan::kDecimals);
     case Shape::real:
       return LogicalType::DOUBLE;
     case Shape::boolean:

@@ -12,9 +12,10 @@ enum class Shape : uint8_t {
   timestamp,  // from nanoseconds
   interval,   // from nanoseconds
   bigint,
-  hugeint,  // from an integer or a boolean
-  wide,     // a hugeint whose upper half is in the next cell
-  real,     // from any number or a boolean
+  hugeint,     // from an integer or a boolean
+  wide,        // a hugeint whose upper half is in the next cell
+  millionths,  // as `wide`, but a decimal
+  real,        // from any number or a boolean
   boolean,
   text,
   type_name,
@@ -35,6 +36,7 @@ struct Delivered {
   std::optional<Position> as_of;
   std::optional<SeriesId> registered;  // with `as_of`
   std::optional<int64_t> complete_through_ns;
+  std::optional<int64_t> now_ns;  // unless there is a mark
 };
 
 struct ScanUse final : TableUse {

@@ -1,4 +1,4 @@
-#include "query/companion.h"
+#include "query/sibling_fields.h"
 
 #include <absl/functional/function_ref.h>
 #include <fnmatch.h>
@@ -13,9 +13,9 @@ namespace weir {
 namespace {
 
 constexpr size_t kChangesMax = size_t{4} << 20;  // 64 MiB
-constexpr CompanionState kBadQuality = 2;
+constexpr SiblingState kPoorQuality = 2;
 
-using StateOfText = absl::FunctionRef<CompanionState(const std::string&)>;
+using StateOfText = absl::FunctionRef<SiblingState(const std::string&)>;
 
 std::string spell(const Rows& rows, size_t row) {
   const uint64_t bits = rows.bits[row];
@@ -35,10 +35,10 @@ std::string spell(const Rows& rows, size_t row) {
 
 class ChangeFold final : public SeriesFold {
  public:
-  ChangeFold(Companions& companions, StateOfText state_of)
-      : companions_(companions), state_of_(state_of) {}
+  ChangeFold(SiblingFields& siblings, StateOfText state_of)
+      : siblings_(siblings), state_of_(state_of) {}
 
-  void begin(SeriesId series) override { changes_ = &companions_.changes[series]; }
+  void begin(SeriesId series) override { changes_ = &siblings_.changes[series]; }
   Status end() override { return ok(); }
 
   Status add(const Rows& rows, size_t begin, size_t end) override {
@@ -47,7 +47,7 @@ class ChangeFold final : public SeriesFold {
           rows.bits[row] == rows.bits[row - 1]) {
         continue;
       }
-      const CompanionState state = state_of_(spell(rows, row));
+      const SiblingState state = state_of_(spell(rows, row));
       if (!changes_->empty() && changes_->back().state == state) continue;
       if (++count_ > kChangesMax) {
         return too_large("a quality or serial field changes more than {} times: narrow the query",
@@ -59,82 +59,82 @@ class ChangeFold final : public SeriesFold {
   }
 
  private:
-  Companions& companions_;
+  SiblingFields& siblings_;
   StateOfText state_of_;
-  std::vector<CompanionChange>* changes_ = nullptr;
+  std::vector<SiblingChange>* changes_ = nullptr;
   size_t count_ = 0;
 };
 
-// A scan has one time range, and a silent series may have a neighbour years away. So companions
+// A scan has one time range, and a silent series may have a neighbour years away. So siblings
 // share a scan only with those that reach about as far, within a factor of eight.
-std::map<int, Selection> plan_reads(const Companions& companions, const Selection& selection,
+std::map<int, Selection> plan_reads(const SiblingFields& siblings, const Selection& selection,
                                     const Neighbours& neighbours) {
   std::map<SeriesId, std::pair<int64_t, int64_t>> reach;
-  for (const auto& [series, companion] : companions.companion_of) {
-    reach[companion] = {selection.from_ns, selection.to_ns};
+  for (const auto& [series, sibling] : siblings.sibling_of) {
+    reach[sibling] = {selection.from_ns, selection.to_ns};
   }
   for (const Rows* rows : {&neighbours.before, &neighbours.after}) {
     for (size_t row = 0; row < rows->size(); ++row) {
-      const auto companion = companions.companion_of.find(rows->series[row]);
-      if (companion == companions.companion_of.end()) continue;
-      auto& [from_ns, to_ns] = reach[companion->second];
+      const auto sibling = siblings.sibling_of.find(rows->series[row]);
+      if (sibling == siblings.sibling_of.end()) continue;
+      auto& [from_ns, to_ns] = reach[sibling->second];
       from_ns = std::min(from_ns, rows->time_ns[row]);
       to_ns = std::max(to_ns, rows->time_ns[row]);
     }
   }
   std::map<int, Selection> reads;
-  for (const auto& [companion, range] : reach) {
+  for (const auto& [sibling, range] : reach) {
     const auto [from_ns, to_ns] = range;
     const int size = std::bit_width(static_cast<uint64_t>(to_ns) - from_ns) / 3;
     Selection& read = reads.try_emplace(size, Selection{{}, from_ns, to_ns}).first->second;
-    read.series.push_back(companion);
+    read.series.push_back(sibling);
     read.from_ns = std::min(read.from_ns, from_ns);
     read.to_ns = std::max(read.to_ns, to_ns);
   }
   return reads;
 }
 
-Result<Companions> read_companions(const Snapshot& snapshot, const Selection& selection,
-                                   const Neighbours& neighbours, std::string_view field,
-                                   StateOfText state_of, PageBuilder& out) {
-  Companions companions;
+Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, std::string_view field,
+                                    StateOfText state_of, PageBuilder& out) {
+  SiblingFields siblings;
   for (const SeriesId series : selection.series) {
     SeriesView name = snapshot.catalog().name(series);
     name.field = field;
-    const std::optional<SeriesId> companion = snapshot.catalog().find(name);
-    if (!companion || *companion >= snapshot.series_count()) continue;
-    companions.companion_of[series] = *companion;
+    const std::optional<SeriesId> sibling = snapshot.catalog().find(name);
+    if (!sibling || *sibling >= snapshot.series_count()) continue;
+    siblings.sibling_of[series] = *sibling;
   }
-  ChangeFold fold(companions, state_of);
-  for (const auto& [size, read] : plan_reads(companions, selection, neighbours)) {
+  ChangeFold fold(siblings, state_of);
+  for (const auto& [size, read] : plan_reads(siblings, selection, neighbours)) {
     WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, {}, out));
     WEIR_TRY(fold_series(snapshot, read, std::move(in_force), fold, out));
   }
-  return companions;
+  return siblings;
 }
 
 }  // namespace
 
-CompanionCursor Companions::of(SeriesId series) const {
-  const auto companion = companion_of.find(series);
-  if (companion == companion_of.end()) return {};
-  return CompanionCursor(changes.at(companion->second));
+SiblingCursor SiblingFields::of(SeriesId series) const {
+  const auto sibling = sibling_of.find(series);
+  if (sibling == sibling_of.end()) return {};
+  return SiblingCursor(changes.at(sibling->second));
 }
 
-Result<Companions> read_quality(const Snapshot& snapshot, const Selection& selection,
-                                const Neighbours& neighbours, const QualityFilter& filter,
-                                PageBuilder& out) {
+Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
+                                   const Neighbours& neighbours, const QualityFilter& filter,
+                                   PageBuilder& out) {
   const auto judge = [&](const std::string& text) {
-    return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kBadQuality;
+    return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kPoorQuality;
   };
-  return read_companions(snapshot, selection, neighbours, filter.field, judge, out);
+  return read_siblings(snapshot, selection, neighbours, filter.field, judge, out);
 }
 
-Result<Companions> read_identity(const Snapshot& snapshot, const Selection& selection,
-                                 const Neighbours& neighbours, const std::string& field,
-                                 PageBuilder& out) {
+Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, const std::string& field,
+                                    PageBuilder& out) {
   const auto identify = [](const std::string& text) { return checksum(text) | 1; };
-  return read_companions(snapshot, selection, neighbours, field, identify, out);
+  return read_siblings(snapshot, selection, neighbours, field, identify, out);
 }
 
 }  // namespace weir

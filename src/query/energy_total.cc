@@ -1,0 +1,143 @@
+// A period's total for each meter, or the reason why there is none.
+#include <algorithm>
+
+#include "query/energy.h"
+#include "query/meter_checks.h"
+
+namespace weir {
+namespace {
+
+constexpr uint64_t kFraction = 1'000'000;  // 10 ^ EnergyTotalScan::kDecimals
+
+std::string spell_amount(Amount amount) {
+  const Amount size = amount < 0 ? -amount : amount;
+  std::string text = fmt::format("{}{}.{:06}", amount < 0 ? "-" : "", size / kFraction,
+                                 static_cast<uint64_t>(size % kFraction));
+  text.erase(text.find_last_not_of('0') + 1);
+  if (text.ends_with('.')) text.pop_back();
+  return text;
+}
+
+std::string spell(const Reading& reading) {
+  return fmt::format("{} at {}", spell_amount(reading.value), format_wall(reading.time_ns));
+}
+
+std::string explain_step(const Reading& from, const Reading& to) {
+  const std::string step = fmt::format("from {} to {}", spell(from), spell(to));
+  switch (to.flags) {
+    case kExchange:
+      return fmt::format("the serial number changed as the register went {}", step);
+    case kReset:
+      return fmt::format(
+          "the register fell {}: a reset, an exchange, or a roll-over without "
+          "modulus",
+          step);
+    case kJump:
+      return fmt::format("the register rose by more than energy_max, {}", step);
+    case kStuck:
+      return fmt::format("the register may be stuck: it stood still {}, next to a fall or a leap",
+                         step);
+    default:
+      return fmt::format(
+          "the register went {}, which does not fit the meter's other readings: a "
+          "bad reading, an exchange, or a load that needs energy_max",
+          step);
+  }
+}
+
+class Bill {
+ public:
+  Bill(MeterHistory& history, const Metering& metering)
+      : metering_(metering), readings_(history.readings) {
+    for (size_t slot = 1; slot < metering.edges_ns.size(); ++slot) flags_ |= history.left_out[slot];
+    for (const Reading& reading : readings_) {
+      if (reading.time_ns >= start_ns() && reading.time_ns <= stop_ns()) {
+        flags_ |= reading.flags & kStray;
+      }
+    }
+    std::erase_if(readings_, [](const Reading& reading) { return (reading.flags & kStray) != 0; });
+    first_ = reading_at(start_ns(), "start");
+    last_ = reading_at(stop_ns(), "end");
+    if (first_ != nullptr && last_ != nullptr) add_up();
+  }
+
+  Status emit(SeriesId series, PageBuilder& out) const {
+    const auto low = [](bool known, Amount amount) {
+      return Cell::when(known, static_cast<uint64_t>(amount));
+    };
+    const auto high = [](Amount amount) { return Cell::of(static_cast<int64_t>(amount >> 64)); };
+    const Reading first = first_ != nullptr ? *first_ : Reading{};
+    const Reading last = last_ != nullptr ? *last_ : Reading{};
+    WEIR_TRY(out.begin_row(series, start_ns()));
+    out.end_row({low(reason_.empty(), total_), high(total_),
+                 reason_.empty() ? Cell{} : out.text(reason_), out.text(spell_flags(flags_)),
+                 low(first_ != nullptr, first.value), high(first.value),
+                 Cell::when(first_ != nullptr, first.time_ns), low(last_ != nullptr, last.value),
+                 high(last.value), Cell::when(last_ != nullptr, last.time_ns)});
+    return ok();
+  }
+
+ private:
+  int64_t start_ns() const { return metering_.edges_ns.front(); }
+  int64_t stop_ns() const { return metering_.edges_ns.back(); }
+
+  void withhold(uint16_t flag, const std::string& reason) {
+    (reason_ += reason_.empty() ? "" : "; ") += reason;
+    flags_ |= flag;
+  }
+
+  // The nearest within the tolerance. A register that stood still across the edge is known too.
+  const Reading* reading_at(int64_t edge_ns, const char* edge) {
+    const auto next = std::ranges::upper_bound(readings_, edge_ns, {}, &Reading::time_ns);
+    const Reading* before = next != readings_.begin() ? &next[-1] : nullptr;
+    const Reading* after = next != readings_.end() ? &*next : nullptr;
+    const Amount far_ns = Amount{1} << 64;
+    const Amount early_ns = before != nullptr ? Amount{edge_ns} - before->time_ns : far_ns;
+    const Amount late_ns = after != nullptr ? Amount{after->time_ns} - edge_ns : far_ns;
+    if (std::min(early_ns, late_ns) <= metering_.tolerance_ns) {
+      return early_ns <= late_ns ? before : after;
+    }
+    if (before != nullptr && after != nullptr && before->value == after->value &&
+        after->flags == 0) {
+      return before;
+    }
+    withhold(kGap, fmt::format("no good reading at the period's {}: {}, and {}", edge,
+                               before != nullptr ? "the last before it is " + spell(*before)
+                                                 : "there is none before it",
+                               after != nullptr ? "the next is " + spell(*after) : "none after"));
+    return nullptr;
+  }
+
+  void add_up() {
+    const Amount modulus = Amount{metering_.modulus} * kFraction;
+    for (const Reading* from = first_; from < last_; ++from) {
+      const Reading& to = from[1];
+      if ((to.flags & kRiseUnknown) != 0 && (flags_ & to.flags) == 0) {
+        withhold(to.flags, explain_step(*from, to));
+      }
+      flags_ |= to.flags;
+      total_ += rise_between(*from, to, modulus);
+    }
+  }
+
+  const Metering& metering_;
+  std::vector<Reading>& readings_;
+  const Reading* first_ = nullptr;
+  const Reading* last_ = nullptr;
+  Amount total_ = 0;
+  uint16_t flags_ = 0;
+  std::string reason_;  // empty if the total is right
+};
+
+}  // namespace
+
+Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTotalScan& kind,
+            PageBuilder& out) {
+  const auto bill = [&](MeterHistory& history) {
+    check_readings(history.readings, kind.metering, kFraction);
+    return Bill(history, kind.metering).emit(history.series, out);
+  };
+  return read_meters(snapshot, selection, kind.metering, kFraction, bill, out);
+}
+
+}  // namespace weir

@@ -1,0 +1,29 @@
+// Decides which of a meter's readings can be billed (journal/billing.md has the reasons).
+//
+// A register only rises, and no faster than its meter's load allows. Readings that keep to this
+// form a stretch, and anything else is a break between two stretches:
+//
+//     5000 5010 5020 | 1421 | 5040 5050 | 90000 90010 | 3 13
+//
+// The meter went on from 5020 as if 1421 had never been, so that is a glitch and is ignored. It did
+// not come back from the other two breaks, so what it took across them is unknown.
+#pragma once
+
+#include <span>
+
+#include "query/meter_history.h"
+
+namespace weir {
+
+// Sets the flags of `readings`, which `read_meters` gave for the same `metering` and `fraction`.
+void check_readings(std::span<Reading> readings, const Metering& metering, uint64_t fraction);
+
+// What `metering.energy_max` allows between readings at these times, in scaled units.
+double stated_max(const Metering& metering, int64_t from_ns, int64_t to_ns);
+
+// From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
+inline Amount rise_between(const Reading& from, const Reading& to, Amount modulus) {
+  return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
+}
+
+}  // namespace weir

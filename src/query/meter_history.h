@@ -1,0 +1,60 @@
+// Reads a register over a billing period, and far enough on both sides of it to tell a glitch at an
+// edge from a real reading.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include "query/energy.h"
+#include "query/sibling_fields.h"
+
+namespace weir {
+
+// A scaled register, or a difference of two.
+using Amount = __int128;
+
+// What happened to a meter. The names are those of docs/billing.md.
+enum MeterFlag : uint16_t {
+  kMissing = 1 << 0,
+  kGap = 1 << 1,
+  kRollover = 1 << 2,
+  kStrayZero = 1 << 3,
+  kReset = 1 << 4,
+  kExchange = 1 << 5,
+  kJump = 1 << 6,
+  kSuspect = 1 << 7,
+  kUnreadable = 1 << 8,
+  kGlitch = 1 << 9,
+  kBadQuality = 1 << 10,
+  kStuck = 1 << 11,
+};
+inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
+inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kStuck;
+
+// "ok", or the names with commas between.
+std::string spell_flags(uint16_t flags);
+
+struct Reading {
+  Amount value = 0;
+  int64_t time_ns = 0;
+  SiblingState serial = 0;
+  uint64_t count = 1;  // with the readings just before it that were thinned out
+  uint16_t flags = 0;  // of the reading, and of the step that leads to it
+};
+
+// A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
+// standstill. Both sides of every edge, fall and change of serial number stay.
+struct MeterHistory {
+  SeriesId series = 0;
+  std::vector<Reading> readings;  // in time order
+  // kUnreadable and kBadQuality, for samples that gave no reading. Entry i is for the times up to
+  // and including edge i, and the last is for those after the period.
+  std::vector<uint16_t> left_out;
+};
+
+// Visits each selected series in turn. Amounts are `fraction` times the scaled register; if that is
+// 1, a sample that is not whole after scaling is unreadable.
+Status read_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
+                   uint64_t fraction, absl::FunctionRef<Status(MeterHistory&)> visit,
+                   PageBuilder& out);
+
+}  // namespace weir

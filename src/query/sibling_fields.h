@@ -1,0 +1,64 @@
+// A sibling is another field of a series' key that says something about its samples: their quality,
+// or the serial number of the meter that took them. It has samples of its own, at any times.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <span>
+
+#include "query/fold.h"
+
+namespace weir {
+
+// A sibling's value, boiled down to a number. Zero means that it has had none.
+using SiblingState = uint64_t;
+inline constexpr SiblingState kGoodQuality = 1;
+
+struct SiblingChange {
+  int64_t time_ns = 0;
+  SiblingState state = 0;
+};
+
+// Walks one sibling forward in time.
+class SiblingCursor {
+ public:
+  SiblingCursor() = default;
+  explicit SiblingCursor(std::span<const SiblingChange> changes) : rest_(changes) {}
+
+  // Passes the next change at or before `time_ns`, if there is one.
+  const SiblingChange* step(int64_t time_ns) {
+    if (rest_.empty() || rest_.front().time_ns > time_ns) return nullptr;
+    const SiblingChange* change = rest_.data();
+    state_ = change->state;
+    rest_ = rest_.subspan(1);
+    return change;
+  }
+  SiblingState state_at(int64_t time_ns) {
+    while (step(time_ns) != nullptr) {
+    }
+    return state_;
+  }
+
+ private:
+  std::span<const SiblingChange> rest_;
+  SiblingState state_ = 0;
+};
+
+struct SiblingFields {
+  absl::flat_hash_map<SeriesId, SeriesId> sibling_of;
+  absl::flat_hash_map<SeriesId, std::vector<SiblingChange>> changes;  // by sibling
+
+  SiblingCursor of(SeriesId series) const;
+};
+
+// Each reads the selected series' siblings over the selection's time range, and as far beyond it
+// as a series' `neighbours` lie, with the values in force at the start.
+Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
+                                   const Neighbours& neighbours, const QualityFilter& filter,
+                                   PageBuilder& out);
+// States differ where values do.
+Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
+                                    const Neighbours& neighbours, const std::string& field,
+                                    PageBuilder& out);
+
+}  // namespace weir

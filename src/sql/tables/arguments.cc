@@ -1,0 +1,148 @@
+#include "sql/tables/arguments.h"
+
+#include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
+
+#include <cmath>
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/bound_constant_expression.hpp>
+#include <ranges>
+
+#include "sql/tables/conversion.h"
+#include "sql/tables/tables.h"
+#include "sql/tables/time_text.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr size_t kBucketsMax = 1'000'000;
+
+Result<int64_t> nanoseconds_of(const Value& timestamp, int64_t nanos) {
+  int64_t time_ns = 0;
+  if (__builtin_mul_overflow(timestamp.GetValueUnsafe<int64_t>(), 1000, &time_ns) ||
+      __builtin_add_overflow(time_ns, nanos, &time_ns)) {
+    return invalid("times run from the year 1678 to 2261");
+  }
+  return time_ns;
+}
+
+// Today's time in seconds, milliseconds or microseconds would be a day early in 1970, and so would
+// a date such as 20241001.
+Result<int64_t> read_count(const std::string& digits) {
+  int64_t time_ns = 0;
+  if (!absl::SimpleAtoi(digits, &time_ns)) {
+    return invalid("a time that is a number is whole nanoseconds, like time_ns, and not {}",
+                   digits);
+  }
+  if (time_ns >= 10'000'000 && time_ns < 10'000'000'000'000'000) {
+    return invalid(
+        "as nanoseconds, {} is in 1970: write a time such as '2024-10-01 12:00Z', or "
+        "to_timestamp(SECONDS)",
+        digits);
+  }
+  return time_ns;
+}
+
+Result<interval_t> length_of(ClientContext& context, const Value& value) {
+  if (value.type().id() == LogicalTypeId::VARCHAR) WEIR_TRY(check_length_text(value.ToString()));
+  return cast_value(context, value, LogicalType::INTERVAL).GetValue<interval_t>();
+}
+
+// Days and months are those of the session's time zone, so DuckDB adds them.
+Result<Value> add_steps(ClientContext& context, const Value& start, interval_t step,
+                        int64_t count) {
+  int64_t micros = 0;
+  interval_t sum;
+  if (__builtin_mul_overflow(step.months, count, &sum.months) ||
+      __builtin_mul_overflow(step.days, count, &sum.days) ||
+      __builtin_mul_overflow(step.micros, count, &sum.micros) ||
+      __builtin_add_overflow(start.GetValueUnsafe<int64_t>(), sum.micros, &micros)) {
+    return invalid("the step is too long");
+  }
+  if (step.months == 0 && step.days == 0) return Value::TIMESTAMPTZ(timestamp_tz_t(micros));
+  vector<ExpressionPtr> operands;
+  operands.push_back(make_uniq<BoundConstantExpression>(start));
+  operands.push_back(make_uniq<BoundConstantExpression>(Value::INTERVAL(sum)));
+  ErrorData error;
+  const auto plus = FunctionBinder(context).BindScalarFunction(DEFAULT_SCHEMA, "+",
+                                                               std::move(operands), error, true);
+  if (!plus) error.Throw();
+  return ExpressionExecutor::EvaluateScalar(context, *plus);
+}
+
+}  // namespace
+
+bool Arguments::has_null() const {
+  const auto is_null = [](const Value& value) { return value.IsNull(); };
+  return std::ranges::any_of(input_.inputs, is_null) ||
+         std::ranges::any_of(input_.named_parameters | std::views::values, is_null);
+}
+
+Result<int64_t> Arguments::time_ns(size_t index) const {
+  const Value& given = input_.inputs[index];
+  const LogicalTypeId type = given.type().id();
+  const std::string text(absl::StripAsciiWhitespace(given.ToString()));
+  const bool is_digits = !text.empty() && text.find_first_not_of("0123456789", 1) == text.npos;
+  if (given.type().IsNumeric() || is_digits) return read_count(text);
+  if (type != LogicalTypeId::VARCHAR && type != LogicalTypeId::TIMESTAMP_NS) {
+    return nanoseconds_of(cast_value(context_, given, LogicalType::TIMESTAMP_TZ), 0);
+  }
+  WEIR_ASSIGN(const TimeText time, read_time_text(text));
+  return nanoseconds_of(cast_value(context_, time.to_the_second, LogicalType::TIMESTAMP_TZ),
+                        time.nanos);
+}
+
+Result<interval_t> Arguments::length(size_t index) const {
+  return length_of(context_, input_.inputs[index]);
+}
+
+Result<std::vector<int64_t>> Arguments::edges_ns(interval_t step) const {
+  WEIR_ASSIGN(const int64_t start_ns, time_ns(0));
+  WEIR_ASSIGN(const int64_t stop_ns, time_ns(1));
+  if (stop_ns <= start_ns) return invalid("the period must end after it starts");
+  const Value start = Value::TIMESTAMPTZ(timestamp_tz_t(floor_micros(start_ns)));
+  const int64_t nanos = (start_ns % 1000 + 1000) % 1000;
+  std::vector<int64_t> edges{start_ns};
+  while (edges.back() < stop_ns) {
+    if (edges.size() > kBucketsMax) return too_large("more than {} buckets", kBucketsMax);
+    WEIR_ASSIGN(const Value edge, add_steps(context_, start, step, edges.size()));
+    WEIR_ASSIGN(const int64_t edge_ns, nanoseconds_of(edge, nanos));
+    if (edge_ns <= edges.back()) return invalid("the step must be positive");
+    edges.push_back(std::min(edge_ns, stop_ns));
+  }
+  return edges;
+}
+
+const Value* Arguments::named(const char* name) const {
+  const auto found = input_.named_parameters.find(name);
+  return found == input_.named_parameters.end() ? nullptr : &found->second;
+}
+
+std::optional<std::string> Arguments::text(const char* name) const {
+  const Value* value = named(name);
+  return value != nullptr ? std::optional(value->ToString()) : std::nullopt;
+}
+
+Result<std::optional<interval_t>> Arguments::length(const char* name) const {
+  const Value* value = named(name);
+  if (value == nullptr) return std::nullopt;
+  WEIR_ASSIGN(const interval_t given, length_of(context_, *value));
+  return given;
+}
+
+Result<uint64_t> Arguments::whole(const char* name, uint64_t otherwise) const {
+  const Value* number = named(name);
+  if (number == nullptr) return otherwise;
+  const auto real = number->GetValue<double>();
+  if (real != std::floor(real)) return invalid("{} must be a whole number", name);
+  return cast_value(context_, *number, LogicalType::UBIGINT).GetValue<uint64_t>();
+}
+
+int64_t nanoseconds_in(interval_t length) {
+  return std::clamp(Interval::GetMicro(length), INT64_MIN / 1000, INT64_MAX / 1000) * 1000;
+}
+
+}  // namespace weir
