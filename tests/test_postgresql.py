@@ -282,7 +282,34 @@ def test_pandas_reads_through_sqlalchemy(url):
     frame = pandas.read_sql_query(query, engine, params={"db": "pg"})
     assert frame.values.tolist() == [[pandas.Timestamp(NOON), NOON_NS, 0.1 + 0.2]]
     assert len(pandas.read_sql("SELECT * FROM chains", engine)) == 2
+    assert list(pandas.read_sql("chains", engine)["source"]) == ["s01", "s02"]
+    for table in sqlalchemy.inspect(engine).get_table_names():
+        assert pandas.read_sql_table(table, engine).columns[0] == "source"
     engine.dispose()
+
+
+def test_the_kinds_of_statement_that_npgsql_sends(url):
+    """It loads the types, knows an array by its receiving function, and resets pooled sessions."""
+    types = """SELECT t.typname, p.proname = 'array_recv', e.typname, r.rngsubtype, t.typcategory
+        FROM pg_type t JOIN pg_proc p ON p.oid = t.typreceive
+        LEFT JOIN pg_type e ON e.oid = t.typelem LEFT JOIN pg_range r ON r.rngtypid = t.oid
+        WHERE t.oid IN (25, 1009) AND r.rngmultitypid IS NULL ORDER BY t.oid"""
+    assert psql(url, types) == "text|f|||S\n_text|t|text||A\n"
+    assert psql(url, "SELECT enumlabel FROM pg_enum ORDER BY enumtypid, enumsortorder") == ""
+    columns = """SELECT column_name FROM information_schema.columns
+        WHERE table_name = 'samples' AND udt_schema = 'pg_catalog' AND datetime_precision IS NULL"""
+    assert psql(url, columns).split() == COLUMNS
+    assert psql(url, "SET SESSION AUTHORIZATION DEFAULT", "DISCARD ALL") == "SET\nDISCARD ALL\n"
+
+
+def test_the_kinds_of_statement_that_dbeaver_sends(url):
+    """It reads whole catalog rows, each with its comment."""
+    tables = """SELECT c.relname, d.description, pg_catalog.pg_get_partkeydef(c.oid),
+          pg_catalog.pg_total_relation_size(c.oid)
+        FROM pg_catalog.pg_class c LEFT JOIN pg_catalog.pg_description d
+          ON d.objoid = c.oid AND d.classoid = 'pg_class'::regclass"""
+    assert "samples|||" in psql(url, tables).split()
+    assert psql(url, "SELECT rolname FROM pg_roles r LEFT JOIN pg_shdescription ON objoid = r.oid")
 
 
 @pytest.mark.parametrize("options", ["", "UseDeclareFetch=1;Fetch=2"])
@@ -351,6 +378,19 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         ("'FEEDER' ~ '(?i)eed'", "t"),
         ("'a ~ ''b''::float'", "a ~ 'b'::float"),
         ("~5", "-6"),
+        ("'feeder,bay=7' ~ ('bay')", "t"),
+        ("'feeder,bay=7' !~ lower('BAY')", "f"),
+        ("'feeder,bay=7' OPERATOR(pg_catalog.~) $$bay$$", "t"),
+        ("'feeder' ~* 'EED' AND 'feeder' !~* 'X'", "t"),
+        ("(SELECT 'feeder' ~ p FROM (VALUES ('eed')) t(p))", "t"),
+        (r"(SELECT 'a_c' LIKE p FROM (VALUES ('a\_c')) t(p))", "t"),
+        (r"'a_c' LIKE CASE WHEN 'x' LIKE lower('X') THEN 'a\_c' END", "t"),
+        (r"'a_c' ~~ (ARRAY['a\_c'])[1] AND 'abc' !~~* text 'A\_C'", "t"),
+        ("'feeder,bay=7' SIMILAR TO '%bay=(7|8)'", "t"),
+        ("'abc' NOT SIMILAR TO 'a.c' AND 'abc' SIMILAR TO 'a' || '_[c%]'", "t"),
+        ("'5%' SIMILAR TO '_#%' ESCAPE '#'", "t"),
+        ("float '16777217' = 16777217 AND numeric '0.12345' = 0.12345::dec", "t"),
+        ("extract(second FROM timestamptz '2024-05-01 12:00:56.789Z')", "56.789"),
         ("'a' = ANY('{}') OR NOT 1 <> ALL('{}')", "f"),
         (r"'power_kw' LIKE 'power\_%'", "t"),
         (r"'powerXkw' NOT ILIKE 'POWER' || '\_%'::text AND true", "t"),

@@ -7,11 +7,36 @@
 namespace weir::pg {
 namespace {
 
+// As in pg_type.typcategory, by which DBeaver picks how to show a value.
+char category_of(SqlType type) {
+  switch (type) {
+    case SqlType::text:
+      return 'S';
+    case SqlType::boolean:
+      return 'B';
+    case SqlType::date:
+    case SqlType::time:
+    case SqlType::timestamp:
+    case SqlType::timestamptz:
+      return 'D';
+    case SqlType::interval:
+      return 'T';
+    case SqlType::blob:
+    case SqlType::json:
+      return 'U';
+    default:
+      return 'N';
+  }
+}
+
 std::string type_rows() {
   std::vector<std::string> rows;
   for (const Type& type : all_types()) {
-    rows.push_back(fmt::format("({}, '{}', '{}', '{}', {}, {})", type.oid, type.name,
-                               type.long_name, type.duckdb_pattern, type.array_oid, type.size));
+    rows.push_back(fmt::format("({}, '{}', '{}', '{}', {}, {}, 0, '{}')", type.oid, type.name,
+                               type.long_name, type.duckdb_pattern, type.array_oid, type.size,
+                               category_of(type.type)));
+    rows.push_back(fmt::format("({}, '_{}', '{}[]', '', 0, -1, {}, 'A')", type.array_oid, type.name,
+                               type.long_name, type.oid));
   }
   return fmt::to_string(fmt::join(rows, ", "));
 }
@@ -38,13 +63,28 @@ const std::vector<CatalogTable>& catalog_tables() {
       {"pg_database", R"(
          SELECT 1 AS oid, 'weir' AS datname, 10 AS datdba, 6 AS encoding, 'C' AS datcollate,
            'C' AS datctype, 'c' AS datlocprovider, NULL::TEXT AS daticulocale,
-           false AS datistemplate, true AS datallowconn, NULL::TEXT[] AS datacl)"},
-      {"pg_type", R"(
+           false AS datistemplate, true AS datallowconn, NULL::TEXT[] AS datacl,
+           -1 AS datconnlimit, 0 AS dattablespace)"},
+      {"pg_type",
+       R"(
          SELECT *, 11 AS typnamespace, 'b' AS typtype, 0 AS typbasetype, -1 AS typtypmod,
-           0 AS typelem, 0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim,
-           NULL::TEXT AS typdefault, typname || 'in' AS typinput
+           0 AS typrelid, 0 AS typcollation, false AS typnotnull, ',' AS typdelim,
+           NULL::TEXT AS typdefault, if(typelem = 0, typname || 'in', 'array_in') AS typinput,
+           if(typelem = 0, 1, 2) AS typreceive, 10 AS typowner, 0 AS typndims,
+           typlen BETWEEN 1 AND 8 AS typbyval, false AS typispreferred, 'i' AS typalign,
+           'p' AS typstorage, NULL::TEXT[] AS typacl
          FROM (VALUES )" +
-                      type_rows() + ") t(oid, typname, long_name, pattern, typarray, typlen)"},
+           type_rows() +
+           ") t(oid, typname, long_name, pattern, typarray, typlen, typelem, typcategory)"},
+      // Npgsql tells an array type by the function that receives it.
+      {"pg_proc", R"(
+         SELECT *, 11 AS pronamespace, 'f' AS prokind, NULL::TEXT AS proargdefaults
+         FROM (VALUES (1, 'scalar_recv'), (2, 'array_recv')) t(oid, proname))"},
+      {"pg_roles", R"(
+         SELECT 10 AS oid, 'weir' AS rolname, false AS rolsuper, true AS rolinherit,
+           false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin,
+           false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit)"},
+      {"pg_user", "SELECT oid AS usesysid, rolname AS usename FROM pg_roles"},
       {"pg_class", R"(
          SELECT view_oid::INT AS oid, view_name AS relname, 2200 AS relnamespace, 'r' AS relkind,
            10 AS relowner, 0 AS relam, 0 AS reltype, 0 AS reloftype, 0 AS reltablespace,
@@ -62,7 +102,8 @@ const std::vector<CatalogTable>& catalog_tables() {
            if(t.oid = 1700, 2490372 + if(data_type LIKE 'DEC%', numeric_scale, 0), -1) AS atttypmod,
            false AS attnotnull, false AS atthasdef, false AS attisdropped, 0 AS attcollation,
            '' AS attidentity, '' AS attgenerated, 'p' AS attstorage, '' AS attcompression,
-           -1 AS attstattarget
+           -1 AS attstattarget, 0 AS attndims, 0 AS attinhcount, true AS attislocal,
+           NULL::TEXT[] AS attacl, NULL::TEXT[] AS attfdwoptions
          FROM duckdb_columns() LEFT JOIN pg_type t ON regexp_full_match(data_type, t.pattern)
          WHERE table_oid IN (SELECT oid FROM pg_class))"},
       {"pg_tables",
@@ -78,17 +119,33 @@ const std::vector<CatalogTable>& catalog_tables() {
            attname AS column_name, attnum::INT AS ordinal_position, long_name AS data_type,
            typname AS udt_name, 'YES' AS is_nullable, NULL::TEXT AS column_default,
            NULL::INT AS character_maximum_length, NULL::INT AS numeric_precision,
-           NULL::INT AS numeric_scale
+           NULL::INT AS numeric_scale, 'pg_catalog' AS udt_schema,
+           NULL::INT AS character_octet_length, NULL::INT AS numeric_precision_radix,
+           NULL::INT AS datetime_precision, NULL::TEXT AS character_set_catalog,
+           NULL::TEXT AS character_set_schema, NULL::TEXT AS character_set_name,
+           NULL::TEXT AS collation_catalog
          FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid
          ORDER BY relname, attnum)"},
+      empty("information_schema.views",
+            {"table_catalog TEXT", "table_schema TEXT", "table_name TEXT", "check_option TEXT",
+             "is_updatable TEXT"}),
       empty("pg_am", {"oid", "amname TEXT"}),
       empty("pg_attrdef", {"adrelid", "adnum", "adbin TEXT"}),
       empty("pg_collation", {"oid", "collname TEXT"}),
+      empty("pg_depend",
+            {"classid", "objid", "refclassid", "refobjid", "refobjsubid", "deptype TEXT"}),
+      // A cast to regclass is dropped, which leaves a name to compare with `classoid`.
+      empty("pg_description", {"objoid", "classoid TEXT", "objsubid", "description TEXT"}),
+      empty("pg_enum", {"oid", "enumtypid", "enumsortorder", "enumlabel TEXT"}),
       empty("pg_extension", {"oid", "extname TEXT", "extversion TEXT"}),
-      empty("pg_index",
-            {"indrelid", "indexrelid", "indkey INT[]", "indoption INT[]", "indnatts", "indnkeyatts",
-             "indisprimary BOOL", "indisunique BOOL", "indisclustered BOOL"}),
+      empty("pg_index", {"indrelid", "indexrelid", "indkey INT[]", "indoption INT[]", "indnatts",
+                         "indnkeyatts", "indisprimary BOOL", "indisunique BOOL",
+                         "indisclustered BOOL", "indpred TEXT", "indexprs TEXT"}),
       empty("pg_inherits", {"inhrelid", "inhparent", "inhseqno", "inhdetachpending BOOL"}),
+      empty("pg_range", {"rngtypid", "rngsubtype", "rngmultitypid"}),
+      empty("pg_sequence", {"seqrelid", "seqstart", "seqincrement", "seqmin", "seqmax", "seqcache",
+                            "seqcycle BOOL"}),
+      empty("pg_shdescription", {"objoid", "classoid TEXT", "description TEXT"}),
   };
   return tables;
 }

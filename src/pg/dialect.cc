@@ -10,6 +10,7 @@
 
 #include "base/version.h"
 #include "pg/catalog.h"
+#include "pg/operators.h"
 #include "pg/types.h"
 #include "pg/words.h"
 
@@ -33,6 +34,9 @@ Rules make_rules(std::initializer_list<std::pair<std::string, std::string>> pair
   return {pairs.begin(), pairs.end()};
 }
 
+constexpr const char* kSeconds = "(date_part('microseconds', {0}) / 1e6)";
+constexpr const char* kMilliseconds = "(date_part('microseconds', {0}) / 1e3)";
+
 // Applied to every query.
 const Rules& general_rules() {
   static const Rules rules = make_rules({
@@ -50,6 +54,15 @@ const Rules& general_rules() {
       {"any('{}')", "ANY([])"},
       {"all('{}')", "ALL([])"},
       {"pg_advisory_unlock_all()", "NULL::TEXT"},
+      // DuckDB drops the fraction.
+      {"extract(second from _)", kSeconds},
+      {"extract(seconds from _)", kSeconds},
+      {"date_part('second', _)", kSeconds},
+      {"date_part('seconds', _)", kSeconds},
+      {"extract(millisecond from _)", kMilliseconds},
+      {"extract(milliseconds from _)", kMilliseconds},
+      {"date_part('millisecond', _)", kMilliseconds},
+      {"date_part('milliseconds', _)", kMilliseconds},
   });
   return rules;
 }
@@ -57,8 +70,6 @@ const Rules& general_rules() {
 // Applied to queries on the catalogs.
 const Rules& catalog_rules() {
   static const Rules rules = make_rules({
-      {"operator(~)", "~"},
-      {"operator(!~)", "!~"},
       {"collate default", ""},
       {"::regtype", ""},
       {"::regclass", ""},
@@ -68,6 +79,14 @@ const Rules& catalog_rules() {
       {"pg_get_userbyid(_)", "'weir'"},
       {"pg_encoding_to_char(_)", "'UTF8'"},
       {"pg_table_is_visible(_)", "true"},
+      {"pg_type_is_visible(_)", "true"},
+      {"pg_get_serial_sequence(_)", "NULL"},
+      {"pg_get_partkeydef(_)", "NULL::TEXT"},
+      {"pg_stat_get_numscans(_)", "NULL::BIGINT"},
+      {"pg_database_size(_)", "NULL::BIGINT"},
+      {"pg_relation_size(_)", "NULL::BIGINT"},
+      {"pg_total_relation_size(_)", "NULL::BIGINT"},
+      {"json_build_object(", "json_object("},
       {"pg_get_expr(_)", "NULL::TEXT"},
       {"obj_description(_)", "NULL::TEXT"},
       {"col_description(_)", "NULL::TEXT"},
@@ -89,8 +108,6 @@ const Rules& catalog_rules() {
 constexpr std::array kAbsentCatalogs = {"pg_policy", "pg_publication", "pg_statistic_ext",
                                         "pg_constraint", "_pg_expandarray"};
 
-constexpr const char* kBareNumeric = "DECIMAL(38, 10)";
-
 // The number of words that `rule` matches at the start of `words`, or 0.
 size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {
   size_t at = 0;
@@ -110,25 +127,6 @@ size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& cap
   }
   return at;
 }
-
-// `replace(rest)` gives how many words to replace at the start of `rest`, and with what.
-template <class Replace>
-std::string rewrite(const std::string& query, Replace replace) {
-  const std::vector<Word> words = words_of(query);
-  std::string out;
-  const char* copied_to = query.data();
-  for (Words rest = words; !rest.empty();) {
-    const auto [count, replacement] = replace(rest);
-    if (count > 0) {
-      out.append(copied_to, rest[0].text.begin()).append(replacement);
-      copied_to = text_of(rest.first(count)).end();
-    }
-    rest = rest.subspan(std::max<size_t>(count, 1));
-  }
-  return out.append(copied_to, query.data() + query.size());
-}
-
-using Replacement = std::pair<size_t, std::string>;
 
 std::string apply_rules(const Rules& rules, const std::string& query) {
   return rewrite(query, [&](Words rest) -> Replacement {
@@ -150,61 +148,6 @@ std::string fill_in_variables(const std::string& query, const Variables& variabl
     if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[3].is(")")) return {};
     const Result<std::string> value = variables.get(absl::AsciiStrToLower(rest[2].value()));
     return value.ok() ? Replacement{4, quote(*value, '\'')} : Replacement{};
-  });
-}
-
-// To DuckDB a `float` has four bytes, and a bare `numeric` three decimals.
-std::string widen_casts(const std::string& query) {
-  std::vector<bool> is_cast;  // for each open bracket
-  Word last;
-  return rewrite(query, [&](Words rest) -> Replacement {
-    const Word before = std::exchange(last, rest[0]);
-    const Word after = rest.size() > 1 ? rest[1] : Word{};
-    if (rest[0].is("(")) is_cast.push_back(before.is("cast") || before.is("try_cast"));
-    if (rest[0].is(")") && !is_cast.empty()) is_cast.pop_back();
-    const bool is_type = before.is("::") || (before.is("as") && !is_cast.empty() && is_cast.back());
-    if (!is_type || after.is("(")) return {};
-    if (rest[0].is("float")) return {1, "DOUBLE"};
-    if (rest[0].is("numeric") || rest[0].is("decimal")) return {1, kBareNumeric};
-    return {};
-  });
-}
-
-// DuckDB's `~` matches the whole string, and PostgreSQL's any part.
-std::string unanchor_patterns(const std::string& query) {
-  return rewrite(query, [](Words rest) -> Replacement {
-    if (rest.size() < 2 || (!rest[0].is("~") && !rest[0].is("!~"))) return {};
-    const std::string_view pattern = rest[1].text;
-    if (!pattern.ends_with('\'') && !pattern.starts_with('$')) return {};
-    return {2, fmt::format("{} ('(?s).*(?:' || {} || ').*')", rest[0].text, pattern)};
-  });
-}
-
-// The number of words in the terms, joined by `||`, `::` or `.`, with which `words` begins.
-size_t operand_size(Words words) {
-  size_t end = 0;
-  for (bool more = true; more && end < words.size(); end += more ? 1 : 0) {
-    if (!words[end].is("(")) ++end;
-    if (end < words.size() && words[end].is("(")) end = closing_bracket(words, end) + 1;
-    more = end + 1 < words.size() &&
-           (words[end].is("||") || words[end].is("::") || words[end].is("."));
-  }
-  return std::min(end, words.size());
-}
-
-// DuckDB's LIKE has no escape unless it is given one. Here a backslash escapes `_`, `%` and itself.
-// Any other stays a backslash, so that a key such as `North\ Bay` can be pasted into a pattern.
-std::string escape_likes(const std::string& query) {
-  return rewrite(query, [](Words rest) -> Replacement {
-    if (!rest[0].is("like") && !rest[0].is("ilike")) return {};
-    const Words pattern = rest.subspan(1, operand_size(rest.subspan(1)));
-    const size_t count = pattern.size() + 1;
-    const bool may_escape = text_of(pattern).find_first_of("\\$") != std::string_view::npos;
-    if (!may_escape || (count < rest.size() && (rest[count].is("escape") || rest[count].is("["))))
-      return {};
-    return {count,
-            fmt::format(R"({} regexp_replace({}, '(\\[_%\\])|(\\)', '\1\2\2', 'g') ESCAPE '\')",
-                        rest[0].text, text_of(pattern))};
   });
 }
 
@@ -295,7 +238,7 @@ std::string cast_arrays(const std::string& query, std::vector<int32_t>& paramete
 std::string translate(const std::string& query, const Variables& variables) {
   if (auto shown = translate_show(words_of(query), variables)) return *shown;
   std::string plain = apply_rules(general_rules(), apply_rules(general_rules(), query));
-  plain = escape_likes(unanchor_patterns(widen_casts(fill_in_variables(plain, variables))));
+  plain = translate_operators(fill_in_variables(plain, variables));
   return with_catalog(plain).value_or(plain);
 }
 

@@ -9,8 +9,7 @@ namespace weir::pg {
 
 // Queries are in DuckDB's dialect, but tools ask about the server in PostgreSQL's. This rewrites
 // those questions: SHOW, current_setting and its kin, and queries on the system catalogs. It
-// also gives `float`, `numeric`, `~` and LIKE PostgreSQL's meanings, where DuckDB's would lose
-// digits or rows.
+// also translates operators (operators.h).
 std::string translate(const std::string& query, const Variables& variables);
 
 // An array parameter reaches the engine as text, so this casts each use of one. A parameter of no

@@ -26,6 +26,7 @@ class Parser {
     if (take("discard")) return has("all") ? Statement(DiscardAll{}) : Ignore{"DISCARD"};
     if (take("deallocate", "prepare") || take("deallocate")) return Deallocate{name_or_all()};
     if (take("close")) return Close{name_or_all()};
+    if (take("set", "session", "authorization", "default")) return Ignore{"SET"};
     if (take("reset")) return Set{variable()};
     if (take("set")) return set();
     if (take("copy")) return copy();

@@ -45,6 +45,21 @@ size_t closing_bracket(Words words, size_t open) {
   return words.size();
 }
 
+std::string rewrite(const std::string& query, absl::FunctionRef<Replacement(Words rest)> replace) {
+  const std::vector<Word> words = words_of(query);
+  std::string out;
+  const char* copied_to = query.data();
+  for (Words rest = words; !rest.empty();) {
+    const auto [count, replacement] = replace(rest);
+    if (count > 0) {
+      out.append(copied_to, rest[0].text.begin()).append(replacement);
+      copied_to = text_of(rest.first(count)).end();
+    }
+    rest = rest.subspan(std::max<size_t>(count, 1));
+  }
+  return out.append(copied_to, query.data() + query.size());
+}
+
 std::string quote(std::string_view text, char mark) {
   const std::string one(1, mark);
   return one + absl::StrReplaceAll(std::string(text), {{one, one + one}}) + one;

@@ -1,6 +1,8 @@
 // A statement as a list of tokens, for the few statements that the front end must understand.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 #include <string>
 #include <string_view>
@@ -27,6 +29,11 @@ std::string_view text_of(Words words);
 
 // The index of the bracket that closes `words[open]`, or `words.size()`.
 size_t closing_bracket(Words words, size_t open);
+
+// How many words to replace, if any, and with what.
+using Replacement = std::pair<size_t, std::string>;
+// Asks `replace` at each word that has not been replaced, with the words from there on.
+std::string rewrite(const std::string& query, absl::FunctionRef<Replacement(Words rest)> replace);
 
 // As an SQL string or name.
 std::string quote(std::string_view text, char mark);

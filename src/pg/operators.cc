@@ -1,0 +1,114 @@
+#include "pg/operators.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+#include "pg/words.h"
+
+namespace weir::pg {
+namespace {
+
+bool is_any(const Word& word, std::initializer_list<std::string_view> keywords) {
+  return std::ranges::any_of(keywords, [&](std::string_view keyword) { return word.is(keyword); });
+}
+
+bool is_string(const Word& word) { return word.text.ends_with('\''); }
+
+// To DuckDB a `float` has four bytes.
+std::string widen_types(const std::string& query) {
+  std::vector<bool> is_cast;  // for each open bracket
+  Word last;
+  return rewrite(query, [&](Words rest) -> Replacement {
+    const Word before = std::exchange(last, rest[0]);
+    const Word after = rest.size() > 1 ? rest[1] : Word{};
+    if (rest[0].is("(")) is_cast.push_back(is_any(before, {"cast", "try_cast"}));
+    if (rest[0].is(")") && !is_cast.empty()) is_cast.pop_back();
+    const bool is_type = before.is("::") || is_string(after) ||
+                         (before.is("as") && !is_cast.empty() && is_cast.back());
+    if (!is_type || after.is("(")) return {};
+    if (rest[0].is("float")) return {1, "DOUBLE"};
+    if (is_any(rest[0], {"numeric", "decimal", "dec"})) return {1, kBareNumeric};
+    return {};
+  });
+}
+
+// One operator for another of the same precedence, so that it does not matter what the operands
+// are.
+std::string rename_operators(const std::string& query) {
+  static const std::map<std::string_view, const char*> kNames{
+      {"~", " ~@ "},         {"!~", " !~@ "},    {"~~", " LIKE "},
+      {"!~~", " NOT LIKE "}, {"~~*", " ILIKE "}, {"!~~*", " NOT ILIKE "}};
+  return rewrite(query, [](Words rest) -> Replacement {
+    const bool spelled_out =
+        rest.size() >= 4 && rest[0].is("operator") && rest[1].is("(") && rest[3].is(")");
+    const auto name = kNames.find(rest[spelled_out ? 2 : 0].text);
+    return name == kNames.end() ? Replacement{} : Replacement{spelled_out ? 4 : 1, name->second};
+  });
+}
+
+// The index after `words[at]`, or after all that it opens.
+size_t past_group(Words words, size_t at) {
+  for (int depth = 0; at < words.size();) {
+    depth += is_any(words[at], {"(", "[", "{", "case"}) ? 1 : 0;
+    depth -= is_any(words[at], {")", "]", "}", "end"}) ? 1 : 0;
+    ++at;
+    if (depth <= 0) break;
+  }
+  return at;
+}
+
+// The number of words in the pattern with which `words` begins.
+size_t operand_size(Words words) {
+  size_t end = past_group(words, 0);
+  while (end < words.size()) {
+    if (is_any(words[end], {"||", "::", ".", "->", "->>", "collate"})) {
+      end = past_group(words, end + 1);
+    } else if (is_any(words[end], {"(", "[", "varying", "over", "filter"}) ||
+               is_string(words[end])) {
+      end = past_group(words, end);
+    } else if (words[end - 1].is("over")) {
+      ++end;
+    } else {
+      break;
+    }
+  }
+  return end;
+}
+
+// DuckDB's LIKE has no escape unless it is given one, and its SIMILAR TO takes a regular
+// expression. The words after a pattern are added once it has been passed, since it may hold
+// another.
+std::string convert_patterns(const std::string& query) {
+  std::map<const char*, std::string> endings;  // by the word that they follow
+  return rewrite(query, [&](Words rest) -> Replacement {
+    if (const auto ending = endings.find(rest[0].text.data()); ending != endings.end()) {
+      return {1, std::string(rest[0].text) + ending->second};
+    }
+    const bool similar = rest.size() > 1 && rest[0].is("similar") && rest[1].is("to");
+    if (!similar && !is_any(rest[0], {"like", "ilike"})) return {};
+    const Words after = rest.subspan(similar ? 2 : 1);
+    const size_t size = operand_size(after);
+    if (size == 0) return {};
+    const bool has_escape = size + 1 < after.size() && after[size].is("escape");
+    if (similar && has_escape) {
+      return {size + 4, fmt::format("SIMILAR TO similar_to_escape({}, {})",
+                                    text_of(after.first(size)), after[size + 1].text)};
+    }
+    const bool plain = size == 1 && is_string(after[0]) && after[0].text.find('\\') == query.npos;
+    if (!similar && (has_escape || plain)) return {};
+    endings[after[size - 1].text.data()].insert(0, similar ? ")" : R"() ESCAPE '\')");
+    return similar ? Replacement{2, "SIMILAR TO similar_to_escape("}
+                   : Replacement{1, fmt::format("{} like_pattern(", rest[0].text)};
+  });
+}
+
+}  // namespace
+
+std::string translate_operators(const std::string& query) {
+  return convert_patterns(rename_operators(widen_types(query)));
+}
+
+}  // namespace weir::pg
