@@ -12,8 +12,6 @@ using namespace storage;
 namespace {
 
 constexpr Duration kRepairEvery = 2s;
-// Beyond this a request is dropped, and its sender repeats it.
-constexpr size_t kAnswersInProgressMax = 32;
 
 }  // namespace
 
@@ -21,6 +19,7 @@ struct SpanExchange::State {
   struct Attached {
     Store* store = nullptr;
     std::vector<NodeName> peers;
+    std::unique_ptr<exchange::Server> server;
     std::unique_ptr<exchange::Pull> pull;
     bool repairing = false;
 
@@ -28,29 +27,21 @@ struct SpanExchange::State {
   };
 
   void serve(const NodeName& from, const exchange::Request& request) {
-    if (answers_in_progress >= kAnswersInProgressMax) return;
     const auto found = attached.find(request.source);
-    absl::AnyInvocable<exchange::Answer()> answer = [source = request.source] {
-      return exchange::Failure{fmt::format("{} is not stored here", source)};
-    };
-    Position applied;
-    if (found != attached.end()) {
-      const History& history = found->second.store->history();
-      answer = prepare_answer(history, request);
-      if (request.era < history.ingesters().size()) {
-        applied = history.ingesters()[request.era]->era().applied().position();
-      }
+    if (found != attached.end()) return found->second.server->serve(from, request);
+    const exchange::Failure failure{fmt::format("{} is not stored here", request.source)};
+    environment.transport.send(
+        from, exchange::kReplyChannel,
+        wire::encode(exchange::Reply{request.source, request.id, {}, failure}));
+  }
+
+  void receive_chunk(const NodeName& from, std::string message) {
+    flows[from].heard_at = environment.runtime.now();
+    const auto id = ByteReader(message).fixed<uint64_t>();
+    for (const auto& [source, chain] : attached) {
+      exchange::Download* download = chain.pull ? chain.pull->awaiting(from, id) : nullptr;
+      if (download) return download->take_chunk(id, std::move(message));
     }
-    ++answers_in_progress;
-    environment.runtime.offload(
-        "serve-spans",
-        [source = request.source, id = request.id, applied, answer = std::move(answer)]() mutable {
-          return wire::encode(exchange::Reply{source, id, applied, answer()});
-        },
-        lifetime.guard([this, from](std::string reply) {
-          --answers_in_progress;
-          environment.transport.send(from, exchange::kReplyChannel, std::move(reply));
-        }));
   }
 
   void receive(const NodeName& from, exchange::Reply reply) {
@@ -62,8 +53,9 @@ struct SpanExchange::State {
 
   void begin(Attached& chain, exchange::Pull::Goal goal, Callback<Status> done) {
     chain.repairing = goal.repair_only;
+    exchange::PeerFlow& flow = flows[goal.peer];
     chain.pull = std::make_unique<exchange::Pull>(
-        environment, chain.store->history(), std::move(goal),
+        environment, chain.store->history(), flow, std::move(goal),
         [this, &chain, done = std::move(done)](const Status& status) mutable {
           chain.pull.reset();
           reply_later(std::move(done), status);
@@ -89,6 +81,7 @@ struct SpanExchange::State {
 
   void repair() {
     for (auto& [source, chain] : attached) {
+      chain.server->sweep();
       if (chain.pull || chain.peers.empty() || chain.store->stats().damaged_spans == 0) continue;
       const NodeName& peer = chain.peers[environment.runtime.random() % chain.peers.size()];
       begin(chain, {.peer = peer, .repair_only = true}, [source = source](const Status& status) {
@@ -99,8 +92,8 @@ struct SpanExchange::State {
   }
 
   Environment environment;
+  std::map<NodeName, exchange::PeerFlow> flows;  // outlive the pulls
   std::map<std::string, Attached> attached;
-  size_t answers_in_progress = 0;
   Lifetime lifetime;
 };
 
@@ -118,6 +111,11 @@ SpanExchange::SpanExchange(Environment environment) : state_(new State{environme
         auto reply = wire::decode<exchange::Reply>(message);
         if (reply.ok()) state.receive(from, *std::move(reply));
       }));
+  environment.transport.listen(
+      exchange::kChunkChannel,
+      state.lifetime.guard([&state](const NodeName& from, std::string message) {
+        state.receive_chunk(from, std::move(message));
+      }));
   environment.runtime.after(kRepairEvery, state.lifetime.guard([&state] { state.repair(); }));
 }
 
@@ -128,6 +126,9 @@ void SpanExchange::attach(Store& store, std::vector<NodeName> peers) {
   if (found != state_->attached.end() && found->second.store != &store) detach(store.source());
   State::Attached& chain = state_->attached[store.source()];
   chain.store = &store;
+  if (!chain.server) {
+    chain.server = std::make_unique<exchange::Server>(state_->environment, store.history());
+  }
   chain.peers = std::move(peers);
   std::erase(chain.peers, state_->environment.transport.self());
 }

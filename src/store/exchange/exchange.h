@@ -8,7 +8,7 @@ namespace weir {
 
 class SpanExchange {
  public:
-  // Listens on the channels "spans" and "span-data".
+  // Listens on the channels "spans", "span-data" and "span-chunks".
   explicit SpanExchange(Environment environment);
   ~SpanExchange();
 

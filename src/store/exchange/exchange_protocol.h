@@ -1,33 +1,64 @@
-// The messages of SpanExchange. The puller asks, and the server keeps no state between requests.
+// The messages of SpanExchange. The puller asks, and repeats whatever is not answered.
+//
+// It first asks what comes next. Small live spans come in the answer. Anything else is only listed,
+// and is then fetched in chunks, many at a time. So no message grows with the data.
 #pragma once
 
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/time.h"
+#include "base/transport.h"
 #include "store/common/holdings.h"
 
 namespace weir::storage::exchange {
 
 inline constexpr std::string_view kRequestChannel = "spans";
 inline constexpr std::string_view kReplyChannel = "span-data";
-inline constexpr size_t kReplyBytesMax = size_t{2} << 20;  // unless one live span or ledger is more
+// Apart from the replies, so that copying one chain does not delay the live spans of another. Each
+// message is the request's id in 8 bytes, then the chunk.
+inline constexpr std::string_view kChunkChannel = "span-chunks";
+
+inline constexpr size_t kChunkBytes = size_t{1} << 20;
+// From one peer, over all chains. Enough for 3 GB/s at a round trip of 10 ms.
+inline constexpr size_t kChunksInFlightMax = 32;
+static_assert(2 * kChunksInFlightMax * kChunkBytes <= Transport::kQueueBytesMax,
+              "the peer's queue must hold each chunk and a repeat of it");
+// A reply's live spans end once they pass a chunk's size, and none is larger than a chunk.
+static_assert(4 * kChunkBytes <= Transport::kMessageBytesMax);
+
+inline constexpr size_t kNeedsMax = 1024;
+inline constexpr size_t kItemsMax = 256;
+
+inline constexpr Duration kRepeatAfter = 500ms;
+inline constexpr Duration kSilenceMax = 3s;
 
 struct Need {
   Range range;
   bool files_only = false;
 };
 
-// Asks for the first thing that the puller lacks.
+// Something that is fetched in chunks.
+struct Item {
+  enum class Kind : uint8_t { file, live_span, ledger };
+
+  Kind kind = Kind::file;
+  Range range;          // of a ledger, up to its floor
+  uint64_t serial = 0;  // tells it from others of its kind and range
+  uint64_t size_bytes = 0;
+
+  bool operator==(const Item&) const = default;
+};
+
+// Asks for the first things that the puller lacks.
 struct Next {
   uint64_t breaks = 0;
   Position applied;
   std::vector<Need> needs;  // in order
 };
 
-// Asks for more of a file.
-struct More {
-  Range range;
-  uint64_t serial = 0;
+struct ChunkOf {
+  Item item;
   uint64_t offset = 0;
 };
 
@@ -40,11 +71,15 @@ struct Request {
   std::string source;
   uint64_t id = 0;
   uint64_t era = 0;
-  std::variant<Next, More, Suspect> body;
+  std::variant<Next, ChunkOf, Suspect> body;
 };
 
 struct Nothing {};
-// The server has no such source, or no longer has the file.
+// The answer is being prepared: ask again.
+struct Later {};
+// The item has been replaced or has expired since it was listed.
+struct Gone {};
+// The server has no such source, or cannot read the file.
 struct Failure {
   std::string message;
 };
@@ -53,22 +88,15 @@ struct Break {
   uint64_t breaks_before = 0;  // since the puller may have learned of it meanwhile
   LineageBreak facts;
 };
-struct LedgerFile {
-  std::string bytes;
-};
 struct LiveSpans {
   std::vector<SharedBytes> spans;
   Position last;
 };
-struct Chunk {
-  Range range;
-  uint64_t serial = 0;
-  uint64_t file_bytes = 0;
-  uint64_t offset = 0;
-  std::string bytes;
+struct Listing {
+  std::vector<Item> items;  // in order
 };
 
-using Answer = std::variant<Nothing, Failure, Break, LedgerFile, LiveSpans, Chunk>;
+using Answer = std::variant<Nothing, Later, Gone, Failure, Break, LiveSpans, Listing>;
 
 struct Reply {
   std::string source;

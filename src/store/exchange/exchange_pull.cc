@@ -7,22 +7,15 @@
 namespace weir::storage::exchange {
 namespace {
 
-constexpr Duration kRepeatAfter = 500ms;
-constexpr Duration kSilenceMax = 3s;
-constexpr size_t kNeedsMax = 1024;
-
-Status write_chunk(SegmentFolder& shelf, std::optional<Draft>& draft, const Chunk& chunk) {
-  if (!draft) {
-    WEIR_ASSIGN(draft, shelf.begin_draft());
-  }
-  return draft->file->write(chunk.offset, chunk.bytes);
-}
+constexpr Duration kAskAgainAfter = 20ms;
 
 }  // namespace
 
-Pull::Pull(Environment environment, History& history, Goal goal, Callback<Status> done)
+Pull::Pull(Environment environment, History& history, PeerFlow& flow, Goal goal,
+           Callback<Status> done)
     : environment_(environment),
       history_(history),
+      flow_(flow),
       goal_(std::move(goal)),
       done_(std::move(done)) {}
 
@@ -60,14 +53,11 @@ void Pull::ask_next() {
   const Era& era = ingester().era();
   // Nothing may move a plant's store ahead of its log unasked.
   const bool takes_ledger = !goal_.repair_only && !goal_.copies_seals && !era.complete();
-  ask(Next{.breaks = history_.breaks().size(),
-           .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
-           .needs = needs()});
-}
-
-void Pull::ask(std::variant<Next, More, Suspect> body) {
+  Next next{.breaks = history_.breaks().size(),
+            .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
+            .needs = needs()};
   awaited_id_ = environment_.runtime.random();
-  const Request request{history_.context().options.source, *awaited_id_, era_, std::move(body)};
+  const Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
   send_again(request.id, wire::encode(request), environment_.runtime.now() + kSilenceMax);
 }
 
@@ -82,17 +72,21 @@ void Pull::send_again(uint64_t id, const std::string& message, Duration give_up_
 }
 
 void Pull::receive(const NodeName& from, Reply reply) {
+  if (Download* download = awaiting(from, reply.id)) {
+    const Failure* failure = std::get_if<Failure>(&reply.answer);
+    return failure ? take(*failure) : download->take_gone(reply.id);
+  }
   if (from != goal_.peer || awaited_id_ != reply.id) return;
   awaited_id_.reset();
   peer_applied_ = reply.applied;
   std::visit([this](auto& answer) { take(std::move(answer)); }, reply.answer);
 }
 
+Download* Pull::awaiting(const NodeName& from, uint64_t id) const {
+  return from == goal_.peer && download_ && download_->awaits(id) ? download_.get() : nullptr;
+}
+
 void Pull::finish(const Status& status) {
-  environment_.runtime.on_lane(history_.context().lanes.install[0],
-                               [draft = draft_, shelf = ingester().shelf()] {
-                                 if (*draft) shelf->discard(**draft);
-                               });
   lifetime_.renew();
   std::exchange(done_, nullptr)(status);
 }
@@ -114,16 +108,18 @@ void Pull::take(Nothing /*nothing*/) {
   finish(ok());
 }
 
+void Pull::take(Later /*later*/) {
+  environment_.runtime.after(kAskAgainAfter, lifetime_.guard([this] { ask_next(); }));
+}
+
+void Pull::take(Gone /*gone*/) { take(Later{}); }
+
 void Pull::take(const Failure& failure) {
   finish(unavailable("{}: {}", goal_.peer, failure.message));
 }
 
 void Pull::take(Break next) {
   history_.add_break(next.breaks_before, std::move(next.facts), then_next());
-}
-
-void Pull::take(LedgerFile ledger) {
-  ingester().adopt_ledger(std::move(ledger.bytes), then_next());
 }
 
 void Pull::take(LiveSpans live) {
@@ -144,30 +140,47 @@ void Pull::take(LiveSpans live) {
   }
 }
 
-void Pull::take(Chunk chunk) {
-  const More more{chunk.range, chunk.serial, chunk.offset + chunk.bytes.size()};
-  const bool whole = more.offset >= chunk.file_bytes;
-  environment_.runtime.offload(
-      history_.context().lanes.install[0],
-      [draft = draft_, shelf = ingester().shelf(), chunk = std::move(chunk)] {
-        return write_chunk(*shelf, *draft, chunk);
-      },
-      lifetime_.guard([this, more, whole](const Status& status) {
-        if (!status.ok()) return finish(status);
-        whole ? install(more.range) : ask(more);
-      }));
+void Pull::take(Listing listing) {
+  if (listing.items.empty()) return finish(corrupt("{} listed nothing", goal_.peer));
+  download_ = std::make_unique<Download>(
+      environment_, flow_,
+      Download::Route{goal_.peer, history_.context().options.source, era_, ingester().shelf()},
+      std::move(listing.items),
+      Download::Listener{std::bind_front(&Pull::wants, this), std::bind_front(&Pull::install, this),
+                         [this](const Status& status) {
+                           download_.reset();
+                           status.ok() ? ask_next() : finish(status);
+                         }});
+  download_->start();
 }
 
-void Pull::install(Range range) {
-  passed_ = range.last;
-  Draft draft = *std::exchange(*draft_, std::nullopt);
-  SpanIngester::Done done = lifetime_.guard([this, range](const Result<Verdict>& verdict) {
-    if (absl::IsDataLoss(verdict.status())) ask(Suspect{range});
-    const Status status = status_of(verdict);
-    status.ok() ? ask_next() : finish(status);
-  });
-  if (goal_.copies_seals) return ingester().offer_seal(std::move(draft), range, std::move(done));
-  ingester().offer(std::move(draft), peer_applied_, std::move(done));
+// The diode may have brought it since it was listed.
+bool Pull::wants(const Item& item) const {
+  return item.kind == Item::Kind::ledger || std::ranges::any_of(needs(), [&](const Need& need) {
+           return need.range.overlaps(item.range);
+         });
+}
+
+void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
+  if (item.kind == Item::Kind::ledger) {
+    return ingester().adopt_ledger(std::move(fetched.bytes), std::move(done));
+  }
+  passed_ = item.range.last;
+  SpanIngester::Done judged = lifetime_.guard(
+      [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
+        if (absl::IsDataLoss(verdict.status())) {
+          const Request request{history_.context().options.source, 0, era_, Suspect{range}};
+          environment_.transport.send(goal_.peer, kRequestChannel, wire::encode(request));
+        }
+        done(status_of(verdict));
+      });
+  if (!fetched.draft) {
+    ingester().offer(share(std::move(fetched.bytes)), peer_applied_, std::move(judged));
+  } else if (goal_.copies_seals) {
+    ingester().offer_seal(*std::move(fetched.draft), item.range, std::move(judged));
+  } else {
+    ingester().offer(*std::move(fetched.draft), peer_applied_, std::move(judged));
+  }
 }
 
 Status Pull::status_of(const Result<Verdict>& verdict) const {

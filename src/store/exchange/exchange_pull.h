@@ -1,11 +1,11 @@
 #pragma once
 
-#include "store/exchange/exchange_protocol.h"
+#include "store/exchange/download.h"
 #include "store/lineage/history.h"
 
 namespace weir::storage::exchange {
 
-// One pull from one peer: one request at a time, each repeated until it is answered. On the loop.
+// One pull from one peer: asks what comes next, takes that, and asks again. On the loop.
 class Pull {
  public:
   struct Goal {
@@ -16,40 +16,43 @@ class Pull {
   };
 
   // `done` is called once, last thing, and may destroy this object.
-  Pull(Environment environment, History& history, Goal goal, Callback<Status> done);
+  Pull(Environment environment, History& history, PeerFlow& flow, Goal goal, Callback<Status> done);
   Pull(const Pull&) = delete;
 
   void start() { ask_next(); }
   void receive(const NodeName& from, Reply reply);
+  // Null unless it awaits a chunk with this id from that peer.
+  Download* awaiting(const NodeName& from, uint64_t id) const;
   void finish(const Status& status);
 
  private:
   SpanIngester& ingester() const { return *history_.ingesters()[era_]; }
   std::vector<Need> needs() const;
   void ask_next();
-  void ask(std::variant<Next, More, Suspect> body);
   void send_again(uint64_t id, const std::string& message, Duration give_up_at);
   Callback<Status> then_next();
 
   void take(Nothing nothing);
+  void take(Later later);
+  void take(Gone gone);
   void take(const Failure& failure);
   void take(Break next);
-  void take(LedgerFile ledger);
   void take(LiveSpans live);
-  void take(Chunk chunk);
-  void install(Range range);
+  void take(Listing listing);
+  bool wants(const Item& item) const;
+  void install(const Item& item, Fetched fetched, Callback<Status> done);
   Status status_of(const Result<Verdict>& verdict) const;
 
   Environment environment_;
   History& history_;
+  PeerFlow& flow_;
   Goal goal_;
   Callback<Status> done_;
   size_t era_ = 0;
   Position passed_;  // everything that the peer had up to here has been offered
   Position peer_applied_;
   std::optional<uint64_t> awaited_id_;
-  std::shared_ptr<std::optional<Draft>> draft_ =
-      std::make_shared<std::optional<Draft>>();  // lane's
+  std::unique_ptr<Download> download_;
   Lifetime lifetime_;
 };
 

@@ -1,87 +1,174 @@
 #include "store/exchange/exchange_server.h"
 
+#include "base/hash.h"
+#include "base/wire.h"
+
 namespace weir::storage::exchange {
 namespace {
 
-using Prepared = absl::AnyInvocable<Answer()>;
+constexpr Duration kKeepLedgerFor = 30s;
+// Beyond this a request is dropped, and its sender repeats it.
+constexpr size_t kReadsWaitingMax = 4 * kChunksInFlightMax;
 
-Prepared ready(Answer answer) {
-  return [answer = std::move(answer)]() mutable { return std::move(answer); };
+Item item_of(const Stored& stored) {
+  return {stored.file ? Item::Kind::file : Item::Kind::live_span, stored.range(),
+          stored.file ? stored.file->name().serial : stored.span->fingerprint(),
+          stored.span->size_bytes()};
 }
 
-Prepared chunk_of(const Stored& stored, uint64_t offset) {
-  return [stored, offset]() -> Answer {
-    const uint64_t size = stored.span->size_bytes();
-    if (offset >= size) return Failure{"the file is shorter"};
-    auto bytes = stored.span->read(offset, std::min<uint64_t>(kReplyBytesMax, size - offset));
-    if (!bytes.ok()) return Failure{message_of(stored.blame(bytes.status()))};
-    return Chunk{stored.range(), stored.file->name().serial, size, offset, *std::move(bytes)};
-  };
-}
-
-// One file, or a run of live spans.
-std::optional<Prepared> first_for(const Era& era, const Need& need) {
+// The first run of small live spans, or else of anything larger, that meets the needs.
+Answer first_for(const Era& era, const std::vector<Need>& needs) {
+  Listing listing;
   LiveSpans live;
-  size_t bytes = 0;
-  for (auto next = era.entries().upper_bound(need.range.after);
-       next != era.entries().end() && bytes < kReplyBytesMax; ++next) {
-    const Stored& stored = next->second.stored;
-    if (!stored.range().overlaps(need.range)) break;
-    if (next->second.damaged || (need.files_only && !stored.file)) continue;
-    if (stored.file) {
-      if (live.spans.empty()) return chunk_of(stored, 0);
-      break;
+  size_t live_bytes = 0;
+  Position passed;
+  const auto take = [&](const Stored& stored) {
+    if (stored.file || stored.span->size_bytes() > kChunkBytes) {
+      if (!live.spans.empty()) return false;
+      listing.items.push_back(item_of(stored));
+      return listing.items.size() < kItemsMax;
     }
+    if (!listing.items.empty()) return false;
     live.spans.push_back(*stored.span->bytes());
-    live.last = next->first;
-    bytes += stored.span->size_bytes();
+    live.last = stored.range().last;
+    live_bytes += stored.span->size_bytes();
+    return live_bytes < kChunkBytes;
+  };
+  bool more = true;
+  for (const Need& need : needs) {
+    for (auto next = era.entries().upper_bound(std::max(need.range.after, passed));
+         more && next != era.entries().end() && next->second.stored.range().overlaps(need.range);
+         ++next) {
+      if (next->second.damaged || (need.files_only && !next->second.stored.file)) continue;
+      more = take(next->second.stored);
+      passed = next->first;
+    }
   }
-  if (live.spans.empty()) return std::nullopt;
-  return ready(std::move(live));
+  if (!listing.items.empty()) return listing;
+  if (!live.spans.empty()) return live;
+  return Nothing{};
 }
 
-Prepared answer_next(const SpanIngester& ingester, const Next& next) {
-  const Era& era = ingester.era();
-  if (era.floor().position() > next.applied) {
-    return [make = ingester.ledger_maker(era.floor())]() mutable -> Answer {
-      return LedgerFile{encode_ledger(make())};
-    };
-  }
-  for (const Need& need : next.needs) {
-    if (std::optional<Prepared> found = first_for(era, need)) return *std::move(found);
-  }
-  return ready(Nothing{});
-}
-
-const Stored* file_at(const Era& era, Range range) {
+const Stored* stored_at(const Era& era, Range range) {
   const auto found = era.entries().find(range.last);
-  if (found == era.entries().end()) return nullptr;
-  const Stored& stored = found->second.stored;
-  return stored.file && stored.range() == range ? &stored : nullptr;
+  const bool here = found != era.entries().end() && found->second.stored.range() == range;
+  return here ? &found->second.stored : nullptr;
+}
+
+auto reader_of_bytes(SharedBytes bytes) {
+  return [bytes = std::move(bytes)](uint64_t offset, char* out, size_t size) {
+    bytes->copy(out, size, offset);
+    return ok();
+  };
 }
 
 }  // namespace
 
-Prepared prepare_answer(const History& history, const Request& request) {
+void Server::serve(const NodeName& from, const Request& request) {
   const Next* next = std::get_if<Next>(&request.body);
-  if (next && next->breaks < history.breaks().size()) {
-    return ready(Break{next->breaks, history.breaks()[next->breaks]});
+  if (next && next->breaks < history_.breaks().size()) {
+    return reply(from, request, Break{next->breaks, history_.breaks()[next->breaks]});
   }
-  if (request.era >= history.ingesters().size()) return ready(Nothing{});
-  const SpanIngester& ingester = *history.ingesters()[request.era];
-  if (next) return answer_next(ingester, *next);
+  if (request.era >= history_.ingesters().size()) {
+    return reply(from, request, next ? Answer(Nothing{}) : Gone{});
+  }
+  if (next) return reply(from, request, answer_next(request.era, *next));
+  if (const auto* chunk = std::get_if<ChunkOf>(&request.body)) {
+    return send_chunk(from, request, *chunk);
+  }
+  const Stored* stored =
+      stored_at(history_.ingesters()[request.era]->era(), std::get<Suspect>(request.body).range);
+  if (stored && stored->file) stored->file->suspect();
+}
 
-  if (const More* more = std::get_if<More>(&request.body)) {
-    const Stored* stored = file_at(ingester.era(), more->range);
-    if (!stored || stored->file->name().serial != more->serial) {
-      return ready(Failure{"the file was replaced"});
-    }
-    return chunk_of(*stored, more->offset);
+void Server::sweep() {
+  std::erase_if(ledgers_, [now = environment_.runtime.now()](const auto& ledger) {
+    return ledger.second.bytes && now - ledger.second.asked_at >= kKeepLedgerFor;
+  });
+}
+
+Answer Server::answer_next(size_t era, const Next& next) {
+  const Era& spans = history_.ingesters()[era]->era();
+  if (spans.floor().position() <= next.applied) return first_for(spans, next.needs);
+  // An older ledger will do while it is of use, or a slow puller might never finish one.
+  const auto known = ledgers_.find(era);
+  if (known != ledgers_.end() && known->second.bytes &&
+      known->second.item.range.last <= next.applied) {
+    ledgers_.erase(known);
   }
-  if (const Stored* stored = file_at(ingester.era(), std::get<Suspect>(request.body).range)) {
-    stored->file->suspect();
+  return offer_ledger(era);
+}
+
+Answer Server::offer_ledger(size_t era) {
+  const auto [place, is_new] = ledgers_.try_emplace(era);
+  EncodedLedger& ledger = place->second;
+  ledger.asked_at = environment_.runtime.now();
+  if (ledger.bytes) return Listing{{ledger.item}};
+  if (!is_new) return Later{};
+  const SpanIngester& ingester = *history_.ingesters()[era];
+  const Mark& floor = ingester.era().floor();
+  environment_.runtime.offload(
+      "serve-ledgers",
+      [make = ingester.ledger_maker(floor), range = Range{{}, floor.position()}]() mutable {
+        const SharedBytes bytes = share(encode_ledger(make()));
+        return EncodedLedger{{Item::Kind::ledger, range, checksum(*bytes), bytes->size()}, bytes};
+      },
+      lifetime_.guard([this, &ledger](EncodedLedger made) {
+        ledger = std::move(made);
+        ledger.asked_at = environment_.runtime.now();
+      }));
+  return Later{};
+}
+
+// Null if the item is gone.
+Server::Reader Server::reader_of(size_t era, const Item& item) {
+  if (item.kind == Item::Kind::ledger) {
+    const auto ledger = ledgers_.find(era);
+    if (ledger == ledgers_.end() || ledger->second.item != item) return nullptr;
+    ledger->second.asked_at = environment_.runtime.now();
+    return reader_of_bytes(ledger->second.bytes);
   }
-  return ready(Nothing{});
+  const Stored* stored = stored_at(history_.ingesters()[era]->era(), item.range);
+  if (!stored || item_of(*stored) != item) return nullptr;
+  if (!stored->file) return reader_of_bytes(*stored->span->bytes());
+  return [stored = *stored](uint64_t offset, char* out, size_t size) {
+    const Status read = stored.file->read_into(offset, out, size);
+    return read.ok() ? read : stored.blame(read);
+  };
+}
+
+void Server::send_chunk(const NodeName& to, const Request& request, const ChunkOf& chunk) {
+  Reader read = reader_of(request.era, chunk.item);
+  if (!read || chunk.offset >= chunk.item.size_bytes) return reply(to, request, Gone{});
+  if (reads_waiting_ >= kReadsWaitingMax) return;
+  ++reads_waiting_;
+  environment_.runtime.offload(
+      fmt::format("serve-chunks{}", checksum(to) % 2),
+      [&transport = environment_.transport, to, id = request.id, chunk,
+       read = std::move(read)]() mutable {
+        const size_t size = std::min<uint64_t>(kChunkBytes, chunk.item.size_bytes - chunk.offset);
+        std::string message;
+        ByteWriter(message).fixed(id);
+        message.resize(sizeof id + size);
+        WEIR_TRY(read(chunk.offset, message.data() + sizeof id, size));
+        transport.send(to, kChunkChannel, std::move(message));
+        return ok();
+      },
+      lifetime_.guard([this, to, request](const Status& sent) {
+        --reads_waiting_;
+        if (!sent.ok()) reply(to, request, Failure{message_of(sent)});
+      }));
+}
+
+void Server::reply(const NodeName& to, const Request& request, Answer answer) {
+  Reply reply{request.source, request.id, {}, std::move(answer)};
+  if (request.era < history_.ingesters().size()) {
+    reply.applied = history_.ingesters()[request.era]->era().applied().position();
+  }
+  environment_.runtime.on_lane("serve-spans",
+                               [&transport = environment_.transport, to, reply = std::move(reply)] {
+                                 transport.send(to, kReplyChannel, wire::encode(reply));
+                               });
 }
 
 }  // namespace weir::storage::exchange

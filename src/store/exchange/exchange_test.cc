@@ -80,6 +80,102 @@ TEST_F(ExchangeTest, AnEmptyPlantNodeCatchesUpEvenAfterExpiry) {
   EXPECT_FALSE(b.pull("a", chain.last().position + 1).ok());
 }
 
+std::string noise(Chain& chain, size_t size) {
+  std::string bytes(size, 0);
+  std::ranges::generate(bytes, std::ref(chain.random));
+  return bytes;
+}
+
+// A tick of `count` megabytes, which no codec can shrink.
+Tick large_tick(Chain& chain, int count, bool closes_seal) {
+  Tick tick{.closes_seal = closes_seal};
+  for (int i = 0; i < count; ++i) {
+    tick.writes.push_back(
+        {"text", chain.now_ns() + i, ValueType::string, 0, noise(chain, 1'000'000)});
+  }
+  return tick;
+}
+
+// Passes messages on, and notes what was sent.
+struct Tap final : Transport {
+  explicit Tap(Transport& tapped) : real(tapped) {}
+
+  const NodeName& self() const override { return real.self(); }
+  void send(const NodeName& to, std::string_view channel, std::string message) override {
+    largest_bytes = std::max(largest_bytes, message.size());
+    total_bytes += message.size();
+    real.send(to, channel, std::move(message));
+  }
+  void listen(std::string_view channel, Handler handler) override {
+    real.listen(channel, std::move(handler));
+  }
+  void locate(const NodeName& peer, const std::string& url) override { real.locate(peer, url); }
+
+  Transport& real;
+  size_t largest_bytes = 0;
+  size_t total_bytes = 0;
+};
+
+class TappedExchangeTest : public ExchangeTest {
+ protected:
+  void tap_a() {
+    const Environment real = a.machine.environment();
+    a.exchange = std::make_unique<SpanExchange>(Environment{real.runtime, real.fs, tap});
+    a.exchange->attach(*a.store, {});
+  }
+
+  Tap tap{a.machine.environment().transport};
+};
+
+TEST_F(TappedExchangeTest, NoMessageGrowsWithALedgerOrALiveSpan) {
+  a.options.retention = 2s;
+  a.start();
+  tap_a();
+  Tick names{.closes_seal = true};
+  for (int i = 0; i < 100; ++i) names.writes.push_back({to_hex(noise(chain, 30'000)), 1});
+  chain.add(names);
+  chain.add_seals(3);
+  chain.add(large_tick(chain, 4, false));
+  a.offer(chain.live);
+  world.scheduler.run_for(3s);
+  ASSERT_GT(a.store->floor().position, Position{3});
+
+  world.network.faults = {.loss = 0.1, .duplication = 0.1, .reordering = 0.1};
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_LT(tap.largest_bytes, 2'000'000);
+  b.power_cycle();
+  EXPECT_EQ(b.store->series_count(), 103);
+  EXPECT_TRUE(b.table() == a.table());
+}
+
+TEST_F(TappedExchangeTest, ManyChunksShareARoundTripAndNoneIsSentTwice) {
+  tap_a();
+  for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
+  a.offer(chain.sealed);
+  world.network.faults = {.delay_min = 100ms, .delay_max = 100ms};
+  const Duration began = world.scheduler.now();
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_LT(world.scheduler.now() - began, 5 * 200ms);
+  EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes + 10'000);
+  EXPECT_TRUE(b.table() == a.table());
+}
+
+TEST_F(ExchangeTest, APullOutlastsTheCompactionOfWhatWasListed) {
+  chain.add_seals(8);
+  a.offer(chain.sealed);
+  world.network.faults = {.delay_min = 200ms, .delay_max = 200ms};
+  std::optional<Status> outcome;
+  b.exchange->pull("s01", "a", {}, [&](const Status& status) { outcome = status; });
+  world.scheduler.run_for(300ms);
+  a.store->check_seal(range_of(chain.sealed[0]), 0);
+  a.offer(must(merge_spans(chain.sealed, {})));
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(outcome, ok());
+  EXPECT_EQ(b.table(), chain.table_at(chain.last().position));
+  EXPECT_TRUE(std::ranges::none_of(b.machine.disk.image(),
+                                   [](const auto& file) { return file.first.ends_with(".tmp"); }));
+}
+
 // Two plant nodes, of which "b" does not seal.
 class SealCopyTest : public ExchangeTest {
  protected:
