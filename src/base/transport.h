@@ -5,6 +5,9 @@
 #include <functional>
 #include <string>
 #include <string_view>
+#include <vector>
+
+#include "base/alarm.h"
 
 namespace weir {
 
@@ -14,6 +17,7 @@ using NodeName = std::string;
 // one channel to one peer arrive in order, and a busy channel does not delay another.
 class Transport {
  public:
+  // A larger message is dropped, with an error in the log.
   static constexpr size_t kMessageBytesMax = size_t{256} << 20;
   // Messages are dropped while this much waits for one peer on one channel.
   static constexpr size_t kQueueBytesMax = size_t{64} << 20;
@@ -30,6 +34,8 @@ class Transport {
   virtual void listen(std::string_view channel, Handler handler) = 0;
   // Says where a peer listens now. An empty `url` forgets it.
   virtual void locate(const NodeName& peer, const std::string& url) = 0;
+  // What a person must mend before some peer can be reached.
+  virtual std::vector<Alarm> alarms() const { return {}; }
 };
 
 // For a program that runs a node's parts alone, and so has nobody to talk to.

@@ -6,6 +6,9 @@
 namespace weir {
 namespace {
 
+// An append holds one entry of any size, or several that fit `append_bytes_max`.
+static_assert(2 * ReplicatedLog::kPayloadBytesMax <= Transport::kMessageBytesMax);
+
 constexpr int kReopenTicks = 10;
 // Lets a leader pass its intact entries on before it cuts its log.
 constexpr int kRepairDelayTicks = 40;

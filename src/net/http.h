@@ -56,6 +56,7 @@ struct HttpResponse {
   std::function<Status(const BodySink&)> stream;
   // If set, the status is 101 and this takes the connection over.
   std::function<void(Socket&)> upgrade;
+  std::string reason;  // in the status line, if not the usual words
 };
 
 std::string percent_decoded(const std::string& text);

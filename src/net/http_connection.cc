@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/log.h"
+#include "net/upgrade.h"
 
 namespace weir {
 namespace {
@@ -20,9 +21,9 @@ constexpr size_t kReadBytes = size_t{16} << 10;
 constexpr size_t kChunkedStepBytes = size_t{128} << 10;
 
 std::string head_of(const HttpResponse& response, std::string_view framing, bool keep_alive) {
-  const auto reason = http::obsolete_reason(static_cast<http::status>(response.status));
-  std::string head =
-      fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, std::string(reason), framing);
+  std::string reason = response.reason;
+  if (reason.empty()) reason = http::obsolete_reason(static_cast<http::status>(response.status));
+  std::string head = fmt::format("HTTP/1.1 {} {}\r\n{}", response.status, reason, framing);
   const auto add = [&](const std::string& name, std::string value) {
     // A value may quote a user's text, which must not start a header of its own.
     std::ranges::replace_if(value, absl::ascii_iscntrl, ' ');
@@ -146,8 +147,12 @@ Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)
 bool HttpConnection::respond(HttpResponse response) {
   Socket& socket = state_->socket;
   if (response.upgrade) {
+    const std::string_view asked = state_->parser->get()[http::field::upgrade];
+    if (asked != kPeerProtocol) response = refuse_protocol(asked);
+  }
+  if (response.upgrade) {
     response.status = 101;
-    response.headers = {{"Connection", "Upgrade"}, {"Upgrade", "weir/1"}};
+    response.headers = {{"Connection", "Upgrade"}, {"Upgrade", std::string(kPeerProtocol)}};
     // The client waits for this answer, so nothing of the next protocol is in `unparsed`.
     if (socket.write(head_of(response, "", true)).ok()) response.upgrade(socket);
     return false;

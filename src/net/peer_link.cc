@@ -12,6 +12,9 @@ namespace {
 
 constexpr Duration kPeerTimeout = 2s;
 constexpr Duration kRetryPause = 20ms;
+constexpr Duration kRetryPauseWhenRefused = 500ms;
+// A channel that is seldom used must not keep an alarm up after the peer has been upgraded.
+constexpr Duration kRefusalStandsFor = 5s;
 // Smaller messages are copied together, to save system calls.
 constexpr size_t kCoalesceBytes = size_t{16} << 10;
 // Linux calls a socket writable once a third of its buffer, which is at least 4 KiB, is free.
@@ -35,7 +38,10 @@ PeerLink::~PeerLink() {
 }
 
 void PeerLink::send(std::string message) {
-  WEIR_CHECK(message.size() <= Transport::kMessageBytesMax);
+  if (message.size() > Transport::kMessageBytesMax) {
+    return log::error("dropping a message of {} bytes for {}{}: the limit is {}", message.size(),
+                      options_.url, options_.upgrade_target, Transport::kMessageBytesMax);
+  }
   {
     const std::lock_guard lock(mutex_);
     if (unsent_bytes_ >= Transport::kQueueBytesMax) return;
@@ -52,9 +58,14 @@ void PeerLink::send(std::string message) {
   wake_.notify_one();
 }
 
+Status PeerLink::refusal() const {
+  const std::lock_guard lock(mutex_);
+  const bool stands = absl::IsFailedPrecondition(last_outcome_) && monotonic_now() - tried_at_ < kRefusalStandsFor;
+  return stands ? last_outcome_ : ok();
+}
+
 void PeerLink::run() {
   pthread_setname_np(pthread_self(), "peer-link");
-  bool failing = false;
   std::unique_lock lock(mutex_);
   while (true) {
     wake_.wait(lock, [&] { return stopping_ || !waiting_.empty(); });
@@ -65,13 +76,16 @@ void PeerLink::run() {
 
     const Status sent = write_all(messages);
     messages.clear();
-    if (!sent.ok()) {
-      if (!failing) log::info("cannot reach {}: {}", options_.url, message_of(sent));
-      socket_.reset();
-      std::this_thread::sleep_for(kRetryPause);
-    }
-    failing = !sent.ok();
+    if (!sent.ok()) socket_.reset();
     lock.lock();
+    if (std::exchange(last_outcome_, sent).code() != sent.code() && !sent.ok()) {
+      log::info("cannot reach {}: {}", options_.url, message_of(sent));
+    }
+    tried_at_ = monotonic_now();
+    if (!sent.ok()) {
+      wake_.wait_for(lock, absl::IsFailedPrecondition(sent) ? kRetryPauseWhenRefused : kRetryPause,
+                     [&] { return stopping_; });
+    }
     unsent_bytes_ -= bytes;
   }
 }

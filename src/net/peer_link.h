@@ -24,8 +24,10 @@ class PeerLink {
   explicit PeerLink(Options options);
   ~PeerLink();
 
-  // Never blocks; drops the message if too much is waiting.
+  // Never blocks; drops the message if too much is waiting, or it is over the limit.
   void send(std::string message);
+  // An error if the peer has just been found to run another release.
+  Status refusal() const;
 
  private:
   void run();
@@ -33,10 +35,12 @@ class PeerLink {
 
   const Options options_;
   std::unique_ptr<Socket> socket_;  // the thread's while anything is unsent
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable wake_;
   std::deque<std::string> waiting_;
   size_t unsent_bytes_ = 0;
+  Status last_outcome_;  // of the thread's last try, at `tried_at_`
+  Duration tried_at_{};
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -57,6 +57,19 @@ void TcpTransport::locate(const NodeName& peer, const std::string& url) {
   if (!url.empty()) destinations_[peer].url = url;
 }
 
+std::vector<Alarm> TcpTransport::alarms() const {
+  const std::lock_guard lock(mutex_);
+  for (const auto& [peer, destination] : destinations_) {
+    for (const auto& [channel, link] : destination.links) {
+      if (const Status refusal = link->refusal(); !refusal.ok()) {
+        return {{"mixed_releases", fmt::format("{} at {}", peer, message_of(refusal)),
+                 "Install one release on all of this site's nodes, and restart them."}};
+      }
+    }
+  }
+  return {};
+}
+
 void TcpTransport::receive(Socket& socket, const NodeName& from, const std::string& channel) {
   // While the loop is this far behind, reading stops, and the sender's queue takes the strain.
   constexpr size_t kUnhandledBytesMax = size_t{16} << 20;

@@ -21,6 +21,7 @@ class TcpTransport final : public Transport {
   void send(const NodeName& to, std::string_view channel, std::string message) override;
   void listen(std::string_view channel, Handler handler) override;
   void locate(const NodeName& peer, const std::string& url) override;
+  std::vector<Alarm> alarms() const override;
 
  private:
   struct Destination {
@@ -34,7 +35,7 @@ class TcpTransport final : public Transport {
   const NodeName self_;
   Runtime& runtime_;
   const Credentials credentials_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::map<NodeName, Destination> destinations_;
   std::map<std::string, std::shared_ptr<Handler>, std::less<>> handlers_;
 };

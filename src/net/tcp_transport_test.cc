@@ -63,6 +63,49 @@ TEST(TcpTransport, FirstMessageAfterAPeersRestartArrives) {
   EXPECT_EQ(b->done.get_future().get(), std::vector<std::string>{"a:again"});
 }
 
+TEST(TcpTransport, AMessageOverTheLimitIsDroppedAndTheNextArrives) {
+  Station a("a");
+  Station b("b");
+  a.transport.locate("b", b.url());
+  a.transport.send("b", "test", std::string(Transport::kMessageBytesMax + 1, 'x'));
+  a.transport.send("b", "test", "end");
+  EXPECT_TRUE(b.done.get_future().get().empty());
+}
+
+TEST(TcpTransport, ANodeOfTheFirstReleaseIsToldWhyItIsRefused) {
+  const Station b("b");
+  const auto socket = Socket::connect("127.0.0.1", b.port, 10s).value();
+  ASSERT_EQ(socket->write("GET /messages?from=a&to=b&channel=test HTTP/1.1\r\n"
+                          "Authorization: Token secret\r\nUpgrade: weir/1\r\n\r\n"),
+            ok());
+  std::string answer(27, ' ');
+  ASSERT_EQ(socket->read(answer.data(), answer.size()), ok());
+  EXPECT_EQ(answer, "HTTP/1.1 426 Mixed releases");
+}
+
+TEST(TcpTransport, APeerOfTheFirstReleaseRaisesAnAlarmAndIsSentNothing) {
+  std::atomic<bool> got_a_message = false;
+  const auto serve = [&](Socket& socket) {
+    std::string head;
+    for (char next = 0; !head.ends_with("\r\n\r\n") && socket.read(&next, 1).ok();) head += next;
+    socket.write("HTTP/1.1 101 Switching Protocols\r\nUpgrade: weir/1\r\n\r\n").IgnoreError();
+    if (read_peer_message(socket).ok()) got_a_message = true;
+  };
+  auto old = Listener::open({.address = "127.0.0.1:0"}, serve, serve).value();
+  Station a("a");
+  a.transport.locate("b", fmt::format("http://127.0.0.1:{}", old->port()));
+  std::vector<Alarm> alarms;
+  for (int tries = 0; tries < 3000 && alarms.empty(); ++tries) {
+    a.transport.send("b", "test", "hello");
+    std::this_thread::sleep_for(10ms);
+    alarms = a.transport.alarms();
+  }
+  old.reset();
+  ASSERT_EQ(alarms.size(), 1);
+  EXPECT_EQ(alarms[0].code, "mixed_releases");
+  EXPECT_FALSE(got_a_message);
+}
+
 TEST(TcpTransport, NodeAtAnothersAddressTakesNothing) {
   Station a("a");
   Station b("b");

@@ -1,8 +1,21 @@
 #include "net/upgrade.h"
 
+#include "base/version.h"
 #include "net/address.h"
 
 namespace weir {
+
+// The cause is in the status line, since that is all that release 0.1.0 logs.
+HttpResponse refuse_protocol(std::string_view protocol) {
+  const std::string cause = fmt::format(
+      "Mixed releases: this node runs Weir {} and speaks {}, not {}. Install one release on all nodes",
+      version(), kPeerProtocol, protocol.substr(0, 20));
+  HttpResponse response = error_response(refused("{}", cause));
+  response.status = 426;
+  response.reason = cause;
+  response.headers["Upgrade"] = kPeerProtocol;
+  return response;
+}
 
 Result<std::unique_ptr<Socket>> connect_upgraded(const std::string& url, const std::string& target,
                                                  const Credentials& credentials, Duration timeout) {
@@ -14,8 +27,8 @@ Result<std::unique_ptr<Socket>> connect_upgraded(const std::string& url, const s
   }
   WEIR_TRY(socket->write(fmt::format(
       "GET {} HTTP/1.1\r\nHost: {}\r\nAuthorization: Token {}\r\nConnection: Upgrade\r\n"
-      "Upgrade: weir/1\r\n\r\n",
-      target, address.host, credentials.token)));
+      "Upgrade: {}\r\n\r\n",
+      target, address.host, credentials.token, kPeerProtocol)));
 
   // Byte by byte, so as to take nothing of what follows.
   constexpr size_t kAnswerBytesMax = 1024;
@@ -23,6 +36,15 @@ Result<std::unique_ptr<Socket>> connect_upgraded(const std::string& url, const s
   for (char next = 0; !answer.ends_with("\r\n\r\n") && answer.size() < kAnswerBytesMax;) {
     WEIR_TRY(socket->read(&next, 1));
     answer += next;
+  }
+  constexpr std::string_view kHeader = "\r\nUpgrade: ";
+  if (const size_t found = answer.find(kHeader); found != std::string::npos) {
+    const size_t from = found + kHeader.size();
+    const std::string protocol = answer.substr(from, answer.find('\r', from) - from);
+    if (protocol != kPeerProtocol) {
+      return refused("{} runs another release of Weir: it speaks {}, and this node (release {}) speaks {}",
+                     url, protocol, version(), kPeerProtocol);
+    }
   }
   if (answer.starts_with("HTTP/1.1 101")) return socket;
   return unavailable("{} answered '{}'; check its name and the cluster secret", url,

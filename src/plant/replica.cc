@@ -356,6 +356,7 @@ void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
 
 std::vector<Alarm> Replica::alarms() const {
   std::vector<Alarm> alarms = log_.status().alarms;
+  for (Alarm& alarm : environment_.transport.alarms()) alarms.push_back(std::move(alarm));
   for (Alarm& alarm : store_->alarms()) alarms.push_back(std::move(alarm));
   if (!failure().ok()) {
     alarms.push_back({"apply_stopped", "this node has stopped at " + message_of(failure()),
