@@ -60,7 +60,8 @@ void PeerLink::send(std::string message) {
 
 Status PeerLink::refusal() const {
   const std::lock_guard lock(mutex_);
-  const bool stands = absl::IsFailedPrecondition(last_outcome_) && monotonic_now() - tried_at_ < kRefusalStandsFor;
+  const bool stands =
+      absl::IsFailedPrecondition(last_outcome_) && monotonic_now() - tried_at_ < kRefusalStandsFor;
   return stands ? last_outcome_ : ok();
 }
 

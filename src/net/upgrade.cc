@@ -8,7 +8,8 @@ namespace weir {
 // The cause is in the status line, since that is all that release 0.1.0 logs.
 HttpResponse refuse_protocol(std::string_view protocol) {
   const std::string cause = fmt::format(
-      "Mixed releases: this node runs Weir {} and speaks {}, not {}. Install one release on all nodes",
+      "Mixed releases: this node runs Weir {} and speaks {}, not {}. Install one release on all "
+      "nodes",
       version(), kPeerProtocol, protocol.substr(0, 20));
   HttpResponse response = error_response(refused("{}", cause));
   response.status = 426;
@@ -42,8 +43,9 @@ Result<std::unique_ptr<Socket>> connect_upgraded(const std::string& url, const s
     const size_t from = found + kHeader.size();
     const std::string protocol = answer.substr(from, answer.find('\r', from) - from);
     if (protocol != kPeerProtocol) {
-      return refused("{} runs another release of Weir: it speaks {}, and this node (release {}) speaks {}",
-                     url, protocol, version(), kPeerProtocol);
+      return refused(
+          "{} runs another release of Weir: it speaks {}, and this node (release {}) speaks {}",
+          url, protocol, version(), kPeerProtocol);
     }
   }
   if (answer.starts_with("HTTP/1.1 101")) return socket;

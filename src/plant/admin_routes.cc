@@ -160,15 +160,11 @@ class Admin {
 
 }  // namespace
 
-Status save_entry(Runtime& runtime, Plant& plant, SharedBytes entry, Duration asked_at) {
+Status save_act(Runtime& runtime, Plant& plant, const Act& act) {
   return await<Status>(runtime, kOutcomeTimeout,
-                       [&plant, entry = std::move(entry), asked_at](auto reply) {
+                       [&plant, entry = encode_entry(act), asked_at = runtime.now()](auto reply) {
                          plant.write(entry, std::move(reply), asked_at);
                        });
-}
-
-Status save_act(Runtime& runtime, Plant& plant, const Act& act) {
-  return save_entry(runtime, plant, encode_entry(act), runtime.now());
 }
 
 std::string peer_url(const Host& host, const Plant& plant, const NodeName& node) {

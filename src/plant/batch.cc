@@ -154,7 +154,7 @@ void BatchWriter::append_to(std::string& out) const {
   ByteWriter writer(out);
   writer.sized(db_);
   writer.varint(name_indexes_.size());
-  if (!name_indexes_.empty()) writer.varint(series_max_);
+  if (!name_indexes_.empty()) writer.varint(limits_.series_max);
   writer.raw(names_);
   writer.varint(text_indexes_.size());
   writer.raw(texts_);
@@ -163,11 +163,11 @@ void BatchWriter::append_to(std::string& out) const {
 }
 
 Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,
-                  uint64_t name_bytes) {
+                  uint64_t name_bytes, uint64_t name_bytes_max) {
   ByteReader in(batch);
   const Names names = read_names(in);
   const auto fits = [&](uint64_t count, uint64_t bytes) {
-    return series_count + count <= names.series_max && name_bytes + bytes <= kAllNameBytesMax;
+    return series_count + count <= names.series_max && name_bytes + bytes <= name_bytes_max;
   };
   // Far from the limits no name need be looked up, which costs a cache miss or two.
   uint64_t added_bytes = 0;

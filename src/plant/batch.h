@@ -13,8 +13,14 @@
 namespace weir {
 
 inline constexpr size_t kDatabaseBytesMax = 255;
-// Of all of a plant's names together. Part of the log's format, since every node must judge alike.
-inline constexpr uint64_t kAllNameBytesMax = uint64_t{256} << 20;
+// Part of the log's format: the limit of an entry that states none.
+inline constexpr uint64_t kNameBytesMaxByDefault = uint64_t{256} << 20;
+
+// Of the whole plant. They travel with each batch, so that nodes with other settings judge alike.
+struct NameLimits {
+  uint64_t series_max = std::numeric_limits<SeriesId>::max();
+  uint64_t name_bytes_max = kNameBytesMaxByDefault;
+};
 
 // A series within one batch: by its id, or by a name that the batch carries.
 struct SeriesRef {
@@ -24,10 +30,8 @@ struct SeriesRef {
 
 class BatchWriter {
  public:
-  // The batch is void if, at its place in the log, its names take the plant past `series_max`.
-  explicit BatchWriter(std::string_view db,
-                       uint64_t series_max = std::numeric_limits<SeriesId>::max())
-      : db_(db), series_max_(series_max) {}
+  // The batch is void if, at its place in the log, its names take the plant past `limits`.
+  explicit BatchWriter(std::string_view db, NameLimits limits = {}) : db_(db), limits_(limits) {}
 
   // `key` is canonical, and `field` unescaped. A repeated name is carried once.
   SeriesRef name(std::string_view key, std::string_view field);
@@ -36,6 +40,7 @@ class BatchWriter {
   void add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits);
   void add_text(SeriesRef series, int64_t time_ns, std::string_view text);
 
+  const NameLimits& limits() const { return limits_; }
   uint64_t row_count() const { return row_count_; }
   uint64_t row_bytes() const { return rows_size_; }
   uint64_t text_count() const { return text_indexes_.size(); }
@@ -47,7 +52,7 @@ class BatchWriter {
 
  private:
   std::string db_;
-  uint64_t series_max_;
+  NameLimits limits_;
   absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
   absl::flat_hash_map<std::string, uint64_t> text_indexes_;
   std::string names_;
@@ -63,7 +68,7 @@ class BatchWriter {
 // `unavailable` if the batch's names do not fit beside the first `series_count` of `catalog`, which
 // have `name_bytes`. They fitted when it was parsed, so another write has taken the room since.
 Status check_room(std::string_view batch, const Catalog& catalog, SeriesId series_count,
-                  uint64_t name_bytes);
+                  uint64_t name_bytes, uint64_t name_bytes_max);
 
 // Appends a batch's samples to `rows`, without positions. The log has registered `series_count`
 // series so far; further ones are counted there, and added to `catalog` unless it is ahead. A

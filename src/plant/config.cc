@@ -15,7 +15,10 @@ const Setting<Duration> kScrubPeriod{
     "plant.scrub_period", "168h", "Each stored byte is read and checked this often; 0 is never."};
 const Setting<uint64_t> kSeriesMax{"plant.series_max", "1000000",
                                    "Lines that would add series beyond this many are refused."};
+const Setting<uint64_t> kNamesMb{"plant.names_mb", "256",
+                                 "The MiB that all series' names may take, in each node's memory."};
 
+constexpr uint64_t kNamesMbLimit = 2048;
 constexpr uint64_t kSeriesMaxLimit = 16'000'000;
 
 }  // namespace
@@ -32,6 +35,10 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
   if (options.series_max == 0 || options.series_max > kSeriesMaxLimit) {
     return invalid("{} must be from 1 to {}", settings.where(kSeriesMax.key()), kSeriesMaxLimit);
   }
+  if (settings.get(kNamesMb) == 0 || settings.get(kNamesMb) > kNamesMbLimit) {
+    return invalid("{} must be from 1 to {}", settings.where(kNamesMb.key()), kNamesMbLimit);
+  }
+  options.name_bytes_max = settings.get(kNamesMb) << 20;
   if (node.peers.size() != 1 && node.peers.size() != 3) {
     return invalid("a plant has three nodes (or one), but `peers` lists {}", node.peers.size());
   }

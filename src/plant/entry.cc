@@ -6,7 +6,14 @@ namespace weir {
 namespace {
 
 // A kind's layout and meaning never change; a new version of one is a new kind.
-enum class Kind : uint8_t { samples = 1, tick = 2, note = 3, act = 4 };
+enum class Kind : uint8_t {
+  samples = 1,
+  tick = 2,
+  note = 3,
+  act = 4,
+  sealed = 5,
+  samples_with_limit = 6
+};
 
 template <class T>
 SharedBytes encode_as(Kind kind, const T& value) {
@@ -23,6 +30,9 @@ Result<PlantEntry> decode_as(std::string_view bytes) {
 
 SharedBytes encode_entry(const BatchWriter& batch) {
   std::string payload = wire::encode(Kind::samples);
+  if (batch.name_count() > 0 && batch.limits().name_bytes_max != kNameBytesMaxByDefault) {
+    payload = wire::encode(Kind::samples_with_limit) + wire::encode(batch.limits().name_bytes_max);
+  }
   batch.append_to(payload);
   return share(std::move(payload));
 }
@@ -30,6 +40,7 @@ SharedBytes encode_entry(const BatchWriter& batch) {
 SharedBytes encode_entry(const Tick& tick) { return encode_as(Kind::tick, tick); }
 SharedBytes encode_entry(const Note& note) { return encode_as(Kind::note, note); }
 SharedBytes encode_entry(const Act& act) { return encode_as(Kind::act, act); }
+SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, sealed); }
 
 Result<PlantEntry> decode_entry(std::string_view payload) {
   if (payload.empty()) return corrupt("an empty entry");
@@ -44,6 +55,13 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
       return decode_as<Note>(rest);
     case Kind::act:
       return decode_as<Act>(rest);
+    case Kind::sealed:
+      return decode_as<Sealed>(rest);
+    case Kind::samples_with_limit: {
+      ByteReader in(rest);
+      const uint64_t name_bytes_max = in.varint();
+      return PlantEntry(Samples{in.rest(), name_bytes_max});
+    }
   }
   return too_new("an entry of kind {}, which this release does not know", static_cast<int>(kind));
 }

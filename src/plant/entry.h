@@ -30,17 +30,25 @@ struct Act {
   std::optional<Note> note;
 };
 
+// A node has merged the seal that ends at `last`. The first such entry decides that file's bytes.
+struct Sealed {
+  Position last;
+  uint64_t fingerprint = 0;
+};
+
 // A batch, as it lies in an entry's payload.
 struct Samples {
   std::string_view batch;
+  uint64_t name_bytes_max = kNameBytesMaxByDefault;  // of the whole plant
 };
 
-using PlantEntry = std::variant<Samples, Tick, Note, Act>;
+using PlantEntry = std::variant<Samples, Tick, Note, Act, Sealed>;
 
 SharedBytes encode_entry(const BatchWriter& batch);
 SharedBytes encode_entry(const Tick& tick);
 SharedBytes encode_entry(const Note& note);
 SharedBytes encode_entry(const Act& act);
+SharedBytes encode_entry(const Sealed& sealed);
 
 // `too_new` for a kind that a later release has added. The result points into `payload`.
 Result<PlantEntry> decode_entry(std::string_view payload);

@@ -27,6 +27,19 @@ TEST(PlantFormat, TheDocumentedBatchIsWrittenAndRead) {
   EXPECT_EQ(rows.texts.at(rows.bits[1]), "ok");
 }
 
+TEST(PlantFormat, ABatchWithALimitOnNamesOpens) {
+  const std::string entry = golden("plant-samples-2.bin");
+  const Samples samples = std::get<Samples>(*decode_entry(entry));
+  EXPECT_EQ(samples.name_bytes_max, 1 << 20);
+  EXPECT_EQ(samples.batch, golden("plant-samples-1.bin").substr(1));
+}
+
+TEST(PlantFormat, ASealsFingerprintIsWrittenAndRead) {
+  const std::string entry = golden("plant-sealed-1.bin");
+  EXPECT_EQ(*encode_entry(Sealed{{150}, 12345}), entry);
+  EXPECT_EQ(std::get<Sealed>(*decode_entry(entry)).fingerprint, 12345);
+}
+
 TEST(PlantFormat, AnActOfVersion1Opens) {
   const Act act = std::get<Act>(*decode_entry(golden("plant-act-1.bin")));
   EXPECT_EQ(act.actor + act.action + act.detail, "anndeletex");

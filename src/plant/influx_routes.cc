@@ -54,6 +54,7 @@ class WriteHandler {
     uint64_t row_count = 0;
     uint64_t refused_lines = 0;
     std::string refusals;
+    bool is_back_fill = false;
   };
 
   Status write(HttpRequest& request) {
@@ -65,7 +66,13 @@ class WriteHandler {
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
       WEIR_TRY(request.check_still_wanted());
-      WEIR_TRY(save_entry(runtime_, plant_, prepared.entry, request.arrived_at));
+      WEIR_TRY(await<Status>(
+          runtime_, kOutcomeTimeout,
+          [&plant = plant_, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
+           arrived_at = request.arrived_at](auto reply) {
+            const Status admitted = is_back_fill ? plant.admit_back_fill(entry->size()) : ok();
+            admitted.ok() ? plant.write(entry, std::move(reply), arrived_at) : reply(admitted);
+          }));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
     }
@@ -82,7 +89,7 @@ class WriteHandler {
     WEIR_ASSIGN(ParsedWrite parsed,
                 plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
     return Prepared{encode_entry(parsed.batch), parsed.batch.row_count(), parsed.refused_lines,
-                    std::move(parsed.refusals)};
+                    std::move(parsed.refusals), parsed.is_back_fill()};
   }
 
   Runtime& runtime_;

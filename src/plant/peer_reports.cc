@@ -37,6 +37,25 @@ const NodeReport* PeerReports::fresh(const NodeName& peer) const {
   return &*heard->second.report;
 }
 
+const NodeName* PeerReports::holder_of_seal(Position last) const {
+  for (const NodeName& peer : peers_) {
+    const NodeReport* report = fresh(peer);
+    if (report == nullptr || report->role == LogRole::gated || report->role == LogRole::stopped) {
+      continue;  // it may have another history
+    }
+    if (report->sealed >= last) return &peer;
+  }
+  return nullptr;
+}
+
+bool PeerReports::has_listened() const {
+  return environment_.runtime.now() - started_at_ > kFreshFor ||
+         std::ranges::all_of(peers_, [this](const NodeName& peer) {
+           const NodeReport* report = fresh(peer);
+           return report != nullptr && report->role != LogRole::gated;
+         });
+}
+
 Status PeerReports::check_only_at(const NodeName& peer, const std::string& url) const {
   const Duration since = environment_.runtime.now() - kFreshFor;
   if (started_at_ >= since) return refused("{} may be running; try again in 3 s", peer);

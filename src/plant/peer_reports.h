@@ -17,10 +17,12 @@ struct NodeReport {
   LogRole role = LogRole::gated;
   Boundary floor;
   Position sealed;
+  std::map<Position, uint64_t> overruled_files;  // see SealAgreement
   RetentionReport retention;
   Registers registers;
   bool outbox_writable = false;
   DiskSpace disk;
+  bool has_room_for_back_fill = false;
   uint64_t refused_writes = 0;
   uint64_t refused_lines = 0;
   uint64_t evicted_spans = 0;
@@ -39,6 +41,10 @@ class PeerReports {
   void broadcast(const NodeReport& own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
+  // A peer that is in step, and has the files up to `last`. Null if there is none.
+  const NodeName* holder_of_seal(Position last) const;
+  // Whether every peer that runs has had the time to report since this node started.
+  bool has_listened() const;
   // Refuses if a node of that name has reported from another URL than `url` in the last 3 s, or if
   // this node has listened for less than that.
   Status check_only_at(const NodeName& peer, const std::string& url) const;

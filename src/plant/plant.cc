@@ -6,8 +6,6 @@ namespace weir {
 namespace {
 
 constexpr Duration kQuorumPatience = 3s;
-// Room for the log of a whole seal, and for that seal's file.
-constexpr uint64_t kDiskReserveBytes = uint64_t{1} << 30;
 // The store's view of the disk is a moment old.
 constexpr Duration kEvictionInterval = 2s;
 // Writes wait during a hand-over, so one that fails is not tried again at once.
@@ -30,6 +28,8 @@ Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Repl
       replica_(std::move(replica)),
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
       catalog_(replica_->store().catalog()),
+      names_(catalog_),
+      disk_room_(environment.runtime, replica_->store(), options_.sender.budget),
       leader_known_at_(environment.runtime.now()),
       tick_closed_at_(leader_known_at_) {}
 
@@ -45,12 +45,37 @@ void Plant::start(RegisterListener listener) {
 
 Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
   options.series_max = options_.series_max;
-  options.name_bytes_left = kAllNameBytesMax - std::min(kAllNameBytesMax, catalog_.name_bytes());
+  options.name_bytes_max = options_.name_bytes_max;
+  options.census = &names_;
   return parse_write(body, options, catalog_, spellings_);
 }
 
 void Plant::write(SharedBytes entry, Callback<Status> done, std::optional<Duration> arrived_at) {
   replica_->submit(std::move(entry), std::move(done), arrived_at);
+}
+
+// This node must have room, since only it knows what it has just let in. So must one peer, for a
+// quorum.
+Status Plant::admit_back_fill(uint64_t entry_bytes) {
+  const PeerReports& reports = replica_->reports();
+  const auto is_cramped = [&](const NodeName& peer) {
+    const NodeReport* report = reports.fresh(peer);
+    return report != nullptr && !report->has_room_for_back_fill;
+  };
+  const auto has_room = [&](const NodeName& peer) {
+    return reports.fresh(peer) && !is_cramped(peer);
+  };
+  const bool peers_object = std::ranges::any_of(reports.peers(), is_cramped) &&
+                            std::ranges::none_of(reports.peers(), has_room);
+  if (peers_object || !disk_room_.fits_back_fill(entry_bytes)) {
+    back_fill_held_at_ = environment_.runtime.now();
+    return unavailable(
+        "the room that is left on the disks is kept for live data, and most of these "
+        "samples are over {} from now; nothing was saved",
+        format_duration(kBackFillAge));
+  }
+  disk_room_.note_back_fill(entry_bytes);
+  return ok();
 }
 
 void Plant::read(Callback<Result<SnapshotPtr>> done) {
@@ -199,6 +224,9 @@ void Plant::keep_house() {
     close_tick([] {});
   }
   replica_->heed_retention();
+  replica_->seal_agreement().replace_overruled_files();
+  names_.count_some();
+  disk_room_.measure(log_time());
   evict_if_full();
   evict_if_beyond_repair();
   yield_if_evicted();
@@ -227,12 +255,9 @@ void Plant::evict(const SpanHeader& span, std::string_view why) {
 
 // What is younger than the outage budget is never given up: writes get 503 instead.
 void Plant::evict_if_full() {
-  const DiskSpace disk = replica_->store().stats().disk;
-  if (disk.free_bytes >= std::min(kDiskReserveBytes, disk.total_bytes / 10)) return;
+  if (!disk_room_.is_nearly_full()) return;
   const SpanPtr oldest = next_to_evict();
-  const Budget& budget = options_.sender.budget;
-  if (oldest &&
-      log_time() - oldest->header().last.log_time >= budget.outage + 2 * budget.catch_up) {
+  if (oldest && disk_room_.may_drop(oldest->header(), log_time())) {
     evict(oldest->header(), "the disk is nearly full");
   }
 }

@@ -10,6 +10,7 @@
 #include <atomic>
 
 #include "link/send/sender.h"
+#include "plant/disk_room.h"
 #include "plant/replica.h"
 #include "plant/write_request.h"
 
@@ -22,6 +23,7 @@ struct PlantOptions {
   ReplicaOptions replica;  // when it seals is taken from the sender's budget
   SenderOptions sender;
   uint64_t series_max = 1'000'000;
+  uint64_t name_bytes_max = kNameBytesMaxByDefault;
   std::string own_url;  // of this node's peer port, by its own config
 };
 
@@ -51,6 +53,8 @@ class Plant final : private SenderHost {
   // As Replica::submit.
   void write(SharedBytes entry, Callback<Status> done,
              std::optional<Duration> arrived_at = std::nullopt);
+  // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
+  Status admit_back_fill(uint64_t entry_bytes);
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
   // As Replica::read.
   void read(Callback<Result<SnapshotPtr>> done);
@@ -110,6 +114,9 @@ class Plant final : private SenderHost {
   std::unique_ptr<Replica> replica_;
   Sender sender_;
   const Catalog& catalog_;
+  NameCensus names_;
+  DiskRoom disk_room_;
+  std::optional<Duration> back_fill_held_at_;
   Spellings spellings_;
   WriteCounters counters_;
   RegisterListener register_listener_;

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kDownAfter = 5s;
 constexpr Duration kEvictionAlarmFor = 24h;
+constexpr Duration kBackFillAlarmFor = 1min;
 
 }  // namespace
 
@@ -35,6 +36,22 @@ std::vector<Alarm> Plant::own_alarms() const {
                       "Look for a collector that puts a changing value in a tag, or raise "
                       "plant.series_max."});
   }
+  if (catalog_.name_bytes() >= options_.name_bytes_max / 5 * 3) {
+    const NameCensus::Largest largest = names_.largest();
+    alarms.push_back(
+        {"names_limit",
+         fmt::format(
+             "names take {}% of their {} MiB, and those of '{:.80}' take {}%; its new series "
+             "are refused at 80% in all, and any other at 100%",
+             catalog_.name_bytes() * 100 / options_.name_bytes_max, options_.name_bytes_max >> 20,
+             largest.measurement, largest.name_bytes * 100 / options_.name_bytes_max),
+         "Look for a collector that puts a changing text in a tag, then raise plant.names_mb."});
+  }
+  if (back_fill_held_at_ && environment_.runtime.now() - *back_fill_held_at_ < kBackFillAlarmFor) {
+    alarms.push_back(
+        {"back_fill_held", "writes of old samples get 503, to keep room on the disks for live data",
+         "Add disk space, or go on with the back-fill once the outage budget has passed."});
+  }
   return alarms;
 }
 
@@ -50,10 +67,12 @@ NodeReport Plant::own_report() const {
           .role = role(),
           .floor = replica_->store().floor(),
           .sealed = replica_->store().sealed().position,
+          .overruled_files = replica_->seal_agreement().overruled_files(),
           .retention = replica_->store().retention_control().report(),
           .registers = replica_->registers(),
           .outbox_writable = sender_.outbox_writable(),
           .disk = replica_->store().stats().disk,
+          .has_room_for_back_fill = disk_room_.fits_back_fill(0),
           .refused_writes = counters_.refused_writes,
           .refused_lines = counters_.refused_lines,
           .evicted_spans = evicted_spans_,

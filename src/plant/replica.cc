@@ -72,6 +72,11 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
                std::bind_front(&Replica::hear, this)),
       seals_(environment.runtime, *store_, exchange_, reports_, options_.seal_interval,
              std::bind_front(&Replica::note_disagreement, this)),
+      agreement_(environment.runtime, *store_, exchange_, reports_,
+                 [this](SharedBytes entry, Callback<Status> done) {
+                   submit(std::move(entry), std::move(done));
+                   regulate();
+                 }),
       log_(environment, options_.log, *this),
       registers_(std::move(checkpoint.registers)),
       checkpointed_(checkpoint.sealed) {
@@ -82,12 +87,15 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
 
 void Replica::start(Listener listener) {
   listener_ = std::move(listener);
-  for (const auto& [name, value] : registers_.values) listener_.register_changed(name, value.bytes);
+  for (const auto& [name, value] : registers_.values) register_changed(name, value.bytes);
   store_->on_change(lifetime_.guard([this] {
     spans_.release_waiters();
     checkpoint_if_due();
     regulate();
   }));
+  if (!reports_.peers().empty()) {
+    store_->approve_seals_with(std::bind_front(&SealAgreement::approve, &agreement_));
+  }
   store_->start();
   exchange_.attach(*store_, reports_.peers());
   environment_.transport.listen(
@@ -167,6 +175,7 @@ void Replica::apply(const CommittedEntry& entry) {
     outcome = apply_to_history(entry, nullptr);
   } else if (const Result<PlantEntry> decoded = decode_entry(*entry.payload); decoded.ok()) {
     apply_to_registers(entry.position, *decoded);
+    if (const Sealed* sealed = std::get_if<Sealed>(&*decoded)) agreement_.applied(*sealed);
     outcome = apply_to_history(entry, &*decoded);
   } else {
     outcome = decoded.status();
@@ -199,8 +208,13 @@ void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
   const Note* note = std::get_if<Note>(&decoded);
   if (const Act* act = std::get_if<Act>(&decoded); act != nullptr && act->note) note = &*act->note;
   if (note != nullptr && registers_.set(note->name, {position, note->value})) {
-    listener_.register_changed(note->name, note->value);
+    register_changed(note->name, note->value);
   }
+}
+
+void Replica::register_changed(const std::string& name, const std::string& value) {
+  if (name.starts_with(kSealPrefix)) return agreement_.overruled(name, value);
+  listener_.register_changed(name, value);
 }
 
 // A peer may have come back with a history that the others have given up, whose positions would
@@ -226,7 +240,7 @@ bool Replica::ask_around_for_registers(Position target) {
 
 void Replica::merge_registers(const Registers& theirs) {
   for (const std::string& name : registers_.merge(theirs)) {
-    listener_.register_changed(name, registers_.values[name].bytes);
+    register_changed(name, registers_.values[name].bytes);
   }
 }
 
@@ -244,7 +258,8 @@ void Replica::regulate() {
   const uint64_t allowed =
       spans_.open_seal_bytes() +
       std::clamp(spans_.last_seal_bytes() / 3 * 4, kUnmergedBytesMin, kUnmergedBytesMax);
-  const bool merging = store_->sealed().position < spans_.last_seal();
+  // A seal that is merged already needs the log to go on.
+  const bool merging = store_->sealed().position < spans_.last_seal() && !agreement_.awaits_log();
   const bool pause = !failure().ok() || spans_.waiting_bytes() > kWaitingBytesMax ||
                      (merging && store_->stats().live_bytes > allowed);
   if (pause != std::exchange(paused_, pause)) log_.pause_applying(pause);

@@ -6,6 +6,7 @@
 
 #include "consensus/replicated_log.h"
 #include "plant/peer_reports.h"
+#include "plant/seal_agreement.h"
 #include "plant/seal_copier.h"
 #include "plant/span_maker.h"
 #include "store/exchange/exchange.h"
@@ -57,6 +58,7 @@ class Replica final : private ReplicatedLog::Application {
   const ReplicatedLog& log() const { return log_; }
   PeerReports& reports() { return reports_; }
   const PeerReports& reports() const { return reports_; }
+  SealAgreement& seal_agreement() { return agreement_; }
   const Registers& registers() const { return registers_; }
   // Up to here a restart needs no entry of the log.
   Position checkpointed() const { return checkpointed_.position; }
@@ -81,6 +83,7 @@ class Replica final : private ReplicatedLog::Application {
 
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
   void apply_to_registers(Position position, const PlantEntry& decoded);
+  void register_changed(const std::string& name, const std::string& value);
   void hear(const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
@@ -100,6 +103,7 @@ class Replica final : private ReplicatedLog::Application {
   SpanMaker spans_;
   PeerReports reports_;
   SealCopier seals_;
+  SealAgreement agreement_;
   ReplicatedLog log_;
   Listener listener_;
   std::optional<StateMachine> machine_;

@@ -1,3 +1,4 @@
+#include "base/wire.h"
 #include "plant/test_substation.h"
 #include "span/reader.h"
 
@@ -17,6 +18,79 @@ TEST_F(Substation, AllNodesMakeTheSameSealedBytesAndTrimTheirLogs) {
       EXPECT_EQ(**spans[i]->bytes(), **expected[i]->bytes());
     }
     EXPECT_GT(node.plant->replica().log().status().first.value, writes / 2);
+  }
+}
+
+std::vector<uint64_t> fingerprints_of(const Store& store) {
+  std::vector<uint64_t> fingerprints;
+  for (const SpanPtr& span : store.spans_after({})) fingerprints.push_back(span->fingerprint());
+  return fingerprints;
+}
+
+TEST_F(Substation, ANodeWhoseSealHasOtherBytesTakesAPeersInstead) {
+  Node& odd = leader();
+  Replica& replica = odd.plant->replica();
+  std::vector<bool> verdicts;
+  // It merges so slowly that a follower's bytes come first, and its own are others.
+  replica.store().approve_seals_with([&](Position last, uint64_t own, Callback<bool> verdict) {
+    odd.machine.after(3s, [&, last, own, verdict = std::move(verdict)]() mutable {
+      replica.seal_agreement().approve(last, own + 1,
+                                       [&, verdict = std::move(verdict)](bool won) mutable {
+                                         verdicts.push_back(won);
+                                         verdict(won);
+                                       });
+    });
+  });
+  ASSERT_EQ(write(odd, "m", 1, 1), ok());
+  scheduler.run_for(15s);
+  EXPECT_THAT(verdicts, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(false)));
+  EXPECT_EQ(replica.store().sealed(), replica.store().applied());
+  EXPECT_EQ(fingerprints_of(replica.store()), fingerprints_of(follower().plant->replica().store()));
+}
+
+TEST_F(Substation, AnOverruledFileIsGivenUpOnlyOnceAPeerHasTheRightOne) {
+  ASSERT_EQ(write(leader(), "m", 1, 1), ok());
+  scheduler.run_for(5s);
+  Node& node = follower();
+  Replica& replica = node.plant->replica();
+  const Position last = replica.store().sealed().position;
+  const SpanPtr own = replica.store().spans_after(last - 1).at(0);
+  replica.seal_agreement().overruled(fmt::format("seal/{}", last), wire::encode(uint64_t{1}));
+  scheduler.run_for(5s);
+  EXPECT_EQ(replica.store().spans_after(last - 1).at(0), own);
+
+  const NodeReport claim{.role = LogRole::follower, .overruled_files = {{last, 1}}};
+  leader().machine.send(node.machine.self(), "plant", wire::encode(claim));
+  ASSERT_TRUE(scheduler.run_until(
+      [&] {
+        replica.seal_agreement().replace_overruled_files();
+        return replica.store().stats().damaged_spans == 1;
+      },
+      1s));
+  scheduler.run_for(10s);
+  EXPECT_NE(replica.store().spans_after(last - 1).at(0), own);
+  EXPECT_EQ(read(node), saved);
+}
+
+TEST_F(Substation, AFingerprintThatNoNodeCanMatchIsOverruled) {
+  ASSERT_EQ(write(leader(), "m", 1, 1), ok());
+  scheduler.run_for(5s);
+  const Position before = leader().plant->replica().store().sealed().position;
+  // As if a node had merged the next seal in another way, and died.
+  const Position next = leader().plant->replica().log().status().last;
+  for (Position last = next; last < next + 20; ++last) {
+    for (Node& node : nodes) node.plant->replica().seal_agreement().applied({last, 1});
+  }
+  ASSERT_EQ(write(leader(), "m", 2, 2), ok());
+  scheduler.run_for(8s);
+  for (Node& node : nodes) EXPECT_EQ(node.plant->replica().store().sealed().position, before);
+  scheduler.run_for(8s);
+  const Store& leaders = leader().plant->replica().store();
+  EXPECT_EQ(leaders.sealed(), leaders.applied());
+  for (Node& node : nodes) {
+    EXPECT_EQ(fingerprints_of(node.plant->replica().store()), fingerprints_of(leaders));
+    EXPECT_EQ(node.plant->replica().seal_agreement().overruled_files().size(), 1);
+    EXPECT_EQ(read(node), saved);
   }
 }
 

@@ -24,8 +24,7 @@ void mount_retention_route(Host& host, Plant& plant);
 // On the loop: where `node` has its peer port now.
 std::string peer_url(const Host& host, const Plant& plant, const NodeName& node);
 
-// These block until the entry is saved, or has expired. See Plant::write.
-Status save_entry(Runtime& runtime, Plant& plant, SharedBytes entry, Duration asked_at);
+// Blocks until `act` is saved, or has expired.
 Status save_act(Runtime& runtime, Plant& plant, const Act& act);
 
 }  // namespace weir

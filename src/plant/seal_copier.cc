@@ -47,15 +47,8 @@ void SealCopier::poll() {
   if (closed_at_.empty()) return;
   runtime_.after(kPollInterval, polling_.guard([this] { poll(); }));
   if (!holds() || copying_) return;
-  for (const NodeName& peer : reports_.peers()) {
-    const NodeReport* report = reports_.fresh(peer);
-    if (report == nullptr || report->role == LogRole::gated || report->role == LogRole::stopped) {
-      continue;  // it may have another history
-    }
-    if (report->sealed >= closed_at_.begin()->first) {
-      return copy_from(peer, closed_at_.begin()->first);
-    }
-  }
+  const Position oldest = closed_at_.begin()->first;
+  if (const NodeName* holder = reports_.holder_of_seal(oldest)) copy_from(*holder, oldest);
 }
 
 void SealCopier::copy_from(const NodeName& peer, Position through) {

@@ -43,7 +43,7 @@ Result<std::optional<ClosedTick>> StateMachine::apply(const CommittedEntry& entr
 Result<bool> StateMachine::take(const Samples& samples, const CommittedEntry& /*entry*/) {
   SeriesId& series_count = open_.contents.header.series_after;
   const SeriesId first_new = series_count;
-  WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_));
+  WEIR_TRY(check_room(samples.batch, catalog_, series_count, name_bytes_, samples.name_bytes_max));
   WEIR_TRY(apply_batch(samples.batch, catalog_, series_count, open_.rows));
   count_names_from(first_new);
   tick_bytes_ += samples.batch.size();
@@ -56,6 +56,10 @@ Result<bool> StateMachine::take(const Tick& tick, const CommittedEntry& /*entry*
 }
 
 Result<bool> StateMachine::take(const Note& /*note*/, const CommittedEntry& /*entry*/) {
+  return false;
+}
+
+Result<bool> StateMachine::take(const Sealed& /*sealed*/, const CommittedEntry& /*entry*/) {
   return false;
 }
 

@@ -49,6 +49,7 @@ class StateMachine {
   Result<bool> take(const Samples& samples, const CommittedEntry& entry);
   Result<bool> take(const Tick& tick, const CommittedEntry& entry);
   Result<bool> take(const Note& note, const CommittedEntry& entry);
+  Result<bool> take(const Sealed& sealed, const CommittedEntry& entry);
   Result<bool> take(const Act& act, const CommittedEntry& entry);
   void count_names_from(SeriesId first);
   bool begin_epoch(const CommittedEntry& entry);

@@ -18,7 +18,7 @@ class RequestParser {
         catalog_(catalog),
         spellings_(spellings),
         finder_(catalog, spellings),
-        parsed_{BatchWriter(options.db, options.series_max)} {}
+        parsed_{BatchWriter(options.db, {options.series_max, options.name_bytes_max})} {}
 
   Result<ParsedWrite> parse(std::string_view body) && {
     for (LineReader lines(body, options_.unit_ns, options_.now_ns); lines.next(line_);) {
@@ -107,9 +107,22 @@ class RequestParser {
         return too_large("one request's new series may have {} MiB of names",
                          kNewNameBytesMax >> 20);
       }
-      if (bytes > options_.name_bytes_left) return invalid("the plant has no room for more names");
+      WEIR_TRY(check_name_room(key, catalog_.name_bytes() + bytes));
     }
     return ok();
+  }
+
+  Status check_name_room(std::string_view key, uint64_t all_bytes) const {
+    if (all_bytes > options_.name_bytes_max) {
+      return invalid("the plant has no room for more names; see plant.names_mb");
+    }
+    NameCensus* census = options_.census;
+    if (census == nullptr || all_bytes <= NameCensus::open_to_all(options_.name_bytes_max))
+      return ok();
+    while (!census->count_some()) {
+    }
+    if (census->largest().measurement != measurement_of(key)) return ok();
+    return invalid("this measurement has used up its room for names; see plant.names_mb");
   }
 
   // Valid until the next call.
@@ -120,6 +133,10 @@ class RequestParser {
   }
 
   void add_rows() {
+    const int64_t age_ns = kBackFillAge.count();
+    if (line_.time_ns < options_.now_ns - age_ns || line_.time_ns > options_.now_ns + age_ns) {
+      parsed_.old_rows += refs_.size();
+    }
     for (size_t i = 0; i < refs_.size(); ++i) {
       const Line::Field& field = line_.fields[i];
       if (field.type != ValueType::string) {

@@ -4,7 +4,9 @@
 #include <string>
 #include <string_view>
 
+#include "base/time.h"
 #include "plant/batch.h"
+#include "plant/name_census.h"
 #include "plant/series_finder.h"
 
 namespace weir {
@@ -16,7 +18,8 @@ struct WriteOptions {
   // Lines that would take the plant past these are refused. Requests that are in flight together
   // do not see each other's new series, so the log checks again.
   uint64_t series_max = 1'000'000;
-  uint64_t name_bytes_left = kAllNameBytesMax;
+  uint64_t name_bytes_max = kNameBytesMaxByDefault;
+  NameCensus* census = nullptr;  // if set, keeps the last of the room from the largest measurement
 };
 
 // A request is saved whole, so each node holds all of it at once: several copies of its batch, and
@@ -28,10 +31,15 @@ inline constexpr uint64_t kRequestTextBytesMax = uint64_t{8} << 20;
 // Of the series that one request may introduce. A short line can name many long series.
 inline constexpr uint64_t kNewNameBytesMax = uint64_t{16} << 20;
 
+inline constexpr Duration kBackFillAge = 1h;
+
 struct ParsedWrite {
   BatchWriter batch;  // the good lines
   uint64_t refused_lines = 0;
-  std::string refusals;  // line and cause of the first few, as valid UTF-8
+  std::string refusals;   // line and cause of the first few, as valid UTF-8
+  uint64_t old_rows = 0;  // of the batch: those over kBackFillAge before `now_ns`, or as far after
+
+  bool is_back_fill() const { return old_rows > batch.row_count() / 2; }
 };
 
 // Fails only if nothing of the request can be kept, for a reason other than its lines.

@@ -112,6 +112,17 @@ RetentionSetting Store::retention() const {
 Catalog& Store::catalog() { return *state_->history->context().catalog; }
 void Store::append(const SpanPtr& span) { state_->history->newest().append(span); }
 void Store::hold_sealing(bool held) { state_->upkeep.merger().hold_sealing(held); }
+void Store::approve_seals_with(SealApprover approve) {
+  state_->upkeep.merger().approve_seals_with(std::move(approve));
+}
+
+void Store::discard_file(Position last) {
+  const auto found = state_->era().entries().find(last);
+  if (found == state_->era().entries().end() || !found->second.stored.file) return;
+  const Stored stored = found->second.stored;
+  state_->history->newest().condemn(stored);
+}
+
 void Store::pin_after(Position position) { state_->upkeep.expiry().pin_after(position); }
 void Store::evict_oldest() { state_->upkeep.expiry().evict_oldest(); }
 

@@ -94,6 +94,10 @@ class Store {
 
   // While held, closed seals stay in memory, unless SpanExchange::copy_seals brings their files.
   void hold_sealing(bool held);
+  // Each seal that this store merges then waits for `approve`. One that is refused is merged again.
+  void approve_seals_with(SealApprover approve);
+  // Gives up the file that ends at `last`, which is then fetched from a peer as if it were damaged.
+  void discard_file(Position last);
 
   // Retention leaves every span that ends after `position`. Until the first call, a store without
   // a journal expires nothing.

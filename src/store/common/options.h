@@ -1,9 +1,12 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "base/ordinal.h"
+#include "base/runtime.h"
 #include "base/time.h"
 
 namespace weir {
@@ -40,6 +43,10 @@ struct RetentionReport {
   std::optional<RetentionRecord> in_force;
   bool has_rows = false;
 };
+
+// Says, at any later time, whether the merged seal that ends at `last` may become a file.
+using SealApprover =
+    std::function<void(Position last, uint64_t fingerprint, Callback<bool> verdict)>;
 
 struct StoreOptions {
   std::string source;

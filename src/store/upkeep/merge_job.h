@@ -8,10 +8,19 @@
 
 namespace weir::storage {
 
+struct MergedDraft {
+  Draft draft;
+  uint64_t fingerprint = 0;
+};
+
 struct MergeJob {
   // Blocks. A file is read back, decoded and compared with the inputs before it gets its name,
   // since from then on a restart removes them. If it differs, the error is `refused`.
   Result<Stored> perform(SegmentFolder& folder, const Catalog& catalog, const IdMap& ids) const;
+  // The same for a file, but stops short of naming it. The caller publishes or discards it.
+  Result<MergedDraft> make_draft(SegmentFolder& folder, const Catalog& catalog,
+                                 const IdMap& ids) const;
+  Range range() const { return {inputs.front().range().after, inputs.back().range().last}; }
 
   std::vector<Stored> inputs;
   SpanKind kind = SpanKind::sealed;  // a live merger is a bundle, and stays in memory

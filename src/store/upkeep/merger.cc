@@ -55,7 +55,11 @@ void Merger::seal() {
     const bool overdue = era.applied().seals > era.sealed().seals + 1;
     Lane lane = overdue ? context_.lanes.overdue_seal : context_.lanes.seal;
     if (slot != sealing_.begin()) lane.name += fmt::format("-{}", slot - sealing_.begin());
-    run(*slot, lane, *ingester, {std::move(spans)});
+    if (approve_) {
+      run_approved(*slot, lane, *ingester, {std::move(spans)});
+    } else {
+      run(*slot, lane, *ingester, {std::move(spans)});
+    }
     return seal();
   }
 }
@@ -117,14 +121,42 @@ void Merger::run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, Merge
         }
         return merged;
       },
-      lifetime_.guard([this, &slot, &ingester](const Result<Stored>& merged) {
-        slot.busy = false;
-        if (!merged.ok()) return note_failure(slot, merged.status());
-        if (merged->file) context_.disk_failure = ok();
-        ingester.change(
-            [&](Era& era) { merged->file ? era.replace(*merged) : era.add_bundle(*merged); });
-        begin_all();
+      then_install(slot, ingester));
+}
+
+void Merger::run_approved(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job) {
+  slot.busy = true;
+  const Range range = job.range();
+  const auto decide = [=, this, &slot, &ingester](const Draft& draft, bool approved) {
+    if (approved) {
+      return context_.runtime.offload(
+          lane, [=, folder = ingester.shelf()] { return folder->publish(draft, range); },
+          then_install(slot, ingester));
+    }
+    context_.runtime.on_lane(lane, [=, folder = ingester.shelf()] { folder->discard(draft); });
+    slot.busy = false;
+    slot.rest_until = context_.runtime.now() + kRestAfterFailure;
+  };
+  context_.runtime.offload(
+      lane,
+      [job = std::move(job), folder = ingester.shelf(), catalog = context_.catalog,
+       ids = ingester.era().ids()] { return job.make_draft(*folder, *catalog, *ids); },
+      lifetime_.guard([=, this, &slot, &ingester](const Result<MergedDraft>& merged) {
+        if (!merged.ok()) return then_install(slot, ingester)(merged.status());
+        approve_(range.last, merged->fingerprint,
+                 lifetime_.guard(std::bind_front(decide, merged->draft)));
       }));
+}
+
+Callback<const Result<Stored>&> Merger::then_install(WorkSlot& slot, SpanIngester& ingester) {
+  return lifetime_.guard([this, &slot, &ingester](const Result<Stored>& merged) {
+    slot.busy = false;
+    if (!merged.ok()) return note_failure(slot, merged.status());
+    if (merged->file) context_.disk_failure = ok();
+    ingester.change(
+        [&](Era& era) { merged->file ? era.replace(*merged) : era.add_bundle(*merged); });
+    begin_all();
+  });
 }
 
 void Merger::note_failure(WorkSlot& slot, const Status& failure) {

@@ -24,6 +24,7 @@ class Merger {
 
   // While held, closed seals stay in memory.
   void hold_sealing(bool held);
+  void approve_seals_with(SealApprover approve) { approve_ = std::move(approve); }
 
   // Raised once a merged file has failed its check.
   std::optional<Alarm> alarm() const;
@@ -35,6 +36,8 @@ class Merger {
   void compact();
   void thin();
   void run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job);
+  void run_approved(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job);
+  Callback<const Result<Stored>&> then_install(WorkSlot& slot, SpanIngester& ingester);
   void note_failure(WorkSlot& slot, const Status& failure);
 
   History& history_;
@@ -42,6 +45,7 @@ class Merger {
   const DiskSpace& disk_;
   const Expiry& expiry_;
   std::vector<WorkSlot> sealing_;
+  SealApprover approve_;
   bool sealing_held_ = false;
   Position sealing_through_;  // the end of the newest seal being merged
   WorkSlot bundling_;
