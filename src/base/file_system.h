@@ -50,6 +50,8 @@ class FileSystem {
   virtual Result<std::vector<std::string>> list(const std::string& folder) = 0;
   // A file, or a folder.
   virtual Status rename(const std::string& from, const std::string& to) = 0;
+  // Gives the file a second name, on the same volume, in place of any that is there.
+  virtual Status link(const std::string& from, const std::string& to) = 0;
   // A file, or a folder with all that it holds. A missing path is fine.
   virtual Status remove(const std::string& path) = 0;
   // Durably, with its parents. An existing folder is fine, but costs a sync too.

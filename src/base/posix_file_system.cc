@@ -120,6 +120,11 @@ class PosixFileSystem final : public FileSystem {
     return ::rename(from.c_str(), to.c_str()) == 0 ? ok() : failure("rename", from);
   }
 
+  Status link(const std::string& from, const std::string& to) override {
+    ::unlink(to.c_str());
+    return ::link(from.c_str(), to.c_str()) == 0 ? ok() : failure("link", from);
+  }
+
   Status remove(const std::string& path) override {
     std::error_code error;
     stdfs::remove_all(path, error);

@@ -34,6 +34,8 @@ struct Disk::Contents {
   std::string visible;
   std::string durable;
   std::vector<Change> unsynced;
+
+  uint64_t counted_in = 0;  // a file with two names takes its space once
 };
 
 class Disk::OpenFile final : public File {
@@ -149,6 +151,13 @@ Status Disk::rename_folder(const std::string& from, const std::string& to) {
   return ok();
 }
 
+Status Disk::link(const std::string& from, const std::string& to) {
+  WEIR_TRY(begin_change());
+  if (!names_.contains(from) || !has_folder(folder_of(to))) return not_found("no {}", from);
+  rebind({{to, names_.at(from)}});
+  return ok();
+}
+
 Status Disk::remove(const std::string& path) {
   WEIR_TRY(begin_change());
   const auto inside = [&](const std::string& other) {
@@ -227,7 +236,10 @@ void Disk::flip_bit(const std::string& path, uint64_t bit) {
 
 uint64_t Disk::used_bytes() const {
   uint64_t used = 0;
-  for (const auto& [path, contents] : names_) used += contents->visible.size();
+  const uint64_t count = ++counts_;
+  for (const auto& [path, contents] : names_) {
+    if (std::exchange(contents->counted_in, count) != count) used += contents->visible.size();
+  }
   return used;
 }
 

@@ -31,6 +31,7 @@ class Disk final : public FileSystem {
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override;
   Result<std::vector<std::string>> list(const std::string& folder) override;
   Status rename(const std::string& from, const std::string& to) override;
+  Status link(const std::string& from, const std::string& to) override;
   Status remove(const std::string& path) override;
   Status make_folder(const std::string& folder) override;
   Status sync_folder(const std::string& folder) override;
@@ -64,6 +65,7 @@ class Disk final : public FileSystem {
 
   Scheduler& scheduler_;
   bool frozen_ = false;
+  mutable uint64_t counts_ = 0;
   std::set<std::string> folders_;
   Names names_;
   Names durable_names_;

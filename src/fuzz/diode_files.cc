@@ -1,8 +1,10 @@
 // A diode file, as if its signature held, through to the spans that its packets make.
 
-#include "fake/machine.h"
+#include "fake/disk.h"
 #include "fuzz/target.h"
-#include "link/receive/reassembler.h"
+#include "link/format/diode_file.h"
+#include "link/receive/live_assembler.h"
+#include "link/receive/solver.h"
 #include "link/test_key.h"
 
 namespace weir::fuzz {
@@ -30,18 +32,26 @@ std::vector<std::string> files() {
   return {write_head("s01", manifest, {&key(), 1}) + shard + shard + shard};
 }
 
-void reassemble(std::vector<Packet> packets) {
+void solve(const std::vector<Packet>& packets) {
   fake::Scheduler scheduler(1);
-  fake::Network network(scheduler);
-  fake::Machine machine(network, "office");
-  machine.disk.faults.capacity_bytes = 1 << 20;
-  Reassembler reassembler(machine, machine.disk, {.folder = "/spool"},
-                          [](const SpanLabel& label, const SharedBytes& bytes, Task done) {
-                            WEIR_CHECK(bytes->size() == label.size_bytes);
-                            done();
-                          });
-  for (Packet& packet : packets) reassembler.add(std::move(packet));
-  scheduler.run_for(1s);
+  fake::Disk disk(scheduler);
+  Solver solver(disk, "/spool", 1 << 20);
+  WEIR_CHECK(solver.recover().ok());
+  LiveAssembler live;
+  for (const auto& [label, bytes] : packets) {
+    // The simulated disk has no sparse files.
+    const auto is_large = [](const Term& term) {
+      return term.span.size_bytes > 1 << 20 || term.span.stripe_bytes() > 1 << 20;
+    };
+    if (std::ranges::any_of(label.terms, is_large)) continue;
+    if (label.kind() == SpanKind::sealed) {
+      solver.add(label, *bytes);
+    } else if (const SharedBytes whole = live.add(label.terms[0], *bytes)) {
+      WEIR_CHECK(whole->size() == label.terms[0].span.size_bytes);
+    }
+  }
+  solver.solve(UINT64_MAX);
+  WEIR_CHECK(Solver(disk, "/spool", 1 << 20).recover().ok());
 }
 
 const Target kDiodeFile("diode_file", files, [](std::string_view file) {
@@ -51,8 +61,7 @@ const Target kDiodeFile("diode_file", files, [](std::string_view file) {
   if (head.rejection) return;
 
   const auto all = [](const PacketLabel&) { return true; };
-  Unpacked unpacked = unpack(head, file, all);
-  reassemble(std::move(unpacked.packets));
+  solve(unpack(head, file, all).packets);
 });
 
 }  // namespace

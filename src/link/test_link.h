@@ -1,8 +1,8 @@
 // One chain in virtual time: a stand-in plant, the relay's diode, and a receiver that puts what
-// arrives through the real reassembler into a real store.
+// arrives through the real solver into a real store.
 #pragma once
 
-#include "link/receive/reassembler.h"
+#include "link/receive/span_receiver.h"
 #include "link/test_key.h"
 #include "link/test_plant.h"
 #include "relay/diode.h"
@@ -16,23 +16,23 @@ class Receiver {
         store(Store::open(machine_.environment(),
                           {.source = kSource, .folder = "/office", .journal = true})
                   .value()),
-        reassembler(machine_, machine_.disk, {.folder = "/spool"},
-                    [this](const SpanLabel&, SharedBytes bytes, Task done) {
-                      offer(std::move(bytes), std::move(done));
-                    }) {
+        spans(machine_.environment(), *store, {.folder = "/spool"},
+              [](Range, const Result<Verdict>& verdict) {
+                WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
+              }) {
     store->start();
+    tick();
   }
 
   void take(std::string_view file) {
     const FileHead head = read_head(file, keyring_);
     if (head.rejection) return;
     newest = head.manifest;
-    const auto lacks = [&](const SpanLabel& span) { return store->wants(span.range, span.kind); };
-    Unpacked unpacked = unpack(head, file, [&](const PacketLabel& label) {
-      return lacks(label.terms[0].span) && reassembler.wants(label);
+    const Unpacked unpacked = unpack(head, file, [&](const PacketLabel& label) {
+      if (label.kind() == SpanKind::sealed) return spans.wants().wants(label);
+      return store->wants(label.terms[0].span.range, SpanKind::live);
     });
-    for (Packet& packet : unpacked.packets) reassembler.add(std::move(packet));
-    if (newest.counter % 16 == 0) reassembler.retain(lacks);
+    spans.take(PacketRun::of(unpacked.packets), {});
   }
 
   void offer(SharedBytes bytes, Task done) {
@@ -44,12 +44,17 @@ class Receiver {
   }
 
  private:
+  void tick() {
+    spans.tick(newest.counter > 0 ? &newest : nullptr);
+    machine_.after(100ms, [this] { tick(); });
+  }
+
   fake::Machine machine_;
   Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};
 
  public:
   std::unique_ptr<Store> store;
-  Reassembler reassembler;
+  SpanReceiver spans;
   Manifest newest;
 };
 

@@ -32,11 +32,15 @@ struct Destination {
   bool stopped = false;
 
   bool lacks(const PacketLabel& packet) const {
-    const Range range = packet.terms[0].span.range;
+    return std::ranges::any_of(packet.terms, [&](const Term& term) { return lacks(term.span); });
+  }
+
+  bool lacks(const SpanLabel& span) const {
+    const Range range = span.range;
     if (stopped) return false;
     // A replica that is still completing an earlier lineage counts in that one's positions.
     if (!holdings || holdings->era != holdings->breaks) return true;
-    const bool live = packet.kind() == SpanKind::live;
+    const bool live = span.kind == SpanKind::live;
     if (range.last <= holdings->applied) {
       return !live && std::ranges::any_of(holdings->damaged,
                                           [&](const Range& run) { return run.overlaps(range); });

@@ -45,7 +45,8 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       folder_(std::move(disk.folder)),
       options_(options),
       store_(std::move(disk.store)),
-      installer_(node.environment, *store_, folder_ + "/spool", options.spool_bytes_max,
+      installer_(node.environment, *store_,
+                 {folder_ + "/spool", options.spool_bytes_max, record.rulings},
                  [this](Range range) {
                    forks_.declare(fmt::format("a span of positions {} to {} does not continue it",
                                               range.after + 1, range.last));
@@ -123,6 +124,7 @@ void Replica::adopt(SourceRecord record) {
     if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
   }
   record_ = std::move(record);
+  installer_.receiver().set_generation(record_.rulings);
   forks_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
@@ -132,7 +134,8 @@ void Replica::adopt(SourceRecord record) {
 }
 
 void Replica::update_pause() {
-  installer_.pause(forked_ || record_.awaited || is_frozen() || state() == ReplicaState::leaving);
+  installer_.receiver().pause(forked_ || record_.awaited || is_frozen() ||
+                              state() == ReplicaState::leaving);
 }
 
 void Replica::start_next_lineage() {
@@ -171,10 +174,10 @@ void Replica::tick(bool may_open) {
   if (!is_frozen()) forks_.tick();
   heed_peers();
   start_next_lineage();
-  installer_.tick();
+  installer_.tick(manifests_.newest());
   mend();
-  chain_report_ =
-      diagnosis_.examine({*store_, manifests_, forks_.fork(), installer_.filling_after(), now()});
+  chain_report_ = diagnosis_.examine(
+      {*store_, manifests_, forks_.fork(), installer_.receiver().filling_after(), now()});
   chain_report_.successor = successor();
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }
@@ -194,7 +197,8 @@ void Replica::mend() {
     if (forked_ || record_.pending_break) holdings[peer].holdings.held.clear();
   }
   const Duration while_filling = quorum_read_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
-  repair_.tick(holdings, installer_.filling_after() && is_open() ? while_filling : kLivePatience);
+  repair_.tick(holdings,
+               installer_.receiver().filling_after() && is_open() ? while_filling : kLivePatience);
 }
 
 // Whether the file is of this chain's history.
@@ -222,7 +226,7 @@ void Replica::take(LiveDelivery delivery) {
                    if (replay.value_or(true) || is_frozen()) return;
                    const bool own = hear(delivery.manifest, delivery.file_bytes);
                    heed_peers();
-                   if (own) installer_.take_live(std::move(delivery.parcel.packets));
+                   if (own) installer_.receiver().take_live(delivery.parcel.packets);
                  });
 }
 
@@ -233,7 +237,10 @@ void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
                   done = std::move(done)](const Result<bool>& replay) mutable {
                    if (!replay.ok()) return done(unavailable("{}", message_of(replay.status())));
                    if (*replay || record_.retired_epochs.contains(epoch)) return done(Done{});
-                   installer_.take_bulk(std::move(packets), std::move(done));
+                   if (installer_.receiver().paused())
+                     return done(refused("{} is stopped, and takes no spans", store_->source()));
+                   installer_.receiver().take(PacketRun::of(packets),
+                                              [done = std::move(done)]() mutable { done(Done{}); });
                  });
 }
 

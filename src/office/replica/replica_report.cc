@@ -45,7 +45,7 @@ ReplicaReport Replica::report() const {
           .placement_version = record_.placement.version,
           .position = store_->position(),
           .holdings = store_->holdings(),
-          .at_rest = installer_.at_rest() && !node_.exchange.pulling(store_->source()),
+          .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
           .dissenters = dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,

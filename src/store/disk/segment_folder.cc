@@ -122,6 +122,14 @@ Result<Draft> SegmentFolder::begin_draft() {
   return draft;
 }
 
+Result<Draft> SegmentFolder::link_draft(const std::string& path) {
+  if (abandoned) return unavailable("the store is closed");
+  Draft draft{.path = fmt::format("{}/{}{}", folder_, ++serial_, kTemporarySuffix)};
+  WEIR_ASSIGN(draft.file, fs_.open(path, OpenMode::read));
+  WEIR_TRY(fs_.link(path, draft.path));
+  return draft;
+}
+
 void SegmentFolder::discard(const Draft& draft) { fs_.remove(draft.path).IgnoreError(); }
 
 Result<Stored> SegmentFolder::publish(const Draft& draft, Range range, uint64_t thinned) {

@@ -122,34 +122,52 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
 // Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
 // old one's rows would count as new. So the span that crosses it is looked up.
 void History::offer(SharedBytes bytes, SpanIngester::Done done) {
-  SpanIngester& ingester = newest();
+  screen([bytes] { return Span::open(bytes); },
+         [&ingester = newest(), bytes,
+          done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
+           refusal ? done(*std::move(refusal))
+                   : ingester.offer(std::move(bytes), Position{}, std::move(done));
+         });
+}
+
+void History::offer(SpanIngester& ingester, Draft draft, Range range, SpanIngester::Done done) {
+  screen([file = draft.file] { return Span::open(file); },
+         [this, &ingester, draft, range,
+          done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
+           if (&ingester != &newest()) refusal = Verdict::discard;
+           if (!refusal) return ingester.offer_seal(std::move(draft), range, std::move(done));
+           context_.runtime.on_lane(context_.lanes.files,
+                                    [folder = ingester.shelf(), draft] { folder->discard(draft); });
+           done(*std::move(refusal));
+         });
+}
+
+// Gives the outcome for a span that the newest era must not even see.
+void History::screen(absl::AnyInvocable<Result<SpanPtr>()> open,
+                     Callback<std::optional<Result<Verdict>>> then) {
   const Position parted = breaks_.empty() ? Position{} : breaks_.back().doubted_through;
   if (parted == Position{} || parted == Position{UINT64_MAX} ||
-      ingester.era().applied().position() > parted) {
-    return ingester.offer(std::move(bytes), Position{}, std::move(done));
+      newest().era().applied().position() > parted) {
+    return then(std::nullopt);
   }
   context_.runtime.offload(
       context_.lanes.live,
-      [bytes, parted, snapshot = snapshot(), shared_era = breaks_.back().shared_era,
-       whole = working_era() == breaks_.size()]() -> Result<std::optional<Verdict>> {
-        const Result<SpanPtr> span = Span::open(bytes);
+      [open = std::move(open), parted, snapshot = snapshot(),
+       shared_era = breaks_.back().shared_era,
+       whole = working_era() == breaks_.size()]() mutable -> std::optional<Result<Verdict>> {
+        const Result<SpanPtr> span = open();
         if (!span.ok() || !range_of((*span)->header()).covers({parted, parted + 1})) {
           return std::nullopt;
         }
         // What the old history lacks here comes from a peer, and so does this span.
         if (!whole) return Verdict::discard;
         const Landmark last = (*span)->header().last.landmark();
-        WEIR_ASSIGN(const Parting parting,
-                    snapshot->parting_from((*span)->header().lineage, {last}));
-        if (parting.shared == last && parting.era == shared_era) return Verdict::fork;
+        const Result<Parting> parting = snapshot->parting_from((*span)->header().lineage, {last});
+        if (!parting.ok()) return parting.status();
+        if (parting->shared == last && parting->era == shared_era) return Verdict::fork;
         return std::nullopt;
       },
-      lifetime_.guard([&ingester, bytes, done = std::move(done)](
-                          const Result<std::optional<Verdict>>& refusal) mutable {
-        if (!refusal.ok()) return done(refusal.status());
-        if (*refusal) return done(**refusal);
-        ingester.offer(std::move(bytes), Position{}, std::move(done));
-      }));
+      lifetime_.guard(std::move(then)));
 }
 
 void History::announce_change() {

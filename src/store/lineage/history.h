@@ -40,6 +40,10 @@ class History {
   // One that might is not taken while that history is incomplete, damaged or unreadable.
   void offer(SharedBytes bytes, SpanIngester::Done done);
 
+  // The same for a sealed span of `range` in a draft of `ingester`, which this call takes over. It
+  // may take the place of applied live spans: see SpanIngester::offer_seal.
+  void offer(SpanIngester& ingester, Draft draft, Range range, SpanIngester::Done done);
+
   // Durably adds break number `breaks_before`, unless it is there already.
   void add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
 
@@ -47,6 +51,8 @@ class History {
 
  private:
   void begin_era(OpenedEra opened, const LineageBreak* facts);
+  void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
+              Callback<std::optional<Result<Verdict>>> then);
   void announce_change();
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
   EraView view_of(size_t era) const;

@@ -23,6 +23,9 @@ class Miswriting final : public FileSystem {
   Status rename(const std::string& from, const std::string& to) override {
     return real_.rename(from, to);
   }
+  Status link(const std::string& from, const std::string& to) override {
+    return real_.link(from, to);
+  }
   Status remove(const std::string& path) override { return real_.remove(path); }
   Status make_folder(const std::string& folder) override { return real_.make_folder(folder); }
   Status sync_folder(const std::string& folder) override { return real_.sync_folder(folder); }

@@ -42,12 +42,12 @@ void Merger::hold_sealing(bool held) {
 }
 
 void Merger::seal() {
-  if (sealing_held_) return;
   const auto slot =
       std::ranges::find_if(sealing_, [this](const WorkSlot& one) { return is_free(one); });
   if (slot == sealing_.end()) return;
   const bool alone = std::ranges::none_of(sealing_, &WorkSlot::busy);
   for (const auto& ingester : history_.ingesters()) {
+    if (sealing_held_ && ingester.get() == &history_.newest()) return;
     const Era& era = ingester->era();
     std::vector<Stored> spans = plan_seal(era, alone ? Position{} : sealing_through_);
     if (spans.empty()) continue;
@@ -74,7 +74,7 @@ void Merger::bundle() {
 }
 
 void Merger::compact() {
-  if (!context_.options.compact || !is_free(tidying_)) return;
+  if (!context_.options.compact || context_.compaction_held || !is_free(tidying_)) return;
   for (const auto& ingester : history_.ingesters()) {
     // While a chain catches up, the disk has better things to do.
     if (ingester->era().held().file_bytes > 0) continue;

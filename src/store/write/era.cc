@@ -127,6 +127,7 @@ void Era::put(Entry entry) {
                 [&](const auto& bundle) { return bundle.second.stored.range().overlaps(range); });
   if (range.last <= applied_.position()) entry = {{.stored = entry.stored}, true};
   tally_of(range.last).add(entry.stored);
+  if (entry.stored.file) added_.push_back(entry.stored);
   entries_.emplace(range.last, std::move(entry));
 }
 

@@ -112,6 +112,8 @@ class Era {
 
   // The files that have left since the last call.
   std::vector<std::shared_ptr<const SpanFile>> take_retired() { return std::move(retired_); }
+  // The same for those that have come.
+  std::vector<Stored> take_added() { return std::move(added_); }
   // Rises with every change.
   uint64_t version() const { return version_; }
   // Rises whenever applied rows may have gone: by deletion, expiry or repair.
@@ -146,6 +148,7 @@ class Era {
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;
+  std::vector<Stored> added_;
   Tally held_;
   Tally readable_;
   std::set<Position> damaged_;  // of entries

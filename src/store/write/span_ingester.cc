@@ -79,6 +79,7 @@ SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position ori
       lost_.push_back({stored.file->path(), stored.range()});
     }
   }
+  era_.take_added();
 }
 
 SpanIngester::~SpanIngester() { shelf_->abandoned = true; }
@@ -278,6 +279,9 @@ void SpanIngester::append(const SpanPtr& span) {
 
 void SpanIngester::settle() {
   for (const auto& file : era_.take_retired()) retired_.push_back({file, file->path()});
+  for (const Stored& added : era_.take_added()) {
+    if (context_.file_added) context_.file_added(*this, added);
+  }
   write_journal();
   if (journal_ && era_.sealed().position() > trimmed_) {
     trimmed_ = era_.sealed().position();

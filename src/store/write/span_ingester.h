@@ -30,6 +30,8 @@ struct Lanes {
   Lane files{"store-files"};  // the small files, and removals
 };
 
+class SpanIngester;
+
 // What the parts of one store share.
 struct StoreContext {
   Runtime& runtime;
@@ -38,6 +40,8 @@ struct StoreContext {
   Lanes lanes{options.source};
   std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
   std::function<void()> changed;
+  std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
+  bool compaction_held = false;
   uint64_t evicted_held_spans = 0;
   Status disk_failure;  // of the latest write
 };

@@ -1,0 +1,193 @@
+#include "link/receive/known_shards.h"
+
+#include <algorithm>
+
+#include "base/log.h"
+#include "link/format/reed_solomon.h"
+
+namespace weir {
+namespace {
+
+// Making one parity shard reads its whole stripe, so all of a stripe's are made at once. They come
+// one after the other, so only about a sixth of the stripes in flight need theirs at a time.
+constexpr uint64_t kParityBytesMax = 96 << 20;
+
+}  // namespace
+
+KnownShards::KnownShards(FileSystem& fs, const std::string& folder)
+    : fs_(fs), partial_folder_(folder + "/partial"), kept_(fs, folder + "/kept") {}
+
+Status KnownShards::recover() {
+  WEIR_TRY(kept_.recover());
+  WEIR_TRY(fs_.make_folder(partial_folder_));
+  WEIR_ASSIGN(const std::vector<std::string> names, fs_.list(partial_folder_));
+  for (const std::string& name : names) {
+    const std::optional<SpanLabel> label = PartialSpan::label_named(name);
+    std::optional<PartialSpan> span;
+    if (label && kept_file_of(*label) == nullptr) span.emplace(fs_, partial_folder_, *label);
+    if (!label || !span || !span->recover().ok()) {
+      fs_.remove(partial_folder_ + "/" + name).IgnoreError();
+      continue;
+    }
+    partial_bytes_ += span->bytes();
+    const auto partial = partials_.emplace(*label, Partial{*span}).first;
+    if (span->complete()) finish(partial);
+  }
+  return ok();
+}
+
+const KeptFile* KnownShards::kept_file_of(const SpanLabel& label) const {
+  const KeptFile* file = kept_.overlapping(label.range);
+  const bool same =
+      file != nullptr && file->range == label.range && file->fingerprint == label.fingerprint;
+  return same ? file : nullptr;
+}
+
+bool KnownShards::knows(const Term& term) const {
+  if (kept_file_of(term.span) != nullptr) return true;
+  const auto partial = partials_.find(term.span);
+  return partial != partials_.end() && partial->second.span.knows(term.stripe, term.shard);
+}
+
+// Into the start of `buffer_`.
+Status KnownShards::read(const Term& term, uint64_t offset, size_t size) {
+  const KeptFile* kept = kept_file_of(term.span);
+  const auto partial = partials_.find(term.span);
+  if (buffer_.size() < size) buffer_.resize(size);
+  // A whole span has lost the zeros that padded its last stripe.
+  const uint64_t end = kept != nullptr ? term.span.size_bytes : offset + size;
+  const size_t stored = std::min<uint64_t>(size, end - std::min(end, offset));
+  std::fill_n(buffer_.data() + stored, size - stored, '\0');
+  const auto file =
+      fs_.open(kept != nullptr ? kept->path : partial->second.span.path(), OpenMode::read);
+  Status status = file.ok() ? (*file)->read_into(offset, buffer_.data(), stored) : file.status();
+  if (status.ok()) return status;
+  if (kept != nullptr) {
+    kept_.remove(term.span.range.last);
+  } else {
+    drop(partial);
+  }
+  return status;
+}
+
+Status KnownShards::cancel(const Term& term, std::string& sum) {
+  WEIR_CHECK(knows(term));
+  const SpanLabel& span = term.span;
+  std::optional<uint64_t> offset;
+  if (kept_file_of(span) == nullptr) {
+    offset = partials_.at(span).span.offset_of(term.stripe, term.shard);
+  } else if (!term.is_parity()) {
+    offset = term.stripe * span.stripe_bytes() + uint64_t{term.shard} * span.shard_bytes;
+  }
+  if (!offset) return cancel_made_parity(term, sum);
+  WEIR_TRY(read(term, *offset, span.shard_bytes));
+  xor_into(sum, std::string_view(buffer_).substr(0, span.shard_bytes));
+  return ok();
+}
+
+Status KnownShards::cancel_made_parity(const Term& term, std::string& sum) {
+  const SpanLabel& span = term.span;
+  const uint32_t index = term.shard - span.data_shards;
+  auto made = std::ranges::find_if(parity_, [&](const Parity& one) {
+    return one.stripe == term.stripe && one.span == span && index < one.shards.size();
+  });
+  if (made == parity_.end()) {
+    WEIR_TRY(read(term, term.stripe * span.stripe_bytes(), span.stripe_bytes()));
+    parity_count_ = std::max(parity_count_, index + 1);
+    const std::string_view stripe = std::string_view(buffer_).substr(0, span.stripe_bytes());
+    parity_.push_front({span, term.stripe, make_parity(stripe, span.data_shards, parity_count_)});
+    parity_bytes_ += uint64_t{parity_count_} * span.shard_bytes;
+    made = parity_.begin();
+  }
+  xor_into(sum, made->shards[index]);
+  parity_.splice(parity_.begin(), parity_, made);
+  for (; parity_bytes_ > kParityBytesMax; parity_.pop_back()) {
+    parity_bytes_ -= parity_.back().shards.size() * parity_.back().span.shard_bytes;
+  }
+  return ok();
+}
+
+Result<KnownShards::Gain> KnownShards::learn(const Term& term, std::string_view bytes,
+                                             std::span<const Term> cancelled) {
+  auto partial = partials_.find(term.span);
+  if (partial == partials_.end()) {
+    partial = partials_.emplace(term.span, Partial{{fs_, partial_folder_, term.span}}).first;
+  }
+  PartialSpan& span = partial->second.span;
+  if (const Status added = span.add(term.stripe, term.shard, bytes); !added.ok()) {
+    if (span.bytes() == 0) drop(partial);
+    return added;
+  }
+  partial_bytes_ += bytes.size();
+  for (const Term& other : cancelled) partial->second.cancelled.insert(other.span.range.last);
+  const Gain gain = span.has_stripe(term.stripe) ? Gain::stripe : Gain::shard;
+  if (span.complete()) finish(partial);
+  return gain;
+}
+
+void KnownShards::finish(Partials::iterator partial) {
+  const Range range = partial->first.range;
+  PartialSpan& span = partial->second.span;
+  rebuilt_shards_ += span.rebuilt_shards();
+  const Result<SpanPtr> whole = span.finish();
+  const Status kept =
+      whole.ok()
+          ? kept_.keep({range, (*whole)->fingerprint(), true, span.path(), (*whole)->size_bytes()})
+          : whole.status();
+  if (!kept.ok()) {
+    log::warning("the shards of positions {} to {} gave no span: {}", range.after + 1, range.last,
+                 message_of(kept));
+    ++failed_spans_;
+    // A kept file that has rotted would otherwise spoil a span in every turn.
+    for (const Position last : partial->second.cancelled) check(last);
+    parity_.clear();
+    parity_bytes_ = 0;
+  }
+  drop(partial);
+}
+
+void KnownShards::check(Position last) {
+  const auto kept = kept_.files().find(last);
+  if (kept == kept_.files().end()) return;
+  const auto is_sound = [&]() -> Status {
+    WEIR_ASSIGN(const auto file, fs_.open(kept->second.path, OpenMode::read));
+    WEIR_ASSIGN(const SpanPtr span, Span::open(file));
+    return verify_bytes(*span);
+  };
+  if (!is_sound().ok()) kept_.remove(last);
+}
+
+bool KnownShards::adopt(const KeptFile& file) {
+  const KeptFile* kept = kept_.overlapping(file.range);
+  if ((kept != nullptr && kept->range == file.range) || !kept_.keep(file).ok()) return false;
+  for (auto next = partials_.lower_bound({.range = file.range});
+       next != partials_.end() && next->first.range == file.range;) {
+    next = next->first.fingerprint == file.fingerprint ? drop(next) : std::next(next);
+  }
+  return true;
+}
+
+void KnownShards::retain(absl::FunctionRef<bool(Range)> wanted) {
+  for (auto next = partials_.begin(); next != partials_.end();) {
+    next = wanted(next->first.range) ? std::next(next) : drop(next);
+  }
+  if (partials_.size() > 2) return;
+  // Nothing is catching up, so the memory goes back.
+  parity_.clear();
+  parity_bytes_ = 0;
+  std::string().swap(buffer_);
+}
+
+bool KnownShards::make_room_for(const SpanLabel& label) {
+  if (partials_.empty() || partials_.rbegin()->first <= label) return false;
+  drop(std::prev(partials_.end()));
+  return true;
+}
+
+KnownShards::Partials::iterator KnownShards::drop(Partials::iterator partial) {
+  partial_bytes_ -= partial->second.span.bytes();
+  fs_.remove(partial->second.span.path()).IgnoreError();  // the next start finds it
+  return partials_.erase(partial);
+}
+
+}  // namespace weir

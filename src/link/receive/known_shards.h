@@ -1,0 +1,83 @@
+// All that a replica knows of the plant's sealed bytes: whole spans, and the shards of others.
+// A stripe with enough shards gives the rest, and a span with all its stripes becomes a kept file.
+// Blocks, and belongs to one lane.
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <list>
+#include <set>
+#include <span>
+
+#include "link/receive/kept_files.h"
+#include "link/receive/partial_span.h"
+
+namespace weir {
+
+class KnownShards {
+ public:
+  // How much one shard has made known.
+  enum class Gain : uint8_t { shard, stripe };
+
+  KnownShards(FileSystem& fs, const std::string& folder);
+
+  // Call it first.
+  Status recover();
+
+  KeptFiles& kept() { return kept_; }
+  const KeptFiles& kept() const { return kept_; }
+  bool knows(const Term& term) const;
+
+  // XORs a known shard into `sum`. If that fails, the shard is no longer known.
+  Status cancel(const Term& term, std::string& sum);
+  // Takes a shard that is not known. `cancelled` are the terms that were XORed out to find it: if
+  // its span fails its checksums, their files are checked.
+  Result<Gain> learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
+  // Keeps a file of the store, unless one of that range is kept already.
+  bool adopt(const KeptFile& file);
+
+  // Of the spans that are not whole yet.
+  void retain(absl::FunctionRef<bool(Range)> wanted);
+  // Drops the furthest, if it lies beyond `label`.
+  bool make_room_for(const SpanLabel& label);
+  bool has_begun(const SpanLabel& label) const { return partials_.contains(label); }
+  size_t partial_spans() const { return partials_.size(); }
+  uint64_t partial_bytes() const { return partial_bytes_; }
+
+  uint64_t rebuilt_shards() const { return rebuilt_shards_; }
+  // Whose shards did not give a sound span.
+  uint64_t failed_spans() const { return failed_spans_; }
+
+ private:
+  struct Partial {
+    PartialSpan span;
+    std::set<Position> cancelled;  // the last positions of the spans that its shards rest on
+  };
+  using Partials = std::map<SpanLabel, Partial>;  // nearest first
+  struct Parity {
+    SpanLabel span;
+    uint32_t stripe = 0;
+    std::vector<std::string> shards;
+  };
+
+  const KeptFile* kept_file_of(const SpanLabel& label) const;
+  Status read(const Term& term, uint64_t offset, size_t size);
+  Status cancel_made_parity(const Term& term, std::string& sum);
+  void finish(Partials::iterator partial);
+  void check(Position last);
+  Partials::iterator drop(Partials::iterator partial);
+
+  FileSystem& fs_;
+  std::string partial_folder_;
+  KeptFiles kept_;
+  Partials partials_;
+  uint64_t partial_bytes_ = 0;
+  std::list<Parity> parity_;  // made lately, the newest first
+  uint64_t parity_bytes_ = 0;
+  uint32_t parity_count_ = 1;  // the most that a stripe has been seen to have
+  std::string buffer_;
+  uint64_t rebuilt_shards_ = 0;
+  uint64_t failed_spans_ = 0;
+};
+
+}  // namespace weir

@@ -1,0 +1,327 @@
+#include "link/receive/span_receiver.h"
+
+#include <algorithm>
+
+namespace weir {
+namespace {
+
+constexpr uint64_t kLiveOfferedBytesMax = 128 << 20;
+// Their syncs should overlap.
+constexpr uint64_t kFileOffersMax = 4;
+// One shard may set off gigabytes of solving. Finished spans and new packets get a turn after this.
+constexpr uint64_t kSolveStepBytes = 16 << 20;
+constexpr Duration kFillingFor = 2s;
+constexpr Duration kLastingGap = 1s;
+constexpr Duration kTidyEvery = 1s;
+constexpr Duration kOfferAgainAfter = 2s;
+// The plant spreads a new seal's shards over about 41 s. Meanwhile its live spans stay in memory.
+constexpr Duration kSealWaitMax = 2min;
+constexpr Duration kSealSilenceMin = 1s;
+constexpr Duration kSealSilenceMax = 15s;
+constexpr uint64_t kUnsealedBytesMax = 128 << 20;
+
+}  // namespace
+
+PacketRun PacketRun::of(const std::vector<Packet>& packets) {
+  PacketRun run;
+  std::string bytes;
+  for (const Packet& packet : packets) {
+    run.labels.push_back(packet.label);
+    bytes += *packet.bytes;
+  }
+  run.buffer = share(std::move(bytes));
+  run.bytes = *run.buffer;
+  return run;
+}
+
+// Used on the lane alone.
+struct SpanReceiver::Worker {
+  struct News {
+    SolverStats stats;
+    bool has_work = false;
+    std::optional<KeptFiles::Files> kept;  // if they have changed
+  };
+
+  Status start() {
+    WEIR_TRY(fs.make_folder(options.folder));
+    const std::string own = std::to_string(options.generation);
+    WEIR_ASSIGN(const std::vector<std::string> names, fs.list(options.folder));
+    for (const std::string& name : names) {
+      if (name != own) WEIR_TRY(fs.remove(options.folder + "/" + name));
+    }
+    auto started =
+        std::make_unique<Solver>(fs, options.folder + "/" + own, options.spool_bytes_max);
+    WEIR_TRY(started->recover());
+    solver = std::move(started);
+    return ok();
+  }
+
+  // A disk that fails here fails the store too, which raises the alarm.
+  News run(absl::AnyInvocable<void(Solver&)>& work) {
+    if (!solver && !start().ok()) return {};
+    if (work) work(*solver);
+    solver->solve(kSolveStepBytes);
+    News news{solver->stats(), solver->has_work()};
+    if (std::exchange(told_version, solver->kept().version()) != solver->kept().version()) {
+      news.kept = solver->kept().files();
+    }
+    return news;
+  }
+
+  FileSystem& fs;
+  Options options;
+  std::unique_ptr<Solver> solver;
+  uint64_t told_version = 0;
+};
+
+SpanReceiver::SpanReceiver(Environment environment, Store& store, Options options,
+                           Listener listener)
+    : environment_(environment),
+      store_(store),
+      options_(std::move(options)),
+      listener_(std::move(listener)),
+      lane_("solve-" + store.source(), Priority::bulk),
+      seal_files_(store, [this](SpanPtr span, const std::string& path) {
+        run([span = std::move(span), path](Solver& solver) {
+          solver.adopt(
+              {range_of(span->header()), span->fingerprint(), false, path, span->size_bytes()});
+        });
+      }) {
+  store_.hold_sealing(true);
+  start_solver();
+}
+
+void SpanReceiver::start_solver() {
+  worker_ = std::make_shared<Worker>(Worker{environment_.fs, options_});
+  kept_.clear();
+  own_seals_through_ = {};
+  run({});
+}
+
+void SpanReceiver::set_generation(uint64_t generation) {
+  if (std::exchange(options_.generation, generation) != generation) start_solver();
+}
+
+void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
+  environment_.runtime.offload(
+      lane_, [worker = worker_, work = std::move(work)]() mutable { return worker->run(work); },
+      lifetime_.guard([this, generation = options_.generation,
+                       done = std::move(done)](const Worker::News& news) mutable {
+        if (done) done();
+        if (generation != options_.generation) return;
+        stats_ = news.stats;
+        if (news.kept) note_kept(*news.kept);
+        if (news.has_work && !std::exchange(solving_more_, true)) {
+          run({}, [this] { solving_more_ = false; });
+        }
+      }));
+}
+
+void SpanReceiver::take(PacketRun packets, Task done) {
+  struct Pending {
+    size_t count = 1;
+    Task done;
+  };
+  const auto pending = std::make_shared<Pending>(Pending{.done = std::move(done)});
+  const auto settle = [pending] {
+    if (--pending->count == 0 && pending->done) pending->done();
+  };
+  std::vector<std::pair<PacketLabel, std::string_view>> sealed;
+  ByteReader in(packets.bytes);
+  for (PacketLabel& label : packets.labels) {
+    const std::string_view bytes = in.raw(label.size_bytes());
+    if (paused_ || !in.ok() || !label.well_formed()) break;
+    if (label.kind() == SpanKind::live) {
+      ++pending->count;
+      offer_live(label.terms.front(), bytes, nullptr, settle);
+      continue;
+    }
+    bool wanted = wants_.wants(label);
+    for (const Term& term : label.terms) {
+      if (!seal_files_.wants(term.span.range)) continue;
+      wanted = true;
+      filled_at_[term.span.range] = environment_.runtime.now();
+    }
+    if (!wanted) continue;
+    taken_bytes_ += bytes.size();
+    sealed.emplace_back(std::move(label), bytes);
+  }
+  if (sealed.empty()) return settle();
+  run(
+      [sealed = std::move(sealed), buffer = std::move(packets.buffer)](Solver& solver) {
+        for (const auto& [label, bytes] : sealed) solver.add(label, bytes);
+      },
+      settle);
+}
+
+void SpanReceiver::take_live(const std::vector<Packet>& packets) {
+  for (const auto& [label, bytes] : packets) {
+    if (paused_ || !label.well_formed() || bytes->size() != label.size_bytes() ||
+        label.kind() != SpanKind::live || live_offered_bytes_ > kLiveOfferedBytesMax) {
+      continue;
+    }
+    offer_live(label.terms.front(), *bytes, label.is_whole_span() ? bytes : nullptr, [] {});
+  }
+}
+
+// `whole` saves a copy, if the piece is all of its span.
+void SpanReceiver::offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
+                              Task done) {
+  const SpanLabel& span = piece.span;
+  if (!store_.wants(span.range, SpanKind::live)) return done();
+  if (!whole) whole = live_.add(piece, bytes);
+  if (!whole) return done();
+  ++offers_;
+  live_offered_bytes_ += span.size_bytes;
+  store_.offer(
+      std::move(whole),
+      lifetime_.guard([this, span, done = std::move(done)](const Result<Verdict>& verdict) mutable {
+        --offers_;
+        live_offered_bytes_ -= span.size_bytes;
+        if (verdict.ok() && (*verdict == Verdict::apply || *verdict == Verdict::hold)) {
+          installed_bytes_ += span.size_bytes;
+        }
+        listener_(span.range, verdict);
+        done();
+      }));
+}
+
+void SpanReceiver::note_kept(const KeptFiles::Files& files) {
+  std::erase_if(kept_, [&](const auto& entry) {
+    const auto file = files.find(entry.first);
+    return file == files.end() || file->second.path != entry.second.file.path;
+  });
+  for (const auto& [last, file] : files) {
+    kept_.try_emplace(last, Kept{file, file.from_plant ? Kept::State::fresh : Kept::State::done});
+  }
+  offer_kept();
+}
+
+void SpanReceiver::offer_kept() {
+  for (auto& [last, kept] : kept_) {
+    if (paused_ || file_offers_ >= kFileOffersMax) return;
+    if (kept.state != Kept::State::fresh || environment_.runtime.now() < kept.retry_at) continue;
+    if (!seal_files_.wants(kept.file.range)) {
+      kept.state = Kept::State::done;
+      continue;
+    }
+    kept.state = Kept::State::offering;
+    ++offers_;
+    ++file_offers_;
+    seal_files_.offer(
+        kept.file.path, kept.file.range,
+        [this, file = kept.file](const Result<Verdict>& verdict) { offered(file, verdict); });
+  }
+}
+
+void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict) {
+  --offers_;
+  --file_offers_;
+  const Status& error = verdict.status();
+  const bool bad = absl::IsDataLoss(error) || absl::IsInvalidArgument(error) ||
+                   absl::IsFailedPrecondition(error) || absl::IsNotFound(error);
+  const bool settled = verdict.ok() ? *verdict != Verdict::discard : bad;
+  if (const auto kept = kept_.find(file.range.last); kept != kept_.end()) {
+    kept->second.state = settled ? Kept::State::done : Kept::State::fresh;
+    kept->second.retry_at = environment_.runtime.now() + kOfferAgainAfter;
+    if (settled && verdict.ok() && *verdict != Verdict::fork) installed_bytes_ += file.size_bytes;
+  }
+  if (!error.ok()) own_seals_through_ = std::max(own_seals_through_, file.range.last);
+  listener_(file.range, verdict);
+  offer_kept();
+}
+
+void SpanReceiver::tick(const Manifest* newest) {
+  update_wants(newest);
+  decide_sealing(newest);
+  offer_kept();
+  const Duration now = environment_.runtime.now();
+  if (now - tidied_at_ >= kTidyEvery && !tidying_) tidy(newest);
+}
+
+void SpanReceiver::update_wants(const Manifest* newest) {
+  wants_ = {};
+  for (const auto& [last, kept] : kept_) wants_.kept.append(kept.file.range);
+  const Holdings holdings = store_.holdings();
+  // While an earlier lineage is incomplete, the holdings count in that one's positions.
+  if (holdings.era != holdings.breaks) return;
+  const Position window_after = newest != nullptr ? newest->sending_after : Position{};
+  const Position sealed = store_.sealed().position;
+  Position sound_after;
+  for (const Range& damaged : holdings.damaged) {
+    wants_.stored.append({sound_after, std::min(damaged.after, sealed)});
+    sound_after = damaged.last;
+    wants_.solving |= damaged.last > window_after;
+  }
+  wants_.stored.append({sound_after, sealed});
+  for (const Range& run : holdings.held_files) wants_.stored.append(run);
+  wants_.solving |= newest == nullptr || has_lasting_gap(*newest);
+}
+
+// A span on its way into the store, or one that its echo will bring, is no reason to solve.
+bool SpanReceiver::has_lasting_gap(const Manifest& newest) const {
+  const std::vector<Gap> gaps = store_.gaps(newest.head);
+  if (gaps.empty() || gaps.back().last.position <= newest.sending_after) return false;
+  return newest.log_time - store_.applied().log_time >= kLastingGap;
+}
+
+// The store merges a seal by itself once the plant's file has stopped coming, or has failed.
+void SpanReceiver::decide_sealing(const Manifest* newest) {
+  const Duration now = environment_.runtime.now();
+  const bool moved_on =
+      std::exchange(sealed_, store_.sealed().position) != store_.sealed().position;
+  if (moved_on || !seal_files_.seal_is_due()) seal_due_since_.reset();
+  if (seal_files_.seal_is_due() && !seal_due_since_) seal_due_since_ = now;
+  bool gives_up = sealed_ < own_seals_through_ && seal_due_since_;
+  if (seal_due_since_) {
+    const Duration silence_max = std::clamp<Duration>(
+        newest != nullptr ? newest->budget.catch_up / 16 : 0s, kSealSilenceMin, kSealSilenceMax);
+    const auto filled = filled_at_.lower_bound({sealed_, sealed_});
+    const Duration heard_at = std::max(
+        *seal_due_since_,
+        filled != filled_at_.end() && filled->first.after == sealed_ ? filled->second : Duration{});
+    gives_up |= now - heard_at > silence_max || now - *seal_due_since_ > kSealWaitMax ||
+                store_.stats().live_bytes > kUnsealedBytesMax;
+    if (gives_up) own_seals_through_ = std::max(own_seals_through_, sealed_ + 1);
+  }
+  store_.hold_sealing(!gives_up);
+  std::erase_if(filled_at_, [&](const auto& span) { return now - span.second > kSealSilenceMax; });
+}
+
+void SpanReceiver::tidy(const Manifest* newest) {
+  tidied_at_ = environment_.runtime.now();
+  live_.retain([&](Range range) { return store_.wants(range, SpanKind::live); });
+  // The store has lost or refused these, and they may share the cause, so they must come afresh.
+  std::vector<Position> stale;
+  for (const auto& [last, kept] : kept_) {
+    if (kept.state == Kept::State::done && store_.wants(kept.file.range, SpanKind::sealed)) {
+      stale.push_back(last);
+    }
+  }
+  Position window_after = newest != nullptr ? newest->sending_after : Position{};
+  // The window only makes a later catch-up shorter, so it gives way to the data itself.
+  const DiskSpace disk = store_.stats().disk;
+  if (!wants_.solving && disk.free_bytes < disk.total_bytes / 20) window_after = sealed_;
+  tidying_ = true;
+  run(
+      [stale, wants = wants_, window_after](Solver& solver) {
+        for (const Position last : stale) solver.forget(last);
+        solver.tidy(wants, window_after);
+      },
+      [this] { tidying_ = false; });
+}
+
+std::optional<Position> SpanReceiver::filling_after() const {
+  std::optional<Position> nearest = stats_.unsolved_after;
+  const auto note = [&](Position after) { nearest = std::min(after, nearest.value_or(after)); };
+  const Position applied = store_.applied().position;
+  for (const auto& [range, at] : filled_at_) {
+    if (range.last > applied && environment_.runtime.now() - at < kFillingFor) note(range.after);
+  }
+  for (const auto& [last, kept] : kept_) {
+    if (kept.state == Kept::State::offering && last > applied) note(kept.file.range.after);
+  }
+  return nearest;
+}
+
+}  // namespace weir

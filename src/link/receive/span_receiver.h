@@ -1,0 +1,111 @@
+// The office's end of the link for one replica: takes a chain's packets into its store.
+//
+// Live packets go to the store at once. Sealed ones go to a Solver on a lane of the chain's own, so
+// their bytes never touch the loop, and each file that it completes is linked into the store. That
+// includes the seals whose live spans are applied already: the store merges those by itself only if
+// the plant's file is late.
+//
+// Lives on the loop, and may be destroyed at any time. The store must outlive it.
+#pragma once
+
+#include "link/format/diode_file.h"
+#include "link/receive/live_assembler.h"
+#include "link/receive/solver.h"
+#include "store/seal_files.h"
+
+namespace weir {
+
+// Verified packets, whose bytes lie back to back in a buffer that is not copied.
+struct PacketRun {
+  std::vector<PacketLabel> labels;
+  SharedBytes buffer;
+  std::string_view bytes;
+
+  static PacketRun of(const std::vector<Packet>& packets);
+};
+
+class SpanReceiver {
+ public:
+  struct Options {
+    std::string folder;  // the receiver's alone
+    uint64_t spool_bytes_max = uint64_t{64} << 30;
+    // What was received under another generation is thrown away, since it may be of a history that
+    // has been ruled out.
+    uint64_t generation = 0;
+  };
+  // Hears what the store made of each span.
+  using Listener = std::function<void(Range range, const Result<Verdict>& verdict)>;
+
+  SpanReceiver(Environment environment, Store& store, Options options, Listener listener);
+
+  // Packets of either kind. `done` runs once they are on the disk, in the store, or of no use.
+  void take(PacketRun packets, Task done);
+  // What does not fit in memory is dropped, for an echo or a peer to bring again.
+  void take_live(const std::vector<Packet>& packets);
+  // Ten times a second. `newest` is the plant's last manifest, if any has been heard.
+  void tick(const Manifest* newest);
+
+  // While paused, nothing more goes to the store.
+  void pause(bool paused) { paused_ = paused; }
+  void set_generation(uint64_t generation);
+  void hold_compaction(bool held) { seal_files_.hold_compaction(held); }
+
+  bool paused() const { return paused_; }
+  const Wants& wants() const { return wants_; }
+  // Whether no span is on its way into the store.
+  bool at_rest() const { return offers_ == 0; }
+  // Where the nearest missing span begins that packets have lately come for, or that those on the
+  // disk may yet give.
+  std::optional<Position> filling_after() const;
+  const SolverStats& stats() const { return stats_; }
+  // Running totals: of the wanted sealed packets, and of the spans that the store has taken.
+  uint64_t taken_bytes() const { return taken_bytes_; }
+  uint64_t installed_bytes() const { return installed_bytes_; }
+
+ private:
+  struct Worker;
+  struct Kept {
+    KeptFile file;
+    enum class State : uint8_t { fresh, offering, done } state = State::fresh;
+    Duration retry_at{};
+  };
+
+  void start_solver();
+  void run(absl::AnyInvocable<void(Solver&)> work, Task done = {});
+  void note_kept(const KeptFiles::Files& files);
+  void offer_kept();
+  void offered(const KeptFile& file, const Result<Verdict>& verdict);
+  void offer_live(const Term& piece, std::string_view bytes, SharedBytes whole, Task done);
+  void update_wants(const Manifest* newest);
+  bool has_lasting_gap(const Manifest& newest) const;
+  void decide_sealing(const Manifest* newest);
+  void tidy(const Manifest* newest);
+
+  Environment environment_;
+  Store& store_;
+  Options options_;
+  Listener listener_;
+  Lane lane_;
+  SealFiles seal_files_;
+  LiveAssembler live_;
+  std::shared_ptr<Worker> worker_;
+  std::map<Position, Kept> kept_;  // the solver's, as of its last answer
+  SolverStats stats_;
+  Wants wants_;
+  bool paused_ = false;
+  bool solving_more_ = false;
+  bool tidying_ = false;
+  uint64_t offers_ = 0;
+  uint64_t file_offers_ = 0;
+  uint64_t live_offered_bytes_ = 0;
+  std::map<Range, Duration> filled_at_;  // when a packet last came for a span that the store wants
+  Position sealed_;
+  std::optional<Duration> seal_due_since_;
+  Position own_seals_through_;
+  Duration tidied_at_{};
+  uint64_t taken_bytes_ = 0;
+  uint64_t installed_bytes_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir

@@ -1,0 +1,58 @@
+// Records that wait on a disk and leave in any order (docs/formats/office.md). Nothing is synced:
+// they outlast a restart, and a power cut may lose some. Blocks, and belongs to one lane.
+#pragma once
+
+#include <map>
+
+#include "base/file_system.h"
+
+namespace weir {
+
+class Spool {
+ public:
+  // Of one record's body.
+  struct Place {
+    uint64_t segment = 0;
+    uint64_t offset = 0;
+    uint32_t size = 0;
+    uint64_t checksum = 0;
+  };
+  struct Found {
+    std::string head;
+    Place place;
+  };
+
+  Spool(FileSystem& fs, std::string folder) : fs_(fs), folder_(std::move(folder)) {}
+
+  // Call it first. Gives what an earlier process left, oldest first. That includes any record that
+  // it had released while another kept their segment on the disk.
+  std::vector<Found> recover();
+
+  // `head` says what the body is, and is read only by `recover`.
+  Result<Place> append(std::string_view head, std::string_view body);
+  // Appends the body to `out`, unless it fails.
+  Status read(const Place& place, std::string& out);
+  // Once for each record. A segment goes with its last one.
+  void release(const Place& place);
+
+  // On the disk, released records included.
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  struct Segment {
+    uint64_t bytes = 0;
+    uint64_t records = 0;
+  };
+
+  std::string path_of(uint64_t segment) const;
+  Status recover_segment(uint64_t number, std::vector<Found>& found);
+
+  FileSystem& fs_;
+  std::string folder_;
+  std::map<uint64_t, Segment> segments_;
+  uint64_t newest_ = 0;
+  std::shared_ptr<File> appending_;  // the newest segment, until it is full or fails
+  uint64_t bytes_ = 0;
+};
+
+}  // namespace weir

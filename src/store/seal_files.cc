@@ -1,0 +1,55 @@
+#include "store/seal_files.h"
+
+#include "store/lineage/history.h"
+
+namespace weir {
+
+using namespace storage;
+
+SealFiles::SealFiles(Store& store, Listener listener) : store_(store) {
+  History& history = store_.history();
+  history.context().file_added = [&history, listener = std::move(listener)](
+                                     const SpanIngester& ingester, const Stored& stored) {
+    const bool one_seal = stored.header().seals_after == stored.header().seals_before + 1;
+    if (&ingester == &history.newest() && one_seal && stored.file->name().thinned == 0) {
+      listener(stored.span, stored.file->path());
+    }
+  };
+  history.context().runtime.post(lifetime_.guard([&history] {
+    for (const auto& [last, entry] : history.newest().era().entries()) {
+      if (entry.stored.file) history.context().file_added(history.newest(), entry.stored);
+    }
+  }));
+}
+
+SealFiles::~SealFiles() { store_.history().context().file_added = nullptr; }
+
+bool SealFiles::wants(Range range) const {
+  const Era& era = store_.history().newest().era();
+  if (era.wants(range, SpanKind::sealed)) return true;
+  const auto last = era.entries().find(range.last);
+  return range.after >= era.sealed().position() && range.last <= era.applied().position() &&
+         last != era.entries().end() && !last->second.stored.file;
+}
+
+bool SealFiles::seal_is_due() const {
+  const Era& era = store_.history().newest().era();
+  return era.applied().seals > era.sealed().seals;
+}
+
+void SealFiles::offer(const std::string& path, Range range, Callback<Result<Verdict>> done) {
+  History& history = store_.history();
+  SpanIngester& ingester = history.newest();
+  history.context().runtime.offload(
+      history.context().lanes.install[0],
+      [folder = ingester.shelf(), path] { return folder->link_draft(path); },
+      lifetime_.guard(
+          [&history, &ingester, range, done = std::move(done)](Result<Draft> draft) mutable {
+            if (!draft.ok()) return done(draft.status());
+            history.offer(ingester, *std::move(draft), range, std::move(done));
+          }));
+}
+
+void SealFiles::hold_compaction(bool held) { store_.history().context().compaction_held = held; }
+
+}  // namespace weir

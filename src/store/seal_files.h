@@ -1,0 +1,39 @@
+// The files of an office store that hold one seal each, as a plant sends them. They go in and out
+// by hard links, so that the link's receiver can keep them beyond compaction, and no byte is
+// written twice. On the loop. The store must outlive it.
+#pragma once
+
+#include "store/store.h"
+
+namespace weir {
+
+class SealFiles {
+ public:
+  // The file stays at `path` for as long as `span` is held.
+  using Listener = std::function<void(SpanPtr span, const std::string& path)>;
+
+  // `listener` hears of each such file of the newest lineage, whoever made it: soon of those that
+  // are here, and then of each new one.
+  SealFiles(Store& store, Listener listener);
+  SealFiles(const SealFiles&) = delete;
+  ~SealFiles();
+
+  // Whether the store would take the plant's file of `range`: it lacks the rows, or has them only
+  // as live spans.
+  bool wants(Range range) const;
+  // Whether the applied live spans close a seal that has no file yet.
+  bool seal_is_due() const;
+
+  // As Store::offer, for the sealed span of `range` at `path`, which stays there. In place of
+  // applied live spans it is decoded in full, and `refused` unless it holds just what they do.
+  void offer(const std::string& path, Range range, Callback<Result<Verdict>> done);
+
+  // While held, the store begins no compaction.
+  void hold_compaction(bool held);
+
+ private:
+  Store& store_;
+  Lifetime lifetime_;
+};
+
+}  // namespace weir
