@@ -43,13 +43,14 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       options_(std::move(options)),
       roster_(environment.runtime.now()),
       calls_(environment, "office"),
-      bulk_calls_(environment, "office-bulk"),
       exchange_(environment),
       directory_(environment, options_, std::move(directory), roster_,
                  [this] { directory_changed(); }),
       roll_call_(environment, calls_, directory_, roster_),
-      replicas_({environment, calls_, exchange_, roster_}, bulk_calls_, options_, directory_.get()),
-      intake_(environment, bulk_calls_, roster_),
+      replicas_({environment, calls_, exchange_, roster_}, options_, directory_.get()),
+      intake_(environment, roster_,
+              {options_.data_folder + "/queue", options_.chain.spool_bytes_max,
+               options_.queue_memory_bytes}),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
       boot_(environment.runtime.random()) {
@@ -72,6 +73,7 @@ void Office::tick() {
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
   replicas_.tick(directory_.is_current());
+  intake_.tick();
   send_report();
   publish_readers();
   directory_.tick();
@@ -145,6 +147,8 @@ void Office::send_report() {
                     .disk_days_left = replicas_.disk_days_left(),
                     .landing_files = landing_.waiting_files(),
                     .files = intake_.files(),
+                    .landing = intake_.landing_sources(),
+                    .queued_bytes = intake_.forwarder().queued_bytes(),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
@@ -180,18 +184,17 @@ void Office::watch_disk() {
       [this](const Result<DiskSpace>& space) { disk_ = space.value_or(disk_); });
 }
 
-void Office::take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done,
-                  Task live_sent) {
-  auto taken = [this, file, done = std::move(done)](Result<Receipt> receipt) mutable {
+void Office::take(Intake::Offer offer) {
+  offer.finished = [this, file = offer.file,
+                    finished = std::move(offer.finished)](const Result<Receipt>& receipt) mutable {
     if (receipt.ok() && receipt->rejection == Rejection::too_new) too_new_.keep(file, *receipt);
-    file = {};
-    done(std::move(receipt));
+    finished(receipt);
   };
-  intake_.take(std::move(file), pace, std::move(taken), std::move(live_sent));
+  intake_.take(std::move(offer));
 }
 
 void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done) {
-  take(std::move(bytes), Intake::Pace::live, std::move(done), {});
+  take({.file = std::move(bytes), .accepted = std::move(done)});
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

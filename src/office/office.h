@@ -70,7 +70,7 @@ class Office final : public Sources {
   void tick();
   void directory_changed();
   void publish_readers();
-  void take(FileBytes file, Intake::Pace pace, Callback<Result<Receipt>> done, Task live_sent);
+  void take(Intake::Offer offer);
   DirectoryLog* seated_log() const;
   void take_seat();
   bool is_deaf(const NodeName& node);
@@ -86,7 +86,6 @@ class Office final : public Sources {
   OfficeOptions options_;
   Roster roster_;
   Calls calls_;
-  Calls bulk_calls_;
   SpanExchange exchange_;
   DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses

@@ -25,6 +25,10 @@ HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
                                office.take_file(std::move(bytes), std::move(reply));
                              });
   if (!receipt.ok()) return error_response(receipt.status());
+  if (receipt->cut_off) {
+    return error_response(
+        unavailable("this node is cut off from the replicas of {}; try another", receipt->source));
+  }
   if (!receipt->rejection) return {.status = 204};
   const std::string_view cause = name_of(*receipt->rejection);
   if (receipt->rejection == Rejection::too_new) {

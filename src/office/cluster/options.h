@@ -12,7 +12,7 @@ struct ChainOptions {
   StoreOptions store;  // the office fills in the source, the folder and its two flags
   Duration transit{};  // the diode's least delay
   Duration silence = 10s;
-  uint64_t spool_bytes_max = uint64_t{16} << 30;
+  uint64_t spool_bytes_max = uint64_t{64} << 30;
 };
 
 struct LandingOptions {
@@ -29,6 +29,8 @@ struct OfficeOptions {
   ChainOptions chain;
   std::map<std::string, ChainOptions> chains;  // for the sources that differ
   Duration replace_after = 10min;
+  uint64_t queue_memory_bytes = 256
+                                << 20;  // of packets that wait for replicas; the rest go to disk
   uint64_t too_new_bytes_max = uint64_t{4} << 30;
 
   // An error names the key and its line.

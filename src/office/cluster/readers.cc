@@ -10,7 +10,8 @@ auto handicap(const Roster& roster, const NodeName& node, const std::string& sou
   const ReplicaReport* report = roster.replica_on(node, source);
   return std::tuple(!roster.is_open(node, source),
                     roster.silent_for(node) > 3 * Roster::kReportEvery,
-                    report == nullptr || report->chain.state != ChainState::live);
+                    report == nullptr || report->chain.state != ChainState::live,
+                    report == nullptr || report->copies_later);
 }
 
 }  // namespace

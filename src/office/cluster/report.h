@@ -12,6 +12,7 @@
 #include "base/file_system.h"
 #include "base/transport.h"
 #include "link/format/manifest.h"
+#include "link/receive/wants.h"
 #include "office/lag/lag.h"
 #include "store/common/descent.h"
 #include "store/common/holdings.h"
@@ -110,6 +111,8 @@ struct ReplicaReport {
   uint64_t placement_version = 0;
   Position position;  // shown
   Holdings holdings;
+  Wants wants;
+  bool copies_later = false;      // it takes no sealed packets (third_copy.h)
   bool at_rest = false;           // no span is on its way into the store
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
@@ -137,6 +140,9 @@ struct NodeReport {
   std::optional<double> disk_days_left;
   uint64_t landing_files = 0;
   std::map<std::string, uint64_t> files;  // by outcome
+  std::set<std::string> landing;          // the sources whose files come to this node
+  // By source, then by the replica for which they have waited here.
+  std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes;
   std::vector<Alarm> alarms;
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down

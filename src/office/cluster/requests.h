@@ -1,7 +1,7 @@
 // What office nodes ask of each other (calls.h). Field order and ids are the protocol.
 #pragma once
 
-#include "link/format/diode_file.h"
+#include "link/format/manifest.h"
 #include "office/cluster/calls.h"
 
 namespace weir::office {
@@ -65,36 +65,9 @@ struct VouchForDisk {
   using Reply = Done;
 };
 
-// Verified packets of one history of a source. Any holder of the chain may have them, so they need
-// no placement version.
-struct Parcel {
-  std::string source;
-  uint64_t epoch = 0;  // the id of the sender's newest
-  Landmark head;       // of the file that they came in
-  std::vector<Packet> packets;
-};
-
-// A file's manifest, less its packet labels, and the live packets that the receiver lacks. It has
-// a channel of its own and no reply.
-struct LiveDelivery {
-  Parcel parcel;
-  Manifest manifest;
-  uint64_t file_bytes = 0;
-};
-
-// The reply comes once the receiver has room for more.
-struct BulkDelivery {
-  static constexpr uint8_t kId = 4;
-  using Reply = Done;
-
-  Parcel parcel;
-};
-
 // Of a Manifest or a Descent.
 uint64_t newest_epoch(const auto& history) {
   return history.epochs.empty() ? 0 : history.epochs.back().id;
 }
-
-inline constexpr std::string_view kLiveChannel = "office-live";
 
 }  // namespace weir::office

@@ -34,6 +34,23 @@ bool Roster::is_open(const NodeName& node, const std::string& source) const {
   return replica != nullptr && replica->state == ReplicaState::open;
 }
 
+std::optional<NodeName> Roster::landing_of(const std::string& source) const {
+  for (const auto& [node, entry] : entries_) {
+    if (entry.report.landing.contains(source) && is_up(node)) return node;
+  }
+  return std::nullopt;
+}
+
+uint64_t Roster::queued_bytes(const std::string& source, const NodeName& node) const {
+  uint64_t bytes = 0;
+  for (const auto& [holder, entry] : entries_) {
+    const auto chain = entry.report.queued_bytes.find(source);
+    if (chain == entry.report.queued_bytes.end() || !is_up(holder)) continue;
+    if (const auto own = chain->second.find(node); own != chain->second.end()) bytes += own->second;
+  }
+  return bytes;
+}
+
 Duration Roster::silent_for(const NodeName& node) const {
   const auto entry = entries_.find(node);
   return now_ - (entry == entries_.end() ? started_ : entry->second.heard);

@@ -27,6 +27,10 @@ class Roster {
   bool keeps_directory(const NodeName& node) const {
     return is_up(node) && !report_of(node)->directory_unsaved;
   }
+  // The first node that takes the source's files from its diode.
+  std::optional<NodeName> landing_of(const std::string& source) const;
+  // Of the source's packets, on any node, that wait for the replica on `node`.
+  uint64_t queued_bytes(const std::string& source, const NodeName& node) const;
   bool is_open(const NodeName& node, const std::string& source) const;
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;

@@ -5,64 +5,337 @@
 namespace weir::office {
 namespace {
 
+constexpr uint64_t kParcelBytes = 2 << 20;
 // Unanswered bytes. A chain whose disk is slow holds no more than its share of a peer's.
-constexpr uint64_t kPeerWindowBytes = 16 << 20;
-constexpr uint64_t kChainWindowBytes = 4 << 20;
-constexpr Duration kDeliveryTimeout = 5s;
+constexpr uint64_t kPeerWindowBytes = 32 << 20;
+constexpr uint64_t kChainWindowBytes = 12 << 20;
+static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQueueBytesMax);
+// The wait for a receipt follows how long they take, or a slow network would fill with repeats.
+constexpr Duration kPatienceMin = 2s;
+constexpr Duration kPatienceMax = 2min;
+constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kQueuedAfter = 500ms;
+constexpr Duration kTooSlowAfter = 10s;
+constexpr Duration kDropShownFor = 1min;
 
 }  // namespace
 
-void Forwarder::send(const NodeName& peer, Parcel parcel, Callback<Status> done) {
-  uint64_t bytes = 0;
-  for (const Packet& packet : parcel.packets) bytes += packet.bytes->size();
-  PeerQueue& queue = peers_[peer];
-  ChainQueue& chain = queue.chains[parcel.source];
-  chain.items.push_back({std::move(parcel), bytes, std::move(done)});
-  chain.bytes += bytes;
-  queue.bytes += bytes;
-  pump(peer, queue);
-  while (queue.bytes > kQueuedBytesMax) drop_from_longest(queue);
-}
+// Of one call of `send`, whose parcels share it.
+struct Forwarder::Outcome {
+  size_t unqueued = 1;
+  size_t untaken = 1;
+  Task queued;
+  Callback<Status> taken;
 
-void Forwarder::drop_from_longest(PeerQueue& queue) {
-  ChainQueue& chain = std::ranges::max_element(queue.chains, {}, [](const auto& entry) {
-                        return entry.second.bytes;
-                      })->second;
-  Item item = std::move(chain.items.back());
-  chain.items.pop_back();
-  chain.bytes -= item.bytes;
-  queue.bytes -= item.bytes;
-  dropped_bytes_ += item.bytes;
-  item.done(unavailable("a replica takes spans more slowly than they arrive"));
-}
-
-void Forwarder::pump(const NodeName& peer, PeerQueue& queue) {
-  const auto is_ready = [](const auto& entry) {
-    return !entry.second.items.empty() && entry.second.sent_bytes < kChainWindowBytes;
-  };
-  while (queue.sent_bytes < kPeerWindowBytes) {
-    auto next =
-        std::find_if(queue.chains.upper_bound(queue.last_served), queue.chains.end(), is_ready);
-    if (next == queue.chains.end()) next = std::ranges::find_if(queue.chains, is_ready);
-    if (next == queue.chains.end()) return;
-    queue.last_served = next->first;
-
-    ChainQueue& chain = next->second;
-    Item item = std::move(chain.items.front());
-    chain.items.pop_front();
-    chain.bytes -= item.bytes;
-    queue.bytes -= item.bytes;
-    chain.sent_bytes += item.bytes;
-    queue.sent_bytes += item.bytes;
-    calls_.call(peer, BulkDelivery{std::move(item.parcel)}, kDeliveryTimeout,
-                [this, peer, &queue, &chain, bytes = item.bytes,
-                 done = std::move(item.done)](const Result<Done>& taken) mutable {
-                  chain.sent_bytes -= bytes;
-                  queue.sent_bytes -= bytes;
-                  done(taken.status());
-                  pump(peer, queue);
-                });
+  void note_queued() {
+    if (--unqueued == 0) queued();
   }
+  void note_fate(const Status& fate) {
+    if ((--untaken == 0 || !fate.ok()) && taken) std::exchange(taken, nullptr)(fate);
+  }
+};
+
+Forwarder::Forwarder(Environment environment, const Roster& roster, Options options)
+    : environment_(environment), roster_(roster), options_(std::move(options)) {
+  environment_.transport.listen(
+      kBulkReceiptChannel, [this](const NodeName&, const std::string& message) {
+        const Result<BulkReceipt> receipt = wire::decode<BulkReceipt>(message);
+        if (receipt.ok()) finish(receipt->id, receipt->refusal);
+      });
+}
+
+void Forwarder::adopt(const Directory& directory) {
+  directory_ = &directory;
+  for (const auto& [source, record] : directory.sources) {
+    if (chains_.contains(source)) continue;
+    chains_[source].queue = std::make_unique<PacketQueue>(
+        environment_, source, options_.folder + "/" + source, options_.disk_bytes_max,
+        std::bind_front(&Forwarder::recovered, this, source));
+  }
+}
+
+void Forwarder::recovered(const std::string& source, PacketQueue::Recovered parcels) {
+  Chain& chain = chains_.at(source);
+  uint64_t total = 0;
+  for (auto& [number, parcel] : parcels) {
+    const uint64_t bytes = parcel.size_bytes();
+    chain.parcels[number] = {std::move(parcel), bytes, total, environment_.runtime.now(), true};
+    total += bytes;
+  }
+  for (auto newer = chain.parcels.lower_bound(PacketQueue::kFirstNumber);
+       newer != chain.parcels.end(); ++newer) {
+    newer->second.bytes_before += total;
+  }
+  chain.queued_total += total;
+  chain.parcels_on_disk += parcels.size();
+  for (auto& [node, feed] : chain.feeds) feed.next = 0;
+}
+
+void Forwarder::locate(const std::string& source, Chain& chain) {
+  const auto record = directory_->sources.find(source);
+  chain.destinations = record == directory_->sources.end()
+                           ? Destinations{}
+                           : Destinations::of(source, record->second, roster_);
+}
+
+void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task queued,
+                     Callback<Status> taken) {
+  const auto outcome =
+      std::make_shared<Outcome>(Outcome{.queued = std::move(queued), .taken = std::move(taken)});
+  Chain& chain = chains_.at(origin.source);
+  if (!packets.empty()) locate(origin.source, chain);
+  for (auto next = packets.begin(); next != packets.end();) {
+    const uint64_t number = chain.numbered++;
+    Waiting& waiting = chain.parcels[number] = {.parcel = {origin},
+                                                .bytes_before = chain.queued_total,
+                                                .since = environment_.runtime.now(),
+                                                .outcome = outcome};
+    std::vector<SharedBytes> bytes;
+    for (; next != packets.end() && waiting.bytes < kParcelBytes; ++next) {
+      waiting.bytes += next->bytes->size();
+      waiting.parcel.labels.push_back(std::move(next->label));
+      bytes.push_back(std::move(next->bytes));
+    }
+    ++outcome->untaken;
+    chain.queued_total += waiting.bytes;
+    memory_bytes_ += waiting.bytes;
+    chain.queue->add(number, std::move(bytes));
+    // A replica that keeps up gets it from memory first.
+    for (const Destination& destination : chain.destinations.up) pump(destination.node);
+    if (memory_bytes_ > options_.memory_bytes_max) spill(origin.source, number, outcome);
+  }
+  sweep(chain);
+  outcome->note_queued();
+  outcome->note_fate(ok());
+}
+
+void Forwarder::spill(const std::string& source, uint64_t number,
+                      const std::shared_ptr<Outcome>& outcome) {
+  Chain& chain = chains_.at(source);
+  Waiting& waiting = chain.parcels.at(number);
+  waiting.on_disk = true;
+  ++chain.parcels_on_disk;
+  memory_bytes_ -= waiting.bytes;
+  spilled_bytes_ += waiting.bytes;
+  ++outcome->unqueued;
+  chain.queue->spill(
+      number, waiting.parcel, [this, &chain, number, outcome](const Status& spilled) {
+        const auto parcel = chain.parcels.find(number);
+        if (!spilled.ok() && parcel != chain.parcels.end()) {
+          // What one replica has, the others can copy from it.
+          if (!parcel->second.taken && parcel->second.in_flight.empty()) {
+            dropped_bytes_ += parcel->second.bytes;
+            last_drop_ = {environment_.runtime.now(), spilled};
+          }
+          erase(chain, parcel, unavailable("no replica had room, and {}", message_of(spilled)));
+        }
+        outcome->note_queued();
+      });
+}
+
+void Forwarder::pump(const NodeName& to) {
+  Peer& peer = peers_[to];
+  auto next = chains_.upper_bound(peer.last_served);
+  for (size_t idle = 0; idle < chains_.size() && peer.in_flight_bytes < kPeerWindowBytes; ++next) {
+    if (next == chains_.end()) next = chains_.begin();
+    if (!next->second.parcels.empty() && send_next(next->second, to)) {
+      peer.last_served = next->first;
+      idle = 0;
+    } else {
+      ++idle;
+    }
+  }
+}
+
+// Whether anything was sent.
+bool Forwarder::send_next(Chain& chain, const NodeName& to) {
+  const auto destination = std::ranges::find(chain.destinations.up, to, &Destination::node);
+  if (destination == chain.destinations.up.end() || !destination->takes_sealed) return false;
+  Feed& feed = chain.feeds[to];
+  const Duration now = environment_.runtime.now();
+  if (feed.in_flight_bytes >= kChainWindowBytes || now < feed.retry_at) return false;
+  for (auto next = chain.parcels.lower_bound(feed.next); next != chain.parcels.end(); ++next) {
+    auto& [number, waiting] = *next;
+    feed.next = number + 1;
+    if (waiting.settled.contains(to) || waiting.in_flight.contains(to)) continue;
+    BulkDelivery delivery{environment_.runtime.random(), waiting.parcel.origin};
+    std::vector<size_t> indices;
+    uint64_t bytes = 0;
+    for (size_t index = 0; index < waiting.parcel.labels.size(); ++index) {
+      const PacketLabel& label = waiting.parcel.labels[index];
+      if (!chain.destinations.wanted_by(*destination, label)) continue;
+      indices.push_back(index);
+      delivery.labels.push_back(label);
+      bytes += label.size_bytes();
+    }
+    if (indices.empty()) {
+      waiting.settled.insert(to);
+      continue;
+    }
+    waiting.in_flight.insert(to);
+    feed.in_flight_bytes += bytes;
+    peers_[to].in_flight_bytes += bytes;
+    deliveries_[delivery.id] = {waiting.parcel.origin.source, number, to, bytes, now};
+    chain.queue->send(number, std::move(indices), to, std::move(delivery));
+    return true;
+  }
+  return false;
+}
+
+void Forwarder::finish(uint64_t id, const std::optional<std::string>& refusal) {
+  const auto found = deliveries_.extract(id);
+  if (!found) return;
+  const Delivery& delivery = found.mapped();
+  const Duration now = environment_.runtime.now();
+  Chain& chain = chains_.at(delivery.source);
+  Feed& feed = chain.feeds[delivery.to];
+  Peer& peer = peers_[delivery.to];
+  feed.in_flight_bytes -= delivery.bytes;
+  peer.in_flight_bytes -= delivery.bytes;
+  if (refusal) {
+    feed.next = std::min(feed.next, delivery.number);
+    feed.retry_at = now + kRetryAfter;
+  } else {
+    peer.patience = std::max(4 * (now - delivery.sent_at), peer.patience * 99 / 100);
+  }
+  if (const auto parcel = chain.parcels.find(delivery.number); parcel != chain.parcels.end()) {
+    Waiting& waiting = parcel->second;
+    waiting.in_flight.erase(delivery.to);
+    if (!refusal) {
+      waiting.settled.insert(delivery.to);
+      waiting.taken = true;
+      if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
+    }
+  }
+  pump(delivery.to);
+  sweep(chain);
+}
+
+// A parcel goes once each replica that takes packets has had its turn. Any other copies the span.
+void Forwarder::sweep(Chain& chain) {
+  const std::vector<Destination>& up = chain.destinations.up;
+  if (std::ranges::none_of(up, &Destination::takes_sealed)) return;
+  while (!chain.parcels.empty()) {
+    const Waiting& oldest = chain.parcels.begin()->second;
+    const auto is_served = [&](const Destination& destination) {
+      return !destination.takes_sealed || oldest.settled.contains(destination.node);
+    };
+    if (!std::ranges::all_of(up, is_served)) return;
+    erase(chain, chain.parcels.begin(), ok());
+  }
+}
+
+void Forwarder::erase(Chain& chain, Parcels::iterator parcel, const Status& fate) {
+  const Waiting waiting = std::move(parcel->second);
+  chain.queue->remove(parcel->first);
+  chain.parcels.erase(parcel);
+  if (waiting.on_disk) {
+    --chain.parcels_on_disk;
+  } else {
+    memory_bytes_ -= waiting.bytes;
+  }
+  if (waiting.outcome) waiting.outcome->note_fate(fate);
+}
+
+void Forwarder::tick() {
+  const Duration now = environment_.runtime.now();
+  std::vector<uint64_t> lost;
+  std::set<NodeName> slow;
+  for (const auto& [id, delivery] : deliveries_) {
+    const Duration patience = std::clamp(peers_[delivery.to].patience, kPatienceMin, kPatienceMax);
+    const bool up = roster_.silent_for(delivery.to) < Roster::kDownAfter;
+    if (up && now - delivery.sent_at < patience) continue;
+    lost.push_back(id);
+    if (up) slow.insert(delivery.to);
+  }
+  for (const NodeName& node : slow) {
+    peers_[node].patience = 2 * std::clamp(peers_[node].patience, kPatienceMin, kPatienceMax);
+  }
+  std::set<NodeName> fed;
+  for (auto& [source, chain] : chains_) {
+    if (chain.parcels.empty()) continue;
+    locate(source, chain);
+    for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
+  }
+  for (const uint64_t id : lost) finish(id, "no answer");
+  for (const NodeName& node : fed) pump(node);
+  for (auto& [source, chain] : chains_) sweep(chain);
+}
+
+bool Forwarder::is_backlogged(const std::string& source) const {
+  const auto chain = chains_.find(source);
+  return chain != chains_.end() && chain->second.parcels_on_disk > 0;
+}
+
+// The oldest parcel that has yet to leave for that replica.
+const Forwarder::Waiting* Forwarder::oldest_for(const Chain& chain,
+                                                const Destination& destination) const {
+  if (!destination.takes_sealed) return nullptr;
+  const auto feed = chain.feeds.find(destination.node);
+  const auto oldest = chain.parcels.lower_bound(feed == chain.feeds.end() ? 0 : feed->second.next);
+  return oldest == chain.parcels.end() ? nullptr : &oldest->second;
+}
+
+std::map<std::string, std::map<NodeName, uint64_t>> Forwarder::queued_bytes() const {
+  std::map<std::string, std::map<NodeName, uint64_t>> queued;
+  for (const auto& [source, chain] : chains_) {
+    for (const Destination& destination : chain.destinations.up) {
+      const Waiting* oldest = oldest_for(chain, destination);
+      if (oldest == nullptr || environment_.runtime.now() - oldest->since < kQueuedAfter) continue;
+      queued[source][destination.node] = chain.queued_total - oldest->bytes_before;
+    }
+  }
+  return queued;
+}
+
+std::vector<Alarm> Forwarder::alarms() const {
+  const Duration now = environment_.runtime.now();
+  const NodeName& self = environment_.transport.self();
+  std::set<NodeName> slow;
+  uint64_t bytes = 0;
+  Duration waited{};
+  for (const auto& [source, chain] : chains_) {
+    for (const Destination& destination : chain.destinations.up) {
+      const Waiting* oldest = oldest_for(chain, destination);
+      if (oldest == nullptr || now - oldest->since < kTooSlowAfter) continue;
+      slow.insert(destination.node);
+      bytes += chain.queued_total - oldest->bytes_before;
+      waited = std::max(waited, now - oldest->since);
+    }
+  }
+  std::vector<Alarm> alarms;
+  if (!slow.empty()) {
+    alarms.push_back(
+        {"office_too_slow",
+         fmt::format("the office is the bottleneck: {} MB have crossed the diodes, and have waited "
+                     "on {} for up to {:.0f} s to be taken by {}",
+                     bytes / 1'000'000, self, to_seconds(waited), fmt::join(slow, " and ")),
+         "Nothing is lost, but catching up takes longer than the budget. Compare these nodes' "
+         "network and disks with what `weir plan` says that they need."});
+  }
+  if (last_drop_ && now - last_drop_->first < kDropShownFor) {
+    alarms.push_back({"packets_dropped",
+                      fmt::format("{} could not keep wanted packets for slow replicas: {}", self,
+                                  message_of(last_drop_->second)),
+                      "Free space on this node's disk, or raise office.spool_max. Until then a "
+                      "catch-up takes further turns."});
+  }
+  return alarms;
+}
+
+void Forwarder::report(Metrics& metrics) const {
+  uint64_t waiting_bytes = 0;
+  for (const auto& [source, chain] : chains_) {
+    if (chain.parcels.empty()) continue;
+    waiting_bytes += chain.queued_total - chain.parcels.begin()->second.bytes_before;
+  }
+  metrics.gauge("weir_office_queued_bytes", "Wanted packets that wait here for a replica.",
+                static_cast<double>(waiting_bytes));
+  metrics.counter("weir_office_spilled_bytes_total", "Bytes of those that went to the disk.",
+                  static_cast<double>(spilled_bytes_));
+  metrics.counter("weir_office_overflow_bytes_total",
+                  "Wanted bytes that no replica took, and that the disk had no room for.",
+                  static_cast<double>(dropped_bytes_));
 }
 
 }  // namespace weir::office

@@ -1,51 +1,104 @@
-// Carries bulk packets to the replicas that lack them, as fast as each takes them. Chains take
-// turns, so one chain's catch-up cannot crowd out another's.
+// Keeps the sealed packets that have crossed the diode until the replicas that want them have taken
+// them, each at its own pace. What does not fit in memory waits on this node's disk, through
+// restarts. Chains take turns, so one chain's catch-up cannot crowd out another's.
 #pragma once
 
-#include <deque>
-#include <map>
-
-#include "office/cluster/requests.h"
+#include "base/alarm.h"
+#include "base/metrics.h"
+#include "office/intake/destinations.h"
+#include "office/intake/packet_queue.h"
 
 namespace weir::office {
 
 class Forwarder {
  public:
-  // What waits for one peer. Past it, the chain with the longest queue loses its newest parcel,
-  // which that peer then gets from parity or from another replica.
-  static constexpr uint64_t kQueuedBytesMax = 96 << 20;
+  struct Options {
+    std::string folder;
+    uint64_t disk_bytes_max = 0;  // for each chain
+    uint64_t memory_bytes_max = 256 << 20;
+  };
 
-  explicit Forwarder(Calls& calls) : calls_(calls) {}
+  Forwarder(Environment environment, const Roster& roster, Options options);
 
-  // `done` says whether the peer took the parcel. It may run before this returns.
-  void send(const NodeName& peer, Parcel parcel, Callback<Status> done);
+  // `directory` must stay until the next call.
+  void adopt(const Directory& directory);
+  // Ten times a second.
+  void tick();
 
-  uint64_t dropped_bytes() const { return dropped_bytes_; }
+  // `queued` runs once the packets are within the bound on memory, or on the disk. `taken`, if
+  // given, says whether a replica has had them all. Either may run before this returns.
+  void send(const Origin& origin, std::vector<Packet> packets, Task queued, Callback<Status> taken);
+
+  // Whether some of the chain's packets wait on the disk.
+  bool is_backlogged(const std::string& source) const;
+  // By source, then by the replica that has yet to take them. Only where that has lasted.
+  std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes() const;
+  std::vector<Alarm> alarms() const;
+  void report(Metrics& metrics) const;
 
  private:
-  struct Item {
+  struct Outcome;
+  struct Waiting {
     Parcel parcel;
     uint64_t bytes = 0;
-    Callback<Status> done;
+    uint64_t bytes_before = 0;  // of all the chain's earlier parcels
+    Duration since{};
+    bool on_disk = false;
+    bool taken = false;          // by any replica
+    std::set<NodeName> settled;  // have taken it, or want none of it
+    std::set<NodeName> in_flight;
+    std::shared_ptr<Outcome> outcome;
   };
-  struct ChainQueue {
-    std::deque<Item> items;
-    uint64_t bytes = 0;
-    uint64_t sent_bytes = 0;  // not yet answered
+  // One chain's packets on their way to one replica.
+  struct Feed {
+    uint64_t next = 0;  // all earlier parcels are settled or in flight
+    uint64_t in_flight_bytes = 0;
+    Duration retry_at{};
   };
-  struct PeerQueue {
-    std::map<std::string, ChainQueue> chains;
+  struct Chain {
+    std::unique_ptr<PacketQueue> queue;
+    std::map<uint64_t, Waiting> parcels;  // by number
+    uint64_t numbered = PacketQueue::kFirstNumber;
+    uint64_t queued_total = 0;
+    uint64_t parcels_on_disk = 0;
+    Destinations destinations;
+    std::map<NodeName, Feed> feeds;
+  };
+  struct Peer {
+    uint64_t in_flight_bytes = 0;
     std::string last_served;
-    uint64_t bytes = 0;
-    uint64_t sent_bytes = 0;
+    Duration patience{};
   };
+  struct Delivery {
+    std::string source;
+    uint64_t number = 0;
+    NodeName to;
+    uint64_t bytes = 0;
+    Duration sent_at{};
+  };
+  using Parcels = std::map<uint64_t, Waiting>;
 
-  void drop_from_longest(PeerQueue& queue);
-  void pump(const NodeName& peer, PeerQueue& queue);
+  void recovered(const std::string& source, PacketQueue::Recovered parcels);
+  void locate(const std::string& source, Chain& chain);
+  void spill(const std::string& source, uint64_t number, const std::shared_ptr<Outcome>& outcome);
+  void pump(const NodeName& to);
+  bool send_next(Chain& chain, const NodeName& to);
+  void finish(uint64_t id, const std::optional<std::string>& refusal);
+  void sweep(Chain& chain);
+  void erase(Chain& chain, Parcels::iterator parcel, const Status& fate);
+  const Waiting* oldest_for(const Chain& chain, const Destination& destination) const;
 
-  Calls& calls_;
-  std::map<NodeName, PeerQueue> peers_;
+  Environment environment_;
+  const Roster& roster_;
+  Options options_;
+  const Directory* directory_ = nullptr;
+  std::map<std::string, Chain> chains_;
+  std::map<NodeName, Peer> peers_;
+  std::map<uint64_t, Delivery> deliveries_;  // in flight, by id
+  uint64_t memory_bytes_ = 0;
+  uint64_t spilled_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;
+  std::optional<std::pair<Duration, Status>> last_drop_;
 };
 
 }  // namespace weir::office

@@ -1,12 +1,9 @@
 // Takes any chain's diode files on this node: verifies each, drops by its manifest what the
-// replicas already hold, and forwards the rest.
+// replicas already hold, and forwards the rest. Being busy makes it slower, but drops nothing.
 #pragma once
 
 #include <variant>
 
-#include "base/metrics.h"
-#include "office/cluster/directory.h"
-#include "office/cluster/roster.h"
 #include "office/intake/forwarder.h"
 
 namespace weir::office {
@@ -21,30 +18,48 @@ struct Receipt {
   std::optional<Rejection> rejection;  // of the whole file, or of some of its packets
   std::string source;                  // as claimed
   std::string detail;
+  // This node has kept what it could, but cannot pass it on. Another should get the file too.
+  bool cut_off = false;
+
+  bool damaged() const {
+    return rejection == Rejection::corrupt || rejection == Rejection::truncated;
+  }
 };
 
 class Intake {
  public:
   enum class Pace : uint8_t {
-    // The diode does not wait. Live packets leave at once, and `done` runs then. Bulk packets are
-    // dropped if too many are waiting.
+    // The diode does not wait. Live packets leave at once, and sealed ones join the queue.
     live,
-    // All packets go as bulk, and `done` runs once a replica has taken them. If none has, it gets
-    // `unavailable`, and the caller may try again. An exported file is always taken this way.
+    // All packets join the queue, and the file is kept until a replica has taken them. An exported
+    // file is always taken this way.
     patient,
   };
+  // An error is `io_error` for a file that could not be read, and `unavailable` if no replica was
+  // up or had room. The caller may try again.
+  using Done = Callback<Result<Receipt>>;
+  struct Offer {
+    FileBytes file;
+    Pace pace = Pace::live;
+    bool may_be_unfinished = false;  // so that damage is not counted yet
+    // Runs once the next file may come. The sealed packets may not have been checked by then.
+    Done accepted = [](const Result<Receipt>&) {};
+    // Runs after that, once the file is no longer needed.
+    Done finished = [](const Result<Receipt>&) {};
+  };
 
-  Intake(Environment environment, Calls& bulk_calls, const Roster& roster);
+  Intake(Environment environment, const Roster& roster, Forwarder::Options options);
 
   // `directory` must stay until the next call.
   void adopt(const Directory& directory);
-  // A file that could not be read is `unavailable` too, and is not counted.
-  // At the live pace, `live_sent` runs in the place of `done`, if given. `done` then waits until
-  // the bulk packets have been read.
-  void take(FileBytes file, Pace pace, Callback<Result<Receipt>> done, Task live_sent = {});
+  void tick() { forwarder_.tick(); }
+  void take(Offer offer);
 
   // By outcome.
   const std::map<std::string, uint64_t>& files() const { return files_; }
+  // The sources whose live files have come to this node in the last moments.
+  std::set<std::string> landing_sources() const;
+  const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
@@ -55,22 +70,23 @@ class Intake {
   void route(const JobPtr& job);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
-  void send_bulk(const JobPtr& job, const std::vector<Packet>& packets);
-  void count(const Job& job);
+  void send_bulk(const JobPtr& job);
+  void finish(Job& job, const Status& status);
 
   Environment environment_;
   const Roster& roster_;
   Forwarder forwarder_;
   const Directory* directory_ = nullptr;
   std::shared_ptr<const Keyring> keyring_;
-  uint64_t unpacking_bytes_ = 0;
+  uint64_t unqueued_bytes_ = 0;  // of accepted files
   uint64_t bulk_jobs_ = 0;
 
   std::map<std::string, uint64_t> files_;
+  std::map<std::string, Duration> landed_at_;
   uint64_t received_bytes_ = 0;
   uint64_t forwarded_bytes_ = 0;
-  uint64_t skipped_bytes_ = 0;
   std::optional<std::pair<Duration, std::string>> last_stranger_;
+  std::optional<std::pair<Duration, std::string>> last_cut_off_;
 };
 
 }  // namespace weir::office

@@ -243,31 +243,58 @@ TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
   EXPECT_LT(world.chain().report.lag.value(), 300ms);
 }
 
-TEST(Forwarder, ChainsTakeTurnsAndTheLongestQueueLosesAtTheBound) {
-  fake::Scheduler scheduler(1);
-  fake::Network network(scheduler);
-  fake::Machine from(network, "from");
-  fake::Machine to(network, "to");
-  Calls out(from.environment(), "bulk");
-  Calls in(to.environment(), "bulk");
-  std::vector<std::string> order;
-  in.serve<BulkDelivery>([&](const NodeName&, const BulkDelivery& delivery, auto respond) {
-    order.push_back(delivery.parcel.source);
-    respond(Done{});
-  });
-  Forwarder forwarder(out);
-  const Packet packet{.bytes = share(std::string(4 << 20, 'x'))};
-  std::map<std::string, size_t> dropped;
-  const auto send = [&](const std::string& source) {
-    forwarder.send("to", {source, 0, {}, {packet}},
-                   [&, source](const Status& status) { dropped[source] += status.ok() ? 0 : 1; });
+TEST(Landing, AFileThatHasItsFullSizeBeforeItsBytesIsTakenWhole) {
+  World world({.office = kWithLanding});
+  const std::string file = withhold_a_file(world);
+  const Position before = world.read().value().snapshot->position();
+  const size_t head_bytes = head_size(file);
+  const auto copy = world.machine("o6").disk.open("/landing/copy.weir", OpenMode::replace).value();
+  ASSERT_EQ(copy->truncate(file.size()), ok());
+  // Longer in all than it takes to settle.
+  for (const size_t size : {head_bytes / 2, head_bytes, head_bytes + 10, file.size()}) {
+    world.run_for(2s);
+    ASSERT_THAT(landed(world), ElementsAre("copy.weir"));
+    ASSERT_EQ(copy->write(0, file.substr(0, size)), ok());
+  }
+  world.run_for(1s);
+  EXPECT_GT(world.read().value().snapshot->position(), before);
+  EXPECT_THAT(landed(world), IsEmpty());
+  EXPECT_THAT(files_on(world, "o6"), ElementsAre(testing::Key("accepted")));
+}
+
+TEST(Landing, AFileWhosePacketsCanNeverBeReadRaisesAnAlarm) {
+  World world({.office = kWithLanding});
+  const std::string file = withhold_a_file(world);
+  world.machine("o6").disk.faults.read_fails = [](const std::string& path,
+                                                  std::optional<uint64_t> offset) {
+    return path.starts_with("/landing/") && offset > 0;
   };
-  for (int parcel = 0; parcel < 30; ++parcel) send("greedy");
-  for (int parcel = 0; parcel < 3; ++parcel) send("modest");
-  scheduler.run_for(1s);
-  EXPECT_EQ(dropped["modest"], 0);
-  EXPECT_EQ(dropped["greedy"], 7);
-  EXPECT_EQ(std::count(order.begin(), order.begin() + 7, "modest"), 3);
+  land(world, "only.weir", file);
+  world.run_for(5s);
+  EXPECT_THAT(world.any().overview().alarms,
+              testing::Contains(testing::Field(&Alarm::code, "landing_unreadable")));
+}
+
+TEST(Intake, ANodeThatIsCutOffSendsTheDiodeElsewhere) {
+  World world({});
+  world.run_for(2s);
+  const auto is_turned_away = [&](const NodeName& node) {
+    const auto receipt = world.outcome_of<Result<Receipt>>(
+        [&](const auto& done) { world.office(node).take_file(world.link().sent.back(), done); });
+    return !receipt.ok() || receipt->cut_off;
+  };
+  for (const char* node : {"o1", "o6"}) {
+    world.network.isolate(node);
+    world.run_for(4s);
+    EXPECT_TRUE(is_turned_away(node));
+    EXPECT_FALSE(is_turned_away("o2") || is_turned_away("o5"));
+    world.network.faults.cut.clear();
+  }
+  // Here no other node could do better.
+  world.crash("o2");
+  world.crash("o3");
+  world.run_for(4s);
+  EXPECT_FALSE(is_turned_away("o1") || is_turned_away("o5"));
 }
 
 }  // namespace

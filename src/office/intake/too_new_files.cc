@@ -51,9 +51,11 @@ void TooNewFiles::offer_next() {
         const auto& [file, size] = opened;
         if (absl::IsNotFound(file.status())) return settle(0, Receipt{});
         if (!file.ok()) return settle(0, file.status());
-        intake_.take(
-            std::shared_ptr<const File>(*file), Intake::Pace::patient,
-            [this, size = size](const Result<Receipt>& receipt) { settle(size, receipt); });
+        intake_.take({.file = std::shared_ptr<const File>(*file),
+                      .pace = Intake::Pace::patient,
+                      .finished = [this, size = size](const Result<Receipt>& receipt) {
+                        settle(size, receipt);
+                      }});
       });
 }
 

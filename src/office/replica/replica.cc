@@ -14,6 +14,7 @@ namespace {
 constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
+constexpr Duration kPeerSilenceMax = 1s;
 constexpr Duration kCompareEvery = 1s;
 // Time for the peers to compare with each other as well.
 constexpr Duration kStartOverAfter = 3 * kCompareEvery;
@@ -165,7 +166,7 @@ void Replica::store_changed() {
   quorum_read_.advance();
 }
 
-void Replica::tick(bool may_open) {
+void Replica::tick(bool may_open, bool node_is_busy) {
   if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
   store_changed();
   compare_histories();
@@ -175,6 +176,7 @@ void Replica::tick(bool may_open) {
   heed_peers();
   start_next_lineage();
   installer_.tick(manifests_.newest());
+  pace_catch_up(node_is_busy);
   mend();
   chain_report_ = diagnosis_.examine(
       {*store_, manifests_, forks_.fork(), installer_.receiver().filling_after(), now()});
@@ -182,8 +184,43 @@ void Replica::tick(bool may_open) {
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }
 
+bool Replica::is_catching_up() const {
+  const SpanReceiver& receiver = installer_.receiver();
+  return receiver.wants().solving && receiver.filling_after() && !third_copy_.copies_later();
+}
+
+void Replica::pace_catch_up(bool node_is_busy) {
+  const std::string& source = store_->source();
+  ThirdCopy::Facts facts{.now = now(), .solving = installer_.receiver().wants().solving};
+  bool peers_solve = false;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, source);
+    if (report == nullptr) continue;
+    peers_solve |= report->wants.solving;
+    if (!facts.solving) continue;
+    facts.peers.push_back({.usable = report->state == ReplicaState::open &&
+                                     node_.roster.silent_for(peer) < kPeerSilenceMax,
+                           .solving = report->wants.solving,
+                           .copies_later = report->copies_later,
+                           .ahead = store_->lacks(report->holdings)});
+  }
+  if (facts.solving && manifests_.newest()) {
+    facts.is_third = is_open() && !record_.placement.move &&
+                     third_replica(record_.placement, node_.roster.landing_of(source)) == self();
+    facts.node_is_busy = node_is_busy;
+    facts.stored_bytes = store_->stats().held_bytes + store_->stats().file_bytes;
+    facts.catch_up = manifests_.newest()->budget.catch_up;
+  }
+  third_copy_.tick(facts);
+  // A peer that is behind should get the plant's own files, and the disk has better things to do.
+  installer_.receiver().hold_compaction(node_is_busy || peers_solve || is_catching_up());
+}
+
 void Replica::mend() {
-  if (state() == ReplicaState::leaving) return;
+  // What waits in a queue for this replica would cross the network twice.
+  const bool backlogged =
+      is_catching_up() && node_.roster.queued_bytes(store_->source(), self()) > 0;
+  if (state() == ReplicaState::leaving || third_copy_.waits() || backlogged) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
   for (const NodeName& peer : others(record_.placement.holders())) {
     const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
@@ -219,28 +256,28 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
 
 void Replica::take(LiveDelivery delivery) {
   if (is_frozen() || replays_.is_behind()) return;
-  const uint64_t epoch = delivery.parcel.epoch;
-  const Landmark head = delivery.parcel.head;
+  const uint64_t epoch = delivery.origin.epoch;
+  const Landmark head = delivery.origin.head;
   replays_.check(epoch, head,
                  [this, delivery = std::move(delivery)](const Result<bool>& replay) mutable {
                    if (replay.value_or(true) || is_frozen()) return;
                    const bool own = hear(delivery.manifest, delivery.file_bytes);
                    heed_peers();
-                   if (own) installer_.receiver().take_live(delivery.parcel.packets);
+                   if (own) installer_.receiver().take_live(delivery.packets);
                  });
 }
 
-void Replica::take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done) {
-  Parcel& parcel = delivery.parcel;
-  replays_.check(parcel.epoch, parcel.head,
-                 [this, epoch = parcel.epoch, packets = std::move(parcel.packets),
+void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
+  replays_.check(origin.epoch, origin.head,
+                 [this, epoch = origin.epoch, packets = std::move(packets),
                   done = std::move(done)](const Result<bool>& replay) mutable {
-                   if (!replay.ok()) return done(unavailable("{}", message_of(replay.status())));
-                   if (*replay || record_.retired_epochs.contains(epoch)) return done(Done{});
-                   if (installer_.receiver().paused())
+                   if (!replay.ok()) return done(replay.status());
+                   if (*replay || record_.retired_epochs.contains(epoch)) return done(ok());
+                   if (installer_.receiver().paused()) {
                      return done(refused("{} is stopped, and takes no spans", store_->source()));
-                   installer_.receiver().take(PacketRun::of(packets),
-                                              [done = std::move(done)]() mutable { done(Done{}); });
+                   }
+                   installer_.receiver().take(std::move(packets),
+                                              [done = std::move(done)]() mutable { done(ok()); });
                  });
 }
 

@@ -5,6 +5,7 @@
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
 #include "office/cluster/roster.h"
+#include "office/intake/deliveries.h"
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/replay_sieve.h"
 #include "office/replica/diagnosis.h"
@@ -12,6 +13,7 @@
 #include "office/replica/installer.h"
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
+#include "office/replica/third_copy.h"
 
 namespace weir::office {
 
@@ -51,11 +53,14 @@ class Replica final : QuorumRead::Reader {
   ~Replica() override;
 
   void adopt(SourceRecord record);
-  // Until `may_open`, the node is not sure that its placement is current.
-  void tick(bool may_open);
+  // Until `may_open`, the node is not sure that its placement is current. A busy node has
+  // another chain catching up.
+  void tick(bool may_open, bool node_is_busy);
+  // Whether packets from the diode are filling a gap.
+  bool is_catching_up() const;
 
   void take(LiveDelivery delivery);
-  void take(BulkDelivery delivery, Calls::Respond<BulkDelivery> done);
+  void take(const Origin& origin, PacketRun packets, Callback<Status> done);
   void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
   // Why the last read here failed, or empty. There is one each second at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
@@ -90,6 +95,7 @@ class Replica final : QuorumRead::Reader {
   void store_changed();
   void update_pause();
   void start_next_lineage();
+  void pace_catch_up(bool node_is_busy);
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);
   void heed_peers();
@@ -108,6 +114,7 @@ class Replica final : QuorumRead::Reader {
   std::unique_ptr<Store> store_;
   Installer installer_;
   PeerRepair repair_;
+  ThirdCopy third_copy_;
   Gate gate_;
   QuorumRead quorum_read_;
   ManifestTracker manifests_;

@@ -45,6 +45,8 @@ ReplicaReport Replica::report() const {
           .placement_version = record_.placement.version,
           .position = store_->position(),
           .holdings = store_->holdings(),
+          .wants = installer_.receiver().wants(),
+          .copies_later = third_copy_.copies_later(),
           .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
           .dissenters = dissenters(),
           .lineage = store_->lineage(),

@@ -20,13 +20,12 @@ Status not_here(const std::string& source) {
 
 }  // namespace
 
-ReplicaSet::ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
-                       const Directory& directory)
+ReplicaSet::ReplicaSet(Replica::Node node, const OfficeOptions& options, const Directory& directory)
     : node_(node), options_(options), directory_(directory) {
-  serve(bulk_calls);
+  serve();
 }
 
-void ReplicaSet::serve(Calls& bulk_calls) {
+void ReplicaSet::serve() {
   node_.calls.serve<Probe>([this](const NodeName& from, const Probe& probe, auto respond) {
     const Replica* replica = find(probe.chain.source);
     respond(replica != nullptr ? replica->answer(from, probe) : not_here(probe.chain.source));
@@ -41,17 +40,32 @@ void ReplicaSet::serve(Calls& bulk_calls) {
     const Status forced = replica != nullptr ? replica->force_gate() : not_here(request.source);
     respond(forced.ok() ? Result<Done>(Done{}) : forced);
   });
-  bulk_calls.serve<BulkDelivery>([this](const NodeName&, BulkDelivery delivery, auto respond) {
-    Replica* replica = find(delivery.parcel.source);
-    if (replica == nullptr) return respond(not_here(delivery.parcel.source));
-    replica->take(std::move(delivery), std::move(respond));
-  });
+  node_.environment.transport.listen(kBulkChannel, std::bind_front(&ReplicaSet::take_bulk, this));
   node_.environment.transport.listen(
       kLiveChannel, [this](const NodeName&, const std::string& bytes) {
         Result<LiveDelivery> delivery = wire::decode<LiveDelivery>(bytes);
         if (!delivery.ok()) return;
-        if (Replica* replica = find(delivery->parcel.source)) replica->take(*std::move(delivery));
+        if (Replica* replica = find(delivery->origin.source)) replica->take(*std::move(delivery));
       });
+}
+
+void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
+  PacketRun packets{.buffer = share(std::move(message))};
+  ByteReader in(*packets.buffer);
+  BulkDelivery delivery;
+  wire::read(in, delivery);
+  if (!in.ok()) return;
+  packets.labels = std::move(delivery.labels);
+  packets.bytes = in.rest();
+  auto answer = [&transport = node_.environment.transport, from,
+                 id = delivery.id](const Status& taken) {
+    BulkReceipt receipt{id};
+    if (!taken.ok()) receipt.refusal = message_of(taken);
+    transport.send(from, kBulkReceiptChannel, wire::encode(receipt));
+  };
+  Replica* replica = find(delivery.origin.source);
+  if (replica == nullptr) return answer(not_here(delivery.origin.source));
+  replica->take(delivery.origin, std::move(packets), std::move(answer));
 }
 
 Replica* ReplicaSet::find(const std::string& source) const {
@@ -87,6 +101,9 @@ void ReplicaSet::adopt() {
 
 void ReplicaSet::tick(bool directory_is_current) {
   const Duration now = node_.environment.runtime.now();
+  const size_t catch_ups = std::ranges::count_if(slots_, [](const auto& slot) {
+    return slot.second.replica && slot.second.replica->is_catching_up();
+  });
   for (const auto& [source, record] : directory_.sources) {
     Slot& slot = slots_[source];
     if (!holds(record) || read_failure(slot).empty()) {
@@ -100,7 +117,8 @@ void ReplicaSet::tick(bool directory_is_current) {
     } else if (slot.replica && slot.replica->must_reopen()) {
       slot = {.closed_at = now};
     } else if (slot.replica) {
-      slot.replica->tick(directory_is_current);
+      slot.replica->tick(directory_is_current,
+                         catch_ups > (slot.replica->is_catching_up() ? 1 : 0));
     } else if (slot.busy) {
       continue;
     } else if (!holds(record)) {

@@ -12,8 +12,7 @@ class ReplicaSet {
   }
 
   // `directory` is the node's copy, which outlives this.
-  ReplicaSet(Replica::Node node, Calls& bulk_calls, const OfficeOptions& options,
-             const Directory& directory);
+  ReplicaSet(Replica::Node node, const OfficeOptions& options, const Directory& directory);
 
   // Call it as soon as the directory has changed.
   void adopt();
@@ -38,7 +37,8 @@ class ReplicaSet {
   };
 
   static std::string read_failure(const Slot& slot);
-  void serve(Calls& bulk_calls);
+  void serve();
+  void take_bulk(const NodeName& from, std::string message);
   bool holds(const SourceRecord& record) const;
   void open(const std::string& source, Slot& slot);
   void remove_if_unneeded(const std::string& source, Slot& slot);
