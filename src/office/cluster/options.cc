@@ -35,8 +35,9 @@ const List kRetention{
     "How long samples are kept, as 'PATTERN=90d' or '10000d'. By default, for ever."};
 const Setting<ByteSize> kHeldMax{"office.held_max", "64GB",
                                  "Disk for each chain's spans that wait behind a gap."};
-const Setting<ByteSize> kSpoolMax{"office.spool_max", "64GB",
-                                  "Disk for the packets of each chain that wait to be solved or taken."};
+const Setting<ByteSize> kSpoolMax{
+    "office.spool_max", "64GB",
+    "Disk for the packets of each chain that wait to be solved or taken."};
 const Setting<ByteSize> kTooNewMax{"office.too_new_max", "4GB",
                                    "Disk for files that wait for an upgrade."};
 const Setting<Duration> kScrubPeriod{"office.scrub_period", "168h",
