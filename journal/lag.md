@@ -117,3 +117,20 @@ After that, one thing still looks the same: a diode that slows by just as much a
 
 Replicas take the larger of each other's lags, so the first to move would be pulled back by the others. Each therefore reports how much
 suspended time it has allowed for. That is not stored: after an election, or a restart of all replicas, wall clocks that agree confirm the lag as usual.
+
+## Could it be much simpler?
+
+The estimator has over 400 lines. Three rivals of about 20 lines each were run against its 33 tests. Each keeps only the
+least delay of the present session, takes a peer's if that is less, and stores nothing. The counts are of checks on
+the figure, some of them in loops.
+
+| Rival | Tests failed | Figure too low | Too high | Null where it is known today |
+|---|---|---|---|---|
+| The least delay, marked as a lower bound unless the wall clocks agree now | 25 | 11 | 6 | 5 |
+| The same, but null unless they agree | 22 | 0 | 1 | 46 |
+| The larger of that and the wall clocks' difference | 24 | 4 | 16 | 0 |
+
+"Too high" includes any figure where the test wants null. The first rival shows `>=0s` for a diode that is 60 s slow, from each
+failover on, and so ends the `behind` alarm. The second is honest, but a plant whose clock is 2 s wrong would never show a lag,
+and a substation's clock is often all that it has. The third shows a lag of hours for a wrong time zone, with an alarm for ever.
+None is both simple and as useful, so the estimator stays. The rivals were throwaway code, and are not in the history.
