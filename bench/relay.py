@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """What the relay adds: delay from a folder to an office node, and its highest rate.
 
-The office is two small HTTP servers. The second run has the first of them hang.
+The office is two small HTTP servers. The last run has the first of them hang.
 """
 
 import os
@@ -40,6 +40,11 @@ def carry(inbox: Path, offices: list[MockOffice], count: int, size: int, gap_s: 
     )
 
 
+def cpu_s(pid: int) -> float:
+    fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
+    return (int(fields[11]) + int(fields[12])) / os.sysconf("SC_CLK_TCK")
+
+
 def main() -> None:
     offices = [MockOffice(), MockOffice()]
     with tempfile.TemporaryDirectory() as name:
@@ -56,6 +61,12 @@ def main() -> None:
         try:
             print("steady:", carry(folder / "in", offices, 500, 100_000, 0.02))
             print("flat out:", carry(folder / "in", offices, 400, 2_000_000, 0.004))
+            assert relay.pid is not None
+            for _ in range(2):  # the first round fills the memory that replays come from
+                cpu_before, began = cpu_s(relay.pid), time.monotonic()
+                result = carry(folder / "in", offices, 130, 8_640_000, 0.066)
+                cores = (cpu_s(relay.pid) - cpu_before) / (time.monotonic() - began)
+            print(f"a full link: {result}, {cores:.2f} cores, {len(offices[1].files)} copies astray")
             offices[0].awake.clear()
             print("first node hung:", carry(folder / "in", offices, 500, 100_000, 0.02))
         finally:
