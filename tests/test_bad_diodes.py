@@ -1,9 +1,11 @@
 """Damaged, forged and stray files, and diodes with awkward habits, against running nodes."""
 
 import ctypes
+import os
 import random
 import re
 import struct
+import time
 
 import pytest
 
@@ -157,3 +159,56 @@ def test_an_awkward_diode_into_a_landing_folder(start_cluster, start_load, fault
     assert plant.stats()["files_lost"] == 0
     plant.faults(mode="stall")
     wait_until(lambda: not list(landing.glob("[!.]*")), "empty landing folder")
+
+
+def alarm(cluster, code):
+    def firing():
+        return [alarm for alarm in cluster.chain()["alarms"] if alarm["code"] == code]
+
+    return wait_until(firing, code, timeout=120)[0]
+
+
+def follow_advice(plant, action):
+    """Restarts the plant with the first setting that an alarm names."""
+    setting = re.search(r"set (link\.\w+=[\d.]*\d\w*)", action)[1]
+    for node in plant.nodes:
+        node.restart("--set", setting)
+    return setting
+
+
+def test_a_diode_that_queues_alarms_with_a_rate_that_mends_it(start_cluster, start_load):
+    cluster = start_cluster()
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    plant.faults(mbit=2, buffer_mb=1000)
+    load = start_load(plant, rate=5000, incompressible=True)
+    setting = follow_advice(plant, alarm(cluster, "behind")["action"])
+    assert 1 <= float(setting.removeprefix("link.mbit=")) <= 2
+    load.stop()
+    plant.faults(mbit=0)
+    load.check(cluster)
+    wait_until(lambda: not cluster.chain()["alarms"], "the alarm's end")
+
+
+def test_a_diode_that_loses_large_files_alarms_with_a_size_that_mends_it(start_cluster, start_load):
+    cluster = start_cluster(settings={"budget.outage": "5m", "budget.catch_up": "8s"})
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    plant.faults(file_mb=0.3)
+    load = start_load(plant, rate=25_000, duration="8s", batch="2s", incompressible=True)
+    action = alarm(cluster, "files_too_large")["action"]
+    load.wait()
+    assert re.fullmatch(r"link.file_max=(2[5-9]\d|300)kB", follow_advice(plant, action))
+    load.check(cluster)
+
+
+def test_a_slow_diode_that_never_deletes_is_waited_for(start_cluster, start_load, tmp_path):
+    (tmp_path / "probe").write_text("x")
+    os.utime(tmp_path / "probe", (0, time.time()))
+    if (tmp_path / "probe").read_text() and (tmp_path / "probe").stat().st_atime == 0:
+        pytest.skip("this volume keeps no access times")
+    cluster = start_cluster(settings={"link.remove_after": "5s", "link.mbit": 20})
+    plant = cluster.substations[0]
+    plant.faults(never_delete=True, mbit=1.5)
+    start_load(plant, rate=5000, duration="15s", incompressible=True).check(cluster)
+    assert cluster.chain()["link"]["files_lost"] == 0

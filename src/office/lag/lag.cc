@@ -254,6 +254,11 @@ LagBasis LagEstimator::basis() const {
   return confirmed ? LagBasis::clocks : LagBasis::least_delay;
 }
 
+Duration LagEstimator::delay() const {
+  return last_arrived_.monotonic - last_sent_.monotonic -
+         (session_.baseline ? session_.baseline->difference : session_.least_difference);
+}
+
 // Before this session was first heard, the plant may have stood still for any time.
 bool LagEstimator::seems_interrupted_since(Instant moment) const {
   const Duration by_log = last_sent_.monotonic - moment.monotonic;

@@ -82,6 +82,8 @@ class LagEstimator {
   // known.
   Result<Duration> office_time_of(Instant moment) const;
   LagBasis basis() const;
+  // The last file's, beyond the transit. With no baseline, how much it has grown in this session.
+  Duration delay() const;
 
   LagMemory memory() const { return {offset_, anchor_}; }
 

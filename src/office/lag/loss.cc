@@ -15,7 +15,7 @@ constexpr Duration kRateWindow = 10s;
 
 }  // namespace
 
-void LossMeter::heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now) {
+bool LossMeter::heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now) {
   if (files_ == 0 || session != session_) {
     session_ = session;
     counter_ = counter;
@@ -24,10 +24,11 @@ void LossMeter::heard(uint64_t session, uint64_t counter, uint64_t bytes, Durati
     advance(counter);
   } else {
     const uint64_t behind = counter_ - counter;
-    if (behind > sent_ - run_first_ || missing_.erase(sent_ - behind) == 0) return;
+    if (behind > sent_ - run_first_ || missing_.erase(sent_ - behind) == 0) return false;
     --files_lost_;
   }
   count(bytes, now);
+  return true;
 }
 
 void LossMeter::advance(uint64_t counter) {

@@ -10,8 +10,8 @@ namespace weir::office {
 
 class LossMeter {
  public:
-  // Counters rise by one with each file of a session. Duplicates are ignored.
-  void heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now);
+  // Counters rise by one with each file of a session. False for a duplicate, which is ignored.
+  bool heard(uint64_t session, uint64_t counter, uint64_t bytes, Duration now);
 
   uint64_t files() const { return files_; }
   // A file that turns up late is taken off again.

@@ -46,7 +46,9 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   const bool news = novelty != Novelty::replay && takes_over(manifest, novelty, now) &&
                     (newest_ || manifest.head.position >= applied.position);
   if (news || (newest_ && manifest.session == newest_->session)) {
-    loss_.heard(manifest.session, manifest.counter, file_bytes, now);
+    if (loss_.heard(manifest.session, manifest.counter, file_bytes, now)) {
+      limits_.heard(manifest, file_bytes, now);
+    }
   }
   if (!news) return;
 

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "link/format/manifest.h"
+#include "office/lag/diode_limits.h"
 #include "office/lag/lag.h"
 #include "office/lag/loss.h"
 
@@ -51,6 +52,9 @@ class ManifestTracker {
   LagBasis lag_basis() const;
   std::optional<int64_t> complete_through_ns() const { return complete_through_ns_; }
   const LossMeter& loss() const { return loss_; }
+  const DiodeLimits& limits() const { return limits_; }
+  // How late the newest file was, at least, beyond the configured transit.
+  Duration delay() const { return estimator_.delay(); }
   ManifestMemory memory() const { return {estimator_.memory(), sessions_}; }
   // For hearing another history, whose log time is its own.
   LagMemory clock_offset_alone() const { return {estimator_.memory().clock_offset}; }
@@ -74,6 +78,7 @@ class ManifestTracker {
 
   LagEstimator estimator_;
   LossMeter loss_;
+  DiodeLimits limits_;
   std::vector<SessionMark> sessions_;
   std::optional<Manifest> newest_;
   std::optional<Duration> heard_at_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/format/resend_code.h"
+#include "office/replica/link_alarms.h"
 
 namespace weir::office {
 namespace {
@@ -12,7 +13,11 @@ constexpr size_t kGapsReportedMax = 32;
 constexpr Duration kArrivalGrace = 1s;
 // Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
 constexpr Duration kUnsentGrace = 1s;
-constexpr Duration kPickUpMax = 20s;
+// With this much waiting inside the office, a gap says nothing about the link.
+constexpr uint64_t kBusyBytes = 1'000'000;
+// The files that waited through a stall arrive late too, but all at once.
+constexpr Duration kBehindAlarmAfter = 5s;
+constexpr Duration kPickUpMax = 60s;
 constexpr Duration kRateWindow = 30s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
@@ -33,7 +38,9 @@ std::string describe(const Store& store, const Gap& gap) {
 }
 
 ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& store,
-                        const Manifest& manifest, const Gap& gap) {
+                        const ManifestTracker& manifests, const Gap& gap) {
+  const Manifest& manifest = *manifests.newest();
+  const std::optional<double> mbit = advised_mbit(manifests);
   ChainAlarm result;
   result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap));
   if (manifest.health.retention > 0s) {
@@ -43,12 +50,14 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
   }
   result.alarm = {
       std::move(code), fmt::format("{}, {}", describe(store, gap), why),
-      fmt::format("At the plant, run `weir resend {0}`, or `weir export {0} FOLDER` and bring the "
-                  "disk. {1}",
-                  result.resend_code,
-                  result.resend_until_ns ? fmt::format("It has the data until {}.",
-                                                       to_the_second(*result.resend_until_ns))
-                                         : "It keeps the data for as long as its disk allows.")};
+      fmt::format(
+          "At the plant, run `weir resend {0}{2}`, or `weir export {0} FOLDER` and bring the "
+          "disk. {1}",
+          result.resend_code,
+          result.resend_until_ns
+              ? fmt::format("It has the data until {}.", to_the_second(*result.resend_until_ns))
+              : "It keeps the data for as long as its disk allows.",
+          mbit ? fmt::format(" --mbit {}", *mbit) : "")};
   return result;
 }
 
@@ -85,15 +94,7 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
            "Check the diode, the plant's outbox, and this office's counts of rejected files."}};
 }
 
-void add_link_alarms(const std::string& source, const ManifestTracker& hearing,
-                     ChainReport& report) {
-  if (const auto& budget = report.budget;
-      budget && hearing.loss().exceeds(budget->loss, budget->burst)) {
-    report.alarms.push_back({{"loss_over_budget",
-                              fmt::format("{} loses {:.1f}% of its files; the budget is {:.2g}%",
-                                          source, 100 * report.link.loss, 100 * budget->loss),
-                              "Have the diode checked, or raise budget.loss at the plant."}});
-  }
+void add_plant_alarms(const std::string& source, ChainReport& report) {
   if (!report.plant) return;
   for (const Alarm& alarm : report.plant->alarms) {
     report.alarms.push_back(
@@ -111,7 +112,8 @@ std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
 }
 
 void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
-  const Duration passed = silent ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
+  const bool excused = silent || facts.queued_bytes >= kBusyBytes;
+  const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
@@ -129,7 +131,11 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   if (shrank) missing_min_ = missing;
   stopped_for_ = first.after != first_gap_.after ? 0s : stopped_for_ + passed;
   first_gap_ = first;
-  stood_for_ = shrank ? 0s : stood_for_ + passed;
+  // A resend keeps its own pace, so the wait begins anew when one starts, moves on or ends.
+  const std::optional<Manifest>& manifest = facts.hearing.newest();
+  const bool resend_moved = manifest && manifest->resending != resending_;
+  if (resend_moved) resending_ = manifest->resending;
+  stood_for_ = shrank || resend_moved ? 0s : stood_for_ + passed;
   open_for_ += passed;
   missing_max_ = std::max(missing_max_, missing);
   samples_.push_back({facts.now, missing});
@@ -155,11 +161,11 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   }
   if (unsent) {
     return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts.store,
-                        *manifest, *unsent);
+                        facts.hearing, *unsent);
   }
   if (overdue) {
-    return resend_alarm("gap_overdue", "which should have arrived by now", facts.store, *manifest,
-                        gaps.front());
+    return resend_alarm("gap_overdue", "which should have arrived by now", facts.store,
+                        facts.hearing, gaps.front());
   }
   return std::nullopt;
 }
@@ -244,7 +250,14 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.alarms.push_back(*std::move(halt));
   }
   if (long_silent && !facts.fork) report.alarms.push_back(silence_alarm(store.source(), hearing));
-  add_link_alarms(store.source(), hearing, report);
+  if (long_silent || !arrives_late(hearing)) on_time_at_ = facts.now;
+  if (facts.now - on_time_at_ >= kBehindAlarmAfter) {
+    report.alarms.push_back({behind_alarm(store.source(), hearing)});
+  }
+  for (Alarm& alarm : loss_alarms(store.source(), hearing, facts.now)) {
+    report.alarms.push_back({std::move(alarm)});
+  }
+  add_plant_alarms(store.source(), report);
   if (!gaps.empty()) report.catch_up = catch_up(facts, report.state == ChainState::repairing);
   return report;
 }

@@ -17,9 +17,11 @@ class Diagnosis {
     const std::optional<Fork>& fork;
     std::optional<Position> filling_after;  // as the installer says
     Duration now{};
+    uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
   };
 
-  Diagnosis(Duration silence, Duration now) : silence_(silence), started_(now), last_seen_(now) {}
+  Diagnosis(Duration silence, Duration now)
+      : silence_(silence), started_(now), last_seen_(now), on_time_at_(now) {}
 
   // Call it several times a second: it also keeps the time that gaps have stood.
   ChainReport examine(const Facts& facts);
@@ -40,6 +42,8 @@ class Diagnosis {
   Duration silence_;
   Duration started_;
   Duration last_seen_;
+  Duration on_time_at_;  // when files last arrived as soon as promised
+  std::vector<Range> resending_;
   // The first gap, and for how long files have come without any progress.
   Range first_gap_;
   Duration stood_for_{};

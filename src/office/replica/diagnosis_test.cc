@@ -154,6 +154,35 @@ TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
   EXPECT_TRUE(world.reaches(ChainState::live));
 }
 
+TEST(Diagnosis, AResendLongAfterTheHaltIsNotOverdue) {
+  World world({});
+  world.run_for(3s);
+  lose_all_for(world, 60s);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(2min);
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  EXPECT_TRUE(world.eventually(
+      [&] {
+        EXPECT_THAT(world.alarm_codes(), testing::Not(Contains("gap_overdue")));
+        return world.chain().report.state == ChainState::live;
+      },
+      1min));
+}
+
+TEST(Diagnosis, ALiveChainThatIsBehindThePromiseAlarms) {
+  World world({});
+  world.run_for(5s);
+  for (world.link().delay = 1s; world.link().delay < 9s; world.link().delay += 1s)
+    world.run_for(3s);
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+  for (; world.link().delay < 16s; world.link().delay += 1s) world.run_for(5s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("behind"));
+  world.link().delay = 1ms;
+  world.run_for(20s);
+  EXPECT_THAT(world.alarm_codes(), IsEmpty());
+}
+
 TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
   World world({});
   world.run_for(3s);
