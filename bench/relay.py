@@ -66,7 +66,9 @@ def main() -> None:
                 cpu_before, began = cpu_s(relay.pid), time.monotonic()
                 result = carry(folder / "in", offices, 130, 8_640_000, 0.066)
                 cores = (cpu_s(relay.pid) - cpu_before) / (time.monotonic() - began)
-            print(f"a full link: {result}, {cores:.2f} cores, {len(offices[1].files)} copies astray")
+            print(
+                f"a full link: {result}, {cores:.2f} cores, {len(offices[1].files)} copies astray"
+            )
             offices[0].awake.clear()
             print("first node hung:", carry(folder / "in", offices, 500, 100_000, 0.02))
         finally:
