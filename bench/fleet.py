@@ -4,12 +4,14 @@
     fleet.py DIR init --data PATH --office O1,O2,O3 --plant P1,P2,P3@R1 --plant P4@P4 ...
     fleet.py DIR start HOST [--history 8h]     on every machine, each with a copy of DIR
     fleet.py DIR drive HOST --at UNIX_TIME     on every machine; prints JSON lines
+    fleet.py DIR catch-up HOST --at UNIX_TIME  or this, for the catch-up alone and in more detail
     fleet.py DIR check HOST                    the same, after all have ended
     fleet.py DIR report FILE...                on those lines
 
 The links lose everything until --at, while the plants take writes. `drive` times each chain until
 it is current. It then measures lag, first while the office settles and then in the steady state,
-and checks the office against what was acknowledged. `check` compares every row of the history with
+and checks the office against what was acknowledged. `catch-up` also times the third copy, counts what
+the office dropped, and can keep the last chains current and queried meanwhile. `check` compares every row of the history with
 the plant's. DIR holds every secret of every site, so this is for trials only.
 """
 
@@ -26,6 +28,12 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from dashboard import Dashboard  # noqa: E402
+from fleet_catch_up import (
+    drive_chain,
+    forget_the_dead,
+    measure_office,
+    print_catch_up,
+)  # noqa: E402
 from fleet_report import print_report  # noqa: E402
 from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402
@@ -33,6 +41,7 @@ from trial import Meter, check_history  # noqa: E402
 
 PATIENCE_S = 3600
 HISTORIES_AT_ONCE = 4
+SPARED_HISTORY = "25m"  # for the billing scan
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -41,17 +50,24 @@ def parse_arguments() -> argparse.Namespace:
     )
     parser.add_argument("dir", type=lambda text: Path(text).resolve())
     steps = parser.add_subparsers(dest="step", required=True)
-    init, start, drive, check, report = map(
-        steps.add_parser, ("init", "start", "drive", "check", "report")
+    init, start, drive, catch_up, check, report = map(
+        steps.add_parser, ("init", "start", "drive", "catch-up", "check", "report")
     )
     init.add_argument("--data", required=True)
     init.add_argument("--office", required=True)
     init.add_argument("--plant", action="append", required=True)
     init.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
-    for step in (start, drive):
+    for step in (start, drive, catch_up):
         step.add_argument("host")
         step.add_argument("--rate", type=int, default=150_000)
         step.add_argument("--logs", type=Path, required=True)
+    for step in (start, catch_up):
+        step.add_argument("--incompressible", action="store_true", help="9.3 bytes a sample")
+        step.add_argument("--spare", type=int, default=0, help="the last chains have no outage")
+    catch_up.add_argument("--at", type=float, required=True)
+    catch_up.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
+    catch_up.add_argument("--viewers", type=int, default=0, help="of each spared chain's dashboard")
+    catch_up.add_argument("--patience", type=float, default=PATIENCE_S, help="seconds")
     start.add_argument("--history", help="how much each plant has sent in vain before it starts")
     drive.add_argument("--at", type=float, required=True)
     drive.add_argument("--seconds", type=int, default=120, help="of the steady state")
@@ -87,9 +103,19 @@ def start(options: argparse.Namespace, fleet: Cluster) -> None:
     def build_history(seed: int, plant: Substation) -> None:
         # Nodes on other machines fetch the history from the first.
         if options.history and here(plant.nodes[:1]):
+            spared = seed > len(fleet.substations) - options.spare
             built = weir(
                 *("history", *(node.data for node in here(plant.nodes)), "--source", plant.name),
-                *("--length", options.history, "--rate", options.rate, "--seed", seed),
+                *["--incompressible"] * options.incompressible,
+                *["--unsent"] * spared,
+                *(
+                    "--length",
+                    SPARED_HISTORY if spared else options.history,
+                    "--rate",
+                    options.rate,
+                    "--seed",
+                    seed,
+                ),
                 *("--config", plant.nodes[0].folder / "weir.toml"),
                 timeout=PATIENCE_S,
             )
@@ -134,11 +160,17 @@ def wait_until_current(fleet: Cluster, plant: Substation, node: Node) -> None:
         time.sleep(1)
 
 
-def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
+def fleet_from(options: argparse.Namespace, index: int) -> Cluster:
+    """Each chain's client asks another office node first."""
     fleet = read_fleet(options.dir)
-    plant = fleet.substations[index]
     turn = index % len(fleet.office)
     fleet.office = fleet.office[turn:] + fleet.office[:turn]
+    return fleet
+
+
+def drive_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
+    fleet = fleet_from(options, index)
+    plant = fleet.substations[index]
     with Load(plant, seed=index + 1, rate=options.rate, duration="0") as load:
         time.sleep(options.at - time.time())
         damage = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder"), options.damage)
@@ -175,7 +207,24 @@ def drive(options: argparse.Namespace, fleet: Cluster) -> None:
             print(json.dumps(result), flush=True)
 
 
+def catch_up_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
+    return drive_chain(options, fleet_from(options, index), index)
+
+
+def catch_up(options: argparse.Namespace, fleet: Cluster) -> None:
+    here = driven_here(options, fleet)
+    office = [node for node in fleet.office if host_of(node) == options.host]
+    for node in office:
+        node.pid = int(file_of(node, options.logs, "pid").read_text())
+    with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
+        chains = pool.map(catch_up_one, [options] * len(here), here)
+        for result in itertools.chain(measure_office(options, fleet, office), chains):
+            print(json.dumps(result), flush=True)
+
+
 def check(options: argparse.Namespace, fleet: Cluster) -> None:
+    forget_the_dead(fleet)
+
     def check_one(index: int) -> dict[str, Any]:
         plant, began = fleet.substations[index], time.monotonic()
         rows = check_history(fleet, plant, PATIENCE_S)
@@ -188,13 +237,14 @@ def check(options: argparse.Namespace, fleet: Cluster) -> None:
 
 def report(options: argparse.Namespace, fleet: Cluster) -> None:
     lines = [json.loads(line) for path in options.files for line in path.read_text().splitlines()]
-    chains, histories, nodes = (
-        [line for line in lines if kind in line] for kind in ("source", "history", "side")
+    chains, spared, histories, nodes = (
+        [line for line in lines if kind in line] for kind in ("source", "spared", "history", "side")
     )
+    chains += spared
     assert len(chains) == len(fleet.substations), f"only {len(chains)} chains finished"
     assert len(histories) == len(chains), f"only {len(histories)} histories were checked"
-    print_report(chains, nodes)
     print(f"checked: {sum(line['checked'] for line in chains + histories):,} samples equal")
+    print_report(chains, nodes) if nodes else print_catch_up(lines)
 
 
 def main() -> None:
@@ -202,7 +252,13 @@ def main() -> None:
     if options.step == "init":
         write_sites(options.dir, options.data, options.office, options.plant, options.set)
     else:
-        steps = {"start": start, "drive": drive, "check": check, "report": report}
+        steps = {
+            "start": start,
+            "drive": drive,
+            "catch-up": catch_up,
+            "check": check,
+            "report": report,
+        }
         steps[options.step](options, read_fleet(options.dir))
 
 

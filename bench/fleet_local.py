@@ -4,6 +4,9 @@
 The budget heals the --outage in a 48th of its length, as the default one does with 8 hours, so the
 links carry what they would then. The defaults need 16 cores and 35 GB of disk. Further options go
 to `fleet.py drive`.
+
+With --peer-mbit, the office's nodes get that much into each peer port, in a network namespace,
+which needs root. Only the catch-up is then run, and further options go to `fleet.py catch-up`.
 """
 
 import argparse
@@ -18,7 +21,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
+from fleet_site import FIRST_PORT  # noqa: E402
 from harness.process import children_of  # noqa: E402
+from harness.slow_ports import OWN_NETWORK, slow_ports  # noqa: E402
 
 HOST = "127.0.0.1"
 RUNNING_S = 20  # the outage's last part passes in real time
@@ -32,6 +37,8 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--office-cores", type=int, default=0, help="each; 0 shares all cores")
     parser.add_argument("--rate", default="150000")
     parser.add_argument("--outage", type=int, default=1200, help="seconds")
+    parser.add_argument("--peer-mbit", type=float)
+    parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     return parser.parse_known_args()
@@ -58,13 +65,18 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
         for process in [pid, *map(str, children_of(int(pid)))]:
             subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
     results = folder / "results"
-    driven = fleet("drive", *common, "--at", time.time() + RUNNING_S, *drive_options)
+    step = "catch-up" if options.peer_mbit else "drive"
+    driven = fleet(step, *common, "--at", time.time() + RUNNING_S, *drive_options)
     results.write_text(driven + fleet("check", HOST))
     print(fleet("report", results), end="")
 
 
 def main() -> None:
     options, drive_options = parse_arguments()
+    if options.peer_mbit and not options.own_network:
+        os.execvp(OWN_NETWORK[0], [*OWN_NETWORK, sys.executable, *sys.argv, "--own-network"])
+    if options.peer_mbit:
+        slow_ports((FIRST_PORT + 3 * node + 1 for node in range(options.office)), options.peer_mbit)
     with tempfile.TemporaryDirectory(dir=options.dir, ignore_cleanup_errors=True) as made:
         folder = Path(made).resolve()  # as in the nodes' command lines
         try:

@@ -152,8 +152,9 @@ void Office::send_report() {
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
-       {intake_.alarms(), too_new_.alarms(), landing_.alarms(), directory_.alarms(),
-        roll_call_.alarms(), log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
+       {environment_.transport.alarms(), intake_.alarms(), too_new_.alarms(), landing_.alarms(),
+        directory_.alarms(), roll_call_.alarms(),
+        log != nullptr ? log->alarms() : std::vector<Alarm>{}}) {
     std::ranges::copy(alarms, std::back_inserter(report.alarms));
   }
   for (const auto& [node, record] : nodes_) {

@@ -1,0 +1,161 @@
+#include "office/intake/forwarder.h"
+
+#include <gmock/gmock.h>
+
+#include "fake/machine.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::Field;
+using testing::IsEmpty;
+using testing::Pair;
+
+constexpr uint32_t kPacketBytes = 1 << 20;
+
+// Two replicas that want everything, and that each take one delivery in a set time.
+class ForwarderTest : public testing::Test {
+ protected:
+  struct Taker {
+    fake::Machine machine;
+    Duration each = 1ms;
+    Duration free_at{};
+    bool up = true;
+    std::vector<std::string> order;
+    std::map<uint64_t, size_t> packets;  // how often each came, by its last position
+  };
+
+  ForwarderTest() {
+    for (const char* source : {"greedy", "modest"}) {
+      directory_.sources[source].placement.replicas = {"a", "b"};
+    }
+    for (Taker* taker : {&a_, &b_}) {
+      taker->machine.listen(kBulkChannel, [this, taker](const NodeName&, const std::string& bytes) {
+        take(*taker, bytes);
+      });
+    }
+    start();
+  }
+
+  void start() {
+    forwarder_.emplace(from_.environment(), roster_,
+                       Forwarder::Options{"/queue", 1 << 30, 8 << 20});
+    forwarder_->adopt(directory_);
+  }
+
+  void take(Taker& taker, std::string_view message) {
+    if (!taker.up) return;
+    ByteReader in(message);
+    BulkDelivery delivery;
+    wire::read(in, delivery);
+    taker.order.push_back(delivery.origin.source);
+    for (const PacketLabel& label : delivery.labels) {
+      const uint64_t last = label.terms[0].span.range.last.value;
+      EXPECT_TRUE(in.raw(label.size_bytes()) == bytes_of(last));
+      ++taker.packets[last];
+    }
+    taker.free_at = std::max(taker.free_at, scheduler_.now()) + taker.each;
+    taker.machine.after(taker.free_at - scheduler_.now(), [&taker, id = delivery.id] {
+      taker.machine.send("from", kBulkReceiptChannel, wire::encode(BulkReceipt{id}));
+    });
+  }
+
+  static std::string bytes_of(uint64_t last) {
+    return std::string(kPacketBytes, static_cast<char>(last));
+  }
+
+  void send(const std::string& source, int packets) {
+    for (; packets > 0; --packets) {
+      ++sent_;
+      const SpanLabel span{.range = {{sent_ - 1}, {sent_}},
+                           .kind = SpanKind::sealed,
+                           .size_bytes = kPacketBytes,
+                           .shard_bytes = kPacketBytes};
+      forwarder_->send({source}, {{{.terms = {{span}}}, share(bytes_of(sent_))}}, [] {}, {});
+    }
+  }
+
+  void run_for(Duration length) {
+    for (const Duration end = scheduler_.now() + length; scheduler_.now() < end;) {
+      roster_.tick(scheduler_.now());
+      ++reports_;
+      if (a_.up) roster_.record("a", {.sequence = reports_});
+      if (b_.up) roster_.record("b", {.sequence = reports_});
+      forwarder_->tick();
+      scheduler_.run_for(Roster::kReportEvery);
+    }
+  }
+
+  fake::Scheduler scheduler_{1};
+  fake::Network network_{scheduler_};
+  fake::Machine from_{network_, "from"};
+  Taker a_{{network_, "a"}};
+  Taker b_{{network_, "b"}};
+  Directory directory_;
+  Roster roster_{0s};
+  std::optional<Forwarder> forwarder_;
+  uint64_t sent_ = 0;
+  uint64_t reports_ = 0;
+};
+
+TEST_F(ForwarderTest, ChainsTakeTurns) {
+  b_.each = 10ms;
+  send("greedy", 60);
+  send("modest", 3);
+  run_for(2s);
+  ASSERT_EQ(b_.order.size(), 63);
+  EXPECT_EQ(std::count(b_.order.begin(), b_.order.begin() + 20, "modest"), 3);
+}
+
+TEST_F(ForwarderTest, ASlowReplicaGetsEverythingFromTheDiskAndDelaysNoOther) {
+  b_.each = 500ms;
+  send("greedy", 80);
+  run_for(1s);
+  EXPECT_EQ(a_.packets.size(), 80);
+  EXPECT_GT(from_.disk.used_bytes(), 60 * kPacketBytes);
+  EXPECT_THAT(forwarder_->queued_bytes(),
+              ElementsAre(Pair("greedy", ElementsAre(Pair("b", testing::Gt(0))))));
+  run_for(15s);
+  EXPECT_THAT(forwarder_->alarms(), ElementsAre(Field(&Alarm::code, "office_too_slow")));
+  run_for(60s);
+  EXPECT_EQ(b_.packets.size(), 80);
+  // Only until it has learnt how long receipts take.
+  EXPECT_LT(b_.order.size(), 80 + 30);
+  EXPECT_THAT(forwarder_->alarms(), IsEmpty());
+  EXPECT_EQ(from_.disk.used_bytes(), 0);
+}
+
+TEST_F(ForwarderTest, LostMessagesAreSentAgain) {
+  network_.faults.loss = 0.2;
+  send("greedy", 30);
+  run_for(10min);
+  EXPECT_EQ(a_.packets.size(), 30);
+  EXPECT_EQ(b_.packets.size(), 30);
+}
+
+TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
+  a_.up = b_.up = false;
+  send("greedy", 30);
+  run_for(10s);
+  from_.kill();
+  start();
+  run_for(10s);
+  b_.up = true;
+  run_for(2s);
+  EXPECT_EQ(b_.packets.size(), 30 - 8);
+  EXPECT_THAT(b_.packets, Each(Pair(testing::Gt(8), 1)));
+  EXPECT_EQ(from_.disk.used_bytes(), 0);
+}
+
+TEST_F(ForwarderTest, AFullDiskIsAnAlarm) {
+  a_.each = b_.each = 1s;
+  from_.disk.faults.capacity_bytes = 10 * kPacketBytes;
+  send("greedy", 40);
+  run_for(1s);
+  EXPECT_THAT(forwarder_->alarms(), ElementsAre(Field(&Alarm::code, "packets_dropped")));
+}
+
+}  // namespace
+}  // namespace weir::office

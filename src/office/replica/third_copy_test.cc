@@ -1,0 +1,91 @@
+#include "office/replica/third_copy.h"
+
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::IsEmpty;
+
+const std::vector<std::string> kSources = {"s01", "s02", "s03"};
+
+// Three chains on three nodes, each landing on another. All have just come out of an outage.
+class ThirdCopyTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  ThirdCopyTest() {
+    for (size_t chain = 0; chain < kSources.size(); ++chain) {
+      world_.link(kSources[chain]).divert = [this, chain](const SharedBytes& file) {
+        if (blind_) return;
+        const NodeName own = fmt::format("o{}", chain + 1);
+        world_.deliver(file, world_.is_up(own) ? own : world_.up().front());
+      };
+    }
+    world_.run_for(3s);
+    blind_ = true;
+    world_.run_for(18s);
+    blind_ = false;
+  }
+
+  // Of all chains.
+  size_t copying_later() {
+    size_t count = 0;
+    for (const NodeName& node : world_.up()) {
+      for (const std::string& source : kSources) {
+        count += world_.office(node).replica(source)->report().copies_later ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
+  void expect_all_whole_within(Duration limit) {
+    const Duration began = world_.scheduler.now();
+    std::map<std::string, Position> heads;
+    for (const std::string& source : kSources)
+      heads[source] = world_.plant(source).store().position();
+    EXPECT_TRUE(world_.eventually([&] {
+      size_t behind = 0;
+      for (const auto& [source, head] : heads) {
+        EXPECT_NE(world_.chain(source).report.state, ChainState::halted);
+        for (const NodeName& node : world_.up()) {
+          behind += world_.office(node).replica(source)->store().position() < head ? 1 : 0;
+        }
+      }
+      return behind == 0;
+    }));
+    EXPECT_LT(world_.scheduler.now() - began, limit);
+    for (const std::string& source : kSources) EXPECT_TRUE(world_.catches_up(source));
+  }
+
+  World world_{{.seed = GetParam(), .nodes = 3, .sources = kSources}};
+  bool blind_ = false;
+};
+
+TEST_P(ThirdCopyTest, EachChainsLastReplicaWaitsAndThenCopies) {
+  ASSERT_TRUE(world_.eventually([&] { return copying_later() == kSources.size(); }, 1s));
+  EXPECT_TRUE(world_.office("o3").replica("s01")->report().copies_later);
+  expect_all_whole_within(kSmallBudget.catch_up + 1s);
+  world_.run_for(2s);
+  EXPECT_EQ(copying_later(), 0);
+  EXPECT_THAT(world_.alarm_codes(), IsEmpty());
+}
+
+TEST_P(ThirdCopyTest, ItStepsInWhenANodeIsLost) {
+  ASSERT_TRUE(world_.eventually([&] { return copying_later() == kSources.size(); }, 1s));
+  world_.run_for(500ms);
+  world_.crash("o1");
+  expect_all_whole_within(kSmallBudget.catch_up + 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, ThirdCopyTest, testing::Range<uint64_t>(1, 4));
+
+TEST(ThirdReplica, IsTheLastCountingRoundFromTheLandingNode) {
+  const Placement placement{.replicas = {"a", "b", "c"}};
+  EXPECT_EQ(third_replica(placement, "a"), "c");
+  EXPECT_EQ(third_replica(placement, "b"), "a");
+  EXPECT_EQ(third_replica(placement, "c"), "b");
+  EXPECT_EQ(third_replica(placement, "x"), "c");
+  EXPECT_EQ(third_replica(placement, std::nullopt), "c");
+}
+
+}  // namespace
+}  // namespace weir::office
