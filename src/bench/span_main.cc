@@ -62,7 +62,8 @@ struct Weight {
       if (block == nullptr) return ok();
       WEIR_ASSIGN(const std::string stored, span->read(block->offset, block->size));
       ByteReader in(stored);
-      for (double& column : column_bytes) column += static_cast<double>(in.sized().size());
+      for (size_t i = 0; i < 4; ++i) column_bytes[i] += static_cast<double>(in.sized().size());
+      column_bytes[4] += static_cast<double>(in.rest().size());
     }
   }
 

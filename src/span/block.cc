@@ -178,21 +178,23 @@ bool summarize(Slice slice, BlockSummary& summary) {
 
 }  // namespace
 
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out) {
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
+                       std::string& out) {
   thread_local std::vector<Run> runs;
+  thread_local TimingColumns timing;
   thread_local std::string column;
   ByteWriter writer(column);
-  const auto end_column = [&] {
-    ByteWriter(out).sized(column);
-    column.clear();
-  };
+  ByteWriter parts(out);
   const Rows& rows = slice.rows;
   find_runs(slice, runs);
-  encode_runs(runs, writer);
-  end_column();
   const BlockInfo block = describe_block(slice);
-  encode_times(runs, block.min_time_ns, slice.of(rows.time_ns), writer);
-  end_column();
+  encode_timing(runs, block.min_time_ns, slice.moments(table), table, loan, timing);
+
+  column.clear();
+  encode_runs(runs, writer);
+  parts.sized(column);
+  parts.sized(timing.times);
+  column.clear();
   // Choosing models for a run costs as much as coding a dozen rows, and a live span is soon sealed.
   const bool by_row = kind == SpanKind::live && runs.size() * kRunRowsMin > slice.end - slice.begin;
   writer.fixed(by_row);
@@ -201,41 +203,36 @@ BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, std::
   } else {
     encode_values(runs, slice.of(rows.bits), rows.texts, writer);
   }
-  end_column();
-  if (table.size() > 1) {
-    encode_ticks(runs, slice.of(rows.time_ns), slice.of(rows.position), table, writer);
-  }
-  end_column();
+  parts.sized(column);
+  parts.sized(timing.ticks);
+  parts.raw(timing.sharing);
   return block;
 }
 
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,
-                    const TickTable* table, Rows& rows) {
+                    const TickTable* table, TimingDecoder& timing, Rows& rows) {
   thread_local std::vector<Run> runs;
-  ByteReader in(bytes);
-  const std::string_view run_bytes = in.sized();
-  const std::string_view time_bytes = in.sized();
-  ByteReader values(in.sized());
-  const std::string_view tick_bytes = in.sized();
+  BlockParts parts;
   const auto malformed = [&](std::string_view part) {
     clear_rows(rows);
     return corrupt("the block at offset {} has malformed {}", block.offset, part);
   };
-  if (!in.finished() || block.row_count == 0 || block.row_count > kBlockRowsMax) {
+  if (!parts.split(bytes) || block.row_count == 0 || block.row_count > kBlockRowsMax) {
     return malformed("sizes");
   }
 
   const bool has_ticks = columns.positions && table->size() > 1;
+  ByteReader values(parts.values);
   const bool by_row = values.fixed<uint8_t>() != 0;
-  if (by_row && !columns.series.empty() && lacks_all(run_bytes, block, columns.series)) {
+  if (by_row && !columns.series.empty() && lacks_all(parts.runs, block, columns.series)) {
     clear_rows(rows);
     return ok();
   }
-  if (!decode_runs(run_bytes, block, runs)) return malformed("runs");
+  if (!decode_runs(parts.runs, block, runs)) return malformed("runs");
   uint32_t kept = columns.series.empty() ? block.row_count : skip_unwanted(runs, columns.series);
   // Ticks, and values stored by row, are predicted from those of other series.
   if (kept > 0 && kept < block.row_count && (has_ticks || by_row)) kept = skip_none(runs);
-  while (runs.size() > 1 && runs.back().skipped && runs[runs.size() - 2].skipped) runs.pop_back();
+  drop_skipped_tail(runs);
   rows.series.resize(kept);
   spread_over_rows(runs, &Run::series, std::span(rows.series));
   rows.time_ns.resize(columns.times || has_ticks ? rows.size() : 0);
@@ -244,12 +241,13 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
   rows.position.resize(has_ticks ? rows.size() : 0);
   rows.texts.clear();
 
-  if (!rows.time_ns.empty() && !decode_times(runs, block.min_time_ns, time_bytes, rows.time_ns)) {
-    return malformed("times");
-  }
-  if (!rows.position.empty() &&
-      !decode_ticks(runs, rows.time_ns, tick_bytes, *table, rows.position)) {
-    return malformed("positions");
+  if (!rows.time_ns.empty()) {
+    const Status timed = timing.decode(runs, parts, block.min_time_ns, has_ticks ? table : nullptr,
+                                       rows.time_ns, rows.position);
+    if (!timed.ok()) {
+      clear_rows(rows);
+      return at(fmt::format("the block at offset {}", block.offset), timed);
+    }
   }
   if (!rows.type.empty() && !decode_any_values(runs, by_row, values.rest(), rows)) {
     return malformed("values");

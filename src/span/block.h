@@ -4,6 +4,7 @@
 
 #include "span/columns.h"
 #include "span/reader.h"
+#include "span/timing.h"
 
 namespace weir::codec {
 
@@ -17,14 +18,18 @@ struct Slice {
   std::span<const T> of(const std::vector<T>& column) const {
     return {column.data() + begin, end - begin};
   }
+  Moments moments(const TickTable& table) const {
+    return {of(rows.time_ns), table.size() > 1 ? of(rows.position) : std::span<const Position>()};
+  }
 };
 
 // Appends 1 to kBlockRowsMax sorted rows, and returns what `describe_block` would.
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, std::string& out);
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
+                       std::string& out);
 
 // `table` is needed only for positions.
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,
-                    const TickTable* table, Rows& rows);
+                    const TickTable* table, TimingDecoder& timing, Rows& rows);
 
 // What the index says about these rows, except for `continues_time` and where they are stored.
 BlockInfo describe_block(Slice slice);

@@ -36,6 +36,11 @@ struct Run {
 // If the last is skipped, the block may have more.
 using Runs = std::span<const Run>;
 
+// Leaves one skipped run in place of those at the end, so that decoders stop there.
+inline void drop_skipped_tail(std::vector<Run>& runs) {
+  while (runs.size() > 1 && runs.back().skipped && runs[runs.size() - 2].skipped) runs.pop_back();
+}
+
 // Times are stored relative to `least_ns`, which the index holds.
 void encode_times(Runs runs, int64_t least_ns, std::span<const int64_t> times_ns, ByteWriter& out);
 bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes, std::span<int64_t> times_ns);

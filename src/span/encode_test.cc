@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "span/decimal.h"
 #include "span/test_spans.h"
 #include "span/ticks.h"
 
@@ -68,6 +69,39 @@ TEST(Encode, ACounterThatBeginsAtRestIsStillSeenToRun) {
     return seconds += i % 1024 < 600 ? 0 : 60 - static_cast<uint64_t>(i % 1024 == 600);
   });
   EXPECT_LT(bytes_per_row(rows), 0.04);
+}
+
+TEST(Encode, DigitsThatALoggerNeverKeepsCostNothing) {
+  std::mt19937_64 random(1);
+  const Rows rows = one_series(ValueType::float64, [&](size_t i) {
+    const auto four_digits =
+        static_cast<double>((1000 + random() % 256) * codec::kTens[i / 500 % 5]);
+    return bits_of((i / 3000 % 2 == 0 ? four_digits : -four_digits) / 1000);
+  });
+  EXPECT_LT(bytes_per_row(rows), 1.2);
+}
+
+TEST(Encode, NoiseThatComesAndGoesCostsOnlyWhileItLasts) {
+  std::mt19937_64 random(1);
+  uint64_t level = 0;
+  const Rows rows = one_series(ValueType::integer, [&](size_t i) {
+    const uint64_t range = uint64_t{16} << i / 128 % 16;
+    return level += random() % range - range / 2;
+  });
+  EXPECT_LT(bytes_per_row(rows), (11.5 + 0.7) / 8);
+}
+
+TEST(Encode, AFilteredMeasurementCostsLittleMoreThanItsNoise) {
+  std::mt19937_64 random(1);
+  int64_t level = 0;
+  int64_t step = 0;
+  int64_t step_before = 0;
+  const Rows rows = one_series(ValueType::integer, [&](size_t) {
+    const int64_t expected = (3 * step - step_before) / 4;
+    step_before = std::exchange(step, expected + static_cast<int64_t>(random() % 256) - 128);
+    return level += step;
+  });
+  EXPECT_LT(bytes_per_row(rows), 1.06);
 }
 
 TEST(Encode, RepeatedStringsCostAlmostNothing) {

@@ -61,6 +61,20 @@ uint64_t clock_offset_ns(const Boundary& boundary) {
   return static_cast<uint64_t>(boundary.wall_ns) - boundary.log_time.count();
 }
 
+// Modulo 2^64. Also moves `before` on.
+int64_t rise_to(int64_t time_ns, uint64_t& before) {
+  return static_cast<int64_t>(time_ns - std::exchange(before, time_ns));
+}
+
+// A float32's double ends in zeros, which a varint drops only from the front.
+void reverse_float_bytes(BlockSummary& summary) {
+  if (summary.type != ValueType::float64) return;
+  for (uint64_t* bits :
+       {&summary.min_bits, &summary.max_bits, &summary.first_bits, &summary.last_bits}) {
+    *bits = __builtin_bswap64(*bits);
+  }
+}
+
 }  // namespace
 
 std::string span_prefix() {
@@ -105,8 +119,13 @@ PageInfo describe_page(std::span<const BlockInfo> blocks) {
 
 std::string encode_page(std::vector<BlockInfo> blocks) {
   uint64_t end = 0;
+  uint64_t min_time_ns = 0;
+  uint64_t max_time_ns = 0;
   size_t block_bytes = 0;
   for (BlockInfo& block : blocks) {
+    block.min_time_ns = rise_to(block.min_time_ns, min_time_ns);
+    block.max_time_ns = rise_to(block.max_time_ns, max_time_ns);
+    reverse_float_bytes(block.summary);
     block.offset -= std::exchange(end, block.offset + block.size);
     block_bytes += block.size;
   }
@@ -117,9 +136,15 @@ std::string encode_page(std::vector<BlockInfo> blocks) {
 Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page) {
   WEIR_ASSIGN(auto blocks, read_section<std::vector<BlockInfo>>(span, page.extent));
   uint64_t end = 0;
+  uint64_t min_time_ns = 0;
+  uint64_t max_time_ns = 0;
   for (BlockInfo& block : blocks) {
     block.offset += end;
     end = block.offset + block.size;
+    if (span.version() == 1) continue;
+    block.min_time_ns = static_cast<int64_t>(min_time_ns += block.min_time_ns);
+    block.max_time_ns = static_cast<int64_t>(max_time_ns += block.max_time_ns);
+    reverse_float_bytes(block.summary);
   }
   const auto is_sound = [&](const BlockInfo& block) {
     return block.row_count > 0 && block.row_count <= kBlockRowsMax &&

@@ -8,7 +8,7 @@ namespace weir {
 
 inline constexpr std::string_view kSpanMagic = "WSPN";
 // What this release writes. It reads every version from 1 up to that.
-inline constexpr uint32_t kSpanVersion = 1;
+inline constexpr uint32_t kSpanVersion = 2;
 inline constexpr size_t kSpanPrefixBytes = 8;   // magic and version
 inline constexpr size_t kSpanSuffixBytes = 12;  // the trailer's size, and a checksum
 inline constexpr size_t kPageBlocksMax = 128;

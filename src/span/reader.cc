@@ -21,7 +21,10 @@ bool may_match(const Part& part, const BlockFilter& filter) {
 }  // namespace
 
 struct SpanReader::State {
+  explicit State(SpanPtr of) : span(std::move(of)), timing(*span) {}
+
   SpanPtr span;
+  codec::TimingDecoder timing;
   BlockFilter filter;
   size_t next_page = 0;
   std::vector<BlockInfo> blocks;  // of the page before that
@@ -30,9 +33,7 @@ struct SpanReader::State {
   std::string buffer;
 };
 
-SpanReader::SpanReader(SpanPtr span) : state_(std::make_unique<State>()) {
-  state_->span = std::move(span);
-}
+SpanReader::SpanReader(SpanPtr span) : state_(std::make_unique<State>(std::move(span))) {}
 SpanReader::SpanReader(SpanReader&&) noexcept = default;
 SpanReader& SpanReader::operator=(SpanReader&&) noexcept = default;
 SpanReader::~SpanReader() = default;
@@ -84,7 +85,7 @@ Status SpanReader::decode_columns(const BlockInfo& block, Columns columns, Rows&
   }
   WEIR_ASSIGN(const std::string_view bytes,
               codec::read_extent(span(), codec::extent_of(block), state_->buffer));
-  return codec::decode_block(bytes, block, columns, table, rows);
+  return codec::decode_block(bytes, block, columns, table, state_->timing, rows);
 }
 
 Status SpanReader::decode_with_ticks(const BlockInfo& block, Rows& rows) {

@@ -14,7 +14,11 @@ enum class Predictor : uint8_t {
   previous,  // the number before, plus a step: a random walk or a counter
   smoothed,  // a moving average, plus a step: noise around a level, or jitter around a period
   linear,    // the line through the two before: a smooth curve
+  damped,    // the step, plus part of how the last two differed from it: a filtered measurement
 };
+
+// In a shorter run it would seldom repay the time to try it.
+constexpr size_t kDampedRowsMin = 128;
 
 struct Model {
   Predictor predictor = Predictor::previous;
@@ -33,6 +37,15 @@ void predict(Model model, size_t count, const Visit& visit) {
   } else if (model.predictor == Predictor::smoothed) {
     for (size_t i = 0; i < count; ++i) {
       guess += static_cast<uint64_t>(as_signed(visit(i, guess) - guess + 2) >> 2) + model.step;
+    }
+  } else if (model.predictor == Predictor::damped) {
+    uint64_t plain_guess = guess;
+    uint64_t surprise_before = 0;
+    for (size_t i = 0; i < count; ++i) {
+      const uint64_t number = visit(i, guess);
+      const uint64_t surprise = number - std::exchange(plain_guess, number + model.step);
+      const uint64_t quarters = 3 * surprise - std::exchange(surprise_before, surprise);
+      guess = plain_guess + static_cast<uint64_t>(as_signed(quarters + 2) >> 2);
     }
   } else {
     uint64_t before = 0;
@@ -90,8 +103,14 @@ Model choose_model(std::span<const uint64_t> offsets) {
   };
   consider({Predictor::linear});
   if (offsets.size() < 4) return best;
-  if (const uint64_t step = median_step(offsets); step != 0) consider({Predictor::previous, step});
+  const uint64_t step = median_step(offsets);
+  if (step != 0) consider({Predictor::previous, step});
   consider({Predictor::smoothed, mean_step(offsets)});
+  // Neighbouring steps are alike in a filtered measurement, and opposed in noise.
+  if (best.predictor != Predictor::smoothed && offsets.size() >= kDampedRowsMin) {
+    consider({Predictor::damped});
+    if (step != 0) consider({Predictor::damped, step});
+  }
   return best;
 }
 

@@ -47,10 +47,10 @@ Status Span::load_trailer() {
   if (codec::trailer_checksum(prefix, trailer) != back.fixed<uint64_t>()) {
     return corrupt("the span's trailer fails its checksum");
   }
-  const auto version = front.fixed<uint32_t>();
-  if (version == 0) return corrupt("the span has no format version");
-  if (version > kSpanVersion) {
-    return too_new("the span has format version {}, and this release reads up to {}", version,
+  version_ = front.fixed<uint32_t>();
+  if (version_ == 0) return corrupt("the span has no format version");
+  if (version_ > kSpanVersion) {
+    return too_new("the span has format version {}, and this release reads up to {}", version_,
                    kSpanVersion);
   }
   WEIR_ASSIGN(SpanLayout layout, wire::decode<SpanLayout>(trailer));

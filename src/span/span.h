@@ -26,6 +26,7 @@ class Span {
   ~Span();
 
   const SpanHeader& header() const;
+  uint32_t version() const { return version_; }  // of its format
 
   // These are read and decoded on each call.
   Result<SpanNotes> notes() const;
@@ -56,6 +57,7 @@ class Span {
   std::shared_ptr<const File> file_;
   uint64_t size_bytes_ = 0;
   uint64_t fingerprint_ = 0;
+  uint32_t version_ = 0;
   std::unique_ptr<SpanLayout> layout_;
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/test_golden.h"
+#include "span/copy_check.h"
 #include "span/layout.h"
 #include "span/test_spans.h"
 
@@ -84,7 +85,7 @@ TEST(Span, ForgedBytesWithGoodChecksumsGiveAnErrorOrTheTrueRows) {
 TEST(Span, ALaterVersionIsTooNewRatherThanDamaged) {
   std::string bytes = "WSPN";
   ByteWriter out(bytes);
-  out.fixed<uint32_t>(2);
+  out.fixed<uint32_t>(kSpanVersion + 1);
   const uint64_t sum = codec::trailer_checksum(bytes, "new");
   out.raw("new");
   out.fixed<uint32_t>(3);
@@ -103,9 +104,13 @@ TEST(Span, TheDocumentedExampleOpens) {
   Rows rows;
   append_row(rows, 0, 1000, ValueType::float64, bits_of(230.1), Position{3});
   append_row(rows, 0, 3000, ValueType::float64, bits_of(230.4), Position{3});
-  const SpanPtr span = golden_span("span-1-example.bin");
-  EXPECT_TRUE(same_rows(must(read_all_rows(span)), rows));
-  EXPECT_EQ(must(span->names()), (std::vector<NamedSeries>{{0, {"", "m", "v"}}}));
+  for (const uint32_t version : {1, 2}) {
+    const SpanPtr span = golden_span(fmt::format("span-{}-example.bin", version));
+    EXPECT_EQ(span->version(), version);
+    EXPECT_TRUE(same_rows(must(read_all_rows(span)), rows));
+    const std::vector<NamedSeries> names = {{0, {"", "m", "v"}}};
+    EXPECT_EQ(check_encoding(*span, {.header = span->header(), .names = names}, rows), ok());
+  }
 }
 
 // Verification proves the rows against the checksum that their writer computed.
@@ -116,6 +121,40 @@ TEST(Span, LiveAndSealedSpansOfVersion1Open) {
   EXPECT_EQ(must(sealed->inner_boundaries()), contents(0, 30, 26).inner_boundaries);
   EXPECT_EQ(must(golden_span("span-1-live.bin")->notes()),
             must(small_span(SpanKind::live)->notes()));
+}
+
+TEST(Span, EveryDamagedByteOfVersion1IsNoticed) {
+  const std::string bytes = golden("span-1-live.bin");
+  for (size_t i = 0; i < bytes.size(); ++i) {
+    std::string damaged = bytes;
+    damaged[i] = static_cast<char>(damaged[i] ^ 3);  // also turns version 1 into 2
+    EXPECT_TRUE(absl::IsDataLoss(open_and_verify(damaged))) << i;
+  }
+}
+
+TEST(Span, Version1MergesWithTheCurrentOneAndPassesAsItsCopy) {
+  const auto knows = [](const NamedSeries& series) { return series.name == name_of(series.id); };
+  const SpanPtr old = golden_span("span-1-sealed.bin");
+  const std::vector rewritten = {must(merge_spans({&old, 1}, sealing()))};
+  EXPECT_EQ(rewritten[0]->version(), kSpanVersion);
+  EXPECT_EQ(check_seal(*old, rewritten, knows), ok());
+
+  Rows rows = must(read_all_rows(old));
+  const Rows later = History(2, 26).tick(31, 200);
+  append_rows(rows, later, 0, later.size());
+  const std::vector parts = {old, must(encode_span(contents(30, 31, 26), later))};
+  const SpanPtr merged = must(merge_spans(parts, sealing()));
+  EXPECT_EQ(check_seal(*merged, parts, knows), ok());
+  EXPECT_TRUE(same_rows(must(read_all_rows(merged)), stably_sorted(rows)));
+}
+
+// Between them they borrow clocks and ticks, share clocks within a block, and hold grades, damped
+// predictions and residuals in pieces.
+TEST(Span, LiveAndSealedSpansOfVersion2Open) {
+  const Chain live = make_chain({.ticks = 1});
+  EXPECT_TRUE(
+      same_rows(must(read_all_rows(golden_span("span-2-live.bin"))), stably_sorted(live.rows)));
+  EXPECT_EQ(golden_span("span-2-sealed.bin")->header().row_count, 15851);
 }
 
 }  // namespace

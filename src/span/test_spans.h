@@ -186,6 +186,43 @@ inline Chain make_chain(uint64_t seed, SeriesId series_count, size_t ticks, size
   return chain;
 }
 
+// Devices of four fields, whose lines have jittered times and share their ticks.
+struct Devices {
+  uint64_t seed = 1;
+  SeriesId series_count = 8;
+  size_t ticks = 3;
+  size_t lines_per_tick = 10;  // of each device
+  uint64_t missing_percent = 10;
+  uint64_t jitter_ns = 100'000;
+  uint64_t rewritten_percent = 0;
+};
+
+inline Chain make_chain(const Devices& devices) {
+  std::mt19937_64 random(devices.seed);
+  Chain chain;
+  for (uint64_t tick = 1; tick <= devices.ticks; ++tick) {
+    Rows rows;
+    for (size_t line = 0; line < devices.lines_per_tick; ++line) {
+      int64_t time_ns = 0;
+      for (SeriesId id = 0; id < devices.series_count; ++id) {
+        if (id % 4 == 0) {
+          const bool rewrites = chain.rows.size() > 0 && random() % 100 < devices.rewritten_percent;
+          time_ns =
+              rewrites
+                  ? chain.rows.time_ns[random() % chain.rows.size()]
+                  : boundary(tick).wall_ns +
+                        static_cast<int64_t>(line * 10'000 + random() % (devices.jitter_ns + 1));
+        }
+        if (random() % 100 < devices.missing_percent) continue;
+        append_row(rows, id, time_ns, ValueType::integer, random() % 16, boundary(tick).position);
+      }
+    }
+    chain.spans.push_back(must(encode_span(contents(tick - 1, tick, devices.series_count), rows)));
+    append_rows(chain.rows, rows, 0, rows.size());
+  }
+  return chain;
+}
+
 inline MergeOptions sealing() {
   return {.name_of = [](SeriesId id) -> Result<SeriesName> { return name_of(id); }};
 }

@@ -7,6 +7,7 @@
 #include "span/corrections.h"
 #include "span/float_form.h"
 #include "span/sequence.h"
+#include "span/significant.h"
 
 namespace weir::codec {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 // Every type becomes integers: a float by its form, a string by its place in a dictionary.
 template <class Stream>
 struct ValueStreams {
-  Stream forms;   // of float runs
+  Stream forms;   // of float runs, plus FloatForm::kCodes times any significant digits
   Stream firsts;  // from the last first integer of the same form or type
   SequenceStreams<Stream> rest;
   CorrectionStreams<Stream> corrections;  // of decimal runs
@@ -114,7 +115,9 @@ void encode_values(Runs runs, std::span<const uint64_t> bits, const std::vector<
     FloatForm form;
     if (run.type == ValueType::float64) {
       form = floats_to_integers(run.of(bits), mapped.first(run.size), corrections.first(run.size));
-      streams.forms.put(form.code());
+      const unsigned digits = form.decimal ? significant_digits(integers) : 0;
+      if (digits > 0) numbers_to_grades(digits, mapped.first(run.size));
+      streams.forms.put(form.code() + FloatForm::kCodes * digits);
       if (form.decimal) put_corrections(streams.corrections, corrections.first(run.size));
     } else if (run.type == ValueType::string) {
       dictionary.number_all(run.of(bits), texts, mapped.first(run.size), streams.text_sizes);
@@ -140,8 +143,10 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
   Scratch room;
   LastIntegers last_firsts;
   for (const Run& run : runs) {
-    const uint64_t code = run.type == ValueType::float64 ? streams.forms.get() : 0;
-    if (code >= FloatForm::kCodes) return false;
+    const uint64_t stored_form = run.type == ValueType::float64 ? streams.forms.get() : 0;
+    const uint64_t code = stored_form % FloatForm::kCodes;
+    const uint64_t digits = stored_form / FloatForm::kCodes;
+    if (digits > kSignificantDigitsMax) return false;
     const FloatForm form = FloatForm::from_code(code);
     uint64_t& first = last_firsts.of(run.type, code);
     first = add_difference(first, streams.firsts.get());
@@ -155,6 +160,7 @@ bool decode_values(Runs runs, std::string_view bytes, std::span<uint64_t> bits,
     integers[0] = first;
     if (run.size > 1) get_sequence(streams.rest, integers);
     if (run.type == ValueType::float64) {
+      if (digits > 0) grades_to_numbers(digits, integers);
       integers_to_floats(form, integers, corrections);
     } else if (run.type == ValueType::string && std::ranges::max(integers) >= texts.size()) {
       return false;

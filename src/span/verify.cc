@@ -46,7 +46,7 @@ class Verifier {
 
   Status check_block(const BlockInfo& block) {
     WEIR_ASSIGN(const std::string_view bytes, read_extent(span_, codec::extent_of(block), buffer_));
-    WEIR_TRY(codec::decode_block(bytes, block, {}, &table_, rows_));
+    WEIR_TRY(codec::decode_block(bytes, block, {}, &table_, timing_, rows_));
     const codec::Slice slice{rows_, 0, rows_.size()};
     WEIR_TRY(audit_.add(slice));
     BlockInfo truth = codec::describe_block(slice);
@@ -67,6 +67,7 @@ class Verifier {
   const Span& span_;
   const codec::TickTable& table_;
   codec::RowAudit audit_;
+  codec::TimingDecoder timing_{span_};
   BlockInfo before_;
   int64_t last_time_ns_ = 0;
   int64_t min_time_ns_ = SpanHeader().min_time_ns;

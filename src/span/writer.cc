@@ -16,6 +16,11 @@ constexpr size_t kLongSeriesRows = 2048;
 static_assert(kQuarterRowsMin <= kLongSeriesRows, "the lookahead must cover both");
 constexpr size_t kDrainBytes = 1 << 20;
 
+bool is_long(const Rows& rows, size_t first) {
+  const size_t last = first + kLongSeriesRows - 1;
+  return last < rows.size() && rows.series[last] == rows.series[first];
+}
+
 // Where the rows from `begin` must end for their distinct strings to fit in a block.
 size_t end_within_text_limit(const Rows& rows, size_t begin, size_t end) {
   size_t bytes = 0;
@@ -55,32 +60,37 @@ Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
   const size_t lookahead = last ? 0 : block_rows_ + kLongSeriesRows;
   size_t begin = 0;
   while (begin < rows.size()) {
-    const size_t uncut_end = block_end(rows, begin);
+    const bool own = has_own_blocks(rows, begin);
+    const size_t uncut_end = own ? own_block_end(rows, begin) : shared_block_end(rows, begin);
     const size_t end = end_within_text_limit(rows, begin, uncut_end);
     // Long strings cannot wait for the lookahead to fill.
     if (begin + lookahead >= rows.size() && end == uncut_end) break;
-    WEIR_TRY(write_block({rows, begin, end}));
-    begin = end;
+    Slice slice{rows, begin, end};
+    WEIR_TRY(write_block(slice, own));
+    begin = slice.end;
   }
   return begin;
 }
 
 // A block holds part of one long series, or else as many whole short ones as fit.
-size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
+bool SpanWriter::has_own_blocks(const Rows& rows, size_t begin) const {
+  const auto& used = audit_.used_series();
+  return is_long(rows, begin) || (!used.empty() && used.back() == rows.series[begin]);
+}
+
+size_t SpanWriter::own_block_end(const Rows& rows, size_t begin) const {
   const SeriesId* series = rows.series.data();
   const size_t limit = std::min(rows.size(), begin + block_rows_);
-  const auto is_long = [&](size_t first) {
-    return first + kLongSeriesRows <= rows.size() &&
-           series[first + kLongSeriesRows - 1] == series[first];
-  };
-  const auto& used = audit_.used_series();
-  if (is_long(begin) || (!used.empty() && used.back() == series[begin])) {
-    const size_t end = std::upper_bound(series + begin, series + limit, series[begin]) - series;
-    const bool compacted = layout_.header.seals_after > layout_.header.seals_before + 1;
-    return compacted ? end_at_quarter(rows, begin, end) : end;
-  }
+  const size_t end = std::upper_bound(series + begin, series + limit, series[begin]) - series;
+  const bool compacted = layout_.header.seals_after > layout_.header.seals_before + 1;
+  return compacted ? end_at_quarter(rows, begin, end) : end;
+}
+
+size_t SpanWriter::shared_block_end(const Rows& rows, size_t begin) const {
+  const SeriesId* series = rows.series.data();
+  const size_t limit = std::min(rows.size(), begin + block_rows_);
   size_t end = begin + 1;
-  while (end < limit && !is_long(end)) {
+  while (end < limit && !is_long(rows, end)) {
     // No long series begins before the one that holds the last row just tested.
     const size_t tested = end + kLongSeriesRows - 1;
     if (tested >= rows.size()) {
@@ -94,10 +104,11 @@ size_t SpanWriter::block_end(const Rows& rows, size_t begin) const {
   return std::lower_bound(series + begin, series + end, series[end]) - series;
 }
 
-Status SpanWriter::write_block(Slice slice) {
+Status SpanWriter::write_block(Slice& slice, bool own) {
+  const Loan loan = own ? lenders_.plan(slice) : Loan();
   WEIR_TRY(audit_.add(slice));
   block_bytes_.clear();
-  BlockInfo block = encode_block(slice, layout_.header.kind, table_, block_bytes_);
+  BlockInfo block = encode_block(slice, layout_.header.kind, table_, loan, block_bytes_);
   const Extent extent = append(block_bytes_);
 
   const Rows& rows = slice.rows;
@@ -106,6 +117,7 @@ Status SpanWriter::write_block(Slice slice) {
   block.offset = extent.offset;
   block.size = static_cast<uint32_t>(extent.size);
   block.checksum = extent.checksum;
+  if (own) lenders_.note(slice, block, block_bytes_);
   page_.push_back(block);
   if (page_.size() == kPageBlocksMax) write_page();
   return pending_.size() >= kDrainBytes ? drain() : ok();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "span/audit.h"
+#include "span/lenders.h"
 
 namespace weir::codec {
 
@@ -23,8 +24,11 @@ class SpanWriter {
   Result<SpanPtr> take_span();
 
  private:
-  size_t block_end(const Rows& rows, size_t begin) const;
-  Status write_block(Slice slice);
+  bool has_own_blocks(const Rows& rows, size_t begin) const;
+  size_t own_block_end(const Rows& rows, size_t begin) const;
+  size_t shared_block_end(const Rows& rows, size_t begin) const;
+  // May shorten the slice.
+  Status write_block(Slice& slice, bool own);
   void write_page();
   Extent append(std::string_view bytes);
   Status drain();
@@ -34,6 +38,7 @@ class SpanWriter {
   File* file_;
   size_t block_rows_;
   RowAudit audit_;
+  Lenders lenders_{table_};
   std::vector<BlockInfo> page_;
   std::string block_bytes_;
   std::string pending_;  // not yet in the file
