@@ -19,6 +19,7 @@ test:
 	@tools/install build test package
 	@cmake --preset release >/dev/null
 	@cmake --build build/release -j $(JOBS)
+	JOBS=$(JOBS) tools/build-released
 	ctest --test-dir build/release -j $(JOBS) --output-on-failure
 	$(PYTHON) -m pytest -q -n $$(( ($(JOBS) + 7) / 8 ))
 

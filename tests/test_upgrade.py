@@ -1,0 +1,212 @@
+"""Against the last release's real program, which tools/build-released builds."""
+
+import subprocess
+import time
+
+import pytest
+
+from harness import BINARY, ROOT, free_hosts, site_nodes, wait_until, weir
+
+RELEASED = ROOT / "build/released/weir"
+BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
+BY_HAND = "FROM samples WHERE db = '' ORDER BY key, field, time_ns"
+TABLES = [
+    f"SELECT key, field, time_ns, type, value, int_value, text_value {BY_HAND}",
+    "SELECT key, field, value FROM latest WHERE db = '' ORDER BY ALL",
+    "SELECT key, old_value, new_value FROM corrections WHERE db = '' ORDER BY ALL",
+    "SELECT action, actor, detail FROM audit ORDER BY ALL",
+]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def released_program():
+    assert RELEASED.exists(), "run tools/build-released first, as `make test` does"
+
+
+def released(*arguments):
+    done = subprocess.run([RELEASED, *map(str, arguments)], capture_output=True, text=True)
+    assert done.returncode == 0, done.stderr
+    return done
+
+
+def upgrade(nodes):
+    """As docs/upgrading.md says: all nodes of a site stop, and then all start."""
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        node.command[0] = str(BINARY)
+        node.start()
+
+
+def blind_outage(plant, seconds):
+    plant.faults(mode="blackhole")
+    time.sleep(seconds)
+    plant.faults(mode="pass")
+
+
+def check_plant(plant, load):
+    report = load.wait()
+    query = report["query"].replace("{where}", f"db = '{load.db}'")
+    for node in plant.nodes:
+        rows = wait_until(lambda: node.sql(query))["rows"]
+        assert set(map(tuple, rows)) == set(map(tuple, report["series"])), node
+
+
+def wait_until_sound(cluster):
+    def sound():
+        for node in cluster.office + cluster.substations[0].nodes:
+            assert node.status()["alarms"] == [], node
+        chain = cluster.chain()
+        assert (chain["state"], chain["alarms"]) == ("live", [])
+        return cluster.office[0].replica_states() == ["open"] * 3
+
+    wait_until(sound, "a cluster without alarms")
+
+
+def test_the_released_folders_open_whole_with_outages_in_them(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=BUDGET, binary=RELEASED)
+    plant, office = cluster.substations[0], cluster.office[0]
+    load = start_load(plant, rate=5000)
+    plant.write('m,id=a f=0.1,i=-7i,u=7u,b=t,s="ö" 1\nm,id=b f=2 1\nm,id=c f=3 1')
+    blind_outage(plant, 5)
+    plant.write("m,id=b f=2.5 1")
+    period = ("--from", "1970-01-01T00:00:00Z", "--until", "1971-01-01T00:00:00Z")
+    released("delete", "m,id=c", *period, "--confirm", *plant.nodes[0].target)
+    secrets = {}
+    for node in (office, plant.nodes[0]):
+        for name in ("kept", "revoked"):
+            added = released("token", "add", name, "--role", "read", *node.target)
+            secrets[node, name] = added.stdout.strip()
+        released("token", "revoke", "revoked", *node.target)
+    cluster.wait_current(plant)
+    tables = [cluster.rows(query) for query in TABLES]
+    assert [len(rows) for rows in tables] == [6, 6, 1, 7]
+    released("backup", tmp_path / "backup", *office.target)
+    position = cluster.chain()["applied"]
+
+    # The second outage is still going on at the upgrade.
+    plant.faults(mode="blackhole")
+    time.sleep(3)
+    load.stop()
+    upgrade(cluster.office)
+    upgrade(plant.nodes)
+    assert [cluster.rows(query) for query in TABLES] == tables
+    assert cluster.chain()["applied"] >= position
+    plant.faults(mode="pass")
+    load.check(cluster)
+    check_plant(plant, load)
+    assert plant.nodes[0].sql(TABLES[0])["rows"] == tables[0]
+    for (node, name), secret in secrets.items():
+        assert node.get("/status", token=secret).status == (200 if name == "kept" else 401)
+    wait_until_sound(cluster)
+
+    # Empty nodes copy the old files from their peers.
+    cluster.replicas()[0].wipe()
+    plant.followers()[0].wipe()
+    for node in cluster.nodes():
+        if not node.up:
+            node.start()
+    wait_until_sound(cluster)
+    check_plant(plant, load)
+
+    weir("verify-backup", tmp_path / "backup")
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        weir("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
+        node.start()
+    assert [cluster.rows(query) for query in TABLES] == tables
+
+
+def test_an_upgraded_office_takes_the_released_plants_files(start_cluster, start_load):
+    settings = {"budget.outage": "8s", "budget.catch_up": "2s", "budget.loss": 0.05}
+    cluster = start_cluster(settings=settings, binary=RELEASED)
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=5000)
+    plant.faults(drop=0.02)
+    cluster.wait_current(plant)
+    upgrade(cluster.office)
+    cluster.wait_current(plant)
+    blind_outage(plant, 5)
+    cluster.wait_current(plant)
+
+    blind_outage(plant, 20)
+    alarms = cluster.wait_for_state("s01", "halted")["alarms"]
+    code = next(alarm["resend_code"] for alarm in alarms if alarm.get("resend_code"))
+    wait_until(lambda: released("resend", code, *plant.nodes[0].target), "a resend")
+    load.stop()
+    load.check(cluster)
+    assert cluster.chain()["plant"]["version"] == "0.1.0"
+
+
+def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_load):
+    cluster = start_cluster(
+        settings={"budget.outage": "5s", "budget.catch_up": "2s"}, binary=RELEASED
+    )
+    plant = cluster.substations[0]
+    load = start_load(plant, rate=100_000, duration="5s", incompressible=True)
+    load.check(cluster)
+    stored = plant.leader().status()["stored_bytes"]
+
+    def sent_during(act):
+        before = plant.stats()["bytes_in"]
+        act()
+        time.sleep(4)
+        return plant.stats()["bytes_in"] - before
+
+    wait_until(lambda: sent_during(lambda: None) < stored / 10, "the end of the repeats")
+    upgrade(cluster.office)
+    assert sent_during(lambda: (upgrade(plant.nodes), cluster.wait_current(plant))) < stored / 2
+    load.check(cluster)
+    wait_until_sound(cluster)
+
+
+@pytest.mark.parametrize("began_with, grew_to", [(1, 1), (2, 2), (1, 3)])
+def test_a_small_released_office_opens(tmp_path, start_cluster, began_with, grew_to):
+    cluster = start_cluster(binary=RELEASED)
+    plant, site, hosts = cluster.substations[0], tmp_path / "office", free_hosts(3).split(",")
+    init = ("init", "office", "--dir", site, "--data", tmp_path / "data", "--plaintext")
+    init += ("--source", "s01=" + cluster.chain()["keys"][0])
+    released(*init, "--hosts", ",".join(hosts[:began_with]))
+    for node in cluster.office:
+        node.kill()
+
+    def start_new_nodes(binary):
+        for node in site_nodes(site, "office", binary)[len(cluster.office) :]:
+            cluster.office.append(node)
+            node.start()
+
+    cluster.office = []
+    start_new_nodes(RELEASED)
+    first = cluster.office[0]
+    plant.relay.restart(
+        *("--set", f"relay.deliver={first.http}"),
+        *("--set", f"relay.deliver_token_file={site / 'write.token'}"),
+    )
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    if grew_to > began_with:
+        released(*init, "--update", "--hosts", ",".join(hosts))
+        start_new_nodes(RELEASED)
+        for number, node in enumerate(cluster.office[1:], 2):
+            peer = f"http://127.0.0.1:{int(node.http.rpartition(':')[2]) + 1}"
+            addresses = ("--peer-url", peer, "--http", node.http)
+            wait_until(
+                lambda: released("node", "add", f"office{number}", *addresses, *first.target)
+            )
+        wait_until(lambda: first.replica_states() == ["open"] * 3, "three replicas")
+
+    if grew_to == 2:
+        refusal = weir("check", "--config", site / "office1/weir.toml", check=False)
+        assert refusal.returncode == 1 and "three and more" in refusal.stderr
+        weir(*init, "--update", "--hosts", ",".join(hosts))
+    upgrade(cluster.office)
+    start_new_nodes(BINARY)
+    plant.write("m value=2 2")
+    cluster.wait_for_rows(f"SELECT value {BY_HAND}", [[1], [2]])
+    if grew_to > 1:
+        wait_until(lambda: first.replica_states() == ["open"] * 3, "three replicas")
+        first.kill()
+        assert cluster.rows(f"SELECT value {BY_HAND}") == [[1], [2]]
+        add = ("token", "add", "ada", "--role", "read", *cluster.office[1].target)
+        wait_until(lambda: weir(*add), "a command without the first node")
