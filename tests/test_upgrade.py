@@ -82,6 +82,9 @@ def test_the_released_folders_open_whole_with_outages_in_them(start_cluster, sta
     tables = [cluster.rows(query) for query in TABLES]
     assert [len(rows) for rows in tables] == [6, 6, 1, 7]
     released("backup", tmp_path / "backup", *office.target)
+    [[mark]] = cluster.rows("SELECT mark()")
+    marked = f"SELECT key, value FROM values_at('2000-01-01', as_of := '{mark}') ORDER BY ALL"
+    at_mark = cluster.rows(marked)
     position = cluster.chain()["applied"]
 
     # The second outage is still going on at the upgrade.
@@ -94,6 +97,7 @@ def test_the_released_folders_open_whole_with_outages_in_them(start_cluster, sta
     assert cluster.chain()["applied"] >= position
     plant.faults(mode="pass")
     load.check(cluster)
+    assert at_mark and cluster.rows(marked) == at_mark
     check_plant(plant, load)
     assert plant.nodes[0].sql(TABLES[0])["rows"] == tables[0]
     for (node, name), secret in secrets.items():

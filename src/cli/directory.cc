@@ -36,6 +36,11 @@ class Request {
         "--accept", "The risks that a refusal has named, with commas between them");
     return *this;
   }
+  Request& lands_on() {
+    texts_["lands_on"] = arguments_.option<std::string>(
+        "--lands-on", "The office node that its diode delivers to; by default, learned");
+    return *this;
+  }
   Request& force(const std::string& help) {
     force_ = arguments_.flag("--force", help);
     return *this;
@@ -86,7 +91,7 @@ const Command kReplaceNode(
 
 const Command kEnrol("source enrol", "Accept a substation's files at the office",
                      [](Arguments& arguments) {
-                       return Request(arguments).source().key().post("enrol");
+                       return Request(arguments).source().key().lands_on().post("enrol");
                      });
 
 const Command kAddKey("source add-key", "Accept one more signing key", [](Arguments& arguments) {

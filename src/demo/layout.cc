@@ -14,7 +14,6 @@ namespace {
 constexpr size_t kSubstationsByDefault = 2;
 constexpr size_t kPlantNodes = 3;
 constexpr size_t kOfficeNodes = 6;
-constexpr size_t kReplicas = 3;
 constexpr size_t kOfficePorts = 3 * kOfficeNodes;
 constexpr size_t kSubstationPorts = 2 * kPlantNodes + 1;
 constexpr const char* kTokenName = "demo";
@@ -85,19 +84,16 @@ class Planner {
     return site.write_nodes(relay);
   }
 
-  // Places the chain, and returns the office's URLs with its replicas first, which saves a hop.
+  // Returns the office's URLs. The first is the node that the chain lands on, and so a replica.
   boost::json::array enrol(size_t index, const std::string& source, const PublicKey& key) {
-    const size_t first = index * kReplicas + index / 2;  // 0, 3, 1, 4, 2, 5 modulo six
+    const size_t first = (index * 3 + index / 2) % kOfficeNodes;  // 0, 3, 1, 4, 2, 5
     boost::json::array urls;
-    boost::json::array replicas;
     for (size_t step = 0; step < kOfficeNodes; ++step) {
-      const NodePlan& node = office_.nodes[(first + step) % kOfficeNodes];
-      urls.emplace_back(office_.url(node));
-      if (step < kReplicas) replicas.emplace_back(node.name);
+      urls.emplace_back(office_.url(office_.nodes[(first + step) % kOfficeNodes]));
     }
     for (NodePlan& node : office_.nodes) {
       node.settings["sources." + source + ".keys"] = key.hex();
-      node.settings["sources." + source + ".replicas"] = replicas;
+      node.settings["sources." + source + ".lands_on"] = office_.nodes[first].name;
     }
     return urls;
   }

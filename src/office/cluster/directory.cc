@@ -90,12 +90,11 @@ bool apply(const Patch& patch, Directory& directory) {
   return true;
 }
 
-std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeName> candidates,
-                                   size_t count) {
-  std::ranges::sort(candidates, {},
-                    [&](const NodeName& node) { return std::pair(directory.load_of(node), node); });
-  candidates.resize(std::min(count, candidates.size()));
-  return candidates;
+Placement after_move(Placement placement, const Move& move) {
+  std::ranges::replace(placement.replicas, move.leaving, move.joining);
+  if (!placement.is_replica(move.joining)) placement.replicas.push_back(move.joining);
+  placement.move.reset();
+  return placement;
 }
 
 }  // namespace weir::office

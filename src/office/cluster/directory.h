@@ -39,7 +39,7 @@ struct Move {
 // Its version rises with each change, and goes with every request between replicas.
 struct Placement {
   uint64_t version = 1;
-  std::vector<NodeName> replicas;
+  std::vector<NodeName> replicas;  // balance.h explains their order
   std::optional<Move> move;
 
   bool is_replica(const NodeName& node) const;
@@ -117,8 +117,7 @@ struct Patch {
 // Does nothing, and says so, if the patch is for another version.
 bool apply(const Patch& patch, Directory& directory);
 
-// The least loaded of `candidates`, in the order of their names where loads are equal.
-std::vector<NodeName> least_loaded(const Directory& directory, std::vector<NodeName> candidates,
-                                   size_t count);
+// The placement with `move` complete. The joining node takes the other's place in the order.
+Placement after_move(Placement placement, const Move& move);
 
 }  // namespace weir::office

@@ -5,6 +5,7 @@
 
 #include "base/name.h"
 #include "link/format/keys.h"
+#include "office/cluster/balance.h"
 #include "store/common/retention_setting.h"
 
 namespace weir::office {
@@ -14,7 +15,11 @@ using List = Setting<std::vector<std::string>>;
 
 const List kKeys{"sources.*.keys", "",
                  "The plant's public keys, in hex. Read when it is enrolled."};
-const List kReplicas{"sources.*.replicas", "", "The nodes that hold it. By default, the emptiest."};
+const List kReplicas{"sources.*.replicas", "",
+                     "The nodes that hold it. By default, the office chooses."};
+const Setting<std::string> kLandsOn{
+    "sources.*.lands_on", "",
+    "The node that its diode delivers to. Read when it is enrolled; by default, learned."};
 const List kSourceRetention{"sources.*.retention", "", "As office.retention, and tried first."};
 const Setting<Duration> kTransit{"sources.*.transit", "0",
                                  "The least time that a file takes to cross this diode."};
@@ -63,7 +68,14 @@ Result<SeedSource> read_source(const Settings& settings, const NodeConfig& node,
                                const std::string& name) {
   const std::string keys_at = settings.where("sources." + name + ".keys");
   if (const Status named = check_name(name); !named.ok()) return at(keys_at, named);
-  SeedSource source{.name = name, .replicas = settings.get(kReplicas, name)};
+  SeedSource source{.name = name,
+                    .replicas = settings.get(kReplicas, name),
+                    .lands_on = settings.get(kLandsOn, name)};
+  if (!source.lands_on.empty() &&
+      std::ranges::count(node.peers, source.lands_on, &Peer::name) == 0) {
+    return invalid("{}: must name a node under [peers]",
+                   settings.where("sources." + name + ".lands_on"));
+  }
   for (const std::string& text : settings.get(kKeys, name)) {
     const Result<PublicKey> key = PublicKey::parse(text);
     if (!key.ok()) return at(keys_at, key.status());
@@ -132,16 +144,13 @@ Directory seed_directory(const std::vector<Peer>& nodes, std::vector<SeedSource>
   for (size_t seat = 0; seat < (names.size() >= kVoters ? kVoters : 1); ++seat) {
     directory.seats[names.at(seat)] = names.at(seat);
   }
-  std::ranges::sort(sources, {}, [](const SeedSource& source) {
-    return std::pair(source.replicas.empty(), source.name);
-  });
   for (SeedSource& source : sources) {
-    const bool pinned = !source.replicas.empty();
-    if (!pinned) source.replicas = least_loaded(directory, names, kReplicasPerChain);
     directory.sources[source.name] = {.keys = std::move(source.keys),
-                                      .placement = {.replicas = std::move(source.replicas)},
-                                      .pinned = pinned};
+                                      .placement = {.replicas = source.replicas},
+                                      .pinned = !source.replicas.empty(),
+                                      .lands_on = source.lands_on};
   }
+  place_all(directory);
   return directory;
 }
 

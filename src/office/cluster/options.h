@@ -41,6 +41,7 @@ struct SeedSource {
   std::string name;
   std::vector<std::string> keys;   // public, in hex
   std::vector<NodeName> replicas;  // empty to let the office choose
+  NodeName lands_on;               // empty to let it learn that
 };
 
 // The same on every node that is given the same nodes and sources, in any order.

@@ -4,6 +4,7 @@
 
 #include "base/name.h"
 #include "link/format/keys.h"
+#include "office/cluster/balance.h"
 #include "office/cluster/options.h"
 #include "office/cluster/quorum.h"
 #include "office/cluster/requests.h"
@@ -134,13 +135,17 @@ class Planner {
     if (directory_.sources.contains(name)) return refused("{} is already enrolled", name);
     WEIR_ASSIGN(const std::string key, key_argument());
     WEIR_TRY(at("a new source", check_settled(0, directory_, roster_)));
+    SourceRecord source{.keys = {key}, .awaited = true, .lands_on = argument("lands_on")};
+    if (!source.lands_on.empty() && !directory_.nodes.contains(source.lands_on)) {
+      return not_found("the office has no node '{}'", source.lands_on);
+    }
     // A chain cannot open until all its replicas have answered once.
-    std::vector<NodeName> replicas =
-        least_loaded(directory_, available_nodes(directory_, roster_), kReplicasPerChain);
+    const std::vector<NodeName> replicas =
+        Balance(directory_, available_nodes(directory_, roster_)).fill(source);
     if (replicas.size() < std::min(kReplicasPerChain, directory_.members().size())) {
       return unavailable("only {} nodes are up to hold {}", replicas.size(), name);
     }
-    patch_.sources[name] = {.keys = {key}, .placement = {.replicas = replicas}, .awaited = true};
+    (patch_.sources[name] = source).placement.replicas = replicas;
     return fmt::format("{} with key {} on {}", name, key, fmt::join(replicas, ", "));
   }
 

@@ -144,7 +144,10 @@ std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
         known == adopted_.access.keys.end() ? seeded.keys : known->second.value;
     if (keys.empty()) continue;
     const OfficeCommand command{
-        "enrol", {{"source", name}, {"key", keys.front()}}, std::nullopt, "settings"};
+        "enrol",
+        {{"source", name}, {"key", keys.front()}, {"lands_on", seeded.lands_on}},
+        std::nullopt,
+        "settings"};
     Result<Patch> patch = plan(command, adopted_, roster_, runtime_.wall_ns());
     if (!patch.ok()) continue;
     patch->access.keys.at(name).value = keys;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "office/cluster/balance.h"
 #include "office/cluster/quorum.h"
 
 namespace weir::office {
@@ -10,6 +11,8 @@ namespace {
 constexpr size_t kJoinsPerNodeMax = 2;
 // A joining node is near enough when it has all that a replica had this long ago.
 constexpr Duration kNearlyCurrent = 2s;
+// A chain that lacks this much is catching up, and not merely waiting for a lost file.
+constexpr Duration kCatchUpMin = 1min;
 
 AuditEvent event(std::string action, std::string detail) {
   return {.actor = "office", .action = std::move(action), .detail = std::move(detail)};
@@ -18,7 +21,10 @@ AuditEvent event(std::string action, std::string detail) {
 class PlacementPlanner {
  public:
   PlacementPlanner(const Directory& directory, const Roster& roster, Duration replace_after)
-      : directory_(directory), roster_(roster), replace_after_(replace_after) {}
+      : directory_(directory),
+        roster_(roster),
+        replace_after_(replace_after),
+        balance_(directory, available_nodes(directory, roster)) {}
 
   std::optional<Patch> next() const {
     if (!directory_.earlier.empty() && is_settled()) {
@@ -29,12 +35,13 @@ class PlacementPlanner {
     }
     if (!all_have_this_version()) return std::nullopt;
     for (const auto step : {&PlacementPlanner::finish_break, &PlacementPlanner::advance_move,
-                            &PlacementPlanner::mend, &PlacementPlanner::balance}) {
+                            &PlacementPlanner::mend}) {
       for (const auto& [name, source] : directory_.sources) {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
     }
-    return move_seat();
+    if (std::optional<Patch> patch = move_seat()) return patch;
+    return even_out();
   }
 
  private:
@@ -178,50 +185,77 @@ class PlacementPlanner {
                        planned ? "" : ", without the old copy");
   }
 
-  std::optional<NodeName> destination(const std::string& name, const Placement& placement) const {
-    std::vector<NodeName> nodes = available_nodes(directory_, roster_);
-    std::erase_if(nodes, [&](const NodeName& node) {
-      return placement.is_replica(node) || has_failed(node, name);
-    });
-    nodes = least_loaded(directory_, std::move(nodes), 1);
-    if (nodes.empty()) return std::nullopt;
-    const size_t joins = std::ranges::count_if(directory_.sources, [&](const auto& source) {
-      const std::optional<Move>& move = source.second.placement.move;
-      return move && move->joining == nodes.front();
+  std::optional<Patch> begin_move(const std::string& name, SourceRecord source,
+                                  const Move& move) const {
+    const size_t joins = std::ranges::count_if(directory_.sources, [&](const auto& other) {
+      const std::optional<Move>& begun = other.second.placement.move;
+      return begun && begun->joining == move.joining;
     });
     if (joins >= kJoinsPerNodeMax) return std::nullopt;
-    return nodes.front();
+    source.placement.move = move;
+    return change(name, std::move(source));
   }
 
-  std::optional<Patch> begin_move(const std::string& name, SourceRecord source,
-                                  const NodeName& leaving) const {
+  std::optional<Patch> replace(const std::string& name, const SourceRecord& source,
+                               const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
-    const std::optional<NodeName> joining = destination(name, source.placement);
-    if (!joining) return std::nullopt;
-    source.placement.move = Move{*joining, leaving};
-    return change(name, std::move(source));
+    const std::optional<NodeName> joining =
+        balance_.destination(source, [&](const NodeName& node) { return !has_failed(node, name); });
+    return joining ? begin_move(name, source, {*joining, leaving}) : std::nullopt;
   }
 
   std::optional<Patch> mend(const std::string& name, const SourceRecord& source) const {
     if (source.placement.move || source.pending_break) return std::nullopt;
     for (const NodeName& node : source.placement.replicas) {
       if (!must_go(node) && !has_failed(node, name)) continue;
-      if (std::optional<Patch> patch = begin_move(name, source, node)) return patch;
+      if (std::optional<Patch> patch = replace(name, source, node)) return patch;
     }
-    if (source.placement.replicas.size() < kReplicasPerChain) return begin_move(name, source, {});
+    if (source.placement.replicas.size() < kReplicasPerChain) return replace(name, source, {});
     return std::nullopt;
   }
 
-  std::optional<Patch> balance(const std::string& name, const SourceRecord& source) const {
-    const Placement& placement = source.placement;
-    if (placement.move || source.pending_break || source.pinned) return std::nullopt;
-    if (!others_open(name, placement, {})) return std::nullopt;
-    const std::optional<NodeName> joining = destination(name, placement);
-    if (!joining) return std::nullopt;
-    const NodeName busiest =
-        least_loaded(directory_, placement.replicas, placement.replicas.size()).back();
-    if (directory_.load_of(busiest) < directory_.load_of(*joining) + 2) return std::nullopt;
-    return begin_move(name, source, busiest);
+  bool is_catching_up(const std::string& name, const SourceRecord& source) const {
+    return std::ranges::any_of(source.placement.replicas, [&](const NodeName& node) {
+      if (!roster_.is_open(node, name)) return false;
+      const ChainReport& chain = roster_.replica_on(node, name)->chain;
+      return chain.state == ChainState::repairing && chain.catch_up &&
+             chain.catch_up->missing >= kCatchUpMin;
+    });
+  }
+
+  bool is_free_to_change(const std::string& name) const {
+    const SourceRecord& source = directory_.sources.at(name);
+    return !source.placement.move && !source.pending_break && !source.pinned &&
+           others_open(name, source.placement, {});
+  }
+
+  // The changes that can wait, and that would only slow a catch-up.
+  std::optional<Patch> even_out() const {
+    for (const auto& [name, source] : directory_.sources) {
+      if (is_catching_up(name, source)) return std::nullopt;
+    }
+    // The replicas stay the same, so requests between them need no new version.
+    Patch reordered{.based_on = directory_.version};
+    for (const auto& [name, order] :
+         balance_.reordering(std::bind_front(&PlacementPlanner::is_free_to_change, this))) {
+      (reordered.sources[name] = directory_.sources.at(name)).placement.replicas = order;
+    }
+    if (!reordered.sources.empty()) return reordered;
+
+    for (const auto step :
+         {&Balance::move_to_landing, &Balance::move_for_disk, &Balance::move_for_network}) {
+      bool waiting = false;
+      for (const auto& [name, source] : directory_.sources) {
+        const std::optional<Move> move =
+            is_free_to_change(name) ? (balance_.*step)(source) : std::nullopt;
+        if (!move || has_failed(move->joining, name)) continue;
+        if (std::optional<Patch> patch = begin_move(name, source, *move)) return patch;
+        waiting = true;
+      }
+      // A later step might move what this one is about to even out.
+      if (waiting) break;
+    }
+    return std::nullopt;
   }
 
   // To the log, a seat's new holder is the old voter back with an empty disk. So the other voters
@@ -247,6 +281,7 @@ class PlacementPlanner {
   const Directory& directory_;
   const Roster& roster_;
   Duration replace_after_;
+  Balance balance_;
 };
 
 }  // namespace
@@ -262,13 +297,6 @@ std::vector<NodeName> available_nodes(const Directory& directory, const Roster& 
     if (!record.draining && roster.is_up(name)) nodes.push_back(name);
   }
   return nodes;
-}
-
-Placement after_move(Placement placement, const Move& move) {
-  std::erase(placement.replicas, move.leaving);
-  placement.replicas.push_back(move.joining);
-  placement.move.reset();
-  return placement;
 }
 
 }  // namespace weir::office

@@ -15,7 +15,4 @@ std::optional<Patch> next_chore(const Directory& directory, const Roster& roster
 // Active nodes that are up, and so may be given a chain or a seat.
 std::vector<NodeName> available_nodes(const Directory& directory, const Roster& roster);
 
-// The placement with `move` complete.
-Placement after_move(Placement placement, const Move& move);
-
 }  // namespace weir::office
