@@ -135,7 +135,7 @@ void RollCall::ask(const NodeName& node) {
   calls_.call(node, DirectoryVersion{}, kAnswerTimeout,
               [this, &peer, serial = serial_](const Result<DirectoryVersion::Reply>& answer) {
                 peer.asking = false;
-                if (answer.ok()) {
+                if (answer.ok() && serial >= peer.answered_for) {
                   peer.answered_for = serial;
                   peer.answer = *answer;
                 }
@@ -166,8 +166,11 @@ void RollCall::advance() {
     });
   }
   finish_decided();
-  // Those that disagreed may have caught up.
-  for (auto& [node, peer] : peers_) peer.asked_for = 0;
+  // A question may have been lost, and a node that disagreed may have caught up.
+  for (auto& [node, peer] : peers_) {
+    peer.asking = false;
+    peer.asked_for = 0;
+  }
   ask_around();
 }
 
