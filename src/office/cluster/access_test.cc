@@ -20,7 +20,9 @@ void restore(World& world, const NodeName& node, const Directory& directory, boo
   world.crash(node);
   fake::Disk& disk = world.machine(node).disk;
   ASSERT_EQ(disk.remove("/data"), ok());
-  if (!same_machine) ASSERT_EQ(disk.remove("/access"), ok());
+  if (!same_machine) {
+    ASSERT_EQ(disk.remove("/access"), ok());
+  }
   ASSERT_EQ(disk.make_folder("/data"), ok());
   ASSERT_EQ(DirectoryCopy::save(disk, "/data", directory), ok());
 }

@@ -180,6 +180,7 @@ void DirectoryLog::work() {
   }
   if (proposing_) return;
   std::optional<Patch> patch = enrolment_from_settings();
+  if (!patch) patch = landings_.news(adopted_, roster_);
   if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after);
   if (!patch) return;
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
@@ -187,6 +188,7 @@ void DirectoryLog::work() {
 }
 
 void DirectoryLog::tick() {
+  landings_.observe(adopted_, roster_);
   for (; !commands_.empty() && commands_.front().deadline <= runtime_.now();
        commands_.pop_front()) {
     commands_.front().done(unavailable("the office's directory is busy, or has lost its leader"));

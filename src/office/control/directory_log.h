@@ -8,6 +8,7 @@
 #include "office/cluster/calls.h"
 #include "office/cluster/options.h"
 #include "office/control/commands.h"
+#include "office/control/landing_watch.h"
 
 namespace weir::office {
 
@@ -95,6 +96,7 @@ class DirectoryLog final : ReplicatedLog::Application {
   Position last_change_;  // of the last entry that took effect
   std::deque<Waiting> commands_;
   std::vector<Spreading> spreading_;
+  LandingWatch landings_;
   bool proposing_ = false;
   Lifetime lifetime_;
 };
