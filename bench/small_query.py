@@ -14,6 +14,7 @@ import statistics
 import sys
 import tempfile
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
@@ -71,35 +72,42 @@ def usage(cluster: Cluster) -> tuple[float, int]:
     return seconds, switches
 
 
-def measure(cluster: Cluster, kind: str, options: argparse.Namespace) -> None:
-    rng = random.Random(1)
-    connections = [node.connect() for node in cluster.office]
-    waits_s: list[float] = []
+class Trial:
+    """One program's office, and what it has cost."""
 
-    def spend(seconds: float, asks: bool) -> tuple[float, float]:
+    def __init__(self, cluster: Cluster, kind: str, rate: int):
+        self.cluster, self.kind, self.rate = cluster, kind, rate
+        self.rng = random.Random(1)
+        self.connections = [node.connect() for node in cluster.office]
+        self.waits_s: list[float] = []
+        self.costs: list[tuple[float, float]] = []
+
+    def ask(self, turn: int) -> None:
+        statement, rows = statement_and_rows(self.kind, self.rng)
+        began = time.monotonic()
+        answer = self.connections[turn % len(self.connections)].request("POST", "/sql", statement)
+        self.waits_s.append(time.monotonic() - began)
+        assert json.loads(answer.ok().body)["rows"] == rows, statement
+
+    def spend(self, seconds: float, act: Callable[[int], None]) -> tuple[float, float]:
         """CPU milliseconds and context switches for each turn."""
-        turns, before, began = int(seconds * options.rate), usage(cluster), time.monotonic()
+        turns, before, began = int(seconds * self.rate), usage(self.cluster), time.monotonic()
         for turn in range(turns):
-            time.sleep(max(0, began + turn / options.rate - time.monotonic()))
-            if not asks:
-                continue
-            statement, rows = statement_and_rows(kind, rng)
-            asked = time.monotonic()
-            answer = connections[turn % len(connections)].request("POST", "/sql", statement)
-            waits_s.append(time.monotonic() - asked)
-            assert json.loads(answer.ok().body)["rows"] == rows, statement
-        after = usage(cluster)
+            time.sleep(max(0, began + turn / self.rate - time.monotonic()))
+            act(turn)
+        after = usage(self.cluster)
         return (after[0] - before[0]) / turns * 1e3, (after[1] - before[1]) / turns
 
-    spend(1, True)
-    waits_s.clear()
-    rounds = [(spend(0.5, False), spend(1.5, True)) for _ in range(options.rounds)]
-    cpu_ms, switches = (statistics.median(b[i] - idle[i] for idle, b in rounds) for i in (0, 1))
-    print(
-        f"{kind}: median {statistics.median(waits_s) * 1e3:.2f} ms, {switches:.1f} context "
-        f"switches, {cpu_ms:.3f} CPU ms a query",
-        flush=True,
-    )
+    def run_round(self) -> None:
+        idle, busy = self.spend(0.5, lambda _: None), self.spend(1, self.ask)
+        self.costs.append((busy[0] - idle[0], busy[1] - idle[1]))
+
+    def __str__(self) -> str:
+        cpu_ms, switches = map(statistics.median, zip(*self.costs[1:]))  # the first warms up
+        return (
+            f"{self.kind}: median {statistics.median(self.waits_s) * 1e3:.2f} ms, "
+            f"{switches:.1f} context switches, {cpu_ms:.3f} CPU ms a query"
+        )
 
 
 def main() -> None:
@@ -107,16 +115,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kinds", nargs="*", default=kinds[:1], help=", ".join(kinds))
     parser.add_argument("--rate", type=int, default=200, help="queries a second")
-    parser.add_argument("--rounds", type=int, default=7, help="of two seconds each")
+    parser.add_argument("--rounds", type=int, default=11, help="of 1.5 seconds each")
+    parser.add_argument(
+        "--against", action="append", type=Path, default=[], help="a program to take turns with"
+    )
     options = parser.parse_args()
-    with (
-        tempfile.TemporaryDirectory() as folder,
-        cluster_on_four_cores(Path(folder), BINARY) as cluster,
-    ):
-        fill(cluster)
-        settle(cluster, 5)
+    binaries = [*options.against, BINARY]
+    with contextlib.ExitStack() as stack:
+        clusters = []
+        for binary in binaries:
+            folder = Path(stack.enter_context(tempfile.TemporaryDirectory()))
+            clusters.append(stack.enter_context(cluster_on_four_cores(folder, binary.resolve())))
+            fill(clusters[-1])
+        settle(clusters[-1], 5)
         for kind in options.kinds:
-            measure(cluster, kind, options)
+            trials = [Trial(cluster, kind, options.rate) for cluster in clusters]
+            for trial in trials * (options.rounds + 1):
+                trial.run_round()
+            for binary, trial in zip(binaries, trials):
+                print(f"{binary} {trial}", flush=True)
 
 
 if __name__ == "__main__":

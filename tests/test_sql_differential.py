@@ -137,7 +137,8 @@ time_ns > @ns; time_ns <= @ns; time_ns BETWEEN @ns AND @ns; time <= to_timestamp
 time > now() - INTERVAL (@days) DAY; time < @stamp::TIMESTAMPTZ + INTERVAL (@small) MINUTE
 time > @stamp::TIMESTAMP; time_ns >= @s::BIGINT * 1000000000; time_ns <> @ns
 (time_ns < @ns OR key = @key)"""
-ON_VALUES = "value > @small; int_value IN (@small, 1, 2, 3, 4, 7); text_value = 'open'"
+ON_VALUES = """value > @small; int_value IN (@small, 1, 2, 3, 4, 7); text_value = 'open'
+value NOT BETWEEN -@small AND @small; (value < @small OR value = 9223372036854775807)"""
 GROUPS = """'all'; key; source, field; tags['bay']; time_bucket(INTERVAL '15 minutes', time)
 key, time_bucket(INTERVAL (@small) MINUTE, time); date_trunc('hour', time), measurement
 time::DATE; floor(epoch(time) / 60); type"""

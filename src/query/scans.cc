@@ -11,27 +11,6 @@ namespace {
 
 constexpr size_t kDeletionRowsAtOnce = 250'000;
 
-// The store's columns are sent as they are.
-Status send_samples(const Snapshot& snapshot, const Selection& selection, PageSink& sink) {
-  const auto samples = snapshot.scan(selection);
-  Rows rows;
-  Page page{.cells = {{}}};
-  const auto trade = [&] {
-    page.series.swap(rows.series);
-    page.time_ns.swap(rows.time_ns);
-    page.cells[0].type.swap(rows.type);
-    page.cells[0].bits.swap(rows.bits);
-    page.texts.swap(rows.texts);
-  };
-  while (true) {
-    WEIR_ASSIGN(const bool more, samples->next(rows));
-    if (!more) return ok();
-    trade();
-    WEIR_TRY(page.size() == 0 ? sink.pulse() : sink.send(page));
-    trade();
-  }
-}
-
 Status scan(const Snapshot& snapshot, const Selection& selection, const SampleScan& kind,
             PageBuilder& out) {
   WEIR_ASSIGN(const SiblingFields qualities,
@@ -103,7 +82,7 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
                 PageSink& sink) {
   const Snapshot snapshot = pinned.reporting_to([&] { return sink.pulse(); });
   if (const auto* samples = std::get_if<SampleScan>(&kind); samples && !samples->quality) {
-    return send_samples(snapshot, selection, sink);
+    return send_samples(snapshot, selection, samples->sieve, sink);
   }
   PageBuilder out(sink);
   WEIR_TRY(std::visit([&](const auto& how) { return scan(snapshot, selection, how, out); }, kind));

@@ -11,6 +11,7 @@
 #include "query/energy.h"
 #include "query/newest.h"
 #include "query/page.h"
+#include "query/sieve.h"
 #include "query/trend.h"
 #include "store/read/snapshot.h"
 
@@ -19,6 +20,7 @@ namespace weir {
 struct SampleScan {
   enum Cells : uint8_t { value };
   std::optional<QualityFilter> quality;
+  Sieve sieve;  // only without `quality`
 };
 
 // A row sums up one series' samples in [k * grain_ns, (k + 1) * grain_ns), and has the time of the

@@ -28,11 +28,12 @@ void open_to_join_filters(LogicalOperator& plan, bool below_join) {
   for (auto& child : plan.children) open_to_join_filters(*child, below_join);
 }
 
-void push_down_aggregates(ClientContext& context, LogicalOperator& plan) {
-  for (auto& child : plan.children) push_down_aggregates(context, *child);
+void push_down_work(ClientContext& context, LogicalOperator& plan) {
+  for (auto& child : plan.children) push_down_work(context, *child);
   if (plan.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
     push_down_aggregate(context, plan);
   }
+  push_down_sieve(plan);
 }
 
 }  // namespace
@@ -47,7 +48,7 @@ void add_planning(DBConfig& config) {
   };
   extension.optimize_function = [](OptimizerExtensionInput& input,
                                    unique_ptr<LogicalOperator>& plan) {
-    push_down_aggregates(input.context, *plan);
+    push_down_work(input.context, *plan);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
   };
