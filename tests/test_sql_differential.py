@@ -150,6 +150,7 @@ SHAPES = """SELECT * FROM samples WHERE {any} AND {names}
 SELECT time_ns, value, text_value FROM samples WHERE {series} AND {times} ORDER BY time_ns
 SELECT time, key, type FROM samples WHERE {names} AND {any} ORDER BY time
 SELECT time_ns, int_value FROM samples WHERE {any} ORDER BY ALL DESC LIMIT @small
+SELECT time, key, value FROM samples WHERE {names} AND {times} ORDER BY ALL LIMIT @small
 SELECT {group}, {sum}, {sum} FROM samples WHERE {any} AND {any} GROUP BY ALL
 SELECT {group}, {sum} FROM samples WHERE {names} AND {times} GROUP BY ALL
 SELECT {sum}, {sum} FROM (FROM samples WHERE {any}) WHERE {any}

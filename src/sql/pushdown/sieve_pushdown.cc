@@ -80,7 +80,8 @@ Ranges giving(const Expression& condition, bool outcome) {
   if (type == ExpressionType::OPERATOR_NOT) {
     return giving(*condition.Cast<BoundOperatorExpression>().children[0], !outcome);
   }
-  if (type >= ExpressionType::COMPARE_EQUAL && type <= ExpressionType::COMPARE_GREATERTHANOREQUALTO) {
+  if (type >= ExpressionType::COMPARE_EQUAL &&
+      type <= ExpressionType::COMPARE_GREATERTHANOREQUALTO) {
     const auto& comparison = condition.Cast<BoundComparisonExpression>();
     return compared(*comparison.left, type, *comparison.right);
   }

@@ -9,24 +9,41 @@ namespace {
 using SieveTest = DatabaseTest;
 
 TEST_F(SieveTest, ConditionsOnValuesChangeNoAnswer) {
-  for (const char* condition :
-       {"value > 97", "value >= 98", "97 < value", "value < 1", "value <= 0", "value = 5",
-        "value > 1e300", "value BETWEEN 3 AND 4", "value NOT BETWEEN 1 AND 97", "value <> 5",
-        "value < 1 OR value > 97", "value < 1 OR text_value = 'text 1'", "value IS NULL",
-        "value > 3 AND value < 2", "value < 'nan'", "value < 'inf'", "value > 290 AND key > 'o'",
-        "(value < 1 OR value > 97) AND (value = 0 OR value = 298)", "value > time_ns", "NOT (value > 1 AND key > 'l')", "NOT (value < 97 OR value > 290)", "NOT (value IS DISTINCT FROM 3)"}) {
+  for (const char* condition : {"value > 97",
+                                "value >= 98",
+                                "97 < value",
+                                "value < 1",
+                                "value <= 0",
+                                "value = 5",
+                                "value > 1e300",
+                                "value BETWEEN 3 AND 4",
+                                "value NOT BETWEEN 1 AND 97",
+                                "value <> 5",
+                                "value < 1 OR value > 97",
+                                "value < 1 OR text_value = 'text 1'",
+                                "value IS NULL",
+                                "value > 3 AND value < 2",
+                                "value < 'nan'",
+                                "value < 'inf'",
+                                "value > 290 AND key > 'o'",
+                                "(value < 1 OR value > 97) AND (value = 0 OR value = 298)",
+                                "value > time_ns",
+                                "NOT (value > 1 AND key > 'l')",
+                                "NOT (value < 97 OR value > 290)",
+                                "NOT (value IS DISTINCT FROM 3)"}) {
     expect_same_as_plain(fmt::format("FROM samples WHERE {}", condition));
   }
 }
 
 TEST_F(SieveTest, ALimitOnTheEarliestOrLatestChangesNoAnswer) {
-  for (const char* where : {"true", "key = 'long,bay=1'", "measurement = 'old'", "key = 'none'",
-                            "time < '2024-10-26 12:00:00Z'", "time > '1970-01-01' AND value > 90"}) {
+  for (const char* where :
+       {"true", "key = 'long,bay=1'", "measurement = 'old'", "key = 'none'",
+        "time < '2024-10-26 12:00:00Z'", "time > '1970-01-01' AND value > 90"}) {
     for (const char* order : {"time DESC", "time_ns", "-time_ns"}) {
       for (const char* limit : {"1", "7 OFFSET 500", "60000"}) {
         expect_same_as_plain(fmt::format(
-            "SELECT source, key, time_ns FROM samples WHERE {} ORDER BY {}, 1, 2, 3 LIMIT {}", where,
-            order, limit));
+            "SELECT source, key, time_ns FROM samples WHERE {} ORDER BY {}, 1, 2, 3 LIMIT {}",
+            where, order, limit));
       }
     }
   }
@@ -45,7 +62,8 @@ TEST_F(SieveTest, MostRowsStayAtTheReplica) {
   for (const char* rest : {"WHERE value NOT BETWEEN 1 AND 97", "WHERE key = 'm1' AND value > 3",
                            "WHERE key = 'm1' ORDER BY time DESC LIMIT 10"}) {
     EXPECT_THAT(run(fmt::format("EXPLAIN SELECT time, value FROM samples {}", rest)),
-                testing::HasSubstr("at replicas")) << rest;
+                testing::HasSubstr("Sifts"))
+        << rest;
   }
   struct Counter final : PageSink {
     Status send(const Page& page) override {

@@ -243,8 +243,8 @@ InsertionOrderPreservingMap<std::string> explain(TableFunctionToStringInput& inp
   if (use.kind && std::holds_alternative<PartialScan>(*use.kind))
     lines["Aggregates"] = "at replicas";
   if (const auto* samples = use.kind ? std::get_if<SampleScan>(&*use.kind) : nullptr) {
-    if (!samples->sieve.values.empty()) lines["Filters values"] = "at replicas";
-    if (samples->sieve.count > 0) lines["Limits"] = "at replicas";
+    if (!samples->sieve.values.empty()) lines["Sifts"] = "by value";
+    if (samples->sieve.count > 0) lines["Sifts"] = "by time";
   }
   return lines;
 }
