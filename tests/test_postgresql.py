@@ -295,7 +295,7 @@ def test_the_kinds_of_statement_that_npgsql_sends(url):
         LEFT JOIN pg_type e ON e.oid = t.typelem LEFT JOIN pg_range r ON r.rngtypid = t.oid
         WHERE t.oid IN (25, 1009) AND r.rngmultitypid IS NULL ORDER BY t.oid"""
     assert psql(url, types) == "text|f|||S\n_text|t|text||A\n"
-    assert psql(url, "SELECT enumlabel FROM pg_enum ORDER BY enumtypid, enumsortorder") == ""
+    assert psql(url, "SELECT t.oid FROM pg_enum JOIN pg_type t ON true ORDER BY oid") == ""
     columns = """SELECT column_name FROM information_schema.columns
         WHERE table_name = 'samples' AND udt_schema = 'pg_catalog' AND datetime_precision IS NULL"""
     assert psql(url, columns).split() == COLUMNS

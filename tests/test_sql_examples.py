@@ -180,6 +180,7 @@ def test_age_grows_while_a_chain_stands_still(cluster):
         ("'2024-05-01T12:00:00.000000001Z'", 0),
         ("'2024-05-01 14:00:00,000000001 Europe/Stockholm'", 0),
         ("TIMESTAMP_NS '2024-05-01 12:00:00.000000001'", 0),
+        ("'2024-05-01 12:00:00.000000001Z'::TIMESTAMPTZ", 0),
         (f"{NOON + 1}", 0),
         (f"'{NOON + 1}'", 0),
         (f"{NOON}", 1),

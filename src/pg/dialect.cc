@@ -54,6 +54,10 @@ const Rules& general_rules() {
       {"any('{}')", "ANY([])"},
       {"all('{}')", "ALL([])"},
       {"pg_advisory_unlock_all()", "NULL::TEXT"},
+      // How JDBC asks for the keywords beyond the standard's.
+      {"from pg_get_keywords() where word <> all(_)",
+       "FROM (SELECT keyword_name AS word FROM duckdb_keywords() WHERE keyword_category = "
+       "'reserved')"},
       // DuckDB drops the fraction.
       {"extract(second from _)", kSeconds},
       {"extract(seconds from _)", kSeconds},
@@ -75,6 +79,8 @@ const Rules& catalog_rules() {
       {"::regclass", ""},
       {"::regproc", ""},
       {"::oid", "::INT"},
+      {"as regclass)", "AS TEXT)"},
+      {"pg_collation_is_visible(_)", "true"},
       {"format_type(_, _)", "(SELECT long_name FROM pg_type f WHERE f.oid = {0})"},
       {"pg_get_userbyid(_)", "'weir'"},
       {"pg_encoding_to_char(_)", "'UTF8'"},
@@ -104,9 +110,15 @@ const Rules& catalog_rules() {
   return rules;
 }
 
-// psql and JDBC ask these about every table, in syntax that DuckDB lacks. Weir has none of them.
-constexpr std::array kAbsentCatalogs = {"pg_policy", "pg_publication", "pg_statistic_ext",
-                                        "pg_constraint", "_pg_expandarray"};
+// Clients ask about these, often in syntax that DuckDB lacks. Weir has none of them, so such a
+// query has no rows.
+constexpr std::array kAbsentCatalogs = {
+    "_pg_expandarray",   "pg_aggregate",     "pg_available_extensions",
+    "pg_constraint",     "pg_conversion",    "pg_default_acl",
+    "pg_enum",           "pg_event_trigger", "pg_foreign_data_wrapper",
+    "pg_foreign_server", "pg_language",      "pg_matviews",
+    "pg_opclass",        "pg_policy",        "pg_publication",
+    "pg_rewrite",        "pg_statistic_ext", "pg_trigger"};
 
 // The number of words that `rule` matches at the start of `words`, or 0.
 size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {

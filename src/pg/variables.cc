@@ -68,6 +68,7 @@ const std::vector<Known> kKnown = {
     {"standard_conforming_strings", "on", nullptr, true},
     {"TimeZone", "UTC", check_time_zone, true},
     {"bytea_output", "hex", nullptr, false},
+    {"default_table_access_method", "heap", nullptr, false},
     {"default_transaction_isolation", "read committed", nullptr, false},
     {"max_identifier_length", "63", nullptr, false},
     {"server_version_num", "150000", nullptr, false},

@@ -1,8 +1,8 @@
 #include "query/rhythm.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
-#include <span>
 
 #include "query/scans.h"
 #include "span/rows.h"
@@ -12,10 +12,8 @@ namespace {
 
 // Fewer gaps may be alike by chance.
 constexpr size_t kGapsMin = 8;
-// A measurement that is sent only when it changes is given up after ten of its longest gaps, but
-// not within a day: a solar inverter is silent all night.
+// A measurement that is sent only when it changes is given up after this many of its longest gaps.
 constexpr int kLongestGapsHeld = 10;
-constexpr int64_t kIrregularHoldMinNs = Duration(24h).count();
 // A switch that a timer works is regular too, but no faster than this.
 constexpr int64_t kSwitchingPeriodMinNs = Duration(1min).count();
 
@@ -46,50 +44,33 @@ Status read_tails(const Snapshot& snapshot, const Selection& range, std::map<Ser
 
 }  // namespace
 
-void Rhythm::note(const Rows& rows, size_t begin, size_t end) {
-  for (size_t row = end - std::min(end - begin, kSamples); row < end; ++row, ++count_) {
-    time_ns_[count_ % kSamples] = rows.time_ns[row];
-    bits_[count_ % kSamples] = rows.bits[row];
-    type_ = rows.type[row];
-  }
-}
-
-int64_t Rhythm::gap_ns(size_t back) const {
-  const uint64_t gap = static_cast<uint64_t>(time_ns_[place(back)]) - time_ns_[place(back + 1)];
-  return static_cast<int64_t>(std::min<uint64_t>(gap, kForever));
+// A lost sample makes two pairs unlike, so this allows for one in eight.
+bool Rhythm::is_periodic() const {
+  return gap_count() >= kGapsMin && size_t(std::popcount(alike_)) * 4 >= (gap_count() - 1) * 3;
 }
 
 // Each sample is a switch's position, and another than the one before.
 bool Rhythm::shows_switching() const {
-  for (size_t back = 0; back < gap_count(); ++back) {
-    const double value = value_as_double(type_, bits_[place(back)]);
+  for (size_t steps = 0; steps < gap_count(); ++steps) {
+    const double value = back(steps).value;
     const bool is_position = value == 0 || value == 1 || value == 2 || value == 3;
-    if (!is_position || bits_[place(back)] == bits_[place(back + 1)]) return false;
+    if (!is_position || value == back(steps + 1).value) return false;
   }
   return true;
 }
 
-int64_t Rhythm::least_hold_ns() const {
-  int64_t shortest_ns = kForever;
-  for (size_t back = 0; back < gap_count(); ++back) {
-    shortest_ns = std::min(shortest_ns, gap_ns(back));
+int64_t Rhythm::hold_ns(ValueType type) const {
+  if (type == ValueType::boolean || gap_count() < kGapsMin) return kForever;
+  if (is_periodic()) {
+    const bool timed = period_ns_ >= kSwitchingPeriodMinNs && shows_switching();
+    return timed ? kForever : times(period_ns_, kPeriodsHeld);
   }
-  return times(shortest_ns, kPeriodsHeld);
-}
-
-int64_t Rhythm::hold_ns() const {
-  if (type_ == ValueType::boolean || gap_count() < kGapsMin) return kForever;
-  std::array<int64_t, kSamples> all{};
-  const std::span gaps = std::span(all).first(gap_count());
-  for (size_t back = 0; back < gaps.size(); ++back) gaps[back] = gap_ns(back);
-  std::ranges::sort(gaps);
-  const int64_t period_ns = gaps[gaps.size() / 2];
-  if (period_ns >= kSwitchingPeriodMinNs && shows_switching()) return kForever;
-  const size_t regular = std::ranges::count_if(
-      gaps, [&](int64_t gap_ns) { return std::abs(gap_ns - period_ns) <= period_ns / 4; });
-  if (regular * 4 >= gaps.size() * 3) return times(period_ns, kPeriodsHeld);
-  if (type_ != ValueType::float64) return kForever;
-  return std::max(times(gaps.back(), kLongestGapsHeld), kIrregularHoldMinNs);
+  if (type != ValueType::float64 || shows_switching()) return kForever;
+  int64_t longest_ns = 0;
+  for (size_t steps = 0; steps < gap_count(); ++steps) {
+    longest_ns = std::max(longest_ns, gap_between(back(steps + 1).time_ns, back(steps).time_ns));
+  }
+  return std::max(times(longest_ns, kLongestGapsHeld), kIrregularHoldMinNs);
 }
 
 // A scan has one time range, so series share one with those whose last rows lie near their own.
@@ -102,7 +83,7 @@ Result<Rows> with_rhythm(const Snapshot& snapshot, const Rows& last, PageBuilder
     if (last.type[row] != ValueType::boolean) wanting.push_back(row);
   }
   std::ranges::sort(wanting, {}, [&](size_t row) { return last.time_ns[row]; });
-  for (int64_t reach_ns = Duration(20s).count(); !wanting.empty(); reach_ns = times(reach_ns, 8)) {
+  for (int64_t reach_ns = Duration(40s).count(); !wanting.empty(); reach_ns = times(reach_ns, 8)) {
     for (size_t begin = 0, end = 0; begin < wanting.size(); begin = end) {
       const int64_t earliest_ns = last.time_ns[wanting[begin]];
       Selection range{.from_ns = add_saturating(earliest_ns, -reach_ns)};

@@ -15,29 +15,57 @@ namespace weir {
 
 class Rhythm {
  public:
-  static constexpr size_t kSamples = 17;  // that are remembered
-  static constexpr int kPeriodsHeld = 3;
+  static constexpr size_t kSamples = 32;  // that are remembered
   static constexpr int64_t kForever = INT64_MAX;
 
-  // Rows [begin, end) must follow those that were noted before.
-  void note(const Rows& rows, size_t begin, size_t end);
+  // Samples must come in time order.
+  void note(int64_t time_ns, double value) {
+    if (count_ > 0) note_gap(gap_between(back(0).time_ns, time_ns));
+    samples_[count_++ % kSamples] = {time_ns, value};
+  }
 
-  // For the last sample that was noted.
-  int64_t hold_ns() const;
-  // A lower bound that is quicker to tell: kPeriodsHeld times the shortest gap remembered.
-  int64_t least_hold_ns() const;
+  // For the last sample that was noted, which is of this type.
+  int64_t hold_ns(ValueType type) const;
+  // Whether it is plain, without `hold_ns`, that the sample is held for this long.
+  bool surely_holds(int64_t length_ns) const {
+    return length_ns <= kIrregularHoldMinNs &&
+           (length_ns / kPeriodsHeld < period_ns_ || !is_periodic());
+  }
 
  private:
-  size_t gap_count() const { return std::max<size_t>(std::min(count_, kSamples), 1) - 1; }
-  // Counting back from the last.
-  size_t place(size_t back) const { return (count_ - 1 - back) % kSamples; }
-  int64_t gap_ns(size_t back) const;
+  static constexpr int kPeriodsHeld = 3;
+  // A solar inverter is silent all night.
+  static constexpr int64_t kIrregularHoldMinNs = Duration(24h).count();
+  static constexpr size_t kPairsMax = kSamples - 2;  // of one gap and the next
+
+  struct Sample {
+    int64_t time_ns = 0;
+    double value = 0;
+  };
+
+  static int64_t gap_between(int64_t from_ns, int64_t to_ns) {
+    return static_cast<int64_t>(
+        std::min<uint64_t>(static_cast<uint64_t>(to_ns) - from_ns, kForever));
+  }
+
+  void note_gap(int64_t gap_ns) {
+    const int64_t shorter_ns = std::min(gap_ns, last_gap_ns_);
+    const bool alike = std::max(gap_ns, last_gap_ns_) - shorter_ns <= shorter_ns / 2;
+    alike_ = (alike_ << 1 | (alike ? 1 : 0)) & ((1U << kPairsMax) - 1);
+    if (alike) period_ns_ = gap_ns;
+    last_gap_ns_ = gap_ns;
+  }
+
+  const Sample& back(size_t steps) const { return samples_[(count_ - 1 - steps) % kSamples]; }
+  size_t gap_count() const { return std::clamp<size_t>(count_, 1, kSamples) - 1; }
+  bool is_periodic() const;
   bool shows_switching() const;
 
-  std::array<int64_t, kSamples> time_ns_{};
-  std::array<uint64_t, kSamples> bits_{};
-  ValueType type_ = ValueType::boolean;
+  std::array<Sample, kSamples> samples_{};
   size_t count_ = 0;
+  int64_t last_gap_ns_ = 0;
+  uint32_t alike_ = 0;     // a bit for each gap that was about as long as the one before
+  int64_t period_ns_ = 0;  // the last of those
 };
 
 // `last` has each series' last row before some time. This gives its last Rhythm::kSamples rows

@@ -61,12 +61,15 @@ class TrendFold final : public SeriesFold {
       if (row == end) break;
       const int64_t time_ns = rows.time_ns[row];
       WEIR_ASSIGN(const bool good, follow_quality(time_ns));
-      if (good && rows.type[row] != ValueType::string) {
-        WEIR_TRY(reach({time_ns, value_as_double(rows.type[row], rows.bits[row])}));
+      const bool is_number = rows.type[row] != ValueType::string;
+      const double value = is_number ? value_as_double(rows.type[row], rows.bits[row]) : 0;
+      if (good && is_number) {
+        WEIR_TRY(reach({time_ns, value}));
+        held_type_ = rows.type[row];
       } else {
         WEIR_TRY(release(time_ns));
       }
-      rhythm_.note(rows, row, row + 1);
+      rhythm_.note(time_ns, value);
     }
     return ok();
   }
@@ -85,23 +88,17 @@ class TrendFold final : public SeriesFold {
     const int64_t last_ns = std::min(edges_[index_ + 1] - 1, kind_.horizon_ns);
     Bucket bucket = bucket_;  // locals stay in registers
     Point held = *held_;
-    const size_t begin = row;
-    int64_t hold_ns = kind_.hold_ns.value_or(rhythm_.least_hold_ns());
-    for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] != ValueType::string;
-         ++row) {
+    for (; row < end && rows.time_ns[row] <= last_ns && rows.type[row] == held_type_; ++row) {
       const int64_t gap_ns = rows.time_ns[row] - held.time_ns;
-      if (gap_ns > hold_ns) break;
-      if (!kind_.hold_ns && gap_ns < hold_ns / Rhythm::kPeriodsHeld) {
-        hold_ns = gap_ns * Rhythm::kPeriodsHeld;
-      }
+      if (kind_.hold_ns ? gap_ns > *kind_.hold_ns : !rhythm_.surely_holds(gap_ns)) break;
       const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
       bucket.cover(gap_ns, held.value, (held.value + point.value) / 2);
       bucket.count(point);
+      rhythm_.note(point.time_ns, point.value);
       held = point;
     }
     bucket_ = bucket;
     held_ = held;
-    rhythm_.note(rows, begin, row);
     return row;
   }
 
@@ -116,12 +113,9 @@ class TrendFold final : public SeriesFold {
 
   // Ends the held value if it does not last until `time_ns`.
   Status expire_before(int64_t time_ns) {
-    const auto lasts = [&](int64_t hold_ns) {
-      return time_ns <= add_saturating(held_->time_ns, hold_ns);
-    };
-    if (!held_ || (!kind_.hold_ns && lasts(rhythm_.least_hold_ns()))) return ok();
-    const int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns();
-    if (lasts(hold_ns)) return ok();
+    if (!held_) return ok();
+    const int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns(held_type_);
+    if (time_ns <= add_saturating(held_->time_ns, hold_ns)) return ok();
     WEIR_TRY(advance(held_->time_ns + hold_ns, 0));
     held_.reset();
     return ok();
@@ -183,6 +177,7 @@ class TrendFold final : public SeriesFold {
   size_t index_ = 0;
   Bucket bucket_;
   std::optional<Point> held_;
+  ValueType held_type_ = ValueType::float64;
   Rhythm rhythm_;  // up to the held sample
   SiblingCursor quality_;
 };

@@ -162,7 +162,7 @@ TEST(Trend, ASilentSensorLosesCoverageAndASwitchKeepsItsState) {
     return all;
   };
   const auto every = [](int64_t seconds, int64_t before) { return -before * seconds * kSecondNs; };
-  const auto uneven = [](int64_t before) { return -(before * 90 + before % 3 * 40) * kSecondNs; };
+  const auto uneven = [](int64_t before) { return -(before * 90 + before % 2 * 40) * kSecondNs; };
   EXPECT_EQ(held_s([&](int64_t n) { return real("m", every(10, n), 0.5 * n); }), 30);
   EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(kDayS, n), 7); }), 3 * kDayS);
   EXPECT_EQ(held_s([&](int64_t n) { return real("m", uneven(n), 0.5 * n); }), kDayS);

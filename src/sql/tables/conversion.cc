@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "sql/output/spelling.h"
 #include "sql/tables/name_table.h"
+#include "sql/tables/time_literals.h"
 
 namespace weir {
 namespace {
@@ -113,6 +114,9 @@ Value parameter_value(ClientContext& context, const Parameter& parameter) {
   if (!parameter.text) return Value(type);
   if (parameter.type == SqlType::blob) return Value::BLOB_RAW(*parameter.text);
   if (parameter.type == SqlType::numeric) type = numeric_type(*parameter.text);
+  if (const Status clear = check_time_text(*parameter.text, type); !clear.ok()) {
+    throw BinderException("%s", message_of(clear));
+  }
   return cast_value(context, Value(*parameter.text), type);
 }
 

@@ -1,6 +1,12 @@
 #include "sql/tables/time_literals.h"
 
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/parser/expression/cast_expression.hpp>
+#include <duckdb/parser/expression/constant_expression.hpp>
+#include <duckdb/parser/expression/function_expression.hpp>
+#include <duckdb/parser/expression/subquery_expression.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/tableref/table_function_ref.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -23,18 +29,7 @@ std::optional<std::string> constant_text(const Expression& expression) {
 
 Status check_cast(const BoundCastExpression& cast) {
   const std::optional<std::string> text = constant_text(*cast.child);
-  if (!text || cast.try_cast) return ok();
-  switch (cast.return_type.id()) {
-    case LogicalTypeId::INTERVAL:
-      return check_length_text(*text);
-    case LogicalTypeId::DATE:
-    case LogicalTypeId::TIMESTAMP:
-    case LogicalTypeId::TIMESTAMP_NS:
-    case LogicalTypeId::TIMESTAMP_TZ:
-      return check_time_literal(*text);
-    default:
-      return ok();
-  }
+  return text && !cast.try_cast ? check_time_text(*text, cast.return_type) : ok();
 }
 
 // AT TIME ZONE is a call of this function.
@@ -52,7 +47,53 @@ void check_plan(LogicalOperator& plan) {
   for (const auto& child : plan.children) check_plan(*child);
 }
 
+void remove_rounding_cast(unique_ptr<ParsedExpression>& argument) {
+  if (argument->GetExpressionClass() != ExpressionClass::CAST) return;
+  auto& cast = argument->Cast<CastExpression>();
+  if (cast.child->GetExpressionClass() != ExpressionClass::CONSTANT) return;
+  const auto time = read_time_text(cast.child->Cast<ConstantExpression>().value.ToString());
+  if (time.ok() && time->nanos % 1000 != 0 && cast.cast_type != LogicalType::DATE) {
+    argument = unique_ptr<ParsedExpression>(std::move(cast.child));
+  }
+}
+
+void keep_in_table(TableRef& table) {
+  if (table.type != TableReferenceType::TABLE_FUNCTION) return;
+  ParsedExpression& function = *table.Cast<TableFunctionRef>().function;
+  if (function.GetExpressionClass() != ExpressionClass::FUNCTION) return;
+  auto& call = function.Cast<FunctionExpression>();
+  static const case_insensitive_set_t kTakingTimes{"energy", "energy_total", "trend", "values_at"};
+  if (kTakingTimes.contains(call.function_name)) {
+    std::ranges::for_each(call.children, remove_rounding_cast);
+  }
+}
+
+void keep_in_subqueries(unique_ptr<ParsedExpression>& expression) {
+  if (expression->GetExpressionClass() == ExpressionClass::SUBQUERY) {
+    keep_nanoseconds(*expression->Cast<SubqueryExpression>().subquery->node);
+  }
+  ParsedExpressionIterator::EnumerateChildren(*expression, keep_in_subqueries);
+}
+
 }  // namespace
+
+void keep_nanoseconds(QueryNode& query) {
+  ParsedExpressionIterator::EnumerateQueryNodeChildren(query, keep_in_subqueries, keep_in_table);
+}
+
+Status check_time_text(const std::string& text, const LogicalType& type) {
+  switch (type.id()) {
+    case LogicalTypeId::INTERVAL:
+      return check_length_text(text);
+    case LogicalTypeId::DATE:
+    case LogicalTypeId::TIMESTAMP:
+    case LogicalTypeId::TIMESTAMP_NS:
+    case LogicalTypeId::TIMESTAMP_TZ:
+      return check_time_literal(text);
+    default:
+      return ok();
+  }
+}
 
 Status check_time_literals(const Expression& expression) {
   Status clear;

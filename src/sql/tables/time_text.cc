@@ -13,9 +13,12 @@ constexpr size_t kTextMax = 100;  // std::regex recurses for each character
 
 }  // namespace
 
-// The other short names are ambiguous, or stand for half a year only.
+// These are the short names of the IANA database. The others are abbreviations, most of which stand
+// for several zones, or for half a year.
 Status check_zone_name(const std::string& name) {
-  constexpr std::array kShortNames{"Z", "UTC", "GMT", "CET", "EET", "WET"};
+  constexpr std::array kShortNames{"CET",  "CUBA", "EET",  "EIRE", "EST", "GB", "GMT",
+                                   "GMT0", "HST",  "IRAN", "MET",  "MST", "NZ", "PRC",
+                                   "ROC",  "ROK",  "UCT",  "UTC",  "WET", "Z",  "ZULU"};
   if (name.size() > 4 || std::ranges::count(kShortNames, absl::AsciiStrToUpper(name)) > 0) {
     return ok();
   }
