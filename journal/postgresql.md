@@ -33,3 +33,18 @@ silently. Both are refused, with the reason.
   use of an array parameter is now wrapped in a cast.
 - `~` is a whole-string match in DuckDB. psql's patterns are anchored at both ends and did not notice,
   but its `!~ '^pg_'` did: `\dn` listed `pg_catalog`.
+
+## Operators that the two dialects read differently
+
+`key ~ 'breaker'` found 1,253 series and `key ~ ('breaker')` none, because the rewrite wrapped only a literal. Finding
+where an operand ends needs a parser. So `~` is now replaced by another operator of the same precedence, which is a macro
+in the worker. `LIKE` and `SIMILAR TO` have no such twin, and still need the end of their pattern.
+
+About 170 expressions were then run on a real PostgreSQL and on Weir. Those that silently lost rows or digits were
+mended, and docs/postgresql.md lists what remains. `/` stays true division: `sum` of a BIGINT is a `numeric` in PostgreSQL
+and an integer in DuckDB, so integer division would have cut `sum(energy) / 1000` where PostgreSQL does not. The same run
+showed DuckDB taking `BST` for Bangladesh and `01/02/24` for the year 1, which every port now refuses.
+
+Npgsql's start-up statements were taken from its sources at 4.0.17, 4.1.14, 6.0.11, 8.0.7 and its main branch, and
+DBeaver's from its own, and run as they stand. Neither program was run. Npgsql orders enums by a bare `oid` that DuckDB finds
+ambiguous, so a query that names `pg_enum` is answered with no rows.

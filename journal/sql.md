@@ -58,7 +58,7 @@ affected series only. A zero at a roll-over cannot be told from a stray one, and
 
 A stricter property, that an interval is the same in every period that holds it, failed too. Serial numbers and
 qualities were read only from the period's start, while the reading before it may be much older. So an exchange just before
-a month was billed as consumption, and `trend` held a value that had been bad when it was taken. A companion is now read as
+a month was billed as consumption, and `trend` held a value that had been bad when it was taken. A sibling field is now read as
 far as its series' neighbours. The same test showed `energy_max` forgetting a silence that began before the period.
 
 A tolerance over one step let two periods book the same reading, so it is at most half a step.

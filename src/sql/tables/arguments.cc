@@ -75,13 +75,13 @@ Result<Value> add_steps(ClientContext& context, const Value& start, interval_t s
 
 }  // namespace
 
-bool Arguments::has_null() const {
+bool CallArguments::has_null() const {
   const auto is_null = [](const Value& value) { return value.IsNull(); };
   return std::ranges::any_of(input_.inputs, is_null) ||
          std::ranges::any_of(input_.named_parameters | std::views::values, is_null);
 }
 
-Result<int64_t> Arguments::time_ns(size_t index) const {
+Result<int64_t> CallArguments::time_ns(size_t index) const {
   const Value& given = input_.inputs[index];
   const LogicalTypeId type = given.type().id();
   const std::string text(absl::StripAsciiWhitespace(given.ToString()));
@@ -95,11 +95,11 @@ Result<int64_t> Arguments::time_ns(size_t index) const {
                         time.nanos);
 }
 
-Result<interval_t> Arguments::length(size_t index) const {
+Result<interval_t> CallArguments::length(size_t index) const {
   return length_of(context_, input_.inputs[index]);
 }
 
-Result<std::vector<int64_t>> Arguments::edges_ns(interval_t step) const {
+Result<std::vector<int64_t>> CallArguments::edges_ns(interval_t step) const {
   WEIR_ASSIGN(const int64_t start_ns, time_ns(0));
   WEIR_ASSIGN(const int64_t stop_ns, time_ns(1));
   if (stop_ns <= start_ns) return invalid("the period must end after it starts");
@@ -116,24 +116,24 @@ Result<std::vector<int64_t>> Arguments::edges_ns(interval_t step) const {
   return edges;
 }
 
-const Value* Arguments::named(const char* name) const {
+const Value* CallArguments::named(const char* name) const {
   const auto found = input_.named_parameters.find(name);
   return found == input_.named_parameters.end() ? nullptr : &found->second;
 }
 
-std::optional<std::string> Arguments::text(const char* name) const {
+std::optional<std::string> CallArguments::text(const char* name) const {
   const Value* value = named(name);
   return value != nullptr ? std::optional(value->ToString()) : std::nullopt;
 }
 
-Result<std::optional<interval_t>> Arguments::length(const char* name) const {
+Result<std::optional<interval_t>> CallArguments::length(const char* name) const {
   const Value* value = named(name);
   if (value == nullptr) return std::nullopt;
   WEIR_ASSIGN(const interval_t given, length_of(context_, *value));
   return given;
 }
 
-Result<uint64_t> Arguments::whole(const char* name, uint64_t otherwise) const {
+Result<uint64_t> CallArguments::whole(const char* name, uint64_t otherwise) const {
   const Value* number = named(name);
   if (number == nullptr) return otherwise;
   const auto real = number->GetValue<double>();

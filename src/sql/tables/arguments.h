@@ -10,9 +10,9 @@
 namespace weir {
 
 // Its methods also throw, as DuckDB expects, if an argument is of no type that could be meant.
-class Arguments {
+class CallArguments {
  public:
-  Arguments(duckdb::ClientContext& context, const duckdb::TableFunctionBindInput& input)
+  CallArguments(duckdb::ClientContext& context, const duckdb::TableFunctionBindInput& input)
       : context_(context), input_(input) {}
 
   bool has_null() const;

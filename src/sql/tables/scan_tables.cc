@@ -46,19 +46,19 @@ Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   return mark;
 }
 
-Result<std::optional<QualityFilter>> quality_of(const Arguments& given) {
+Result<std::optional<QualityFilter>> quality_of(const CallArguments& given) {
   const auto field = given.text("quality");
   const auto good = given.text("good");
   if (field.has_value() != good.has_value()) return invalid("quality and good go together");
   return field ? std::optional(QualityFilter{*field, *good}) : std::nullopt;
 }
 
-Status read_samples(const Arguments& given, ScanUse& use) {
+Status read_samples(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(std::get<SampleScan>(*use.kind).quality, quality_of(given));
   return ok();
 }
 
-Status read_latest(const Arguments& given, ScanUse& use) {
+Status read_latest(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const auto quality, quality_of(given));
   use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
     const int64_t through_ns = delivered.complete_through_ns.value_or(0);
@@ -70,7 +70,7 @@ Status read_latest(const Arguments& given, ScanUse& use) {
   return ok();
 }
 
-Status values_at(const Arguments& given, ScanUse& use) {
+Status values_at(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const int64_t instant_ns, given.time_ns(0));
   WEIR_ASSIGN(const auto quality, quality_of(given));
   use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
@@ -83,7 +83,7 @@ Status values_at(const Arguments& given, ScanUse& use) {
   return ok();
 }
 
-Status trend(const Arguments& given, ScanUse& use) {
+Status trend(const CallArguments& given, ScanUse& use) {
   auto& scan = std::get<TrendScan>(*use.kind);
   WEIR_ASSIGN(const interval_t step, given.length(2));
   WEIR_ASSIGN(scan.edges_ns, given.edges_ns(step));
@@ -101,7 +101,7 @@ Status trend(const Arguments& given, ScanUse& use) {
 // What `energy` and `energy_total` share, once the edges and the step are known. With a tolerance
 // over half of `apart_ns`, a reading could be nearest to two edges, and be booked twice.
 template <class Scan>
-Status read_metering(const Arguments& given, int64_t apart_ns, ScanUse& use) {
+Status read_metering(const CallArguments& given, int64_t apart_ns, ScanUse& use) {
   Metering& metering = std::get<Scan>(*use.kind).metering;
   metering.serial_field = given.text("serial").value_or("serial");
   WEIR_ASSIGN(metering.quality, quality_of(given));
@@ -126,7 +126,7 @@ Status read_metering(const Arguments& given, int64_t apart_ns, ScanUse& use) {
   return ok();
 }
 
-Status energy(const Arguments& given, ScanUse& use) {
+Status energy(const CallArguments& given, ScanUse& use) {
   Metering& metering = std::get<EnergyScan>(*use.kind).metering;
   WEIR_ASSIGN(const auto stated, given.length("step"));
   const interval_t step = stated.value_or(Interval::FromMicro(kMeteringStep / 1us));
@@ -135,7 +135,7 @@ Status energy(const Arguments& given, ScanUse& use) {
   return read_metering<EnergyScan>(given, metering.step_ns, use);
 }
 
-Status energy_total(const Arguments& given, ScanUse& use) {
+Status energy_total(const CallArguments& given, ScanUse& use) {
   Metering& metering = std::get<EnergyTotalScan>(*use.kind).metering;
   WEIR_ASSIGN(const int64_t start_ns, given.time_ns(0));
   WEIR_ASSIGN(const int64_t stop_ns, given.time_ns(1));
@@ -209,10 +209,10 @@ void deletion_columns(ScanUse& use) {
 struct Table final : TableFunctionInfo {
   std::optional<ScanKind> kind;
   void (*add_columns)(ScanUse&) = nullptr;
-  Status (*read_arguments)(const Arguments&, ScanUse&) = nullptr;
+  Status (*read_arguments)(const CallArguments&, ScanUse&) = nullptr;
 };
 
-Status read_arguments(const Table& table, const Arguments& given, ScanUse& use) {
+Status read_arguments(const Table& table, const CallArguments& given, ScanUse& use) {
   if (given.has_null()) return invalid("an argument is NULL");
   if (const auto mark = given.text("as_of")) {
     WEIR_ASSIGN(use.mark, parse_mark(*mark));
@@ -247,7 +247,8 @@ unique_ptr<FunctionData> bind(ClientContext& context, TableFunctionBindInput& in
 void register_scan_tables(ExtensionLoader& loader) {
   const auto add = [&](const char* name, const vector<LogicalType>& arguments,
                        const named_parameter_type_map_t& named, std::optional<ScanKind> kind,
-                       void (*add_columns)(ScanUse&), Status (*read)(const Arguments&, ScanUse&)) {
+                       void (*add_columns)(ScanUse&),
+                       Status (*read)(const CallArguments&, ScanUse&)) {
     auto table = make_shared_ptr<Table>();
     table->kind = std::move(kind);
     table->add_columns = add_columns;
