@@ -92,6 +92,9 @@ def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster,
     cluster.wait_current(plant)
     assert "5y. No change is waiting" in admin(nodes[0], "retention")
 
+    marked = "SELECT count(*) FROM read_samples(as_of := '{}') WHERE measurement = 'old'"
+    marked = marked.format(nodes[0].sql("SELECT mark()")["rows"][0][0])
+
     for node in nodes:
         node.restart("--set", f"{side}.retention=2s")
     wait_for_alarm(nodes[0], "retention_unconfirmed")
@@ -106,13 +109,35 @@ def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster,
     nodes[1].start("--set", f"{side}.retention=2s")
     for node in nodes:
         wait_until(lambda: count_on(node) == 100, f"all rows on {node}")
+    assert wait_until(lambda: nodes[0].sql(marked))["rows"] == [[100]]
     assert weir("retention", "--confirm", *nodes[0].target, check=False).returncode != 0
 
     assert "old v" in admin(nodes[1], "retention", "s01", "--confirm")
     for node in nodes:
         wait_until(lambda: plant.write("clock v=1") or count_on(node) == 0, f"expiry on {node}")
+    wait_until(lambda: 400 <= nodes[0].post("/sql", marked).status < 500, "the mark's refusal")
     audit = "SELECT detail FROM audit WHERE action = 'retention'"
     assert "going from 5y to" in wait_until(lambda: cluster.rows(audit), "an audit row")[0][0]
+
+
+def test_a_mark_is_refused_only_where_its_rows_are_gone(start_cluster):
+    cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "old *=3s"})
+    plant = cluster.substations[0]
+    plant.write("old v=1 1\nmeter v=2 1")
+    cluster.wait_current(plant)
+    mark = cluster.rows("SELECT mark()")[0][0]
+    for node in cluster.replicas():
+        wait_until(lambda: plant.write("clock v=1") or count_on(node) == 0, "expiry")
+
+    query = "SELECT value FROM read_samples(as_of := '{}') WHERE measurement = '{}'"
+    assert cluster.rows(query.format(mark, "meter")) == [[2]]
+    refusal = cluster.office[0].post("/sql", query.format(mark, "old"))
+    assert refusal.status // 100 == 4 and "retention has erased" in refusal.text
+
+    def a_new_mark_works():
+        return cluster.rows(query.format(cluster.rows("SELECT mark()")[0][0], "old"), 1) == []
+
+    wait_until(a_new_mark_works)
 
 
 def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, tmp_path):

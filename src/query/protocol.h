@@ -28,6 +28,8 @@ struct ScanRequest {
   uint32_t wanted_cells = 0;
   // With `as_of`: the PinReply's `registered` at that position. Later series are left out.
   std::optional<SeriesId> registered;
+  // With the `as_of` of a mark: the PinReply's `erasure` when that was taken.
+  std::optional<uint64_t> erasure;
   // Of the selection's series, as in Names, if its ids are another catalog's. Pages keep those ids.
   std::optional<std::string> names;
 };
@@ -93,6 +95,7 @@ struct PinReply {
   std::vector<ShownBreak> breaks;
   SeriesId series_count = 0;
   SeriesId registered = 0;  // by the newest lineage, which is the same on every replica
+  uint64_t erasure = 0;     // as Snapshot::erasure
   uint64_t catalog_id = 0;  // as in Names
   Names names;
   std::vector<SeriesId> scanned;  // by the early scan

@@ -6,6 +6,7 @@
 
 #include "base/await.h"
 #include "base/priority.h"
+#include "query/mark_check.h"
 #include "query/name_transfer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
@@ -48,6 +49,9 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
              (request.registered && !snapshot->had_series(id, *request.registered));
     });
     const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
+    if (request.erasure) {
+      WEIR_TRY(check_rows_are_kept(*snapshot, *request.erasure, selection, request.kind));
+    }
     return run_scan(*snapshot, selection, request.kind, pages);
   };
   if (!request.names) return scan(std::move(series), sink);
@@ -127,6 +131,7 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
                  .breaks = snapshot.breaks(),
                  .series_count = snapshot.series_count(),
                  .registered = snapshot.registered(),
+                 .erasure = snapshot.erasure(),
                  .catalog_id = catalog_id_of(snapshot)};
   if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);

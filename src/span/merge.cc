@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "span/interleave.h"
+#include "span/rows.h"
 #include "span/writer.h"
 
 namespace weir {
@@ -63,6 +64,11 @@ class Merger {
   Result<SpanPtr> take_span() { return writer_.value().take_span(); }
 
  private:
+  struct Run {
+    size_t begin = 0;
+    size_t end = 0;
+  };
+
   Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
     WEIR_TRY(check_cancelled());
     WEIR_ASSIGN(auto names, input->names());
@@ -83,6 +89,7 @@ class Merger {
       const size_t waiting = rows.size();
       WEIR_ASSIGN(more, interleaver_.append_round(rows));
       if (options_.expired) WEIR_TRY(remove_expired(rows, waiting, expired));
+      if (options_.left_out) WEIR_TRY(remove_left_out(rows, waiting, expired));
       WEIR_ASSIGN(const size_t written, writer.write(rows, !more));
       codec::drop_front(rows, written);
     }
@@ -90,26 +97,44 @@ class Merger {
     return ok();
   }
 
-  // From row `first` on.
-  Status remove_expired(Rows& rows, size_t first, codec::RowAudit& expired) const {
-    size_t kept = first;
+  // These two work from row `first` on.
+  Status remove_expired(Rows& rows, size_t first, codec::RowAudit& removed) const {
+    std::vector<Run> runs;
     for (size_t begin = first, end = first + 1; begin < rows.size(); begin = end++) {
       while (end < rows.size() && rows.series[end] == rows.series[begin]) ++end;
-      if (options_.expired(rows.series[begin])) {
-        WEIR_TRY(expired.add({rows, begin, end}));
-        continue;
-      }
-      if (kept < begin) {
-        codec::for_each_column(rows, [&](auto& column) {
-          std::copy(column.data() + begin, column.data() + end, column.data() + kept);
-        });
-      }
-      kept += end - begin;
+      if (options_.expired(rows.series[begin])) runs.push_back({begin, end});
     }
-    if (kept < rows.size()) {
-      codec::for_each_column(rows, [&](auto& column) { column.resize(kept); });
-      codec::drop_unused_texts(rows);
+    return remove(rows, runs, removed);
+  }
+
+  Status remove_left_out(Rows& rows, size_t first, codec::RowAudit& removed) const {
+    const std::vector<codec::Tick>& ticks = table_.value().ticks();
+    Rows shown;
+    append_rows(shown, rows, first, rows.size());
+    shown.position.resize(shown.size());
+    for (Position& tick : shown.position) tick = ticks[ticks.size() > 1 ? tick.value : 0].position;
+    WEIR_ASSIGN(const std::vector<size_t> indexes, options_.left_out(shown));
+    std::vector<Run> runs;
+    for (const size_t index : indexes) {
+      if (runs.empty() || runs.back().end != first + index) runs.push_back({first + index});
+      runs.back().end = first + index + 1;
     }
+    return remove(rows, runs, removed);
+  }
+
+  static Status remove(Rows& rows, const std::vector<Run>& runs, codec::RowAudit& removed) {
+    if (runs.empty()) return ok();
+    for (const Run& run : runs) WEIR_TRY(removed.add({rows, run.begin, run.end}));
+    const size_t size = rows.size();
+    codec::for_each_column(rows, [&](auto& column) {
+      auto kept = column.begin() + runs.front().begin;
+      for (size_t i = 0; i < runs.size(); ++i) {
+        const size_t next = i + 1 < runs.size() ? runs[i + 1].begin : size;
+        kept = std::copy(column.begin() + runs[i].end, column.begin() + next, kept);
+      }
+      column.erase(kept, column.end());
+    });
+    codec::drop_unused_texts(rows);
     return ok();
   }
 

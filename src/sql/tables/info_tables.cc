@@ -45,8 +45,8 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
                   through_ns ? Value::BIGINT(*through_ns) : Value(),
                   status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(),
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
-                  number(facts.series_count), number(facts.registered),
-                  number(facts.breaks.size())});
+                  number(facts.series_count), number(facts.registered), number(facts.breaks.size()),
+                  number(facts.erasure)});
 }
 
 void add_breaks(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
@@ -131,7 +131,8 @@ void register_info_tables(ExtensionLoader& loader) {
        {"lag_basis", text},
        {"series", whole},
        {"registered", whole},
-       {"breaks", whole}});
+       {"breaks", whole},
+       {"erasure", whole}});
   add("read_lineage_breaks", add_breaks,
       {{"position", whole}, {"time", time}, {"actor", text}, {"reason", text}});
   add("read_audit", add_audit,

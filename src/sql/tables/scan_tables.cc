@@ -21,9 +21,9 @@ constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
 constexpr Duration kMeteringStep = 15min;
 
-// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS for each source, with commas
-// between, then a slash and check digits. Without those, a mark that was cut at a comma would
-// silently leave sources out.
+// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[~ERASURE] for each source, with
+// commas between, then a slash and check digits. Without those, a mark that was cut at a comma
+// would silently leave sources out.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   const std::string entries = text.substr(0, text.rfind('/'));
   MD5Context digest;
@@ -33,9 +33,12 @@ Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   }
   std::map<std::string, Delivered> mark;
   for (const absl::string_view entry : absl::StrSplit(entries, ',')) {
-    const std::vector<std::string> parts = absl::StrSplit(entry, ':');
+    const std::pair<std::string, std::string> halves = absl::StrSplit(entry, '~');
+    const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
     Delivered& delivered = mark[parts[0]];
+    delivered.erasure = 0;
     if (parts.size() < 3 || parts.size() > 4 ||
+        (!halves.second.empty() && !absl::SimpleAtoi(halves.second, &*delivered.erasure)) ||
         !absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) ||
         !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||
         (parts.size() == 4 &&

@@ -77,7 +77,8 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
   ScanRequest request{.as_of = delivered.as_of,
                       .selection = filters.select(context, *view.names, view.series_count()),
                       .kind = use.kind.value_or(SampleScan{}),
-                      .registered = delivered.registered};
+                      .registered = delivered.registered,
+                      .erasure = delivered.erasure};
   if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
   return request;
 }

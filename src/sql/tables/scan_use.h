@@ -36,7 +36,8 @@ struct Delivered {
   std::optional<Position> as_of;
   std::optional<SeriesId> registered;  // with `as_of`
   std::optional<int64_t> complete_through_ns;
-  std::optional<int64_t> now_ns;  // unless there is a mark
+  std::optional<int64_t> now_ns;    // unless there is a mark
+  std::optional<uint64_t> erasure;  // with `as_of`
 };
 
 struct ScanUse final : TableUse {

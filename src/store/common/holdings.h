@@ -62,7 +62,7 @@ struct LineageBreak {
   Position shared_through;
   uint64_t shared_era = 0;  // the first that has that boundary
   // The two parted after it, and no later than the tick that was open here. In this stretch each
-  // row is compared with the earlier history (doubt.h).
+  // row is compared with the earlier history (lineage/doubt.h).
   Position doubted_through;
   // Unless at 0: an earlier lineage had this election in the stretch. It may have dropped what the
   // new one has from there on, so that overrules nothing written since.

@@ -1,8 +1,6 @@
 #include "store/lineage/history.h"
 
 #include "base/log.h"
-#include "store/read/doubt.h"
-#include "store/write/merge_plan.h"
 
 namespace weir::storage {
 namespace {
@@ -22,15 +20,20 @@ Status hand_down(FileSystem& fs, const StoreOptions& options,
       ->inherit(*shelf_of(fs, options, breaks, era - 1), facts.new_after);
 }
 
-Result<OpenedEra> open_era(FileSystem& fs, const StoreOptions& options,
-                           const std::vector<LineageBreak>& breaks, size_t era) {
+Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
+                                 const std::vector<LineageBreak>& breaks, size_t era) {
   OpenedEra opened{.shelf = shelf_of(fs, options, breaks, era)};
   if (options.journal) {
     opened.journal = std::make_shared<Journal>(fs, opened.shelf->journal_folder());
   }
   const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
   WEIR_ASSIGN(opened.recovered, opened.shelf->recover(opened.journal.get(), partial));
-  return opened;
+  std::shared_ptr<ResolvedSpans> resolved;
+  if (era > 0 && breaks[era - 1].doubted_through > breaks[era - 1].shared_through) {
+    const std::string name = era_folder_name(era, &breaks[era - 1]);
+    WEIR_ASSIGN(resolved, ResolvedSpans::open(fs, options.folder + "/" + name + "/resolved"));
+  }
+  return History::Opened{std::move(opened), std::move(resolved)};
 }
 
 }  // namespace
@@ -57,6 +60,12 @@ History::History(Environment environment, StoreOptions options)
   context_.changed = [this] { announce_change(); };
 }
 
+History::~History() {
+  for (const auto& resolved : resolved_) {
+    if (resolved) resolved->abandon();
+  }
+}
+
 Result<std::unique_ptr<History>> History::open(Environment environment,
                                                const StoreOptions& options) {
   FileSystem& fs = environment.fs;
@@ -67,17 +76,18 @@ Result<std::unique_ptr<History>> History::open(Environment environment,
 
   auto history = std::make_unique<History>(environment, options);
   for (size_t era = 0; era <= breaks.size(); ++era) {
-    WEIR_ASSIGN(OpenedEra opened, open_era(fs, options, breaks, era));
+    WEIR_ASSIGN(Opened opened, open_era(fs, options, breaks, era));
     history->begin_era(std::move(opened), era == 0 ? nullptr : &breaks[era - 1]);
   }
   return history;
 }
 
-void History::begin_era(OpenedEra opened, const LineageBreak* facts) {
+void History::begin_era(Opened opened, const LineageBreak* facts) {
+  resolved_.push_back(std::move(opened.resolved));
   if (!facts) {
     offsets_.push_back(0);
     ingesters_.push_back(
-        std::make_unique<SpanIngester>(context_, 0, Position{}, std::move(opened)));
+        std::make_unique<SpanIngester>(context_, 0, Position{}, std::move(opened.era)));
     return;
   }
   newest().close(facts->old_last);
@@ -85,7 +95,7 @@ void History::begin_era(OpenedEra opened, const LineageBreak* facts) {
   offsets_.push_back(start - facts->new_after);
   breaks_.push_back(*facts);
   ingesters_.push_back(std::make_unique<SpanIngester>(context_, facts->lineage, facts->new_after,
-                                                      std::move(opened)));
+                                                      std::move(opened.era)));
 }
 
 void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
@@ -104,19 +114,19 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
   // On this lane it comes after any removal of held spans, which it would otherwise hand down.
   context_.runtime.offload(
       context_.lanes.live,
-      [&fs = context_.fs, options = context_.options, breaks]() -> Result<OpenedEra> {
+      [&fs = context_.fs, options = context_.options, breaks]() -> Result<Opened> {
         WEIR_TRY(publish_file(fs, options.folder + "/" + kBreaksFileName, encode_breaks(breaks)));
         WEIR_TRY(hand_down(fs, options, breaks, breaks.size()));
         return open_era(fs, options, breaks, breaks.size());
       },
-      lifetime_.guard([this, facts = std::move(facts),
-                       done = std::move(done)](Result<OpenedEra> opened) mutable {
-        breaking_ = false;
-        if (!opened.ok()) return done(opened.status());
-        begin_era(*std::move(opened), &facts);
-        announce_change();
-        done(ok());
-      }));
+      lifetime_.guard(
+          [this, facts = std::move(facts), done = std::move(done)](Result<Opened> opened) mutable {
+            breaking_ = false;
+            if (!opened.ok()) return done(opened.status());
+            begin_era(*std::move(opened), &facts);
+            announce_change();
+            done(ok());
+          }));
 }
 
 // Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
@@ -171,7 +181,7 @@ void History::screen(absl::AnyInvocable<Result<SpanPtr>()> open,
 }
 
 void History::announce_change() {
-  snapshot_ = nullptr;
+  snapshots_.forget();
   if (std::exchange(announcing_, true)) return;
   context_.runtime.post(lifetime_.guard([this] { announcing_ = false; }));
   // A task each, since a listener may destroy the store.
@@ -235,95 +245,6 @@ Position History::shown(size_t era, Position plant_position) const {
 Position History::position() const {
   const size_t era = working_era();
   return shown(era, ingesters_[era]->era().applied().position());
-}
-
-EraView History::view_of(size_t era) const {
-  const Era& spans = ingesters_[era]->era();
-  EraView view{.lineage = spans.lineage(),
-               .offset = offsets_[era],
-               .floor = spans.floor().boundary,
-               .repeated = era > 0 ? breaks_[era - 1].shared_through : Position{},
-               .limit = spans.read_through(),
-               .ids = spans.ids(),
-               .notes = spans.notes()};
-  if (era > 0 && view.floor.position == spans.origin()) {
-    view.floor.wall_ns = breaks_[era - 1].wall_ns;
-  }
-  if (era < first_kept_era()) view.floor = {.position = view.limit};
-  return view;
-}
-
-// Files are thinned oldest first, but a peer may supply a later one that is thinned already.
-std::vector<Lapse> History::lapses_of(const SnapshotParts& parts) const {
-  if (context_.options.retention_rules.empty() || context_.options.retention_awaited) return {};
-  const Retention retention(context_.options);
-  std::vector<Lapse> lapses;
-  uint64_t stage = 0;
-  bool overdue = false;
-  for (const Piece& piece : parts.pieces) {
-    const Duration age = age_of(piece.era, piece.stored.header());
-    const uint64_t earlier_stage = std::exchange(stage, retention.stage(age));
-    if (stage == 0) break;
-    if (stage != earlier_stage) {
-      lapses.push_back({.expired = [retention, age](const SeriesView& name) {
-        return retention.expired(name, age);
-      }});
-    }
-    lapses.back().through = shown(piece.era, piece.stored.range().last);
-    overdue |= !piece.stored.file || piece.stored.file->name().thinned != stage;
-  }
-  return overdue ? lapses : std::vector<Lapse>();
-}
-
-// Or a row would come back when the one that it repeats, or that corrected it, is thinned out.
-void History::expire_with_parting(Doubt& doubt) const {
-  if (context_.options.retention_rules.empty() || doubt.since->pieces.empty()) return;
-  const Piece& oldest = doubt.since->pieces.front();
-  // Rules that await their peers' may be wrong, unless they have been in force before.
-  const bool thinned = oldest.stored.file && oldest.stored.file->name().thinned != 0;
-  if (context_.options.retention_awaited && !thinned) return;
-  doubt.expired = [retention = Retention(context_.options), catalog = context_.catalog,
-                   age = age_of(oldest.era, oldest.stored.header())](SeriesId series) {
-    return retention.expired(catalog->name(series), age);
-  };
-}
-
-SnapshotPtr History::snapshot() const {
-  if (snapshot_) return snapshot_;
-  const size_t working = working_era();
-  auto parts = std::make_shared<SnapshotParts>();
-  parts->was_read = was_read_;
-  uint64_t rewrites = working;
-  for (size_t era = 0; era <= working; ++era) {
-    const Era& spans = ingesters_[era]->era();
-    const EraView view = view_of(era);
-    parts->eras.push_back(view);
-    if (era > 0) parts->breaks.push_back({view.shown(spans.origin()), breaks_[era - 1]});
-    for (Era::Readable& readable : spans.readable_after(Position{})) {
-      if (readable.stored.range().after >= view.limit || view.floor.position == view.limit) break;
-      parts->pieces.push_back({std::move(readable.stored), era});
-    }
-    if (era > 0) add_doubt(*parts, breaks_[era - 1]);
-    if (std::optional<Doubt>& doubt = parts->eras.back().doubt) expire_with_parting(*doubt);
-    rewrites += spans.rewrites();
-  }
-  if (!memo_ || rewrites != memo_rewrites_) memo_ = std::make_shared<NewestMemo>();
-  memo_rewrites_ = rewrites;
-
-  const Era& spans = ingesters_[working]->era();
-  parts->source = context_.options.source;
-  parts->lineage = spans.lineage();
-  parts->last =
-      spans.applied() == spans.floor() ? parts->eras.back().floor : spans.applied().boundary;
-  parts->last.position = position();
-  parts->catalog = context_.catalog;
-  // At a plant the catalog runs ahead of the applied spans.
-  parts->series_count = breaks_.empty() ? spans.applied().series : context_.catalog->size();
-  parts->registered = spans.applied().series;
-  parts->has_plant_ids = breaks_.empty();
-  parts->lapses = lapses_of(*parts);
-  if (parts->lapses.empty()) parts->memo = memo_;
-  return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
 }
 
 }  // namespace weir::storage

@@ -2,18 +2,26 @@
 #pragma once
 
 #include "base/environment.h"
-#include "store/read/snapshot_parts.h"
+#include "store/lineage/resolved_spans.h"
+#include "store/lineage/snapshot_maker.h"
 #include "store/write/span_ingester.h"
 
 namespace weir::storage {
 
 class History {
  public:
+  // An era's folders, before it is in use.
+  struct Opened {
+    OpenedEra era;
+    std::shared_ptr<ResolvedSpans> resolved;
+  };
+
   // Blocks on the disk.
   static Result<std::unique_ptr<History>> open(Environment environment,
                                                const StoreOptions& options);
   History(Environment environment, StoreOptions options);
   History(const History&) = delete;
+  ~History();
 
   StoreContext& context() { return context_; }
   const StoreContext& context() const { return context_; }
@@ -21,6 +29,8 @@ class History {
   // Oldest first; there is one more than there are breaks.
   const std::vector<std::unique_ptr<SpanIngester>>& ingesters() const { return ingesters_; }
   const std::vector<LineageBreak>& breaks() const { return breaks_; }
+  // Null for an era without a doubted stretch.
+  const std::shared_ptr<ResolvedSpans>& resolved(size_t era) const { return resolved_[era]; }
   SpanIngester& newest() const { return *ingesters_.back(); }
   // The first era that is not complete. Reads end in it.
   size_t working_era() const;
@@ -32,9 +42,9 @@ class History {
 
   Position shown(size_t era, Position plant_position) const;
   Position position() const;
-  SnapshotPtr snapshot() const;
-  // Whether any snapshot's rows were read since the last call.
-  bool take_was_read() { return was_read_->exchange(false); }
+  SnapshotPtr snapshot() const { return snapshots_.snapshot(); }
+  SnapshotMaker& snapshots() const { return snapshots_; }
+  bool take_was_read() { return snapshots_.take_was_read(); }
 
   // To the newest era. A span that would lead it back into the history that it left is a fork.
   // One that might is not taken while that history is incomplete, damaged or unreadable.
@@ -50,27 +60,21 @@ class History {
   void on_change(std::function<void()> listener) { listeners_.push_back(std::move(listener)); }
 
  private:
-  void begin_era(OpenedEra opened, const LineageBreak* facts);
+  void begin_era(Opened opened, const LineageBreak* facts);
   void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
               Callback<std::optional<Result<Verdict>>> then);
   void announce_change();
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
-  EraView view_of(size_t era) const;
-  std::vector<Lapse> lapses_of(const SnapshotParts& parts) const;
-  void expire_with_parting(Doubt& doubt) const;
 
   StoreContext context_;
   std::vector<LineageBreak> breaks_;
   std::vector<std::unique_ptr<SpanIngester>> ingesters_;
+  std::vector<std::shared_ptr<ResolvedSpans>> resolved_;
   std::vector<uint64_t> offsets_;  // by era, from plant positions to shown ones
   bool breaking_ = false;
   std::vector<std::function<void()>> listeners_;
   bool announcing_ = false;
-
-  mutable SnapshotPtr snapshot_;  // until the next change
-  mutable std::shared_ptr<NewestMemo> memo_;
-  mutable uint64_t memo_rewrites_ = 0;
-  std::shared_ptr<std::atomic<bool>> was_read_ = std::make_shared<std::atomic<bool>>(false);
+  mutable SnapshotMaker snapshots_{*this};
   Lifetime lifetime_;
 };
 

@@ -33,9 +33,10 @@ Timeline without_overlaps(const std::vector<DeletedRange>& ranges) {
 
 // A deletion in a doubted stretch stands where it ranks.
 Position rank_of(const Deletion& deletion, const EraView& era) {
-  const bool doubted =
-      era.may_be_dropped(deletion.position) && deletion.position <= era.new_after();
-  return doubted ? era.doubt->elected : era.shown(deletion.position);
+  const std::optional<Stretch>& stretch = era.stretch;
+  const bool doubted = stretch && stretch->may_be_dropped(deletion.position) &&
+                       deletion.position <= stretch->through;
+  return doubted ? stretch->elected : era.shown(deletion.position);
 }
 
 }  // namespace

@@ -15,12 +15,6 @@ namespace {
 constexpr int64_t kTimeMin = std::numeric_limits<int64_t>::min();
 constexpr int64_t kTimeMax = std::numeric_limits<int64_t>::max();
 
-// The latest time that a sound clock gives a sample written at `wall_ns`.
-int64_t plausible_until(int64_t wall_ns) {
-  const int64_t lead_ns = Snapshot::kClockLeadMax.count();
-  return std::min(wall_ns, kTimeMax - lead_ns) + lead_ns;
-}
-
 int64_t surely_plausible_until(const SpanHeader& header) {
   return plausible_until(std::min(header.after.wall_ns, header.last.wall_ns));
 }
@@ -58,7 +52,7 @@ class Search {
                .progress = &progress} {}
 
   Status run(std::span<Seeker* const> seekers) {
-    const std::vector<Piece>& pieces = parts_.pieces;
+    const PieceList& pieces = parts_.pieces;
     std::vector<int64_t> latest_through(pieces.size());  // in this piece or an older one
     for (size_t i = 0; i < pieces.size(); ++i) {
       latest_through[i] = std::max(i > 0 ? latest_through[i - 1] : kTimeMin,

@@ -4,8 +4,6 @@
 
 #include <algorithm>
 
-#include "store/read/doubt.h"
-
 namespace weir::storage {
 
 bool may_hold(const SpanHeader& header, const Slice& slice) {
@@ -34,6 +32,15 @@ void drop_rows(Rows& rows, std::span<const size_t> dropped) {
 PieceReader::PieceReader(const Piece& piece, const EraView& era, const Slice& slice)
     : stored_(piece.stored), era_(era), slice_(slice), reader_(piece.stored.span) {}
 
+Status PieceReader::resolve() {
+  const std::optional<Stretch>& stretch = era_.stretch;
+  if (resolved_ || !stretch || stored_.range().after >= stretch->through) return ok();
+  WEIR_ASSIGN(stored_, stretch->resolve(stored_, era_.limit, *slice_.progress));
+  reader_ = SpanReader(stored_.span);
+  resolved_ = true;
+  return ok();
+}
+
 void PieceReader::release_memory() {
   reader_ = SpanReader(stored_.span);
   positioned_ = false;
@@ -44,6 +51,7 @@ Result<const BlockInfo*> PieceReader::next_block() {
   if (stored_.range().last <= era_.repeated) return nullptr;
   if (!std::exchange(positioned_, true)) {
     WEIR_TRY(report_progress());
+    WEIR_TRY(resolve());
     const auto series = std::span(slice_.lineage_ids).subspan(first_choice(given_series_));
     reader_.seek({series, slice_.from_ns, slice_.to_ns});
   }
@@ -91,9 +99,11 @@ auto PieceReader::reach_of_deletions(const BlockInfo& block) const -> Reach {
   return reach;
 }
 
-bool PieceReader::is_cut() const {
-  return stored_.range().after < era_.new_after() || stored_.range().last > era_.limit;
+bool PieceReader::has_repeats() const {
+  return !resolved_ && stored_.range().after < era_.repeated;
 }
+
+bool PieceReader::is_cut() const { return has_repeats() || stored_.range().last > era_.limit; }
 
 bool PieceReader::may_hide(const BlockInfo& block) const {
   return is_cut() || reach_of_deletions(block) != Reach::none;
@@ -118,25 +128,13 @@ Status PieceReader::decode(const BlockInfo& block, Columns columns, Rows& rows) 
 }
 
 Status PieceReader::hide_repeats(const Rows& rows, std::vector<bool>& hidden) {
-  if (stored_.range().after >= era_.new_after()) return ok();
+  if (!has_repeats()) return ok();
   if (!new_after_) {
-    WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored_));
-    const Position wanted = std::min(era_.new_after(), stored_.range().last);
-    new_after_ = std::ranges::lower_bound(boundaries, wanted, {}, &Boundary::position)->position;
+    WEIR_ASSIGN(new_after_, end_of_tick(stored_, era_.repeated));
   }
-  std::vector<size_t> doubted;
   for (size_t row = 0; row < rows.size(); ++row) {
-    if (rows.position[row] > era_.shown(*new_after_)) continue;
-    // A sealed span's rows are not checked on arrival, so one may have no name.
-    if (era_.doubt && rows.position[row] > era_.shown(era_.repeated) &&
-        era_.ids->to_store(rows.series[row])) {
-      doubted.push_back(row);
-    } else {
-      hidden[row] = true;
-    }
+    if (rows.position[row] <= era_.shown(*new_after_)) hidden[row] = true;
   }
-  WEIR_ASSIGN(const std::vector<size_t> overruled, overruled_rows(era_, rows, doubted));
-  for (const size_t row : overruled) hidden[row] = true;
   return ok();
 }
 

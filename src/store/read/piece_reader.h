@@ -25,7 +25,7 @@ struct Run {
 
 bool may_hold(const SpanHeader& header, const Slice& slice);
 
-// Reads one span as its snapshot sees it. The piece, the era and the slice must outlive it.
+// Reads one span as its snapshot sees it. The era and the slice must outlive it.
 class PieceReader {
  public:
   PieceReader(const Piece& piece, const EraView& era, const Slice& slice);
@@ -54,6 +54,8 @@ class PieceReader {
   enum class Reach : uint8_t { none, by_time, by_position };
 
   Status report_progress() const;
+  Status resolve();
+  bool has_repeats() const;
   bool is_cut() const;
   Reach reach_of(const Timeline& timeline, const BlockInfo& block) const;
   Reach reach_of_deletions(const BlockInfo& block) const;
@@ -62,7 +64,8 @@ class PieceReader {
   Status hide_repeats(const Rows& rows, std::vector<bool>& hidden);
   Status hide(Rows& rows);
 
-  const Stored& stored_;
+  Stored stored_;
+  bool resolved_ = false;  // whether that is the copy that Stretch::resolve gave
   const EraView& era_;
   const Slice& slice_;
   SpanReader reader_;

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
-#include "store/read/doubt.h"
+#include "store/read/snapshot_parts.h"
 
 namespace weir {
 
@@ -73,6 +73,18 @@ bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
   });
 }
 
+uint64_t Snapshot::erasure() const { return parts_->erasure; }
+
+std::optional<int64_t> Snapshot::erased_through_ns(SeriesId id) const {
+  std::optional<int64_t> through_ns;
+  for (const Erased& erased : parts_->erased) {
+    if (id >= erased.series_end || (erased.expired && !erased.expired(catalog().name(id))))
+      continue;
+    through_ns = std::max(through_ns, std::optional(plausible_until(erased.written_through_ns)));
+  }
+  return through_ns;
+}
+
 Result<SnapshotPtr> Snapshot::as_of(Position position) const {
   if (position > last().position) {
     return refused("{} has not reached position {}", source(), position);
@@ -83,9 +95,10 @@ Result<SnapshotPtr> Snapshot::as_of(Position position) const {
   parts->eras.resize(era + 1);
   parts->breaks.resize(era);
   const Position limit = parts->eras[era].limit = parts->last.position - parts->eras[era].offset;
-  std::erase_if(parts->pieces, [&](const Piece& piece) {
-    return std::pair(piece.era, piece.stored.range().after) >= std::pair(era, limit);
-  });
+  const auto first_later = std::ranges::lower_bound(
+      parts->pieces, std::pair(era, limit), {},
+      [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().after); });
+  parts->pieces.keep_first(first_later - parts->pieces.begin());
   parts->memo = nullptr;
   return std::make_shared<const Snapshot>(std::move(parts));
 }
@@ -95,7 +108,9 @@ std::vector<AuditEvent> Snapshot::audit() const {
   for (const EraView& era : parts_->eras) {
     for (AuditEvent event : era.notes->audit) {
       if (event.position > era.limit) break;
-      if (event.position <= era.repeated || was_retried(era, event)) continue;
+      if (event.position <= era.repeated) continue;
+      if (era.stretch && std::ranges::count(era.stretch->retried_acts, event.position) > 0)
+        continue;
       event.position = era.shown(event.position);
       events.push_back(std::move(event));
     }

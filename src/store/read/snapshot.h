@@ -109,6 +109,12 @@ class Snapshot {
   // Whether the series existed at this position, given what `registered` was there.
   bool had_series(SeriesId id, SeriesId registered) const;
 
+  // Changes whenever retention erases rows, and is 0 until it has. Replicas may differ in it.
+  uint64_t erasure() const;
+  // The latest time of a row of this series that retention may have erased, if there is any. That
+  // is kClockLeadMax after the last such row was written.
+  std::optional<int64_t> erased_through_ns(SeriesId id) const;
+
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.
   Result<SnapshotPtr> as_of(Position position) const;

@@ -12,8 +12,18 @@ Result<std::vector<Boundary>> all_boundaries(const Stored& stored) {
   return boundaries;
 }
 
-std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t era,
-                                            Position plant_position) {
+Result<Position> end_of_tick(const Stored& stored, Position plant_position) {
+  if (plant_position >= stored.range().last) return stored.range().last;
+  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(stored));
+  return std::ranges::lower_bound(boundaries, plant_position, {}, &Boundary::position)->position;
+}
+
+int64_t plausible_until(int64_t wall_ns) {
+  const int64_t lead_ns = Snapshot::kClockLeadMax.count();
+  return std::min(wall_ns, std::numeric_limits<int64_t>::max() - lead_ns) + lead_ns;
+}
+
+PieceList::Iterator piece_at(const SnapshotParts& parts, size_t era, Position plant_position) {
   return std::ranges::lower_bound(
       parts.pieces, std::pair(era, plant_position), {},
       [](const Piece& piece) { return std::pair(piece.era, piece.stored.range().last); });

@@ -4,22 +4,23 @@
 #include <mutex>
 #include <span>
 
-#include "store/disk/stored.h"
+#include "store/read/piece_list.h"
 #include "store/read/snapshot.h"
 
 namespace weir::storage {
 
-// See doubt.h.
-struct Doubt {
-  Position through;                  // a plant position
-  Position parted;                   // the last shared boundary, as an earlier era shows it
-  Position era_begins;               // a shown position
-  std::optional<Position> election;  // LineageBreak::election, as a plant position
-  Position elected;                  // and as shown
-  // The earlier eras from `parted` on, and the stretch itself with all its rows.
-  std::shared_ptr<const SnapshotParts> since;
-  // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
-  std::function<bool(SeriesId)> expired;
+// What a reader must know of an era's doubted stretch (lineage/doubt.h), in plant positions.
+struct Stretch {
+  // Whether an earlier lineage's election may have dropped what the era has at this position.
+  bool may_be_dropped(Position position) const { return election && position >= *election; }
+
+  Position through;
+  std::optional<Position> election;
+  Position elected;                    // the election's shown position, at which such entries rank
+  std::vector<Position> retried_acts;  // that an earlier lineage took again
+  // Blocks. Gives what to read in place of a span that begins before `through`, for a snapshot with
+  // this EraView::limit: a copy that lacks the repeated and overruled rows.
+  std::function<Result<Stored>(const Stored&, Position limit, const Progress&)> resolve;
 };
 
 // One lineage, in its own plant positions.
@@ -31,27 +32,22 @@ struct EraView {
   Position limit;     // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const SpanNotes> notes;
-  std::optional<Doubt> doubt;  // of what follows `repeated`
+  std::optional<Stretch> stretch;  // of what follows `repeated`
 
   Position shown(Position position) const { return position + offset; }
-  // The last position that is repeated or doubted.
-  Position new_after() const { return doubt ? doubt->through : repeated; }
-  // Of a position in the doubted stretch: whether an earlier lineage's election may have dropped
-  // it.
-  bool may_be_dropped(Position position) const {
-    return doubt && doubt->election && position >= *doubt->election;
-  }
-};
-
-struct Piece {
-  Stored stored;
-  size_t era = 0;
 };
 
 // Series that a retention rule has expired up to a shown position, and that files may still hold.
 struct Lapse {
   Position through;
   std::function<bool(const SeriesView&)> expired;
+};
+
+// Rows that retention may have erased: those of some series, up to a boundary.
+struct Erased {
+  int64_t written_through_ns = 0;
+  SeriesId series_end = 0;                         // later series had no rows by then
+  std::function<bool(const SeriesView&)> expired;  // null for all
 };
 
 // One sample, or none.
@@ -85,8 +81,10 @@ struct SnapshotParts {
   bool has_plant_ids = true;
   std::vector<EraView> eras;
   std::vector<ShownBreak> breaks;  // one before each era but the first
-  std::vector<Piece> pieces;       // in write order
+  PieceList pieces;
   std::vector<Lapse> lapses;
+  std::vector<Erased> erased;
+  uint64_t erasure = 0;                         // as Snapshot::erasure
   std::shared_ptr<NewestMemo> memo;             // may be null
   std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making
 };
@@ -105,10 +103,14 @@ std::vector<SeriesId> store_ids_in_both(const EraView& era, std::span<const Seri
                                         std::span<const SeriesId> other_lineage_ids);
 
 // The first piece that is in `era` and ends at or after `plant_position`, or is in a later era.
-std::vector<Piece>::const_iterator piece_at(const SnapshotParts& parts, size_t era,
-                                            Position plant_position);
+PieceList::Iterator piece_at(const SnapshotParts& parts, size_t era, Position plant_position);
+
+// The latest time that a sound clock gives a sample written at `wall_ns`.
+int64_t plausible_until(int64_t wall_ns);
 
 // The span's boundaries from `after` to `last`, in plant positions.
 Result<std::vector<Boundary>> all_boundaries(const Stored& stored);
+// The first of them at or after `plant_position`, or else the last.
+Result<Position> end_of_tick(const Stored& stored, Position plant_position);
 
 }  // namespace weir::storage

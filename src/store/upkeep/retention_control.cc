@@ -66,7 +66,9 @@ RetentionControl::RetentionControl(History& history, std::optional<RetentionReco
     : history_(history),
       node_(std::move(node)),
       saved_(std::move(record)),
-      vote_(setting_of(history.context().options), saved_ ? saved_ : infer_record(history)) {}
+      vote_(setting_of(history.context().options), saved_ ? saved_ : infer_record(history)) {
+  tell_snapshots();
+}
 
 RetentionReport RetentionControl::report() const {
   return {vote_.own(), vote_.in_force(), has_rows(history_)};
@@ -97,7 +99,16 @@ void RetentionControl::follow() {
   options.retention = in_force->setting.keep;
   options.retention_rules = in_force->setting.rules;
   options.retention_awaited = awaited;
+  tell_snapshots();
   history_.context().changed();
+}
+
+// Before the first record, files may have been thinned by this node's own settings.
+void RetentionControl::tell_snapshots() {
+  const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
+  std::vector<RetentionSetting> settings = record.earlier;
+  settings.insert(settings.end(), {record.setting, vote_.own()});
+  history_.snapshots().set_earlier_retention(std::move(settings));
 }
 
 // Expiry does not wait for this, since on a full disk it must come first.

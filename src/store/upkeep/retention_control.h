@@ -34,6 +34,7 @@ class RetentionControl {
 
  private:
   void follow();
+  void tell_snapshots();
   void save();
 
   storage::History& history_;

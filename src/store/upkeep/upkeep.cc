@@ -26,7 +26,16 @@ void Upkeep::tick() {
   expiry_.expire();
   scrub_.advance(kTick);
   merger_.begin_all();
+  resolve_stretches();
   context_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));
+}
+
+void Upkeep::resolve_stretches() {
+  std::function<void()> work = resolving_ ? nullptr : history_.snapshots().stretch_work();
+  if (!work) return;
+  resolving_ = true;
+  context_.runtime.offload(Lane("resolve", Priority::bulk), std::move(work),
+                           lifetime_.guard([this] { resolving_ = false; }));
 }
 
 void Upkeep::measure_disk() {

@@ -25,12 +25,14 @@ class Upkeep {
  private:
   void tick();
   void measure_disk();
+  void resolve_stretches();
 
   History& history_;
   StoreContext& context_;
   DiskSpace disk_;
   DiskTrend trend_;
   bool measuring_ = false;
+  bool resolving_ = false;
   Expiry expiry_;
   Merger merger_;
   Scrub scrub_;

@@ -1,0 +1,264 @@
+#include "store/lineage/doubt.h"
+
+#include <absl/container/flat_hash_map.h>
+
+#include <algorithm>
+
+#include "store/read/versions.h"
+
+namespace weir::storage {
+namespace {
+
+using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
+
+// One sample's writes since the last shared boundary, given in order: the earlier history's, then
+// the new one's. Those of the new one are repeats until one has a value that the earlier history
+// does not have next, or later in the stretch.
+class Trail {
+ public:
+  void add(const Doubt& doubt, std::span<const Range> stretches, const Rows& rows, size_t row) {
+    const Position position = rows.position[row];
+    if (position <= doubt.parted || first_new_) return;
+    const bool text = rows.type[row] == ValueType::string;
+    Value value{rows.type[row], text ? 0 : rows.bits[row], text ? rows.texts[rows.bits[row]] : ""};
+    if (position < doubt.era_begins) {
+      const auto has = [&](Range stretch) { return stretch.covers({position - 1, position}); };
+      if (std::ranges::any_of(stretches, has)) earlier_.push_back(std::move(value));
+      last_earlier_ = position;
+      return;
+    }
+    const auto same = std::ranges::find(earlier_, value);
+    if (same == earlier_.end()) {
+      first_new_ = position;
+    } else {
+      earlier_.erase(earlier_.begin(), same + 1);
+    }
+  }
+
+  bool repeats(Position position) const { return !first_new_ || position < *first_new_; }
+  Position last_earlier() const { return last_earlier_; }
+
+ private:
+  using Value = std::tuple<ValueType, uint64_t, std::string>;
+
+  std::vector<Value> earlier_;  // not yet matched
+  Position last_earlier_;
+  std::optional<Position> first_new_;
+};
+
+using Trails = absl::flat_hash_map<SampleId, Trail>;
+
+Selection selection_of(const Trails& trails) {
+  Selection selection{.from_ns = INT64_MAX, .to_ns = INT64_MIN};
+  for (const auto& [sample, trail] : trails) {
+    selection.series.push_back(sample.first);
+    selection.from_ns = std::min(selection.from_ns, sample.second);
+    selection.to_ns = std::max(selection.to_ns, sample.second);
+  }
+  std::ranges::sort(selection.series);
+  selection.series.erase(std::ranges::unique(selection.series).begin(), selection.series.end());
+  return selection;
+}
+
+// In each earlier era of the lineage, the shown positions up to the end of the tick that was open
+// where the stretch ends. No later row can be shared.
+Result<std::vector<Range>> earlier_stretches(const SnapshotParts& parts, Position through) {
+  std::vector<Range> stretches;
+  for (size_t era = 0; era + 1 < parts.eras.size(); ++era) {
+    const EraView& old = parts.eras[era];
+    if (old.lineage != parts.eras.back().lineage) continue;
+    Position end = std::min(through, old.limit);
+    const auto piece = piece_at(parts, era, end);
+    if (piece != parts.pieces.end() && piece->era == era && piece->stored.range().after < end) {
+      WEIR_ASSIGN(end, end_of_tick(piece->stored, end));
+    }
+    stretches.push_back({old.shown(old.floor.position), old.shown(end)});
+  }
+  return stretches;
+}
+
+Status follow(Versions& versions, const Doubt& doubt, std::span<const Range> stretches,
+              Trails& trails) {
+  for (std::vector<RunSummary> none; !versions.finished();) {
+    Rows rows;
+    WEIR_TRY(versions.fill(rows, none));
+    for (size_t row = 0; row < rows.size(); ++row) {
+      const auto trail = trails.find({rows.series[row], rows.time_ns[row]});
+      if (trail != trails.end()) trail->second.add(doubt, stretches, rows, row);
+    }
+  }
+  return ok();
+}
+
+bool covers(const Deletion& deletion, SampleId sample) {
+  return deletion.from_ns <= sample.second && sample.second <= deletion.to_ns &&
+         std::ranges::binary_search(deletion.series, sample.first);
+}
+
+// A deletion that both histories have ends what is repeated, so one in the stretch is the era's
+// own. It has hidden the earlier history's write, and a later write must not pass for that one.
+bool follows_own(const Doubt& doubt, const Deletion& deletion, SampleId sample, Position position) {
+  return doubt.era_begins <= deletion.position && deletion.position < position &&
+         covers(deletion, sample);
+}
+
+// An act closes its tick, so one that an earlier era has too is a shared boundary.
+EraPosition last_shared(const SnapshotParts& parts, const LineageBreak& facts) {
+  EraPosition shared{facts.shared_era, facts.shared_through};
+  for (const AuditEvent& event : parts.eras.back().notes->audit) {
+    if (event.position <= facts.shared_through || event.position > facts.doubted_through) continue;
+    for (size_t era = 0; era + 1 < parts.eras.size() && shared.position < event.position; ++era) {
+      const EraView& old = parts.eras[era];
+      if (old.repeated < event.position && event.position <= old.limit &&
+          std::ranges::count(old.notes->audit, event) > 0) {
+        shared = {era, event.position};
+      }
+    }
+  }
+  return shared;
+}
+
+// The era's acts that are requests which an earlier lineage took again, after its election.
+std::vector<Position> retried_acts(const SnapshotParts& parts, const Doubt& doubt) {
+  std::vector<Position> retried;
+  std::optional<std::vector<AuditEvent>> all;
+  for (const AuditEvent& event : parts.eras.back().notes->audit) {
+    if (event.position > doubt.stretch.through) break;
+    if (!doubt.stretch.may_be_dropped(event.position)) continue;
+    if (!all) all = Snapshot(std::make_shared<SnapshotParts>(parts)).audit();
+    const auto is_retry = [&](const AuditEvent& other) {
+      return other.position > doubt.stretch.elected && other.position < doubt.era_begins &&
+             other.actor == event.actor && other.action == event.action &&
+             other.detail == event.detail;
+    };
+    if (std::ranges::any_of(*all, is_retry)) retried.push_back(event.position);
+  }
+  return retried;
+}
+
+bool is_compared(const SnapshotParts& parts, const Doubt& doubt, const Piece& piece) {
+  const Range range = piece.stored.range();
+  if (piece.era < doubt.era) return parts.eras[piece.era].shown(range.last) > doubt.parted;
+  return piece.era == doubt.era && range.last > doubt.repeated &&
+         range.after < doubt.stretch.through;
+}
+
+}  // namespace
+
+std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts) {
+  EraView& era = parts.eras.back();
+  const size_t index = parts.eras.size() - 1;
+  Position earlier_end;
+  for (const EraView& old : std::span(parts.eras).first(index)) {
+    if (old.lineage == era.lineage) earlier_end = std::max(earlier_end, old.limit);
+  }
+  const Position through = std::min(facts.doubted_through, earlier_end);
+  if (through <= era.repeated) return std::nullopt;
+  const EraPosition shared = last_shared(parts, facts);
+  const EraView& parent = parts.eras.at(shared.era);
+  // Once what it may repeat has expired, so has the stretch.
+  era.repeated = parent.floor.position > shared.position ? through : shared.position;
+  if (through <= era.repeated) return std::nullopt;
+
+  Doubt doubt{.era = index,
+              .repeated = era.repeated,
+              .parted = parent.shown(shared.position),
+              .era_begins = parts.breaks.back().position,
+              .stretch = {.through = through}};
+  if (facts.election.position > Position{}) {
+    doubt.stretch.election = facts.election.position;
+    doubt.stretch.elected = parts.eras.at(facts.election.era).shown(facts.election.position);
+    doubt.stretch.retried_acts = retried_acts(parts, doubt);
+  }
+  return doubt;
+}
+
+const Piece* first_piece_since(const SnapshotParts& parts, const Doubt& doubt) {
+  auto first = std::ranges::partition_point(parts.pieces, [&](const Piece& piece) {
+    return piece.era < doubt.era &&
+           (parts.breaks[piece.era].position <= doubt.parted || !is_compared(parts, doubt, piece));
+  });
+  if (first != parts.pieces.end() && first->era == doubt.era) {
+    first = piece_at(parts, doubt.era, doubt.repeated + 1);
+  }
+  return first != parts.pieces.end() && is_compared(parts, doubt, *first) ? &*first : nullptr;
+}
+
+Result<StretchJudge> StretchJudge::make(const SnapshotParts& parts, const Doubt& doubt,
+                                        const Stored& span, Position limit, Progress progress) {
+  std::vector<Piece> compared;
+  std::ranges::copy_if(parts.pieces, std::back_inserter(compared),
+                       [&](const Piece& piece) { return is_compared(parts, doubt, piece); });
+  auto since = std::make_shared<SnapshotParts>(parts);
+  since->pieces = {std::make_shared<std::vector<Piece>>(), std::move(compared)};
+  since->was_read = std::make_shared<std::atomic<bool>>();
+
+  StretchJudge judge;
+  judge.doubt_ = doubt;
+  judge.limit_ = limit;
+  WEIR_ASSIGN(judge.tick_end_, end_of_tick(span, doubt.stretch.through));
+  WEIR_ASSIGN(judge.earlier_stretches_, earlier_stretches(*since, doubt.stretch.through));
+  judge.since_ = std::move(since);
+  judge.progress_ = std::move(progress);
+  return judge;
+}
+
+// The earlier history's deletions overrule the rows that may have been dropped. Such a deletion of
+// the era's own ranks at the election, so no reader applies it to the era's rows. All shown.
+bool StretchJudge::is_erased(const Deletion& deletion, Position position) const {
+  const EraView& era = since_->eras.back();
+  if (deletion.position >= doubt_.era_begins) {
+    return position <= deletion.position && deletion.position <= era.shown(limit_);
+  }
+  return deletion.position > doubt_.stretch.elected &&
+         doubt_.stretch.may_be_dropped(position - era.offset);
+}
+
+Result<std::vector<size_t>> StretchJudge::overruled(const Rows& rows) const {
+  if (progress_) WEIR_TRY(progress_());
+  const EraView& era = since_->eras.back();
+  // A sealed span's rows are not checked on arrival, so one may have no name.
+  const auto doubted_sample = [&](size_t row) -> std::optional<SampleId> {
+    const std::optional<SeriesId> series = era.ids->to_store(rows.series[row]);
+    if (!series || rows.position[row] <= doubt_.repeated || rows.position[row] > tick_end_) {
+      return std::nullopt;
+    }
+    return SampleId(*series, rows.time_ns[row]);
+  };
+  Trails trails;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (const std::optional<SampleId> sample = doubted_sample(row)) trails.try_emplace(*sample);
+  }
+  const Selection selection = selection_of(trails);
+  Versions versions(since_, selection, {.positions = true}, {}, progress_);
+  WEIR_TRY(follow(versions, doubt_, earlier_stretches_, trails));
+
+  std::vector<Deletion> deletions = deletions_of(*since_, &selection.series);
+  std::erase_if(deletions, [&](const Deletion& deletion) {
+    return deletion.position <= doubt_.parted || deletion.to_ns < selection.from_ns ||
+           deletion.from_ns > selection.to_ns;
+  });
+  const auto is_overruled = [&](SampleId sample, Position plant_position) {
+    const Trail& trail = trails.at(sample);
+    const Position position = era.shown(plant_position);
+    const bool repeats =
+        trail.repeats(position) && std::ranges::none_of(deletions, [&](const Deletion& deletion) {
+          return follows_own(doubt_, deletion, sample, position);
+        });
+    return repeats || (doubt_.expired && doubt_.expired(sample.first)) ||
+           (doubt_.stretch.may_be_dropped(plant_position) &&
+            trail.last_earlier() > doubt_.stretch.elected) ||
+           std::ranges::any_of(deletions, [&](const Deletion& deletion) {
+             return is_erased(deletion, position) && covers(deletion, sample);
+           });
+  };
+  std::vector<size_t> found;
+  for (size_t row = 0; row < rows.size(); ++row) {
+    if (rows.position[row] > tick_end_) continue;
+    const std::optional<SampleId> sample = doubted_sample(row);
+    if (!sample || is_overruled(*sample, rows.position[row])) found.push_back(row);
+  }
+  return found;
+}
+
+}  // namespace weir::storage
