@@ -166,6 +166,7 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
     return ingester().adopt_ledger(std::move(fetched.bytes), std::move(done));
   }
   passed_ = item.range.last;
+  history_.context().copied_at = environment_.runtime.now();
   SpanIngester::Done judged = lifetime_.guard(
       [this, range = item.range, done = std::move(done)](const Result<Verdict>& verdict) mutable {
         if (absl::IsDataLoss(verdict.status())) {

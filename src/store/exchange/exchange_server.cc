@@ -142,6 +142,7 @@ void Server::send_chunk(const NodeName& to, const Request& request, const ChunkO
   if (!read || chunk.offset >= chunk.item.size_bytes) return reply(to, request, Gone{});
   if (reads_waiting_ >= kReadsWaitingMax) return;
   ++reads_waiting_;
+  history_.context().copied_at = environment_.runtime.now();
   environment_.runtime.offload(
       fmt::format("serve-chunks{}", checksum(to) % 2),
       [&transport = environment_.transport, to, id = request.id, chunk,

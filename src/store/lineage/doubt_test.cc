@@ -1,4 +1,5 @@
-// A doubted stretch under retention.
+// A doubted stretch: its stored result, and under retention.
+#include "span/layout.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -118,6 +119,72 @@ Values values_shown_if_ruled_after(size_t seals) {
 TEST(Lineage, ARetentionRuleDoesNotBringBackARowThatItsCorrectionOverruled) {
   EXPECT_EQ(values_shown_if_ruled_after(20), (Values{2, std::nullopt}));
   EXPECT_EQ(values_shown_if_ruled_after(40), Values{std::nullopt});
+}
+
+// A restored plant repeats a write that the old history then corrected, and adds one of its own.
+class ResolvedStretch : public testing::Test {
+ protected:
+  ResolvedStretch() {
+    Chain old(1);
+    old.add_seals(1);
+    Chain restored = old;
+    restored.random.seed(2);
+    old.add({.writes = {{"volts", 1, ValueType::integer, 1}}});
+    old.add({.writes = {{"volts", 1, ValueType::integer, 2}}, .closes_seal = true});
+    restored.add({.writes = {{"volts", 1, ValueType::integer, 1}, {"volts", 2}}});
+    node.offer(old.live);
+    EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
+                                  .lineage = old.lineage(),
+                                  .shared_through = end_of(old.live[1]),
+                                  .doubted_through = restored.last().position}),
+              ok());
+    restored.add_seals(20);
+    node.offer(restored.sealed);
+    world.scheduler.run_for(5s);
+  }
+
+  std::vector<std::string> copies() const {
+    std::vector<std::string> paths = node.span_files();
+    std::erase_if(paths, [](const auto& path) { return path.find("/resolved/") == path.npos; });
+    return paths;
+  }
+
+  void expect_right_answer() const {
+    const Table table = node.table();
+    EXPECT_EQ(table.at({"volts", 1}).bits, 2);
+    EXPECT_TRUE(table.contains({"volts", 2}));
+  }
+
+  World world;
+  Node node{world, "a"};
+};
+
+TEST_F(ResolvedStretch, IsMadeOnceWithoutAReaderAndOutlastsARestart) {
+  const std::vector<std::string> made = copies();
+  ASSERT_EQ(made.size(), 1);
+  node.power_cycle();
+  world.scheduler.run_for(5s);
+  expect_right_answer();
+  EXPECT_EQ(copies(), made);
+}
+
+// As in a store of the first release.
+TEST_F(ResolvedStretch, IsMadeByTheFirstReaderIfItIsMissingEvenOnAFullDisk) {
+  ASSERT_EQ(node.machine.disk.remove(folder_of(copies().at(0))), ok());
+  node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes();
+  node.start();
+  expect_right_answer();
+}
+
+TEST_F(ResolvedStretch, IsMadeAgainOnceAReaderHasFoundItDamaged) {
+  const std::string damaged = copies().at(0);
+  node.machine.disk.flip_bit(damaged, 8 * (kSpanPrefixBytes + 1));
+  const SnapshotPtr snapshot = node.store->snapshot();
+  EXPECT_TRUE(absl::IsDataLoss(read_table(*snapshot, everything(*snapshot)).status()));
+  expect_right_answer();
+  world.scheduler.run_for(3s);
+  ASSERT_EQ(copies().size(), 1);
+  EXPECT_NE(copies()[0], damaged);
 }
 
 }  // namespace

@@ -188,6 +188,14 @@ void History::announce_change() {
   for (const auto& listener : listeners_) context_.runtime.post(lifetime_.guard(listener));
 }
 
+Range History::doubted(size_t era) const {
+  if (!resolved_[era]) return {};
+  const LineageBreak& facts = breaks_[era - 1];
+  const Position earlier_end =
+      std::ranges::max(std::span(breaks_).first(era), {}, &LineageBreak::old_last).old_last;
+  return {facts.shared_through, std::min(facts.doubted_through, earlier_end)};
+}
+
 size_t History::working_era() const {
   size_t era = 0;
   while (ingesters_[era]->era().complete()) ++era;

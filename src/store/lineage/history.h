@@ -29,6 +29,8 @@ class History {
   // Oldest first; there is one more than there are breaks.
   const std::vector<std::unique_ptr<SpanIngester>>& ingesters() const { return ingesters_; }
   const std::vector<LineageBreak>& breaks() const { return breaks_; }
+  // The plant positions that the era's doubted stretch may have. Empty without one.
+  Range doubted(size_t era) const;
   // Null for an era without a doubted stretch.
   const std::shared_ptr<ResolvedSpans>& resolved(size_t era) const { return resolved_[era]; }
   SpanIngester& newest() const { return *ingesters_.back(); }

@@ -8,6 +8,7 @@ namespace {
 
 // Bundles cost a second encoding of every row, so they are made only while someone reads.
 constexpr Duration kBundleAfterRead = 5min;
+constexpr Duration kCompactAfterCopying = 2s;
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kRestAfterTidyFailure = 1min;
 
@@ -75,10 +76,15 @@ void Merger::bundle() {
 
 void Merger::compact() {
   if (!context_.options.compact || context_.compaction_held || !is_free(tidying_)) return;
-  for (const auto& ingester : history_.ingesters()) {
+  // A peer that has some of the inputs would have to fetch their rows again.
+  if (context_.runtime.now() < context_.copied_at + kCompactAfterCopying) return;
+  for (size_t era = 0; era < history_.ingesters().size(); ++era) {
+    const auto& ingester = history_.ingesters()[era];
     // While a chain catches up, the disk has better things to do.
     if (ingester->era().held().file_bytes > 0) continue;
-    std::vector<Stored> spans = plan_compaction(ingester->era(), context_.options);
+    // A doubted stretch would have to be resolved again, and readers would wait for that.
+    std::vector<Stored> spans =
+        plan_compaction(ingester->era(), context_.options, history_.doubted(era));
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
     return run(tidying_, context_.lanes.tidy, *ingester, {std::move(spans)});
   }

@@ -59,7 +59,7 @@ std::vector<Stored> plan_bundle(const Era& era) {
   return {};
 }
 
-std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options) {
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone) {
   const std::optional<Duration> shortest_retention = Retention(options).shortest();
   const uint64_t margin = era.complete() ? 0 : kSealsLeftAlone;
   for (const uint64_t seals : {512, 64, 8}) {
@@ -67,7 +67,7 @@ std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options)
     for (const auto& [last, entry] : era.entries()) {
       const SpanHeader& header = entry.stored.header();
       if (last > era.sealed().position() || header.seals_after + margin > era.sealed().seals) break;
-      if (entry.damaged || !header.closes_seal()) {
+      if (entry.damaged || !header.closes_seal() || entry.stored.range().overlaps(left_alone)) {
         run.clear();
         continue;
       }

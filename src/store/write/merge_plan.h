@@ -13,8 +13,8 @@ std::vector<Stored> plan_seal(const Era& era, Position after);
 // The newest live spans, once there are 16 of them, and again at 256.
 std::vector<Stored> plan_bundle(const Era& era);
 // The files of 8, 64 or 512 seals that begin at a multiple of that count, so that whatever two
-// replicas make nests or is disjoint.
-std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options);
+// replicas make nests or is disjoint. Files that overlap `left_alone` are in no run.
+std::vector<Stored> plan_compaction(const Era& era, const StoreOptions& options, Range left_alone);
 
 // Answers for rows whose write is `age` old.
 class Retention {

@@ -42,6 +42,7 @@ struct StoreContext {
   std::function<void()> changed;
   std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
   bool compaction_held = false;
+  Duration copied_at = Duration::min();  // when a file last went to or came from a peer
   uint64_t evicted_held_spans = 0;
   Status disk_failure;  // of the latest write
 };
