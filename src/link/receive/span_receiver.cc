@@ -300,8 +300,7 @@ void SpanReceiver::tidy(const Manifest* newest) {
   }
   Position window_after = newest != nullptr ? newest->sending_after : Position{};
   // The window only makes a later catch-up shorter, so it gives way to the data itself.
-  const DiskSpace disk = store_.stats().disk;
-  if (!wants_.solving && disk.free_bytes < disk.total_bytes / 20) window_after = sealed_;
+  if (!wants_.solving && is_nearly_full(store_.stats().disk)) window_after = sealed_;
   tidying_ = true;
   run(
       [stale, wants = wants_, window_after](Solver& solver) {

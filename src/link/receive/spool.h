@@ -8,6 +8,11 @@
 
 namespace weir {
 
+// Then nothing that merely saves time may take more of it.
+inline bool is_nearly_full(const DiskSpace& disk) {
+  return disk.free_bytes < std::min(disk.total_bytes / 10, uint64_t{4} << 30);
+}
+
 class Spool {
  public:
   // Of one record's body.

@@ -5,8 +5,6 @@
 namespace weir::office {
 namespace {
 
-// The replicas need the last of the disk more than a queue does.
-constexpr uint64_t kDiskReserveMax = uint64_t{8} << 30;
 constexpr size_t kRecoveredParcelPackets = 8;
 
 // The head of a record in the spool.
@@ -48,7 +46,8 @@ struct PacketQueue::Bytes {
   Status spill(uint64_t number, const Parcel& parcel) {
     WEIR_TRY(environment.fs.make_folder(folder_of(folder)));
     WEIR_ASSIGN(const DiskSpace disk, environment.fs.space(folder_of(folder)));
-    if (disk.free_bytes < std::min(disk.total_bytes / 10, kDiskReserveMax)) {
+    // The replicas need the last of the disk more than a queue does.
+    if (is_nearly_full(disk)) {
       return no_space("its disk is nearly full");
     }
     if (spool.bytes() >= disk_bytes_max) return no_space("its queue has reached office.spool_max");
