@@ -12,3 +12,6 @@ target_link_libraries(link_catch_up weir_link weir_relay weir_fake)
 
 add_executable(exchange_bench exchange_main.cc)
 target_link_libraries(exchange_bench weir_store weir_net)
+
+add_executable(link_overlay overlay_main.cc)
+target_link_libraries(link_overlay weir_link)

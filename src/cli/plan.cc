@@ -19,20 +19,14 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
     fmt::print("  {:<14}{:>10}{:>10}{:>7.1f}%\n", name, rounded(window), rounded(turn),
                percent(rate));
   };
-  const auto stretched = [&](Duration turn) {
-    return from_seconds(to_seconds(turn) * shares.stretch);
-  };
   const uint32_t parity = plan.parity_shards[made.cut.data_shards];
   fmt::print("Files           one every {}, of {:.0f} kB\n", rounded(plan.tick),
              shares.total * to_seconds(plan.tick) / 1e3);
   fmt::print("Parity          {}+{} shards of {} bytes, {:.1f} files apart\n", made.cut.data_shards,
              parity, made.cut.shard_bytes, plan.spacing_files(made.cut.data_shards + parity));
   fmt::print("{:<16}{:>10}{:>10}{:>8}\n", "Carousels", "window", "turn", "link");
-  carousel("hiccup", plan.hiccup.window, made.hiccup_turn, shares.hiccup);
-  if (shares.reboot > 0) {
-    carousel("reboot", plan.reboot.window, stretched(plan.reboot.turn), shares.reboot);
-  }
-  carousel("outage", made.outage_window, stretched(plan.outage.turn), shares.outage);
+  carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
+  carousel("sealed spans", made.window, shares.turn, shares.sealed);
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
   fmt::print("Catch-up        {} after an outage of {} (p95, slowest of {})\n",
@@ -58,7 +52,7 @@ Status print_plan(const Budget& budget, const Workload& workload) {
 
   std::string_view why = "the link is too slow for this much data";
   if (made.keeps_up) {
-    why = made.shares.stretch > 1 || made.catch_up_p95 > budget.catch_up
+    why = made.stretch > 1 || made.catch_up_p95 > budget.catch_up
               ? "catching up takes too long"
               : "permanent gaps are too likely";
   }

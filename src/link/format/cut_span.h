@@ -1,9 +1,9 @@
 // A span on its way out, as the shards that it is cut into.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
-#include <optional>
 
 #include "link/format/diode_file.h"
 #include "span/span.h"
@@ -18,7 +18,8 @@ inline constexpr uint32_t kTermBytes = 56;
 // repeated rather than coded, so each of its pieces is a stripe of its own.
 SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max);
 
-// The loop reads `span` and `shape`, which never change. One lane at a time calls `shard`.
+// The loop reads `span` and `shape`, which never change, and may call `failed` and `keep_parity`.
+// One lane at a time calls `shard`.
 class CutSpan {
  public:
   CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards);
@@ -26,21 +27,31 @@ class CutSpan {
   const SpanPtr& span() const { return span_; }
   const SpanLabel& shape() const { return shape_; }
   uint32_t shards_per_stripe() const { return shape_.data_shards + parity_shards_; }
+  uint64_t parity_bytes() const { return shape_.stripes() * parity_shards_ * shape_.shard_bytes; }
 
-  // The first call reads the whole span, so that no damaged one is ever signed. A stripe's parity
-  // stays in memory from the first of it that is asked for to the last.
+  // No damaged byte is ever given out. The first call verifies the whole span and notes a checksum
+  // of each data shard, which every later read must match. After one failure, all calls fail.
   Result<SharedBytes> shard(uint32_t stripe, uint32_t shard);
+  bool failed() const { return failed_; }
+
+  // A stripe's parity is made all at once. Each shard of it stays in memory until it is asked for,
+  // or for as long as this is set.
+  void keep_parity(bool keep) { keeps_parity_ = keep; }
 
  private:
-  Status check() const;
-  Result<SharedBytes> shard_bytes(uint32_t stripe, uint32_t shard);
-  Result<std::string> read_padded(uint64_t offset, size_t size) const;
+  Status check();
+  Result<SharedBytes> checked_shard(uint32_t stripe, uint32_t shard);
+  Result<SharedBytes> parity_shard(uint32_t stripe, uint32_t shard);
+  Result<std::string> read_data_shards(uint64_t first, uint32_t count) const;
 
   const SpanPtr span_;
   const SpanLabel shape_;
   const uint32_t parity_shards_;
-  std::optional<Status> checked_;
-  std::map<std::pair<uint32_t, uint32_t>, std::string> parity_;
+  Status failure_;
+  std::atomic<bool> failed_ = false;
+  std::atomic<bool> keeps_parity_ = false;
+  std::vector<uint64_t> checksums_;  // of each data shard, without its padding
+  std::map<std::pair<uint32_t, uint32_t>, SharedBytes> parity_;
 };
 
 // A shard that is yet to be read.
@@ -57,10 +68,10 @@ using PacketOrder = std::vector<ShardOrder>;
 
 struct CutPackets {
   std::vector<Packet> packets;
-  std::vector<std::pair<SpanPtr, Status>> failures;
+  std::vector<std::pair<SpanPtr, Status>> failures;  // one for each span
 };
 
-// On a lane. A packet with a shard that cannot be read is left out.
+// On a lane. A shard that cannot be read is left out of its packet.
 CutPackets cut(const std::vector<PacketOrder>& orders);
 // The same, with a plain packet for each shard.
 CutPackets cut(const std::vector<ShardOrder>& orders);

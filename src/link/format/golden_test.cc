@@ -41,8 +41,7 @@ TEST(Golden, DiodeFileOfVersion1Opens) {
 TEST(Golden, NoteOfVersion1Opens) {
   const Cursors cursors = Cursors::decode(golden("sender-note-1.bin")).value();
   EXPECT_EQ(cursors.sent, Position{900});
-  EXPECT_EQ(cursors.outage.next_after, Position{300});
-  EXPECT_EQ(cursors.outage.flying.at(0).shards_sent, 17);
+  EXPECT_EQ(cursors.overlay.joined, Position{900});
   EXPECT_EQ(cursors.clock.pauses.at(0).to, 20s);
   EXPECT_EQ(cursors.needed_after(), Position{10});
 }

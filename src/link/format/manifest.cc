@@ -30,6 +30,12 @@ bool PacketLabel::is_whole_span() const {
   return terms.size() == 1 && terms[0].shard == 0 && size_bytes() == terms[0].span.size_bytes;
 }
 
+Duration KeptBudget::catch_up_after(Duration outage_length) const {
+  const auto covers = [&](const CatchUpStep& step) { return step.outage >= outage_length; };
+  const auto step = std::ranges::find_if(steps, covers);
+  return step == steps.end() ? catch_up : std::min(step->catch_up, catch_up);
+}
+
 bool Manifest::still_sends(Range gap) const {
   const Range older{gap.after, std::min(gap.last, sending_after)};
   return gap.after >= sending_after ||

@@ -76,6 +76,14 @@ struct SealSum {
   bool operator==(const SealSum&) const = default;
 };
 
+// An outage of at most `outage` heals within `catch_up`.
+struct CatchUpStep {
+  Duration outage{};
+  Duration catch_up{};
+
+  bool operator==(const CatchUpStep&) const = default;
+};
+
 // What the sender achieves at the data rate that it sees, on the link that it finds.
 struct KeptBudget {
   double loss = 0;
@@ -87,7 +95,11 @@ struct KeptBudget {
   Duration pick_up{};  // how long files are seen to wait for the diode
   uint64_t link_bytes_per_s = 0;
   uint64_t used_bytes_per_s = 0;
+  std::vector<CatchUpStep> steps;  // shortest first
 
+  // How long after a blind outage of this length the office should be current, if the link loses
+  // no more than planned. Never more than `catch_up`, which also allows for a failover.
+  Duration catch_up_after(Duration outage_length) const;
   bool operator==(const KeptBudget&) const = default;
 };
 

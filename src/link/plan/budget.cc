@@ -13,7 +13,7 @@ const Setting<Duration> kOutage{"budget.outage", "8h", "The longest outage that 
 const Setting<Duration> kCatchUp{"budget.catch_up", "10m",
                                  "How soon after an outage the office is current again."};
 const Setting<double> kMbit{"link.mbit", "1000", "The diode's rate, in Mbit/s."};
-const Setting<double> kShare{"link.share", "0.5", "The share of the link that repeats may fill."};
+const Setting<double> kShare{"link.share", "0.9", "The share of the link that repeats may fill."};
 const Setting<double> kFilesPerHour{"link.files_per_hour", "50000", "How many files are written."};
 const Setting<ByteSize> kFileMax{"link.file_max", "64MiB",
                                  "The largest file that the diode takes."};

@@ -12,7 +12,7 @@ struct Budget {
   Duration catch_up = 10min;
 
   double link_mbit = 1000;
-  double link_share = 0.5;
+  double link_share = 0.9;
   double files_per_hour = 50'000;
   uint64_t file_bytes_max = 64 << 20;
 

@@ -18,23 +18,28 @@ struct Stream {
         live_bytes_per_s(bytes_per_s + kLabelBytes / to_seconds(plan.tick)),
         span_bytes(std::clamp<double>(bytes_per_s * to_seconds(plan.budget.seal_interval()), 1,
                                       Budget::seal_bytes_max)),
-        spans_per_s(bytes_per_s / span_bytes),
-        coded_bytes_per_s(spans_per_s * plan.coded_bytes(span_bytes)) {}
+        spans_per_s(bytes_per_s / span_bytes) {}
+
+  // The mean stretch of live spans that the hiccup carousel has: half a seal, and a first flight.
+  double unflown_s() const { return 0.55 / spans_per_s; }
 
   double bytes_per_s;
   double live_bytes_per_s;
   double span_bytes;
   double spans_per_s;
-  double coded_bytes_per_s;
 };
 
-Shares shares_at(const Plan& plan, const Stream& stream, double stretch) {
-  const auto coded = [&](Duration length) { return stream.coded_bytes_per_s * to_seconds(length); };
-  const double live = stream.live_bytes_per_s;
-  Demand demand{live, live * to_seconds(plan.hiccup.window), coded(plan.reboot.window),
-                coded(plan.outage_window(stretch) - plan.outage_window_start(stretch))};
-  if (plan.reboot.hurries) demand.reboot_bytes += coded(plan.reboot.turn);
-  if (plan.outage.hurries) demand.outage_bytes += coded(plan.outage.turn);
+Shares shares_at(const Plan& plan, const Stream& stream, const SpanLabel& cut, double stretch) {
+  const double stripe_shards = cut.data_shards + plan.parity_shards[cut.data_shards];
+  const double shards_per_s = stream.spans_per_s * cut.stripes() * stripe_shards;
+  const Duration window = plan.window(stretch);
+  const Demand demand{.live_bytes_per_s = stream.live_bytes_per_s,
+                      .hiccup_bytes = stream.live_bytes_per_s * stream.unflown_s(),
+                      .sealed = {.shards = shards_per_s * to_seconds(window),
+                                 .shard_bytes = static_cast<double>(cut.shard_bytes),
+                                 .stripe_shards = stripe_shards,
+                                 .new_shards_per_s = shards_per_s,
+                                 .history = window}};
   return share_out(plan, demand, plan.budget.link_bytes_per_s() * plan.budget.link_share);
 }
 
@@ -51,20 +56,20 @@ double stripe_failure(const Plan& plan, const SpanLabel& cut, int turns) {
 Duration catch_up_p95(const Plan& plan, const Forecast& made, double stripes) {
   int turns = 1;
   while (turns < kTurnsMax && stripes * stripe_failure(plan, made.cut, turns) > 0.05) ++turns;
-  return from_seconds(to_seconds(plan.outage.turn) * made.shares.stretch * turns);
+  return made.steps.back().catch_up + made.shares.turn * (turns - 1);
 }
 
 double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast& made,
                      double stripes_per_s) {
   // After the longest outage, the oldest spans have only the margin left, the next a turn more.
-  const double turn_s = to_seconds(plan.outage.turn) * made.shares.stretch;
-  const Duration margin = made.outage_window - plan.budget.outage;
+  const double turn_s = to_seconds(made.shares.turn);
+  const Duration margin = made.window - plan.budget.outage;
   const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
   const double per_outage = turn_s * stripes_per_s * stripe_failure(plan, made.cut, turns) +
                             plan.losses().long_run(margin / plan.tick);
   const double files_per_year = kSecondsPerYear / to_seconds(plan.tick);
   const double endless_bursts =
-      files_per_year / plan.budget.burst * plan.losses().long_run(made.outage_window / plan.tick);
+      files_per_year / plan.budget.burst * plan.losses().long_run(made.window / plan.tick);
   return workload.substations * (workload.outages_per_year * per_outage + endless_bursts);
 }
 
@@ -83,24 +88,27 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   const Stream stream(plan, workload);
   Forecast made{.cut = cut_of(SpanKind::sealed, stream.span_bytes, plan.sealed_shard_bytes_max)};
   // Slower turns need a longer window, which slows them further.
-  for (double before = 0; made.shares.stretch > before * 1.0001 && made.keeps_up;) {
-    before = made.shares.stretch;
-    made.shares = shares_at(plan, stream, before);
-    made.keeps_up = made.shares.stretch < kStretchMax;
+  for (double before = 0; made.stretch > before * 1.0001 && made.keeps_up;) {
+    before = made.stretch;
+    made.shares = shares_at(plan, stream, made.cut, before);
+    made.stretch = plan.stretch(made.shares.turn);
+    made.keeps_up = made.stretch < kStretchMax;
   }
   made.hiccup_turn =
-      from_seconds(stream.live_bytes_per_s * to_seconds(plan.hiccup.window) / made.shares.hiccup);
-  made.outage_window = plan.outage_window(made.shares.stretch);
+      from_seconds(stream.live_bytes_per_s * stream.unflown_s() / made.shares.hiccup);
+  made.window = plan.window(made.stretch);
+  made.steps = catch_up_steps(plan, made.shares.turn, made.shares.pace, [&](double share) {
+    return from_seconds(to_seconds(made.window) * share);
+  });
 
   const double stripes_per_s = stream.spans_per_s * made.cut.stripes();
   made.catch_up_p95 = catch_up_p95(
       plan, made, workload.substations * stripes_per_s * to_seconds(plan.budget.outage));
   made.gaps_per_year = gaps_per_year(plan, workload, made, stripes_per_s);
-  made.plant_bytes = stream.bytes_per_s * to_seconds(made.outage_window);
-  made.spool_bytes =
-      (made.shares.outage + made.shares.reboot) * to_seconds(plan.spread) + 2 * stream.span_bytes;
+  made.plant_bytes = stream.bytes_per_s * to_seconds(made.window);
+  made.spool_bytes = made.shares.sealed * to_seconds(plan.spread);
   made.office_bytes_per_day = stream.bytes_per_s * 86'400;
-  made.met = made.shares.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
+  made.met = made.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
              made.gaps_per_year <= kGapsPerYearMax;
   return made;
 }

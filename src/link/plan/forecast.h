@@ -21,13 +21,15 @@ struct Forecast {
   Shares shares;
   SpanLabel cut;  // of a sealed span
   Duration hiccup_turn{};
-  Duration outage_window{};
+  double stretch = 1;  // see Plan::stretch
+  Duration window{};
+  std::vector<CatchUpStep> steps;
   Duration catch_up_p95{};          // of the slowest substation
   double gaps_per_year = 0;         // that never heal by themselves, across all substations
   double plant_bytes = 0;           // that the link pins on each plant node
   double spool_bytes = 0;           // of partial spans, on each office replica of each substation
   double office_bytes_per_day = 0;  // of each replica of each substation
-  bool keeps_up = true;             // the outage carousel turns faster than its window grows
+  bool keeps_up = true;             // the overlay turns faster than its window grows
   bool met = true;
 };
 

@@ -8,11 +8,27 @@
 namespace weir {
 namespace {
 
-constexpr Round kReboot{.window = 5min, .turn = 55s};
-constexpr Duration kHiccupTurn = 10s;
+// Live spans wait half a minute for their seal on average, so this costs under three copies.
+constexpr Duration kHiccupTurn = 12s;
+// With more loss than this, single losses next to each other are common enough for a fifth echo.
+constexpr double kFourEchoesLossMax = 0.005;
 
-// 14 chains of 1,500 stripes then all heal in one turn after 98% of 8-hour outages.
-constexpr double kStripeFailureMax = 1e-6;
+// Of the catch-up time. The rest is for installing, for a failover and for a storm.
+constexpr double kTurnShare = 0.78;
+// A young plant turns sooner, as if it had a full window of such data, but only down to this.
+constexpr Duration kYoungTurn = 30s;
+// A still smaller carousel would gain less than the wait for unsealed data.
+constexpr Duration kInnerTurnMin = 6s;
+constexpr int kInnerTurnFilesMin = 4;
+// Six terms a packet at most, and under four on average.
+constexpr uint32_t kDepthMax = 5;
+constexpr double kWaver = 0.02;
+constexpr int kWaverTurns = 8;
+
+// Parity is sized for five times the budget's loss, but for at most this much more. 14 chains of
+// 1,500 stripes then still all heal in one turn after 9 in 10 of 8-hour outages.
+constexpr double kLossSlackMax = 0.008;
+constexpr double kStripeFailureMax = 4e-6;
 constexpr uint32_t kTypicalStripeShards = 36;
 // When the link is short: the most of its capacity that echoes take, and that the hiccup carousel
 // takes to stay quick.
@@ -30,10 +46,12 @@ Duration scaled(Duration length, double factor) {
 // Past the limit, a few more shards in the same few files would buy nothing.
 uint32_t least_parity(const Plan& plan, uint32_t data_shards) {
   const uint32_t limit = std::max(3 * data_shards, 7U);
+  LossModel worse = plan.losses();
+  worse.loss += std::min(4 * worse.loss, kLossSlackMax);
   for (uint32_t parity = 1; parity < limit; ++parity) {
     const uint32_t shards = data_shards + parity;
     const double spacing = plan.spacing_files(shards);
-    if (plan.losses().stripe_failure(shards, parity, spacing) <= kStripeFailureMax ||
+    if (worse.stripe_failure(shards, parity, spacing) <= kStripeFailureMax ||
         (spacing < 1 && parity >= data_shards)) {
       return parity;
     }
@@ -41,12 +59,31 @@ uint32_t least_parity(const Plan& plan, uint32_t data_shards) {
   return limit;
 }
 
+// Of the window, and of its turn, that the carousel at `level` has. Level 0 is the largest.
+double share_of_level(uint32_t level) {
+  return level == 0 ? 1 : std::ldexp(2.0 / kOuterRounds, -static_cast<int>(level));
+}
+
+uint32_t depth_for(const Plan& plan, Duration turn) {
+  const Duration shortest = std::max(std::min(kInnerTurnMin, plan.budget.seal_interval() / 2),
+                                     kInnerTurnFilesMin * plan.tick);
+  uint32_t depth = 0;
+  while (depth < kDepthMax && scaled(turn, share_of_level(depth + 1)) >= shortest) ++depth;
+  return depth;
+}
+
+Duration wanted_turn(const Plan& plan, Duration history) {
+  const double filled = to_seconds(history) / to_seconds(plan.window(1));
+  return std::min(std::max(scaled(plan.turn, filled), kYoungTurn), plan.turn);
+}
+
 }  // namespace
 
 Plan::Plan(const Budget& asked)
     : budget(asked),
       tick(budget.tick()),
-      replan_interval(std::min<Duration>(budget.catch_up / 8, 1s)) {
+      replan_interval(std::min<Duration>(budget.catch_up / 8, 1s)),
+      echoes(kEchoes.size() - (budget.loss <= kFourEchoesLossMax ? 1 : 0)) {
   const auto tick_bytes = static_cast<uint64_t>(budget.link_bytes_per_s() * to_seconds(tick));
   const uint64_t room = budget.file_bytes_max - kManifestBytes;
   live_shard_bytes_max = std::clamp<uint64_t>(std::min(tick_bytes, room / 4), 16 << 10, 1 << 20);
@@ -54,27 +91,23 @@ Plan::Plan(const Budget& asked)
   sealed_shard_bytes_max = std::clamp<uint64_t>(tick_bytes / 32, 1 << 10, 256 << 10);
   file_bytes_max = std::min(room, 2 * (tick_bytes + live_shard_bytes_max));
 
-  // The rest of the catch-up time is for installing and for a failover. Even
-  // the oldest span of the longest outage gets two turns.
+  // Even the oldest span of the longest outage gets two turns.
   const Duration catch_up = budget.catch_up;
-  outage.window = outage_window(1);
-  outage.turn = std::min({catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2),
-                          (outage.window - budget.outage) / 2});
-  if (outage.turn > 2 * kReboot.turn) {
-    reboot = {std::min(kReboot.window, outage.window), kReboot.turn, true};
-  }
-  hiccup.turn = std::min(kHiccupTurn, outage.turn / 2);
-  hiccup.window = budget.seal_interval() + 2 * hiccup.turn;
+  turn_max = std::min({catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2),
+                       (window(1) - budget.outage) / 2});
+  turn = std::min(scaled(catch_up, kTurnShare), turn_max);
+  settling = std::min<Duration>(turn / 16, 2s);
+  hiccup_turn = std::min(kHiccupTurn, turn / 2);
 
-  spread = std::min(scaled(tick, losses().forgetting_files() * kTypicalStripeShards), outage.turn);
-  outage.hurries = outage_window_start(1) == Duration{};
+  spread = std::min(scaled(tick, 2 * losses().forgetting_files() * kTypicalStripeShards), turn);
   for (uint32_t data_shards = 1; data_shards <= kDataShardsMax; ++data_shards) {
     parity_shards[data_shards] = least_parity(*this, data_shards);
+    stripe_shards_max = std::max(stripe_shards_max, data_shards + parity_shards[data_shards]);
   }
 }
 
 double Plan::spacing_files(uint32_t shards) const {
-  return std::min(losses().forgetting_files(), to_seconds(spread) / to_seconds(tick) / shards);
+  return to_seconds(spread) / to_seconds(tick) / shards;
 }
 
 uint64_t Plan::coded_bytes(uint64_t span_bytes) const {
@@ -83,52 +116,88 @@ uint64_t Plan::coded_bytes(uint64_t span_bytes) const {
          (cut.shard_bytes + kLabelBytes);
 }
 
+double Plan::stretch(Duration kept_turn) const {
+  return std::max(1.0, to_seconds(kept_turn) / to_seconds(turn_max));
+}
+
 Duration Plan::catch_up(double stretch) const { return scaled(budget.catch_up, stretch); }
 
-Duration Plan::outage_window(double stretch) const {
+Duration Plan::window(double stretch) const {
   // A span's age is that of its newest row, and is looked at now and then. The margin keeps even
   // its oldest row from leaving later than the outage plus two catch-ups.
   const Duration margin = budget.seal_interval() + replan_interval + 3 * tick;
   return budget.outage + 2 * catch_up(stretch) - std::min(margin, budget.catch_up / 2);
 }
 
-Duration Plan::outage_window_start(double stretch) const {
-  // A spread early, so that a span's first flight there ends within a turn of its last one here.
-  return std::max(reboot.window - scaled(reboot.turn, stretch) - spread, Duration{});
+Duration SealedPace::time_for(uint64_t cost_bytes) const {
+  return from_seconds(std::max(1 / packets_per_s, static_cast<double>(cost_bytes) / bytes_per_s_max));
 }
 
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
-  const auto rate = [](double bytes, Duration turn) {
-    return bytes > 0 ? bytes / to_seconds(turn) : 0;
-  };
+  const SealedDemand& sealed = demand.sealed;
+  const Duration turn = wanted_turn(plan, sealed.history);
+  // A first flight has every other packet, and should be over in half a seal interval.
+  const double packets_per_s =
+      std::max({sealed.shards / to_seconds(turn) + sealed.new_shards_per_s,
+                4 * sealed.unflown_shards / to_seconds(plan.budget.seal_interval()), 1e-3});
+  const double packet_bytes = sealed.shard_bytes + kLabelBytes + 2 * kTermBytes;
   Shares shares{.echo = capacity_bytes_per_s * kEchoShare,
-                .hiccup = rate(demand.hiccup_bytes, plan.hiccup.turn),
-                .reboot = rate(demand.reboot_bytes, plan.reboot.turn),
-                .outage = rate(demand.outage_bytes, plan.outage.turn)};
+                .hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn),
+                .sealed = packets_per_s * packet_bytes};
+
   const double live = std::max(demand.live_bytes_per_s, 1.0);
-  shares.echoes = static_cast<size_t>(std::clamp<double>(shares.echo / live, 1, kEchoes.size()));
+  shares.echoes = static_cast<size_t>(std::clamp<double>(shares.echo / live, 1, plan.echoes));
   double urgent = live + std::min(live * shares.echoes, shares.echo);
   const auto left = [&] {
-    return std::max(capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin);
+    return std::max({capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin, 1.0});
   };
-  const double sealed = shares.reboot + shares.outage;
-  // Slower than this, the hiccup carousel would miss spans altogether.
+  // The hiccup carousel slows down with the overlay, but its turn at most doubles.
   const double hiccup_floor = std::min(shares.hiccup / 2, capacity_bytes_per_s * kHiccupShare);
-  shares.hiccup =
-      std::max(shares.hiccup / std::max(1.0, (shares.hiccup + sealed) / left()), hiccup_floor);
+  shares.hiccup = std::max(shares.hiccup / std::max(1.0, (shares.hiccup + shares.sealed) / left()),
+                           hiccup_floor);
   urgent += shares.hiccup;
-  shares.stretch = std::max(1.0, sealed / left());
-  shares.reboot /= shares.stretch;
-  shares.outage /= shares.stretch;
+  shares.sealed = std::min(shares.sealed, left());
+  shares.total = urgent + shares.sealed;
 
-  // While the history is short, the outage carousel turns sooner at little cost.
-  const double spare = std::max(left() - sealed, 0.0);
-  shares.outage = std::clamp(shares.reboot, shares.outage, shares.outage + spare);
-  if (shares.reboot > 0) {
-    shares.outage = std::min(shares.outage, rate(demand.outage_bytes, plan.reboot.turn));
-  }
-  shares.total = urgent + shares.reboot + shares.outage;
+  shares.sealed_packets_per_s = shares.sealed / packet_bytes;
+  const double repeats_per_s = std::max(shares.sealed_packets_per_s - sealed.new_shards_per_s,
+                                        shares.sealed_packets_per_s / 2);
+  shares.turn = shares.sealed < left() ? turn : scaled(1s, sealed.shards / repeats_per_s);
+  shares.pace = {.packets_per_s = packets_per_s,
+                 .bytes_per_s_max = left(),
+                 .depth = depth_for(plan, shares.turn),
+                 .stripes_in_flight = repeats_per_s * to_seconds(plan.spread) / sealed.stripe_shards,
+ .growth = std::min(sealed.new_shards_per_s / repeats_per_s, 0.25)};
   return shares;
+}
+
+SealedPace wavering(const Plan& plan, SealedPace pace, Duration log_time) {
+  const bool slow = log_time / (kWaverTurns * plan.turn) % 2 == 1;
+  pace.packets_per_s *= slow ? 1 - kWaver : 1 + kWaver;
+  pace.bytes_per_s_max *= slow ? 1 - 2 * kWaver : 1;
+  return pace;
+}
+
+std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const SealedPace& pace,
+                                        const std::function<Duration(double)>& age_of_youngest) {
+  // An outage's last spans may have to wait for an innermost pass to begin, and its live spans
+  // for a second turn of the hiccup carousel.
+  const uint32_t depth = pace.depth;
+  const Duration innermost = depth > 0 ? scaled(turn, share_of_level(depth)) : Duration{};
+  const Duration kept = plan.catch_up(plan.stretch(turn));
+  std::vector<CatchUpStep> steps;
+  for (uint32_t level = depth + 1; level-- > 0;) {
+    const double share = share_of_level(level);
+    const Duration pass = scaled(turn, share * (1 + kWaver + (level == 0 ? 0 : 2 * pace.growth))) + innermost + plan.settling;
+    const Duration catch_up = std::min(std::max(pass, 2 * plan.hiccup_turn), kept);
+    const Duration reach = age_of_youngest(share / (1 + 2 * pace.growth)) -
+                           kOuterRounds * plan.budget.seal_interval() - catch_up;
+    const Duration outage = level == 0 ? plan.budget.outage : std::min(reach, plan.budget.outage);
+    if (outage <= (steps.empty() ? Duration{} : steps.back().outage)) continue;
+    if (!steps.empty() && steps.back().catch_up == catch_up) steps.pop_back();
+    steps.push_back({outage, catch_up});
+  }
+  return steps;
 }
 
 }  // namespace weir

@@ -34,22 +34,21 @@ TEST(LossModel, AgreesWithDrawnLosses) {
 }
 
 TEST(Plan, DefaultBudgetIsMetOnAQuarterOfTheLink) {
-  const Plan plan((Budget()));
-  EXPECT_EQ(plan.parity_shards[32], 4);
-  EXPECT_EQ(plan.outage.turn, 9min);
-  EXPECT_TRUE(forecast(plan, {}).met);
-  EXPECT_LE(link_share({}, {}), 0.25);
+  const Workload usual{.bytes_per_sample = 2.35};
+  EXPECT_TRUE(forecast(Plan(Budget()), usual).met);
+  EXPECT_LE(link_share({}, usual), 0.24);
 }
 
-TEST(Plan, IncompressibleDataStretchesTheTurnsOrNeedsMostOfTheLink) {
+TEST(Plan, FortyGigabytesMeetTheDefaultBudgetButNotOnHalfTheLink) {
   const Workload noisy{.bytes_per_sample = 9.3};
-  const Forecast on_half = forecast(Plan(Budget()), noisy);
+  EXPECT_TRUE(forecast(Plan(Budget()), noisy).met);
+  const Budget half{.link_share = 0.5};
+  const Forecast on_half = forecast(Plan(half), noisy);
   EXPECT_FALSE(on_half.met);
   EXPECT_LE(on_half.catch_up_p95, 20min);
-  EXPECT_GT(on_half.outage_window, 8h + 2 * 18min);
-  EXPECT_NEAR(link_share({}, noisy), 0.5, 0.001);
-  EXPECT_TRUE(forecast(Plan(Budget{.link_share = 0.95}), noisy).met);
-  EXPECT_THAT(remedies({}, noisy), testing::SizeIs(4));
+  EXPECT_GT(on_half.window, 8h + 2 * on_half.shares.turn);
+  EXPECT_NEAR(link_share(half, noisy), 0.5, 0.001);
+  EXPECT_THAT(remedies(half, noisy), testing::SizeIs(4));
 }
 
 TEST(Plan, MoreLossBuysMoreParity) {

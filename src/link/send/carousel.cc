@@ -9,36 +9,8 @@ constexpr size_t kFlyingSpansMax = 256;
 
 }  // namespace
 
-Carousel::Carousel(const Store& store, const Plan& plan, const Round& round,
-                   const CarouselCursor& cursor)
-    : store_(store),
-      plan_(plan),
-      endless_(true),
-      spread_(std::min(plan.spread, round.turn)),
-      cursor_(cursor.next_after),
-      window_{{}, store.sealed().position} {
-  for (const auto& [last, shards_sent] : cursor.flying) {
-    if (SpanPtr span = span_after(last - 1)) admit(std::move(span), shards_sent);
-  }
-  if (round.hurries) hurried_ = store.sealed().position;
-}
-
-Carousel::Carousel(const Store& store, const Plan& plan, Range range)
-    : store_(store), plan_(plan), spread_(plan.spread), cursor_(range.after), window_(range) {}
-
-void Carousel::set_window(Range window) {
-  window_ = window;
-  std::erase_if(flights_, [&](const Flight& flight) {
-    if (flight.span->shape().range.last > window.after) return false;
-    land(flight);
-    return true;
-  });
-  // Only the newest: after a stall, the others are the backlog's.
-  if (hurried_ && window.last > std::max(*hurried_, window.after)) {
-    hurry(window.last);
-    hurried_ = window.last;
-  }
-}
+Carousel::Carousel(const Store& store, const Plan& plan, Range range, uint64_t seed)
+    : store_(store), plan_(plan), seed_(seed), cursor_(range.after), window_(range) {}
 
 void Carousel::hurry(Position last) {
   for (SpanPtr& span : store_.spans_after(last - 1, 1)) {
@@ -50,7 +22,7 @@ void Carousel::hurry(Position last) {
 void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
 std::optional<ShardOrder> Carousel::next() {
-  const double reach_bytes = bytes_per_s_ * to_seconds(spread_) / 2;
+  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 4;
   while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
   }
   if (flights_.empty()) {
@@ -71,20 +43,6 @@ std::optional<ShardOrder> Carousel::next() {
   return order;
 }
 
-CarouselCursor Carousel::cursor() const {
-  std::map<const CutSpan*, uint32_t> shards_left;
-  for (const Flight& flight : flights_) {
-    uint32_t& most = shards_left[flight.span.get()];
-    most = std::max(most, flight.shards_left);
-  }
-  CarouselCursor cursor{.next_after = cursor_};
-  for (const Flying& flying : flying_) {
-    const uint32_t sent = flying.span->shards_per_stripe() - shards_left[flying.span];
-    cursor.flying.push_back({flying.span->shape().range.last, static_cast<uint8_t>(sent)});
-  }
-  return cursor;
-}
-
 Position Carousel::resume_after() const {
   Position after = cursor_;
   // A hurried span flies among older ones.
@@ -103,32 +61,29 @@ SpanPtr Carousel::span_after(Position position) const {
 bool Carousel::admit_in_turn() {
   if (flying_.size() >= kFlyingSpansMax) return false;
   SpanPtr span = span_after(cursor_);
-  if (!span && endless_) span = span_after({});
   if (!span) return false;
   cursor_ = span->header().last.position;
   admit(std::move(span));
   return true;
 }
 
-void Carousel::admit(SpanPtr span, uint32_t shards_sent) {
+void Carousel::admit(SpanPtr span) {
   const Range range = range_of(span->header());
   const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
   const auto cut_span = std::make_shared<CutSpan>(std::move(span), shard_bytes_max,
                                                   plan_.parity_shards[shape.data_shards]);
   const uint32_t shards = cut_span->shards_per_stripe();
-  if (shards_sent >= shards) return;  // noted under a budget with more parity
   for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
     // Stripes begin at different shards, so that few at a time have their parity in memory.
-    const uint32_t first = checksum(wire::encode(range), stripe) % shape.data_shards;
-    flights_.push_back({cut_span, stripe, (first + shards_sent) % shards, shards - shards_sent});
-    bytes_to_go_ += (shards - shards_sent) * ShardOrder{cut_span}.cost_bytes();
+    const uint32_t first = checksum(wire::encode(range), seed_ + stripe) % shape.data_shards;
+    flights_.push_back({cut_span, stripe, first, shards});
+    bytes_to_go_ += shards * ShardOrder{cut_span}.cost_bytes();
   }
   flying_.push_back({cut_span.get(), shape.stripes()});
 }
 
 void Carousel::land(const Flight& flight) {
-  bytes_to_go_ -= flight.shards_left * ShardOrder{flight.span}.cost_bytes();
   const auto span = std::ranges::find(flying_, flight.span.get(), &Flying::span);
   if (--span->stripes == 0) flying_.erase(span);
 }

@@ -1,8 +1,9 @@
-// Sends the sealed spans of a window at a steady rate, oldest first, over and over or just once.
+// Sends the sealed spans of a range once, plain, oldest first and at a steady rate: a backlog, or
+// one pass of a resend.
 //
 // Many stripes are in flight, and take turns to send one shard, which puts the shards of each many
-// files apart. A span joins whenever the bytes still to go fall below half a spread's worth. So
-// the stripes are at all stages at once, and each shard comes round exactly one turn later.
+// files apart. A span joins whenever the bytes still to go fall below a set amount, so the stripes
+// are at all stages at once.
 #pragma once
 
 #include <deque>
@@ -10,20 +11,17 @@
 #include "link/format/cut_span.h"
 #include "link/plan/credit.h"
 #include "link/plan/plan.h"
-#include "link/send/cursors.h"
 #include "store/store.h"
 
 namespace weir {
 
 class Carousel {
  public:
-  // Endless, with the turn of `round`. Goes on from `cursor`, in mid-flight.
-  Carousel(const Store& store, const Plan& plan, const Round& round, const CarouselCursor& cursor);
-  // One pass over the spans that end in `range`.
-  Carousel(const Store& store, const Plan& plan, Range range);
+  // The spans that end in `range`. Passes with different `seed`s put other shards in the same
+  // files, so a diode that loses files at regular intervals does not lose the same shards again.
+  Carousel(const Store& store, const Plan& plan, Range range, uint64_t seed);
 
-  // The spans that end in `window`. Those that it has left behind are abandoned in mid-flight.
-  void set_window(Range window);
+  void extend_to(Position last) { window_.last = last; }
   // Sends the sealed span that ends at `last` now, out of turn, whether or not it is in the window.
   void hurry(Position last);
   Range window() const { return window_; }
@@ -35,10 +33,9 @@ class Carousel {
   // Empty if there is nothing to send, which forfeits the credit.
   std::optional<ShardOrder> next();
 
-  CarouselCursor cursor() const;
-  // Of one pass: all up to here has left.
+  // All up to here has left.
   Position resume_after() const;
-  // Of one pass: whether all has left.
+  // Whether all has left.
   bool finished() const { return flights_.empty() && !span_after(cursor_); }
 
  private:
@@ -55,15 +52,13 @@ class Carousel {
 
   SpanPtr span_after(Position position) const;
   bool admit_in_turn();
-  void admit(SpanPtr span, uint32_t shards_sent = 0);
+  void admit(SpanPtr span);
   void land(const Flight& flight);
 
   const Store& store_;
   const Plan& plan_;
-  bool endless_ = false;
-  Duration spread_;
+  uint64_t seed_;
   Position cursor_;
-  std::optional<Position> hurried_;  // the newest span that needs no flight out of turn
   Range window_;
   double bytes_per_s_ = 0;
   Credit credit_;

@@ -7,8 +7,33 @@
 namespace weir {
 namespace {
 
-constexpr char kCursorsVersion = 1;
+constexpr char kCursorsVersion = 2;
 constexpr size_t kPausesMax = 16;
+
+// Version 1 had two plain carousels.
+struct CursorsV1 {
+  struct Carousel {
+    Position next_after;
+    std::vector<std::pair<Position, uint8_t>> flying;
+  };
+  Duration noted_at{};
+  Position sent;
+  Position window_after;
+  Carousel reboot;
+  Carousel outage;
+  SendingClock clock;
+  std::vector<Range> resends;
+};
+
+Result<Cursors> decode_v1(std::string_view bytes) {
+  WEIR_ASSIGN(CursorsV1 old, wire::decode<CursorsV1>(bytes));
+  return Cursors{.noted_at = old.noted_at,
+                 .sent = old.sent,
+                 .window_after = old.window_after,
+                 .overlay = {.joined = old.sent},
+                 .clock = std::move(old.clock),
+                 .resends = std::move(old.resends)};
+}
 
 }  // namespace
 
@@ -41,8 +66,8 @@ Duration SendingClock::wind_back(Duration now, Duration window) {
 std::string Cursors::encode() const { return kCursorsVersion + wire::encode(*this); }
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {
-  if (!bytes.starts_with(kCursorsVersion))
-    return too_new("the sender's note is of another version");
+  if (bytes.starts_with('\1')) return decode_v1(bytes.substr(1));
+  if (!bytes.starts_with(kCursorsVersion)) return too_new("the sender's note is of a later version");
   return wire::decode<Cursors>(bytes.substr(1));
 }
 

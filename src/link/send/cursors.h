@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "link/send/overlay.h"
 #include "store/common/holdings.h"
 
 namespace weir {
@@ -24,25 +25,16 @@ struct SendingClock {
   Duration wind_back(Duration now, Duration window);
 };
 
-struct CarouselCursor {
-  struct Flying {
-    Position last;            // names the span
-    uint8_t shards_sent = 0;  // of each of its stripes, at least
-  };
-  Position next_after;  // the span that joins next
-  std::vector<Flying> flying;
-};
-
 struct Cursors {
   Duration noted_at{};    // log time
   Position sent;          // all up to here has left at least once
-  Position window_after;  // all up to here has left the outage window
-  CarouselCursor reboot;
-  CarouselCursor outage;
+  Position window_after;  // all up to here has left the window
+  Overlay::Cursor overlay;
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
 
   std::string encode() const;
+  // Also takes version 1, after which the overlay begins a new turn.
   static Result<Cursors> decode(std::string_view bytes);
 
   // The link needs no span up to here.

@@ -17,15 +17,14 @@ void LiveFeed::add(SpanPtr span, bool sent) {
   }
 }
 
-void LiveFeed::expire(Position sealed, Duration log_time) {
+void LiveFeed::expire(Position flown, Position sealed) {
   uint64_t sealed_bytes = 0;
   for (const ShardOrder& order : carousel_) {
     if (order.span->shape().range.last <= sealed) sealed_bytes += order.cost_bytes();
   }
   while (sealed_bytes > 0) {
     const ShardOrder& oldest = carousel_.front();
-    const Duration age = log_time - oldest.span->span()->header().last.log_time;
-    if (age <= plan_.hiccup.window && sealed_bytes <= kSealedBytesMax) break;
+    if (oldest.span->shape().range.last > flown && sealed_bytes <= kSealedBytesMax) break;
     sealed_bytes -= oldest.cost_bytes();
     carousel_bytes_ -= oldest.cost_bytes();
     carousel_.pop_front();
@@ -36,13 +35,13 @@ void LiveFeed::expire(Position sealed, Duration log_time) {
 void LiveFeed::earn(const Shares& shares, Duration elapsed) {
   echoes_ = shares.echoes;
   echo_credit_.earn(shares.echo, elapsed, 4 * plan_.tick);
-  carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup.turn / 2, 2 * plan_.tick));
+  carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup_turn / 2, 2 * plan_.tick));
 }
 
 std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
   std::vector<ShardOrder> orders;
   const auto repeat = [&](const ShardOrder& order, Credit& credit) {
-    if (!credit.any() || !room.take(order.cost_bytes())) return false;
+    if (!link.any() || !credit.any() || !room.take(order.cost_bytes())) return false;
     credit.spend(order.cost_bytes());
     link.spend(order.cost_bytes());
     orders.push_back(order);
@@ -58,14 +57,14 @@ std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
 
   for (const uint32_t age : std::span(kEchoes).first(echoes_)) {
     // Few files an hour and a tiny budget may make the last echoes too old to send.
-    if (age >= earlier_files_.size() || age * plan_.tick > plan_.outage.window) continue;
+    if (age >= earlier_files_.size() || age * plan_.tick > plan_.window(1)) continue;
     for (const ShardOrder& order : earlier_files_[age]) repeat(order, echo_credit_);
   }
   if (earlier_files_.size() > std::ranges::max(kEchoes)) earlier_files_.pop_back();
 
   for (size_t left = carousel_.size(); left > 0; --left, ++cursor_) {
     if (cursor_ >= carousel_.size()) cursor_ = 0;
-    if (!link.any() || !repeat(carousel_[cursor_], carousel_credit_)) break;
+    if (!repeat(carousel_[cursor_], carousel_credit_)) break;
   }
   for (const ShardOrder& order : earlier_files_.front()) {
     carousel_.push_back(order);

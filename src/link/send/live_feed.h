@@ -36,12 +36,12 @@ class LiveFeed {
 
   // In order of position. One that was `sent` before only joins the carousel.
   void add(SpanPtr span, bool sent);
-  // Lets go of spans up to `sealed` that are older than the window, or more than memory should
-  // hold.
-  void expire(Position sealed, Duration log_time);
+  // Lets go of the spans whose sealed span has `flown`, and of more up to `sealed` if memory should
+  // not hold them.
+  void expire(Position flown, Position sealed);
 
   void earn(const Shares& shares, Duration elapsed);
-  // The packets for the next file. All use up `link` credit, but only the carousel waits for it.
+  // The packets for the next file. Only first sendings may overdraw the `link` credit.
   std::vector<ShardOrder> fill(FileRoom& room, Credit& link);
 
   // Where the oldest span begins that has not been in a file yet.
@@ -55,7 +55,7 @@ class LiveFeed {
   std::deque<std::vector<ShardOrder>> earlier_files_;  // their first sendings, newest first
   std::deque<ShardOrder> carousel_;
   size_t cursor_ = 0;
-  size_t echoes_ = kEchoes.size();
+  size_t echoes_ = plan_.echoes;
   uint64_t unsent_bytes_ = 0;
   uint64_t carousel_bytes_ = 0;
   Credit echo_credit_;

@@ -5,7 +5,9 @@
 namespace weir {
 namespace {
 
-uint64_t cost_bytes(const Packet& packet) { return packet.bytes->size() + kLabelBytes; }
+uint64_t cost_bytes(const Packet& packet) {
+  return packet.bytes->size() + kLabelBytes + (packet.label.terms.size() - 1) * kTermBytes;
+}
 
 }  // namespace
 
@@ -44,7 +46,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
 
 void Loader::prefetch() {
   if (prefetching_ || ready_bytes_ >= plan_.file_bytes_max) return;
-  std::vector<ShardOrder> orders = schedule_.order_sealed(plan_.file_bytes_max - ready_bytes_);
+  std::vector<PacketOrder> orders = schedule_.order_sealed(plan_.file_bytes_max - ready_bytes_);
   if (orders.empty()) return;
   prefetching_ = true;
   runtime_.offload(

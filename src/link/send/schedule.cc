@@ -1,6 +1,7 @@
 #include "link/send/schedule.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace weir {
 namespace {
@@ -20,7 +21,13 @@ constexpr int kInstalments = 16;
 constexpr size_t kResendPasses = 2;
 constexpr Duration kResendPassMin = 4s;
 constexpr size_t kResendsMax = 8;
-constexpr double kResendLinkShare = 0.9;
+constexpr double kResendShareMax = 0.9;
+constexpr double kResendShareMin = 0.25;
+
+// The overlay counts as slower than planned only if it sends less than this of what is due. So
+// that a few packets prove nothing, this many are added to both sums.
+constexpr double kPaceTolerated = 0.9;
+constexpr double kPacketsToJudge = 500;
 
 }  // namespace
 
@@ -28,8 +35,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
     : store_(store),
       plan_(plan),
       live_(plan),
-      reboot_(store, plan, plan.reboot, cursors.reboot),
-      outage_(store, plan, plan.outage, cursors.outage),
+      overlay_(plan, cursors.overlay),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       window_after_(std::min(cursors.window_after, taken_)),
@@ -55,9 +61,9 @@ void Schedule::take_new_spans() {
       new_live_bytes_ += span->size_bytes() + kLabelBytes;
       live_.add(std::move(span), false);
     } else if (backlog_) {
-      backlog_->set_window({backlog_->window().after, range.last});
+      backlog_->extend_to(range.last);
     } else {
-      backlog_.emplace(store_, plan_, range);
+      backlog_.emplace(store_, plan_, range, now_.count());
       backlog_->set_rate(plan_.budget.link_bytes_per_s());
     }
   }
@@ -65,11 +71,18 @@ void Schedule::take_new_spans() {
 
 void Schedule::advance(Duration log_time, bool flowing, double capacity_bytes_per_s) {
   const Duration before = std::exchange(now_, std::max(now_, log_time));
-  tend_backlog();
+  const Position sealed_before = std::exchange(sealed_, store_.sealed().position);
+  tend_backlog(sealed_before);
   // A long step means that this process was not running.
   const bool missed_ticks = now_ - before > std::max<Duration>(4 * plan_.tick, 1s);
-  if (!flowing || backlog_ || missed_ticks) clock_.pause(before, now_);
-  if (now_ - replanned_at_ >= plan_.replan_interval) replan(capacity_bytes_per_s);
+  if (!flowing || backlog_ || missed_ticks) {
+    clock_.pause(before, now_);
+  } else {
+    packets_due_ += shares_.sealed_packets_per_s * to_seconds(now_ - before);
+  }
+  if (now_ - replanned_at_ >= plan_.replan_interval || sealed_ > sealed_before) {
+    replan(capacity_bytes_per_s);
+  }
   if (backlog_) backlog_->earn(now_ - before);
 }
 
@@ -79,11 +92,12 @@ void Schedule::earn_next_file(Duration since_last) {
   unearned_ -= earned;
   if (backlog_) return live_.earn({.echoes = kEchoesInBacklog, .echo = shares_.echo}, earned);
   live_.earn(shares_, earned);
-  for (Carousel* carousel : turning()) carousel->earn(earned);
+  overlay_.logic().earn(earned);
+  if (resend_) resend_->earn(earned);
 }
 
-void Schedule::tend_backlog() {
-  const Position sealed_before = std::exchange(sealed_, store_.sealed().position);
+void Schedule::tend_backlog(Position sealed_before) {
+  if (backlog_) overlay_.logic().count_as_flown(sealed_);
   if (backlog_ && backlog_->finished()) backlog_.reset();
   // The office holds live spans in memory until their sealed span comes, and has only so much.
   if (backlog_ && sealed_ > std::max(sealed_before, backlog_->window().last) && sealed_ <= taken_) {
@@ -92,47 +106,54 @@ void Schedule::tend_backlog() {
 }
 
 void Schedule::replan(double capacity_bytes_per_s) {
-  const double elapsed_s = to_seconds(now_ - std::exchange(replanned_at_, now_));
-  const double weight = std::min(elapsed_s / to_seconds(plan_.hiccup.turn), 1.0);
-  if (elapsed_s > 0) {
-    live_bytes_per_s_ += weight * (new_live_bytes_ / elapsed_s - live_bytes_per_s_);
+  const Duration elapsed = now_ - std::exchange(replanned_at_, now_);
+  const double weight = std::min(to_seconds(elapsed) / to_seconds(plan_.hiccup_turn), 1.0);
+  if (weight > 0) {
+    live_bytes_per_s_ += weight * (new_live_bytes_ / to_seconds(elapsed) - live_bytes_per_s_);
+    new_live_bytes_ = 0;
   }
-  new_live_bytes_ = 0;
-  live_.expire(store_.sealed().position, now_);
+  move_window();
+  Overlay& overlay = overlay_.logic();
+  live_.expire(overlay.flown(), store_.sealed().position);
 
-  const Duration outage_from = clock_.wind_back(now_, plan_.outage_window(shares_.stretch));
-  const Duration outage_to = now_ - plan_.outage_window_start(shares_.stretch);
-  const Position sent_once = sent();
-  Demand demand{live_bytes_per_s_, static_cast<double>(live_.carousel_bytes())};
-  Range reboot{window_after_, store_.sealed().position};
-  Position outage_last;
-  for (const SpanPtr& span : store_.spans_after(window_after_)) {
-    const Boundary& last = span->header().last;
-    if (span->header().kind == SpanKind::live) break;
-    if (last.log_time < outage_from && last.position <= sent_once) {
-      reboot.after = window_after_ = last.position;
-      continue;
-    }
-    const auto cost = static_cast<double>(plan_.coded_bytes(span->size_bytes()));
-    const Duration age = now_ - last.log_time;
-    if (last.log_time <= outage_to) {
-      outage_last = last.position;
-      demand.outage_bytes += cost * plan_.outage.sendings(age);
-    }
-    if (age < plan_.reboot.window) {
-      demand.reboot_bytes += cost * plan_.reboot.sendings(age);
-    } else {
-      reboot.after = last.position;
-    }
-  }
-
+  // The hiccup carousel fills and empties with each seal. It keeps a steady rate, so files do too.
+  const auto hiccup_bytes = static_cast<double>(live_.carousel_bytes());
+  hiccup_bytes_ += (hiccup_bytes - hiccup_bytes_) *
+                   std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
+  const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
+                      overlay.demand(now_)};
   const double allowed = plan_.budget.link_bytes_per_s() * plan_.budget.link_share;
   shares_ = share_out(plan_, demand, std::min(allowed, capacity_bytes_per_s));
-  reboot_.set_window(reboot);
-  reboot_.set_rate(shares_.reboot);
-  outage_.set_window({window_after_, outage_last});
-  outage_.set_rate(shares_.outage);
+  overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
+  kept_turn_ = measured_turn(elapsed);
+  steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace,
+                          [&](double share) { return overlay.age_of_youngest(share); });
   plan_resend(capacity_bytes_per_s);
+}
+
+void Schedule::move_window() {
+  const Duration oldest = clock_.wind_back(now_, plan_.window(stretch()));
+  const Position sent_once = sent();
+  std::vector<SpanPtr> window;
+  for (SpanPtr& span : store_.spans_after(window_after_)) {
+    const Boundary& last = span->header().last;
+    if (span->header().kind == SpanKind::live) break;
+    if (last.log_time < oldest && last.position <= sent_once) window_after_ = last.position;
+    window.push_back(std::move(span));
+  }
+  overlay_.take(window, now_);
+  overlay_.expire(std::max(window_after_, store_.floor().position));
+}
+
+// A slow disk or a busy outbox may let fewer packets out than the shares allow.
+Duration Schedule::measured_turn(Duration elapsed) {
+  const double sent = (packets_sent_ + kPacketsToJudge) / (packets_due_ + kPacketsToJudge);
+  const double memory_s = std::max(to_seconds(shares_.turn) / 4,
+                                   4 * kPacketsToJudge / shares_.sealed_packets_per_s);
+  const double fading = std::exp(-to_seconds(elapsed) / memory_s);
+  packets_due_ *= fading;
+  packets_sent_ *= fading;
+  return sent < kPaceTolerated ? from_seconds(to_seconds(shares_.turn) / sent) : shares_.turn;
 }
 
 void Schedule::plan_resend(double capacity_bytes_per_s) {
@@ -141,33 +162,34 @@ void Schedule::plan_resend(double capacity_bytes_per_s) {
     resends_.erase(resends_.begin());
   }
   if (resends_.empty()) return;
-  if (!resend_) resend_.emplace(store_, plan_, resends_.front());
+  if (!resend_) resend_.emplace(store_, plan_, resends_.front(), now_.count());
   double bytes = 0;
   for (const SpanPtr& span : store_.spans_after(resend_->window().after)) {
     if (span->header().last.position > resend_->window().last) break;
     bytes += plan_.coded_bytes(span->size_bytes());
   }
-  const double spare = std::max(capacity_bytes_per_s * kResendLinkShare - shares_.total,
-                                capacity_bytes_per_s * (1 - kResendLinkShare));
+  const double spare = std::max(capacity_bytes_per_s * kResendShareMax - shares_.total,
+                                capacity_bytes_per_s * kResendShareMin);
   resend_->set_rate(std::min(spare, bytes / to_seconds(kResendPassMin)));
 }
 
-std::vector<Carousel*> Schedule::turning() {
-  if (backlog_) return {&*backlog_};
-  if (resend_) return {&reboot_, &outage_, &*resend_};
-  return {&reboot_, &outage_};
-}
-
-std::vector<ShardOrder> Schedule::order_sealed(uint64_t bytes_max) {
-  const std::vector<Carousel*> carousels = turning();
-  std::vector<ShardOrder> orders;
+std::vector<PacketOrder> Schedule::order_sealed(uint64_t bytes_max) {
+  std::optional<Carousel>& plain = backlog_ ? backlog_ : resend_;
+  std::vector<PacketOrder> orders;
   for (uint64_t bytes = 0; bytes < bytes_max;) {
-    Carousel* next = std::ranges::max(carousels, {}, &Carousel::owed_s);
-    if (next->owed_s() <= 0) break;
-    if (std::optional<ShardOrder> order = next->next()) {
-      bytes += order->cost_bytes();
-      orders.push_back(*std::move(order));
+    const double overlay_owed_s = backlog_ ? 0 : overlay_.logic().owed_s();
+    PacketOrder order;
+    if (plain && plain->owed_s() > std::max(overlay_owed_s, 0.0)) {
+      if (std::optional<ShardOrder> shard = plain->next()) order = {*std::move(shard)};
+    } else if (overlay_owed_s > 0) {
+      order = overlay_.next();
+      packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
+    } else {
+      break;
     }
+    if (order.empty()) continue;
+    bytes += std::ranges::max(order, {}, &ShardOrder::cost_bytes).cost_bytes();
+    orders.push_back(std::move(order));
   }
   return orders;
 }
@@ -199,8 +221,7 @@ Cursors Schedule::cursors() const {
   Cursors cursors{.noted_at = now_,
                   .sent = sent(),
                   .window_after = window_after_,
-                  .reboot = reboot_.cursor(),
-                  .outage = outage_.cursor(),
+                  .overlay = overlay_.logic().cursor(),
                   .clock = clock_,
                   .resends = resends_};
   if (resend_) cursors.resends.front().after = resend_->resume_after();

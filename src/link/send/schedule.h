@@ -5,6 +5,7 @@
 #include "link/send/carousel.h"
 #include "link/send/cursors.h"
 #include "link/send/live_feed.h"
+#include "link/send/sealed_feed.h"
 
 namespace weir {
 
@@ -23,8 +24,8 @@ class Schedule {
 
   // The live packets of the next file.
   std::vector<ShardOrder> fill_live(FileRoom& room, Credit& link) { return live_.fill(room, link); }
-  // The sealed shards that are due, up to about `bytes_max`.
-  std::vector<ShardOrder> order_sealed(uint64_t bytes_max);
+  // The sealed packets that are due, up to about `bytes_max`.
+  std::vector<PacketOrder> order_sealed(uint64_t bytes_max);
 
   // `refused` if too many wait already.
   Status resend(Range range);
@@ -32,21 +33,23 @@ class Schedule {
   // Whether sealed spans are leaving for the first time, which they do at the full link rate.
   bool has_backlog() const { return backlog_.has_value(); }
   uint64_t unsent_bytes() const;
-  const Shares& shares() const { return shares_; }
+  // How many times longer than the budget a catch-up would take, at the rate that packets leave.
+  double stretch() const { return plan_.stretch(kept_turn_); }
+  const std::vector<CatchUpStep>& steps() const { return steps_; }
   Cursors cursors() const;
 
  private:
   void replan(double capacity_bytes_per_s);
-  void tend_backlog();
+  void tend_backlog(Position sealed_before);
   void plan_resend(double capacity_bytes_per_s);
   Position sent() const;
-  std::vector<Carousel*> turning();
+  void move_window();
+  Duration measured_turn(Duration elapsed);
 
   const Store& store_;
   const Plan& plan_;
   LiveFeed live_;
-  Carousel reboot_;
-  Carousel outage_;
+  SealedFeed overlay_;
   std::optional<Carousel> backlog_;
   std::optional<Carousel> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
@@ -59,7 +62,13 @@ class Schedule {
   uint64_t new_live_bytes_ = 0;  // since then
   Duration unearned_{};          // time that has passed, and that no file has had the repeats of
   double live_bytes_per_s_ = 0;
+  double hiccup_bytes_ = 0;  // the mean of late
   Shares shares_;
+  // Fading sums of the overlay's packets: those that its pace asked for, and those that it sent.
+  double packets_due_ = 0;
+  double packets_sent_ = 0;
+  Duration kept_turn_{};
+  std::vector<CatchUpStep> steps_;
 };
 
 }  // namespace weir

@@ -92,7 +92,7 @@ void Sender::State::tick_leading() {
   send_owed_file();  // the last tick's, if its span is late
   dispatcher.survey();
   loader->advance(host.log_time(), dispatcher);
-  if (loader->schedule().shares().stretch <= kStretchTolerated) {
+  if (loader->schedule().stretch() <= kStretchTolerated) {
     stretched_since.reset();
   } else if (!stretched_since) {
     stretched_since = now;
@@ -168,12 +168,13 @@ KeptBudget Sender::State::kept_budget() const {
   return {.loss = plan.budget.loss,
           .burst = plan.budget.burst,
           .outage = plan.budget.outage,
-          .catch_up = plan.catch_up(loader ? loader->schedule().shares().stretch : 1),
+          .catch_up = plan.catch_up(loader ? loader->schedule().stretch() : 1),
           .catch_up_wanted = plan.budget.catch_up,
           .tick = plan.tick,
           .pick_up = gauge.pick_up(),
           .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
-          .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s())};
+          .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s()),
+          .steps = loader ? loader->schedule().steps() : std::vector<CatchUpStep>{}};
 }
 
 PlantHealth Sender::State::health() const {
@@ -236,7 +237,7 @@ void Sender::restore(std::string_view cursors) {
 }
 
 std::string Sender::note_of_all_sent(const Boundary& head) {
-  return Cursors{.noted_at = head.log_time, .sent = head.position}.encode();
+  return Cursors{.noted_at = head.log_time, .sent = head.position, .overlay = {.joined = head.position}}.encode();
 }
 
 void Sender::lead() {

@@ -1,0 +1,166 @@
+// One blind outage of one chain, with the real planner and overlay but only the names of shards.
+// A run takes milliseconds, so thousands of phases can be tried. Live spans count only as load on
+// the link, and the office takes no time.
+#pragma once
+
+#include <random>
+
+#include "link/format/cut_span.h"
+#include "link/plan/forecast.h"
+#include "link/send/overlay.h"
+#include "link/test_solver.h"
+
+namespace weir::test_link {
+
+// Times count from the end of the outage.
+struct Outage {
+  Duration length{};
+  Budget budget;
+  double loss = budget.loss;
+  double bytes_per_s = 150'000 * 2.35;
+  Duration history = 2 * budget.outage;
+  // Of the usual size, for the span that is sealed at a time.
+  std::function<double(Duration)> traffic = [](Duration) { return 1; };
+  // Whether the link is down again at a time.
+  std::function<bool(Duration)> down = [](Duration) { return false; };
+  Duration failover_every = Duration::max();
+  // RIVAL
+  double rival_top_share = 0;
+  Duration rival_young{};
+};
+
+struct Healing {
+  std::optional<Duration> catch_up;  // empty if the chain halted
+  Duration promised{};               // by the sender's steps, as the outage ended
+  double link_share = 0;
+  double terms_per_packet = 0;
+  double unsolved_bytes_max = 0;
+};
+
+class OutageRun {
+ public:
+  OutageRun(const Outage& outage, uint64_t seed) : outage_(outage), random_(seed) {}
+
+  Healing heal() {
+    const Forecast usual = forecast(plan_, {outage_.bytes_per_s, 1});
+    const Duration start = -from_seconds(to_seconds(usual.shares.turn) * (0.25 + unit()));
+    shares_ = usual.shares;
+    next_seal_ = -outage_.history - from_seconds(to_seconds(seal_interval_) * unit());
+    led_since_ = now_ = start;
+    seal();
+    overlay_->count_as_flown(Position{spans_.size()});
+    for (uint64_t tick = 0; now_ < Duration{} || !current(); now_ += plan_.tick, ++tick) {
+      if (now_ >= Duration{} && solver_.whole_spans() < expired_) return healing_;
+      if (seal() || tick % kFilesPerPlan == 0) replan();
+      if (now_ - led_since_ > outage_.failover_every) fail_over();
+      send_file();
+    }
+    healing_.catch_up = now_;
+    healing_.terms_per_packet = terms_ / packets_;
+    healing_.unsolved_bytes_max = 1.0 * solver_.unsolved_max * plan_.sealed_shard_bytes_max;
+    return healing_;
+  }
+
+ private:
+  static constexpr uint64_t kFilesPerPlan = 28;
+
+  double unit() { return static_cast<double>(random_() >> 11) * 0x1p-53; }
+
+  // Spans that were sealed later are whole at the office as live ones.
+  bool current() { return solver_.whole_spans() >= sealed_in_outage_; }
+
+  bool seal() {
+    const size_t before = spans_.size();
+    for (; next_seal_ <= now_; next_seal_ += seal_interval_) {
+      double bytes = outage_.bytes_per_s * to_seconds(seal_interval_) * outage_.traffic(next_seal_);
+      for (bytes *= 0.98 + 0.04 * unit(); bytes >= 1; bytes -= spans_.back().size_bytes) {
+        const uint64_t size = std::min<uint64_t>(bytes, Budget::seal_bytes_max);
+        spans_.push_back({Position{spans_.size() + 1}, spans_.size(), epoch_ + next_seal_, size});
+        overlay_->add(spans_.back());
+        if (top_) top_->add(spans_.back());
+        const SpanLabel cut = cut_of(SpanKind::sealed, size, plan_.sealed_shard_bytes_max);
+        solver_.add_span(cut.stripes(), cut.data_shards, plan_.parity_shards[cut.data_shards],
+                         next_seal_ < -outage_.length);
+        if (next_seal_ <= Duration{} || outage_.down(next_seal_)) sealed_in_outage_ = spans_.size();
+      }
+    }
+    return spans_.size() > before;
+  }
+
+  void replan() {
+    const Duration now = epoch_ + now_;
+    const Duration oldest = now - plan_.window(plan_.stretch(shares_.turn));
+    while (expired_ < spans_.size() && spans_[expired_].sealed_at < oldest) ++expired_;
+    overlay_->expire(Position{expired_});
+    if (top_) top_->expire(Position{expired_});
+    const double live = outage_.bytes_per_s * std::min(outage_.traffic(now_), 10.0);
+    const Duration unflown = seal_interval_ * 11 / 20;
+    shares_ = share_out(plan_, {live, live * to_seconds(unflown), (top_ ? top_ : overlay_)->demand(now)},
+                        plan_.budget.link_bytes_per_s() * plan_.budget.link_share);
+    SealedPace pace = wavering(plan_, shares_.pace, now);
+    if (top_) {
+      size_t young = expired_;
+      while (young < spans_.size() && spans_[young].sealed_at < now - outage_.rival_young) ++young;
+      overlay_->expire(Position{young});
+      SealedPace top = pace;
+      const auto scale = [](SealedPace& p, double f) { p.packets_per_s *= f, p.bytes_per_s_max *= f, p.stripes_in_flight *= f; };
+      scale(top, outage_.rival_top_share), scale(pace, 1 - outage_.rival_top_share);
+      top.depth = 0;
+      pace.depth = std::min<uint32_t>(pace.depth, 3);
+      top_->count_as_flown(Position{spans_.size()});
+      top_->set_pace(top, now);
+    }
+    overlay_->set_pace(pace, now);
+    if (now_ > Duration{} || now_ < -3s) return;
+    const KeptBudget kept{
+        .catch_up = plan_.catch_up(plan_.stretch(shares_.turn)),
+        .steps = catch_up_steps(plan_, shares_.turn, shares_.pace,
+                                [&](double share) { return overlay_->age_of_youngest(share); })};
+    healing_.promised = kept.catch_up_after(outage_.length);
+    healing_.link_share = shares_.total / plan_.budget.link_bytes_per_s();
+  }
+
+  // A new leader goes on from the cursor, after a second without one.
+  void fail_over() {
+    overlay_.emplace(plan_, overlay_->cursor());
+    for (size_t span = expired_; span < spans_.size(); ++span) overlay_->add(spans_[span]);
+    led_since_ = now_ += 1s;
+    replan();
+  }
+
+  void send_file() {
+    const double burst = plan_.budget.burst;
+    losing_ = losing_ ? unit() > 1 / burst : unit() < outage_.loss / burst / (1 - outage_.loss);
+    const bool heard = now_ >= Duration{} && !losing_ && !outage_.down(now_);
+    for (auto* one : {&overlay_, &top_}) {
+      if (!*one) continue;
+      for ((*one)->earn(plan_.tick); (*one)->owed_s() > 0; ++packets_) {
+        const std::vector<ShardName> terms = (*one)->next();
+        terms_ += static_cast<double>(terms.size());
+        if (heard) solver_.take(terms);
+      }
+    }
+  }
+
+  const Outage outage_;
+  const Plan plan_{outage_.budget};
+  const Duration seal_interval_ = outage_.budget.seal_interval();
+  std::mt19937_64 random_;
+  const Duration epoch_ = from_seconds(1e7 * (1 + unit()));  // the log time as the outage ends
+  std::optional<Overlay> overlay_{std::in_place, plan_, Overlay::Cursor{}};
+  std::optional<Overlay> top_ = outage_.rival_top_share > 0 ? overlay_ : std::nullopt;
+  std::vector<Overlay::Sealed> spans_;
+  uint64_t expired_ = 0;
+  uint64_t sealed_in_outage_ = 0;
+  Shares shares_;
+  Solver solver_;
+  Duration now_{};
+  Duration next_seal_{};
+  Duration led_since_{};
+  bool losing_ = false;
+  double packets_ = 0;
+  double terms_ = 0;
+  Healing healing_;
+};
+
+}  // namespace weir::test_link
