@@ -135,8 +135,9 @@ def test_a_leader_that_cannot_write_its_outbox_hands_over(cluster):
 
 
 def test_plan_says_what_to_change_and_the_change_works():
-    assert "32+4" in weir("plan").stdout
-    noisy = ["plan", "--bytes-per-sample", 9.3]
+    assert "Each of 6 office nodes, with up to 3 diodes and 7 replicas" in weir("plan").stdout
+    weir("plan", "--bytes-per-sample", 9.3)
+    noisy = ["plan", "--bytes-per-sample", 9.3, "--set", "link.share=0.5"]
     advice = weir(*noisy, check=False)
     assert advice.returncode == 1
     changes = advice.stderr.rpartition(": ")[2].strip().split(", ")

@@ -1,7 +1,9 @@
 #include <fmt/ranges.h>
 
+#include <cmath>
+
 #include "cli/command.h"
-#include "link/plan/forecast.h"
+#include "link/plan/sizing.h"
 
 namespace weir {
 namespace {
@@ -9,6 +11,11 @@ namespace {
 std::string rounded(Duration length) {
   if (length < 10s) return format_duration(std::chrono::round<std::chrono::milliseconds>(length));
   return format_duration(std::chrono::round<std::chrono::seconds>(length));
+}
+
+std::string rounded_down(Duration length) {
+  if (length < 10min) return rounded(length);
+  return format_duration(std::chrono::floor<std::chrono::minutes>(length));
 }
 
 void print_forecast(const Plan& plan, const Workload& workload, const Forecast& made) {
@@ -29,25 +36,66 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   carousel("sealed spans", made.window, shares.turn, shares.sealed);
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
-  fmt::print("Catch-up        {} after an outage of {} (p95, slowest of {})\n",
-             rounded(made.catch_up_p95), rounded(budget.outage), workload.substations);
-  fmt::print("Permanent gaps  {:.1g} a year, with {} such outages of each link\n",
-             made.gaps_per_year, workload.outages_per_year);
-  fmt::print("Plant disk      {:.3g} GB a node for the link, at least\n", made.plant_bytes / 1e9);
-  fmt::print(
-      "Office disk     {:.3g} GB a day and {:.3g} GB while catching up, for each replica of "
-      "each substation\n",
-      made.office_bytes_per_day / 1e9, made.spool_bytes / 1e9);
+  fmt::print("Catch-up        for the slowest of {}, after a blind outage of up to\n",
+             workload.substations);
+  for (const CatchUpStep& step : made.steps) {
+    const bool longest = step == made.steps.back();
+    fmt::print("  {:>24}{:>10}\n", rounded_down(step.outage),
+               rounded(longest ? made.catch_up_p95 : step.catch_up));
+  }
+  fmt::print("Permanent gaps  {:.1g} a year, with {} outages of {} on each link\n",
+             made.gaps_per_year, workload.outages_per_year, rounded(budget.outage));
 }
 
-Status print_plan(const Budget& budget, const Workload& workload) {
-  for (const double number : {workload.samples_per_s, workload.bytes_per_sample,
-                              workload.substations, workload.outages_per_year}) {
+// To three digits.
+std::string amount(double bytes) {
+  size_t unit = 0;
+  constexpr std::array kUnits = {"B", "kB", "MB", "GB", "TB", "PB", "EB"};
+  for (; bytes >= 999.5 && unit + 1 < kUnits.size(); ++unit) bytes /= 1000;
+  return fmt::format("{:.3g} {}", bytes, kUnits[unit]);
+}
+
+std::string mbit(double bytes_per_s) {
+  return fmt::format("{:.0f} Mbit/s", std::ceil(bytes_per_s * 8e-6));
+}
+
+void print_sizing(const Sizing& sizing, const Fleet& fleet) {
+  const auto& [plant, office, office_bytes_per_year, office_from_diodes] = sizing;
+  fmt::print("\nEach plant node, keeping {:g} days\n", fleet.plant_days);
+  fmt::print("  disk          {}\n", amount(plant.disk));
+  fmt::print("  memory        {}\n", amount(plant.memory));
+  fmt::print("  network       {} from collectors, {} to its peers, {} to the diode\n",
+             mbit(plant.from_collectors), mbit(plant.to_peers), mbit(plant.to_diode));
+  fmt::print("  outbox        {} a day, so keep it in memory and not on flash\n",
+             amount(plant.to_diode * 86'400));
+  fmt::print("Each of {:g} office nodes, with up to {:g} diodes and {:g} replicas, keeping {:g}y\n",
+             fleet.office_nodes, office.diodes, office.replicas, fleet.office_years);
+  fmt::print("  disk          {}, of which {} for the link\n", amount(office.disk),
+             amount(office.disk_for_link));
+  fmt::print("  memory        {}, with {:g} cores\n", amount(office.memory), office.cores);
+  fmt::print("  network       {} from diodes, all day\n", mbit(office.from_diodes));
+  fmt::print("  catching up   {} in and {} out; up to {}/s written; {} more memory saves reads\n",
+             mbit(office.catch_up_in), mbit(office.catch_up_out), amount(office.catch_up_writes),
+             amount(office.page_cache));
+  fmt::print("The office      {} a year with its copies, and {} from all diodes\n",
+             amount(office_bytes_per_year), mbit(office_from_diodes));
+}
+
+Status print_plan(const Budget& budget, const Workload& workload, const Fleet& fleet) {
+  for (const double number :
+       {workload.samples_per_s, workload.bytes_per_sample, workload.substations,
+        workload.outages_per_year, fleet.office_years, fleet.plant_days}) {
     if (!(number >= 0.001 && number <= 1e9)) return invalid("numbers must be from 0.001 to 1e9");
+  }
+  if (!(fleet.office_nodes >= 1 && fleet.office_nodes == std::floor(fleet.office_nodes))) {
+    return invalid("--office-nodes must be a whole number, 1 or more");
   }
   const Plan plan(budget);
   const Forecast made = forecast(plan, workload);
-  if (made.keeps_up) print_forecast(plan, workload, made);
+  if (made.keeps_up) {
+    print_forecast(plan, workload, made);
+    print_sizing(size_machines(workload, made, fleet), fleet);
+  }
   if (made.met) return ok();
 
   std::string_view why = "the link is too slow for this much data";
@@ -70,14 +118,18 @@ Action declare(Arguments& arguments) {
   auto count = arguments.option<double>("--substations", "In the fleet", usual.substations);
   auto outages = arguments.option<double>("--outages", "A year, of each link and of full length",
                                           usual.outages_per_year);
+  const Fleet norm;
+  auto nodes = arguments.option<double>("--office-nodes", "In the office", norm.office_nodes);
+  auto years = arguments.option<double>("--years", "Of data at the office", norm.office_years);
+  auto days = arguments.option<double>("--plant-days", "Of data at a plant", norm.plant_days);
   return [=]() -> Status {
     WEIR_ASSIGN(const Settings loaded, settings());
     WEIR_ASSIGN(const Budget budget, Budget::from(loaded));
-    return print_plan(budget, {*rate, *size, *count, *outages});
+    return print_plan(budget, {*rate, *size, *count, *outages}, {*nodes, *years, *days});
   };
 }
 
-const Command kPlan("plan", "Show what a budget costs and keeps, and what to change", declare);
+const Command kPlan("plan", "Show what a budget costs and keeps, and size the machines", declare);
 
 }  // namespace
 }  // namespace weir

@@ -7,14 +7,13 @@
 namespace weir {
 namespace {
 
-constexpr double kSecondsPerYear = 365.25 * 86'400;
 constexpr double kStretchMax = 1e4;
 constexpr int kTurnsMax = 50;
 
 // A steady stream of equal sealed spans.
 struct Stream {
   Stream(const Plan& plan, const Workload& workload)
-      : bytes_per_s(workload.samples_per_s * workload.bytes_per_sample),
+      : bytes_per_s(workload.bytes_per_s()),
         live_bytes_per_s(bytes_per_s + kLabelBytes / to_seconds(plan.tick)),
         span_bytes(std::clamp<double>(bytes_per_s * to_seconds(plan.budget.seal_interval()), 1,
                                       Budget::seal_bytes_max)),
@@ -105,9 +104,7 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   made.catch_up_p95 = catch_up_p95(
       plan, made, workload.substations * stripes_per_s * to_seconds(plan.budget.outage));
   made.gaps_per_year = gaps_per_year(plan, workload, made, stripes_per_s);
-  made.plant_bytes = stream.bytes_per_s * to_seconds(made.window);
-  made.spool_bytes = made.shares.sealed * to_seconds(plan.spread);
-  made.office_bytes_per_day = stream.bytes_per_s * 86'400;
+  made.window_bytes = stream.bytes_per_s * to_seconds(made.window);
   made.met = made.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
              made.gaps_per_year <= kGapsPerYearMax;
   return made;

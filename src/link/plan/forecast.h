@@ -13,8 +13,11 @@ struct Workload {
   double bytes_per_sample = 2.5;
   double substations = 14;
   double outages_per_year = 12;  // of each link, each as long as the budget allows
+
+  double bytes_per_s() const { return samples_per_s * bytes_per_sample; }
 };
 
+inline constexpr double kSecondsPerYear = 365.25 * 86'400;
 inline constexpr double kGapsPerYearMax = 1e-6;
 
 struct Forecast {
@@ -26,9 +29,7 @@ struct Forecast {
   std::vector<CatchUpStep> steps;
   Duration catch_up_p95{};          // of the slowest substation
   double gaps_per_year = 0;         // that never heal by themselves, across all substations
-  double plant_bytes = 0;           // that the link pins on each plant node
-  double spool_bytes = 0;           // of partial spans, on each office replica of each substation
-  double office_bytes_per_day = 0;  // of each replica of each substation
+  double window_bytes = 0;
   bool keeps_up = true;             // the overlay turns faster than its window grows
   bool met = true;
 };

@@ -22,6 +22,8 @@ constexpr Duration kInnerTurnMin = 6s;
 constexpr int kInnerTurnFilesMin = 4;
 // Six terms a packet at most, and under four on average.
 constexpr uint32_t kDepthMax = 5;
+constexpr double kStormAbove = 1.5;
+constexpr double kStormCopies = 3;
 constexpr double kWaver = 0.02;
 constexpr int kWaverTurns = 8;
 
@@ -136,9 +138,12 @@ Duration SealedPace::time_for(uint64_t cost_bytes) const {
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
   const SealedDemand& sealed = demand.sealed;
   const Duration turn = wanted_turn(plan, sealed.history);
+  // A storm lengthens every pass that is under way, by more than it lengthens the window.
+  const double usual_per_s = sealed.shards / std::max(to_seconds(sealed.history), 1.0);
+  const double storm_per_s = std::max(sealed.new_shards_per_s - kStormAbove * usual_per_s, 0.0);
   // A first flight has every other packet, and should be over in half a seal interval.
   const double packets_per_s =
-      std::max({sealed.shards / to_seconds(turn) + sealed.new_shards_per_s,
+      std::max({sealed.shards / to_seconds(turn) + sealed.new_shards_per_s + kStormCopies * storm_per_s,
                 4 * sealed.unflown_shards / to_seconds(plan.budget.seal_interval()), 1e-3});
   const double packet_bytes = sealed.shard_bytes + kLabelBytes + 2 * kTermBytes;
   Shares shares{.echo = capacity_bytes_per_s * kEchoShare,

@@ -6,6 +6,11 @@
 #include "link/format/cut_span.h"
 
 namespace weir {
+namespace {
+
+constexpr double kSealsRemembered = 4;
+
+}  // namespace
 
 Overlay::Overlay(const Plan& plan, const Cursor& cursor)
     : plan_(plan),
@@ -46,6 +51,7 @@ void Overlay::join(const Entry& entry) {
 
 SealedDemand Overlay::demand(Duration now) const {
   SealedDemand demand;
+  const double memory_s = kSealsRemembered * to_seconds(plan_.budget.seal_interval());
   double bytes = 0;
   double stripes = 0;
   for (const Entry& entry : spans_) {
@@ -55,9 +61,9 @@ SealedDemand Overlay::demand(Duration now) const {
     bytes += shards * entry.cut.shard_bytes;
     demand.shard_bytes += shards * entry.cut.shard_bytes * entry.cut.shard_bytes;
     if (entry.span.last > flown_) demand.unflown_shards += shards;
-    if (now - entry.span.sealed_at < plan_.turn) {
-      demand.new_shards_per_s += shards / to_seconds(plan_.turn);
-    }
+    // Recent seals count for more, and a steady rate comes out as itself.
+    const double age = to_seconds(now - entry.span.sealed_at) / memory_s;
+    demand.new_shards_per_s += shards * std::exp(-std::max(age, 0.0)) / memory_s;
   }
   if (spans_.empty()) return demand;
   demand.shard_bytes /= bytes;
