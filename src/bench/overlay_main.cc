@@ -103,7 +103,7 @@ void flapping(const Budget& budget, size_t chains) {
   const double turn_s = to_seconds(Plan(budget).turn);
   for (const Duration length : {25min, 240min, 480min}) {
     for (const double part : {0.1, 0.25}) {
-      for (const auto& [shortest, longest] : {std::pair{0.01, 0.1}, {0.1, 0.9}, {0.9, 1.1}}) {
+      for (const auto& [shortest, longest] : {std::pair{0.01, 0.1}, {0.064, 1.28}, {0.9, 1.1}}) {
         const std::string name = fmt::format("{}, {:g}% of {:.0f} to {:.0f} s", format_duration(length),
                                              100 * part, shortest * turn_s, longest * turn_s);
         report(name, chains, [&, shortest = shortest, longest = longest](double draw) {

@@ -50,7 +50,7 @@ class OutageRun {
     seal();
     overlay_->count_as_flown(Position{spans_.size()});
     for (uint64_t tick = 0; now_ < Duration{} || !current(); now_ += plan_.tick, ++tick) {
-      if (now_ >= Duration{} && solver_.whole_spans() < expired_) return healing_;
+      if (now_ >= Duration{} && halted()) return healing_;
       if (seal() || tick % kFilesPerPlan == 0) replan();
       if (now_ - led_since_ > outage_.failover_every) fail_over();
       send_file();
@@ -68,6 +68,13 @@ class OutageRun {
 
   // Spans that were sealed later are whole at the office as live ones.
   bool current() { return solver_.whole_spans() >= sealed_in_outage_; }
+
+  // Packets that wait unsolved may still give a span for some turns after it has left the window.
+  bool halted() {
+    const uint64_t gap = solver_.whole_spans();
+    if (gap >= expired_) return false;
+    return spans_[expired_ - 1].sealed_at - spans_[gap].sealed_at > 8 * shares_.turn;
+  }
 
   bool seal() {
     const size_t before = spans_.size();
