@@ -46,14 +46,12 @@ Duration scaled(Duration length, double factor) {
 }
 
 // Past the limit, a few more shards in the same few files would buy nothing.
-uint32_t least_parity(const Plan& plan, uint32_t data_shards) {
+uint32_t least_parity(const Plan& plan, const LossModel& losses, uint32_t data_shards) {
   const uint32_t limit = std::max(3 * data_shards, 7U);
-  LossModel worse = plan.losses();
-  worse.loss += std::min(4 * worse.loss, kLossSlackMax);
   for (uint32_t parity = 1; parity < limit; ++parity) {
     const uint32_t shards = data_shards + parity;
     const double spacing = plan.spacing_files(shards);
-    if (worse.stripe_failure(shards, parity, spacing) <= kStripeFailureMax ||
+    if (losses.stripe_failure(shards, parity, spacing) <= kStripeFailureMax ||
         (spacing < 1 && parity >= data_shards)) {
       return parity;
     }
@@ -102,8 +100,10 @@ Plan::Plan(const Budget& asked)
   hiccup_turn = std::min(kHiccupTurn, turn / 2);
 
   spread = std::min(scaled(tick, 2 * losses().forgetting_files() * kTypicalStripeShards), turn);
+  const LossModel worse{budget.loss + std::min(4 * budget.loss, kLossSlackMax), budget.burst};
   for (uint32_t data_shards = 1; data_shards <= kDataShardsMax; ++data_shards) {
-    parity_shards[data_shards] = least_parity(*this, data_shards);
+    parity_shards[data_shards] = least_parity(*this, worse, data_shards);
+    one_pass_parity_shards[data_shards] = least_parity(*this, losses(), data_shards);
     stripe_shards_max = std::max(stripe_shards_max, data_shards + parity_shards[data_shards]);
   }
 }
@@ -114,7 +114,7 @@ double Plan::spacing_files(uint32_t shards) const {
 
 uint64_t Plan::coded_bytes(uint64_t span_bytes) const {
   const SpanLabel cut = cut_of(SpanKind::sealed, span_bytes, sealed_shard_bytes_max);
-  return cut.stripes() * (cut.data_shards + parity_shards[cut.data_shards]) *
+  return cut.stripes() * (cut.data_shards + one_pass_parity_shards[cut.data_shards]) *
          (cut.shard_bytes + kLabelBytes);
 }
 

@@ -42,7 +42,10 @@ struct Plan {
 
   // The shards of a stripe are spread over this long, where a pass lasts long enough.
   Duration spread;
-  std::array<uint32_t, kDataShardsMax + 1> parity_shards{};  // by the count of data shards
+  // By the count of data shards. The overlay's allows for more loss than the budget's. A backlog or
+  // a resend is mended by what follows it, and has no such slack.
+  std::array<uint32_t, kDataShardsMax + 1> parity_shards{};
+  std::array<uint32_t, kDataShardsMax + 1> one_pass_parity_shards{};
   uint32_t stripe_shards_max = 0;
 
   LossModel losses() const { return {budget.loss, budget.burst}; }
@@ -50,7 +53,7 @@ struct Plan {
   double spacing_files(uint32_t shards) const;
   // How much of a delay by a slow disk or a busy outbox is made up for, so that a turn holds.
   Duration arrears_max() const { return std::max(spread / 8, 2 * tick); }
-  // What one sending of a sealed span costs, with parity and labels.
+  // What a sealed span costs in a backlog or a resend, with parity and labels.
   uint64_t coded_bytes(uint64_t span_bytes) const;
 
   // How many times longer than the budget a catch-up takes with this turn; at least 1.

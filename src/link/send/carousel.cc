@@ -22,7 +22,7 @@ void Carousel::hurry(Position last) {
 void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
 std::optional<ShardOrder> Carousel::next() {
-  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 4;
+  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 2;
   while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
   }
   if (flights_.empty()) {
@@ -72,7 +72,7 @@ void Carousel::admit(SpanPtr span) {
   const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
   const auto cut_span = std::make_shared<CutSpan>(std::move(span), shard_bytes_max,
-                                                  plan_.parity_shards[shape.data_shards]);
+                                                  plan_.one_pass_parity_shards[shape.data_shards]);
   const uint32_t shards = cut_span->shards_per_stripe();
   for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
     // Stripes begin at different shards, so that few at a time have their parity in memory.

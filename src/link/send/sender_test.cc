@@ -251,7 +251,9 @@ TEST(Sender, SlowerLinkThanConfiguredKeepsLiveLagAndSaysThatCatchUpStretches) {
 }
 
 TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
-  Link link(13, kSmall, kSmallBytesPerS);
+  Budget half = kSmall;
+  half.link_share = 0.5;
+  Link link(13, half, kSmallBytesPerS);
   link.share_history(25min);
   link.plant.start_sender();
   link.plant.bytes_per_s *= 10;
