@@ -2,6 +2,9 @@
 // names of shards (link/test_outage.h).
 //
 //     link_overlay table|troubles|flapping CHAINS [KEY=VALUE]...
+//
+// With RIVAL=SHARE,MINUTES in the environment, a plain carousel has that share, and an overlay of
+// the last minutes the rest.
 #include <future>
 
 #include "link/test_outage.h"

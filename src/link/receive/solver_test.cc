@@ -30,7 +30,8 @@ class SolverTest : public testing::Test {
 
   // By stripe, then shard.
   static Shards shards_of(const SpanPtr& span, uint32_t parity = kParity) {
-    const auto cut_span = std::make_shared<CutSpan>(span, 256, parity);
+    const uint32_t shard_bytes = std::min<uint64_t>((span->size_bytes() + 31) / 32, 256);
+    const auto cut_span = std::make_shared<CutSpan>(span, shard_bytes, parity);
     Shards shards;
     for (uint32_t stripe = 0; stripe < cut_span->shape().stripes(); ++stripe) {
       for (uint32_t shard = 0; shard < cut_span->shards_per_stripe(); ++shard) {

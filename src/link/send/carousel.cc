@@ -22,7 +22,7 @@ void Carousel::hurry(Position last) {
 void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
 std::optional<ShardOrder> Carousel::next() {
-  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 2;
+  const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 4;
   while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
   }
   if (flights_.empty()) {
