@@ -419,11 +419,18 @@ TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
     return name && name->range.last > shown;
   };
   fake::Disk& disk = world.machine("o1").disk;
-  const auto lone_files = [&] {
-    return std::ranges::count_if(disk.image(), is_lone, &fake::Disk::Image::value_type::first);
+  // By what they cover, since a compaction may just be removing the files that it has merged.
+  const auto lone_positions = [&] {
+    std::set<uint64_t> covered;
+    for (const auto& [path, bytes] : disk.image()) {
+      if (!is_lone(path)) continue;
+      const Range range = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1))->range;
+      for (uint64_t at = range.after.value; at < range.last.value; ++at) covered.insert(at);
+    }
+    return covered;
   };
-  const auto before = lone_files();
-  ASSERT_GT(before, 0);
+  const std::set<uint64_t> before = lone_positions();
+  ASSERT_FALSE(before.empty());
   disk.faults.read_fails = [&](const std::string& path, auto /*offset*/) { return is_lone(path); };
   world.start_plant("s01");
   world.run_for(3s);
@@ -431,7 +438,7 @@ TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
   world.link().divert = nullptr;
   for (int second = 0; second < 30; ++second) {
     world.run_for(1s);
-    ASSERT_GE(lone_files(), before) << second;
+    ASSERT_TRUE(std::ranges::includes(lone_positions(), before)) << second;
   }
 
   disk.faults = {};
