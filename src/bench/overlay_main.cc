@@ -36,7 +36,8 @@ void report(std::string_view name, size_t chains, const Case& outage_of) {
   }
   threads.clear();
   std::vector<double> times;
-  for (const Healing& run : runs) times.push_back(run.catch_up ? to_seconds(*run.catch_up) : INFINITY);
+  for (const Healing& run : runs)
+    times.push_back(run.catch_up ? to_seconds(*run.catch_up) : INFINITY);
   std::vector<double> fleets;
   for (auto first = times.begin(); times.end() - first >= std::ptrdiff_t{kFleet}; first += kFleet) {
     fleets.push_back(*std::max_element(first, first + kFleet));
@@ -107,8 +108,9 @@ void flapping(const Budget& budget, size_t chains) {
   for (const Duration length : {25min, 240min, 480min}) {
     for (const double part : {0.1, 0.25}) {
       for (const auto& [shortest, longest] : {std::pair{0.01, 0.1}, {0.064, 1.28}, {0.9, 1.1}}) {
-        const std::string name = fmt::format("{}, {:g}% of {:.0f} to {:.0f} s", format_duration(length),
-                                             100 * part, shortest * turn_s, longest * turn_s);
+        const std::string name =
+            fmt::format("{}, {:g}% of {:.0f} to {:.0f} s", format_duration(length), 100 * part,
+                        shortest * turn_s, longest * turn_s);
         report(name, chains, [&, shortest = shortest, longest = longest](double draw) {
           const double period_s = turn_s * std::lerp(shortest, longest, std::fmod(draw * 37, 1));
           return Outage{.length = length, .budget = budget, .down = [=](Duration time) {

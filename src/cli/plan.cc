@@ -100,9 +100,8 @@ Status print_plan(const Budget& budget, const Workload& workload, const Fleet& f
 
   std::string_view why = "the link is too slow for this much data";
   if (made.keeps_up) {
-    why = made.stretch > 1 || made.catch_up_p95 > budget.catch_up
-              ? "catching up takes too long"
-              : "permanent gaps are too likely";
+    why = made.stretch > 1 || made.catch_up_p95 > budget.catch_up ? "catching up takes too long"
+                                                                  : "permanent gaps are too likely";
   }
   const std::vector<std::string> changes = remedies(budget, workload);
   if (changes.empty()) return refused("the budget is not met: {}. No one setting mends that", why);

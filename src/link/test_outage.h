@@ -113,10 +113,13 @@ class OutageRun {
         top_->add(spans_[old_++]);
       }
       top_->expire(Position{expired_});
-      while (young_ < spans_.size() && spans_[young_].sealed_at < now - outage_.rival_young) ++young_;
+      while (young_ < spans_.size() && spans_[young_].sealed_at < now - outage_.rival_young)
+        ++young_;
       overlay_->expire(Position{young_});
       SealedPace top = pace;
-      const auto scale = [](SealedPace& p, double f) { p.packets_per_s *= f, p.bytes_per_s_max *= f, p.stripes_in_flight *= f; };
+      const auto scale = [](SealedPace& p, double f) {
+        p.packets_per_s *= f, p.bytes_per_s_max *= f, p.stripes_in_flight *= f;
+      };
       scale(top, outage_.rival_top_share), scale(pace, 1 - outage_.rival_top_share);
       top.depth = 0;
       pace.depth = std::min<uint32_t>(pace.depth, 3);
@@ -136,7 +139,8 @@ class OutageRun {
   // A new leader goes on from the cursor, after a second without one.
   void fail_over() {
     overlay_.emplace(plan_, overlay_->cursor());
-    for (size_t span = std::max(expired_, young_); span < spans_.size(); ++span) overlay_->add(spans_[span]);
+    for (size_t span = std::max(expired_, young_); span < spans_.size(); ++span)
+      overlay_->add(spans_[span]);
     led_since_ = now_ += 1s;
     replan();
   }

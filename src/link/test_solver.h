@@ -66,7 +66,8 @@ class Solver {
   };
 
   size_t id_of(const ShardName& name) const {
-    return stripes_[spans_[name.span.value - 1].first_stripe + name.stripe].first_shard + name.shard;
+    return stripes_[spans_[name.span.value - 1].first_stripe + name.stripe].first_shard +
+           name.shard;
   }
 
   void learn(size_t first) {

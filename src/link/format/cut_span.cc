@@ -78,7 +78,8 @@ Result<SharedBytes> CutSpan::checked_shard(uint32_t stripe, uint32_t shard) {
   if (checksums_.empty()) WEIR_TRY(check());
   if (shape_.kind == SpanKind::live && shape_.stripes() == 1) return span_->bytes();  // in memory
   if (shard >= shape_.data_shards) return parity_shard(stripe, shard);
-  WEIR_ASSIGN(std::string bytes, read_data_shards(uint64_t{stripe} * shape_.data_shards + shard, 1));
+  WEIR_ASSIGN(std::string bytes,
+              read_data_shards(uint64_t{stripe} * shape_.data_shards + shard, 1));
   return share(std::move(bytes));
 }
 

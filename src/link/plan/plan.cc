@@ -93,8 +93,8 @@ Plan::Plan(const Budget& asked)
 
   // Even the oldest span of the longest outage gets two turns.
   const Duration catch_up = budget.catch_up;
-  turn_max = std::min({catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2),
-                       (window(1) - budget.outage) / 2});
+  turn_max = std::min(
+      {catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2), (window(1) - budget.outage) / 2});
   turn = std::min(scaled(catch_up, kTurnShare), turn_max);
   settling = std::min<Duration>(turn / 16, 2s);
   hiccup_turn = std::min(kHiccupTurn, turn / 2);
@@ -132,7 +132,8 @@ Duration Plan::window(double stretch) const {
 }
 
 Duration SealedPace::time_for(uint64_t cost_bytes) const {
-  return from_seconds(std::max(1 / packets_per_s, static_cast<double>(cost_bytes) / bytes_per_s_max));
+  return from_seconds(
+      std::max(1 / packets_per_s, static_cast<double>(cost_bytes) / bytes_per_s_max));
 }
 
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s) {
@@ -142,9 +143,9 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const double usual_per_s = sealed.shards / std::max(to_seconds(sealed.history), 1.0);
   const double storm_per_s = std::max(sealed.new_shards_per_s - kStormAbove * usual_per_s, 0.0);
   // A first flight has every other packet, and should be over in half a seal interval.
-  const double packets_per_s =
-      std::max({sealed.shards / to_seconds(turn) + sealed.new_shards_per_s + kStormCopies * storm_per_s,
-                4 * sealed.unflown_shards / to_seconds(plan.budget.seal_interval()), 1e-3});
+  const double packets_per_s = std::max(
+      {sealed.shards / to_seconds(turn) + sealed.new_shards_per_s + kStormCopies * storm_per_s,
+       4 * sealed.unflown_shards / to_seconds(plan.budget.seal_interval()), 1e-3});
   const double packet_bytes = sealed.shard_bytes + kLabelBytes + 2 * kTermBytes;
   Shares shares{.echo = capacity_bytes_per_s * kEchoShare,
                 .hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn),
@@ -168,11 +169,12 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const double repeats_per_s = std::max(shares.sealed_packets_per_s - sealed.new_shards_per_s,
                                         shares.sealed_packets_per_s / 2);
   shares.turn = shares.sealed < left() ? turn : scaled(1s, sealed.shards / repeats_per_s);
-  shares.pace = {.packets_per_s = packets_per_s,
-                 .bytes_per_s_max = left(),
-                 .depth = depth_for(plan, shares.turn),
-                 .stripes_in_flight = repeats_per_s * to_seconds(plan.spread) / sealed.stripe_shards,
- .growth = std::min(sealed.new_shards_per_s / repeats_per_s, 0.25)};
+  shares.pace = {
+      .packets_per_s = packets_per_s,
+      .bytes_per_s_max = left(),
+      .depth = depth_for(plan, shares.turn),
+      .stripes_in_flight = repeats_per_s * to_seconds(plan.spread) / sealed.stripe_shards,
+      .growth = std::min(sealed.new_shards_per_s / repeats_per_s, 0.25)};
   return shares;
 }
 
@@ -193,7 +195,8 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const S
   std::vector<CatchUpStep> steps;
   for (uint32_t level = depth + 1; level-- > 0;) {
     const double share = share_of_level(level);
-    const Duration pass = scaled(turn, share * (1 + kWaver + (level == 0 ? 0 : 2 * pace.growth))) + innermost + plan.settling;
+    const Duration pass = scaled(turn, share * (1 + kWaver + (level == 0 ? 0 : 2 * pace.growth))) +
+                          innermost + plan.settling;
     const Duration catch_up = std::min(std::max(pass, 2 * plan.hiccup_turn), kept);
     const Duration reach = age_of_youngest(share / (1 + 2 * pace.growth)) -
                            kOuterRounds * plan.budget.seal_interval() - catch_up;

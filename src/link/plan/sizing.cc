@@ -64,8 +64,8 @@ Sizing::OfficeNode size_office(const Workload& workload, const Forecast& made, c
 Sizing size_machines(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   return {.plant = size_plant(workload, made, fleet),
           .office = size_office(workload, made, fleet),
-          .office_bytes_per_year = workload.substations * workload.bytes_per_s() *
-                                   kSecondsPerYear * std::min(kCopies, fleet.office_nodes),
+          .office_bytes_per_year = workload.substations * workload.bytes_per_s() * kSecondsPerYear *
+                                   std::min(kCopies, fleet.office_nodes),
           .office_from_diodes = workload.substations * made.shares.total};
 }
 

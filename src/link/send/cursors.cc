@@ -67,7 +67,8 @@ std::string Cursors::encode() const { return kCursorsVersion + wire::encode(*thi
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {
   if (bytes.starts_with('\1')) return decode_v1(bytes.substr(1));
-  if (!bytes.starts_with(kCursorsVersion)) return too_new("the sender's note is of a later version");
+  if (!bytes.starts_with(kCursorsVersion))
+    return too_new("the sender's note is of a later version");
   return wire::decode<Cursors>(bytes.substr(1));
 }
 

@@ -60,7 +60,8 @@ void Nest::begin_round(const Shape& shape, size_t level) {
   // An inner pass that outlasts the outermost one's older shards would lengthen the turn.
   const uint64_t share = pass.older_shards_left / std::max(pass.rounds_left, 1U);
   pass.quota = pass.rounds_left > 1 ? share : UINT64_MAX;
-  const auto inner = static_cast<uint64_t>(share / (level == 0 ? 1 + kGrowthAllowance * shape.growth : 1));
+  const auto inner =
+      static_cast<uint64_t>(share / (level == 0 ? 1 + kGrowthAllowance * shape.growth : 1));
   if (pass.carries) begin_pass(shape, std::max(stripes_.youngest(inner), young));
 }
 

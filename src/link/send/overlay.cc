@@ -13,9 +13,7 @@ constexpr double kSealsRemembered = 4;
 }  // namespace
 
 Overlay::Overlay(const Plan& plan, const Cursor& cursor)
-    : plan_(plan),
-      joined_(cursor.joined),
-      flown_(cursor.joined) {
+    : plan_(plan), joined_(cursor.joined), flown_(cursor.joined) {
   for (size_t lane = 0; lane < kLanes; ++lane) {
     lanes_.emplace_back(lane < cursor.lanes.size() ? cursor.lanes[lane] : Nest::Cursor{});
   }
@@ -113,7 +111,8 @@ std::vector<ShardName> Overlay::next_of_first_flight() {
   for (auto entry = first_after(flown_); entry != spans_.end(); ++entry) {
     const uint32_t stripes = entry->cut.stripes();
     if (!first_flight_) {
-      const Sweep row_by_row({.to = stripes, .rows = plan_.stripe_shards_max, .reach = 2 * stripes});
+      const Sweep row_by_row(
+          {.to = stripes, .rows = plan_.stripe_shards_max, .reach = 2 * stripes});
       first_flight_.emplace(entry->span.last, StripeList(), row_by_row);
       first_flight_->stripes.add(entry->span.last, stripes, entry->cut.data_shards,
                                  entry->parity_shards);

@@ -16,7 +16,7 @@ class Overlay {
   static constexpr size_t kLanes = kOuterRounds;
 
   struct Cursor {
-    Position joined;  // the spans up to here are in the lanes
+    Position joined;                  // the spans up to here are in the lanes
     std::vector<Nest::Cursor> lanes;  // none, to begin a new turn
   };
   struct Sealed {

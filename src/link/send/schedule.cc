@@ -118,8 +118,9 @@ void Schedule::replan(double capacity_bytes_per_s) {
 
   // The hiccup carousel fills and empties with each seal. It keeps a steady rate, so files do too.
   const auto hiccup_bytes = static_cast<double>(live_.carousel_bytes());
-  hiccup_bytes_ += (hiccup_bytes - hiccup_bytes_) *
-                   std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
+  hiccup_bytes_ +=
+      (hiccup_bytes - hiccup_bytes_) *
+      std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
   const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
                       overlay.demand(now_)};
   const double allowed = plan_.budget.link_bytes_per_s() * plan_.budget.link_share;
@@ -148,8 +149,8 @@ void Schedule::move_window() {
 // A slow disk or a busy outbox may let fewer packets out than the shares allow.
 Duration Schedule::measured_turn(Duration elapsed) {
   const double sent = (packets_sent_ + kPacketsToJudge) / (packets_due_ + kPacketsToJudge);
-  const double memory_s = std::max(to_seconds(shares_.turn) / 4,
-                                   4 * kPacketsToJudge / shares_.sealed_packets_per_s);
+  const double memory_s =
+      std::max(to_seconds(shares_.turn) / 4, 4 * kPacketsToJudge / shares_.sealed_packets_per_s);
   const double fading = std::exp(-to_seconds(elapsed) / memory_s);
   packets_due_ *= fading;
   packets_sent_ *= fading;

@@ -19,7 +19,8 @@ void SealedFeed::take(const std::vector<SpanPtr>& window, Duration now) {
     const Position last = header.last.position;
     const auto known = cuts_.find(last);
     if (known == cuts_.end() && !cuts_.empty() && last < cuts_.rbegin()->first) continue;
-    const Overlay::Sealed sealed{last, header.seals_after, header.last.log_time, span->size_bytes()};
+    const Overlay::Sealed sealed{last, header.seals_after, header.last.log_time,
+                                 span->size_bytes()};
     if (known == cuts_.end()) {
       logic_.add(sealed);
     } else if (const Cut& cut = known->second; cut.span->span() == span) {

@@ -237,7 +237,9 @@ void Sender::restore(std::string_view cursors) {
 }
 
 std::string Sender::note_of_all_sent(const Boundary& head) {
-  return Cursors{.noted_at = head.log_time, .sent = head.position, .overlay = {.joined = head.position}}.encode();
+  return Cursors{
+      .noted_at = head.log_time, .sent = head.position, .overlay = {.joined = head.position}}
+      .encode();
 }
 
 void Sender::lead() {
