@@ -7,7 +7,8 @@ their usual loss. Prints the time until every chain is current, and fails unless
 equals the plants. Eight hours of one substation need about 45 GB of disk.
 
 With --history the office first gets that much, and the whole outage then passes in real time. The
-shapes "queue" and "landing" need this, since what they keep is the outage's first part.
+shapes "queue" and "landing" need this, since what they keep is the outage's first part. So does a
+short outage under the default budget: --history 30600 --budget 28800 --outage 420.
 """
 
 import argparse
@@ -36,7 +37,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add_cluster_arguments(parser, substations=1)
     parser.add_argument("--outage", type=int, default=8 * 3600, help="seconds")
-    parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the outage")
+    parser.add_argument("--budget", type=int, help="seconds; by default the history and the outage")
+    parser.add_argument("--catch-up", type=int, help="seconds; by default a 48th of the budget")
     parser.add_argument(
         "--shape", choices=["blackhole", "stall", "queue", "landing"], default="blackhole"
     )
@@ -51,11 +53,12 @@ def parse_arguments() -> argparse.Namespace:
     if options.shape in ("queue", "landing") and not options.history:
         parser.error(f"--shape {options.shape} needs --history")
     window = options.history + options.outage
-    options.catch_up = options.catch_up or window // 48
+    options.budget = options.budget or window
+    options.catch_up = options.catch_up or options.budget // 48
     # The outage's last part passes in real time, so that the senders are in full swing.
     options.running = options.outage if options.history else min(90, options.outage // 4)
     options.built = window - options.running
-    options.set += [f"budget.outage={window}s", f"budget.catch_up={options.catch_up}s"]
+    options.set += [f"budget.outage={options.budget}s", f"budget.catch_up={options.catch_up}s"]
     return options
 
 
