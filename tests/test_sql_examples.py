@@ -148,9 +148,8 @@ def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
 
     def weeks(options=""):
         call = f"trend('2024-05-01 12:00Z', '2024-06-12 12:00Z', '3 weeks'{options})"
-        return node.sql(
-            f"SELECT mean, round(coverage * 21 * 86400) FROM {call} WHERE key = 'bay' ORDER BY field, time"
-        )
+        columns = "mean, round(coverage * 21 * 86400)"
+        return node.sql(f"SELECT {columns} FROM {call} WHERE key = 'bay' ORDER BY field, time")
 
     whole = [1.0, 21 * 86400]
     assert weeks()["rows"] == [[0.5, 30], [None, 0], whole, whole]

@@ -143,8 +143,8 @@ class Customer {
                            : below(2) == 0 ? 600'000 + below(20'000'000)
                                            : -600'000 - below(300'000);
     for (Sample& sample : std::span(samples_).subspan(at)) sample.value += offset;
-    looks_stuck_ = at <= size_t(kStart * per_quarter_) && taken_[at] == taken_.back();
-    broken_ = at > size_t(kStart * per_quarter_) && at <= size_t(kStop * per_quarter_);
+    looks_stuck_ = at <= size_t{kStart} * per_quarter_ && taken_[at] == taken_.back();
+    broken_ = at > size_t{kStart} * per_quarter_ && at <= size_t{kStop} * per_quarter_;
   }
 
   std::mt19937_64 random_;
