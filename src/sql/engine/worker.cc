@@ -31,6 +31,13 @@ void die_with_node() {
   }).detach();
 }
 
+// A thread that blocks in reading a Unix socket is also woken when its last answer is taken.
+Status read_request(Socket& socket, Frame& frame) {
+  pollfd watch{.fd = kWorkerDescriptor, .events = POLLIN};
+  TEMP_FAILURE_RETRY(poll(&watch, 1, -1));
+  return read_frame(socket, frame);
+}
+
 }  // namespace
 
 Status run_sql_worker() {
@@ -43,7 +50,7 @@ Status run_sql_worker() {
   WEIR_ASSIGN(const auto database, Database::open(setup));
   FrameWriter writer(socket);
   const auto send = [&](FrameKind kind, std::string_view body) { return writer.write(kind, body); };
-  while (read_frame(socket, frame).ok()) {
+  while (read_request(socket, frame).ok()) {
     WEIR_ASSIGN(const WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
     const bool answered = writer.finish(database->answer(request, send)).ok();
     if (!answered || !database->tidy()) break;
