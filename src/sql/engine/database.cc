@@ -142,10 +142,11 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 }
 
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
-  const QueryResult& result = runner->start(with_fractions_as_numbers(runner->context(), request));
+  const std::vector<ColumnInfo> columns =
+      runner->start(with_fractions_as_numbers(runner->context(), request));
   unique_ptr<DataChunk> chunk = runner->fetch();
   sent = true;
-  WEIR_TRY(send(FrameKind::head, wire::encode(describe_columns(result.names, result.types))));
+  WEIR_TRY(send(FrameKind::head, wire::encode(columns)));
   for (ChunkEncoder encoder(runner->context()); chunk; chunk = runner->fetch()) {
     WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
   }

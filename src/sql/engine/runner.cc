@@ -84,7 +84,7 @@ void Runner::use_threads(bool all) {
   context().config.streaming_buffer_size = alone_ ? kBufferBytesAlone : kBufferBytes;
 }
 
-QueryResult& Runner::start(const WorkerRequest& request) {
+std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   // One transaction for planning and running, so that they agree on now().
   context().transaction.SetAutoCommit(false);
   bool planned = false;
@@ -93,7 +93,12 @@ QueryResult& Runner::start(const WorkerRequest& request) {
   } catch (const Exception&) {
     planned = false;
   }
-  use_threads(!planned || plans_.front().open(context()));
+  const bool threads_may_help = !planned || plans_.front().open(context());
+  if (!threads_may_help) direct_ = plans_.front().start_directly(context());
+  if (direct_) {
+    return describe_columns(plans_.front().prepared().names, plans_.front().prepared().types);
+  }
+  use_threads(threads_may_help);
   unique_ptr<PendingQueryResult> pending;
   if (planned) {
     pending = plans_.front().start(context(), request.statement);
@@ -108,10 +113,10 @@ QueryResult& Runner::start(const WorkerRequest& request) {
   }
   if (pending->HasError()) pending->ThrowError();
   result_ = pending->Execute();
-  return *result_;
+  return describe_columns(result_->names, result_->types);
 }
 
-unique_ptr<DataChunk> Runner::fetch() {
+unique_ptr<DataChunk> Runner::fetch_result() {
   if (result_->type == QueryResultType::STREAM_RESULT && !alone_) {
     auto& stream = result_->Cast<StreamQueryResult>();
     for (Backoff backoff; !stream.HasError();) {
@@ -122,11 +127,17 @@ unique_ptr<DataChunk> Runner::fetch() {
   }
   auto chunk = result_->HasError() ? nullptr : result_->FetchRaw();
   if (result_->HasError()) result_->ThrowError();
+  return chunk;
+}
+
+unique_ptr<DataChunk> Runner::fetch() {
+  auto chunk = direct_ ? direct_->fetch() : fetch_result();
   complete_ = !chunk || chunk->size() == 0;
   return complete_ ? nullptr : std::move(chunk);
 }
 
 void Runner::finish() {
+  direct_.reset();
   result_.reset();
   context().CancelTransaction();  // which ends only the running query
   if (context().transaction.HasActiveTransaction()) context().transaction.Rollback(nullptr);

@@ -15,8 +15,8 @@ class Runner {
 
   duckdb::ClientContext& context() const { return *connection_.context; }
 
-  duckdb::QueryResult& start(const WorkerRequest& request);
-  // Null at the end.
+  std::vector<ColumnInfo> start(const WorkerRequest& request);
+  // Null at the end. Valid until the next call.
   duckdb::unique_ptr<duckdb::DataChunk> fetch();
   // Ends the statement, however far it came.
   void finish();
@@ -27,6 +27,7 @@ class Runner {
   // Puts a plan for the request at the front. False leaves it to DuckDB, and so its errors too.
   bool choose_plan(const WorkerRequest& request);
   void use_threads(bool all);
+  duckdb::unique_ptr<duckdb::DataChunk> fetch_result();
 
   duckdb::Connection connection_;
   const size_t threads_;
@@ -36,6 +37,7 @@ class Runner {
   bool has_plan_ = false;
   bool keep_plan_ = false;
   duckdb::unique_ptr<duckdb::QueryResult> result_;
+  std::unique_ptr<DirectScan> direct_;  // instead of `result_`
   bool complete_ = false;
   std::mt19937_64 seeds_{std::random_device()()};
 };

@@ -8,6 +8,7 @@
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/planner.hpp>
+#include <numeric>
 #include <set>
 
 #include "sql/tables/query.h"
@@ -123,6 +124,7 @@ void SelectPlan::prepare_to_skip_sort() {
 }
 
 void SelectPlan::skip_sort(bool skip) {
+  skips_sort_ = skip;
   PhysicalOperator& step = skip ? *instead_of_sort_ : *chain_[sort_index_];
   if (sort_index_ == 0) return prepared_->physical_plan->SetRoot(step);
   chain_[sort_index_ - 1]->children[0] = step;
@@ -155,6 +157,24 @@ bool SelectPlan::open(ClientContext& context) {
   const ScanSize size = open_scan(context, input);
   if (instead_of_sort_ != nullptr) skip_sort(size.series <= 1);
   return size.parts > 1;
+}
+
+std::unique_ptr<DirectScan> SelectPlan::start_directly(ClientContext& context) const {
+  if (scan_ == nullptr || dynamic_cast<const ScanUse*>(scan_->bind_data.get()) == nullptr)
+    return {};
+  vector<column_t> picks(prepared_->types.size());
+  std::iota(picks.begin(), picks.end(), 0);
+  for (size_t index = 0; index + 1 < chain_.size(); ++index) {
+    const PhysicalOperator* step =
+        skips_sort_ && index == sort_index_ ? instead_of_sort_ : chain_[index];
+    if (step->type != Type::PROJECTION) return {};
+    for (column_t& pick : picks) {
+      const auto column = column_of(*step->Cast<PhysicalProjection>().select_list[pick]);
+      if (!column) return {};
+      pick = *column;
+    }
+  }
+  return std::make_unique<DirectScan>(context, *scan_, std::move(picks));
 }
 
 unique_ptr<PendingQueryResult> SelectPlan::start(ClientContext& context, const std::string& text) {

@@ -3,12 +3,9 @@
 
 #include <duckdb/main/prepared_statement_data.hpp>
 
+#include "sql/engine/direct_scan.h"
 #include "sql/pushdown/lifting.h"
 #include "sql/tables/tables.h"
-
-namespace duckdb {
-class PhysicalTableScan;
-}
 
 namespace weir {
 
@@ -28,6 +25,9 @@ class SelectPlan {
   bool bind(duckdb::ClientContext& context, const Outline& outline);
   // Pins what it reads, if that is one scan. True if more threads than one may help.
   bool open(duckdb::ClientContext& context);
+  // After an `open` that gave false. Null unless the plan only picks columns from its scan.
+  std::unique_ptr<DirectScan> start_directly(duckdb::ClientContext& context) const;
+  const duckdb::PreparedStatementData& prepared() const { return *prepared_; }
   duckdb::unique_ptr<duckdb::PendingQueryResult> start(duckdb::ClientContext& context,
                                                        const std::string& text);
   // Frees what the run has left in the operators.
@@ -52,6 +52,7 @@ class SelectPlan {
   // A sort by the scan's times, and what stands in for it while the scan has one series.
   size_t sort_index_ = 0;
   duckdb::PhysicalOperator* instead_of_sort_ = nullptr;
+  bool skips_sort_ = false;
 };
 
 }  // namespace weir

@@ -76,6 +76,17 @@ TEST_F(PlanTest, ASortIsSkippedOnlyForOneSeries) {
   }
 }
 
+TEST_F(PlanTest, AScanThatIsReadDirectlyGivesTheColumnsThatWerePicked) {
+  for (const char* columns :
+       {"*", "value, tags, key, value, tags", "text_value AS t, time, type"}) {
+    for (const char* order : {"", "ORDER BY time"}) {
+      expect_right_for_each(
+          fmt::format("SELECT {} FROM samples WHERE source = 's01' AND key = @ {}", columns, order),
+          {"'long,bay=1'", "'m4'", "'none'"});
+    }
+  }
+}
+
 TEST_F(PlanTest, AParameterOutsideTheConditionsGetsAPlanForEachValue) {
   const std::string statement = "SELECT $1, count(*) FROM series WHERE key = $1";
   EXPECT_EQ(run(statement, {{"m1"}}), R"(["m1",2])");

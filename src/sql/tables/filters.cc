@@ -122,6 +122,7 @@ std::vector<std::string> Filters::select_sources(ClientContext& context,
                                                  const std::vector<std::string>& sources) const {
   std::vector<std::string> selected = sources;
   for (const Condition& condition : on_source_) {
+    if (keep_listed_sources(*condition, selected)) continue;
     ExpressionExecutor executor(context, *condition);
     DataChunk chunk;
     chunk.InitializeEmpty({LogicalType::VARCHAR});

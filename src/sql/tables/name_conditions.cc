@@ -132,6 +132,13 @@ bool add_to_match(const Expression& condition, NameMatch& names) {
   return true;
 }
 
+bool keep_listed_sources(const Expression& condition, std::vector<std::string>& sources) {
+  const std::optional<TextMatch> match = text_match(condition);
+  if (!match || column_of(*match->subject) != static_cast<size_t>(NameColumn::source)) return false;
+  std::erase_if(sources, [&](const std::string& source) { return !match->texts.contains(source); });
+  return true;
+}
+
 // DuckDB's own look-up in a map is slow, so it gets only the series that may pass.
 void narrow_by_tag_values(const std::vector<Condition>& conditions, NameTable& names,
                           std::vector<SeriesId>& series) {

@@ -10,6 +10,9 @@ namespace weir {
 // can apply by itself. False for any other, and for a second one on db, key or field.
 bool add_to_match(const duckdb::Expression& condition, NameMatch& names);
 
+// Applies a condition that lists sources. False, with nothing dropped, for any other.
+bool keep_listed_sources(const duckdb::Expression& condition, std::vector<std::string>& sources);
+
 // Quickly drops series that cannot pass a `tags[...] = 'text'`; the others may yet fail it. Only
 // for a table of all series.
 void narrow_by_tag_values(const std::vector<Condition>& conditions, NameTable& names,
