@@ -6,7 +6,6 @@ namespace weir {
 namespace {
 
 constexpr std::string_view kChannel = "plant";
-constexpr Duration kFreshFor = 3s;
 
 }  // namespace
 

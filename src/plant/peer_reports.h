@@ -31,6 +31,8 @@ struct NodeReport {
 
 class PeerReports {
  public:
+  static constexpr Duration kFreshFor = 3s;
+
   static constexpr Duration kInterval = 500ms;
 
   // `heard` runs for each report that arrives.

@@ -1,5 +1,7 @@
 #include "plant/service.h"
 
+#include <thread>
+
 #include "base/wire.h"
 #include "node/token_routes.h"
 #include "plant/config.h"
@@ -68,11 +70,14 @@ void PlantService::register_changed(const std::string& name, const std::string& 
 
 Status PlantService::commit_token(const std::string& actor, const std::string& name,
                                   const std::optional<TokenRecord>& record) {
-  return save_act(host_.environment().runtime, *plant_,
-                  {.actor = actor,
-                   .action = record ? "token add" : "token revoke",
-                   .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
-                   .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}});
+  WEIR_TRY(save_act(host_.environment().runtime, *plant_,
+                    {.actor = actor,
+                     .action = record ? "token add" : "token revoke",
+                     .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
+                     .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}}));
+  // A node that has just been cut off goes by the tokens that it has for this long.
+  if (!record && host_.peers().size() > 1) std::this_thread::sleep_for(PeerReports::kFreshFor);
+  return ok();
 }
 
 }  // namespace weir
