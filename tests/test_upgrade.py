@@ -165,6 +165,21 @@ def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_
     wait_until_sound(cluster)
 
 
+def test_mixed_nodes_refuse_each_other_and_say_why(start_cluster):
+    cluster = start_cluster(binary=RELEASED)
+    plant = cluster.substations[0]
+    plant.write("m value=1 1")
+    for upgraded, older, *_ in (cluster.office, plant.nodes):
+        upgrade([upgraded])
+        wait_until(lambda: "mixed_releases" in upgraded.get("/status").text, "the alarm")
+        wait_until(lambda: "Mixed releases" in older.log.read_text(), "the older node's log line")
+        assert upgraded.post("/sql", f"SELECT value {BY_HAND}").status == 503
+    plant.write("m value=2 2")
+    upgrade(cluster.office)
+    upgrade(plant.nodes)
+    cluster.wait_for_rows(f"SELECT value {BY_HAND}", [[1], [2]])
+
+
 @pytest.mark.parametrize("began_with, grew_to", [(1, 1), (2, 2), (1, 3)])
 def test_a_small_released_office_opens(tmp_path, start_cluster, began_with, grew_to):
     cluster = start_cluster(binary=RELEASED)
