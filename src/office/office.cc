@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "base/version.h"
 #include "office/cluster/readers.h"
+#include "office/cluster/report_pace.h"
 
 namespace weir::office {
 namespace {
@@ -163,12 +164,8 @@ void Office::send_report() {
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
   }
   const std::string message = kReportVersion + wire::encode(report);
-  for (const auto& [node, record] : directory_.intended().nodes) {
-    if (node == self()) continue;
-    // Reports to a silent node only pile up, so they slow down until it speaks.
-    const bool wanted =
-        roster_.silent_for(node) < Roster::kDownAfter || ticks_ % kTicksPerSurvey == 0;
-    if (wanted) environment_.transport.send(node, kReportChannel, message);
+  for (const NodeName& node : due_for(report, self(), directory_.intended(), roster_)) {
+    environment_.transport.send(node, kReportChannel, message);
   }
   roster_.record(self(), std::move(report));
 }

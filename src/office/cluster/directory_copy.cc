@@ -183,8 +183,11 @@ void DirectoryCopy::tick() {
   }
   for (const auto& [node, record] : directory_.nodes) {
     if (!lacks_this_copy(node)) continue;
+    // The voters send a change at once. The others step in only if that has not got through.
     const auto [sent, first] = sent_at_.try_emplace(node, now);
-    if (!first && now - sent->second < kResendAfter) continue;
+    const bool due = first ? directory_.seat_of(environment_.transport.self()).has_value()
+                           : now - sent->second >= kResendAfter;
+    if (!due) continue;
     sent->second = now;
     environment_.transport.send(node, kChannel, wire::encode(directory_));
   }

@@ -65,7 +65,7 @@ class DirectoryCopy {
   bool current_ = false;
   bool excused_ = false;
   Duration started_;
-  std::map<NodeName, Duration> sent_at_;  // of the present copy
+  std::map<NodeName, Duration> sent_at_;  // of the present copy, or when it was first missed
 };
 
 }  // namespace weir::office

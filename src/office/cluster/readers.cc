@@ -2,14 +2,17 @@
 
 #include <algorithm>
 
+#include "office/cluster/report_pace.h"
+
 namespace weir::office {
 namespace {
 
 // Least for a replica that can answer soonest: open, lately heard from, and without a gap.
-auto handicap(const Roster& roster, const NodeName& node, const std::string& source) {
+auto handicap(const Roster& roster, const NodeName& node, const std::string& source,
+              Duration late) {
   const ReplicaReport* report = roster.replica_on(node, source);
-  return std::tuple(!roster.is_open(node, source),
-                    roster.silent_for(node) > 3 * Roster::kReportEvery,
+  return std::tuple(report == nullptr || report->state != ReplicaState::open,
+                    roster.silent_for(node) > late,
                     report == nullptr || report->chain.state != ChainState::live,
                     report == nullptr || report->copies_later);
 }
@@ -63,14 +66,18 @@ std::vector<SourceLocation> rank_readers(const Directory& directory,
   std::vector<SourceLocation> locations;
   // The shares ignore health, so that one chain's trouble moves no other's reads.
   const FirstReaders first(directory);
+  const Duration late = report_interval_max(directory) + 2 * Roster::kReportEvery;
   for (const auto& [source, record] : directory.sources) {
-    std::vector<NodeName> replicas = record.placement.replicas;
-    std::ranges::stable_sort(
-        replicas, {}, [&, &source = source, &record = record](const NodeName& node) {
-          return std::pair(handicap(roster, node, source), !first.is_first(node, record.placement));
-        });
+    using Rank = std::pair<decltype(handicap(roster, {}, source, late)), bool>;
+    std::multimap<Rank, const NodeName*> ranked;
+    for (const NodeName& node : record.placement.replicas) {
+      ranked.emplace(
+          Rank(handicap(roster, node, source, late), !first.is_first(node, record.placement)),
+          &node);
+    }
     SourceLocation& location = locations.emplace_back(SourceLocation{source});
-    for (const NodeName& node : replicas) location.replicas.push_back({node, nodes.at(node).url});
+    for (const auto& [rank, node] : ranked)
+      location.replicas.push_back({*node, nodes.at(*node).url});
   }
   return locations;
 }
