@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Each shape of outage in virtual time, with the real planner, sender, reassembler and stores.
+"""Each shape of outage in virtual time, with the real planner, sender, solver and stores.
 
 Chains are independent, so the fleet's p95 is read from many runs of one chain: the slowest of 14
 is within a time as often as one chain is, to the 14th power. A run takes up to 8 GB of memory.
@@ -19,12 +19,12 @@ CHAINS = 14
 
 # The shape, bytes a sample, the divisor of bytes and link rate, and settings.
 CASES: dict[str, tuple[str, float, int, list[str]]] = {
-    "vanish": ("blackhole", 2.5, 64, []),
-    "vanish-independent-loss": ("blackhole", 2.5, 64, ["budget.burst=1"]),
-    "vanish-failover": ("failover", 2.5, 64, []),
-    "vanish-9.3B-half": ("blackhole", 9.3, 32, []),
-    "vanish-9.3B-95%": ("blackhole", 9.3, 32, ["link.share=0.95"]),
-    "two-minutes": ("reboot", 2.5, 64, []),
+    **{f"{length}m": (f"{length}m", 2.35, 64, []) for length in (2, 7, 15, 25, 60, 100)},
+    "vanish": ("blackhole", 2.35, 64, []),
+    "vanish-independent-loss": ("blackhole", 2.35, 64, ["budget.burst=1"]),
+    "vanish-failover": ("failover", 2.35, 64, []),
+    "vanish-95%": ("blackhole", 2.35, 16, ["link.share=0.95", "budget.catch_up=100s"]),
+    "vanish-9.3B": ("blackhole", 9.3, 32, []),
     "stall": ("stall", 2.5, 32, []),
     "stall-9.3B": ("stall", 9.3, 64, []),
     "queue-40GB": ("queue", 2.5, 64, []),
@@ -47,7 +47,8 @@ def describe(case: str, runs: list[Any]) -> str:
     if rank < len(times):
         text += f", p95 of the slowest of {CHAINS} {times[rank - 1]:.0f} s"
     text += f", worst {times[-1]:.0f} s"
-    for key in ("backlog_s", "link_share", "promised_s", *["lag_p99_s"] * (case in LAG_CASES)):
+    lags = ["lag_p99_s", "lag_p999_s"] * (case in LAG_CASES)
+    for key in ("backlog_s", "link_share", "promised_s", *lags):
         text += f"; {key} {max(result[key] for result in runs):.3f}"
     return text
 

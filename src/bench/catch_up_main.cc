@@ -1,4 +1,4 @@
-// Outages in virtual time, with the real planner, sender, diode, reassembler and stores. Bytes and
+// Outages in virtual time, with the real planner, sender, diode, solver and stores. Bytes and
 // link rates are scaled down alike; times, file counts and losses are true. Prints one JSON line
 // for each run, which bench/outage_virtual.py gathers.
 //
@@ -19,34 +19,40 @@ struct Run {
   Link& link;
   const Budget& budget;
   double scale;
+  Duration lost{};
 
   // A full window of history, of which the office lacks the last `outage`. The sender has been
   // running for the last minutes only, and the outage ends anywhere in its turn.
   void lose(Duration outage) {
+    lost = outage;
     const Duration running = kSettling + link.scheduler.between(0s, budget.catch_up);
-    link.share_history(budget.outage + 3 * budget.catch_up - outage);
+    link.share_history(budget.outage + 4 * budget.catch_up - outage);
     link.plant.build_history(outage - running - budget.seal_interval());
     link.plant.start_sender();
     link.suffer(DiodeMode::blackhole, running + budget.seal_interval() / 2);
   }
 
   void settle() {
-    link.share_history(budget.outage + 2 * budget.catch_up);
+    link.share_history(budget.outage + 3 * budget.catch_up);
     link.plant.start_sender();
     link.scheduler.run_for(kSettling + link.scheduler.between(0s, 1min));
   }
 
   void blackhole() { lose(budget.outage); }
 
+  // One that is short enough passes in full.
+  template <int Minutes>
+  void blind() {
+    if (Minutes * 1min > kSettling + 2 * budget.catch_up) return lose(Minutes * 1min);
+    settle();
+    link.scheduler.run_for(link.scheduler.between(0s, budget.catch_up));
+    link.suffer(DiodeMode::blackhole, lost = Minutes * 1min);
+  }
+
   void failover() {
     lose(budget.outage);
     link.scheduler.at(link.scheduler.now() + link.scheduler.between(0s, budget.catch_up * 3 / 4),
                       [&link = link] { link.plant.start_sender(); });
-  }
-
-  void reboot() {
-    settle();
-    link.suffer(DiodeMode::blackhole, 2min);
   }
 
   void stall() {
@@ -79,14 +85,16 @@ struct Run {
 };
 
 const std::map<std::string, void (Run::*)()> kShapes = {
-    {"blackhole", &Run::blackhole}, {"failover", &Run::failover}, {"reboot", &Run::reboot},
-    {"stall", &Run::stall},         {"queue", &Run::queue},       {"slow", &Run::slow},
-    {"steady", &Run::steady}};
+    {"blackhole", &Run::blackhole}, {"failover", &Run::failover}, {"stall", &Run::stall},
+    {"queue", &Run::queue},         {"slow", &Run::slow},         {"steady", &Run::steady},
+    {"2m", &Run::blind<2>},         {"7m", &Run::blind<7>},       {"15m", &Run::blind<15>},
+    {"25m", &Run::blind<25>},       {"60m", &Run::blind<60>},     {"100m", &Run::blind<100>}};
 
 void measure(const std::string& shape, const Budget& budget, double bytes_per_s, double scale,
              uint64_t seed) {
   Link link(seed, budget, bytes_per_s);
-  (Run{link, budget, scale}.*kShapes.at(shape))();
+  Run run{link, budget, scale, budget.outage};
+  (run.*kShapes.at(shape))();
   const double backlog_s = link.plant.sender->stats().unsent_bytes / budget.link_bytes_per_s();
   const Duration start = link.scheduler.now();
   const uint64_t bytes = link.diode.stats().bytes_in;
@@ -96,11 +104,11 @@ void measure(const std::string& shape, const Budget& budget, double bytes_per_s,
   const double share = (link.diode.stats().bytes_in - bytes) /
                        to_seconds(link.scheduler.now() - start) / budget.link_bytes_per_s();
   fmt::print(R"({{"seed": {}, "catch_up_s": {}, "backlog_s": {}, "link_share": {}, )"
-             R"("promised_s": {}, "lag_p99_s": {}}})"
+             R"("promised_s": {}, "lag_p99_s": {}, "lag_p999_s": {}}})"
              "\n",
              seed, to_seconds(catch_up), backlog_s, share,
-             to_seconds(link.office.newest.budget.catch_up),
-             to_seconds(lags[lags.size() * 99 / 100]));
+             to_seconds(link.office.newest.budget.catch_up_after(run.lost)),
+             to_seconds(lags[lags.size() * 99 / 100]), to_seconds(lags[lags.size() * 999 / 1000]));
 }
 
 Status run(const std::vector<std::string>& arguments) {

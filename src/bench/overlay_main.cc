@@ -2,9 +2,6 @@
 // names of shards (link/test_outage.h).
 //
 //     link_overlay table|troubles|flapping CHAINS [KEY=VALUE]...
-//
-// With RIVAL=SHARE,MINUTES in the environment, a plain carousel has that share, and an overlay of
-// the last minutes the rest.
 #include <future>
 
 #include "link/test_outage.h"
@@ -24,13 +21,7 @@ void report(std::string_view name, size_t chains, const Case& outage_of) {
   for (size_t first = 0; first < kThreads; ++first) {
     threads.push_back(std::async(std::launch::async, [&, first] {
       for (size_t chain = first; chain < chains; chain += kThreads) {
-        Outage outage = outage_of((chain + 0.5) / chains);
-        if (const char* rival = std::getenv("RIVAL")) {
-          int minutes = 0;
-          std::sscanf(rival, "%lf,%d", &outage.rival_top_share, &minutes);
-          outage.rival_young = minutes * 1min;
-        }
-        runs[chain] = OutageRun(outage, chain + 1).heal();
+        runs[chain] = OutageRun(outage_of((chain + 0.5) / chains), chain + 1).heal();
       }
     }));
   }

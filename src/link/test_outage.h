@@ -1,5 +1,5 @@
 // One blind outage of one chain, with the real planner and overlay but only the names of shards.
-// A run takes milliseconds, so thousands of phases can be tried. Live spans count only as load on
+// A run takes a tenth of a second, so many phases can be tried. Live spans count only as load on
 // the link, and the office takes no time.
 #pragma once
 
@@ -24,9 +24,6 @@ struct Outage {
   // Whether the link is down again at a time.
   std::function<bool(Duration)> down = [](Duration) { return false; };
   Duration failover_every = Duration::max();
-  // The rival: a plain carousel with this part of the share, beside an overlay of the young spans.
-  double rival_top_share = 0;
-  Duration rival_young{};
 };
 
 struct Healing {
@@ -84,8 +81,6 @@ class OutageRun {
         const uint64_t size = std::min<uint64_t>(bytes, Budget::seal_bytes_max);
         spans_.push_back({Position{spans_.size() + 1}, spans_.size(), epoch_ + next_seal_, size});
         overlay_->add(spans_.back());
-        whole_.add(spans_.back());
-        whole_.count_as_flown(overlay_->flown());
         const SpanLabel cut = cut_of(SpanKind::sealed, size, plan_.sealed_shard_bytes_max);
         solver_.add_span(cut.stripes(), cut.data_shards, plan_.parity_shards[cut.data_shards],
                          next_seal_ < -outage_.length);
@@ -100,33 +95,11 @@ class OutageRun {
     const Duration oldest = now - plan_.window(plan_.stretch(shares_.turn));
     while (expired_ < spans_.size() && spans_[expired_].sealed_at < oldest) ++expired_;
     overlay_->expire(Position{expired_});
-    whole_.expire(Position{expired_});
-    whole_.count_as_flown(overlay_->flown());
     const double live = outage_.bytes_per_s * std::min(outage_.traffic(now_), 10.0);
     const Duration unflown = seal_interval_ * 11 / 20;
-    shares_ = share_out(plan_, {live, live * to_seconds(unflown), whole_.demand(now)},
+    shares_ = share_out(plan_, {live, live * to_seconds(unflown), overlay_->demand(now)},
                         plan_.budget.link_bytes_per_s() * plan_.budget.link_share);
-    SealedPace pace = wavering(plan_, shares_.pace, now);
-    if (top_) {
-      // The plain carousel takes a span over well before the overlay lets it go.
-      while (old_ < spans_.size() && spans_[old_].sealed_at < now - outage_.rival_young * 3 / 4) {
-        top_->add(spans_[old_++]);
-      }
-      top_->expire(Position{expired_});
-      while (young_ < spans_.size() && spans_[young_].sealed_at < now - outage_.rival_young)
-        ++young_;
-      overlay_->expire(Position{young_});
-      SealedPace top = pace;
-      const auto scale = [](SealedPace& p, double f) {
-        p.packets_per_s *= f, p.bytes_per_s_max *= f, p.stripes_in_flight *= f;
-      };
-      scale(top, outage_.rival_top_share), scale(pace, 1 - outage_.rival_top_share);
-      top.depth = 0;
-      pace.depth = std::min<uint32_t>(pace.depth, 3);
-      top_->count_as_flown(Position{old_});
-      top_->set_pace(top, now);
-    }
-    overlay_->set_pace(pace, now);
+    overlay_->set_pace(wavering(plan_, shares_.pace, now), now);
     if (now_ > Duration{} || now_ < -3s) return;
     const KeptBudget kept{
         .catch_up = plan_.catch_up(plan_.stretch(shares_.turn)),
@@ -139,8 +112,7 @@ class OutageRun {
   // A new leader goes on from the cursor, after a second without one.
   void fail_over() {
     overlay_.emplace(plan_, overlay_->cursor());
-    for (size_t span = std::max(expired_, young_); span < spans_.size(); ++span)
-      overlay_->add(spans_[span]);
+    for (size_t span = expired_; span < spans_.size(); ++span) overlay_->add(spans_[span]);
     led_since_ = now_ += 1s;
     replan();
   }
@@ -149,13 +121,10 @@ class OutageRun {
     const double burst = plan_.budget.burst;
     losing_ = losing_ ? unit() > 1 / burst : unit() < outage_.loss / burst / (1 - outage_.loss);
     const bool heard = now_ >= Duration{} && !losing_ && !outage_.down(now_);
-    for (auto* one : {&overlay_, &top_}) {
-      if (!*one) continue;
-      for ((*one)->earn(plan_.tick); (*one)->owed_s() > 0; ++packets_) {
-        const std::vector<ShardName> terms = (*one)->next();
-        terms_ += static_cast<double>(terms.size());
-        if (heard) solver_.take(terms);
-      }
+    for (overlay_->earn(plan_.tick); overlay_->owed_s() > 0; ++packets_) {
+      const std::vector<ShardName> terms = overlay_->next();
+      terms_ += static_cast<double>(terms.size());
+      if (heard) solver_.take(terms);
     }
   }
 
@@ -165,15 +134,11 @@ class OutageRun {
   std::mt19937_64 random_;
   const Duration epoch_ = from_seconds(1e7 * (1 + unit()));  // the log time as the outage ends
   std::optional<Overlay> overlay_{std::in_place, plan_, Overlay::Cursor{}};
-  std::optional<Overlay> top_ = outage_.rival_top_share > 0 ? overlay_ : std::nullopt;
   std::vector<Overlay::Sealed> spans_;
-  Overlay whole_{plan_, {}};  // only to size the demand
   uint64_t expired_ = 0;
-  uint64_t young_ = 0;
-  uint64_t old_ = 0;
   uint64_t sealed_in_outage_ = 0;
   Shares shares_;
-  Solver solver_;
+  NameSolver solver_;
   Duration now_{};
   Duration next_seal_{};
   Duration led_since_{};

@@ -1,4 +1,4 @@
-// An office that knows shards only by name: a packet with one unknown term gives that shard, and a
+// A solver that knows shards only by name: a packet with one unknown term gives that shard, and a
 // stripe with enough shards gives the rest. It shows what a schedule allows, with no bytes moved.
 #pragma once
 
@@ -9,7 +9,7 @@
 namespace weir::test_link {
 
 // The spans end at positions 1, 2, 3 and so on.
-class Solver {
+class NameSolver {
  public:
   void add_span(uint32_t stripes, uint32_t data_shards, uint32_t parity_shards, bool known) {
     spans_.push_back({stripes_.size(), known ? 0 : stripes});

@@ -46,6 +46,15 @@ TEST(Golden, NoteOfVersion1Opens) {
   EXPECT_EQ(cursors.needed_after(), Position{10});
 }
 
+TEST(Golden, NoteOfVersion2Opens) {
+  const Cursors cursors = Cursors::decode(golden("sender-note-2.bin")).value();
+  EXPECT_EQ(cursors.sent, Position{900});
+  EXPECT_EQ(cursors.overlay.joined, Position{800});
+  EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
+  EXPECT_EQ(cursors.needed_after(), Position{10});
+  EXPECT_EQ(cursors.encode(), golden("sender-note-2.bin"));
+}
+
 TEST(Golden, ResendCodeKeepsItsDigits) {
   EXPECT_EQ(resend_code("s01", 7, {{123'456'789}, {125'000'000}}), "4155-0001-2345-9016");
 }

@@ -14,7 +14,7 @@ constexpr Duration kHiccupTurn = 12s;
 constexpr double kFourEchoesLossMax = 0.005;
 
 // Of the catch-up time. The rest is for installing, for a failover and for a storm.
-constexpr double kTurnShare = 0.78;
+constexpr double kTurnShare = 0.795;
 // A young plant turns sooner, as if it had a full window of such data, but only down to this.
 constexpr Duration kYoungTurn = 30s;
 // A still smaller carousel would gain less than the wait for unsealed data.
@@ -22,10 +22,13 @@ constexpr Duration kInnerTurnMin = 6s;
 constexpr int kInnerTurnFilesMin = 4;
 // Six terms a packet at most, and under four on average.
 constexpr uint32_t kDepthMax = 5;
+// New spans that come this much faster than usual are a storm, and what is above that is given
+// this many more copies.
 constexpr double kStormAbove = 1.5;
 constexpr double kStormCopies = 3;
+// See `wavering`. Each way, a shard drifts by about the time that its stripe is spread over.
 constexpr double kWaver = 0.02;
-constexpr int kWaverTurns = 8;
+constexpr int kWaverTurns = 6;
 
 // Parity is sized for five times the budget's loss, but for at most this much more. 14 chains of
 // 1,500 stripes then still all heal in one turn after 9 in 10 of 8-hour outages.
@@ -91,10 +94,8 @@ Plan::Plan(const Budget& asked)
   sealed_shard_bytes_max = std::clamp<uint64_t>(tick_bytes / 32, 1 << 10, 256 << 10);
   file_bytes_max = std::min(room, 2 * (tick_bytes + live_shard_bytes_max));
 
-  // Even the oldest span of the longest outage gets two turns.
   const Duration catch_up = budget.catch_up;
-  turn_max = std::min(
-      {catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2), (window(1) - budget.outage) / 2});
+  turn_max = std::min(catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2));
   turn = std::min(scaled(catch_up, kTurnShare), turn_max);
   settling = std::min<Duration>(turn / 16, 2s);
   hiccup_turn = std::min(kHiccupTurn, turn / 2);
@@ -126,9 +127,10 @@ Duration Plan::catch_up(double stretch) const { return scaled(budget.catch_up, s
 
 Duration Plan::window(double stretch) const {
   // A span's age is that of its newest row, and is looked at now and then. The margin keeps even
-  // its oldest row from leaving later than the outage plus two catch-ups.
+  // its oldest row from staying longer than it should.
   const Duration margin = budget.seal_interval() + replan_interval + 3 * tick;
-  return budget.outage + 2 * catch_up(stretch) - std::min(margin, budget.catch_up / 2);
+  return budget.outage + std::max(3 * budget.catch_up, 2 * catch_up(stretch)) -
+         std::min(margin, budget.catch_up / 2);
 }
 
 Duration SealedPace::time_for(uint64_t cost_bytes) const {

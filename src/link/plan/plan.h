@@ -59,7 +59,8 @@ struct Plan {
   // How many times longer than the budget a catch-up takes with this turn; at least 1.
   double stretch(Duration kept_turn) const;
   Duration catch_up(double stretch) const;
-  // How old the oldest span is that is still repeated.
+  // How old the oldest span is that is still repeated. Even that of the longest outage gets
+  // three turns, or two on a link that is too slow.
   Duration window(double stretch) const;
 };
 

@@ -79,6 +79,26 @@ TEST(Sender, FailoversInAnOutageAndItsCatchUpCostLittle) {
   EXPECT_LT(20s + link.time_to_current(5min), kSmall.catch_up);
 }
 
+TEST(Sender, AShortOutageHealsInAFractionOfTheTurnAndAsStated) {
+  Link link(24, Budget{.outage = 2h, .catch_up = 150s, .link_mbit = 4}, 1400);
+  link.share_history(130min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, 5min);
+  const Duration took = link.time_to_current(5min);
+  EXPECT_LE(took, link.office.newest.budget.catch_up_after(5min));
+  EXPECT_LE(link.office.newest.budget.catch_up_after(5min), 35s);
+}
+
+TEST(Sender, RepeatsThatASlowDiskHoldsBackShowInTheStatedCatchUp) {
+  Link link(25, kSmall, kSmallBytesPerS);
+  link.share_history(25min);
+  link.plant.slow_lanes(2s);
+  link.plant.start_sender();
+  link.scheduler.run_for(3min);
+  EXPECT_GT(link.office.newest.budget.catch_up, 2 * kSmall.catch_up);
+}
+
 TEST(Sender, OneFileASecondHealsAShortOutageInAboutAMinute) {
   Link link(21, Budget{.link_mbit = 4, .files_per_hour = 3600}, 1500);
   link.share_history(1h);
@@ -103,20 +123,22 @@ TEST(Sender, TinyBudgetHealsAgainAndAgainAtTenPercentLoss) {
   EXPECT_LT(healed.back(), 30s);
 }
 
-TEST(Sender, NothingOlderThanTheOutagePlusTwoCatchUpsIsSentAgain) {
+TEST(Sender, NothingOlderThanTheOutagePlusThreeCatchUpsIsSentAgain) {
   Link link(5, kTiny, 20'000);
   Duration oldest{};
   link.plant.outbox->on_put = [&](const std::string& file) {
     const Manifest manifest = manifest_of(file);
     for (const PacketLabel& packet : manifest.packets) {
-      const Duration first_row = *link.plant.written_after(packet.terms[0].span.range.after);
-      oldest = std::max(oldest, link.scheduler.now() - first_row);
+      for (const Term& term : packet.terms) {
+        const Duration first_row = *link.plant.written_after(term.span.range.after);
+        oldest = std::max(oldest, link.scheduler.now() - first_row);
+      }
     }
   };
   link.plant.start_sender();
   link.scheduler.run_for(30s);
-  EXPECT_LE(oldest, kTiny.outage + 2 * kTiny.catch_up);
-  EXPECT_GE(oldest, kTiny.outage + kTiny.catch_up);
+  EXPECT_LE(oldest, kTiny.outage + 3 * kTiny.catch_up);
+  EXPECT_GE(oldest, kTiny.outage + 2 * kTiny.catch_up);
 }
 
 TEST(Sender, IdlePlantSendsBareHeartbeatsAndStopsNoting) {
