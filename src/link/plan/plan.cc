@@ -26,9 +26,10 @@ constexpr uint32_t kDepthMax = 5;
 // this many more copies.
 constexpr double kStormAbove = 1.5;
 constexpr double kStormCopies = 3;
-// See `wavering`. Each way, a shard drifts by about the time that its stripe is spread over.
+// See `wavering`. Each way, a shard drifts by a third of a turn, so it gets clear of a
+// link that is down for less than that in every turn.
 constexpr double kWaver = 0.02;
-constexpr int kWaverTurns = 6;
+constexpr int kWaverTurns = 16;
 
 // Parity is sized for five times the budget's loss, but for at most this much more. 14 chains of
 // 1,500 stripes then still all heal in one turn after 9 in 10 of 8-hour outages.

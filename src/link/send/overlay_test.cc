@@ -65,8 +65,8 @@ TEST(Overlay, ALinkThatFailsOnceATurnDoesNotStarveAnyShard) {
   const Duration turn = Plan(Budget()).turn;
   for (const int thousandths : {980, 990, 1000, 1010, 1020}) {
     const Duration period = turn * thousandths / 1000;
-    const auto down = [=](Duration time) { return (time + 100 * period) % period < period / 10; };
-    EXPECT_LE(slowest({.length = 4h, .down = down}, 1), 16 * turn) << thousandths;
+    const auto down = [=](Duration time) { return (time + 100 * period) % period < period / 4; };
+    EXPECT_LE(slowest({.length = 4h, .down = down}, 1), 28 * turn) << thousandths;
   }
 }
 
