@@ -66,7 +66,8 @@ TEST(Overlay, ALinkThatFailsOnceATurnDoesNotStarveAnyShard) {
   for (const int thousandths : {980, 990, 1000, 1010, 1020}) {
     const Duration period = turn * thousandths / 1000;
     const auto down = [=](Duration time) { return (time + 100 * period) % period < period / 4; };
-    EXPECT_LE(slowest({.length = 4h, .down = down}, 1), 28 * turn) << thousandths;
+    // The drift goes there and back in 32 turns.
+    EXPECT_LE(slowest({.length = 4h, .down = down}, 1), 32 * turn) << thousandths;
   }
 }
 
