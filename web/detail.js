@@ -61,6 +61,7 @@ function catchUp({ catch_up: up, state }) {
     el(
       "p",
       `${percent(up.progress)} done; missing: ${duration(up.missing_s)}; time left: ${duration(up.left_s)}`,
+      up.limited_by === "office" ? ". The office is slower than the link." : "",
     ),
   ];
 }
@@ -141,8 +142,10 @@ export function showDetail(chain, now) {
     el("h3", isUnreported(chain) ? "Replicas" : `Replicas, ${bytes(chain.stored_bytes)} each`),
     el(
       "p",
-      ...chain.replica_details.flatMap(({ node, state }) => [
-        el(`span.pill.${state === "open" ? "good" : "bad"}`, `${node} ${state}`),
+      ...chain.replica_details.flatMap(({ node, state, copies_later: follows }) => [
+        follows
+          ? el("span.pill.warn", `${node} third copy follows`)
+          : el(`span.pill.${state === "open" ? "good" : "bad"}`, `${node} ${state}`),
         " ",
       ]),
     ),

@@ -27,7 +27,12 @@ interface Chain {
   newest: number;
   complete_through: string | null;
   gap_details: Gap[];
-  catch_up: { missing_s: number | null; progress: number; left_s: number | null } | null;
+  catch_up: {
+    missing_s: number | null;
+    progress: number;
+    left_s: number | null;
+    limited_by: string;
+  } | null;
   alarms: Alarm[];
   link: {
     files: number;
@@ -49,7 +54,7 @@ interface Chain {
     unsent_bytes: number;
   } | null;
   breaks: { time: string; actor: string; reason: string }[];
-  replica_details: { node: string; state: string }[];
+  replica_details: { node: string; state: string; copies_later: boolean }[];
   stored_bytes: number;
   history: { step_s: number; lag_s: (number | null)[]; state: string[] };
 }

@@ -59,6 +59,11 @@ void print_chains(const json::array& chains) {
         chain.at("state") == "repairing" && !up.is_null()) {
       gaps += fmt::format("; {} done, time left {}", percent(up.at("progress")),
                           length(up.at("left_s")));
+      if (up.at("limited_by") == "office") gaps += " (the office is slower than the link)";
+    }
+    for (const json::value& replica : chain.at("replica_details").as_array()) {
+      if (replica.at("copies_later") == true)
+        gaps += "; third copy follows on " + text(replica.at("node"));
     }
     const json::value& budget = chain.at("budget");
     fmt::print(kRow, text(chain.at("source")), text(chain.at("state")), lag_summary(chain),

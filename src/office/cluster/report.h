@@ -47,6 +47,7 @@ struct CatchUp {
   Duration missing{};  // plant time
   double progress = 0;
   std::optional<Duration> left;
+  bool office_is_slower = false;  // than the link
 };
 
 struct LinkReport {

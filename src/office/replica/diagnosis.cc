@@ -13,14 +13,19 @@ constexpr size_t kGapsReportedMax = 32;
 constexpr Duration kArrivalGrace = 1s;
 // Files in flight, or a peer, may yet fill a gap that the plant has stopped sending.
 constexpr Duration kUnsentGrace = 1s;
-// With this much waiting inside the office, a gap says nothing about the link.
-constexpr uint64_t kBusyBytes = 1'000'000;
 // The files that waited through a stall arrive late too, but all at once.
 constexpr Duration kBehindAlarmAfter = 5s;
 constexpr Duration kPickUpMax = 60s;
-constexpr Duration kRateWindow = 30s;
+// What a span costs on the link, with its parity and labels.
+constexpr double kCodedShare = 1.15;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
+
+Duration plant_time_in(const std::vector<Gap>& gaps) {
+  Duration missing{};
+  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
+  return missing;
+}
 
 std::string to_the_second(int64_t wall_ns) {
   return format_wall(wall_ns - wall_ns % 1'000'000'000);
@@ -112,18 +117,18 @@ std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
 }
 
 void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
-  const bool excused = silent || facts.queued_bytes >= kBusyBytes;
+  // While the office itself has work to do, a gap says nothing about the link.
+  const bool excused = silent || facts.queued_bytes > 0 || facts.awaits_peers;
   const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
-    stood_for_ = stopped_for_ = open_for_ = missing_max_ = 0s;
-    samples_.clear();
+    stood_for_ = stopped_for_ = 0s;
+    progress_ = {};
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
     return;
   }
-  Duration missing{};
-  for (const Gap& gap : gaps) missing += gap.last.log_time - gap.after.log_time;
+  const Duration missing = plant_time_in(gaps);
   // Later gaps open and close all the time, so only a new low counts as progress.
   const Range first = range_of(gaps.front());
   const bool shrank =
@@ -136,16 +141,12 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   const bool resend_moved = manifest && manifest->resending != resending_;
   if (resend_moved) resending_ = manifest->resending;
   stood_for_ = shrank || resend_moved ? 0s : stood_for_ + passed;
-  open_for_ += passed;
-  missing_max_ = std::max(missing_max_, missing);
-  samples_.push_back({facts.now, missing});
-  while (samples_.front().time < facts.now - kRateWindow) samples_.pop_front();
 }
 
 std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
                                                 const Facts& facts) const {
   const std::optional<Manifest>& manifest = facts.hearing.newest();
-  if (gaps.empty() || !manifest) return std::nullopt;
+  if (gaps.empty() || !manifest || facts.awaits_peers) return std::nullopt;
   // One turn of the carousel may fail, and that is within the budget.
   const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
   const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
@@ -170,23 +171,30 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
   return std::nullopt;
 }
 
-CatchUp Diagnosis::catch_up(const Facts& facts, bool moving) const {
-  CatchUp result{.missing = samples_.back().missing};
-  if (missing_max_ > 0s)
-    result.progress = 1 - to_seconds(result.missing) / to_seconds(missing_max_);
-  if (!moving) return result;
+// From the start of this catch-up. The plant states none for a resend.
+std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& manifest) {
+  if (!progress_.outage) progress_.outage = manifest.log_time - first.after.log_time;
+  const uint64_t bytes_per_s = manifest.budget.used_bytes_per_s;
+  if (bytes_per_s > 0 && manifest.health.unsent_bytes > bytes_per_s) {
+    const double left_s = kCodedShare * static_cast<double>(manifest.health.unsent_bytes) /
+                          static_cast<double>(bytes_per_s);
+    progress_.backlog_time = progress_.meter.elapsed() + from_seconds(std::min(left_s, 1e9));
+  }
+  if (progress_.backlog_time) return progress_.backlog_time;
+  if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {
+    return std::nullopt;
+  }
+  return manifest.budget.catch_up;
+}
 
-  const Sample& peak = *std::ranges::max_element(samples_, {}, &Sample::missing);
-  if (const Duration gained = peak.missing - result.missing; gained > 0s) {
-    result.left = from_seconds(std::min(
-        to_seconds(facts.now - peak.time) * to_seconds(result.missing) / to_seconds(gained), 1e9));
+CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bool moving) {
+  const Duration missing = plant_time_in(gaps);
+  if (!moving) {
+    progress_ = {};
+    return {.missing = missing};
   }
-  // Spans count only once they are whole, and the carousel may be elsewhere in its turn.
-  if (const auto& newest = facts.hearing.newest(); newest && newest->budget.catch_up > open_for_) {
-    const Duration promised = newest->budget.catch_up - open_for_;
-    result.left = std::min(result.left.value_or(promised), promised);
-  }
-  return result;
+  progress_.meter.observe({facts.now, missing, facts.taken_bytes, facts.queued_bytes});
+  return progress_.meter.estimate(link_time(gaps.front(), *facts.hearing.newest()));
 }
 
 LinkReport Diagnosis::link_report(const Facts& facts) const {
@@ -258,7 +266,7 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.alarms.push_back({std::move(alarm)});
   }
   add_plant_alarms(store.source(), report);
-  if (!gaps.empty()) report.catch_up = catch_up(facts, report.state == ChainState::repairing);
+  if (!gaps.empty()) report.catch_up = catch_up(gaps, facts, report.state == ChainState::repairing);
   return report;
 }
 

@@ -1,10 +1,9 @@
 // Turns what a replica has heard and what it lacks into a chain's state, progress and alarms.
 #pragma once
 
-#include <deque>
-
 #include "office/cluster/report.h"
 #include "office/lag/manifest_tracker.h"
+#include "office/replica/catch_up_meter.h"
 #include "store/store.h"
 
 namespace weir::office {
@@ -18,6 +17,8 @@ class Diagnosis {
     std::optional<Position> filling_after;  // as the installer says
     Duration now{};
     uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
+    uint64_t taken_bytes = 0;   // running total of the sealed packets that it has worked through
+    bool awaits_peers = false;  // one has what it lacks first, or it will copy from them later
   };
 
   Diagnosis(Duration silence, Duration now)
@@ -28,15 +29,18 @@ class Diagnosis {
   bool is_long_silent(const ManifestTracker& hearing, Duration now) const;
 
  private:
-  struct Sample {
-    Duration time{};
-    Duration missing{};
+  // Of the catch-up under way. It begins anew after each silence or halt.
+  struct Progress {
+    CatchUpMeter meter;
+    std::optional<Duration> outage;        // how old the oldest gap was at its start
+    std::optional<Duration> backlog_time;  // if the plant is sending these spans for the first time
   };
 
   std::vector<Gap> gaps_of(const Facts& facts) const;
   void track(const std::vector<Gap>& gaps, const Facts& facts, bool silent);
   std::optional<ChainAlarm> halt_alarm(const std::vector<Gap>& gaps, const Facts& facts) const;
-  CatchUp catch_up(const Facts& facts, bool moving) const;
+  CatchUp catch_up(const std::vector<Gap>& gaps, const Facts& facts, bool moving);
+  std::optional<Duration> link_time(const Gap& first, const Manifest& manifest);
   LinkReport link_report(const Facts& facts) const;
 
   Duration silence_;
@@ -48,10 +52,8 @@ class Diagnosis {
   Range first_gap_;
   Duration stood_for_{};
   Duration stopped_for_{};  // without its start moving
-  Duration open_for_{};
   Duration missing_min_{};
-  Duration missing_max_{};
-  std::deque<Sample> samples_;
+  Progress progress_;
   uint64_t files_rebuilt_ = 0;
 };
 

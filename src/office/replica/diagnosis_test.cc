@@ -183,6 +183,20 @@ TEST(Diagnosis, ALiveChainThatIsBehindThePromiseAlarms) {
   EXPECT_THAT(world.alarm_codes(), IsEmpty());
 }
 
+TEST(Diagnosis, ACutOffNodeIsSuspectedAndDoesNotCallItsChainLive) {
+  World world({});
+  world.run_for(3s);
+  const NodeName cut_off = world.replicas().front();
+  world.network.isolate(cut_off);
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, cut_off); };
+  world.run_for(6s);
+  EXPECT_EQ(world.office(cut_off).overview().chains.at(0).report.state, ChainState::silent);
+  world.run_for(6s);
+  const Alarm alarm = world.chain().report.alarms.at(0).alarm;
+  EXPECT_EQ(alarm.code, "silent");
+  EXPECT_THAT(alarm.action, HasSubstr("delivering to " + cut_off));
+}
+
 TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
   World world({});
   world.run_for(3s);

@@ -178,8 +178,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   installer_.tick(manifests_.newest());
   pace_catch_up(node_is_busy);
   mend();
-  chain_report_ = diagnosis_.examine(
-      {*store_, manifests_, forks_.fork(), installer_.receiver().filling_after(), now()});
+  chain_report_ = diagnosis_.examine(facts_for_diagnosis());
   chain_report_.successor = successor();
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }

@@ -95,6 +95,7 @@ class Replica final : QuorumRead::Reader {
   void store_changed();
   void update_pause();
   void start_next_lineage();
+  Diagnosis::Facts facts_for_diagnosis() const;
   void pace_catch_up(bool node_is_busy);
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);

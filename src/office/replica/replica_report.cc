@@ -39,6 +39,22 @@ std::vector<Alarm> Replica::alarms() const {
   return alarms;
 }
 
+Diagnosis::Facts Replica::facts_for_diagnosis() const {
+  const std::string& source = store_->source();
+  const auto is_ahead = [&](const NodeName& peer) {
+    return node_.roster.is_open(peer, source) &&
+           node_.roster.replica_on(peer, source)->position > store_->position();
+  };
+  return {.store = *store_,
+          .hearing = manifests_,
+          .fork = forks_.fork(),
+          .filling_after = installer_.receiver().filling_after(),
+          .now = now(),
+          .queued_bytes = node_.roster.queued_bytes(source, self()),
+          .taken_bytes = installer_.receiver().taken_bytes(),
+          .awaits_peers = third_copy_.copies_later() || std::ranges::any_of(peers(), is_ahead)};
+}
+
 ReplicaReport Replica::report() const {
   const StoreStats stats = store_->stats();
   return {.state = state(),

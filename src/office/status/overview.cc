@@ -9,10 +9,12 @@ namespace {
 
 // So that a node's own start, or another's restart, raises no alarm.
 constexpr Duration kAlarmAfter = 5s;
+// Replicas differ by less than this whenever a file is lost.
+constexpr Duration kLastingGap = 5s;
 
 // Open replicas first, then the one that knows most.
 auto standing_of(const ReplicaReport* report) {
-  return std::tuple(report->state == ReplicaState::open, report->position,
+  return std::tuple(report->state == ReplicaState::open, report->position, !report->copies_later,
                     report->chain.silent_for.has_value());
 }
 
@@ -58,24 +60,67 @@ const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, s
   });
 }
 
+// A read needs a majority. So while the last of the quickest majority is catching up, the chain is.
+const ReplicaReport& deciding_of(std::vector<const ReplicaReport*> reports, size_t majority) {
+  const ReplicaReport& best = best_of(reports, majority);
+  std::erase_if(reports, [](const ReplicaReport* report) {
+    return report->state != ReplicaState::open || report->copies_later ||
+           report->chain.state > ChainState::repairing;
+  });
+  if (best.chain.state > ChainState::repairing || reports.size() < majority) return best;
+  std::ranges::sort(reports, {}, [](const ReplicaReport* report) {
+    const std::optional<CatchUp>& catch_up = report->chain.catch_up;
+    return catch_up ? catch_up->left.value_or(Duration::max()) : Duration::min();
+  });
+  const ReplicaReport& last = *reports[majority - 1];
+  return last.chain.catch_up.value_or(CatchUp{}).missing >= kLastingGap ? last : best;
+}
+
+std::vector<NodeName> down_among(const std::vector<NodeName>& nodes, const Roster& roster) {
+  std::vector<NodeName> down;
+  std::ranges::copy_if(nodes, std::back_inserter(down), [&](const NodeName& node) {
+    return roster.silent_for(node) >= kAlarmAfter;
+  });
+  return down;
+}
+
+bool lacks_majority(const Placement& placement, const Roster& roster) {
+  return placement.replicas.size() - down_among(placement.replicas, roster).size() <
+         placement.majority();
+}
+
+// A real diode delivers to one host, and is as silent as that host is.
+void suspect_down_nodes(const std::vector<NodeView>& nodes, ChainReport& report) {
+  std::vector<NodeName> down;
+  for (const NodeView& node : nodes) {
+    if (node.down_alarm) down.push_back(node.name);
+  }
+  for (ChainAlarm& alarm : report.alarms) {
+    if (alarm.alarm.code != "silent" || down.empty()) continue;
+    alarm.alarm.action = fmt::format(
+        "The diode may be delivering to {}, which this node cannot reach. If so, mend that, or "
+        "point the diode at another node. If not: {}",
+        fmt::join(down, " or "), alarm.alarm.action);
+  }
+}
+
 std::optional<Alarm> unreadable_alarm(const std::string& source, const Placement& placement,
                                       const Roster& roster) {
-  std::vector<NodeName> down;
   std::vector<std::string> reasons;
   for (const NodeName& node : placement.replicas) {
     const NodeReport* report = roster.report_of(node);
     if (roster.silent_for(node) >= kAlarmAfter) {
-      down.push_back(node);
       reasons.push_back(node + " is down");
     } else if (report != nullptr && report->failing_reads.contains(source)) {
       reasons.push_back(fmt::format("on {}, {}", node, report->failing_reads.at(source)));
     }
   }
-  if (placement.replicas.size() - down.size() < placement.majority()) {
-    return Alarm{
-        "chain_unreadable",
-        fmt::format("{} cannot be read while {} are down", source, fmt::join(down, " and ")),
-        "Bring one of them back. If both are lost, see the runbook."};
+  if (lacks_majority(placement, roster)) {
+    return Alarm{"chain_unreadable",
+                 fmt::format("{} cannot be read while {} are down", source,
+                             fmt::join(down_among(placement.replicas, roster), " and ")),
+                 "Bring one of them back, or mend this node's network if they are up. If both are "
+                 "lost, see the runbook."};
   }
   if (reasons.size() < placement.replicas.size()) return std::nullopt;
   return Alarm{"chain_unreadable",
@@ -97,17 +142,22 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
     if (const ReplicaReport* report = roster.replica_on(node, source)) {
       replica.state = report->state;
       replica.position = report->position;
+      replica.copies_later = report->copies_later;
       reports.push_back(report);
     }
   }
   if (reports.empty()) {
     chain.report.lag_unknown = "no replica is up";
   } else {
-    const ReplicaReport& best = best_of(reports, record.placement.majority());
+    const ReplicaReport& best = deciding_of(reports, record.placement.majority());
     chain.applied = best.position;
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
     chain.report = merge(reports, best);
+  }
+  // One replica cannot vouch for a chain: it may be the one that is cut off.
+  if (lacks_majority(record.placement, roster)) {
+    chain.report.state = std::max(chain.report.state, ChainState::silent);
   }
   if (std::optional<Alarm> alarm = unreadable_alarm(source, record.placement, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
@@ -174,6 +224,14 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
   gauge("weir_chain_gaps", "Gaps, up to 32.", report.gaps.size());
   gauge("weir_chain_missing_seconds", "Plant time in gaps.",
         to_seconds(report.catch_up.value_or(CatchUp{}).missing));
+  if (const CatchUp catch_up = report.catch_up.value_or(CatchUp{.left = 0s}); catch_up.left) {
+    gauge("weir_chain_catch_up_left_seconds", "Until it is current; absent if unknown.",
+          to_seconds(*catch_up.left));
+    gauge("weir_chain_office_is_slower", "1 while the office, not the link, limits a catch-up.",
+          catch_up.office_is_slower);
+  }
+  gauge("weir_chain_copies_following", "Replicas that sit a catch-up out, and copy afterward.",
+        std::ranges::count(chain.replicas, true, &ReplicaView::copies_later));
   gauge("weir_chain_loss_ratio", "The share of recent files lost.", report.link.loss);
   gauge("weir_chain_link_bytes_per_second", "What arrives.", report.link.bytes_per_second);
   gauge("weir_chain_open_replicas", "Replicas that answer reads.",
@@ -197,6 +255,7 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
   for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
   for (const auto& [source, record] : directory.sources) {
     ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
+    suspect_down_nodes(overview.nodes, chain.report);
     const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
     if (enough.ok()) continue;
     chain.report.alarms.push_back(

@@ -52,7 +52,8 @@ value catch_up_json(const std::optional<CatchUp>& catch_up) {
   if (!catch_up) return {};
   return object{{"missing_s", seconds(catch_up->missing)},
                 {"progress", catch_up->progress},
-                {"left_s", seconds(catch_up->left)}};
+                {"left_s", seconds(catch_up->left)},
+                {"limited_by", catch_up->office_is_slower ? "office" : "link"}};
 }
 
 object link_json(const ChainReport& report) {
@@ -104,7 +105,8 @@ object break_json(const BreakRecord& record) {
 object replica_json(const ReplicaView& replica) {
   return {{"node", replica.node},
           {"state", replica.state ? name_of(*replica.state) : "down"},
-          {"applied", replica.state ? value(replica.position.value) : value()}};
+          {"applied", replica.state ? value(replica.position.value) : value()},
+          {"copies_later", replica.copies_later}};
 }
 
 object history_json(const std::deque<LagHistory::Step>& steps) {
