@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from harness import ROOT, wait_until, weir
 
 TINY = {"budget.outage": "3s", "budget.catch_up": "2s"}
@@ -38,9 +40,28 @@ def test_a_code_read_over_the_telephone_ends_a_halt(start_cluster, start_load):
     refused = weir("resend", mistyped, *follower.target, check=False)
     assert refused.returncode == 1 and "mistyped" in refused.stderr
 
+    refused = weir("resend", code, "--mbit", "fast", *follower.target, check=False)
+    assert refused.returncode == 1 and "mbit" in refused.stderr
+
     assert "Sending positions" in weir("resend", *code.split("-"), *follower.target).stdout
     load.check(cluster)
     cluster.wait_for_state("s01", "live")
+
+
+def test_a_resend_at_a_given_rate_gets_through_a_diode_that_drops_the_excess(
+    start_cluster, start_load
+):
+    cluster = start_cluster(settings=TINY)
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    load = start_load(plant, rate=20_000, duration="3s", incompressible=True)
+    load.wait()
+    time.sleep(12)  # until the plant no longer repeats it
+    plant.faults(mode="pass", mbit=1.2, buffer_mb=0.2)
+    weir("resend", resend_code(cluster), "--mbit", 0.9, *plant.followers()[0].target)
+    assert plant.leader().status()["link"]["resend_mbit"] == pytest.approx(0.9)
+    load.check(cluster)
 
 
 def test_a_disk_ends_a_halt(start_cluster, start_load, tmp_path):

@@ -26,6 +26,7 @@ json::object link_json(const SenderStats& link) {
           {"unsent_bytes", link.unsent_bytes},
           {"stalled", link.stalled},
           {"resending", resending},
+          {"resend_mbit", link.resend_mbit ? json::value(*link.resend_mbit) : json::value()},
           {"outage_s", to_seconds(link.budget.outage)},
           {"catch_up_s", to_seconds(link.budget.catch_up)}};
 }
@@ -92,8 +93,9 @@ class Admin {
     const Result<HttpResponse> answer =
         HttpClient(host_.peer_credentials())
             .call({.method = "POST",
-                   .url = fmt::format("{}/plant/resend?code={}&actor={}", *leader,
+                   .url = fmt::format("{}/plant/resend?code={}&mbit={}&actor={}", *leader,
                                       url_escape(request.parameter("code")),
+                                      url_escape(request.parameter("mbit")),
                                       url_escape(request.principal)),
                    .timeout = 2 * kOutcomeTimeout});
     if (!answer.ok()) return error_response(answer.status());
@@ -101,10 +103,16 @@ class Admin {
   }
 
   HttpResponse resend_as_leader(const HttpRequest& request) {
+    std::optional<double> mbit;
+    if (const std::string text = request.parameter("mbit"); !text.empty()) {
+      const Result<double> given = parse_setting<double>(text);
+      if (!given.ok()) return error_response(at("mbit", given.status()));
+      mbit = *given;
+    }
     const auto range = await<Result<Range>>(
         runtime_, kOutcomeTimeout,
-        [&plant = plant_, actor = request.parameter("actor"), code = request.parameter("code")](
-            auto reply) { plant.resend(actor, code, std::move(reply)); });
+        [&plant = plant_, actor = request.parameter("actor"), code = request.parameter("code"),
+         mbit](auto reply) { plant.resend(actor, code, mbit, std::move(reply)); });
     if (absl::IsFailedPrecondition(range.status())) {
       return error_response(unavailable("{}", message_of(range.status())));
     }

@@ -106,9 +106,9 @@ bool Plant::hears_leader() const {
 
 // ---- Operators ----
 
-void Plant::resend(const std::string& actor, const std::string& code,
+void Plant::resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
                    Callback<Result<Range>> done) {
-  const Result<Range> range = sender_.resend(code);
+  const Result<Range> range = sender_.resend(code, mbit);
   if (!range.ok()) return done(range);
   act({actor, "resend", fmt::format("positions {} to {}", range->after + 1, range->last)},
       [range, done = std::move(done)](const Status& saved) mutable {

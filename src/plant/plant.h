@@ -60,7 +60,8 @@ class Plant final : private SenderHost {
   void read(Callback<Result<SnapshotPtr>> done);
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
-  void resend(const std::string& actor, const std::string& code, Callback<Result<Range>> done);
+  void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
+              Callback<Result<Range>> done);
   // As ReplicatedLog::override_gate. The audit event follows once there is a leader.
   Status override_gate(const std::string& actor);
   // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.

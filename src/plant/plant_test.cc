@@ -130,7 +130,7 @@ TEST_F(Substation, AResendIsAudited) {
   Plant& plant = *leader().plant;
   const std::string code = resend_code("s01", plant.replica().store().lineage(), {{0}, {20}});
   EXPECT_TRUE(outcome_of<Result<Range>>([&](auto done) {
-                plant.resend("ann", code, std::move(done));
+                plant.resend("ann", code, {}, std::move(done));
               }).ok());
   EXPECT_EQ(snapshot(follower())->audit().at(0).action, "resend");
 }

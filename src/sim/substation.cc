@@ -208,7 +208,7 @@ std::optional<View> Substation::settle(Duration limit) {
 void Substation::resend(const std::string& code) {
   for (const auto& node : nodes_) {
     if (node->plant->role() != LogRole::leader) continue;
-    node->plant->resend("operator", code, [this, code](const Result<Range>& range) {
+    node->plant->resend("operator", code, {}, [this, code](const Result<Range>& range) {
       if (range.ok()) run_.mark("resend");
       run_.note("resend {}: {}", code, range.status().ToString());
     });

@@ -29,6 +29,8 @@ class Schedule {
 
   // `refused` if too many wait already.
   Status resend(Range range);
+  bool is_resending() const { return !resends_.empty(); }
+  double live_bytes_per_s() const { return live_bytes_per_s_; }
 
   // Whether sealed spans are leaving for the first time, which they do at the full link rate.
   bool has_backlog() const { return backlog_.has_value(); }

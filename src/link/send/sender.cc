@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "link/outbox/resend_limit.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
 
@@ -11,6 +12,7 @@ namespace {
 constexpr Duration kHealthInterval = 1s;  // without a quorum
 constexpr Duration kHandOverInterval = 3s;
 constexpr Duration kNoteIntervalMax = 2s;
+constexpr double kResendLiveMultipleMin = 2.5;  // each live span has an echo
 constexpr size_t kSealsListed = 4;
 // Catch-up may be this much slower than the budget, for this long, before a person is told.
 constexpr double kStretchTolerated = 1.1;
@@ -39,7 +41,8 @@ struct Sender::State {
         store(spans),
         host(plant),
         plan(options.budget),
-        dispatcher(on, plan, spans.source(), options) {}
+        dispatcher(on, plan, spans.source(), options),
+        resend_limit(plan.budget.link_bytes_per_s()) {}
 
   void tick();
   void tick_leading();
@@ -58,6 +61,7 @@ struct Sender::State {
   SenderHost& host;
   const Plan plan;
   Dispatcher dispatcher;
+  ResendLimit resend_limit;
   std::unique_ptr<Loader> loader;  // while leading
   Cursors noted;
   std::vector<SealSum> seals;
@@ -78,6 +82,8 @@ void Sender::State::tick() {
   next_tick = std::max(next_tick + plan.tick, now + plan.tick / 2);
   runtime.after(next_tick - now, lifetime.guard([this] { tick(); }));
   dispatcher.check();
+  if (!loader || !loader->schedule().is_resending()) resend_limit.end(now);
+  dispatcher.limit(resend_limit.bytes_per_s());
   if (loader) return tick_leading();
   if (host.has_quorum()) return dispatcher.rest();
   if (now < next_health) return;
@@ -255,10 +261,19 @@ void Sender::follow() {
   state_->new_session();
 }
 
-Result<Range> Sender::resend(std::string_view code) {
+Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) {
   if (!state_->loader) return refused("this node is not the one that sends");
   WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
+  const double live_bytes_per_s = state_->loader->schedule().live_bytes_per_s();
+  const double mbit_min = std::max(kResendLiveMultipleMin * live_bytes_per_s * 8e-6, 0.1);
+  if (mbit && *mbit < mbit_min) {
+    return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
+                   mbit_min + 0.05);
+  }
   WEIR_TRY(state_->loader->schedule().resend(range));
+  state_->resend_limit.begin(
+      {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->runtime.now()},
+      live_bytes_per_s);
   state_->store.pin_after(std::min(state_->noted.needed_after(), range.after));
   state_->note();
   return range;
@@ -269,6 +284,7 @@ bool Sender::outbox_writable() const { return state_->dispatcher.writable(); }
 SenderStats Sender::stats() const {
   const State& state = *state_;
   const Cursors cursors = state.cursors();
+  const std::optional<double> limit = state.resend_limit.bytes_per_s();
   return {.files = state.dispatcher.files(),
           .bytes = state.dispatcher.bytes(),
           .failed_files = state.dispatcher.failed_files(),
@@ -276,6 +292,7 @@ SenderStats Sender::stats() const {
           .sending_after = cursors.window_after,
           .unsent_bytes = state.loader ? state.loader->schedule().unsent_bytes() : 0,
           .resending = cursors.resends,
+          .resend_mbit = limit ? std::optional(*limit * 8e-6) : std::nullopt,
           .stalled = state.loader && !state.dispatcher.flowing(),
           .budget = state.kept_budget()};
 }

@@ -63,7 +63,8 @@ struct SenderStats {
   Position sending_after;  // as in the manifest
   uint64_t unsent_bytes = 0;
   std::vector<Range> resending;
-  bool stalled = false;  // the outbox is not draining
+  std::optional<double> resend_mbit;  // what the link is held to meanwhile
+  bool stalled = false;               // the outbox is not draining
   KeptBudget budget;
 };
 
@@ -88,7 +89,8 @@ class Sender {
   // Sends the spans that a telephone code (resend_code.h) names, at spare link rate, and goes on
   // after a failover. Returns the part that the plant has. `refused` unless leading; `invalid` for
   // a mistyped code or another chain's; `not_found` if nothing is left of the range.
-  Result<Range> resend(std::string_view code);
+  // Until it is over, or this node stops leading, the link stays below `mbit` (resend_limit.h).
+  Result<Range> resend(std::string_view code, std::optional<double> mbit = {});
 
   bool outbox_writable() const;
   SenderStats stats() const;

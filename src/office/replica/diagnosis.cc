@@ -184,7 +184,7 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {
     return std::nullopt;
   }
-  return manifest.budget.catch_up;
+  return manifest.budget.catch_up_after(*progress_.outage);
 }
 
 CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bool moving) {

@@ -68,6 +68,10 @@ object link_json(const ChainReport& report) {
           {"share", capacity > 0 ? value(link.bytes_per_second / capacity) : value()}};
 }
 
+object step_json(const CatchUpStep& step) {
+  return {{"outage_s", seconds(step.outage)}, {"catch_up_s", seconds(step.catch_up)}};
+}
+
 value budget_json(const std::optional<KeptBudget>& budget) {
   if (!budget) return {};
   return object{{"loss", budget->loss},
@@ -75,6 +79,7 @@ value budget_json(const std::optional<KeptBudget>& budget) {
                 {"outage_s", seconds(budget->outage)},
                 {"catch_up_s", seconds(budget->catch_up)},
                 {"catch_up_wanted_s", seconds(budget->catch_up_wanted)},
+                {"catch_ups", each(budget->steps, step_json)},
                 {"pick_up_s", seconds(budget->pick_up)},
                 {"mbit", mbit(static_cast<double>(budget->link_bytes_per_s))}};
 }
