@@ -4,7 +4,9 @@ import re
 from pathlib import Path
 
 import pytest
+
 from harness import wait_until, weir
+from test_upgrade import RELEASED, released, upgrade
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -164,3 +166,31 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
     rotten.unlink()
     admin(node, "backup", backup)
     assert rows_in_backup() > 0
+
+
+def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluster, tmp_path):
+    rule = {"office.retention": "old *=3s"}
+    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=RELEASED)
+    plant, office = cluster.substations[0], cluster.office[0]
+    plant.write("old v=1 1\nm v=100 1")
+    cluster.wait_current(plant)
+    for step in ("back_up", "restore"):
+        for node in plant.nodes:
+            node.kill()
+        for number, node in enumerate(plant.nodes):
+            getattr(node, step)(tmp_path / f"plant{number}")
+        for node in plant.nodes:
+            node.start()
+        plant.write("m v=110 1" if step == "back_up" else "m v=2 2")
+        if step == "back_up":
+            cluster.wait_current(plant)
+    cluster.wait_for_state("s01", "forked")
+    ruling = ("source", "new-lineage", "s01", "--reason", "restored", *office.target)
+    wait_until(lambda: released(*ruling), "a ruling")
+    query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
+    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
+
+    upgrade(cluster.office)
+    assert cluster.rows(query) == [[110], [2]]
+    assert cluster.rows("SELECT new_value FROM corrections WHERE key = 'm'") == [[110]]
+    assert "'old *' 3s, the rest for ever. No change is waiting" in admin(office, "retention")

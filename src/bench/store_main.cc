@@ -3,6 +3,7 @@
 //   store_bench build DIR [--rate N] [--minutes N] [--no-compact]   installs sealed spans
 //   store_bench query DIR [--only TEXT]                             starts, and reads
 //   store_bench live DIR                                            reads among live spans
+//   store_bench snapshots DIR [--minutes N]                         a plant's loop, with N files
 
 #include <CLI/CLI.hpp>
 #include <fstream>
@@ -196,7 +197,7 @@ void report(std::string_view name, size_t runs, Query query) {
     times.push_back(milliseconds_of([&] { rows = query(run); }));
   }
   std::sort(times.begin() + 1, times.end());
-  fmt::print("{:<44}{:>11} rows  first {:8.2f}  median {:8.2f}  worst {:8.2f} ms\n", name, rows,
+  fmt::print("{:<44}{:>11} rows  first {:9.3f}  median {:9.3f}  worst {:9.3f} ms\n", name, rows,
              times[0], times[1 + runs / 2], times.back());
 }
 
@@ -357,6 +358,36 @@ void live(const std::string& folder, Built built) {
   WEIR_CHECK(publish_file(posix_file_system(), folder + "/built", wire::encode(built)).ok());
 }
 
+// The files are tiny, since only their number counts.
+void snapshots(const std::string& folder, Built built) {
+  built.rate = 1;
+  const Generator generator = built.generator();
+  built.tallies.resize(generator.series().size());
+  FileSystem& fs = posix_file_system();
+  WEIR_CHECK(fs.make_folder(folder + "/era-0").ok());
+  for (uint64_t seal = fs.list(folder + "/era-0")->size(); seal < built.minutes; ++seal) {
+    const uint64_t after = seal * kTicksPerSeal;
+    const uint64_t last = after + kTicksPerSeal;
+    const storage::SpanFileName name{{boundary(after).position, boundary(last).position}, seal};
+    const auto file = fs.open(folder + "/era-0/" + name.text(), OpenMode::replace).value();
+    WEIR_CHECK(file->write(0, *make_span(generator, after, last, built)).ok());
+  }
+  ThreadRuntime runtime;
+  NoTransport transport("bench");
+  const auto store =
+      Store::open({runtime, fs, transport}, {.source = "s01", .folder = folder}).value();
+  uint64_t tick = built.minutes * kTicksPerSeal;
+  std::vector<SpanPtr> spans;
+  for (int i = 0; i < 200; ++i, ++tick) {
+    spans.push_back(Span::open(make_span(generator, tick, tick + 1, built)).value());
+  }
+  report("a live span and a snapshot", spans.size() - 1, [&](size_t run) {
+    store->append(spans[run]);
+    WEIR_CHECK(store->snapshot()->position() == spans[run]->header().last.position);
+    return store->stats().row_count;
+  });
+}
+
 }  // namespace
 }  // namespace weir
 
@@ -367,7 +398,9 @@ int main(int argc, char** argv) {
   std::string folder;
   Built built{.rate = 150'000, .seed = 1, .minutes = 60};
   bool plain = false;
-  app.add_option("mode", mode)->required()->check(CLI::IsMember({"build", "query", "live"}));
+  app.add_option("mode", mode)
+      ->required()
+      ->check(CLI::IsMember({"build", "query", "live", "snapshots"}));
   app.add_option("dir", folder)->required();
   app.add_option("--rate", built.rate);
   app.add_option("--seed", built.seed);
@@ -376,8 +409,8 @@ int main(int argc, char** argv) {
   app.add_flag("--no-compact", plain);
   CLI11_PARSE(app, argc, argv);
 
-  if (mode == "build") {
-    build(folder, built, !plain);
+  if (mode == "build" || mode == "snapshots") {
+    mode == "build" ? build(folder, built, !plain) : snapshots(folder, built);
     return 0;
   }
   built = wire::decode<Built>(read_file(posix_file_system(), folder + "/built").value()).value();
