@@ -63,6 +63,10 @@ def write_sites(
         )
         if number <= len(plants) - late:
             sources += ["--source", str(folder / name / f"{name}.pub")]
+            # A running office learns this by itself. Release 0.1 has no such setting.
+            if "lands_on" in weir("settings").stdout:
+                landing = f"office{number % len(office_addresses) + 1}"
+                sources += ["--set", f"sources.{name}.lands_on={landing}"]
     init("office", "office", office_addresses, *sources)
 
 
