@@ -26,9 +26,10 @@ struct SendingClock {
 };
 
 struct Cursors {
-  Duration noted_at{};    // log time
-  Position sent;          // all up to here has left at least once
-  Position window_after;  // all up to here has left the window
+  Duration noted_at{};      // log time
+  Position sent;            // all up to here has left at least once
+  Position window_after;    // all up to here has left the window
+  Duration slowest_turn{};  // of late, which the window is sized for
   Overlay::Cursor overlay;
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order

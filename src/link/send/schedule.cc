@@ -42,7 +42,8 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       sealed_(store.sealed().position),
       clock_(std::move(cursors.clock)),
       now_(log_time),
-      replanned_at_(log_time) {
+      replanned_at_(log_time),
+      slowest_turn_(cursors.slowest_turn) {
   clock_.pause(cursors.noted_at, log_time);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
@@ -127,13 +128,14 @@ void Schedule::replan(double capacity_bytes_per_s) {
   shares_ = share_out(plan_, demand, std::min(allowed, capacity_bytes_per_s));
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   kept_turn_ = measured_turn(elapsed);
+  slowest_turn_ = std::max(kept_turn_, slowest_turn_ - elapsed / 2);
   steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace,
                           [&](double share) { return overlay.age_of_youngest(share); });
   plan_resend(capacity_bytes_per_s);
 }
 
 void Schedule::move_window() {
-  const Duration oldest = clock_.wind_back(now_, plan_.window(stretch()));
+  const Duration oldest = clock_.wind_back(now_, plan_.window(plan_.stretch(slowest_turn_)));
   const Position sent_once = sent();
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
@@ -222,6 +224,7 @@ Cursors Schedule::cursors() const {
   Cursors cursors{.noted_at = now_,
                   .sent = sent(),
                   .window_after = window_after_,
+                  .slowest_turn = slowest_turn_,
                   .overlay = overlay_.logic().cursor(),
                   .clock = clock_,
                   .resends = resends_};

@@ -70,6 +70,7 @@ class Schedule {
   double packets_due_ = 0;
   double packets_sent_ = 0;
   Duration kept_turn_{};
+  Duration slowest_turn_;  // follows a longer `kept_turn_` at once, and a shorter one slowly
   std::vector<CatchUpStep> steps_;
 };
 

@@ -289,6 +289,23 @@ TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
             kSmall.outage + 2 * kSmall.catch_up);
 }
 
+TEST(Sender, AFailoverOnASlowLinkDoesNotShortenTheWindow) {
+  Link link(26, Budget{.outage = 20min, .catch_up = 50s, .link_mbit = 1, .link_share = 0.15}, 1500);
+  link.share_history(20min);
+  link.plant.start_sender();
+  link.scheduler.run_for(10min);
+  const auto window = [&] {
+    const Position after = link.plant.sender->stats().sending_after;
+    return link.scheduler.now() -
+           link.plant.store->spans_after(after, 1)[0]->header().last.log_time;
+  };
+  const Duration before = window();
+  ASSERT_GT(before, 25min);
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  EXPECT_GT(window(), before - 20s);
+}
+
 TEST(Sender, LearnsThatTheDiodePollsEveryTenSeconds) {
   Link link(14, kSmall, kSmallBytesPerS);
   link.share_history(25min);
