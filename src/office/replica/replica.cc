@@ -190,12 +190,13 @@ bool Replica::is_catching_up() const {
 
 void Replica::pace_catch_up(bool node_is_busy) {
   const std::string& source = store_->source();
-  ThirdCopy::Facts facts{.now = now(), .solving = installer_.receiver().wants().solving};
-  bool peers_solve = false;
+  ThirdCopy::Facts facts{.now = now(),
+                         .solving = manifests_.newest() && installer_.receiver().wants().solving};
+  bool peer_copies = false;
   for (const NodeName& peer : peers()) {
     const ReplicaReport* report = node_.roster.replica_on(peer, source);
     if (report == nullptr) continue;
-    peers_solve |= report->wants.solving;
+    peer_copies |= report->copies_later;
     if (!facts.solving) continue;
     facts.peers.push_back({.usable = report->state == ReplicaState::open &&
                                      node_.roster.silent_for(peer) < kPeerSilenceMax,
@@ -203,7 +204,7 @@ void Replica::pace_catch_up(bool node_is_busy) {
                            .copies_later = report->copies_later,
                            .ahead = store_->lacks(report->holdings)});
   }
-  if (facts.solving && manifests_.newest()) {
+  if (facts.solving) {
     facts.is_third = is_open() && !record_.placement.move &&
                      third_replica(record_.placement, node_.roster.landing_of(source)) == self();
     facts.node_is_busy = node_is_busy;
@@ -212,7 +213,7 @@ void Replica::pace_catch_up(bool node_is_busy) {
   }
   third_copy_.tick(facts);
   // A peer that is behind should get the plant's own files, and the disk has better things to do.
-  installer_.receiver().hold_compaction(node_is_busy || peers_solve || is_catching_up());
+  installer_.receiver().hold_compaction(node_is_busy || peer_copies || is_catching_up());
 }
 
 void Replica::mend() {

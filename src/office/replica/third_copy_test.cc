@@ -20,7 +20,8 @@ class ThirdCopyTest : public testing::TestWithParam<uint64_t> {
         world_.deliver(file, world_.is_up(own) ? own : world_.up().front());
       };
     }
-    world_.run_for(3s);
+    // With an odd seed the office has never heard the plants.
+    world_.run_for(GetParam() % 2 == 0 ? 3s : 0s);
     blind_ = true;
     world_.run_for(18s);
     blind_ = false;
