@@ -212,6 +212,16 @@ Status time_reads(const SpanPtr& span) {
   return ok();
 }
 
+// Merges each eight into one.
+Result<std::vector<SpanPtr>> compact(std::span<const SpanPtr> spans) {
+  std::vector<SpanPtr> merged;
+  for (size_t i = 0; i < spans.size(); i += 8) {
+    WEIR_ASSIGN(merged.emplace_back(),
+                merge_spans(spans.subspan(i, std::min<size_t>(8, spans.size() - i)), {}));
+  }
+  return merged;
+}
+
 Status run_substation(Substation substation, uint64_t seal_count) {
   const MergeOptions options{
       .name_of = [&](SeriesId id) -> Result<SeriesName> { return substation.name_of(id); }};
@@ -237,7 +247,13 @@ Status run_substation(Substation substation, uint64_t seal_count) {
     WEIR_TRY(timed(check_seal_ns, [&] { return check_seal(*seal, spans, knows); }));
     WEIR_TRY(sealed.add(seal));
   }
-  WEIR_ASSIGN(const SpanPtr all, timed(compact_ns, [&] { return merge_spans(seals, options); }));
+  WEIR_ASSIGN(std::vector<SpanPtr> merged, timed(compact_ns, [&] { return compact(seals); }));
+  if (merged.size() > 1) {
+    double again_ns = 0;
+    WEIR_ASSIGN(merged, timed(again_ns, [&] { return compact(merged); }));
+    fmt::print("ns a sample: compact again {:.1f}\n", again_ns / live.rows);
+  }
+  const SpanPtr& all = merged[0];
   WEIR_TRY(compacted.add(all));
   live.print("live");
   sealed.print("sealed");
@@ -290,7 +306,7 @@ int main(int argc, char** argv) {  // NOLINT(bugprone-exception-escape): CLI11_P
   app.add_option("--seed", shape.seed);
   app.add_option("--rate", shape.rate, "Samples a second");
   app.add_option("--series", shape.series);
-  app.add_option("--seals", seal_count, "Minutes of history")->check(CLI::PositiveNumber);
+  app.add_option("--seals", seal_count, "Minutes of history")->check(CLI::Range(1, 64));
   app.add_flag("--incompressible", shape.incompressible);
   app.add_option("--devices-hz", devices.hz, "Lines a second of each device");
   app.add_option("--missing", devices.missing, "The share of fields that devices leave out");

@@ -9,7 +9,7 @@ namespace {
 using namespace test_spans;
 
 constexpr SeriesId kSeries = 512;
-constexpr size_t kRowsMax = 5000;
+constexpr size_t kRowsMax = 10'000;
 constexpr size_t kTicksMax = 20;
 
 // The codec predicts each row from its neighbours, so a script changes one trait at a time, and
@@ -26,7 +26,8 @@ class Script {
       } else if (trait == traits_.size() && ticks_.size() < kTicksMax) {
         ticks_.emplace_back();
       } else {
-        for (uint64_t count = 1 + (take(1) << (take(1) % 5)); count > 0; --count, ++rows) add_row();
+        for (uint64_t count = 1 + (take(1) << (take(1) % 5)); count > 0; --count)
+          rows += add_line();
       }
     }
     return std::move(ticks_);
@@ -46,6 +47,8 @@ class Script {
     digits_noise,
     places,
     forms,
+    fields,
+    missing,
     trait_count,
   };
 
@@ -60,14 +63,23 @@ class Script {
   uint64_t noise(Trait trait) { return traits_[trait] == 0 ? 0 : random_() % traits_[trait]; }
   uint64_t advance(Trait trait, Trait step) { return traits_[trait] += unzigzag(traits_[step]); }
 
-  void add_row() {
+  // A line gives neighbouring series one time. Returns how many fields it could have had.
+  size_t add_line() {
     if (++run_ > traits_[series_run]) {
       run_ = 0;
       advance(series, series_step);
     }
-    const auto id = static_cast<SeriesId>(traits_[series] % kSeries);
     const auto time_ns = static_cast<int64_t>((advance(time, time_step) + noise(time_noise)) *
                                               (1 + traits_[time_unit]));
+    const size_t count = 1 + traits_[fields] % 4;
+    for (size_t field = 0; field < count; ++field) {
+      if (random_() % 256 >= traits_[missing] % 128)
+        add_row((traits_[series] + field) % kSeries, time_ns);
+    }
+    return count;
+  }
+
+  void add_row(SeriesId id, int64_t time_ns) {
     const uint64_t number = advance(digits, digits_step) + noise(digits_noise);
     const double value = static_cast<double>(static_cast<int64_t>(number)) /
                          std::pow(10.0, static_cast<double>(traits_[places] % 48) - 20);
@@ -127,6 +139,11 @@ const Target kRoundTrip("round_trip", scripts, [](std::string_view text) {
   }
   const SpanPtr sealed = holding(merge_spans(spans, sealing()), all);
   holding(merge_spans({&sealed, 1}, sealing()), all);
+  if (spans.size() < 2) return;
+  const std::vector halves = {
+      merge_spans(std::span(spans).first(spans.size() / 2), sealing()).value(),
+      merge_spans(std::span(spans).subspan(spans.size() / 2), sealing()).value()};
+  holding(merge_spans(halves, sealing()), all);
 });
 
 }  // namespace

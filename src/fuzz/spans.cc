@@ -11,6 +11,12 @@ std::vector<std::string> spans() {
     made.push_back(*chain.spans[0]->bytes().value());
     made.push_back(*merge_spans(chain.spans, test_spans::sealing()).value()->bytes().value());
   }
+  // Clocks that are shared within a block, and then ones that are borrowed.
+  for (const size_t lines_per_tick : {3, 20, 800}) {
+    const auto chain = test_spans::make_chain(
+        {.series_count = 4, .lines_per_tick = lines_per_tick, .jitter_ns = 200});
+    made.push_back(*merge_spans(chain.spans, test_spans::sealing()).value()->bytes().value());
+  }
   return made;
 }
 

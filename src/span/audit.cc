@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <utility>
 
+#include "base/all_equal.h"
+#include "span/numbers.h"
+#include "span/order.h"
 #include "span/row_hash.h"
 
 namespace weir::codec {
@@ -49,6 +52,10 @@ Status audit_names(const SpanHeader& header, const std::vector<NamedSeries>& nam
   return ok();
 }
 
+[[gnu::noinline]] Status out_of_order(SeriesId series, int64_t time_ns) {
+  return invalid("a row of series {} at time {} is out of order", series, time_ns);
+}
+
 }  // namespace
 
 Status as_corrupt(const Status& status) {
@@ -77,81 +84,62 @@ Status audit_sections(const SpanHeader& header, const Sections& sections,
   return audit_names(header, sections.names, used);
 }
 
-// Three tight passes are faster than one that does it all, whose state outgrows the registers.
+// Tight passes are faster than one that does it all, whose state outgrows the registers.
 Status RowAudit::add(Slice slice) {
-  if (slice.begin == slice.end) return ok();
-  add_series(slice.of(slice.rows.series));
-  WEIR_TRY(add_order(slice));
-  WEIR_TRY(add_values(slice));
-  row_count_ += slice.end - slice.begin;
+  for (size_t begin = slice.begin; begin < slice.end; begin += kBlockRowsMax) {
+    const Slice part{slice.rows, begin, std::min(slice.end, begin + kBlockRowsMax)};
+    WEIR_TRY(add_order(part));
+    WEIR_ASSIGN(const uint64_t sum, sum_row_hashes(part, table_.ticks()));
+    row_checksum_ += sum;
+    row_count_ += part.end - part.begin;
+  }
   return ok();
 }
 
-void RowAudit::add_series(std::span<const SeriesId> series) {
-  if (series.front() == series.back()) series = series.first(1);
-  // The loop has no branch on where a series begins, which in a live span cannot be predicted.
-  size_t count = used_series_.size();
-  used_series_.resize(count + series.size());
-  SeriesId* const used = used_series_.data();
-  int64_t before = last_.series;
-  for (const SeriesId id : series) {
-    used[count] = id;
-    count += static_cast<size_t>(id != std::exchange(before, id));
-  }
-  used_series_.resize(count);
-}
-
-// Also gives rewrites their seeds, by replacing the hash that `add_values` adds for them.
+// Also lists the series.
 Status RowAudit::add_order(Slice slice) {
-  const SeriesId* series = slice.rows.series.data();
-  const int64_t* times_ns = slice.rows.time_ns.data();
-  const Position* ticks = ticks_of(slice.rows);
-  const auto tick_of = [&](size_t row) { return ticks != nullptr ? ticks[row].value : 0; };
+  const auto series = slice.of(slice.rows.series);
+  const auto times_ns = slice.of(slice.rows.time_ns);
+  std::array<SeriesId, kBlockRowsMax> begun;  // NOLINT(*-member-init): written before it is read
+  size_t count = 0;
+  // In a long series' block, mostly only the first row can be out of order or a rewrite.
+  const size_t end = all_equal(series) && rise_strictly(times_ns) ? 1 : series.size();
   int64_t series_before = last_.series;
   int64_t time_before_ns = last_.time_ns;
-  uint64_t rewrites = last_.rewrites;
-  size_t after_rewrite = slice.begin;
-  for (size_t i = slice.begin; i < slice.end; ++i) {
+  for (size_t i = 0; i < end; ++i) {
+    // No branch depends on where a series begins, which in a live span cannot be predicted.
     const int64_t rise = series[i] - std::exchange(series_before, series[i]);
-    const int64_t time_ns = std::exchange(time_before_ns, times_ns[i]);
-    if (rise + static_cast<int64_t>(times_ns[i] > time_ns) > 0) [[likely]]
-      continue;
-    const uint64_t tick = i == slice.begin ? last_.tick : tick_of(i - 1);
-    if (rise < 0 || times_ns[i] < time_ns || tick_of(i) < tick) {
-      return invalid("a row of series {} at time {} is out of order", series[i], times_ns[i]);
+    begun[count] = series[i];
+    count += static_cast<size_t>(rise != 0);
+    if (rise + static_cast<int64_t>(times_ns[i] > time_before_ns) <= 0) [[unlikely]] {
+      if (rise < 0 || times_ns[i] < time_before_ns || !add_repeat(slice, slice.begin + i)) {
+        return out_of_order(series[i], times_ns[i]);
+      }
     }
-    if (tick_of(i) > tick) continue;
-    rewrites = after_rewrite == i ? rewrites + 1 : 1;
-    after_rewrite = i + 1;
-    const Position position = table_.ticks()[tick].position;
-    row_checksum_ +=
-        row_hash(slice.rows, i, position, rewrites) - row_hash(slice.rows, i, position, 0);
-    if (on_rewrite_) on_rewrite_(series[i], time_ns);
+    time_before_ns = times_ns[i];
   }
-  last_ = {series_before, time_before_ns, tick_of(slice.end - 1),
-           after_rewrite == slice.end ? rewrites : 0};
+  used_series_.insert(used_series_.end(), begun.begin(), begun.begin() + count);
+  const Position* ticks = ticks_of(slice.rows);
+  last_ = {series.back(), times_ns.back(), ticks != nullptr ? ticks[slice.end - 1].value : 0};
   return ok();
 }
 
-[[gnu::flatten]] Status RowAudit::add_values(Slice slice) {
-  const Rows& rows = slice.rows;
-  const Position* ticks = ticks_of(rows);
-  const Tick* table = table_.ticks().data();
-  uint64_t sum = 0;
-  uint64_t text_index = rows.texts.size();
-  uint64_t text_value = 0;
-  for (size_t i = slice.begin; i < slice.end; ++i) {
-    uint64_t value = rows.bits[i];
-    if (rows.type[i] == ValueType::string) {
-      if (std::exchange(text_index, value) != value) text_value = hashed_value(rows, i);
-      value = text_value;
-    } else if (rows.type[i] == ValueType::boolean && value > 1) {
-      return invalid("a boolean of series {} is neither 0 nor 1", rows.series[i]);
-    }
-    sum += row_hash(rows, i, value, table[ticks != nullptr ? ticks[i].value : 0].position, 0);
-  }
-  row_checksum_ += sum;
-  return ok();
+// For a row with the series and time of the one before. False if its tick is an earlier one. Gives
+// a rewrite its seed, by replacing the hash that `add_values` adds for it.
+[[gnu::noinline]] bool RowAudit::add_repeat(const Slice& slice, size_t row) {
+  const Position* ticks = ticks_of(slice.rows);
+  const uint64_t tick = ticks != nullptr ? ticks[row].value : 0;
+  const uint64_t tick_before =
+      ticks == nullptr || row == slice.begin ? last_.tick : ticks[row - 1].value;
+  if (tick != tick_before) return tick > tick_before;
+  const uint64_t number = row_count_ + row - slice.begin;
+  rewrites_ = number == last_rewrite_ + 1 ? rewrites_ + 1 : 1;
+  last_rewrite_ = number;
+  const Position position = table_.ticks()[tick].position;
+  row_checksum_ +=
+      row_hash(slice.rows, row, position, rewrites_) - row_hash(slice.rows, row, position, 0);
+  if (on_rewrite_) on_rewrite_(slice.rows.series[row], slice.rows.time_ns[row]);
+  return true;
 }
 
 }  // namespace weir::codec

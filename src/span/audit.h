@@ -40,7 +40,6 @@ class RowAudit {
     int64_t series = -1;
     int64_t time_ns = 0;
     uint64_t tick = 0;
-    uint64_t rewrites = 0;  // how many rows before it share its series, time and tick
   };
 
   // Null if the span has one tick.
@@ -48,8 +47,7 @@ class RowAudit {
     return table_.size() > 1 ? rows.position.data() : nullptr;
   }
   Status add_order(Slice slice);
-  Status add_values(Slice slice);
-  void add_series(std::span<const SeriesId> series);
+  bool add_repeat(const Slice& slice, size_t row);
 
   const TickTable& table_;
   RewriteListener on_rewrite_;
@@ -57,6 +55,8 @@ class RowAudit {
   uint64_t row_checksum_ = 0;
   std::vector<SeriesId> used_series_;
   LastRow last_;
+  uint64_t last_rewrite_ = 0;  // its number among all rows
+  uint64_t rewrites_ = 0;      // how many rows before that one share its series, time and tick
 };
 
 }  // namespace weir::codec

@@ -5,6 +5,7 @@
 
 #include "base/all_equal.h"
 #include "span/numbers.h"
+#include "span/order.h"
 #include "span/rows.h"
 
 namespace weir::codec {
@@ -139,6 +140,18 @@ void spread_over_rows(Runs runs, T Run::* member, std::span<T> column) {
   }
 }
 
+void encode_any_values(Runs runs, Slice slice, SpanKind kind, ByteWriter& out) {
+  const Rows& rows = slice.rows;
+  // Choosing models for a run costs as much as coding a dozen rows, and a live span is soon sealed.
+  const bool by_row = kind == SpanKind::live && runs.size() * kRunRowsMin > slice.end - slice.begin;
+  out.fixed(by_row);
+  if (by_row) {
+    encode_values_by_row(slice.of(rows.type), slice.of(rows.bits), rows.texts, out);
+  } else {
+    encode_values(runs, slice.of(rows.bits), rows.texts, out);
+  }
+}
+
 bool decode_any_values(Runs runs, bool by_row, std::string_view bytes, Rows& rows) {
   spread_over_rows(runs, &Run::type, std::span(rows.type));
   return by_row ? decode_values_by_row(rows.type, bytes, rows.bits, rows.texts)
@@ -167,7 +180,7 @@ bool summarize(Slice slice, BlockSummary& summary) {
   const auto bits = slice.of(slice.rows.bits);
   const auto times = slice.of(slice.rows.time_ns);
   if (!all_equal(types)) return false;
-  summary = {.times_rise = std::ranges::adjacent_find(times) == times.end(), .type = types[0]};
+  summary = {.times_rise = rise_strictly(times), .type = types[0]};
   if (types[0] == ValueType::string) return true;
   summary.first_bits = bits.front();
   summary.last_bits = bits.back();
@@ -178,32 +191,28 @@ bool summarize(Slice slice, BlockSummary& summary) {
 
 }  // namespace
 
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
-                       std::string& out) {
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table,
+                       const Borrowings& borrowings, std::string& out) {
   thread_local std::vector<Run> runs;
   thread_local TimingColumns timing;
   thread_local std::string column;
   ByteWriter writer(column);
   ByteWriter parts(out);
-  const Rows& rows = slice.rows;
   find_runs(slice, runs);
   const BlockInfo block = describe_block(slice);
-  encode_timing(runs, block.min_time_ns, slice.moments(table), table, loan, timing);
+  encode_timing(runs, block.min_time_ns, slice.moments(table), table, borrowings.loan, timing);
 
   column.clear();
   encode_runs(runs, writer);
   parts.sized(column);
   parts.sized(timing.times);
-  column.clear();
-  // Choosing models for a run costs as much as coding a dozen rows, and a live span is soon sealed.
-  const bool by_row = kind == SpanKind::live && runs.size() * kRunRowsMin > slice.end - slice.begin;
-  writer.fixed(by_row);
-  if (by_row) {
-    encode_values_by_row(slice.of(rows.type), slice.of(rows.bits), rows.texts, writer);
+  if (BlockParts same; same.split(borrowings.same_values) && same.runs == column) {
+    parts.sized(same.values);
   } else {
-    encode_values(runs, slice.of(rows.bits), rows.texts, writer);
+    column.clear();
+    encode_any_values(runs, slice, kind, writer);
+    parts.sized(column);
   }
-  parts.sized(column);
   parts.sized(timing.ticks);
   parts.raw(timing.sharing);
   return block;

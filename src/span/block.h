@@ -23,9 +23,15 @@ struct Slice {
   }
 };
 
+// What a block can take from others.
+struct Borrowings {
+  Loan loan;
+  std::string same_values;  // a block with the same rows, but perhaps other ticks; or empty
+};
+
 // Appends 1 to kBlockRowsMax sorted rows, and returns what `describe_block` would.
-BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table, const Loan& loan,
-                       std::string& out);
+BlockInfo encode_block(Slice slice, SpanKind kind, const TickTable& table,
+                       const Borrowings& borrowings, std::string& out);
 
 // `table` is needed only for positions.
 Status decode_block(std::string_view bytes, const BlockInfo& block, Columns columns,

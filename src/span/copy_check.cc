@@ -7,6 +7,7 @@
 
 #include "span/audit.h"
 #include "span/merge.h"
+#include "span/numbers.h"
 #include "span/row_hash.h"
 
 namespace weir {
@@ -23,16 +24,20 @@ class TickChecksum {
     counts_.try_emplace({series, time_ns});
   }
 
-  uint64_t of(const Rows& rows, Position position) {
+  Result<uint64_t> of(const Rows& rows, Position position) {
+    const codec::Tick only{position};
     uint64_t sum = 0;
-    for (size_t row = 0; row < rows.size(); ++row) {
-      const SeriesId series = rows.series[row];
-      uint64_t rewrites = 0;
-      if (maybe_rewritten_[series % maybe_rewritten_.size()]) {
-        const auto count = counts_.find({series, rows.time_ns[row]});
-        if (count != counts_.end()) rewrites = count->second++;
-      }
-      sum += codec::row_hash(rows, row, position, rewrites);
+    for (size_t begin = 0; begin < rows.size(); begin += codec::kBlockRowsMax) {
+      const codec::Slice part{rows, begin, std::min(rows.size(), begin + codec::kBlockRowsMax)};
+      WEIR_ASSIGN(const uint64_t part_sum, codec::sum_row_hashes(part, {&only, 1}));
+      sum += part_sum;
+    }
+    for (size_t row = 0; !counts_.empty() && row < rows.size(); ++row) {
+      if (!maybe_rewritten_[rows.series[row] % maybe_rewritten_.size()]) continue;
+      const auto count = counts_.find({rows.series[row], rows.time_ns[row]});
+      if (count == counts_.end()) continue;
+      sum += codec::row_hash(rows, row, position, count->second++) -
+             codec::row_hash(rows, row, position, 0);
     }
     return sum;
   }
@@ -75,7 +80,7 @@ Status check_encoding(const Span& copy, const SpanContents& contents, const Rows
   TickChecksum checksum;
   WEIR_TRY(codec::verify_rows(copy, std::bind_front(&TickChecksum::note_rewrite, &checksum)));
   SpanContents own{contents.header, contents.notes};
-  own.header.row_checksum = checksum.of(rows, own.header.last.position);
+  WEIR_ASSIGN(own.header.row_checksum, checksum.of(rows, own.header.last.position));
   WEIR_TRY(check_against(copy, own));
   WEIR_ASSIGN(const std::vector<NamedSeries> names, copy.names());
   return names == contents.names ? ok() : refused("its names differ");

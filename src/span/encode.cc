@@ -1,6 +1,7 @@
 #include "span/encode.h"
 
 #include "span/order.h"
+#include "span/rows.h"
 #include "span/writer.h"
 
 namespace weir {
@@ -68,7 +69,12 @@ Result<SpanPtr> encode_span(const SpanContents& contents, const Rows& rows) {
   WEIR_ASSIGN(std::vector<Tick> ticks, list_ticks(contents));
   WEIR_TRY(find_frontiers(rows, ticks));
 
-  Rows sorted;
+  // A tick's worth is kept for the next, since fresh memory costs a page fault for every 200 rows.
+  constexpr size_t kKeptRowsMax = 1 << 16;
+  thread_local Rows kept;
+  Rows fresh;
+  Rows& sorted = rows.size() <= kKeptRowsMax ? kept : fresh;
+  clear_rows(sorted);
   const codec::Piece all{
       .rows = &rows,
       .end = rows.size(),
@@ -79,7 +85,9 @@ Result<SpanPtr> encode_span(const SpanContents& contents, const Rows& rows) {
 
   const codec::TickTable table(std::move(ticks));
   codec::SpanWriter writer(contents.header, table, nullptr);
-  WEIR_TRY(writer.write(sorted, true).status());
+  const Status written = writer.write(sorted, true).status();
+  sorted.texts.clear();
+  WEIR_TRY(written);
   WEIR_TRY(writer.finish({contents.inner_boundaries, contents.notes, contents.names}, 0).status());
   return writer.take_span();
 }

@@ -5,13 +5,9 @@
 
 #include "base/all_equal.h"
 #include "span/corrections.h"
-#include "span/decimal.h"
-#include "span/rows.h"
 
 namespace weir::codec {
 namespace {
-
-constexpr auto kScales = powers_of_ten<double, FloatForm::kPlacesMax + 1>();
 
 // The decimal digits that survive a round trip through each type.
 constexpr int kDoubleDigits = 15;
@@ -27,35 +23,13 @@ bool all_narrow(std::span<const uint64_t> bits) {
   return lost == 0;
 }
 
-// Turns sign and magnitude into two's complement, and back.
-template <class Signed>
-Signed flip_negative(Signed bits) {
-  return bits ^
-         ((bits >> std::numeric_limits<Signed>::digits) & std::numeric_limits<Signed>::max());
-}
+// Adding 1.5 * 2^52 leaves the nearest integer in the low bits.
+constexpr double kShifter = 0x1.8p52;
 
-// The value's place among all values of its type.
-uint64_t rank_of(double value, bool narrow) {
-  if (!narrow) return static_cast<uint64_t>(flip_negative(std::bit_cast<int64_t>(value)));
-  const int64_t rank = flip_negative(std::bit_cast<int32_t>(static_cast<float>(value)));
-  return static_cast<uint64_t>(rank);
-}
-
-uint64_t bits_at_rank(uint64_t rank, bool narrow) {
-  if (!narrow) return static_cast<uint64_t>(flip_negative(static_cast<int64_t>(rank)));
-  return widened_bits(std::bit_cast<float>(flip_negative(static_cast<int32_t>(rank))));
-}
-
-// Adding 1.5 * 2^52 leaves the nearest integer in the low bits. NaN and huge values give zero.
+// NaN and huge values give zero.
 uint64_t nearest_integer(double value) {
-  constexpr double kShifter = 0x1.8p52;
   if (!(std::fabs(value) < 0x1p51)) return 0;
   return std::bit_cast<uint64_t>(value + kShifter) - std::bit_cast<uint64_t>(kShifter);
-}
-
-uint64_t rank_of_decimal(uint64_t integer, FloatForm form) {
-  const auto scaled = static_cast<double>(static_cast<int64_t>(integer));
-  return rank_of(scaled / kScales[form.places], form.narrow);
 }
 
 struct Mapped {
@@ -165,6 +139,15 @@ class FormChooser {
 
 bool is_near(uint64_t a, uint64_t b) { return difference(a, b) < (1 << 12); }
 
+// Rules out most doubles that are no decimal of 13 digits, without a division. Scaled to below
+// 2^47, a decimal is within 1/32 of a whole number.
+bool has_many_digits(uint64_t bits) {
+  const int room_bits = 46 + 1023 - (static_cast<int>(bits >> 52) & 0x7ff);
+  const int places = std::clamp<int>(room_bits * 1233 >> 12, 0, FloatForm::kPlacesMax);
+  const double scaled = as_double(bits) * kScales[places];
+  return std::fabs(scaled - (scaled + kShifter - kShifter)) > 1.0 / 32;
+}
+
 struct Misfits {
   size_t count = 0;
   uint64_t example_bits = 0;
@@ -214,14 +197,8 @@ FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t>
 
 void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
                         std::span<const uint64_t> corrections) {
-  if (!form.decimal) {
-    for (uint64_t& integer : integers) integer = bits_at_rank(integer, form.narrow);
-    return;
-  }
-  if (corrections.empty()) {
-    for (uint64_t& integer : integers) {
-      integer = bits_at_rank(rank_of_decimal(integer, form), form.narrow);
-    }
+  if (!form.decimal || corrections.empty()) {
+    for (uint64_t& integer : integers) integer = float_bits_of(integer, form);
     return;
   }
   for (size_t i = 0; i < integers.size(); ++i) {
@@ -234,34 +211,32 @@ void each_float_to_integer(std::span<const ValueType> types, std::span<const uin
                            std::span<uint64_t> integers, std::span<uint64_t> form_codes) {
   // A float32 that uses these bits is a measurement, not a round number: no need to try decimals.
   constexpr uint64_t kLastFloatBits = uint64_t{0x3ff} << 29;
-  FloatForm last;
+  FloatForm last_decimal;
+  uint64_t last_integer = 0;
   for (size_t i = 0; i < types.size(); ++i) {
     Mapped mapped{.integer = bits[i]};
     FloatForm form;
-    if (types[i] == ValueType::float64 && is_narrow(bits[i]) && (bits[i] & kLastFloatBits) != 0) {
-      form.narrow = true;
-      mapped.integer = rank_of(as_double(bits[i]), true);
-    } else if (types[i] == ValueType::float64) {
-      // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
-      mapped = map_value(bits[i], last);
-      const bool exact = mapped.correction == 0 && (!last.narrow || is_narrow(bits[i]));
-      if (!last.decimal || !exact || !is_near(integers[i - 1], mapped.integer)) {
-        last = form_of_one(bits[i], mapped);
+    if (types[i] == ValueType::float64) {
+      const bool narrow = is_narrow(bits[i]);
+      if (narrow ? (bits[i] & kLastFloatBits) != 0 : has_many_digits(bits[i])) {
+        form.narrow = narrow;
+        mapped.integer = rank_of(as_double(bits[i]), narrow);
+      } else {
+        // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
+        form = last_decimal;
+        mapped = map_value(bits[i], form);
+        const bool exact = mapped.correction == 0 && (!form.narrow || narrow);
+        if (!form.decimal || !exact || !is_near(last_integer, mapped.integer)) {
+          form = form_of_one(bits[i], mapped);
+        }
+        if (form.decimal) {
+          last_decimal = form;
+          last_integer = mapped.integer;
+        }
       }
-      form = last;
     }
     integers[i] = mapped.integer;
     form_codes[i] = form.code();
-  }
-}
-
-void each_integer_to_float(std::span<const ValueType> types, std::span<uint64_t> integers,
-                           std::span<const uint64_t> form_codes) {
-  for (size_t i = 0; i < types.size(); ++i) {
-    if (types[i] != ValueType::float64) continue;
-    const FloatForm form = FloatForm::from_code(form_codes[i]);
-    const uint64_t rank = form.decimal ? rank_of_decimal(integers[i], form) : integers[i];
-    integers[i] = bits_at_rank(rank, form.narrow);
   }
 }
 

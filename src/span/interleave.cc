@@ -13,10 +13,11 @@ namespace {
 // A round aims at this many rows, which with their sorted copy stay in the processor's cache.
 constexpr size_t kRoundRows = 16384;
 // But it must take this many rows an input, on average, to be worth the visits.
-constexpr size_t kTakenMin = 16;
+constexpr size_t kTakenMin = 48;
 constexpr size_t kQuotaMin = 48;
 // For 830 inputs, 18 MB on top of their blocks.
 constexpr size_t kQuotaMax = 1024;
+constexpr size_t kFewInputsMax = 16;
 // An input that holds this much text reads no further ahead.
 constexpr size_t kTextBytesAheadMax = 1 << 20;
 
@@ -57,13 +58,21 @@ void Interleaver::add_input(SpanReader reader, uint64_t first_tick) {
   inputs_.push_back({.reader = std::move(reader), .first_tick = first_tick});
 }
 
-// Decodes until more than a quota of rows are ready, so that block ends do not cut rounds short.
-Status Interleaver::top_up(Input& input) {
-  while (!input.drained && input.left() <= quota_) {
+// Among many inputs, decodes until more than a quota of rows are ready, so that block ends do not
+// cut rounds short. Among few, a short round costs less than joining two blocks.
+Status Interleaver::top_up(Input& input, ReusableBlocks& reusable) {
+  const size_t low_rows = inputs_.size() > kFewInputsMax ? quota_ : 0;
+  while (!input.drained && input.left() <= low_rows) {
     if (input.left() > 0 && text_bytes(input.rows) > kTextBytesAheadMax) break;
     WEIR_ASSIGN(const BlockInfo* block, input.reader.next_block());
     input.drained = block == nullptr;
     if (input.drained) break;
+    WEIR_TRY(reusable.offer(input.reader.span(), *block));
+    if (input.left() == 0) {
+      input.next = 0;
+      WEIR_TRY(input.reader.decode_with_ticks(*block, input.rows));
+      continue;
+    }
     WEIR_TRY(input.reader.decode_with_ticks(*block, block_));
     drop_front(input.rows, std::exchange(input.next, 0));
     // Growing by doubling would nearly double the memory of the whole merge.
@@ -83,7 +92,7 @@ Interleaver::Key Interleaver::key_of(size_t input, size_t row) const {
 
 void Interleaver::take(Input& input, size_t count, Rows& to) {
   Rows& rows = input.rows;
-  Piece piece{&rows, input.next, input.next + count, input.first_tick};
+  Piece piece{&rows, input.next, input.next + count, input.first_tick, true};
   input.next = piece.end;
   round_.push_back(piece);
   if (rows.texts.empty()) return;
@@ -103,11 +112,11 @@ void Interleaver::take(Input& input, size_t count, Rows& to) {
 
 // The earliest of the inputs' last rows within the quota, so that no input has more before it.
 // Nothing if all that is left fits in this round.
-Result<std::optional<Interleaver::Key>> Interleaver::find_cut() {
+Result<std::optional<Interleaver::Key>> Interleaver::find_cut(ReusableBlocks& reusable) {
   std::optional<Key> cut;
   for (size_t i = 0; i < inputs_.size(); ++i) {
     Input& input = inputs_[i];
-    if (input.left() <= quota_) WEIR_TRY(top_up(input));
+    if (input.left() <= quota_) WEIR_TRY(top_up(input, reusable));
     if (input.drained && input.left() <= quota_) continue;
     const Key key = key_of(i, input.next + std::min(input.left(), quota_) - 1);
     if (!cut || key < *cut) cut = key;
@@ -124,9 +133,9 @@ void Interleaver::adapt_quota(size_t taken) {
   }
 }
 
-Result<bool> Interleaver::append_round(Rows& to) {
+Result<bool> Interleaver::append_round(Rows& to, ReusableBlocks& reusable) {
   quota_ = std::max(quota_, kQuotaMin);
-  WEIR_ASSIGN(const std::optional<Key> cut, find_cut());
+  WEIR_ASSIGN(const std::optional<Key> cut, find_cut(reusable));
   round_.clear();
   for (size_t i = 0; i < inputs_.size(); ++i) {
     Input& input = inputs_[i];

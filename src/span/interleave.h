@@ -10,6 +10,7 @@
 
 #include "span/order.h"
 #include "span/reader.h"
+#include "span/reuse.h"
 
 namespace weir::codec {
 
@@ -18,8 +19,9 @@ class Interleaver {
   // Inputs are added in log order. `first_tick` is the input's first tick's number in the merger.
   void add_input(SpanReader reader, uint64_t first_tick);
 
-  // Appends the next rows, with the merger's tick numbers, and says whether more follow.
-  Result<bool> append_round(Rows& to);
+  // Appends the next rows, with the merger's tick numbers, and says whether more follow. Offers
+  // each block that it decodes.
+  Result<bool> append_round(Rows& to, ReusableBlocks& reusable);
 
  private:
   struct Input {
@@ -34,8 +36,8 @@ class Interleaver {
   // A row's place in the merger, up to its order within its input.
   using Key = std::tuple<SeriesId, int64_t, size_t>;
 
-  Status top_up(Input& input);
-  Result<std::optional<Key>> find_cut();
+  Status top_up(Input& input, ReusableBlocks& reusable);
+  Result<std::optional<Key>> find_cut(ReusableBlocks& reusable);
   void adapt_quota(size_t taken);
   Key key_of(size_t input, size_t row) const;
   void take(Input& input, size_t count, Rows& to);

@@ -87,7 +87,7 @@ class Merger {
     for (bool more = true; more;) {
       WEIR_TRY(check_cancelled());
       const size_t waiting = rows.size();
-      WEIR_ASSIGN(more, interleaver_.append_round(rows));
+      WEIR_ASSIGN(more, interleaver_.append_round(rows, writer.reusable()));
       if (options_.expired) WEIR_TRY(remove_expired(rows, waiting, expired));
       if (options_.left_out) WEIR_TRY(remove_left_out(rows, waiting, expired));
       WEIR_ASSIGN(const size_t written, writer.write(rows, !more));

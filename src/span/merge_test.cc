@@ -34,6 +34,40 @@ TEST(Merge, GivesTheSameBytesByAnyRoute) {
   EXPECT_TRUE(*direct == *must(must(merge_spans(thirds, {}))->bytes()));
 }
 
+// Blocks that gain no row keep their coded values. Late rows and rewrites fall inside the others,
+// and on their first and last times.
+TEST(Merge, LongSeriesKeepEveryRowWhetherOrNotTheirBlocksAreReused) {
+  for (uint64_t seed = 1; seed <= 30; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::vector<SpanPtr> inputs;
+    Rows all;
+    int64_t time_ns = 0;
+    for (uint64_t tick = 1; tick <= 4; ++tick) {
+      Rows rows;
+      const auto add_line = [&](int64_t line_ns) {
+        for (SeriesId id = 0; id < 2; ++id) {
+          append_row(rows, id, line_ns, ValueType::integer, random() % 4096,
+                     boundary(tick).position);
+        }
+      };
+      const std::array<int64_t, 4> late_ns = {0, time_ns, time_ns / 2, -1};
+      while (random() % 2 == 0) add_line(late_ns[random() % late_ns.size()]);
+      for (size_t count = std::array{9, 4500, 8192, 13'000}[random() % 4]; count > 0; --count) {
+        add_line(time_ns += static_cast<int64_t>(random() % (seed % 2 == 0 ? 3 : 3000)));
+      }
+      SpanContents sealed = contents(tick - 1, tick, 2);
+      sealed.header.kind = SpanKind::sealed;
+      sealed.names = contents(0, 1, 2).names;
+      inputs.push_back(must(encode_span(sealed, rows)));
+      append_rows(all, rows, 0, rows.size());
+    }
+    const SpanPtr merged = must(merge_spans(inputs, {}));
+    EXPECT_EQ(verify(*merged), ok());
+    EXPECT_TRUE(same_rows(must(read_all_rows(merged)), stably_sorted(all)));
+  }
+}
+
 TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
   SpanContents first = contents(4, 5, 9);
   first.notes.epochs = {{Position{13}, 77}};

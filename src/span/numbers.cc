@@ -2,6 +2,7 @@
 
 #include "base/all_equal.h"
 #include "span/compress.h"
+#include "span/repeats.h"
 
 namespace weir::codec {
 namespace {
@@ -17,12 +18,29 @@ constexpr size_t kCompressedTokensMin = 32;
 constexpr uint64_t kOneToken = 0;
 constexpr uint64_t kPlainTokens = 1;
 constexpr uint64_t kTokenFrame = 2;
+constexpr uint64_t kRepeatedTokens = 3;
 constexpr uint64_t kHasBits = 4;
 
-void write_tokens(std::string_view tokens, uint64_t heading, ByteWriter& out) {
+// Up to this size zstd is seldom much smaller. In a long stream its Huffman table soon pays.
+size_t repeats_size_max(size_t count) { return 24 + (count <= 2048 ? count / 10 : 0); }
+
+// Hundreds of wide numbers are measurements, whose tokens do not repeat.
+bool may_repeat(size_t count, size_t bit_bytes) {
+  return count >= kCompressedTokensMin && (count < 512 || bit_bytes < count / 2);
+}
+
+void write_tokens(std::string_view tokens, size_t bit_bytes, ByteWriter& out) {
+  const uint64_t heading = 8 * tokens.size() + (bit_bytes > 0 ? kHasBits : 0);
   if (all_equal<char>(tokens)) {
     out.varint(heading + kOneToken);
     out.fixed(tokens[0]);
+    return;
+  }
+  thread_local std::string repeats;
+  if (may_repeat(tokens.size(), bit_bytes) &&
+      encode_repeats(tokens, repeats_size_max(tokens.size()), repeats)) {
+    out.varint(heading + kRepeatedTokens);
+    out.raw(repeats);
     return;
   }
   const std::string_view frame =
@@ -41,7 +59,9 @@ void read_tokens(ByteReader& in, uint64_t form, std::span<char> tokens) {
     std::ranges::fill(tokens, in.fixed<char>());
   } else if (form == kPlainTokens) {
     std::ranges::copy(in.raw(tokens.size()), tokens.begin());
-  } else if (form != kTokenFrame || !expand_frame(in.sized(), tokens)) {
+  } else if (form == kRepeatedTokens) {
+    decode_repeats(in, tokens);
+  } else if (!expand_frame(in.sized(), tokens)) {
     in.fail();
   }
 }
@@ -53,16 +73,38 @@ struct TokenTables {
   std::array<uint8_t, 256> high{};
   std::array<uint8_t, 256> extra{};
   std::array<uint64_t, 64> power{};  // a product is cheaper than a shift by a variable
+  // The reverse, by the place of a number's highest bit.
+  std::array<uint8_t, 64> extra_at{};
+  std::array<uint8_t, 64> token_at{};  // less the bits that are not stored
+  std::array<uint64_t, 64> mask{};
 
   constexpr TokenTables() {
     for (unsigned token = 0; token < high.size(); ++token) {
       high[token] = token < kDirectTokens ? token : 2 + token % 2;
       extra[token] = extra_bits(token);
     }
-    for (unsigned i = 0; i < power.size(); ++i) power[i] = uint64_t{1} << i;
+    for (unsigned i = 0; i < power.size(); ++i) {
+      power[i] = uint64_t{1} << i;
+      mask[i] = power[i] - 1;
+      extra_at[i] = power[i] < kDirectTokens ? 0 : i - 1;
+      token_at[i] = power[i] < kDirectTokens ? 0 : 2 * i + 6;
+    }
   }
 };
 constexpr TokenTables kTables;
+
+struct Split {
+  char token = 0;
+  size_t count = 0;
+  uint64_t bits = 0;
+};
+
+Split split(uint64_t number, unsigned shift) {
+  const size_t highest = 63 ^ std::countl_zero(number >> shift | 1);
+  const size_t count = kTables.extra_at[highest] + size_t{shift};
+  return {static_cast<char>((number >> count) + kTables.token_at[highest]), count,
+          number & kTables.mask[count]};
+}
 
 // The most bits that one load gives, at any offset within its first byte.
 constexpr unsigned kLoadBitsMax = 56;
@@ -79,8 +121,7 @@ uint64_t join(uint8_t token, unsigned shift, const char* bytes, size_t& bit_offs
     count %= 64;
   }
   bit_offset += count;
-  const uint64_t power = kTables.power[count];
-  return kTables.high[token] * power | (bits & (power - 1));
+  return kTables.high[token] * kTables.power[count] | (bits & kTables.mask[count]);
 }
 
 }  // namespace
@@ -96,20 +137,41 @@ void NumberWriter::put_all(std::span<const uint64_t> numbers, unsigned shift) {
   WEIR_CHECK(count_ + numbers.size() <= kBlockRowsMax);
   char* token = &tokens_[count_];
   count_ += numbers.size();
-  if (shift == 0 && all_bits_of(numbers) < kDirectTokens) {
+  const uint64_t all_bits = all_bits_of(numbers);
+  if (shift == 0 && all_bits < kDirectTokens) {
     for (const uint64_t number : numbers) *token++ = static_cast<char>(number);
     return;
   }
   // Locals stay in registers; members would be reloaded after each store of a char.
   BitSink bits = bits_;
-  for (const uint64_t number : numbers) *token++ = split(number, shift, bits);
+  size_t i = 0;
+  if (std::max(width_of(all_bits), shift) <= kLoadBitsMax / 2) {
+    for (; i + 2 <= numbers.size(); i += 2) {
+      const Split a = split(numbers[i], shift);
+      const Split b = split(numbers[i + 1], shift);
+      token[i] = a.token;
+      token[i + 1] = b.token;
+      bits.put_up_to_56(a.bits | b.bits << a.count, a.count + b.count);
+    }
+  }
+  for (; i < numbers.size(); ++i) {
+    const Split one = split(numbers[i], shift);
+    token[i] = one.token;
+    bits.put(one.bits, one.count);
+  }
   bits_ = bits;
+}
+
+char NumberWriter::put_bits_of(uint64_t number) {
+  const Split one = split(number, 0);
+  bits_.put(one.bits, one.count);
+  return one.token;
 }
 
 void NumberWriter::flush(ByteWriter& out) {
   bits_.put(0, 7);
   const std::string_view bits(bit_bytes_.get(), bits_.next);
-  write_tokens({tokens_.get(), count_}, 8 * count_ + (bits.empty() ? 0 : kHasBits), out);
+  write_tokens({tokens_.get(), count_}, bits.size(), out);
   if (!bits.empty()) out.sized(bits);
   count_ = 0;
   bits_ = {.next = bit_bytes_.get()};
@@ -160,6 +222,7 @@ void NumberReader::get_all(std::span<uint64_t> numbers, unsigned shift) {
   if (bits_max == 0) {
     std::ranges::copy(tokens, number);
   } else if (bits_max <= kLoadBitsMax) {
+#pragma GCC unroll 4
     for (const uint8_t token : tokens) *number++ = join<false>(token, shift, bytes, offset);
   } else {
     for (const uint8_t token : tokens) *number++ = join<true>(token, shift, bytes, offset);

@@ -58,8 +58,7 @@ class NumberWriter {
 
   void put(uint64_t number) {
     WEIR_CHECK(count_ < kBlockRowsMax);
-    tokens_[count_++] =
-        number < kDirectTokens ? static_cast<char>(number) : split(number, 0, bits_);
+    tokens_[count_++] = number < kDirectTokens ? static_cast<char>(number) : put_bits_of(number);
   }
   // The token describes `number >> shift`, so that runs of different sizes can share one code.
   void put_all(std::span<const uint64_t> numbers, unsigned shift);
@@ -92,13 +91,8 @@ class NumberWriter {
     }
   };
 
-  static char split(uint64_t number, unsigned shift, BitSink& bits) {
-    const uint64_t high = number >> shift;
-    const unsigned wide = 0U - static_cast<unsigned>(high >= kDirectTokens);
-    const unsigned extra = (width_of(high | 1) - 2) & wide;
-    bits.put(low_bits(number, extra + shift), extra + shift);
-    return static_cast<char>((high >> extra) + ((2 * extra + 8) & wide));
-  }
+  // Returns its token.
+  char put_bits_of(uint64_t number);
 
   // Not vectors, which would touch all of their memory to zero it.
   std::unique_ptr<char[]> tokens_;     // NOLINT(*-avoid-c-arrays)

@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 #include <limits>
 #include <numeric>
+#include <utility>
 
 namespace weir::codec {
 namespace {
 
 // A table of counters may be this many times longer than the rows before two short ones are faster.
 constexpr size_t kCountersPerRowMax = 16;
+
+constexpr size_t kCounterGroup = 16;
 
 // Beyond this many moves a row, sorting is faster than insertion.
 constexpr size_t kMovesPerRowMax = 8;
@@ -58,7 +62,81 @@ bool order_by_insertion(Rows& rows, size_t begin, size_t first_late, size_t end,
   return true;
 }
 
+// A piece of a sealed span has many rows of each series, which are copied together.
+bool has_long_runs(const Piece& piece) {
+  constexpr size_t kRunRowsMin = 16;
+  const auto& series = piece.rows->series;
+  const size_t count = piece.end - piece.begin;
+  return piece.sorted && count >= kRunRowsMin &&
+         series[piece.end - 1] - series[piece.begin] < count / kRunRowsMin;
+}
+
+template <class Visit>
+void for_each_run(const Piece& piece, const Visit& visit) {
+  const SeriesId* series = piece.rows->series.data();
+  for (size_t begin = piece.begin; begin < piece.end;) {
+    const size_t end = std::upper_bound(series + begin, series + piece.end, series[begin]) - series;
+    visit(std::exchange(begin, end), end);
+  }
+}
+
+void copy_run(const Piece& run, Rows& to, size_t place, bool positions) {
+  const Rows& from = *run.rows;
+  const size_t count = run.end - run.begin;
+  std::copy_n(&from.series[run.begin], count, &to.series[place]);
+  std::copy_n(&from.time_ns[run.begin], count, &to.time_ns[place]);
+  std::copy_n(&from.type[run.begin], count, &to.type[place]);
+  std::copy_n(&from.bits[run.begin], count, &to.bits[place]);
+  if (!positions) return;
+  const uint64_t offset = run.position_offset;
+  if (from.position.empty()) {
+    std::fill_n(&to.position[place], count, Position{offset});
+  } else {
+    std::ranges::transform(std::span(from.position).subspan(run.begin, count), &to.position[place],
+                           [offset](Position position) { return position + offset; });
+  }
+}
+
+template <class Digit, class PutPosition>
+void scatter_rows(const Piece& piece, Digit digit, uint32_t* places, Rows& to,
+                  PutPosition put_position) {
+  const Rows& from = *piece.rows;
+  for (size_t i = piece.begin, end = piece.end; i < end; ++i) {
+    const SeriesId series = from.series[i];
+    const uint32_t place = places[digit.of(series)]++;
+    to.series[place] = series;
+    to.time_ns[place] = from.time_ns[i];
+    to.type[place] = from.type[i];
+    to.bits[place] = from.bits[i];
+    put_position(i, place);
+  }
+}
+
+// Turns each count that is not zero into the place of its first row, and returns the end.
+size_t counts_to_places(std::span<uint32_t> counts, size_t first_place) {
+  auto place = static_cast<uint32_t>(first_place);
+  for (size_t begin = 0; begin < counts.size(); begin += kCounterGroup) {
+    std::array<uint64_t, kCounterGroup / 2> words;  // NOLINT(*-member-init): filled at once
+    std::memcpy(words.data(), &counts[begin], sizeof words);
+    // In one tick most series have no row.
+    if (std::reduce(words.begin(), words.end(), uint64_t{0}, std::bit_or()) == 0) continue;
+    for (uint32_t& count : counts.subspan(begin, kCounterGroup))
+      place += std::exchange(count, place);
+  }
+  return place;
+}
+
 }  // namespace
+
+bool rise_strictly(std::span<const int64_t> times_ns) {
+  // This loop is vectorised, unlike a comparison. 2^13 steps of under 2^50 cannot wrap right round.
+  uint64_t bits = 0;
+  for (size_t i = 1; i < times_ns.size(); ++i) {
+    bits |= static_cast<uint64_t>(times_ns[i]) - static_cast<uint64_t>(times_ns[i - 1]) - 1;
+  }
+  if (bits >> 50 == 0) return times_ns.empty() || times_ns.front() <= times_ns.back();
+  return std::ranges::adjacent_find(times_ns, std::greater_equal()) == times_ns.end();
+}
 
 struct RowSorter::Digit {
   SeriesId lowest = 0;
@@ -71,14 +149,19 @@ struct RowSorter::Digit {
 
 // One pass of a radix sort.
 void RowSorter::scatter(std::span<const Piece> pieces, Digit digit, Rows& to) {
-  places_.assign(size_t{digit.highest} + 2, 0);
+  places_.assign((digit.highest / kCounterGroup + 1) * kCounterGroup, 0);
   uint32_t* const places = places_.data();
+  const bool whole_series = digit.mask == ~0U;
   for (const Piece piece : pieces) {
     const SeriesId* series = piece.rows->series.data();
-    for (size_t i = piece.begin; i < piece.end; ++i) ++places[digit.of(series[i])];
+    if (whole_series && has_long_runs(piece)) {
+      for_each_run(
+          piece, [&](size_t begin, size_t end) { places[digit.of(series[begin])] += end - begin; });
+    } else {
+      for (size_t i = piece.begin; i < piece.end; ++i) ++places[digit.of(series[i])];
+    }
   }
-  std::exclusive_scan(places_.begin(), places_.end(), places, static_cast<uint32_t>(to.size()));
-  const size_t size = places_.back();
+  const size_t size = counts_to_places(places_, to.size());
   to.series.resize(size);
   to.time_ns.resize(size);
   to.type.resize(size);
@@ -87,17 +170,21 @@ void RowSorter::scatter(std::span<const Piece> pieces, Digit digit, Rows& to) {
 
   for (const Piece piece : pieces) {
     const Rows& from = *piece.rows;
-    const bool has_positions = !from.position.empty();
-    for (size_t i = piece.begin; i < piece.end; ++i) {
-      const uint32_t place = places[digit.of(from.series[i])]++;
-      to.series[place] = from.series[i];
-      to.time_ns[place] = from.time_ns[i];
-      to.type[place] = from.type[i];
-      to.bits[place] = from.bits[i];
-      if (keeps_positions_) {
-        to.position[place] =
-            (has_positions ? from.position[i] : Position{}) + piece.position_offset;
-      }
+    if (whole_series && has_long_runs(piece)) {
+      for_each_run(piece, [&](size_t begin, size_t end) {
+        uint32_t& place = places[digit.of(from.series[begin])];
+        copy_run({&from, begin, end, piece.position_offset}, to, place, keeps_positions_);
+        place += end - begin;
+      });
+    } else if (!keeps_positions_) {
+      scatter_rows(piece, digit, places, to, [](size_t, uint32_t) {});
+    } else if (Position* const positions = to.position.data(); from.position.empty()) {
+      scatter_rows(piece, digit, places, to,
+                   [=](size_t, uint32_t place) { positions[place] = {piece.position_offset}; });
+    } else {
+      scatter_rows(piece, digit, places, to, [&](size_t row, uint32_t place) {
+        positions[place] = from.position[row] + piece.position_offset;
+      });
     }
   }
 }
@@ -128,9 +215,15 @@ void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
   SeriesId highest = 0;
   size_t count = 0;
   for (const Piece piece : pieces) {
-    for (size_t i = piece.begin; i < piece.end; ++i) {
-      lowest = std::min(lowest, piece.rows->series[i]);
-      highest = std::max(highest, piece.rows->series[i]);
+    const SeriesId* series = piece.rows->series.data();
+    if (piece.sorted && piece.begin < piece.end) {
+      lowest = std::min(lowest, series[piece.begin]);
+      highest = std::max(highest, series[piece.end - 1]);
+    } else {
+      for (size_t i = piece.begin; i < piece.end; ++i) {
+        lowest = std::min(lowest, series[i]);
+        highest = std::max(highest, series[i]);
+      }
     }
     count += piece.end - piece.begin;
   }
@@ -151,6 +244,7 @@ void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
 
   const SeriesId* series = to.series.data();
   const int64_t* times_ns = to.time_ns.data();
+  if (range == 0 && count <= 8192 && rise_strictly({times_ns + base, count})) return;
   for (size_t i = base + 1, end = to.size(); i < end; ++i) {
     // One branch, since in a live span neither half of the test could be predicted.
     const bool same_series = series[i] == series[i - 1];

@@ -14,7 +14,11 @@ struct Piece {
   size_t begin = 0;
   size_t end = 0;
   uint64_t position_offset = 0;  // an empty position column counts as zeros
+  bool sorted = false;           // by series
 };
+
+// Whether each of at most 8,192 times is later than the one before.
+bool rise_strictly(std::span<const int64_t> times_ns);
 
 // Keeps its memory from call to call.
 class RowSorter {

@@ -42,7 +42,8 @@ int64_t frontier_of(std::span<const int64_t> times_ns) {
   const int64_t limit_ns =
       std::min(frontier_ns, std::numeric_limits<int64_t>::max() - kAheadNsMax) + kAheadNsMax;
   for (const int64_t time_ns : times_ns) {
-    if (time_ns <= limit_ns) frontier_ns = std::max(frontier_ns, time_ns);
+    if (time_ns > frontier_ns && time_ns <= limit_ns) [[unlikely]]
+      frontier_ns = time_ns;
   }
   return frontier_ns;
 }

@@ -203,10 +203,14 @@ bool decode_values_by_row(std::span<const ValueType> types, std::string_view byt
   for (size_t i = 0; i < types.size(); ++i) {
     if (codes[i] >= FloatForm::kCodes) return false;
     uint64_t& last = lasts.of(types[i], codes[i]);
-    bits[i] = last = add_difference(last, bits[i]);
-    if (types[i] == ValueType::string && bits[i] >= texts.size()) return false;
+    last = add_difference(last, bits[i]);
+    if (types[i] == ValueType::float64) {
+      bits[i] = float_bits_of(last, FloatForm::from_code(codes[i]));
+    } else {
+      bits[i] = last;
+      if (types[i] == ValueType::string && last >= texts.size()) return false;
+    }
   }
-  each_integer_to_float(types, bits, codes.first(types.size()));
   return streams_finished(streams);
 }
 

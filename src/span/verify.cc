@@ -76,22 +76,21 @@ class Verifier {
   Rows rows_;
 };
 
-}  // namespace
-
-Status verify_bytes(const Span& span) {
+// Leaves out the blocks' checksums for a caller that will read each block anyway.
+Status check_bytes(const Span& span, bool with_blocks) {
   // The parts must follow each other without a gap, so that no byte goes unchecked.
   uint64_t offset = kSpanPrefixBytes;
   std::string buffer;
-  const auto check = [&](Extent extent) {
+  const auto check = [&](Extent extent, bool read = true) {
     if (extent.size == 0) return ok();
     if (extent.offset != offset) return corrupt("the span has stray bytes at offset {}", offset);
     offset += extent.size;
-    return read_extent(span, extent, buffer).status();
+    return read ? read_extent(span, extent, buffer).status() : ok();
   };
   const SpanLayout& layout = span.layout();
   for (const PageInfo& page : layout.pages) {
     WEIR_ASSIGN(const auto blocks, codec::read_page(span, page));
-    for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block)));
+    for (const BlockInfo& block : blocks) WEIR_TRY(check(codec::extent_of(block), with_blocks));
     WEIR_TRY(check(page.extent));
   }
   for (const Extent& extent : {layout.ticks, layout.boundaries, layout.notes, layout.names}) {
@@ -109,10 +108,14 @@ Status verify_bytes(const Span& span) {
   return corrupt("the span's prefix or trailer is damaged");
 }
 
+}  // namespace
+
+Status verify_bytes(const Span& span) { return check_bytes(span, true); }
+
 Status verify(const Span& span) { return codec::verify_rows(span, {}); }
 
 Status codec::verify_rows(const Span& span, RewriteListener on_rewrite) {
-  WEIR_TRY(verify_bytes(span));
+  WEIR_TRY(check_bytes(span, false));
   WEIR_ASSIGN(auto ticks, codec::read_tick_section(span));
   const codec::TickTable table(std::move(ticks));
   return codec::as_corrupt(Verifier(span, table, std::move(on_rewrite)).run());

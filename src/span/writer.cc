@@ -66,7 +66,7 @@ Result<size_t> SpanWriter::write(const Rows& rows, bool last) {
     // Long strings cannot wait for the lookahead to fill.
     if (begin + lookahead >= rows.size() && end == uncut_end) break;
     Slice slice{rows, begin, end};
-    WEIR_TRY(write_block(slice, own));
+    WEIR_TRY(own ? write_own_block(slice, end == uncut_end) : write_block(slice, {}).status());
     begin = slice.end;
   }
   return begin;
@@ -104,11 +104,22 @@ size_t SpanWriter::shared_block_end(const Rows& rows, size_t begin) const {
   return std::lower_bound(series + begin, series + end, series[end]) - series;
 }
 
-Status SpanWriter::write_block(Slice& slice, bool own) {
-  const Loan loan = own ? lenders_.plan(slice) : Loan();
+// May shorten the slice.
+Status SpanWriter::write_own_block(Slice& slice, bool may_reuse) {
+  Borrowings borrowings;
+  if (may_reuse) borrowings.same_values = reusable_.take(slice, continues_time_);
+  const size_t end = slice.end;
+  borrowings.loan = lenders_.plan(slice);
+  if (slice.end != end) borrowings.same_values.clear();
+  WEIR_ASSIGN(const BlockInfo block, write_block(slice, borrowings));
+  lenders_.note(slice, block, block_bytes_);
+  return ok();
+}
+
+Result<BlockInfo> SpanWriter::write_block(Slice slice, const Borrowings& borrowings) {
   WEIR_TRY(audit_.add(slice));
   block_bytes_.clear();
-  BlockInfo block = encode_block(slice, layout_.header.kind, table_, loan, block_bytes_);
+  BlockInfo block = encode_block(slice, layout_.header.kind, table_, borrowings, block_bytes_);
   const Extent extent = append(block_bytes_);
 
   const Rows& rows = slice.rows;
@@ -117,10 +128,11 @@ Status SpanWriter::write_block(Slice& slice, bool own) {
   block.offset = extent.offset;
   block.size = static_cast<uint32_t>(extent.size);
   block.checksum = extent.checksum;
-  if (own) lenders_.note(slice, block, block_bytes_);
+  continues_time_ = block.continues_time;
   page_.push_back(block);
   if (page_.size() == kPageBlocksMax) write_page();
-  return pending_.size() >= kDrainBytes ? drain() : ok();
+  if (pending_.size() >= kDrainBytes) WEIR_TRY(drain());
+  return block;
 }
 
 void SpanWriter::write_page() {

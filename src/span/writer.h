@@ -3,6 +3,7 @@
 
 #include "span/audit.h"
 #include "span/lenders.h"
+#include "span/reuse.h"
 
 namespace weir::codec {
 
@@ -17,6 +18,7 @@ class SpanWriter {
   Result<size_t> write(const Rows& rows, bool last);
 
   const RowAudit& audit() const { return audit_; }
+  ReusableBlocks& reusable() { return reusable_; }
 
   // `expired_checksum` is that of the range's rows that were left out.
   Result<SpanHeader> finish(const Sections& sections, uint64_t expired_checksum);
@@ -27,8 +29,8 @@ class SpanWriter {
   bool has_own_blocks(const Rows& rows, size_t begin) const;
   size_t own_block_end(const Rows& rows, size_t begin) const;
   size_t shared_block_end(const Rows& rows, size_t begin) const;
-  // May shorten the slice.
-  Status write_block(Slice& slice, bool own);
+  Status write_own_block(Slice& slice, bool may_reuse);
+  Result<BlockInfo> write_block(Slice slice, const Borrowings& borrowings);
   void write_page();
   Extent append(std::string_view bytes);
   Status drain();
@@ -39,6 +41,8 @@ class SpanWriter {
   size_t block_rows_;
   RowAudit audit_;
   Lenders lenders_{table_};
+  ReusableBlocks reusable_;
+  bool continues_time_ = false;  // of the last block
   std::vector<BlockInfo> page_;
   std::string block_bytes_;
   std::string pending_;  // not yet in the file
