@@ -60,14 +60,14 @@ void Interleaver::add_input(SpanReader reader, uint64_t first_tick) {
 
 // Among many inputs, decodes until more than a quota of rows are ready, so that block ends do not
 // cut rounds short. Among few, a short round costs less than joining two blocks.
-Status Interleaver::top_up(Input& input, ReusableBlocks& reusable) {
+Status Interleaver::top_up(Input& input, ReusableBlocks* reusable) {
   const size_t low_rows = inputs_.size() > kFewInputsMax ? quota_ : 0;
   while (!input.drained && input.left() <= low_rows) {
     if (input.left() > 0 && text_bytes(input.rows) > kTextBytesAheadMax) break;
     WEIR_ASSIGN(const BlockInfo* block, input.reader.next_block());
     input.drained = block == nullptr;
     if (input.drained) break;
-    WEIR_TRY(reusable.offer(input.reader.span(), *block));
+    if (reusable != nullptr) WEIR_TRY(reusable->offer(input.reader.span(), *block));
     if (input.left() == 0) {
       input.next = 0;
       WEIR_TRY(input.reader.decode_with_ticks(*block, input.rows));
@@ -112,7 +112,7 @@ void Interleaver::take(Input& input, size_t count, Rows& to) {
 
 // The earliest of the inputs' last rows within the quota, so that no input has more before it.
 // Nothing if all that is left fits in this round.
-Result<std::optional<Interleaver::Key>> Interleaver::find_cut(ReusableBlocks& reusable) {
+Result<std::optional<Interleaver::Key>> Interleaver::find_cut(ReusableBlocks* reusable) {
   std::optional<Key> cut;
   for (size_t i = 0; i < inputs_.size(); ++i) {
     Input& input = inputs_[i];
@@ -133,7 +133,7 @@ void Interleaver::adapt_quota(size_t taken) {
   }
 }
 
-Result<bool> Interleaver::append_round(Rows& to, ReusableBlocks& reusable) {
+Result<bool> Interleaver::append_round(Rows& to, ReusableBlocks* reusable) {
   quota_ = std::max(quota_, kQuotaMin);
   WEIR_ASSIGN(const std::optional<Key> cut, find_cut(reusable));
   round_.clear();

@@ -21,7 +21,7 @@ class Interleaver {
 
   // Appends the next rows, with the merger's tick numbers, and says whether more follow. Offers
   // each block that it decodes.
-  Result<bool> append_round(Rows& to, ReusableBlocks& reusable);
+  Result<bool> append_round(Rows& to, ReusableBlocks* reusable);
 
  private:
   struct Input {
@@ -36,8 +36,8 @@ class Interleaver {
   // A row's place in the merger, up to its order within its input.
   using Key = std::tuple<SeriesId, int64_t, size_t>;
 
-  Status top_up(Input& input, ReusableBlocks& reusable);
-  Result<std::optional<Key>> find_cut(ReusableBlocks& reusable);
+  Status top_up(Input& input, ReusableBlocks* reusable);
+  Result<std::optional<Key>> find_cut(ReusableBlocks* reusable);
   void adapt_quota(size_t taken);
   Key key_of(size_t input, size_t row) const;
   void take(Input& input, size_t count, Rows& to);

@@ -68,6 +68,25 @@ TEST(Merge, LongSeriesKeepEveryRowWhetherOrNotTheirBlocksAreReused) {
   }
 }
 
+TEST(Merge, ABlockThatLosesOneRowAndGainsAnotherIsCodedAgain) {
+  std::mt19937_64 random(1);
+  Rows rows;
+  for (int64_t i = 0; i < 5000; ++i) {
+    append_row(rows, 0, 2 * i, ValueType::integer, random() % 4096, Position{3});
+  }
+  SpanContents sealed = contents(0, 1, 1);
+  sealed.header.kind = SpanKind::sealed;
+  Rows late;
+  append_row(late, 0, 9, ValueType::integer, 7, Position{6});
+  const std::vector inputs = {must(encode_span(sealed, rows)),
+                              must(encode_span(contents(1, 2, 1), late))};
+  const auto at_time_4000 = [](const Rows& some) -> Result<std::vector<size_t>> {
+    const size_t row = std::ranges::find(some.time_ns, 4000) - some.time_ns.begin();
+    return row < some.size() ? std::vector{row} : std::vector<size_t>();
+  };
+  EXPECT_EQ(verify(*must(merge_spans(inputs, {.left_out = at_time_4000}))), ok());
+}
+
 TEST(Merge, JoinsNotesAndBoundariesAndNamesWhatItUses) {
   SpanContents first = contents(4, 5, 9);
   first.notes.epochs = {{Position{13}, 77}};
