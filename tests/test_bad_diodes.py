@@ -151,7 +151,7 @@ def test_an_awkward_diode_into_a_landing_folder(start_cluster, start_load, fault
     cluster = start_cluster(settings=settings)
     plant, landing = cluster.substations[0], cluster.folder / "landing"
     plant.relay.restart("--set", f"relay.deliver={landing}")
-    cluster.office[5].restart("--set", f"office.landing={landing}")
+    cluster.office[2].restart("--set", f"office.landing={landing}")
     plant.faults(**faults)
 
     # Each batch is over 400 kB however it is packed.

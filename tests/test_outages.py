@@ -87,7 +87,7 @@ def test_lag_follows_a_steadily_growing_delay_through_a_restart_and_an_election(
 
 def test_a_full_landing_folder_empties_and_the_rest_comes_again(start_cluster, start_load):
     cluster = start_cluster(settings=BUDGET)
-    plant, node = cluster.substations[0], cluster.office[5]
+    plant, node = cluster.substations[0], cluster.office[2]
     with contextlib.ExitStack() as stack:
         try:
             landing = stack.enter_context(small_volume(cluster.folder / "landing", 1 << 20))

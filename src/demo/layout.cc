@@ -86,7 +86,8 @@ class Planner {
 
   // Returns the office's URLs. The first is the node that the chain lands on, and so a replica.
   boost::json::array enrol(size_t index, const std::string& source, const PublicKey& key) {
-    const size_t first = (index * 3 + index / 2) % kOfficeNodes;  // 0, 3, 1, 4, 2, 5
+    // 3, 0, 4, 1, 5, 2. The first chain is the one that people break, so it spares the voters.
+    const size_t first = (3 + index * 3 + index / 2) % kOfficeNodes;
     boost::json::array urls;
     for (size_t step = 0; step < kOfficeNodes; ++step) {
       urls.emplace_back(office_.url(office_.nodes[(first + step) % kOfficeNodes]));

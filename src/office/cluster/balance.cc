@@ -56,7 +56,9 @@ std::optional<NodeName> Balance::destination(
     const SourceRecord& source, const std::function<bool(const NodeName&)>& usable) const {
   const auto rank = [&](const NodeName& node) {
     const bool lands = node == source.lands_on && has_room_to_land(node);
-    return std::tuple(!lands, loads_.at(node).stored, loads_.at(node).received);
+    // Among equals, the next by name, counting round from the landing node.
+    return std::tuple(!lands, loads_.at(node).stored, loads_.at(node).received,
+                      node < source.lands_on);
   };
   std::optional<NodeName> best;
   for (const NodeName& node : nodes_) {
