@@ -165,6 +165,42 @@ def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_
     wait_until_sound(cluster)
 
 
+def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
+    cluster = start_cluster(settings=BUDGET, binary=RELEASED)
+    plant, query = cluster.substations[0], f"SELECT value {BY_HAND}"
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    released("backup", tmp_path / "backup", *cluster.office[0].target)
+    upgrade(cluster.office)
+    plant.write("m value=2 2")
+    cluster.wait_current(plant)
+
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        released("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
+        node.command[0] = str(RELEASED)
+        node.start()
+    cluster.wait_for_rows(query, [[1], [2]])
+
+    upgrade(cluster.office)
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    upgrade(plant.nodes)
+    plant.write("m value=3 3")
+    cluster.wait_current(plant)
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+    for node in plant.nodes:
+        node.command[0] = str(RELEASED)
+        node.start()
+    plant.write("m value=4 4")
+    cluster.wait_for_state("s01", "forked")
+    ruling = ("source", "new-lineage", "s01", "--reason", "rolled back", *cluster.office[0].target)
+    wait_until(lambda: weir(*ruling), "a new lineage")
+    cluster.wait_for_rows(query, [[1], [2], [3], [4]])
+
+
 def test_mixed_nodes_refuse_each_other_and_say_why(start_cluster):
     cluster = start_cluster(binary=RELEASED)
     plant = cluster.substations[0]

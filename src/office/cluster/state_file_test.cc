@@ -27,6 +27,19 @@ TEST(StateFile, ADirectoryOfVersion1Opens) {
   EXPECT_EQ(directory.audit.at(0).action, "enrol");
 }
 
+TEST(StateFile, ADirectoryOfVersion2AndItsAccessFileOpen) {
+  FileSystem& fs = posix_file_system();
+  const auto directory = load_directory(fs, golden_path("office-directory-2.bin"), {}).value();
+  EXPECT_EQ(directory.version, 9);
+  EXPECT_EQ(directory.sources.at("s01").breaks.at(0).facts.reason, "rebuilt");
+  EXPECT_EQ(directory.sources.at("s01").lands_on, "o2");
+  EXPECT_EQ(directory.earlier, (std::vector<Electorate>{{{"o1", "o2"}, {"o1"}}}));
+  const auto access = load_state<Access>(fs, golden_path("office-access-1.bin")).value();
+  EXPECT_EQ(access.digest(), directory.access.digest());
+  EXPECT_EQ(access.tokens.at("ada").changes, 9);
+  EXPECT_EQ(access.tokens.at("ada").value->role, Role::read);
+}
+
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
       load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();

@@ -1,0 +1,60 @@
+# Which nodes a query must ask, and what a restore may trust
+
+## The problem
+
+Release 0.1.0 let any three office nodes answer a query. Split six nodes evenly, revoke a token on the
+half with the voters, and the other half went on serving it. A restore of the whole office brought back every token and key
+that was revoked after the backup. And an office that grew from one or two nodes kept one voter, so it could lose a
+command, and its first node could answer alone from an old disk.
+
+## The split
+
+Three nodes cannot tell a split from three deaths. So either they stop answering, or the revocation must fail.
+
+| Option | A query needs | A revocation needs | In an even split |
+|---|---|---|---|
+| Keep the read quorum | any 3 of 6 | 5 of 6 | the command fails, and the token still works |
+| Voters only | 2 of 3 voters | the log's commit | closed, but two particular deaths stop every query, in an office of any size |
+| **Voters, or most members** | 2 of 3 voters, or 4 of 6 | 2 voters and 3 of 6 | closed |
+
+The third tolerates any two deaths of six. Its price is that three deaths stop all queries if two are voters. With 14 chains, three
+deaths leave half of them unreadable in any case. It also lets a source be enrolled with two nodes down, which took five of six before.
+
+Two things would have reopened the hole, and each has a test in `roll_call_test.cc`:
+
+- A voter back on an old disk makes a quorum with one that missed the change. So a starting node counts only once a quorum
+  of others has answered it. At first a lost question was repeated only after 500 ms, so replicas could be open before their node
+  counted, and killing the next node then left an office of three without a quorum. An upgrade test found that. Questions are now repeated each tick.
+- Three nodes of five that missed a sixth being added are still a majority by their own list. So the directory keeps the earlier
+  lists of members until no quorum of them can be stale.
+
+## The cost of asking
+
+COST
+
+A lease would remove the rest: a node that heard a quorum 200 ms ago need not ask. It was not built, because it is wrong
+on a virtual machine that is suspended with its clocks. Such a node wakes with a valid lease and a waiting request.
+
+## Restores
+
+No backup can know what came after it, so the knowledge must survive somewhere else. Voiding every token at each restore is safe, but
+makes the common restore, onto the same machines, lock everyone out. So each node keeps the last change to each token and key beside its
+settings. Entries count their own changes and merge in any order, since the directory's version goes back with the restore. Only a machine
+without that file voids what the operator does not name. Its directory is made one version older, so that any survivor overrules it.
+
+Keeping the whole directory there would have been simpler. But a directory with a lineage break that the restored data has not reached
+asks replicas to end a history at a position that none of them has.
+
+## Small offices
+
+An office now has one node, or three and more. One node grows by its settings: it waits for every node that they name, and then all start a new log
+with three voters. A machine that is reverted whole, settings and all, cannot know that the office grew. The old answer was to listen
+for 1.5 s and hope. Now the grown office has a new certificate authority, so clients refuse the reverted machine.
+
+The first version dropped the lone node's log at the growth while a committed command was not yet in its copy of the directory. The end-to-end test
+lost a source that way. Every command is now answered only once the copies have it.
+
+## Left open
+
+An office node that is cut off still takes files under a revoked key. Refusing all files without a quorum would close that, but three dead nodes would
+then stop every chain, and after the outage budget lose data. A plant that loses its `revoked` files too has no `--keep`.
