@@ -18,6 +18,7 @@ using Case = std::function<Outage(double draw)>;
 void report(std::string_view name, size_t chains, const Case& outage_of) {
   std::vector<Healing> runs(chains);
   std::vector<std::future<void>> threads;
+  threads.reserve(kThreads);
   for (size_t first = 0; first < kThreads; ++first) {
     threads.push_back(std::async(std::launch::async, [&, first] {
       for (size_t chain = first; chain < chains; chain += kThreads) {
@@ -26,9 +27,10 @@ void report(std::string_view name, size_t chains, const Case& outage_of) {
     }));
   }
   threads.clear();
-  std::vector<double> times;
-  for (const Healing& run : runs)
-    times.push_back(run.catch_up ? to_seconds(*run.catch_up) : INFINITY);
+  std::vector<double> times(chains);
+  std::ranges::transform(runs, times.begin(), [](const Healing& run) {
+    return run.catch_up ? to_seconds(*run.catch_up) : INFINITY;
+  });
   std::vector<double> fleets;
   for (auto first = times.begin(); times.end() - first >= std::ptrdiff_t{kFleet}; first += kFleet) {
     fleets.push_back(*std::max_element(first, first + kFleet));

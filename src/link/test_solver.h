@@ -82,7 +82,8 @@ class NameSolver {
         found.push_back(held_[packet].xor_of_ids);
       }
       Stripe& stripe = stripes_[shards_[id].stripe];
-      if (stripe.shards_short == 0 || --stripe.shards_short > 0) continue;
+      if (stripe.shards_short == 0) continue;
+      if (--stripe.shards_short > 0) continue;
       --spans_[stripe.span].stripes_short;
       for (size_t shard = 0; shard < stripe.shards; ++shard) {
         found.push_back(stripe.first_shard + shard);

@@ -20,8 +20,8 @@ constexpr Duration kYoungTurn = 30s;
 // A still smaller carousel would gain less than the wait for unsealed data.
 constexpr Duration kInnerTurnMin = 6s;
 constexpr int kInnerTurnFilesMin = 4;
-// Six terms a packet at most, and under four on average.
-constexpr uint32_t kDepthMax = 5;
+// Two spans for each lane. A smaller carousel would be mostly spans that have only just joined.
+constexpr int kInnerSealsMin = 2 * kOuterRounds;
 // New spans that come this much faster than usual are a storm, and what is above that is given
 // this many more copies.
 constexpr double kStormAbove = 1.5;
@@ -71,8 +71,12 @@ double share_of_level(uint32_t level) {
 uint32_t depth_for(const Plan& plan, Duration turn) {
   const Duration shortest = std::max(std::min(kInnerTurnMin, plan.budget.seal_interval() / 2),
                                      kInnerTurnFilesMin * plan.tick);
+  const auto fits = [&](double share) {
+    return scaled(turn, share) >= shortest &&
+           scaled(plan.window(1), share) >= kInnerSealsMin * plan.budget.seal_interval();
+  };
   uint32_t depth = 0;
-  while (depth < kDepthMax && scaled(turn, share_of_level(depth + 1)) >= shortest) ++depth;
+  while (depth + 1 < kTermsMax && fits(share_of_level(depth + 1))) ++depth;
   return depth;
 }
 
@@ -195,11 +199,13 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const S
   const uint32_t depth = pace.depth;
   const Duration innermost = depth > 0 ? scaled(turn, share_of_level(depth)) : Duration{};
   const Duration kept = plan.catch_up(plan.stretch(turn));
+  const double waver = turn > plan.turn ? 2 * kWaver : kWaver;
   std::vector<CatchUpStep> steps;
   for (uint32_t level = depth + 1; level-- > 0;) {
     const double share = share_of_level(level);
-    const Duration pass = scaled(turn, share * (1 + kWaver + (level == 0 ? 0 : 2 * pace.growth))) +
-                          innermost + plan.settling;
+    // The pass that goes alone also has the spans that were sealed during the whole turn.
+    const double growth = pace.growth * (level == 0 ? 0.6 : kOuterRounds);
+    const Duration pass = scaled(turn, share * (1 + waver + growth)) + innermost + plan.settling;
     const Duration catch_up = std::min(std::max(pass, 2 * plan.hiccup_turn), kept);
     const Duration reach = age_of_youngest(share / (1 + 2 * pace.growth)) -
                            kOuterRounds * plan.budget.seal_interval() - catch_up;
