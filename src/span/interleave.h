@@ -20,7 +20,7 @@ class Interleaver {
   void add_input(SpanReader reader, uint64_t first_tick);
 
   // Appends the next rows, with the merger's tick numbers, and says whether more follow. Offers
-  // each block that it decodes.
+  // each block that it decodes to `reusable`, unless that is null.
   Result<bool> append_round(Rows& to, ReusableBlocks* reusable);
 
  private:

@@ -83,11 +83,12 @@ class Merger {
   }
 
   Status copy_rows(codec::SpanWriter& writer, codec::RowAudit& expired) {
+    codec::ReusableBlocks* reusable = options_.left_out ? nullptr : &writer.reusable();
     Rows rows;
     for (bool more = true; more;) {
       WEIR_TRY(check_cancelled());
       const size_t waiting = rows.size();
-      WEIR_ASSIGN(more, interleaver_.append_round(rows, writer.reusable()));
+      WEIR_ASSIGN(more, interleaver_.append_round(rows, reusable));
       if (options_.expired) WEIR_TRY(remove_expired(rows, waiting, expired));
       if (options_.left_out) WEIR_TRY(remove_left_out(rows, waiting, expired));
       WEIR_ASSIGN(const size_t written, writer.write(rows, !more));

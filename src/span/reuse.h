@@ -10,7 +10,8 @@ namespace weir::codec {
 
 class ReusableBlocks {
  public:
-  // For each input block, before its rows are written. Keeps those that are worth it.
+  // For each input block, before its rows are written: either all of them or none must be.
+  // Keeps those that are worth it.
   Status offer(const Span& input, const BlockInfo& block);
 
   // The slice would be the next block of a long series. If an input's block holds exactly the rows
