@@ -20,12 +20,12 @@ from fleet_site import read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, wait_until, weir  # noqa: E402
 from trial import Meter, link_total  # noqa: E402
 
-SETTLE_S = 5
+SETTLE_S = 20  # the office compacts the history that it has just been sent
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--seconds", type=int, default=45, help="to measure for")
+    parser.add_argument("--seconds", type=int, default=40, help="to measure for")
     parser.add_argument("--rate", type=int, default=150_000, help="samples a second")
     parser.add_argument("--collectors", type=int, default=1)
     parser.add_argument("--outage", type=int, default=720, help="the budget, in seconds")
