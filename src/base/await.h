@@ -24,11 +24,12 @@ Outcome outcome_of(std::future<Outcome>& future, std::chrono::steady_clock::time
 
 // Runs `start(reply)` on the loop. The future is for what something then gives to `reply(Outcome)`,
 // where Outcome is a Status or a Result. `start` may outlive it, so it must own what it captures.
-template <class Outcome, class Start>
+// `Deliver` may be &Runtime::dispatch, on that method's terms.
+template <class Outcome, auto Deliver = &Runtime::post, class Start>
 std::future<Outcome> begin_on_loop(Runtime& runtime, Start start) {
   std::promise<Outcome> promise;
   std::future<Outcome> future = promise.get_future();
-  runtime.post([start = std::move(start), promise = std::move(promise)]() mutable {
+  (runtime.*Deliver)([start = std::move(start), promise = std::move(promise)]() mutable {
     start(Callback<Outcome>([promise = std::move(promise)](Outcome outcome) mutable {
       promise.set_value(std::move(outcome));
     }));
@@ -37,9 +38,9 @@ std::future<Outcome> begin_on_loop(Runtime& runtime, Start start) {
 }
 
 // The same, and waits. A timeout or a dropped `reply` gives `unavailable`.
-template <class Outcome, class Start>
+template <class Outcome, auto Deliver = &Runtime::post, class Start>
 Outcome await(Runtime& runtime, Duration timeout, Start start) {
-  std::future<Outcome> future = begin_on_loop<Outcome>(runtime, std::move(start));
+  std::future<Outcome> future = begin_on_loop<Outcome, Deliver>(runtime, std::move(start));
   return outcome_of(future, std::chrono::steady_clock::now(), timeout);
 }
 

@@ -13,5 +13,7 @@ enum class Priority {
 
 // For good, and for the threads that it starts afterwards.
 void lower_own_thread_to(Priority priority);
+// Whether this thread yields to the process's first one.
+bool is_own_thread_lowered();
 
 }  // namespace weir

@@ -1,8 +1,9 @@
 // Clocks, timers, randomness and background work, as the logic sees them.
 //
-// All of a node's logic runs on one thread, its loop, and never blocks there. Disk access and heavy
-// computation go to a lane. A node's objects outlive every task: a process or a simulated crash
-// drops the pending tasks first. An object that may die earlier guards its tasks with a Lifetime.
+// All of a node's logic runs on its loop, one task at a time, and never blocks there. Disk access
+// and heavy computation go to a lane. A node's objects outlive every task: a process or a simulated
+// crash drops the pending tasks first. An object that may die earlier guards its tasks with a
+// Lifetime.
 #pragma once
 
 #include <absl/functional/any_invocable.h>
@@ -46,6 +47,9 @@ class Runtime {
 
   // Runs `task` on the loop, later. Posted tasks run in order.
   virtual void post(Task task) = 0;
+  // As `post`, but if the loop is idle this thread may run it before returning, which saves waking
+  // another. So the caller must hold no lock that any task takes.
+  virtual void dispatch(Task task) { post(std::move(task)); }
   virtual void after(Duration delay, Task task) = 0;
 
   // Runs `work` off the loop. Work on one lane runs in order, one at a time.
@@ -57,9 +61,9 @@ class Runtime {
     on_lane(lane, [this, work = std::move(work), done = std::move(done)]() mutable {
       if constexpr (std::is_void_v<std::invoke_result_t<Work&>>) {
         work();
-        post(std::move(done));
+        dispatch(std::move(done));
       } else {
-        post([done = std::move(done), result = work()]() mutable { done(std::move(result)); });
+        dispatch([done = std::move(done), result = work()]() mutable { done(std::move(result)); });
       }
     });
   }

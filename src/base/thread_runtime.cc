@@ -6,10 +6,11 @@
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/post.hpp>
-#include <boost/asio/steady_timer.hpp>
 #include <map>
 #include <mutex>
 #include <thread>
+
+#include "base/event_loop.h"
 
 namespace weir {
 namespace {
@@ -42,7 +43,7 @@ class Worker {
 }  // namespace
 
 struct ThreadRuntime::State {
-  Worker loop;
+  EventLoop loop;
   std::mutex mutex;
   std::map<Lane, Worker> lanes;
   bool stopped = false;
@@ -54,7 +55,7 @@ ThreadRuntime::ThreadRuntime() : state_(std::make_unique<State>()) {
 
 ThreadRuntime::~ThreadRuntime() { stop(); }
 
-void ThreadRuntime::start() { state_->loop.start("loop"); }
+void ThreadRuntime::start() { state_->loop.start(); }
 
 void ThreadRuntime::stop() {
   {
@@ -77,12 +78,12 @@ uint64_t ThreadRuntime::random() {
   return value;
 }
 
-void ThreadRuntime::post(Task task) { asio::post(state_->loop.context, std::move(task)); }
+void ThreadRuntime::post(Task task) { state_->loop.post(std::move(task)); }
+void ThreadRuntime::dispatch(Task task) { state_->loop.dispatch(std::move(task)); }
 
 void ThreadRuntime::after(Duration delay, Task task) {
-  auto timer = std::make_shared<asio::steady_timer>(state_->loop.context, delay);
-  timer->async_wait(
-      [timer, task = std::move(task)](const boost::system::error_code&) mutable { task(); });
+  const Duration from = now();
+  state_->loop.at(from + std::min(delay, Duration::max() - from), std::move(task));
 }
 
 void ThreadRuntime::on_lane(const Lane& lane, Task work) {

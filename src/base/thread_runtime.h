@@ -6,7 +6,7 @@
 
 namespace weir {
 
-// The real Runtime: a thread for the loop, and one for each lane, started on first use.
+// The real Runtime: an EventLoop, and a thread for each lane, started on first use.
 class ThreadRuntime final : public Runtime {
  public:
   // The loop runs nothing before `start`, so the creating thread may set the logic up first.
@@ -21,6 +21,7 @@ class ThreadRuntime final : public Runtime {
   int64_t wall_ns() const override;
   uint64_t random() override;
   void post(Task task) override;
+  void dispatch(Task task) override;
   void after(Duration delay, Task task) override;
   void on_lane(const Lane& lane, Task work) override;
 

@@ -23,7 +23,7 @@ void TcpTransport::send(const NodeName& to, std::string_view channel, std::strin
   if (to == self_) {
     return runtime_.post(
         [this, channel = std::string(channel), message = std::move(message)]() mutable {
-          dispatch(self_, channel, std::move(message));
+          deliver(self_, channel, std::move(message));
         });
   }
   const std::lock_guard lock(mutex_);
@@ -81,8 +81,8 @@ void TcpTransport::receive(Socket& socket, const NodeName& from, const std::stri
     if (!message.ok()) return;
     const size_t bytes = message->size() + kTaskBytes;
     *unhandled_bytes += bytes;
-    runtime_.post([=, this, message = *std::move(message)]() mutable {
-      dispatch(from, channel, std::move(message));
+    runtime_.dispatch([=, this, message = *std::move(message)]() mutable {
+      deliver(from, channel, std::move(message));
       *unhandled_bytes -= bytes;
     });
     while (*unhandled_bytes > kUnhandledBytesMax) {
@@ -92,7 +92,7 @@ void TcpTransport::receive(Socket& socket, const NodeName& from, const std::stri
   }
 }
 
-void TcpTransport::dispatch(const NodeName& from, const std::string& channel, std::string message) {
+void TcpTransport::deliver(const NodeName& from, const std::string& channel, std::string message) {
   std::unique_lock lock(mutex_);
   const auto found = handlers_.find(channel);
   if (found == handlers_.end()) return;

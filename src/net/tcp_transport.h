@@ -30,7 +30,7 @@ class TcpTransport final : public Transport {
   };
 
   void receive(Socket& socket, const NodeName& from, const std::string& channel);
-  void dispatch(const NodeName& from, const std::string& channel, std::string message);
+  void deliver(const NodeName& from, const std::string& channel, std::string message);
 
   const NodeName self_;
   Runtime& runtime_;

@@ -66,13 +66,7 @@ class WriteHandler {
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
       WEIR_TRY(request.check_still_wanted());
-      WEIR_TRY(await<Status>(
-          runtime_, kOutcomeTimeout,
-          [&plant = plant_, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
-           arrived_at = request.arrived_at](auto reply) {
-            const Status admitted = is_back_fill ? plant.admit_back_fill(entry->size()) : ok();
-            admitted.ok() ? plant.write(entry, std::move(reply), arrived_at) : reply(admitted);
-          }));
+      WEIR_TRY(save(prepared, request.arrived_at));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
     }
@@ -80,6 +74,16 @@ class WriteHandler {
     counters.refused_lines += prepared.refused_lines;
     return invalid("{}{} dropped={}", prepared.row_count > 0 ? "partial write: " : "",
                    prepared.refusals, prepared.refused_lines);
+  }
+
+  Status save(const Prepared& prepared, Duration arrived_at) {
+    return await<Status, &Runtime::dispatch>(
+        runtime_, kOutcomeTimeout,
+        [&plant = plant_, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
+         arrived_at](auto reply) {
+          const Status admitted = is_back_fill ? plant.admit_back_fill(entry->size()) : ok();
+          admitted.ok() ? plant.write(entry, std::move(reply), arrived_at) : reply(admitted);
+        });
   }
 
   Result<Prepared> prepare(HttpRequest& request) {
