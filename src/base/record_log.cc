@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <charconv>
 #include <optional>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/hash.h"
@@ -16,6 +17,10 @@ constexpr std::string_view kSuffix = ".log";
 constexpr size_t kSegmentHeaderBytes = 24;
 // A body this long is cheaper to write by itself than to copy.
 constexpr size_t kBufferBytesMax = size_t{64} << 10;
+// A plant's seal frees four or five segments at once.
+constexpr size_t kSparesMax = 6;
+// A disk with room for fewer segments than this gets its space back.
+constexpr uint64_t kFreeSegmentsMin = 128;
 
 constexpr uint32_t kRecordTag = 0x43455257;  // "WREC"
 constexpr uint32_t kMarkTag = 0x4e595357;    // "WSYN": follows a sync, until a record replaces it
@@ -228,17 +233,36 @@ Status RecordLog::truncate_from(uint64_t number) {
 Status RecordLog::trim_before(uint64_t number) {
   return attempt([&] {
     for (; segments_.size() > 1 && segments_[1].first <= number; segments_.pop_front()) {
-      WEIR_TRY(remove_segment(first()));
-      if (options_.retire) options_.retire(std::move(segments_.front().file));
+      WEIR_TRY(retire_oldest_segment());
     }
     return ok();
   });
+}
+
+Status RecordLog::retire_oldest_segment() {
+  const bool has_room = fs_.space(options_.folder).value_or(DiskSpace{}).free_bytes >=
+                        kFreeSegmentsMin * options_.segment_bytes;
+  if (has_room && spares_.size() < kSparesMax) {
+    const std::string path = path_of(first()) + std::string(kTemporarySuffix);
+    WEIR_TRY(fs_.rename(path_of(first()), path));
+    spares_.push_back({path, segments_.front().file});
+    return fs_.sync_folder(options_.folder);
+  }
+  WEIR_TRY(remove_segment(first()));
+  if (options_.retire) options_.retire(std::move(segments_.front().file));
+  return has_room ? ok() : drop_spares();
+}
+
+Status RecordLog::drop_spares() {
+  for (const Spare& spare : std::exchange(spares_, {})) WEIR_TRY(fs_.remove(spare.path));
+  return ok();
 }
 
 Status RecordLog::restart_at(uint64_t number) {
   WEIR_TRY(trim_before(next()));
   return attempt([&] {
     buffer_.clear();
+    WEIR_TRY(drop_spares());  // numbers may now repeat
     WEIR_TRY(remove_segment(first()));
     WEIR_TRY(begin_segment(number));
     segments_.pop_front();
@@ -246,8 +270,16 @@ Status RecordLog::restart_at(uint64_t number) {
   });
 }
 
+// A spare's old frames are void, since their checksums cover a lower number than `first`.
 Status RecordLog::begin_segment(uint64_t first) {
-  WEIR_TRY(publish_file(fs_, path_of(first), segment_header(first)));
+  if (spares_.empty()) {
+    WEIR_TRY(publish_file(fs_, path_of(first), segment_header(first)));
+  } else {
+    const Spare spare = std::move(spares_.back());
+    spares_.pop_back();
+    WEIR_TRY(spare.file->write(0, segment_header(first)));
+    WEIR_TRY(publish_written(fs_, *spare.file, spare.path, path_of(first)));
+  }
   WEIR_ASSIGN(auto file, fs_.open(path_of(first), OpenMode::update));
   segments_.push_back({.first = first, .file = std::move(file), .end = kSegmentHeaderBytes});
   synced_end_ = kSegmentHeaderBytes;

@@ -66,6 +66,12 @@ class RecordLog {
     uint64_t end = 0;               // of the last record
   };
 
+  // A trimmed segment, kept to be written over: a sync then need not record that a file has grown.
+  struct Spare {
+    std::string path;
+    std::shared_ptr<File> file;
+  };
+
   RecordLog(FileSystem& fs, Options options) : fs_(fs), options_(std::move(options)) {}
 
   Status recover(Visitor visit);
@@ -73,6 +79,8 @@ class RecordLog {
   Status recover_segment(uint64_t first, bool newest, Visitor visit);
   Status begin_segment(uint64_t first);
   Status remove_segment(uint64_t first);
+  Status retire_oldest_segment();
+  Status drop_spares();
   Status write_buffer();
   Status sync_newest();
   Status cut_newest();
@@ -83,8 +91,9 @@ class RecordLog {
   FileSystem& fs_;
   Options options_;
   std::deque<Segment> segments_;  // never empty
-  std::string buffer_;            // the unwritten end of the newest segment
-  uint64_t synced_end_ = 0;       // in the newest segment
+  std::vector<Spare> spares_;
+  std::string buffer_;       // the unwritten end of the newest segment
+  uint64_t synced_end_ = 0;  // in the newest segment
   Status failure_;
   Status damage_;
 };
