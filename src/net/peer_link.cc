@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <span>
+
 #include "base/bytes.h"
 #include "base/log.h"
 #include "base/transport.h"
@@ -17,11 +19,25 @@ constexpr Duration kRetryPauseWhenRefused = 500ms;
 constexpr Duration kRefusalStandsFor = 5s;
 // Smaller messages are copied together, to save system calls.
 constexpr size_t kCoalesceBytes = size_t{16} << 10;
-// Linux calls a socket writable once a third of its buffer, which is at least 4 KiB, is free.
-constexpr size_t kDirectBytesMax = 1024;
+// Encrypting and sending this much holds the loop up for about 0.2 ms.
+constexpr size_t kDirectBytesMax = size_t{256} << 10;
 
 void append_length(std::string& out, const std::string& message) {
   ByteWriter(out).fixed(static_cast<uint32_t>(message.size()));
+}
+
+Status write_messages(Socket& socket, std::span<const std::string> messages) {
+  std::string pending;
+  for (const std::string& message : messages) {
+    append_length(pending, message);
+    if (pending.size() + message.size() <= kCoalesceBytes) {
+      pending += message;
+    } else {
+      WEIR_TRY(socket.write(std::exchange(pending, {}), !message.empty()));
+      WEIR_TRY(socket.write(message));
+    }
+  }
+  return socket.write(pending);
 }
 
 }  // namespace
@@ -45,11 +61,9 @@ void PeerLink::send(std::string message) {
   {
     const std::lock_guard lock(mutex_);
     if (unsent_bytes_ >= Transport::kQueueBytesMax) return;
-    if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ && socket_->has_room()) {
-      std::string framed;
-      append_length(framed, message);
-      framed += message;
-      if (!socket_->write(framed).ok()) socket_.reset();
+    if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ &&
+        socket_->has_room_for(message.size())) {
+      if (!write_messages(*socket_, {&message, 1}).ok()) socket_.reset();
       return;
     }
     unsent_bytes_ += sizeof(uint32_t) + message.size();
@@ -71,7 +85,7 @@ void PeerLink::run() {
   while (true) {
     wake_.wait(lock, [&] { return stopping_ || !waiting_.empty(); });
     if (stopping_) return;
-    std::deque<std::string> messages = std::exchange(waiting_, {});
+    std::vector<std::string> messages = std::exchange(waiting_, {});
     const size_t bytes = unsent_bytes_;
     lock.unlock();
 
@@ -91,23 +105,13 @@ void PeerLink::run() {
   }
 }
 
-Status PeerLink::write_all(const std::deque<std::string>& messages) {
+Status PeerLink::write_all(const std::vector<std::string>& messages) {
   // A write to a peer that has restarted would seem to succeed, and be lost.
   if (!socket_ || socket_->peer_hung_up()) {
     WEIR_ASSIGN(socket_, connect_upgraded(options_.url, options_.upgrade_target,
                                           options_.credentials, kPeerTimeout));
   }
-  std::string pending;
-  for (const std::string& message : messages) {
-    append_length(pending, message);
-    if (pending.size() + message.size() <= kCoalesceBytes) {
-      pending += message;
-    } else {
-      WEIR_TRY(socket_->write(std::exchange(pending, {}), !message.empty()));
-      WEIR_TRY(socket_->write(message));
-    }
-  }
-  return socket_->write(pending);
+  return write_messages(*socket_, messages);
 }
 
 Result<std::string> read_peer_message(Socket& socket) {

@@ -1,9 +1,9 @@
 #pragma once
 
 #include <condition_variable>
-#include <deque>
 #include <mutex>
 #include <thread>
+#include <vector>
 
 #include "net/http_client.h"
 #include "net/socket.h"
@@ -11,7 +11,7 @@
 namespace weir {
 
 // Sends one channel's messages to one peer from a thread of its own, and reconnects as needed.
-// While that thread is idle, a small message that fits the socket is written by the caller.
+// While that thread is idle, a message that fits the socket is written by the caller.
 // A connection opens with an HTTP upgrade, then carries messages behind 4-byte lengths, one way.
 class PeerLink {
  public:
@@ -31,13 +31,13 @@ class PeerLink {
 
  private:
   void run();
-  Status write_all(const std::deque<std::string>& messages);
+  Status write_all(const std::vector<std::string>& messages);
 
   const Options options_;
   std::unique_ptr<Socket> socket_;  // the thread's while anything is unsent
   mutable std::mutex mutex_;
   std::condition_variable wake_;
-  std::deque<std::string> waiting_;
+  std::vector<std::string> waiting_;
   size_t unsent_bytes_ = 0;
   Status last_outcome_;  // of the thread's last try, at `tried_at_`
   Duration tried_at_{};

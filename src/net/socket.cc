@@ -71,16 +71,27 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, uint16_
   return last;
 }
 
-Status Socket::accept_tls(const TlsContext& tls) {
+// Unbuffered, each record of 16 KiB costs the writer a system call and the reader two, and a
+// wake-up.
+void Socket::begin_tls(const TlsContext& tls) {
+  constexpr int kBufferBytes = 128 << 10;
   tls_ = SSL_new(tls.get());
-  SSL_set_fd(tls_, descriptor_);
+  BIO* buffer = BIO_new(BIO_f_buffer());
+  BIO_set_write_buffer_size(buffer, kBufferBytes);
+  SSL_set_bio(tls_, BIO_new_socket(descriptor_, BIO_NOCLOSE),
+              BIO_push(buffer, BIO_new_socket(descriptor_, BIO_NOCLOSE)));
+  SSL_set_read_ahead(tls_, 1);
+  SSL_set_default_read_buffer_len(tls_, kBufferBytes);
+}
+
+Status Socket::accept_tls(const TlsContext& tls) {
+  begin_tls(tls);
   if (call_tls([&] { return SSL_accept(tls_); }) == 1) return ok();
   return unavailable("TLS handshake: {}", take_tls_error());
 }
 
 Status Socket::connect_tls(const TlsContext& tls, const std::string& host) {
-  tls_ = SSL_new(tls.get());
-  SSL_set_fd(tls_, descriptor_);
+  begin_tls(tls);
   if (SSL_set1_host(tls_, host.c_str()) == 1 && call_tls([&] { return SSL_connect(tls_); }) == 1) {
     return ok();
   }
@@ -135,11 +146,11 @@ Status Socket::read(char* out, size_t size) {
 }
 
 Status Socket::write(std::string_view bytes, bool more) {
-  if (tls_ != nullptr && !bytes.empty()) {
+  if (tls_ != nullptr) {
     size_t put = 0;
-    if (call_tls([&] { return SSL_write_ex(tls_, bytes.data(), bytes.size(), &put); }) == 1) {
-      return ok();
-    }
+    const auto encrypt = [&] { return SSL_write_ex(tls_, bytes.data(), bytes.size(), &put); };
+    const auto flush = [&] { return BIO_flush(SSL_get_wbio(tls_)); };
+    if ((bytes.empty() || call_tls(encrypt) == 1) && (more || call_tls(flush) == 1)) return ok();
     return unavailable("cannot write: {}", take_tls_error());
   }
   const int flags = MSG_NOSIGNAL | (more ? MSG_MORE : 0);
@@ -175,9 +186,16 @@ bool Socket::peer_hung_up() const {
   return ::poll(&watch, 1, 0) > 0;
 }
 
-bool Socket::has_room() const {
+// Linux calls a socket writable once a third of its buffer, which is at least 4 KiB, is free. It
+// counts its own overhead in that, which is allowed for here as half.
+bool Socket::has_room_for(size_t size) const {
   pollfd watch{.fd = descriptor_, .events = POLLOUT | POLLRDHUP};
-  return ::poll(&watch, 1, 0) > 0 && watch.revents == POLLOUT;
+  if (::poll(&watch, 1, 0) <= 0 || watch.revents != POLLOUT) return false;
+  if (size <= 1024) return true;
+  int buffer_bytes = 0;
+  socklen_t length = sizeof buffer_bytes;
+  getsockopt(descriptor_, SOL_SOCKET, SO_SNDBUF, &buffer_bytes, &length);
+  return size <= static_cast<size_t>(buffer_bytes) / 6;
 }
 
 void Socket::shut_down() { ::shutdown(descriptor_, SHUT_RDWR); }

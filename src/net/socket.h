@@ -36,10 +36,10 @@ class Socket {
   // At least one byte.
   Result<size_t> read_some(char* out, size_t size);
   Status read(char* out, size_t size);
-  // With `more`, a plain connection holds a part of a packet back for the next write.
+  // With `more`, some may be held back until the next write.
   Status write(std::string_view bytes, bool more = false);
-  // Whether the peer is still there, and a write of a kilobyte would not wait.
-  bool has_room() const;
+  // Whether the peer is still there, and a write of `size` bytes would not wait.
+  bool has_room_for(size_t size) const;
 
   // Stops writing, and discards what the peer still sends for up to `patience`. Closing with
   // unread input resets the connection, and the peer could lose our last words.
@@ -58,6 +58,8 @@ class Socket {
   void shut_down();
 
  private:
+  void begin_tls(const TlsContext& tls);
+
   int descriptor_;
   ssl_st* tls_ = nullptr;
 };
