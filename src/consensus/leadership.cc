@@ -8,9 +8,13 @@ namespace {
 constexpr int kUnreachableTicks = 20;
 constexpr int kStuckTicksMax = 60;
 constexpr int kHandOverTicks = 20;
+// A lease lasts five ticks from a heartbeat.
+constexpr int kHeartbeatsSkippedMax = 2;
 
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
 constexpr size_t kWindowBytes = size_t{8} << 20;
+// While a follower syncs, it could not begin on further entries, so they gather up to this size.
+constexpr size_t kGatheredBytesMax = size_t{256} << 10;
 // Appended, and not yet both committed and on this disk.
 constexpr size_t kUnsettledBytesMax = 2 * kWindowBytes;
 // Taken and not yet appended. Beyond it forwards are dropped, and their proposers repeat them.
@@ -37,7 +41,12 @@ void Leadership::tick(bool disk_well) {
     ++follower.silent_ticks;
     follower.fit = follower.fit && follower.reachable();
     follower.caught_up = follower.fit && follower.synced >= committed_at_tick_;
-    send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_});
+    // Entries that it has just confirmed do a heartbeat's work.
+    const bool in_touch = std::exchange(follower.fed, false) && follower.synced == follower.sent;
+    if (!in_touch || ++follower.heartbeats_skipped > kHeartbeatsSkippedMax) {
+      follower.heartbeats_skipped = 0;
+      send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_});
+    }
     // This queues behind the entries in flight, so it is rejected only if some were lost.
     if (!follower.streaming || follower.agreed < follower.sent) send_append(name, follower, {});
   }
@@ -196,9 +205,13 @@ Position Leadership::sendable_to(const NodeName& name) const {
 void Leadership::replicate(const NodeName& name, Follower& follower) {
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
-  while (follower.streaming && follower.sent < limit &&
+  const bool gathers =
+      follower.synced < follower.sent && log_.bytes_between(follower.sent, limit) <
+                                             std::min(kGatheredBytesMax, tuning_.append_bytes_max);
+  while (follower.streaming && !gathers && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
     send_append(name, follower, log_.slice(follower.sent, limit, tuning_.append_bytes_max));
+    follower.fed = true;
   }
   // Other commits ride on the next append or heartbeat, which saves a third of the messages.
   if (follower.told < std::min(follower.awaited, log_.committed())) {

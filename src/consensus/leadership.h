@@ -60,6 +60,8 @@ class Leadership {
     bool streaming = false;  // it was known to hold `sent`, before what is in flight
     uint64_t round = 0;
     int64_t silent_ticks = 0;
+    int heartbeats_skipped = 0;
+    bool fed = false;                     // it was sent entries since the last tick
     std::optional<Duration> loyal_after;  // it was this leader's follower at some later time
     bool fit = false;
     bool caught_up = false;
