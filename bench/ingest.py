@@ -12,6 +12,7 @@ import concurrent.futures
 import contextlib
 import functools
 import gzip
+import itertools
 import json
 import os
 import statistics
@@ -34,6 +35,7 @@ from peers import generated, influx, influx_path, pinned, victoria  # noqa: E402
 CORES = sorted(os.sched_getaffinity(0))[-16:]
 CLIENT_CORES = CORES[-4:]
 Figures = dict[str, float]
+Send = Callable[[list[str], str | None], Any]
 
 
 def cpu_seconds(pid: int | None) -> float:
@@ -49,22 +51,24 @@ def generate(urls: list[str], token: str, **options: object) -> Any:
 
 
 class Recording:
-    """The generator's samples as ready requests, which eight connections send at full speed.
+    """The generator's samples as ready requests, which several connections send at full speed.
 
     The shape `narrow` gives each numeric field a line of its own, as many collectors do, and `gzip`
     also compresses that.
     """
 
-    def __init__(self, shape: str):
+    def __init__(self, shape: str, body_bytes: int):
         split = 'n = split($2, fields, ","); for (i = 1; i <= n; i++) print $1, fields[i], $3'
         reshape = "cat" if shape == "mixed" else f"awk '/\"/ {{ print; next }} {{ {split} }}'"
-        self.bodies = list(generated(time.time() - 3600, "--duration 240s", 300_000, reshape))
+        options = f"--duration {ARGUMENTS.recorded}s"
+        self.bodies = list(generated(time.time() - 3600, options, body_bytes, reshape))
+        self.lines = statistics.mean(body.count(b"\n") for body in self.bodies)
         self.headers = {"Content-Encoding": "gzip"} if shape == "gzip" else {}
         if self.headers:
             with concurrent.futures.ThreadPoolExecutor(8) as pool:
                 self.bodies = list(pool.map(lambda body: gzip.compress(body, 6), self.bodies))
 
-    def send(self, urls: list[str], token: str | None) -> Any:
+    def send(self, connections: int, urls: list[str], token: str | None) -> Any:
         bodies = iter(self.bodies)
         waits_ms = []
 
@@ -77,8 +81,8 @@ class Recording:
                 waits_ms.append((time.monotonic() - sent) * 1000)
 
         began = time.monotonic()
-        with concurrent.futures.ThreadPoolExecutor(8) as pool:
-            list(pool.map(collect, range(8)))
+        with concurrent.futures.ThreadPoolExecutor(connections) as pool:
+            list(pool.map(collect, range(connections)))
         cuts = statistics.quantiles(waits_ms, n=100)
         return {"seconds": time.monotonic() - began, "ack_ms": {"p50": cuts[49], "p99": cuts[98]}}
 
@@ -166,7 +170,7 @@ def run_generator(folder: Path, history: str = "", **load: object) -> Figures:
         return dict(report["figures"])
 
 
-def run_victoria(folder: Path, recording: Recording, samples: int) -> Figures:
+def run_victoria(folder: Path, send: Send, samples: int) -> Figures:
     with victoria(folder, CORES[:4]) as peer:
 
         def has_all() -> bool:
@@ -175,13 +179,13 @@ def run_victoria(folder: Path, recording: Recording, samples: int) -> Figures:
             stored = [line for line in lines if line.startswith('vm_rows{type="storage')]
             return sum(int(line.split()[1]) for line in stored) == samples
 
-        write = functools.partial(recording.send, [peer.url], None)
+        write = functools.partial(send, [peer.url], None)
         return dict(measure([peer.pid], write, lambda: wait_until(has_all) and samples)["figures"])
 
 
-def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) -> Figures:
+def run_influx(folder: Path, send: Send, samples: int, distinct: int) -> Figures:
     with influx(folder, CORES[:4]) as peer:
-        report = measure([peer.pid], lambda: recording.send([peer.url], None), lambda: samples)
+        report = measure([peer.pid], lambda: send([peer.url], None), lambda: samples)
         answer = peer.http.request("POST", influx_path("SELECT count(*) FROM /.*/")).ok().json()
         tables = answer["results"][0]["series"]
         count = sum(cell or 0 for table in tables for cell in table["values"][0][1:])
@@ -189,27 +193,34 @@ def run_influx(folder: Path, recording: Recording, samples: int, distinct: int) 
         return dict(report["figures"])
 
 
-def compare(folder: Path, shape: str) -> Iterator[tuple[str, Figures]]:
+def compare(folder: Path, send: Send) -> Iterator[tuple[str, Figures]]:
     """The peers check Weir's counts: VictoriaMetrics that of writes, InfluxDB that of samples."""
-    recording = recorded(shape)
     if ARGUMENTS.against:
         with running_plant(folder / "other", False, binary=ARGUMENTS.against) as plant:
-            yield "other Weir x 3", measure_plant(plant, recording.send, True)["figures"]
+            yield "other Weir x 3", measure_plant(plant, send, True)["figures"]
     with running_plant(folder, False) as plant:
-        report = measure_plant(plant, recording.send, True)
+        report = measure_plant(plant, send, True)
         distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
     yield "Weir x 3", report["figures"]
-    yield "VictoriaMetrics", run_victoria(folder, recording, report["stored"])
+    yield "VictoriaMetrics", run_victoria(folder, send, report["stored"])
     if not ARGUMENTS.no_influx:
-        yield "InfluxDB", run_influx(folder, recording, report["stored"], distinct)
+        yield "InfluxDB", run_influx(folder, send, report["stored"], distinct)
 
 
-recorded = functools.cache(Recording)
+recorded = functools.lru_cache(1)(Recording)
+
+
+def compare_all(shape: str, folder: Path) -> Iterator[tuple[str, Figures]]:
+    for kb, connections in itertools.product(ARGUMENTS.request_kb, ARGUMENTS.connections):
+        recording = recorded(shape, kb * 1000)
+        print(f"{shape}: {recording.lines:.0f} lines a request, {connections} connections")
+        with tempfile.TemporaryDirectory(dir=folder) as own:
+            yield from compare(Path(own), functools.partial(recording.send, connections))
 
 
 def run_case(name: str, folder: Path) -> Iterator[tuple[str, Figures]]:
     if name in ("mixed", "narrow", "gzip"):
-        yield from compare(folder, name)
+        yield from compare_all(name, folder)
         return
     duration = f"{ARGUMENTS.seconds}s"
     loads: dict[str, dict[str, Any]] = {
@@ -234,6 +245,11 @@ if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cases", default="mixed,narrow,gzip,peak,steady,single,wide")
     parser.add_argument("--no-influx", action="store_true", help="leave out the slowest system")
+    parser.add_argument("--request-kb", type=int, nargs="+", default=[30, 300])
+    parser.add_argument("--connections", type=int, nargs="+", default=[8])
+    parser.add_argument(
+        "--recorded", type=int, default=240, help="seconds of samples to compare on"
+    )
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--seconds", type=int, default=70, help="the length of a paced case")
     parser.add_argument("--dir", help="a folder on the disk to measure")
