@@ -13,7 +13,8 @@ constexpr int kHeartbeatsSkippedMax = 2;
 
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
 constexpr size_t kWindowBytes = size_t{8} << 20;
-// While a follower syncs, it could not begin on further entries, so they gather up to this size.
+// A sync costs as much as handling 500 samples, and a disk does one at a time. So while a commit or
+// one follower's sync is under way, further entries gather up to this size, and then share the next.
 constexpr size_t kGatheredBytesMax = size_t{256} << 10;
 // Appended, and not yet both committed and on this disk.
 constexpr size_t kUnsettledBytesMax = 2 * kWindowBytes;
@@ -137,6 +138,7 @@ void Leadership::append_pending(Clocks clocks) {
     append(clocks, {.point = {.membership = *step}}, share(""));
     if (wanted_step()) return;
   }
+  if (log_.committed() < log_.last().position && gathers(pending_bytes_)) return;
   const Position settled = std::min(log_.committed(), log_.synced());
   while (!pending_.empty() &&
          log_.bytes_between(settled, log_.last().position) < kUnsettledBytesMax) {
@@ -150,6 +152,10 @@ void Leadership::append_pending(Clocks clocks) {
     }
     pending_.pop_front();
   }
+}
+
+bool Leadership::gathers(size_t bytes) const {
+  return bytes < std::min(kGatheredBytesMax, tuning_.append_bytes_max);
 }
 
 std::optional<Membership> Leadership::wanted_step() const {
@@ -205,13 +211,12 @@ Position Leadership::sendable_to(const NodeName& name) const {
 void Leadership::replicate(const NodeName& name, Follower& follower) {
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
-  const bool gathers =
-      follower.synced < follower.sent && log_.bytes_between(follower.sent, limit) <
-                                             std::min(kGatheredBytesMax, tuning_.append_bytes_max);
-  while (follower.streaming && !gathers && follower.sent < limit &&
+  const bool waits = follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit));
+  while (follower.streaming && !waits && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
     send_append(name, follower, log_.slice(follower.sent, limit, tuning_.append_bytes_max));
     follower.fed = true;
+    follower.told = log_.committed();
   }
   // Other commits ride on the next append or heartbeat, which saves a third of the messages.
   if (follower.told < std::min(follower.awaited, log_.committed())) {

@@ -77,6 +77,7 @@ class Leadership {
 
   Membership membership() const { return log_.last().membership; }
   std::optional<Membership> wanted_step() const;
+  bool gathers(size_t bytes) const;
   void append_pending(Clocks clocks);
   void append(Clocks clocks, EntryHead head, SharedBytes payload);
   void advance_commit();
