@@ -1,5 +1,6 @@
 #include "base/record_log.h"
 
+#include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
 #include "fake/disk.h"
@@ -97,6 +98,29 @@ TEST(RecordLog, TrimsTruncatesAndRestarts) {
   ASSERT_TRUE(bench.open().ok());
   EXPECT_TRUE(bench.found.empty());
   EXPECT_EQ(bench.log->next(), 100);
+}
+
+TEST(RecordLog, ATrimmedSegmentIsWrittenOverAndShowsNoneOfItsOldRecords) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Bench bench(seed);
+    bench.fill(20);
+    ASSERT_TRUE(bench.log->trim_before(16).ok());
+    const uint64_t used_bytes = bench.disk.used_bytes();
+    uint64_t synced = 20;
+    bench.disk.faults = {.changes_until_frozen = bench.scheduler.below(60)};
+    while (synced < 27 && bench.log->append("record ", std::to_string(synced + 1)).ok() &&
+           bench.log->sync().ok()) {
+      ++synced;
+    }
+    EXPECT_LT(bench.disk.used_bytes(), used_bytes + 100);
+    bench.disk.faults = {};
+    bench.disk.thaw();
+    bench.disk.lose_power();
+    ASSERT_EQ(bench.open(), ok()) << "seed " << seed;
+    ASSERT_THAT(bench.log->next() - 1, testing::AnyOf(synced, synced + 1)) << "seed " << seed;
+    for (const auto& [number, record] : bench.found)
+      ASSERT_EQ(record, fmt::format("record {}", number));
+  }
 }
 
 // Appends, syncs and truncates until the disk fails. `synced` is how many records must survive.

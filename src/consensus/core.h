@@ -31,6 +31,8 @@ struct Effects {
   Outbox messages;
   // Answer with `written`. There is one at a time, so entries share a sync as load rises.
   std::optional<Write> write;
+  // Call `stop_lingering` then, unless the time has changed since.
+  std::optional<Duration> lingers_until;
 };
 
 class Core {
@@ -41,6 +43,8 @@ class Core {
   void tick();
   void receive(const NodeName& from, Message message);
   void written(bool succeeded);
+  void stop_lingering() {
+ if (leads()) leadership_->stop_lingering(); }
   // Call after any run of the other events.
   Effects advance(Clocks clocks);
 

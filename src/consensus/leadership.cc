@@ -14,8 +14,11 @@ constexpr int kHeartbeatsSkippedMax = 2;
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
 constexpr size_t kWindowBytes = size_t{8} << 20;
 // A sync costs as much as handling 500 samples, and a disk does one at a time. So while a commit or
-// one follower's sync is under way, further entries gather up to this size, and then share the next.
+// one follower's sync is under way, further entries gather up to this size, and then share the
+// next.
 constexpr size_t kGatheredBytesMax = size_t{256} << 10;
+// A round waits for company no longer than the last one took, and no longer than this.
+constexpr Duration kLingerMax = 2ms;
 // Appended, and not yet both committed and on this disk.
 constexpr size_t kUnsettledBytesMax = 2 * kWindowBytes;
 // Taken and not yet appended. Beyond it forwards are dropped, and their proposers repeat them.
@@ -138,7 +141,8 @@ void Leadership::append_pending(Clocks clocks) {
     append(clocks, {.point = {.membership = *step}}, share(""));
     if (wanted_step()) return;
   }
-  if (log_.committed() < log_.last().position && gathers(pending_bytes_)) return;
+  if (awaits_company(clocks.now) || pending_.empty()) return;
+  round_ = {.began = clocks.now, .size = pending_.size()};
   const Position settled = std::min(log_.committed(), log_.synced());
   while (!pending_.empty() &&
          log_.bytes_between(settled, log_.last().position) < kUnsettledBytesMax) {
@@ -152,6 +156,21 @@ void Leadership::append_pending(Clocks clocks) {
     }
     pending_.pop_front();
   }
+}
+
+bool Leadership::awaits_company(Duration now) {
+  if (!gathers(pending_bytes_)) return false;
+  if (log_.committed() < log_.last().position) return true;
+  if (!round_.linger_until) {
+    round_.linger_until = now + std::min(kLingerMax, now - round_.began);
+    round_.expected = round_.size + pending_.size();
+  }
+  if (now >= *round_.linger_until) stop_lingering();
+  return pending_.size() < round_.expected;
+}
+
+std::optional<Duration> Leadership::lingers_until() const {
+  return pending_.empty() || round_.expected == 0 ? std::nullopt : round_.linger_until;
 }
 
 bool Leadership::gathers(size_t bytes) const {
@@ -211,7 +230,8 @@ Position Leadership::sendable_to(const NodeName& name) const {
 void Leadership::replicate(const NodeName& name, Follower& follower) {
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
-  const bool waits = follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit));
+  const bool waits =
+      follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit));
   while (follower.streaming && !waits && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
     send_append(name, follower, log_.slice(follower.sent, limit, tuning_.append_bytes_max));

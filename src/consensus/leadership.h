@@ -41,6 +41,10 @@ class Leadership {
   // Acts on all that came in since the last call.
   void advance(Clocks clocks);
 
+  // If proposals wait for company: when to call `stop_lingering`, and `advance` again.
+  std::optional<Duration> lingers_until() const;
+  void stop_lingering() { round_.expected = 0; }
+
   // False once too few voters answer, or have disks that work.
   bool has_quorum() const;
   // Whether a quorum has answered a heartbeat that was sent after `time`.
@@ -69,6 +73,15 @@ class Leadership {
     bool reachable() const;
   };
 
+  // The proposals that were appended together last. Their writers send again as soon as they are
+  // answered, so the next round waits a moment for them. Otherwise they split into groups that take turns.
+  struct Round {
+    Duration began{};
+    size_t size = 0;
+    std::optional<Duration> linger_until;  // once it is committed
+    size_t expected = 0;                   // its writers, and those that had come meanwhile
+  };
+
   struct HandOver {
     NodeName successor;
     int ticks_left = 0;
@@ -78,6 +91,7 @@ class Leadership {
   Membership membership() const { return log_.last().membership; }
   std::optional<Membership> wanted_step() const;
   bool gathers(size_t bytes) const;
+  bool awaits_company(Duration now);
   void append_pending(Clocks clocks);
   void append(Clocks clocks, EntryHead head, SharedBytes payload);
   void advance_commit();
@@ -102,6 +116,7 @@ class Leadership {
 
   std::deque<std::pair<NodeName, Forward>> pending_;
   size_t pending_bytes_ = 0;
+  Round round_;
   std::map<uint64_t, uint64_t> newest_serial_;  // by proposer
   std::map<NodeName, ProposalId> taken_;
 };

@@ -11,10 +11,10 @@ class LeadershipTest : public ::testing::Test {
   LeadershipTest() { advance(); }
 
   void advance() {
-    leadership.advance({});
+    leadership.advance({now});
     log.begin_write();
     log.finish_write();
-    leadership.advance({});
+    leadership.advance({now});
   }
   void acknowledge(const NodeName& from, uint64_t position) {
     leadership.on(from, Ack{Position{position}, Position{position}, true});
@@ -25,6 +25,7 @@ class LeadershipTest : public ::testing::Test {
     advance();
   }
 
+  Duration now{};
   Group group{"a", {"a", "b", "c"}};
   EntryLog log{{}, {EntryHead{.point = {Position{1}, Term{1}}}}};
   Outbox outbox;
@@ -53,7 +54,32 @@ TEST_F(LeadershipTest, HoldsWritesWhileItVotesASilentNodeOutStepByStep) {
   EXPECT_EQ(log.last().membership, (Membership{Stage::pair, 2}));
   acknowledge("b", 3);
   EXPECT_EQ(log.point(Position{4}).membership, (Membership{Stage::sealed, 2}));
+  acknowledge("b", 4);
   EXPECT_EQ(log.last().position, Position{5});
+}
+
+TEST_F(LeadershipTest, WritersThatTookTurnsComeToShareOneCommit) {
+  acknowledge("b", 2);
+  propose(1);
+  propose(2);
+  EXPECT_EQ(log.last().position, Position{3});
+  now += 1ms;
+  acknowledge("b", 3);
+  EXPECT_EQ(leadership.lingers_until(), now + 1ms);
+  propose(3);  // the first writer's next
+  EXPECT_EQ(log.last().position, Position{5});
+
+  now += 1s;
+  acknowledge("b", 5);
+  propose(4);
+  EXPECT_EQ(log.last().position, Position{5});
+  now += 2ms;  // the other writer has stopped
+  advance();
+  EXPECT_EQ(log.last().position, Position{6});
+  now += 1ms;
+  acknowledge("b", 6);
+  propose(5);  // and one that is alone never waits
+  EXPECT_EQ(log.last().position, Position{7});
 }
 
 TEST_F(LeadershipTest, NeitherCountsNorSendsUncommittedEntriesToAVotedOutNode) {

@@ -228,12 +228,23 @@ void ReplicatedLog::Node::advance() {
     // Loads go onto the lane first, as the write may trim or replace what they read.
     send(std::move(effects.messages));
     if (effects.write) write(*std::move(effects.write));
+    linger(effects.lingers_until);
     feed_application();
   }
   if (const LogRole now = role(); std::exchange(announced_role_, now) != now) {
     log::info("{}: now {}", options_.channel, name_of(now));
     application_.role_changed(now);
   }
+}
+
+void ReplicatedLog::Node::linger(std::optional<Duration> until) {
+  if (std::exchange(lingers_until_, until) == until || !until) return;
+  Runtime& runtime = environment_.runtime;
+  runtime.after(*until - runtime.now(), core_lifetime_.guard([this, until] {
+    if (lingers_until_ != until) return;
+    core_->stop_lingering();
+    advance();
+  }));
 }
 
 void ReplicatedLog::Node::write(raft::Write write) {

@@ -42,6 +42,7 @@ class ReplicatedLog::Node {
   void wake();
   void advance();
   void forward_proposals();
+  void linger(std::optional<Duration> until);
   void write(raft::Write write);
   void send(raft::Outbox messages);
   void send_loaded_appends();
@@ -73,6 +74,7 @@ class ReplicatedLog::Node {
   raft::Proposals proposals_;
   raft::LeaderClock leader_clock_;
   bool awake_ = false;
+  std::optional<Duration> lingers_until_;
   std::map<NodeName, std::deque<raft::Outgoing>> queued_appends_;
   LogRole announced_role_ = LogRole::gated;
 
