@@ -87,9 +87,9 @@ Status check_encoding(const Span& copy, const SpanContents& contents, const Rows
 }
 
 Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
-                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t expired_checksum) {
+                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t newly_expired) {
   WEIR_ASSIGN(SpanContents own, merged_contents(parts, SpanKind::sealed));
-  own.header.expired_checksum = expired_checksum;
+  own.header.expired_checksum += newly_expired;
   WEIR_TRY(check_place(copy.header(), own.header));
   WEIR_TRY(verify(copy));
   WEIR_TRY(check_against(copy, own));

@@ -17,8 +17,8 @@ namespace weir {
 Status check_encoding(const Span& copy, const SpanContents& contents, const Rows& rows);
 
 // In place of merging `parts` into a file, and reads no row of theirs. `knows` says whether a name
-// is right. `expired_checksum` is that of the rows which the copy may lack.
+// is right. `newly_expired` is the checksum of the rows that the parts have and the copy lacks.
 Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
-                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t expired_checksum = 0);
+                  absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t newly_expired = 0);
 
 }  // namespace weir

@@ -42,7 +42,7 @@ void SealFiles::offer(const std::string& path, Range range, Callback<Result<Verd
   SpanIngester& ingester = history.newest();
   history.context().runtime.offload(
       history.context().lanes.install[0],
-      [folder = ingester.shelf(), path] { return folder->link_draft(path); },
+      [folder = ingester.folder(), path] { return folder->link_draft(path); },
       lifetime_.guard(
           [&history, &ingester, range, done = std::move(done)](Result<Draft> draft) mutable {
             if (!draft.ok()) return done(draft.status());

@@ -232,7 +232,7 @@ void Store::give_up_damage(EraPosition from, Callback<Status> done) {
   const StoreContext& context = state_->history->context();
   context.runtime.offload(
       context.lanes.files,
-      [shelf = ingester.shelf(), paths = std::move(paths)] { return shelf->remove(paths); },
+      [folder = ingester.folder(), paths = std::move(paths)] { return folder->remove(paths); },
       state_->lifetime.guard(std::move(done)));
 }
 

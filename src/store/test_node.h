@@ -9,7 +9,11 @@ namespace weir::test_store {
 
 inline StoreOptions plant_options() { return {.source = "s01", .folder = "data"}; }
 inline StoreOptions office_options() {
-  return {.source = "s01", .folder = "data", .journal = true, .compact = true};
+  return {.source = "s01",
+          .folder = "data",
+          .journal = true,
+          .compact = true,
+          .share_compaction = false};
 }
 
 struct World {

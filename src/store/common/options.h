@@ -56,6 +56,8 @@ struct StoreOptions {
   // spans must stay as they were sent.
   bool journal = false;
   bool compact = false;
+  // One replica then compacts, and the others check and keep its files (journal/compaction.md).
+  bool share_compaction = true;
 
   // How many closed seals may be merged at once. More than one only helps a bulk load.
   size_t seal_lanes = 1;

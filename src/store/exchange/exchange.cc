@@ -1,5 +1,8 @@
 #include "store/exchange/exchange.h"
 
+#include <set>
+
+#include "base/hash.h"
 #include "base/log.h"
 #include "base/wire.h"
 #include "store/exchange/exchange_pull.h"
@@ -22,6 +25,8 @@ struct SpanExchange::State {
     std::unique_ptr<exchange::Server> server;
     std::unique_ptr<exchange::Pull> pull;
     bool repairing = false;
+    // Apart from `pull`, so that a large file delays no gap.
+    std::unique_ptr<exchange::Pull> compacted_pull;
 
     bool pulling() const { return pull && !repairing; }
   };
@@ -39,28 +44,53 @@ struct SpanExchange::State {
     flows[from].heard_at = environment.runtime.now();
     const auto id = ByteReader(message).fixed<uint64_t>();
     for (const auto& [source, chain] : attached) {
-      exchange::Download* download = chain.pull ? chain.pull->awaiting(from, id) : nullptr;
-      if (download) return download->take_chunk(id, std::move(message));
+      for (const exchange::Pull* pull : {chain.pull.get(), chain.compacted_pull.get()}) {
+        exchange::Download* download = pull ? pull->awaiting(from, id) : nullptr;
+        if (download) return download->take_chunk(id, std::move(message));
+      }
     }
   }
 
   void receive(const NodeName& from, exchange::Reply reply) {
     const auto found = attached.find(reply.source);
-    if (found != attached.end() && found->second.pull) {
-      found->second.pull->receive(from, std::move(reply));
-    }
+    if (found == attached.end()) return;
+    const Attached& chain = found->second;
+    if (chain.compacted_pull) chain.compacted_pull->receive(from, reply);
+    if (chain.pull) chain.pull->receive(from, std::move(reply));
   }
 
   void begin(Attached& chain, exchange::Pull::Goal goal, Callback<Status> done) {
     chain.repairing = goal.repair_only;
+    start(chain.pull, chain, std::move(goal), std::move(done));
+  }
+
+  void start(std::unique_ptr<exchange::Pull>& pull, Attached& chain, exchange::Pull::Goal goal,
+             Callback<Status> done) {
     exchange::PeerFlow& flow = flows[goal.peer];
-    chain.pull = std::make_unique<exchange::Pull>(
+    pull = std::make_unique<exchange::Pull>(
         environment, chain.store->history(), flow, std::move(goal),
-        [this, &chain, done = std::move(done)](const Status& status) mutable {
-          chain.pull.reset();
+        [this, &pull, done = std::move(done)](const Status& status) mutable {
+          pull.reset();
           reply_later(std::move(done), status);
         });
-    chain.pull->start();
+    pull->start();
+  }
+
+  // Every replica picks the same node, and the chains spread over the nodes.
+  void choose_compactor(Attached& chain) {
+    StoreContext& context = chain.store->history().context();
+    const NodeName& self = environment.transport.self();
+    std::set<NodeName> nodes(chain.peers.begin(), chain.peers.end());
+    nodes.insert(self);
+    const NodeName& compactor = *std::ranges::min_element(
+        nodes, {}, [&](const NodeName& node) { return checksum(context.options.source + node); });
+    context.copy_compacted = nullptr;
+    if (compactor == self || !context.options.share_compaction) return;
+    context.copy_compacted =
+        lifetime.guard([this, &chain, compactor](size_t era, Range range, Callback<Status> done) {
+          start(chain.compacted_pull, chain, {.peer = compactor, .compacted = range, .era = era},
+                std::move(done));
+        });
   }
 
   void pull(const std::string& source, exchange::Pull::Goal goal, Callback<Status> done) {
@@ -131,12 +161,17 @@ void SpanExchange::attach(Store& store, std::vector<NodeName> peers) {
   }
   chain.peers = std::move(peers);
   std::erase(chain.peers, state_->environment.transport.self());
+  state_->choose_compactor(chain);
 }
 
 void SpanExchange::detach(const std::string& source) {
   const auto found = state_->attached.find(source);
   if (found == state_->attached.end()) return;
-  if (found->second.pull) found->second.pull->finish(unavailable("{} has left this node", source));
+  const State::Attached& chain = found->second;
+  chain.store->history().context().copy_compacted = nullptr;
+  for (exchange::Pull* pull : {chain.pull.get(), chain.compacted_pull.get()}) {
+    if (pull) pull->finish(unavailable("{} has left this node", source));
+  }
   state_->attached.erase(found);
 }
 

@@ -12,7 +12,8 @@ class SpanExchange {
   explicit SpanExchange(Environment environment);
   ~SpanExchange();
 
-  // Serves `store` to any peer, and repairs its damaged files from `peers` unasked. Call it again
+  // Serves `store` to any peer, and repairs its damaged files from `peers` unasked. If the store
+  // compacts, one of them all does so, and the others copy its files. Call it again
   // when the peers change. The store must stay until it is detached, or this object is gone.
   void attach(Store& store, std::vector<NodeName> peers);
   // A pull in progress ends with `unavailable`.

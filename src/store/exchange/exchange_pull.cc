@@ -17,9 +17,11 @@ Pull::Pull(Environment environment, History& history, PeerFlow& flow, Goal goal,
       history_(history),
       flow_(flow),
       goal_(std::move(goal)),
-      done_(std::move(done)) {}
+      done_(std::move(done)),
+      era_(goal_.era) {}
 
 std::vector<Need> Pull::needs() const {
+  if (goal_.compacted) return {{*goal_.compacted, true}};
   const Era& era = ingester().era();
   std::vector<Need> needs;
   for (const Range range : era.damage()) needs.push_back({range, true});
@@ -52,7 +54,8 @@ void Pull::ask_next() {
   }
   const Era& era = ingester().era();
   // Nothing may move a plant's store ahead of its log unasked.
-  const bool takes_ledger = !goal_.repair_only && !goal_.copies_seals && !era.complete();
+  const bool takes_ledger =
+      !goal_.repair_only && !goal_.copies_seals && !goal_.compacted && !era.complete();
   Next next{.breaks = history_.breaks().size(),
             .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
             .needs = needs()};
@@ -97,6 +100,7 @@ Callback<Status> Pull::then_next() {
 }
 
 void Pull::take(Nothing /*nothing*/) {
+  if (goal_.compacted) return finish(not_found("{} has no such file", goal_.peer));
   if (era_ + 1 < history_.ingesters().size()) {
     ++era_;
     passed_ = {};
@@ -142,14 +146,15 @@ void Pull::take(LiveSpans live) {
 
 void Pull::take(Listing listing) {
   if (listing.items.empty()) return finish(corrupt("{} listed nothing", goal_.peer));
+  if (goal_.compacted && listing.items.front().range != *goal_.compacted) return take(Nothing{});
   download_ = std::make_unique<Download>(
       environment_, flow_,
-      Download::Route{goal_.peer, history_.context().options.source, era_, ingester().shelf()},
+      Download::Route{goal_.peer, history_.context().options.source, era_, ingester().folder()},
       std::move(listing.items),
       Download::Listener{std::bind_front(&Pull::wants, this), std::bind_front(&Pull::install, this),
                          [this](const Status& status) {
                            download_.reset();
-                           status.ok() ? ask_next() : finish(status);
+                           status.ok() && !goal_.compacted ? ask_next() : finish(status);
                          }});
   download_->start();
 }
@@ -177,6 +182,8 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
       });
   if (!fetched.draft) {
     ingester().offer(share(std::move(fetched.bytes)), peer_applied_, std::move(judged));
+  } else if (goal_.compacted) {
+    ingester().offer_compacted(*std::move(fetched.draft), item.range, std::move(judged));
   } else if (goal_.copies_seals) {
     ingester().offer_seal(*std::move(fetched.draft), item.range, std::move(judged));
   } else {

@@ -13,6 +13,9 @@ class Pull {
     std::optional<Position> through;
     bool repair_only = false;   // damaged files, and no gaps
     bool copies_seals = false;  // of the live spans up to `through`
+    // If set, only the peer's file of just this range is taken, in place of the files there.
+    std::optional<Range> compacted;
+    size_t era = 0;  // to begin with
   };
 
   // `done` is called once, last thing, and may destroy this object.

@@ -1,3 +1,4 @@
+#include "store/lineage/history.h"
 #include "store/test_node.h"
 #include "store/test_selection.h"
 
@@ -252,6 +253,64 @@ TEST_F(ExchangeTest, APeersThinnedFileDoesNotBringBackAReplacedValue) {
   EXPECT_EQ(b.pull("a"), ok());
   EXPECT_FALSE(b.table().contains({"brief", 1}));
   EXPECT_EQ(b.table(), a.table());
+}
+
+// Two office replicas, of which one is picked to compact.
+class SharedCompactionTest : public ExchangeTest {
+ protected:
+  SharedCompactionTest() {
+    for (Node* node : {&a, &b}) {
+      node->options.share_compaction = true;
+      node->start();
+    }
+  }
+
+  static bool copies(const Node& node) {
+    return static_cast<bool>(node.store->history().context().copy_compacted);
+  }
+  Node& compactor() { return copies(a) ? b : a; }
+  Node& copier() { return copies(a) ? a : b; }
+
+  void expect_compacted_after(Duration wait) {
+    world.scheduler.run_for(wait);
+    EXPECT_EQ(copier().span_files().size(), 1 + 3);
+    copier().power_cycle();
+    EXPECT_EQ(copier().table(), chain.table_at(chain.last().position));
+  }
+};
+
+TEST_F(SharedCompactionTest, OneReplicaWaitsForTheOthersFile) {
+  ASSERT_NE(copies(a), copies(b));
+  chain.add_seals(11);
+  copier().offer(chain.sealed);
+  world.scheduler.run_for(1min);
+  EXPECT_EQ(copier().span_files().size(), 11);
+  compactor().offer(chain.sealed);
+  expect_compacted_after(5s);
+}
+
+TEST_F(SharedCompactionTest, ItCompactsByItselfIfTheOtherIsDown) {
+  chain.add_seals(11);
+  Node& alone = copier();
+  world.network.isolate(compactor().machine.environment().transport.self());
+  alone.offer(chain.sealed);
+  expect_compacted_after(10s);
+}
+
+TEST_F(SharedCompactionTest, ItCompactsByItselfIfTheOtherNeverDoes) {
+  chain.add_seals(11);
+  copier().offer(chain.sealed);
+  expect_compacted_after(11min);
+}
+
+TEST_F(SharedCompactionTest, ASoundFileWithAnotherValueReplacesNothing) {
+  Chain wrong = chain;
+  chain.add({.writes = {{"a", 1, ValueType::integer, 6}}});
+  wrong.add({.writes = {{"a", 1, ValueType::integer, 7}}});
+  for (Chain* history : {&chain, &wrong}) history->add_seals(11);
+  compactor().offer(wrong.sealed);
+  copier().offer(chain.sealed);
+  expect_compacted_after(10s);
 }
 
 TEST_F(ExchangeTest, ASilentOrForkedPeerEndsThePull) {

@@ -5,8 +5,8 @@
 namespace weir::storage {
 namespace {
 
-std::shared_ptr<SegmentFolder> shelf_of(FileSystem& fs, const StoreOptions& options,
-                                        const std::vector<LineageBreak>& breaks, size_t era) {
+std::shared_ptr<SegmentFolder> folder_of_era(FileSystem& fs, const StoreOptions& options,
+                                             const std::vector<LineageBreak>& breaks, size_t era) {
   const LineageBreak* facts = era == 0 ? nullptr : &breaks[era - 1];
   return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts));
 }
@@ -16,18 +16,18 @@ Status hand_down(FileSystem& fs, const StoreOptions& options,
                  const std::vector<LineageBreak>& breaks, size_t era) {
   const LineageBreak& facts = breaks[era - 1];
   if (facts.new_after <= facts.old_last) return ok();
-  return shelf_of(fs, options, breaks, era)
-      ->inherit(*shelf_of(fs, options, breaks, era - 1), facts.new_after);
+  return folder_of_era(fs, options, breaks, era)
+      ->inherit(*folder_of_era(fs, options, breaks, era - 1), facts.new_after);
 }
 
 Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
                                  const std::vector<LineageBreak>& breaks, size_t era) {
-  OpenedEra opened{.shelf = shelf_of(fs, options, breaks, era)};
+  OpenedEra opened{.folder = folder_of_era(fs, options, breaks, era)};
   if (options.journal) {
-    opened.journal = std::make_shared<Journal>(fs, opened.shelf->journal_folder());
+    opened.journal = std::make_shared<Journal>(fs, opened.folder->journal_folder());
   }
   const bool partial = era > 0 && breaks[era - 1].new_after.value > 0;
-  WEIR_ASSIGN(opened.recovered, opened.shelf->recover(opened.journal.get(), partial));
+  WEIR_ASSIGN(opened.recovered, opened.folder->recover(opened.journal.get(), partial));
   std::shared_ptr<ResolvedSpans> resolved;
   if (era > 0 && breaks[era - 1].doubted_through > breaks[era - 1].shared_through) {
     const std::string name = era_folder_name(era, &breaks[era - 1]);
@@ -146,8 +146,9 @@ void History::offer(SpanIngester& ingester, Draft draft, Range range, SpanIngest
           done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
            if (&ingester != &newest()) refusal = Verdict::discard;
            if (!refusal) return ingester.offer_seal(std::move(draft), range, std::move(done));
-           context_.runtime.on_lane(context_.lanes.files,
-                                    [folder = ingester.shelf(), draft] { folder->discard(draft); });
+           context_.runtime.on_lane(context_.lanes.files, [folder = ingester.folder(), draft] {
+             folder->discard(draft);
+           });
            done(*std::move(refusal));
          });
 }

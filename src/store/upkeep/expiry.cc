@@ -47,8 +47,8 @@ void Expiry::keep_reserve(const DiskSpace& disk) {
   if (!context_.disk_failure.ok()) reserved_bytes_ = 0;
   if (bytes <= reserved_bytes_ || disk.free_bytes < 4 * bytes) return;
   reserved_bytes_ = bytes;
-  context_.runtime.on_lane(context_.lanes.files, [shelf = history_.newest().shelf(), bytes] {
-    if (!shelf->abandoned) shelf->reserve(bytes).IgnoreError();
+  context_.runtime.on_lane(context_.lanes.files, [folder = history_.newest().folder(), bytes] {
+    if (!folder->abandoned) folder->reserve(bytes).IgnoreError();
   });
 }
 

@@ -1,18 +1,20 @@
 #include "store/upkeep/merge_job.h"
 
-#include "span/copy_check.h"
 #include "span/merge.h"
+#include "store/write/candidate.h"
 
 namespace weir::storage {
 namespace {
 
 // Returns the file's fingerprint.
 Result<uint64_t> write_and_check(const Draft& draft, std::span<const SpanPtr> inputs,
-                                 const MergeOptions& options,
-                                 absl::FunctionRef<bool(const NamedSeries&)> knows) {
+                                 const MergeOptions& options, const Catalog& catalog,
+                                 const IdMap& ids) {
   WEIR_ASSIGN(const SpanHeader header, merge_spans(inputs, options, *draft.file));
+  uint64_t newly_expired = header.expired_checksum;
+  for (const SpanPtr& input : inputs) newly_expired -= input->header().expired_checksum;
   const Result<SpanPtr> written = Span::open(draft.file);
-  Status checked = written.ok() ? check_seal(**written, inputs, knows, header.expired_checksum)
+  Status checked = written.ok() ? check_merger(**written, inputs, catalog, ids, newly_expired)
                                 : written.status();
   if (checked.ok()) return (*written)->fingerprint();
   // A disk that cannot be read proves nothing about the file.
@@ -61,12 +63,8 @@ Result<Stored> MergeJob::perform(SegmentFolder& folder, const Catalog& catalog,
 Result<MergedDraft> MergeJob::make_draft(SegmentFolder& folder, const Catalog& catalog,
                                          const IdMap& ids) const {
   WEIR_ASSIGN(const Draft draft, folder.begin_draft());
-  const Result<uint64_t> fingerprint =
-      write_and_check(draft, spans_of(inputs), options_of(*this, folder, catalog, ids),
-                      [&](const NamedSeries& named) {
-                        const std::optional<SeriesId> id = ids.to_store(named.id);
-                        return id && catalog.name(*id) == SeriesView::of(named.name);
-                      });
+  const Result<uint64_t> fingerprint = write_and_check(
+      draft, spans_of(inputs), options_of(*this, folder, catalog, ids), catalog, ids);
   if (fingerprint.ok()) return MergedDraft{draft, *fingerprint};
   folder.discard(draft);
   return fingerprint.status();

@@ -9,6 +9,8 @@ namespace {
 // Bundles cost a second encoding of every row, so they are made only while someone reads.
 constexpr Duration kBundleAfterRead = 5min;
 constexpr Duration kCompactAfterCopying = 2s;
+// The largest merge takes a minute, and may wait for those of a few other chains.
+constexpr Duration kCompactorPatience = 10min;
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kRestAfterTidyFailure = 1min;
 
@@ -86,8 +88,31 @@ void Merger::compact() {
     std::vector<Stored> spans =
         plan_compaction(ingester->era(), context_.options, history_.doubted(era));
     if (spans.empty() || disk_.free_bytes < 3 * size_of(spans)) continue;
-    return run(tidying_, context_.lanes.tidy, *ingester, {std::move(spans)});
+    MergeJob job{std::move(spans)};
+    if (context_.copy_compacted && context_.runtime.now() >= compact_alone_until_) {
+      return copy_compacted(era, job.range());
+    }
+    return run(tidying_, context_.lanes.tidy, *ingester, std::move(job));
   }
+  waiting_since_.reset();
+}
+
+// A peer that fails, or takes too long, is left alone for as long again.
+void Merger::copy_compacted(size_t era, Range range) {
+  tidying_.busy = true;
+  waiting_since_ = waiting_since_.value_or(context_.runtime.now());
+  context_.copy_compacted(era, range, lifetime_.guard([this](const Status& copied) {
+    const Duration now = context_.runtime.now();
+    tidying_.busy = false;
+    if (absl::IsNotFound(copied) && now - waiting_since_.value_or(now) < kCompactorPatience) {
+      return;
+    }
+    waiting_since_.reset();
+    if (copied.ok()) return;
+    log::info("{}: compacting without a peer's help: {}", context_.options.source,
+              message_of(copied));
+    compact_alone_until_ = now + kCompactorPatience;
+  }));
 }
 
 // Oldest first, or removing a correction would bring back the value that it replaced.
@@ -118,7 +143,7 @@ void Merger::run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, Merge
   slot.busy = true;
   context_.runtime.offload(
       lane,
-      [job = std::move(job), folder = ingester.shelf(), catalog = context_.catalog,
+      [job = std::move(job), folder = ingester.folder(), catalog = context_.catalog,
        ids = ingester.era().ids()] {
         Result<Stored> merged = job.perform(*folder, *catalog, *ids);
         if (merged.ok() || absl::IsResourceExhausted(merged.status())) return merged;
@@ -136,16 +161,16 @@ void Merger::run_approved(WorkSlot& slot, const Lane& lane, SpanIngester& ingest
   const auto decide = [=, this, &slot, &ingester](const Draft& draft, bool approved) {
     if (approved) {
       return context_.runtime.offload(
-          lane, [=, folder = ingester.shelf()] { return folder->publish(draft, range); },
+          lane, [=, folder = ingester.folder()] { return folder->publish(draft, range); },
           then_install(slot, ingester));
     }
-    context_.runtime.on_lane(lane, [=, folder = ingester.shelf()] { folder->discard(draft); });
+    context_.runtime.on_lane(lane, [=, folder = ingester.folder()] { folder->discard(draft); });
     slot.busy = false;
     slot.rest_until = context_.runtime.now() + kRestAfterFailure;
   };
   context_.runtime.offload(
       lane,
-      [job = std::move(job), folder = ingester.shelf(), catalog = context_.catalog,
+      [job = std::move(job), folder = ingester.folder(), catalog = context_.catalog,
        ids = ingester.era().ids()] { return job.make_draft(*folder, *catalog, *ids); },
       lifetime_.guard([=, this, &slot, &ingester](const Result<MergedDraft>& merged) {
         if (!merged.ok()) return then_install(slot, ingester)(merged.status());

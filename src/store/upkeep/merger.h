@@ -1,7 +1,8 @@
 // Decides when a store's spans are merged, and puts each result in their place. On the loop.
 //
 // Sealing turns live spans into a file. Bundling merges live spans in memory, for readers.
-// Compaction joins files. Thinning rewrites a file without the series that a rule has expired.
+// Compaction joins files; one replica does that, and the others copy the result while they can.
+// Thinning rewrites a file without the series that a rule has expired.
 #pragma once
 
 #include "base/alarm.h"
@@ -34,6 +35,7 @@ class Merger {
   void seal();
   void bundle();
   void compact();
+  void copy_compacted(size_t era, Range range);
   void thin();
   void run(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job);
   void run_approved(WorkSlot& slot, const Lane& lane, SpanIngester& ingester, MergeJob job);
@@ -51,6 +53,9 @@ class Merger {
   WorkSlot bundling_;
   WorkSlot tidying_;  // compaction and thinning
   Duration bundle_until_ = Duration::min();
+  // Of compacted files: since when the peer has had none to copy, and until when it is not asked.
+  std::optional<Duration> waiting_since_;
+  Duration compact_alone_until_ = Duration::min();
   Status wrong_merge_;  // the latest
   Lifetime lifetime_;
 };

@@ -2,71 +2,30 @@
 
 #include <algorithm>
 
-#include "span/copy_check.h"
-
 namespace weir::storage {
 namespace {
 
-// The applied spans in `range`, if they all are in memory.
-std::vector<SpanPtr> live_spans_in(const Era& era, Range range) {
+// The applied spans in `range`, if they all are files, or all are in memory.
+std::vector<SpanPtr> spans_in(const Era& era, Range range, bool files) {
   std::vector<SpanPtr> spans;
   if (range.last > era.applied().position()) return spans;
   for (auto next = era.entries().upper_bound(range.after);
        next != era.entries().end() && next->first <= range.last; ++next) {
-    if (next->second.stored.file) return {};
+    if ((next->second.stored.file != nullptr) != files) return {};
     spans.push_back(next->second.stored.span);
   }
   return spans;
 }
 
-Status check_draft(const Draft& draft, std::span<const SpanPtr> parts, const Catalog& catalog,
-                   const IdMap& ids) {
-  WEIR_ASSIGN(const SpanPtr copy, Span::open(draft.file));
-  return check_seal(*copy, parts, [&](const NamedSeries& named) {
-    const std::optional<SeriesId> id = ids.to_store(named.id);
-    return id && catalog.name(*id) == SeriesView::of(named.name);
-  });
-}
-
 }  // namespace
-
-struct SpanIngester::Candidate {
-  Arrival arrival;
-  std::vector<Boundary> inner;
-  std::optional<Draft> draft;
-
-  static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
-                                   const IdMap* known, Position applied) {
-    WEIR_ASSIGN(const SpanPtr span, opened);
-    if (span->header().source != source) {
-      return invalid("a span of {} was offered to {}", span->header().source, source);
-    }
-    // Catching up must not decode every row. Whoever sealed the span checked them, compaction will
-    // again, and a repair is checked here, since the copy that it replaces may have failed that.
-    const SpanHeader& header = span->header();
-    const bool bulk = header.kind == SpanKind::sealed && header.last.position > applied;
-    WEIR_TRY(bulk ? verify_bytes(*span) : verify(*span));
-    Candidate candidate;
-    WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known));
-    WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
-    return candidate;
-  }
-
-  Result<Stored> publish(SegmentFolder& shelf) const {
-    const Stored& offered = arrival.stored;
-    if (draft) return shelf.publish(*draft, offered.range());
-    WEIR_ASSIGN(const SharedBytes bytes, offered.span->bytes());
-    return shelf.make_file(offered.range(), 0, [&](File& file) { return file.write(0, *bytes); });
-  }
-};
 
 SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position origin,
                            OpenedEra opened)
     : context_(context),
       era_(context.catalog, lineage, origin),
-      shelf_(std::move(opened.shelf)),
-      journal_(std::move(opened.journal)),
-      lost_(std::move(opened.recovered.lost)) {
+      folder_(std::move(opened.folder)),
+      journal_(context, era_, folder_, std::move(opened.journal), [this] { settle(); }),
+      sweeper_(context, folder_, std::move(opened.recovered.lost)) {
   if (opened.recovered.ledger) era_.raise_floor(*opened.recovered.ledger);
   for (Arrival& arrival : opened.recovered.spans) {
     const Stored& stored = arrival.stored;
@@ -76,13 +35,13 @@ SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position ori
     if (verdict == Verdict::apply || verdict == Verdict::hold) {
       era_.insert(std::move(arrival), true);
     } else if (stored.file) {
-      lost_.push_back({stored.file->path(), stored.range()});
+      sweeper_.add_lost({stored.file->path(), stored.range()});
     }
   }
   era_.take_added();
 }
 
-SpanIngester::~SpanIngester() { shelf_->abandoned = true; }
+SpanIngester::~SpanIngester() { folder_->abandoned = true; }
 
 std::shared_ptr<const IdMap> SpanIngester::known_ids() const {
   return era_.origin().value > 0 ? era_.ids() : nullptr;
@@ -108,7 +67,7 @@ void SpanIngester::offer(SharedBytes bytes, Position vouched, Done done) {
 void SpanIngester::offer(Draft draft, Position vouched, Done done) {
   context_.runtime.offload(
       next_install_lane(),
-      [draft = std::move(draft), shelf = shelf_, source = context_.options.source,
+      [draft = std::move(draft), folder = folder_, source = context_.options.source,
        known = known_ids(), applied = era_.applied().position()] {
         auto candidate = Candidate::examine(Span::open(draft.file), source, known.get(), applied);
         if (candidate.ok() && candidate->arrival.stored.header().kind != SpanKind::sealed) {
@@ -117,7 +76,7 @@ void SpanIngester::offer(Draft draft, Position vouched, Done done) {
         if (candidate.ok()) {
           candidate->draft = draft;
         } else {
-          shelf->discard(draft);
+          folder->discard(draft);
         }
         return candidate;
       },
@@ -125,16 +84,25 @@ void SpanIngester::offer(Draft draft, Position vouched, Done done) {
 }
 
 void SpanIngester::offer_seal(Draft draft, Range range, Done done) {
-  std::vector<SpanPtr> parts = live_spans_in(era_, range);
+  std::vector<SpanPtr> parts = spans_in(era_, range, false);
   if (parts.empty()) return offer(std::move(draft), Position{}, std::move(done));
-  range = {parts.front()->header().after.position, parts.back()->header().last.position};
+  replace(std::move(parts), std::move(draft), next_install_lane(), std::move(done));
+}
+
+void SpanIngester::offer_compacted(Draft draft, Range range, Done done) {
+  replace(spans_in(era_, range, true), std::move(draft), context_.lanes.tidy, std::move(done));
+}
+
+void SpanIngester::replace(std::vector<SpanPtr> parts, Draft draft, const Lane& lane, Done done) {
   context_.runtime.offload(
-      next_install_lane(),
-      [draft = std::move(draft), range, parts = std::move(parts), shelf = shelf_,
+      lane,
+      [draft = std::move(draft), parts = std::move(parts), folder = folder_,
        catalog = context_.catalog, ids = era_.ids()]() -> Result<Stored> {
-        Status checked = check_draft(draft, parts, *catalog, *ids);
-        if (checked.ok()) return shelf->publish(draft, range);
-        shelf->discard(draft);
+        const Result<SpanPtr> merged = Span::open(draft.file);
+        Status checked = merged.status();
+        if (merged.ok()) checked = check_merger(**merged, parts, *catalog, *ids);
+        if (checked.ok()) return folder->publish(draft, range_of((*merged)->header()));
+        folder->discard(draft);
         return checked;
       },
       lifetime_.guard([this, done = std::move(done)](const Result<Stored>& file) mutable {
@@ -145,7 +113,7 @@ void SpanIngester::offer_seal(Draft draft, Range range, Done done) {
       }));
 }
 
-Callback<Result<SpanIngester::Candidate>> SpanIngester::then_admit(Position vouched, Done done) {
+Callback<Result<Candidate>> SpanIngester::then_admit(Position vouched, Done done) {
   return lifetime_.guard([this, vouched,
                           done = std::move(done)](Result<Candidate> examined) mutable {
     if (!examined.ok()) return done(examined.status());
@@ -169,7 +137,7 @@ void SpanIngester::drop_held(Callback<Status> done) {
   for (const auto& file : era_.take_retired()) paths.push_back(file->path());
   context_.runtime.offload(
       context_.lanes.live,
-      [shelf = shelf_, paths = std::move(paths)] { return shelf->remove(paths); },
+      [folder = folder_, paths = std::move(paths)] { return folder->remove(paths); },
       lifetime_.guard(std::move(done)));
   settle();
 }
@@ -177,8 +145,8 @@ void SpanIngester::drop_held(Callback<Status> done) {
 void SpanIngester::condemn(const Stored& stored) {
   stored.file->condemn();
   era_.mark_damaged(stored);
-  context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, path = stored.file->path()] {
-    shelf->remove({path}).IgnoreError();  // tried again when its replacement comes
+  context_.runtime.on_lane(context_.lanes.files, [folder = folder_, path = stored.file->path()] {
+    folder->remove({path}).IgnoreError();  // tried again when its replacement comes
   });
   settle();
 }
@@ -186,7 +154,7 @@ void SpanIngester::condemn(const Stored& stored) {
 // Applying is cheaper than sealing, so a node short of processor time would otherwise fill its
 // memory. A plant holds back its log instead.
 bool SpanIngester::sealing_is_far_behind() const {
-  return journal_ && era_.applied().seals > era_.sealed().seals &&
+  return context_.options.journal && era_.applied().seals > era_.sealed().seals &&
          era_.readable().memory_bytes > context_.options.held_live_bytes_max;
 }
 
@@ -209,19 +177,19 @@ void SpanIngester::admit(Candidate candidate, Done done) {
 
   if (verdict == Verdict::discard || verdict == Verdict::fork) {
     if (candidate.draft) {
-      context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, draft = *candidate.draft] {
-        shelf->discard(draft);
+      context_.runtime.on_lane(context_.lanes.files, [folder = folder_, draft = *candidate.draft] {
+        folder->discard(draft);
       });
     }
     return done(verdict);
   }
   if (sealed) return install(std::move(candidate), std::move(done));
-  era_.insert(std::move(candidate.arrival), !journal_);
+  era_.insert(std::move(candidate.arrival), !context_.options.journal);
   if (verdict == Verdict::hold) {
     settle();
     return done(verdict);
   }
-  waiting_.emplace(last, std::move(done));
+  journal_.await(last, std::move(done));
   settle();
 }
 
@@ -229,7 +197,7 @@ void SpanIngester::install(Candidate candidate, Done done) {
   era_.expect(candidate.arrival.stored.header());
   const auto shared = std::make_shared<Candidate>(std::move(candidate));
   context_.runtime.offload(
-      next_install_lane(), [shared, shelf = shelf_] { return shared->publish(*shelf); },
+      next_install_lane(), [shared, folder = folder_] { return shared->publish(*folder); },
       lifetime_.guard([this, shared, done = std::move(done)](const Result<Stored>& file) mutable {
         const Stored offered = shared->arrival.stored;
         era_.stop_expecting(offered.header());
@@ -278,91 +246,17 @@ void SpanIngester::append(const SpanPtr& span) {
 }
 
 void SpanIngester::settle() {
-  for (const auto& file : era_.take_retired()) retired_.push_back({file, file->path()});
+  for (const auto& file : era_.take_retired()) sweeper_.retire(file);
   for (const Stored& added : era_.take_added()) {
     if (context_.file_added) context_.file_added(*this, added);
   }
-  write_journal();
-  if (journal_ && era_.sealed().position() > trimmed_) {
-    trimmed_ = era_.sealed().position();
-    context_.runtime.on_lane(
-        context_.lanes.live, [journal = journal_, shelf = shelf_, position = trimmed_] {
-          if (!shelf->abandoned)
-            journal->trim(position).IgnoreError();  // the next seal tries again
-        });
-  }
   if (std::exchange(announced_version_, era_.version()) != era_.version()) context_.changed();
-  while (!waiting_.empty()) {
-    const Position last = waiting_.begin()->first;
-    const bool applied = last <= era_.applied().position();
-    if (!applied && last <= era_.reach()) break;
-    // In a task of its own, since the caller may destroy the store.
-    context_.runtime.post(
-        lifetime_.guard([applied, done = std::move(waiting_.begin()->second)]() mutable {
-          done(applied ? Verdict::apply : Verdict::discard);
-        }));
-    waiting_.erase(waiting_.begin());
-  }
-}
-
-// Whatever is next in line when the last sync ends goes into the next one.
-void SpanIngester::write_journal() {
-  if (journal_busy_ || !journal_) return;
-  const Range range{era_.applied().position(), era_.reach()};
-  std::vector<SpanPtr> spans;
-  const Era::Entries& entries = era_.entries();
-  for (auto next = entries.upper_bound(range.after);
-       next != entries.end() && next->first <= range.last; ++next) {
-    if (!next->second.durable) spans.push_back(next->second.stored.span);
-  }
-  if (spans.empty()) return;
-  journal_busy_ = true;
-  context_.runtime.offload(
-      context_.lanes.live,
-      [journal = journal_, shelf = shelf_, spans] {
-        return shelf->abandoned ? unavailable("the store is closed") : journal->write(spans);
-      },
-      lifetime_.guard([this, range, spans](const Status& status) {
-        journal_busy_ = false;
-        context_.disk_failure = status;
-        if (!status.ok()) return fail_journal(range, status);
-        era_.mark_durable(spans);
-        settle();
-      }));
-}
-
-// The spans are dropped, so that they are wanted again: their next copies are the retry.
-void SpanIngester::fail_journal(Range range, const Status& failure) {
-  const Era::Entries& entries = era_.entries();
-  for (auto next = entries.upper_bound(range.after);
-       next != entries.end() && next->first <= range.last;) {
-    const auto& [last, entry] = *next++;
-    if (!entry.durable) era_.drop_held(last);
-  }
-  for (auto& [last, done] : std::exchange(waiting_, {})) {
-    context_.runtime.post(
-        lifetime_.guard([failure, done = std::move(done)]() mutable { done(failure); }));
-  }
-  settle();
+  journal_.advance();
 }
 
 void SpanIngester::sweep() {
   settle();
-  std::vector<std::string> paths;
-  std::erase_if(retired_, [&](const Retired& retired) {
-    if (retired.file.expired()) paths.push_back(retired.path);
-    return retired.file.expired();
-  });
-  std::erase_if(lost_, [&](const LostFile& lost) {
-    const bool replaced = lost.range.last <= era_.sealed().position() ||
-                          (era_.complete() && lost.range.last > era_.read_through());
-    if (replaced) paths.push_back(lost.path);
-    return replaced;
-  });
-  if (paths.empty()) return;
-  context_.runtime.on_lane(context_.lanes.files, [shelf = shelf_, paths = std::move(paths)] {
-    shelf->remove(paths).IgnoreError();  // what stays behind goes at the next start
-  });
+  sweeper_.sweep(era_);
 }
 
 }  // namespace weir::storage

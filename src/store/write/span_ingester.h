@@ -4,52 +4,15 @@
 // waits in memory until it is next in line, and is applied once the journal has synced it.
 #pragma once
 
-#include "base/hash.h"
-#include "base/runtime.h"
-#include "store/common/options.h"
-#include "store/disk/segment_folder.h"
-#include "store/write/era.h"
+#include "store/write/candidate.h"
+#include "store/write/file_sweeper.h"
+#include "store/write/journal_writer.h"
 
 namespace weir::storage {
 
-// What arrives has lanes of the chain's own, so that no chain can delay another. Merges share a few
-// among all of a node's chains: they come due together, and each takes much memory.
-struct Lanes {
-  explicit Lanes(const std::string& source)
-      : live("live-" + source),
-        install{Lane("in0-" + source, Priority::bulk), Lane("in1-" + source, Priority::bulk)},
-        seal(fmt::format("seal{}", checksum(source) % 2), Priority::bulk),
-        tidy(fmt::format("tidy{}", checksum(source) % 2), Priority::tidy) {}
-
-  Lane live;                    // verifies and journals live spans
-  std::array<Lane, 2> install;  // one verifies while the other waits for the disk
-  Lane seal;
-  Lane tidy;                  // compaction, thinning and the scrub
-  Lane overdue_seal{"seal"};  // does not yield, since live spans pile up in memory
-  Lane bundle{"bundle", Priority::bulk};
-  Lane files{"store-files"};  // the small files, and removals
-};
-
-class SpanIngester;
-
-// What the parts of one store share.
-struct StoreContext {
-  Runtime& runtime;
-  FileSystem& fs;
-  StoreOptions options;
-  Lanes lanes{options.source};
-  std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
-  std::function<void()> changed;
-  std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
-  bool compaction_held = false;
-  Duration copied_at = Duration::min();  // when a file last went to or came from a peer
-  uint64_t evicted_held_spans = 0;
-  Status disk_failure;  // of the latest write
-};
-
 // An era's folder, recovered but not yet in use.
 struct OpenedEra {
-  std::shared_ptr<SegmentFolder> shelf;
+  std::shared_ptr<SegmentFolder> folder;
   std::shared_ptr<Journal> journal;  // null at a plant
   Recovered recovered;
 };
@@ -63,8 +26,8 @@ class SpanIngester {
   ~SpanIngester();
 
   const Era& era() const { return era_; }
-  const std::shared_ptr<SegmentFolder>& shelf() const { return shelf_; }
-  const std::vector<LostFile>& lost() const { return lost_; }
+  const std::shared_ptr<SegmentFolder>& folder() const { return folder_; }
+  const std::vector<LostFile>& lost() const { return sweeper_.lost(); }
 
   // A span that ends at or before `vouched`, which a peer has applied, outranks held spans of a
   // rival history: those were never shown, and would keep this replica from ever catching up.
@@ -74,6 +37,8 @@ class SpanIngester {
   // The same, but if the draft's `range` is applied and still in memory, the draft takes the place
   // of those live spans, provided that it holds exactly what they do (span/copy_check.h).
   void offer_seal(Draft draft, Range range, Done done);
+  // The same for a draft that is to take the place of the applied files in `range`.
+  void offer_compacted(Draft draft, Range range, Done done);
   void append(const SpanPtr& span);
 
   // For a file that is known to be wrong: it is never read again, even after a restart.
@@ -99,35 +64,24 @@ class SpanIngester {
   void sweep();
 
  private:
-  struct Candidate;
-  struct Retired {
-    std::weak_ptr<const SpanFile> file;
-    std::string path;
-  };
-
   std::shared_ptr<const IdMap> known_ids() const;
   const Lane& next_install_lane();
   Callback<Result<Candidate>> then_admit(Position vouched, Done done);
 
+  void replace(std::vector<SpanPtr> parts, Draft draft, const Lane& lane, Done done);
   bool sealing_is_far_behind() const;
   void admit(Candidate candidate, Done done);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
   void settle();
-  void write_journal();
-  void fail_journal(Range range, const Status& failure);
   void write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callback<Status> done);
 
   StoreContext& context_;
   Era era_;
-  std::shared_ptr<SegmentFolder> shelf_;
-  std::shared_ptr<Journal> journal_;
-  std::vector<LostFile> lost_;
-  std::vector<Retired> retired_;
-  std::multimap<Position, Done> waiting_;  // for `applied` to reach a live span
-  bool journal_busy_ = false;
+  std::shared_ptr<SegmentFolder> folder_;
+  JournalWriter journal_;
+  FileSweeper sweeper_;
   bool ledger_busy_ = false;
-  Position trimmed_;
   uint64_t installs_ = 0;
   uint64_t announced_version_ = 0;
   Lifetime lifetime_;

@@ -46,9 +46,9 @@ void SpanIngester::write_ledger(absl::AnyInvocable<Result<Ledger>()> make, Callb
   ledger_busy_ = true;
   context_.runtime.offload(
       context_.lanes.files,
-      [shelf = shelf_, make = std::move(make)]() mutable -> Result<Ledger> {
+      [folder = folder_, make = std::move(make)]() mutable -> Result<Ledger> {
         WEIR_ASSIGN(Ledger ledger, make());
-        WEIR_TRY(shelf->write_ledger(encode_ledger(ledger)));
+        WEIR_TRY(folder->write_ledger(encode_ledger(ledger)));
         return ledger;
       },
       lifetime_.guard([this, done = std::move(done)](const Result<Ledger>& ledger) mutable {

@@ -1,0 +1,27 @@
+// The checks that a span passes, on a lane, before an era sees it. All of them block.
+#pragma once
+
+#include "store/common/catalog.h"
+#include "store/disk/segment_folder.h"
+
+namespace weir::storage {
+
+// A span that is sound, and has yet to be judged by the receiver rule.
+struct Candidate {
+  // `known` is as for `read_arrival`, and `applied` is the era's.
+  static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
+                                   const IdMap* known, Position applied);
+  // Makes a sealed span a durable file.
+  Result<Stored> publish(SegmentFolder& folder) const;
+
+  Arrival arrival;
+  std::vector<Boundary> inner;
+  std::optional<Draft> draft;  // if the span is on the disk already
+};
+
+// Decodes `merged`, and compares it with the `parts` whose place it is to take (span/copy_check.h).
+// Besides the rows that those lack, it may lack rows whose checksum is `newly_expired`.
+Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Catalog& catalog,
+                    const IdMap& ids, uint64_t newly_expired = 0);
+
+}  // namespace weir::storage

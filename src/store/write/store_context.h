@@ -1,0 +1,49 @@
+// What the parts of one store share: its settings, its lanes, and the hooks between them.
+#pragma once
+
+#include "base/hash.h"
+#include "base/runtime.h"
+#include "store/common/catalog.h"
+#include "store/common/options.h"
+#include "store/disk/stored.h"
+
+namespace weir::storage {
+
+// What arrives has lanes of the chain's own, so that no chain can delay another. Merges share a few
+// among all of a node's chains: they come due together, and each takes much memory.
+struct Lanes {
+  explicit Lanes(const std::string& source)
+      : live("live-" + source),
+        install{Lane("in0-" + source, Priority::bulk), Lane("in1-" + source, Priority::bulk)},
+        seal(fmt::format("seal{}", checksum(source) % 2), Priority::bulk),
+        tidy(fmt::format("tidy{}", checksum(source) % 2), Priority::tidy) {}
+
+  Lane live;                    // verifies and journals live spans
+  std::array<Lane, 2> install;  // one verifies while the other waits for the disk
+  Lane seal;
+  Lane tidy;                  // compaction, thinning and the scrub
+  Lane overdue_seal{"seal"};  // does not yield, since live spans pile up in memory
+  Lane bundle{"bundle", Priority::bulk};
+  Lane files{"store-files"};  // the small files, and removals
+};
+
+class SpanIngester;
+
+struct StoreContext {
+  Runtime& runtime;
+  FileSystem& fs;
+  StoreOptions options;
+  Lanes lanes{options.source};
+  std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
+  std::function<void()> changed;
+  std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
+  // Set while a peer compacts for this store: fetches its file of a range of an era, in place of
+  // the files there. `not_found` if the peer has yet to make it.
+  std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
+  bool compaction_held = false;
+  Duration copied_at = Duration::min();  // when a file last went to or came from a peer
+  uint64_t evicted_held_spans = 0;
+  Status disk_failure;  // of the latest write
+};
+
+}  // namespace weir::storage
