@@ -154,12 +154,14 @@ def test_a_node_that_missed_a_revocation_is_named_and_obeys_no_admin(plant):
 
 
 @pytest.mark.parametrize(
-    "path, body", [("/admin/tokens?name=heir&role=admin", ""), ("/sql", VALUES)]
+    "path, body",
+    [("/admin/tokens?name=heir&role=admin", ""), ("/sql", VALUES), ("/write", "m v=9 9")],
 )
 def test_a_revoked_admin_gets_nothing_as_the_plant_is_joined_again(plant, path, body):
     secret, lone, others, _ = miss_a_revocation(plant)
     threading.Timer(0.2, lambda: [node.resume() for node in others]).start()
-    assert lone.post(path, body, token=secret).status in (401, 503)
+    assert lone.post(path, body, token=secret).status in (401, 403, 503)
+    assert [9] not in wait_until(lambda: others[0].sql(VALUES))["rows"]
     assert "heir" not in wait_until(lambda: command(others[0], "token", "list").stdout)
 
 

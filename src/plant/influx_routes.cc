@@ -2,6 +2,7 @@
 
 #include "base/await.h"
 #include "base/version.h"
+#include "node/tokens.h"
 #include "plant/influx_query.h"
 #include "plant/line_protocol.h"
 #include "plant/routes.h"
@@ -37,7 +38,8 @@ std::string database_of(const HttpRequest& request) {
 
 class WriteHandler {
  public:
-  WriteHandler(Runtime& runtime, Plant& plant) : runtime_(runtime), plant_(plant) {}
+  WriteHandler(Runtime& runtime, Plant& plant, const TokenTable& tokens)
+      : runtime_(runtime), plant_(plant), tokens_(tokens) {}
 
   HttpResponse handle(HttpRequest& request) {
     const Status outcome = write(request);
@@ -66,7 +68,7 @@ class WriteHandler {
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
       WEIR_TRY(request.check_still_wanted());
-      WEIR_TRY(save(prepared, request.arrived_at));
+      WEIR_TRY(save(prepared, request));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
     }
@@ -76,14 +78,27 @@ class WriteHandler {
                    prepared.refusals, prepared.refused_lines);
   }
 
-  Status save(const Prepared& prepared, Duration arrived_at) {
+  Status save(const Prepared& prepared, const HttpRequest& request) {
     return await<Status, &Runtime::dispatch>(
         runtime_, kOutcomeTimeout,
-        [&plant = plant_, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
-         arrived_at](auto reply) {
-          const Status admitted = is_back_fill ? plant.admit_back_fill(entry->size()) : ok();
-          admitted.ok() ? plant.write(entry, std::move(reply), arrived_at) : reply(admitted);
+        [this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
+         writer = request.principal, arrived_at = request.arrived_at](auto reply) {
+          check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
+            if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
+            admitted.ok() ? plant_.write(entry, std::move(reply), arrived_at) : reply(admitted);
+          });
         });
+  }
+
+  // On the loop. A node that is cut off may have missed a revocation, and the write would be saved
+  // as soon as it returns.
+  void check_not_revoked(const std::string& writer, Callback<Status> done) {
+    if (plant_.role() == LogRole::leader || plant_.hears_leader()) return done(ok());
+    plant_.refresh_registers([this, writer, known = tokens_.find(writer),
+                              done = std::move(done)](const Status& refreshed) mutable {
+      if (!refreshed.ok() || (known && tokens_.find(writer) == known)) return done(refreshed);
+      done(forbidden("the token '{}' has been revoked", writer));
+    });
   }
 
   Result<Prepared> prepare(HttpRequest& request) {
@@ -98,6 +113,7 @@ class WriteHandler {
 
   Runtime& runtime_;
   Plant& plant_;
+  const TokenTable& tokens_;
   std::timed_mutex large_turn_;
 };
 
@@ -125,7 +141,7 @@ HttpResponse query(const Catalog& catalog, const HttpRequest& request) {
 void mount_influx_routes(Host& host, Plant& plant) {
   HttpServer& http = host.http();
   Runtime& runtime = host.environment().runtime;
-  const auto writes = std::make_shared<WriteHandler>(runtime, plant);
+  const auto writes = std::make_shared<WriteHandler>(runtime, plant, host.tokens());
   for (const char* path : {"/write", "/api/v2/write"}) {
     http.route(
         "POST", path, Role::write,
