@@ -27,7 +27,7 @@ constexpr uint64_t kPositionsHeldMax = 8'000'000;
 
 size_t text_bytes(const Rows& rows) {
   size_t bytes = 0;
-  for (const std::string& text : rows.texts) bytes += sizeof text + text.size();
+  for (const std::string& text : rows.texts) bytes += sizeof(std::string) + text.size();
   return bytes;
 }
 
