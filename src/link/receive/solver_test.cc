@@ -100,6 +100,9 @@ TEST_F(SolverTest, TurnsWithDifferentParityCombine) {
   const std::vector<Packet> heavy = overlay(shards_of(a_, 12));
   ASSERT_EQ(light.size(), 34);
   add(std::span(light).last(22));
+  const uint64_t before = solver_->stats().partial_bytes;
+  add({&heavy[33], 1});
+  EXPECT_EQ(solver_->stats().partial_bytes, before);
   add(std::span(heavy).last(10));
   EXPECT_TRUE(has(a_));
 }
@@ -210,10 +213,12 @@ TEST_F(SolverTest, FullDiskLosesShardsButNotTheChain) {
   const std::vector<Packet> packets = overlay(shards_of(a_));
   disk_.faults.capacity_bytes = 1000;
   add(packets);
+  EXPECT_TRUE(solver_->kept().files().empty());
   EXPECT_GT(solver_->stats().dropped_bytes, 0);
   disk_.faults = {};
   add(packets);
   EXPECT_TRUE(has(a_));
+  EXPECT_EQ(solver_->stats().partial_bytes, 0);
 }
 
 TEST_F(SolverTest, WhatHasLeftTheWindowStaysWhileAnUnsolvedPacketNeedsIt) {

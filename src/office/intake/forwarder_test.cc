@@ -39,9 +39,9 @@ class ForwarderTest : public testing::Test {
     start();
   }
 
-  void start() {
+  void start(uint64_t disk_bytes_max = 1 << 30) {
     forwarder_.emplace(from_.environment(), roster_,
-                       Forwarder::Options{"/queue", 1 << 30, 8 << 20});
+                       Forwarder::Options{"/queue", disk_bytes_max, 8 << 20});
     forwarder_->adopt(directory_);
   }
 
@@ -107,6 +107,19 @@ TEST_F(ForwarderTest, ChainsTakeTurns) {
   run_for(2s);
   ASSERT_EQ(b_.order.size(), 63);
   EXPECT_EQ(std::count(b_.order.begin(), b_.order.begin() + 20, "modest"), 3);
+}
+
+TEST_F(ForwarderTest, AChainAtItsBoundCostsAnotherNothing) {
+  from_.kill();
+  start(10 * kPacketBytes);
+  a_.each = b_.each = 10ms;
+  send("greedy", 60);
+  send("modest", 3);
+  run_for(2s);
+  EXPECT_EQ(std::ranges::count(b_.order, "modest"), 3);
+  // 8 in memory, and 10 on the disk.
+  EXPECT_EQ(std::ranges::count(b_.order, "greedy"), 8 + 10);
+  EXPECT_THAT(forwarder_->alarms(), ElementsAre(Field(&Alarm::code, "packets_dropped")));
 }
 
 TEST_F(ForwarderTest, ASlowReplicaGetsEverythingFromTheDiskAndDelaysNoOther) {
