@@ -147,7 +147,9 @@ void Solver::solve(uint64_t bytes_max) {
       sum_.clear();
       if (!spool_.read(packet.place, sum_).ok()) {
         count_dropped(packet.place.size, packet.place.size);
-      } else if (!solve_packet(packet.terms, sum_)) {
+      } else if (solve_packet(packet.terms, sum_)) {
+        ++stats_.solved_late;
+      } else {
         continue;
       }
     }

@@ -19,6 +19,7 @@ constexpr Duration kSealWaitMax = 2min;
 constexpr Duration kSealSilenceMin = 1s;
 constexpr Duration kSealSilenceMax = 15s;
 constexpr uint64_t kUnsealedBytesMax = 128 << 20;
+constexpr int kCompactionHeldCatchUpsMax = 3;
 
 }  // namespace
 
@@ -100,6 +101,13 @@ void SpanReceiver::start_solver() {
 
 void SpanReceiver::set_generation(uint64_t generation) {
   if (std::exchange(options_.generation, generation) != generation) start_solver();
+}
+
+void SpanReceiver::hold_compaction(bool held) {
+  const Duration now = environment_.runtime.now();
+  const Duration since = compaction_held_since_.value_or(now);
+  compaction_held_since_ = held ? std::optional(since) : std::nullopt;
+  seal_files_.hold_compaction(held && (now - since) / kCompactionHeldCatchUpsMax < catch_up_);
 }
 
 void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
@@ -200,7 +208,12 @@ void SpanReceiver::note_kept(const KeptFiles::Files& files) {
 void SpanReceiver::offer_kept() {
   for (auto& [last, kept] : kept_) {
     if (paused_ || file_offers_ >= kFileOffersMax) return;
-    if (kept.state != Kept::State::fresh || environment_.runtime.now() < kept.retry_at) continue;
+    const bool waits =
+        kept.state != Kept::State::fresh || environment_.runtime.now() < kept.retry_at;
+    // Those further on would find none either, and each offer reads the whole file.
+    if (waits && kept.found_no_room) return;
+    if (waits) continue;
+    kept.found_no_room &= store_.wants(kept.file.range, SpanKind::sealed);
     if (!seal_files_.wants(kept.file.range)) {
       kept.state = Kept::State::done;
       continue;
@@ -208,9 +221,13 @@ void SpanReceiver::offer_kept() {
     kept.state = Kept::State::offering;
     ++offers_;
     ++file_offers_;
-    seal_files_.offer(
-        kept.file.path, kept.file.range,
-        [this, file = kept.file](const Result<Verdict>& verdict) { offered(file, verdict); });
+    const bool adopts = !store_.wants(kept.file.range, SpanKind::sealed);
+    seal_files_.offer(kept.file.path, kept.file.range,
+                      [this, adopts, file = kept.file](const Result<Verdict>& verdict) {
+                        adopted_seals_ +=
+                            adopts && verdict.ok() && *verdict == Verdict::apply ? 1 : 0;
+                        offered(file, verdict);
+                      });
   }
 }
 
@@ -223,6 +240,8 @@ void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict)
   const bool settled = verdict.ok() ? *verdict != Verdict::discard : bad;
   if (const auto kept = kept_.find(file.range.last); kept != kept_.end()) {
     kept->second.state = settled ? Kept::State::done : Kept::State::fresh;
+    kept->second.found_no_room =
+        verdict.ok() && !settled && store_.wants(file.range, SpanKind::sealed);
     kept->second.retry_at = environment_.runtime.now() + kOfferAgainAfter;
     if (settled && verdict.ok() && *verdict != Verdict::fork) installed_bytes_ += file.size_bytes;
   }
@@ -232,6 +251,7 @@ void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict)
 }
 
 void SpanReceiver::tick(const Manifest* newest) {
+  if (newest != nullptr) catch_up_ = newest->budget.catch_up;
   update_wants(newest);
   decide_sealing(newest);
   offer_kept();
@@ -291,16 +311,23 @@ void SpanReceiver::decide_sealing(const Manifest* newest) {
 void SpanReceiver::tidy(const Manifest* newest) {
   tidied_at_ = environment_.runtime.now();
   live_.retain([&](Range range) { return store_.wants(range, SpanKind::live); });
-  // The store has lost or refused these, and they may share the cause, so they must come afresh.
-  std::vector<Position> stale;
-  for (const auto& [last, kept] : kept_) {
-    if (kept.state == Kept::State::done && store_.wants(kept.file.range, SpanKind::sealed)) {
-      stale.push_back(last);
-    }
-  }
   Position window_after = newest != nullptr ? newest->sending_after : Position{};
   // The window only makes a later catch-up shorter, so it gives way to the data itself.
-  if (!wants_.solving && is_nearly_full(store_.stats().disk)) window_after = sealed_;
+  if (is_nearly_full(store_.stats().disk) && (!wants_.solving || newest == nullptr)) {
+    window_after = std::max(window_after, sealed_);
+  }
+  std::vector<Position> stale;
+  bool store_is_full = false;
+  for (const auto& [last, kept] : kept_) {
+    store_is_full |= kept.found_no_room;
+    if (!store_.wants(kept.file.range, SpanKind::sealed)) continue;
+    // The store has lost or refused it, and it may share the cause, so it must come afresh.
+    const bool lost = kept.state == Kept::State::done;
+    // Or it would be a way round the bound on held spans.
+    const bool in_excess =
+        store_is_full && kept.state == Kept::State::fresh && last <= window_after;
+    if (lost || in_excess) stale.push_back(last);
+  }
   tidying_ = true;
   run(
       [stale, wants = wants_, window_after](Solver& solver) {

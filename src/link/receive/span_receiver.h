@@ -9,6 +9,7 @@
 #pragma once
 
 #include "link/format/diode_file.h"
+#include "link/plan/budget.h"
 #include "link/receive/live_assembler.h"
 #include "link/receive/solver.h"
 #include "store/seal_files.h"
@@ -48,7 +49,9 @@ class SpanReceiver {
   // While paused, nothing more goes to the store.
   void pause(bool paused) { paused_ = paused; }
   void set_generation(uint64_t generation);
-  void hold_compaction(bool held) { seal_files_.hold_compaction(held); }
+  // Call it with each tick. A hold lapses after a few catch-up times, since a chain that is halted,
+  // or a peer whose disk is full, is catching up for ever.
+  void hold_compaction(bool held);
 
   bool paused() const { return paused_; }
   const Wants& wants() const { return wants_; }
@@ -61,12 +64,15 @@ class SpanReceiver {
   // Running totals: of the wanted sealed packets, and of the spans that the store has taken.
   uint64_t taken_bytes() const { return taken_bytes_; }
   uint64_t installed_bytes() const { return installed_bytes_; }
+  // How many of the plant's files have taken the place of applied live spans.
+  uint64_t adopted_seals() const { return adopted_seals_; }
 
  private:
   struct Worker;
   struct Kept {
     KeptFile file;
     enum class State : uint8_t { fresh, offering, done } state = State::fresh;
+    bool found_no_room = false;  // among the held spans, when it was last offered
     Duration retry_at{};
   };
 
@@ -103,8 +109,11 @@ class SpanReceiver {
   std::optional<Duration> seal_due_since_;
   Position own_seals_through_;
   Duration tidied_at_{};
+  Duration catch_up_ = Budget().catch_up;
+  std::optional<Duration> compaction_held_since_;
   uint64_t taken_bytes_ = 0;
   uint64_t installed_bytes_ = 0;
+  uint64_t adopted_seals_ = 0;
   Lifetime lifetime_;
 };
 

@@ -65,6 +65,10 @@ void Installer::report(Metrics& metrics) const {
   count("weir_office_refused_spans_total", "Spans that could not be stored.", refused_spans_);
   count("weir_office_rebuilt_shards_total", "Lost shards rebuilt from parity.",
         stats.rebuilt_shards);
+  count("weir_office_solved_late_total", "Packets that were solved once others had come.",
+        stats.solved_late);
+  count("weir_office_adopted_seals_total", "The plant's files that took the place of live spans.",
+        receiver_.adopted_seals());
   count("weir_office_dropped_shards_total", "Shards dropped at a bound or for a disk error.",
         stats.dropped_shards);
   count("weir_office_dropped_bytes_total", "Bytes of those shards.", stats.dropped_bytes);

@@ -1,0 +1,42 @@
+// What a chain that cannot catch up may cost its node.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+size_t files_in(World& world, const NodeName& node, const std::string& folder) {
+  return std::ranges::count_if(world.machine(node).disk.image(),
+                               [&](const auto& file) { return file.first.starts_with(folder); });
+}
+
+// s01 stops at a gap that the plant no longer sends, and can hold only a few spans beyond it.
+void halt_s01(World& world) {
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(60s);
+  world.link().loss = 0;
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+}
+
+const OfficeOptions kLittleHeld{
+    .chain = {.store = {.held_bytes_max = 10'000, .held_live_bytes_max = 10'000}}};
+
+TEST(Installer, AHaltedChainKeepsNoMoreThanItHoldsAndThePlantsWindow) {
+  World world({.nodes = 3, .office = kLittleHeld});
+  halt_s01(world);
+  world.run_for(1min);
+  const size_t kept = files_in(world, "o1", "/data/chains/s01/spool");
+  world.run_for(1min);
+  EXPECT_LE(files_in(world, "o1", "/data/chains/s01/spool"), kept + 3);
+}
+
+TEST(Installer, AHaltedChainDoesNotKeepAnotherFromCompacting) {
+  World world({.nodes = 3, .sources = {"s01", "s02"}, .office = kLittleHeld});
+  halt_s01(world);
+  const size_t files = files_in(world, "o1", "/data/chains/s02/store");
+  world.run_for(2min);  // 120 seals
+  EXPECT_LT(files_in(world, "o1", "/data/chains/s02/store"), files + 60);
+}
+
+}  // namespace
+}  // namespace weir::office
