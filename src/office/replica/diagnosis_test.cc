@@ -212,6 +212,23 @@ TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
   EXPECT_NE(world.chain().report.alarms.at(0).resend_code, "");
 }
 
+TEST(Diagnosis, AChainIsHaltedIfTheOnlyReplicaPastTheGapHasDamageThere) {
+  World world({.nodes = 3, .office = {.chain = {.store = {.scrub_period = 4s}}}});
+  world.run_for(3s);
+  world.network.isolate("o1");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  world.run_for(60s);
+  fake::Disk& disk = world.machine("o1").disk;
+  for (const auto& [path, bytes] : disk.image()) {
+    if (path.ends_with(".span")) disk.flip_bit(path, 4 * bytes.size());
+  }
+  world.run_for(10s);
+  world.network.faults.cut.clear();
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  EXPECT_TRUE(world.catches_up());
+}
+
 TEST(Diagnosis, ARangeThatThePlantHasLostNeedsANewLineage) {
   World world({.plant_retention = 1s});
   world.run_for(3s);

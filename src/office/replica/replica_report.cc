@@ -42,8 +42,12 @@ std::vector<Alarm> Replica::alarms() const {
 Diagnosis::Facts Replica::facts_for_diagnosis() const {
   const std::string& source = store_->source();
   const auto is_ahead = [&](const NodeName& peer) {
-    return node_.roster.is_open(peer, source) &&
-           node_.roster.replica_on(peer, source)->position > store_->position();
+    if (!node_.roster.is_open(peer, source)) return false;
+    const ReplicaReport& report = *node_.roster.replica_on(peer, source);
+    const Position applied = store_->holdings().applied;
+    const auto blocks = [&](Range range) { return range.covers({applied, applied + 1}); };
+    return report.position > store_->position() &&
+           std::ranges::none_of(report.holdings.damaged, blocks);
   };
   return {.store = *store_,
           .hearing = manifests_,
