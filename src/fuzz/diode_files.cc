@@ -1,5 +1,6 @@
 // A diode file, as if its signature held, through to the spans that its packets make.
 
+#include "base/test_golden.h"
 #include "fake/disk.h"
 #include "fuzz/target.h"
 #include "link/format/diode_file.h"
@@ -29,7 +30,10 @@ std::vector<std::string> files() {
                           .packets = {{{{whole}}, sha256(shard)},
                                       {{{cut, 0, 1}}, sha256(shard)},
                                       {{{cut, 0, 0}, {cut, 0, 3}}, sha256(shard)}}};
-  return {write_head("s01", manifest, {&key(), 1}) + shard + shard + shard};
+  std::string version_1 = golden("diode-file-1.weir");
+  const uint64_t sum = checksum({});
+  std::memcpy(&version_1[head_size(version_1) - sizeof sum], &sum, sizeof sum);
+  return {version_1, write_head("s01", manifest, {&key(), 1}) + shard + shard + shard};
 }
 
 void solve(const std::vector<Packet>& packets) {

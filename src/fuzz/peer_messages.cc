@@ -10,10 +10,21 @@
 namespace weir::fuzz {
 namespace {
 
-constexpr std::array kChannels = {
-    "log",        "log-data",       "plant",       "spans",          "span-data",
-    "office",     "office-bulk",    "office-live", "office-reports", "office-directory",
-    "office-log", "office-log-data"};
+constexpr std::array kChannels = {"log",
+                                  "log-data",
+                                  "plant",
+                                  "spans",
+                                  "span-data",
+                                  "office",
+                                  "office-bulk",
+                                  "office-live",
+                                  "office-reports",
+                                  "office-directory",
+                                  "office-log",
+                                  "office-log-data",
+                                  "office-bulk-receipts",
+                                  "span-chunks",
+                                  "live"};
 
 class Clusters {
  public:
@@ -26,17 +37,20 @@ class Clusters {
           Plant::open(
               plant.environment(),
               {.replica = {.source = "s", .folder = "/data", .log = {.voters = {"a", "b", "c"}}},
-               .sender = {.keys = {key}, .outbox = folder_outbox(diode_, "/out", "/staging")}})
+               .sender = {.budget = {.catch_up = 2s, .files_per_hour = 18'000},
+                          .keys = {key},
+                          .outbox = folder_outbox(diode_, "/out", "/staging")}})
               .value());
       plants_.back()->start();
       fake::Machine& office = office_machines_.emplace_back(office_network_, peer.name);
+      office.disk.faults.capacity_bytes = 1 << 24;  // it has no sparse files
       offices_.push_back(office::Office::open(office.environment(),
                                               {.data_folder = "/data",
                                                .seed = office::seed_directory(
                                                    peers, {{"s", {key.public_key().hex()}}})})
                              .value());
     }
-    scheduler_.run_for(2s);
+    work_for(2s);
     for (fake::Machine* impostor : impostors()) impostor->kill();
   }
 
@@ -50,7 +64,9 @@ class Clusters {
         });
       }
     }
-    scheduler_.run_for(2s);
+    work_for(2s);
+    // And what they answer to the same.
+    for (const std::string& message : std::set(heard)) inject(message);
     return {heard.begin(), heard.end()};
   }
 
@@ -63,6 +79,20 @@ class Clusters {
   }
 
  private:
+  // Writes at the plant, and carries its files to the office.
+  void work_for(Duration length) {
+    for (const Duration end = scheduler_.now() + length; scheduler_.now() < end;) {
+      Plant& plant = *plants_.front();
+      plant.write(encode_entry(plant.parse("m v=1", {}).value().batch), [](const Status&) {});
+      scheduler_.run_for(200ms);
+      for (const auto& [path, bytes] : diode_.image()) {
+        if (!path.starts_with("/out/")) continue;
+        offices_.front()->take_file(share(bytes), [](const auto&) {});
+        WEIR_CHECK(diode_.remove(path).ok());
+      }
+    }
+  }
+
   std::array<fake::Machine*, 2> impostors() {
     return {&plant_machines_.back(), &office_machines_.back()};
   }

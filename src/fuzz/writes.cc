@@ -1,5 +1,6 @@
 // From a request's text to a span and back, and the log entries in between.
 
+#include "base/test_golden.h"
 #include "fuzz/target.h"
 #include "plant/entry.h"
 #include "plant/write_request.h"
@@ -47,6 +48,7 @@ const Target kLineProtocol("line_protocol", bodies, [](std::string_view body) {
 std::vector<std::string> entries() {
   Spellings spellings;
   return {*encode_entry(batch_of(bodies()[0], Catalog(), spellings)), *encode_entry(Tick{1}),
+          golden("plant-samples-2.bin"), golden("plant-sealed-1.bin"),
           *encode_entry(Act{"who", "delete", "why", Deletion{.series = {1}}, Note{"a", "b"}})};
 }
 

@@ -1,0 +1,202 @@
+// The small files and notes that a node reads back. An input's first byte picks the kind of file.
+
+#include "base/test_golden.h"
+#include "fake/machine.h"
+#include "fuzz/target.h"
+#include "link/format/cut_span.h"
+#include "link/receive/solver.h"
+#include "link/send/cursors.h"
+#include "office/cluster/directory_file.h"
+#include "office/cluster/state_file.h"
+#include "office/intake/packet_queue.h"
+#include "office/replica/replica.h"
+#include "span/test_spans.h"
+#include "store/backup/files.h"
+#include "store/upkeep/retention_control.h"
+
+namespace weir::fuzz {
+namespace {
+
+// ---- The sender's note ----
+
+std::vector<std::string> notes() {
+  return {golden("sender-note-1.bin"), golden("sender-note-2.bin")};
+}
+
+// A note comes from the plant's own log, so its counts are trusted as a measure of work.
+bool is_small(const Overlay::Cursor& cursor) {
+  constexpr uint64_t kSmall = 200;
+  return std::ranges::all_of(cursor.lanes, [](const Nest::Cursor& lane) {
+    return lane.rounds < kSmall && lane.first_place < kSmall && lane.passes.size() < kTermsMax &&
+           std::ranges::all_of(
+               lane.passes,
+               [](const Nest::PassCursor& pass) {
+                 return std::max<uint64_t>({pass.older.from, pass.older.to, pass.older.rows,
+                                            pass.rounds_left}) < kSmall;
+               });
+  });
+}
+
+const Target kSenderNote("sender_note", notes, [](std::string_view bytes) {
+  const Result<Cursors> cursors = Cursors::decode(bytes);
+  if (!cursors.ok()) return;
+  WEIR_CHECK(Cursors::decode(cursors->encode())->encode() == cursors->encode());
+  if (!is_small(cursors->overlay)) return;
+  static const Plan plan{Budget{}};
+  Overlay overlay(plan, cursors->overlay);
+  for (uint64_t seal = 1; seal <= 12; ++seal) overlay.add({{100 * seal}, seal, {}, 10'000 * seal});
+  overlay.set_pace({.packets_per_s = 1, .bytes_per_s_max = 1, .depth = 3}, 1h);
+  for (int packet = 0; packet < 100; ++packet) WEIR_CHECK(overlay.next().size() <= kTermsMax);
+});
+
+// ---- Framed records ----
+
+struct Record {
+  const char* golden;
+  size_t version_bytes;
+  void (*load)(FileSystem& fs);
+};
+constexpr size_t kMagicBytes = 8;
+
+void load_retention(FileSystem& fs) {
+  const Result<std::optional<RetentionRecord>> record = RetentionControl::load(fs, "/data");
+  if (!record.ok()) return;
+  storage::RetentionVote vote({.keep = 1h}, *record);
+  vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
+  static_cast<void>(vote.alarms("s", "a"));
+}
+
+void load_directory(FileSystem& fs) {
+  office::Access access =
+      office::load_directory(fs, "/data/state", {}).value_or(office::Directory()).access;
+  access.merge(office::Access(access));
+}
+
+template <class State>
+void load_state(FileSystem& fs) {
+  office::load_state<State>(fs, "/data/state").IgnoreError();
+}
+
+constexpr std::array<Record, 6> kRecords{{
+    {"store-retention-1.bin", 2, load_retention},
+    {"backup-extent-1.bin", 2,
+     [](FileSystem& fs) { storage::read_extent(fs, "/data").IgnoreError(); }},
+    {"office-directory-1.bin", 4, load_directory},
+    {"office-directory-2.bin", 4, load_directory},
+    {"office-access-1.bin", 4, load_state<office::Access>},
+    {"office-replica-1.bin", 4, load_state<office::ReplicaMemory>},
+}};
+
+std::vector<std::string> records() {
+  std::vector<std::string> made;
+  for (const Record& record : kRecords) {
+    std::string bytes = golden(record.golden);
+    const uint64_t sum = checksum({});
+    std::memcpy(&bytes[kMagicBytes + record.version_bytes], &sum, sizeof sum);
+    made.push_back(static_cast<char>(made.size()) + bytes);
+  }
+  return made;
+}
+
+const Target kRecord("stored_record", records, [](std::string_view input) {
+  if (input.empty()) return;
+  fake::Scheduler scheduler(1);
+  fake::Disk disk(scheduler);
+  const std::string bytes(input.substr(1));
+  disk.restore({{"/data/retention", bytes}, {"/data/extent", bytes}, {"/data/state", bytes}});
+  kRecords[static_cast<uint8_t>(input[0]) % kRecords.size()].load(disk);
+});
+
+// ---- Packets that wait on a disk: the folder's byte, a name, a line feed, and the contents ----
+
+constexpr std::array<std::string_view, 4> kFolders = {"/spool/partial/", "/spool/unsolved/",
+                                                      "/spool/kept/", "/queue/"};
+
+// Three spans: the first plain, the second XORed with it, and the third with both.
+std::vector<Packet> make_packets() {
+  std::vector<PacketOrder> orders;
+  std::vector<std::shared_ptr<CutSpan>> spans;
+  for (const SpanPtr& live : test_spans::make_chain(1, 2, 3, 8).spans) {
+    spans.push_back(
+        std::make_shared<CutSpan>(merge_spans({&live, 1}, test_spans::sealing()).value(), 512, 2));
+    for (uint32_t shard = spans.back()->shards_per_stripe(); shard-- > 0;) {
+      PacketOrder& order = orders.emplace_back();
+      for (const auto& span : spans) order.push_back({span, 0, shard % span->shards_per_stripe()});
+    }
+  }
+  return cut(orders).packets;
+}
+
+const std::vector<Packet>& packets() {
+  static const std::vector<Packet> made = make_packets();
+  return made;
+}
+
+fake::Disk::Image make_spool() {
+  fake::Scheduler scheduler(1);
+  fake::Network network(scheduler);
+  fake::Machine machine(network, "a");
+  Solver solver(machine.disk, "/spool", 1 << 20);
+  WEIR_CHECK(solver.recover().ok());
+  // The first span is whole, the second has two shards, and the last packets wait.
+  for (size_t count = 0; const auto& [label, bytes] : packets()) {
+    if (label.terms.size() != 2 || ++count <= 2) solver.add(label, *bytes);
+  }
+  office::PacketQueue queue(machine.environment(), "s", "/queue", 1 << 20, [](const auto&) {});
+  queue.add(1, {packets().back().bytes});
+  queue.spill(1, {{"s"}, {packets().back().label}}, [](const Status&) {});
+  scheduler.run_for(1s);
+  return machine.disk.image();
+}
+
+const fake::Disk::Image& spool() {
+  static const fake::Disk::Image made = make_spool();
+  return made;
+}
+
+std::vector<std::string> spool_files() {
+  std::vector<std::string> made;
+  for (size_t kind = 0; kind < kFolders.size(); ++kind) {
+    const size_t before = made.size();
+    for (const auto& [path, bytes] : spool()) {
+      if (!path.starts_with(kFolders[kind])) continue;
+      made.push_back(fmt::format("{:c}{}\n{}", kind, path.substr(kFolders[kind].size()), bytes));
+    }
+    WEIR_CHECK(made.size() > before);
+  }
+  return made;
+}
+
+const Target kSpoolFile("spool_file", spool_files, [](std::string_view input) {
+  const size_t name_end = input.find_first_of("/\n", 1);
+  if (name_end == std::string_view::npos || name_end == 1) return;
+  fake::Disk::Image image = spool();
+  image[fmt::format("{}{}", kFolders[static_cast<uint8_t>(input[0]) % kFolders.size()],
+                    input.substr(1, name_end - 1))] = input.substr(name_end + 1);
+  fake::Scheduler scheduler(1);
+  fake::Network network(scheduler);
+  fake::Machine machine(network, "a");
+  machine.disk.restore(image);
+  machine.disk.faults.capacity_bytes = 1 << 22;  // it has no sparse files
+
+  Solver solver(machine.disk, "/spool", 1 << 20);
+  WEIR_CHECK(solver.recover().ok());
+  solver.solve(UINT64_MAX);
+  for (const auto& [label, bytes] : packets()) solver.add(label, *bytes);
+  solver.solve(UINT64_MAX);
+  solver.tidy({.stored = {{{{}, {UINT64_MAX}}}}}, {UINT64_MAX});
+  WEIR_CHECK(solver.stats().unsolved_bytes == 0);
+
+  office::PacketQueue::Recovered parcels;
+  office::PacketQueue queue(machine.environment(), "s", "/queue", 1 << 20,
+                            [&](auto found) { parcels = std::move(found); });
+  scheduler.run_for(1s);
+  for (const auto& [number, parcel] : parcels) {
+    queue.send(number, {0}, "a", {.labels = {parcel.labels.front()}});
+    queue.remove(number);
+  }
+  scheduler.run_for(1s);
+});
+
+}  // namespace
+}  // namespace weir::fuzz
