@@ -36,19 +36,24 @@ def run_seed(build: Path, simulation: str, seed: int) -> str | None:
     return (lines[0] if simulation == "system" else f"seed {seed}: " + " ".join(lines[1:]))[:200]
 
 
-def failures(tree: Path, simulation: str, options: argparse.Namespace) -> dict[int, str]:
+def report(name: str, tree: Path, simulation: str, options: argparse.Namespace) -> bool:
+    """Builds the tree, runs the seeds, and says whether any failed."""
     build = tree / "build/release"
     ninja = ["ninja", "-C", str(build), f"-j{options.jobs}", PROGRAMS[simulation]]
     subprocess.run(ninja, check=True, stdout=subprocess.DEVNULL)
+    failed: list[str] = []
+    seeds = 0
     with ThreadPoolExecutor(options.jobs) as pool:
-        outcomes = pool.map(lambda seed: run_seed(build, simulation, seed), range(options.seeds))
-        return {seed: outcome for seed, outcome in enumerate(outcomes) if outcome is not None}
-
-
-def report(name: str, simulation: str, failed: dict[int, str], seeds: int) -> None:
+        for outcome in pool.map(lambda s: run_seed(build, simulation, s), range(options.seeds)):
+            seeds += 1
+            failed += [] if outcome is None else [outcome]
+            if failed and options.first:
+                pool.shutdown(cancel_futures=True)
+                break
     print(f"{name}: {len(failed)} of {seeds} {simulation} seeds fail", flush=True)
-    for outcome in list(failed.values())[:3]:
+    for outcome in failed[:3]:
         print(f"    {outcome}", flush=True)
+    return bool(failed)
 
 
 def is_found(tree: Path, bug: dict[str, Any], simulation: str, options: argparse.Namespace) -> bool:
@@ -57,10 +62,9 @@ def is_found(tree: Path, bug: dict[str, Any], simulation: str, options: argparse
     if original.count(bug["old"]) != 1:
         sys.exit(f"{bug['name']}: its text no longer occurs exactly once in {bug['file']}")
     path.write_text(original.replace(bug["old"], bug["new"]))
-    failed = failures(tree, simulation, options)
+    found = report(bug["name"], tree, simulation, options)
     path.write_text(original)
-    report(bug["name"], simulation, failed, options.seeds)
-    return bool(failed)
+    return found
 
 
 def main() -> int:
@@ -69,6 +73,7 @@ def main() -> int:
     parser.add_argument("--seeds", type=int, default=1000)
     parser.add_argument("--jobs", type=int, default=os.cpu_count())
     parser.add_argument("--only", choices=PROGRAMS, help="run only this simulation")
+    parser.add_argument("--first", action="store_true", help="stop at the first seed that fails")
     options = parser.parse_args()
     bugs = tomllib.loads((ROOT / "tests/planted_bugs.toml").read_text())["bug"]
     bugs = [bug for bug in bugs if not options.names or bug["name"] in options.names]
@@ -81,11 +86,11 @@ def main() -> int:
         (tree / ".deps").symlink_to(ROOT / ".deps")
         subprocess.run(["cmake", "--preset", "release"], cwd=tree, check=True, capture_output=True)
         for simulation in [options.only] if options.only else PROGRAMS:
-            control = failures(tree, simulation, options)
-            report("no bug", simulation, control, options.seeds)
-            clean = clean and not control
+            clean = not report("no bug", tree, simulation, options) and clean
             for bug in bugs:
-                if simulation in bug["simulations"]:
+                if simulation in bug["simulations"] and not (
+                    options.first and found.get(bug["name"])
+                ):
                     noticed = is_found(tree, bug, simulation, options)
                     found[bug["name"]] = noticed or found.get(bug["name"], False)
     return 0 if clean and all(found.values()) else 1

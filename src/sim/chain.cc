@@ -7,16 +7,20 @@ namespace {
 
 constexpr Duration kSettleLimit = 30s;
 constexpr Duration kHealLimit = 60s;
+// A sender that has met a slow diode tries a higher rate only after this. Meanwhile it says that
+// catching up takes longer. On a wide link even its least rate is ample.
+constexpr Duration kSlowLinkRemembered = 2min;
 constexpr Duration kLagPromised = 10s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
 
-Budget budget_for(Chain::Fate fate) {
+Budget budget_for(Chain::Fate fate, Scale scale) {
   const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
           .catch_up = small ? 2s : 5s,
+          .link_mbit = scale == Scale::wide_link ? 1000 : 1.3,
           .files_per_hour = 18'000};
 }
 
@@ -27,8 +31,8 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       source_(std::move(source)),
       fate_(fate),
       office_(office),
-      budget_(budget_for(fate)),
-      crossing_(run, std::bind_front(&Headquarters::deliver, &office)),
+      budget_(budget_for(fate, run.scale)),
+      crossing_(run, std::bind_front(&Headquarters::deliver, &office, source_)),
       shown_(plants_) {
   found_plant({});
 }
@@ -49,6 +53,7 @@ void Chain::step(double fault_share) {
   active.site().tend();
   if (run_.chance(fault_share / 2) && run_.now() >= link_dead_until_) crossing_.strike();
   if (run_.chance(0.5)) read_at_office();
+  if (run_.chance(0.05)) office_.confirm_retention(source_);
   const bool wants_backup = (fate_ == Fate::restored || fate_ == Fate::cloned) && !has_rival();
   if (wants_backup && run_.chance(0.05) && !plant().site().has_lost_disk()) {
     backup_ = plant().backup();
@@ -77,6 +82,30 @@ void Chain::meet_fate() {
   found_plant(backup_);
 }
 
+// ---- Blind outages ----
+
+void Chain::lose_link() {
+  run_.note("{}: the link goes dead", source_);
+  crossing_.set_mode(DiodeMode::blackhole);
+}
+
+void Chain::work() {
+  plant().make_request();
+  plant().site().tend();
+}
+
+void Chain::regain_link() {
+  if (run_.now() >= link_dead_until_) crossing_.heal(kCalmLoss);
+}
+
+void Chain::stop_writing() { last_written_ = settle_plant(); }
+
+void Chain::require_all_written() {
+  const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *last_written_); };
+  if (!last_written_ || office_comes_to(is_whole, kHealLimit, false)) return;
+  fail("P6: the office heard a whole turn, and does not catch up");
+}
+
 // ---- Judging reads ----
 
 void Chain::read_at_office() {
@@ -101,6 +130,11 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
 
   if (view->position < floor) {
     run_.require(violation("{}: P2: shows {} after {} was shown", where, view->position, floor));
+  }
+  has_shown_rows_ |= !view->cells.empty();
+  if (view->expired_rows != 0) {
+    run_.mark("office read after expiry");
+    if (!office_.has_confirmed_retention(source_)) fail("rows expired, and nobody confirmed it");
   }
   if (pinned.status.state == "forked" && !has_rival()) fail("a false alarm of a fork");
   if (view->position > shown_through_) shown_last_ = pinned.snapshot->last();
@@ -161,7 +195,9 @@ void Chain::require_convergence() {
   if (has_rival()) leave_one_plant();
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
-  if (!office_comes_to(is_whole, kHealLimit)) {
+  const auto has_excuse = [&] { return run_.scale != Scale::wide_link && !keeps_its_budget(); };
+  if (!office_comes_to(is_whole, kHealLimit) &&
+      !(has_excuse() && office_comes_to(is_whole, kSlowLinkRemembered))) {
     return fail(has_rival() ? "the operator cannot resolve the fork"
                             : "P1: the office does not catch up");
   }
@@ -183,13 +219,15 @@ void Chain::leave_one_plant() {
   run_.run_for(kOperatorPatience);
 }
 
-bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit) {
+bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,
+                            bool live) {
   const auto latest = std::make_shared<std::map<NodeName, View>>();
   for (const Duration end = run_.now() + limit; run_.now() < end && !run_.failed();) {
     const office::ChainView chain = office_.chain(source_).value();
     break_allowed_ |= *plant().floors().begin() > Position{};
     answer_alarms(chain);
-    bool done = chain.report.state == office::ChainState::live && chain.report.gaps.empty();
+    bool done =
+        !live || (chain.report.state == office::ChainState::live && chain.report.gaps.empty());
     for (const office::ReplicaView& replica : chain.replicas) {
       if (latest->contains(replica.node) && wanted(latest->at(replica.node))) continue;
       done = false;

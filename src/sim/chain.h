@@ -28,6 +28,17 @@ class Chain {
   // Ends this chain's faults. The office must then come to show just what the plant saved.
   void require_recovery();
 
+  // The parts of an outage of which the plant is not told.
+  void lose_link();
+  void work();
+  void regain_link();
+  bool keeps_its_budget() { return plant().keeps_its_budget(); }
+  const Budget& budget() const { return budget_; }
+  bool has_shown_rows() const { return has_shown_rows_; }
+  // Every replica must come to show what was written before the stop, though the link be dead.
+  void stop_writing();
+  void require_all_written();
+
  private:
   Substation& plant() { return *plants_.back(); }
   bool has_rival() const { return plants_.size() > 1; }
@@ -42,8 +53,9 @@ class Chain {
   void return_to_original();
   std::optional<View> settle_plant();
   void require_convergence();
-  // Whether every replica comes to show something that `wanted` accepts, with the chain live.
-  bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit);
+  // Whether every replica comes to show something that `wanted` accepts, and the chain is `live`.
+  bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,
+                       bool live = true);
   void answer_alarms(const office::ChainView& chain);
   void leave_one_plant();
   void fail(std::string_view what);
@@ -57,9 +69,11 @@ class Chain {
   std::vector<std::unique_ptr<Substation>> plants_;  // the original, and any rival
   Substation::Backup backup_;
   Duration link_dead_until_{};
+  std::optional<View> last_written_;
   Shown shown_;
   Position shown_through_;
   Boundary shown_last_;
+  bool has_shown_rows_ = false;
   bool break_allowed_ = false;
 };
 

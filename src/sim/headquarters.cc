@@ -2,59 +2,21 @@
 
 #include "link/format/keys.h"
 #include "link/test_key.h"
+#include "sim/workload.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::sim {
 namespace {
 
-constexpr const char* kLanding = "/landing";
+// Longer than a node takes to pass on a file, or to finish one in its landing folder.
+constexpr Duration kFilesTakenWithin = 800ms;
 
 std::string url_of(const NodeName& node) { return "http://" + node; }
 
 }  // namespace
 
-class Headquarters::Node final : public Server {
- public:
-  Node(fake::Network& network, const NodeName& name, office::OfficeOptions options)
-      : Server(network, name), options(std::move(options)) {}
-
-  bool running() const override { return process != nullptr; }
-  Status launch() override {
-    WEIR_TRY(machine.disk.make_folder(options.data_folder));
-    WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
-    return ok();
-  }
-  void discard() override { process.reset(); }
-
-  bool recovered() const override {
-    if (!running()) return false;
-    for (const auto& [source, record] : process->directory().sources) {
-      const office::Replica* replica = process->replica(source);
-      const bool open = replica != nullptr && replica->report().state == office::ReplicaState::open;
-      if (record.placement.is_replica(name()) && !open) return false;
-    }
-    const std::vector<office::NodeView> nodes = process->overview().nodes;
-    const auto own = std::ranges::find(nodes, name(), &office::NodeView::name);
-    return own->report && (own->report->votes || !process->directory().seat_of(name()));
-  }
-
-  std::string describe() const override {
-    std::string text = fmt::format("directory {}", process->directory().version);
-    for (const auto& [source, record] : process->directory().sources) {
-      if (process->replica(source) == nullptr) continue;
-      const office::ReplicaReport report = process->replica(source)->report();
-      text += fmt::format("; {} {} and {} at {}, {} gaps", source, name_of(report.state),
-                          name_of(report.chain.state), report.position, report.chain.gaps.size());
-    }
-    for (const auto& [subject, alarm] : process->own_alarms()) text += "; " + alarm.message;
-    return text;
-  }
-
-  office::OfficeOptions options;
-  std::unique_ptr<office::Office> process;
-};
-
 Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bool moving)
-    : run_(run), site_(run), by_folder_(run.chance(0.2)) {
+    : run_(run), site_(run), by_folder_(run.chance(0.2)), to_fixed_nodes_(run.chance(0.5)) {
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);
@@ -64,15 +26,22 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   enrolled.reserve(sources.size());
   for (const std::string& source : sources) {
     enrolled.push_back({source, {test_key(source).public_key().hex()}});
+    targets_[source] = run.below(peers.size());
   }
   office::OfficeOptions options{.data_folder = "/data",
                                 .seed = office::seed_directory(peers, enrolled)};
   options.chain.store.scrub_period = kScrubPeriod;
   if (run.chance(0.2)) options.chain.store.held_live_bytes_max = 1000;
-  if (by_folder_) options.landing = {.folder = kLanding, .poll = 100ms, .settle = 1s};
+  if (run.chance(0.3)) options.queue_memory_bytes = run.chance(0.7) ? 0 : 2000;
+  if (run.scale == Scale::cramped) {
+    options.chain.spool_bytes_max = 12'000;
+    options.chain.store.held_bytes_max = 3000;
+  }
+  if (by_folder_) options.landing = {.folder = OfficeNode::kLanding, .poll = 100ms, .settle = 1s};
   if (moving) options.replace_after = 4s;
   for (const Peer& peer : peers) {
-    site_.add(*nodes_.emplace_back(std::make_unique<Node>(site_.network(), peer.name, options)));
+    site_.add(*nodes_.emplace_back(
+        std::make_unique<OfficeNode>(run, site_.network(), peer.name, options)));
   }
   if (run.chance(0.1)) {
     run.mark("mistyped retention at the office");
@@ -85,38 +54,42 @@ Headquarters::~Headquarters() {
   for (const auto& node : nodes_) site_.crash(*node, false);
 }
 
-Headquarters::Node* Headquarters::any_running() {
+OfficeNode* Headquarters::any_running() {
   const size_t first = run_.below(nodes_.size());
   for (size_t i = 0; i < nodes_.size(); ++i) {
-    if (Node& node = *nodes_[(first + i) % nodes_.size()]; node.running()) return &node;
+    if (OfficeNode& node = *nodes_[(first + i) % nodes_.size()]; node.running()) return &node;
   }
   return nullptr;
 }
 
-void Headquarters::deliver(const std::string& name, const SharedBytes& bytes) {
-  Node* node = any_running();
-  if (node == nullptr) return;
-  run_.mark("file delivered");
-  if (!by_folder_) {
-    return node->machine.post(
-        [node, bytes] { node->process->take_file(bytes, [](const Result<office::Receipt>&) {}); });
+void Headquarters::deliver(const std::string& source, const std::string& name,
+                           const SharedBytes& bytes) {
+  if (run_.now() < files_wait_until_) {
+    return run_.at(files_wait_until_, [=, this] { deliver(source, name, bytes); });
   }
-  fake::Disk& disk = node->machine.disk;
-  disk.make_folder(kLanding).IgnoreError();
-  const auto file = disk.open(fmt::format("{}/{}", kLanding, name), OpenMode::replace);
-  if (!file.ok()) return;
-  // Some files grow under their final name.
-  const size_t at_once = run_.chance(0.2) ? run_.below(bytes->size() + 1) : bytes->size();
-  (*file)->write(0, std::string_view(*bytes).substr(0, at_once)).IgnoreError();
-  if (at_once == bytes->size()) return;
-  node->machine.after(run_.between(0s, 500ms), [file = *file, bytes, at_once] {
-    file->write(at_once, std::string_view(*bytes).substr(at_once)).IgnoreError();
-  });
+  run_.mark("file delivered");
+  if (to_fixed_nodes_) return deliver_from(targets_.at(source), nodes_.size(), source, name, bytes);
+  if (OfficeNode* node = any_running()) {
+    by_folder_ ? node->land(name, bytes) : node->upload(bytes, [] {});
+  }
+}
+
+// The diode stays with a node until that is down, or sends it elsewhere.
+void Headquarters::deliver_from(size_t first, size_t tries, const std::string& source,
+                                const std::string& name, const SharedBytes& bytes) {
+  if (tries == 0) return;
+  if (std::exchange(targets_.at(source), first) != first) run_.mark("diode failed over");
+  const auto elsewhere = [=, this] {
+    deliver_from((first + 1) % nodes_.size(), tries - 1, source, name, bytes);
+  };
+  OfficeNode& node = *nodes_[first];
+  if (!node.running()) return elsewhere();
+  by_folder_ ? node.land(name, bytes) : node.upload(bytes, elsewhere);
 }
 
 void Headquarters::read(const std::string& source,
                         Callback<const Server&, const PinnedSource&> done) {
-  const Node* asked = any_running();
+  const OfficeNode* asked = any_running();
   if (asked == nullptr) return;
   const office::Placement& placement = asked->process->directory().sources.at(source).placement;
   read_on(run_.pick(placement.replicas), source, std::move(done));
@@ -124,7 +97,7 @@ void Headquarters::read(const std::string& source,
 
 void Headquarters::read_on(const NodeName& name, const std::string& source,
                            Callback<const Server&, const PinnedSource&> done) {
-  Node& node = **std::ranges::find(nodes_, name, &Node::name);
+  OfficeNode& node = **std::ranges::find(nodes_, name, &OfficeNode::name);
   if (!node.running()) return;
   node.machine.post([&node, source, done = std::move(done)]() mutable {
     node.process->pin(source,
@@ -135,7 +108,7 @@ void Headquarters::read_on(const NodeName& name, const std::string& source,
 }
 
 void Headquarters::command(office::OfficeCommand command) {
-  Node* node = any_running();
+  OfficeNode* node = any_running();
   if (node == nullptr) return;
   command.actor = "operator";
   node->machine.post([this, node, command = std::move(command)] {
@@ -173,7 +146,7 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
 }
 
 void Headquarters::drain_or_restore_a_node() {
-  const Node* asked = any_running();
+  const OfficeNode* asked = any_running();
   if (asked == nullptr) return;
   for (const auto& [name, record] : asked->process->directory().nodes) {
     if (!record.draining) continue;
@@ -182,8 +155,109 @@ void Headquarters::drain_or_restore_a_node() {
   command({"drain-node", {{"node", run_.pick(nodes_)->name()}}});
 }
 
+// A kept file is a copy that only saves time, so any number may go. The store may share it by a
+// hard link, so one that rots is first given bytes of its own.
+void Headquarters::spoil_kept_files() {
+  OfficeNode& node = *run_.pick(nodes_);
+  fake::Disk& disk = node.machine.disk;
+  const bool rot = run_.chance(0.6);
+  for (const std::string& path : node.spool_files("kept")) {
+    if (!run_.chance(0.5)) continue;
+    const std::string bytes = read_file(disk, path).value_or("");
+    if (bytes.empty() || !disk.remove(path).ok()) continue;
+    run_.note("{}: {} {}", node.name(), path, rot ? "rots" : "goes missing");
+    run_.mark(rot ? "kept file rotten" : "kept file missing");
+    kept_files_spoilt_ = true;
+    if (rot && publish_file(disk, path, bytes).ok())
+      disk.flip_bit(path, run_.below(bytes.size() * 8));
+  }
+}
+
+bool Headquarters::keeps_every_packet() const {
+  return run_.scale != Scale::cramped && !kept_files_spoilt_ && !site_.has_lost_disk();
+}
+
+void Headquarters::restart_all(bool without_kept_files) {
+  for (const auto& node : nodes_) {
+    if (!node->running()) continue;
+    run_.note("{}: restarts", node->name());
+    site_.crash(*node, false);
+    for (const std::string& path : node->spool_files("kept")) {
+      if (without_kept_files) WEIR_CHECK(node->machine.disk.remove(path).ok());
+    }
+    run_.require(node->launch());
+  }
+}
+
+void Headquarters::prepare_for_one_turn() {
+  if (run_.chance(0.25)) restart_all(true);
+  if (!run_.chance(0.25)) return;
+  OfficeNode& node = *run_.pick(nodes_);
+  run_.note("{}: misses the turn", node.name());
+  site_.crash(node, true);
+}
+
+void Headquarters::struggle_for(Duration length) {
+  const Duration end = run_.now() + length;
+  const bool slow = run_.chance(0.5);
+  if (slow) {
+    run_.note("the office is slow");
+    run_.mark("office too slow for a turn");
+    for (const auto& node : nodes_) {
+      for (const auto& [source, target] : targets_) {
+        node->machine.block({"solve-" + source, Priority::bulk}, run_.between(0s, 3 * length));
+      }
+    }
+  }
+  // What waits in a node's memory is lost with it.
+  if (run_.chance(0.6) && (!slow || nodes_.front()->options.queue_memory_bytes == 0)) {
+    watch_for(run_.between(0s, length - kFilesTakenWithin));
+    files_wait_until_ = run_.now() + kFilesTakenWithin + 1ms;
+    watch_for(kFilesTakenWithin);
+    run_.mark("office restarted within a turn");
+    restart_all(false);
+  }
+  watch_for(end - run_.now());
+}
+
+void Headquarters::watch_for(Duration length) {
+  for (const Duration end = run_.now() + length; run_.now() < end;) {
+    run_.run_for(std::min<Duration>(end - run_.now(), 300ms));
+    watch();
+  }
+}
+
+void Headquarters::watch() {
+  const OfficeNode* node = any_running();
+  for (const auto& [source, target] : targets_) {
+    const office::Replica* replica = node != nullptr ? node->process->replica(source) : nullptr;
+    if (replica != nullptr && replica->report().copies_later) run_.mark("third copy waits");
+  }
+}
+
+void Headquarters::shorten_retention() {
+  run_.note("the office's settings shorten the retention of {}", kScratchKey);
+  for (const auto& node : nodes_) {
+    node->options.chain.store.retention_rules.push_back({fmt::format("{} *", kScratchKey), 1s});
+  }
+  restart_all(false);
+}
+
+// Blindly, so that a mistyped setting that came to be pending would erase what the model knows.
+void Headquarters::confirm_retention(const std::string& source) {
+  const OfficeNode* node = any_running();
+  office::Replica* replica = node != nullptr ? node->process->replica(source) : nullptr;
+  if (replica == nullptr) return;
+  RetentionControl& control = replica->store().retention_control();
+  const std::optional<RetentionSetting> pending = control.vote().pending();
+  if (!pending || !control.confirm(*pending).ok()) return;
+  run_.note("{}: the retention of {} is confirmed", node->name(), source);
+  run_.mark("retention confirmed");
+  confirmed_.insert(source);
+}
+
 std::optional<office::ChainView> Headquarters::chain(const std::string& source) {
-  const Node* node = any_running();
+  const OfficeNode* node = any_running();
   if (node == nullptr) return std::nullopt;
   const std::vector<office::ChainView> chains = node->process->overview().chains;
   return *std::ranges::find(chains, source, &office::ChainView::source);

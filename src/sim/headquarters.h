@@ -1,8 +1,7 @@
 // The real office nodes, and the operator who watches them.
 #pragma once
 
-#include "office/office.h"
-#include "sim/site.h"
+#include "sim/office_node.h"
 
 namespace weir::sim {
 
@@ -15,8 +14,8 @@ class Headquarters {
 
   Site& site() { return site_; }
 
-  // To any node that runs, by upload or through its landing folder.
-  void deliver(const std::string& name, const SharedBytes& bytes);
+  // By upload or through a landing folder: to any node that runs, or to the diode's own.
+  void deliver(const std::string& source, const std::string& name, const SharedBytes& bytes);
   // As a query does: asks any node where `source` is, and pins it on any of those. `done` runs only
   // if that succeeds.
   void read(const std::string& source, Callback<const Server&, const PinnedSource&> done);
@@ -29,18 +28,44 @@ class Headquarters {
   // and starts the nodes again.
   void remove_unshown_copies(const std::string& source, const Boundary& shown);
   void drain_or_restore_a_node();
+  // Changes every node's settings, so that rows of kScratchKey would expire at once.
+  void shorten_retention();
+  // Whatever change is pending on any one replica.
+  void confirm_retention(const std::string& source);
+  bool has_confirmed_retention(const std::string& source) const {
+    return confirmed_.contains(source);
+  }
+
+  // Removes or rots some of the plant's files that one node keeps for solving packets.
+  void spoil_kept_files();
+  // Whether nothing has happened that may cost a catch-up a further turn.
+  bool keeps_every_packet() const;
+  // Faults that cost a catch-up no packet, before it begins and while it lasts.
+  void prepare_for_one_turn();
+  void struggle_for(Duration length);
+
+  // Marks passing states.
+  void watch();
   // As any node that runs shows it.
   std::optional<office::ChainView> chain(const std::string& source);
 
  private:
-  class Node;
-
-  Node* any_running();
+  OfficeNode* any_running();
+  void deliver_from(size_t first, size_t tries, const std::string& source, const std::string& name,
+                    const SharedBytes& bytes);
+  // Those that run.
+  void restart_all(bool without_kept_files);
+  void watch_for(Duration length);
 
   Run& run_;
   Site site_;
-  std::vector<std::unique_ptr<Node>> nodes_;
+  std::vector<std::unique_ptr<OfficeNode>> nodes_;
   bool by_folder_;
+  bool to_fixed_nodes_;
+  std::map<std::string, size_t> targets_;  // the node that each source's diode delivers to
+  Duration files_wait_until_{};
+  bool kept_files_spoilt_ = false;
+  std::set<std::string> confirmed_;
 };
 
 }  // namespace weir::sim

@@ -24,8 +24,13 @@ struct View {
   Position position;
   std::set<RequestId> requests;
   std::map<Cell, std::string> cells;  // values as in line protocol
+  // Each write also leaves a row that the office's retention may erase, each replica in its own
+  // time.
+  int64_t expired_rows = 0;
 
-  bool operator==(const View&) const = default;
+  bool operator==(const View& other) const {
+    return position == other.position && requests == other.requests && cells == other.cells;
+  }
 };
 
 // What a request does to each cell that it touches. No value stands for a deletion.

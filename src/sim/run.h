@@ -18,6 +18,13 @@ struct Outcome {
   uint64_t digest = 0;  // of all that was noted: equal in two runs of one seed
 };
 
+// How large a world's spans are beside its limits.
+enum class Scale : uint8_t {
+  wide_link,    // most are a single shard
+  narrow_link,  // each is several shards, and a few are several stripes
+  cramped,      // the same, and the office's bounds hold only a few
+};
+
 // What the parts of one simulated world share: time, chance and the verdict.
 class Run : public fake::Scheduler {
  public:
@@ -57,6 +64,10 @@ class Run : public fake::Scheduler {
   auto& pick(Items& items) {
     return items[below(items.size())];
   }
+
+  const Scale scale = chance(0.4)   ? Scale::wide_link
+                      : chance(0.8) ? Scale::narrow_link
+                                    : Scale::cramped;
 
  private:
   Outcome outcome_;

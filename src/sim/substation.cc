@@ -103,6 +103,14 @@ std::multiset<Position> Substation::floors() const {
   return floors;
 }
 
+bool Substation::keeps_its_budget() const {
+  return std::ranges::none_of(nodes_, [](const auto& node) {
+    if (!node->running()) return false;
+    const KeptBudget kept = node->plant->sender().stats().budget;
+    return kept.catch_up > kept.catch_up_wanted;
+  });
+}
+
 void Substation::make_request() {
   const auto sends = [](const auto& node) {
     return node->running() && node->plant->role() == LogRole::leader;

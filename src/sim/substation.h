@@ -31,6 +31,8 @@ class Substation {
   const Views& views() const { return views_.at(Position{}); }
   // How far each running node has dropped history, which only a full disk allows. Lowest first.
   std::multiset<Position> floors() const;
+  // Whether no sender says that catching up would take longer than the budget.
+  bool keeps_its_budget() const;
   bool awaits_an_answer() const { return awaited_.use_count() > 1; }
   Backup backup() const { return {site_.images(), ledger_, views(), run_.now()}; }
 

@@ -45,9 +45,10 @@ std::string random_value(Run& run, RequestId id) {
 
 Effects random_write(Run& run, RequestId id) {
   Effects effects;
-  if (run.chance(0.0006)) {
+  const bool wide = run.scale == Scale::wide_link;
+  if (run.scale != Scale::cramped && run.chance(wide ? 0.001 : 0.002)) {
     run.mark("large request");
-    for (uint64_t time = 1 + run.below(16); time > 0; --time)
+    for (uint64_t time = 1 + run.below(wide ? 16 : 3); time > 0; --time)
       effects[{"long", time}] = long_text(run);
   }
   for (uint64_t count = 1 + run.below(3); count > 0; --count) {
@@ -59,7 +60,7 @@ Effects random_write(Run& run, RequestId id) {
 }
 
 std::string lines_of(RequestId id, const Effects& effects) {
-  std::string lines = fmt::format("{} v=true {}\n", kTraceKey, id);
+  std::string lines = fmt::format("{0} v=true {2}\n{1} v=true {2}\n", kTraceKey, kScratchKey, id);
   for (const auto& [cell, value] : effects) {
     lines += fmt::format("{} v={} {}\n", cell.first, value.value(), cell.second);
   }
@@ -86,6 +87,11 @@ Result<View> view_of(const Snapshot& snapshot, Position floor) {
     if (!more) break;
     for (size_t i = 0; i < rows.size(); ++i) {
       const std::string key(snapshot.catalog().name(rows.series[i]).key);
+      if (key == kScratchKey) {
+        --view.expired_rows;
+        continue;
+      }
+      view.expired_rows += key == kTraceKey ? 1 : 0;
       const bool fresh =
           key == kTraceKey
               ? view.requests.insert(rows.time_ns[i]).second

@@ -8,6 +8,9 @@
 
 namespace weir::sim {
 
+// The series of the rows that `View::expired_rows` counts.
+inline constexpr std::string_view kScratchKey = "scratch";
+
 // Rewrites a few hot cells with values of every type, and now and then names a new series.
 Effects random_write(Run& run, RequestId id);
 // The line protocol of `effects`, with the request's trace.

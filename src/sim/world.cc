@@ -9,6 +9,9 @@ namespace {
 
 constexpr int kStormSteps = 120;
 constexpr Duration kStepMax = 300ms;
+constexpr Duration kOutageMax = 16s;
+// For the last writes to be sealed, and the seal to have its first flight.
+constexpr Duration kSealedWithin = 3s;
 
 Chain::Fate random_fate(Run& run) {
   static constexpr std::array kRareFates{Chain::Fate::beyond_budget, Chain::Fate::beyond_budget,
@@ -18,12 +21,17 @@ Chain::Fate random_fate(Run& run) {
   return run.chance(0.42) ? run.pick(kRareFates) : Chain::Fate::within_budget;
 }
 
+std::vector<std::string> random_sources(Run& run) {
+  std::vector<std::string> sources{"s1", "s2", "s3"};
+  sources.resize(run.chance(0.8) ? 1 : run.chance(0.8) ? 2 : 3);
+  return sources;
+}
+
 class World {
  public:
   explicit World(uint64_t seed)
       : run_(seed),
-        sources_(run_.chance(0.15) ? std::vector<std::string>{"s1", "s2"}
-                                   : std::vector<std::string>{"s1"}),
+        sources_(random_sources(run_)),
         moving_(run_.chance(0.2)),
         office_(run_, sources_, moving_) {
     // A move without the old replica is the office's one lost disk.
@@ -37,27 +45,71 @@ class World {
 
   Outcome live() {
     run_.run_for(run_.between(0s, 1500ms));
-    rage();
+    rage(false);
+    if (run_.chance(0.1) && std::ranges::all_of(chains_, &Chain::has_shown_rows)) {
+      office_.shorten_retention();
+    }
+    const bool catching_up = run_.chance(chains_.size() > 1 ? 0.5 : 0.2);
+    if (catching_up) {
+      run_.mark("storm during a catch-up");
+      work_blind();
+      for (Chain& chain : chains_) chain.regain_link();
+    }
     for (Chain& chain : chains_) chain.meet_fate();
-    rage();
+    rage(catching_up);
     run_.note("the storm is over");
     office_.site().heal();
     // One at a time, so a chain must become current while another may still be broken.
     for (Chain& chain : chains_ | std::views::reverse) {
       if (!run_.failed()) chain.require_recovery();
     }
+    const auto outlasts = [](const Chain& chain) { return chain.budget().outage > 2 * kOutageMax; };
+    if (!run_.failed() && run_.chance(0.4) && office_.keeps_every_packet() &&
+        std::ranges::all_of(chains_, outlasts)) {
+      hear_one_turn();
+    }
+    office_.site().shut_down();
     return run_.outcome();
   }
 
  private:
-  void rage() {
+  void work_blind() {
+    for (Chain& chain : chains_) chain.lose_link();
+    for (const Duration end = run_.now() + run_.between(0s, kOutageMax); run_.now() < end;) {
+      for (Chain& chain : chains_) chain.work();
+      office_.site().tend();
+      run_.run_for(run_.between(0s, 2 * kStepMax));
+    }
+  }
+
+  // A carousel hides a lost packet by bringing it again. So here the link returns for just the
+  // budget's catch-up time, and then stays dead.
+  void hear_one_turn() {
+    work_blind();
+    for (Chain& chain : chains_) chain.stop_writing();
+    office_.prepare_for_one_turn();
+    run_.run_for(kSealedWithin);
+    if (!std::ranges::all_of(chains_, &Chain::keeps_its_budget)) return;
+    run_.mark("one turn heard");
+    for (Chain& chain : chains_) chain.regain_link();
+    office_.struggle_for(chains_.front().budget().catch_up);
+    for (Chain& chain : chains_) chain.lose_link();
+    run_.run_for(1s);
+    office_.site().start_all();
+    for (Chain& chain : chains_) chain.require_all_written();
+  }
+
+  void rage(bool catching_up) {
     static constexpr std::array kFaultShares{0.02, 0.06, 0.15};
     const double plant_share = run_.pick(kFaultShares);
-    const double office_share = run_.pick(kFaultShares);
+    const double office_share = catching_up ? kFaultShares.back() : run_.pick(kFaultShares);
+    const bool spoiling = run_.chance(catching_up ? 0.3 : 0.05);
     for (int step = 0; step < kStormSteps / 2 && !run_.failed(); ++step) {
       for (Chain& chain : chains_) chain.step(plant_share);
       if (run_.chance(office_share)) office_.site().strike();
+      if (spoiling && run_.chance(0.15)) office_.spoil_kept_files();
       office_.site().tend();
+      if (catching_up) office_.watch();
       if (moving_ && run_.chance(0.04)) office_.drain_or_restore_a_node();
       run_.run_for(run_.between(0s, run_.chance(0.7) ? kStepMax : 5ms));
     }

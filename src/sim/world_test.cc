@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 namespace weir::sim {
 namespace {
 
@@ -27,6 +29,30 @@ TEST_P(Worlds, KeepEveryPromiseAndConverge) {
 
 INSTANTIATE_TEST_SUITE_P(FromSeed, Worlds,
                          ::testing::Range<uint64_t>(0, 4 * kSeedsPerTest, kSeedsPerTest));
+
+// These are too rare for every batch to have them.
+TEST(CatchUps, EachRarePathIsTaken) {
+  std::set<std::string> unseen{"XORed packet solved late",
+                               "start with unsolved packets",
+                               "start with a partial span",
+                               "start with a queue on the disk",
+                               "diode failed over",
+                               "third copy waits",
+                               "storm during a catch-up",
+                               "kept file rotten",
+                               "kept file missing",
+                               "shards gave no sound span",
+                               "plant's file in place of live spans",
+                               "file with its full size first",
+                               "office read after expiry",
+                               "office restarted within a turn"};
+  for (uint64_t seed = 2000; seed < 2500 && !unseen.empty(); ++seed) {
+    const Outcome outcome = simulate(seed);
+    EXPECT_EQ(outcome.violation, "") << "seed " << seed;
+    for (const auto& [name, count] : outcome.marks) unseen.erase(name);
+  }
+  EXPECT_EQ(unseen, std::set<std::string>{});
+}
 
 TEST(Replay, ASeedTakesTheSameCourseEveryTime) {
   for (uint64_t seed = 1000; seed < 1010; ++seed) {

@@ -1,0 +1,116 @@
+#include "sim/office_node.h"
+
+#include <absl/strings/str_split.h>
+
+namespace weir::sim {
+namespace {
+
+// Each counter that has left zero shows that a rare path ran.
+constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounters{{
+    {"weir_office_solved_late_total", "XORed packet solved late"},
+    {"weir_office_adopted_seals_total", "plant's file in place of live spans"},
+    {"weir_office_rebuilt_shards_total", "shard rebuilt from parity"},
+    {"weir_office_failed_spans_total", "shards gave no sound span"},
+    {"weir_office_dropped_bytes_total", "packet dropped by a replica"},
+    {"weir_office_spilled_bytes_total", "queue spilled"},
+}};
+
+}  // namespace
+
+Status OfficeNode::launch() {
+  WEIR_TRY(machine.disk.make_folder(options.data_folder));
+  WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
+  if (!spool_files("unsolved").empty()) run_.mark("start with unsolved packets");
+  if (!spool_files("partial").empty()) run_.mark("start with a partial span");
+  for (const std::string& queue : paths_in(options.data_folder + "/queue")) {
+    if (!paths_in(queue).empty()) run_.mark("start with a queue on the disk");
+  }
+  return ok();
+}
+
+void OfficeNode::discard() {
+  if (running()) mark_metrics();
+  process.reset();
+}
+
+void OfficeNode::mark_metrics() {
+  Metrics metrics;
+  process->report(metrics);
+  const std::string text = metrics.prometheus_text();
+  for (const auto& line : absl::StrSplit(text, '\n')) {
+    for (const auto& [counter, mark] : kMarkedCounters) {
+      const std::string_view sample(line.data(), line.size());
+      if (sample.starts_with(counter) && !sample.ends_with(" 0")) run_.mark(mark);
+    }
+  }
+}
+
+bool OfficeNode::recovered() const {
+  if (!running()) return false;
+  for (const auto& [source, record] : process->directory().sources) {
+    const office::Replica* replica = process->replica(source);
+    const bool open = replica != nullptr && replica->report().state == office::ReplicaState::open;
+    if (record.placement.is_replica(name()) && !open) return false;
+  }
+  const std::vector<office::NodeView> nodes = process->overview().nodes;
+  const auto own = std::ranges::find(nodes, name(), &office::NodeView::name);
+  return own->report && (own->report->votes || !process->directory().seat_of(name()));
+}
+
+std::string OfficeNode::describe() const {
+  std::string text = fmt::format("directory {}", process->directory().version);
+  for (const auto& [source, record] : process->directory().sources) {
+    if (process->replica(source) == nullptr) continue;
+    const office::ReplicaReport report = process->replica(source)->report();
+    text += fmt::format("; {} {} and {} at {}, {} gaps", source, name_of(report.state),
+                        name_of(report.chain.state), report.position, report.chain.gaps.size());
+    if (report.copies_later) text += ", copies later";
+  }
+  for (const auto& [subject, alarm] : process->own_alarms()) text += "; " + alarm.message;
+  return text;
+}
+
+void OfficeNode::upload(const SharedBytes& bytes, Task elsewhere) {
+  machine.post([this, bytes, elsewhere = std::move(elsewhere)]() mutable {
+    process->take_file(
+        bytes, [elsewhere = std::move(elsewhere)](const Result<office::Receipt>& receipt) mutable {
+          if (!receipt.ok() || receipt->cut_off) elsewhere();
+        });
+  });
+}
+
+void OfficeNode::land(const std::string& name, const SharedBytes& bytes) {
+  machine.disk.make_folder(kLanding).IgnoreError();
+  const auto file = machine.disk.open(fmt::format("{}/{}", kLanding, name), OpenMode::replace);
+  if (!file.ok()) return;
+  const size_t at_once = run_.chance(0.3) ? run_.below(bytes->size() + 1) : bytes->size();
+  std::string start = bytes->substr(0, at_once);
+  if (at_once < bytes->size() && run_.chance(0.5)) {
+    run_.mark("file with its full size first");
+    start.resize(bytes->size());
+  }
+  (*file)->write(0, start).IgnoreError();
+  if (at_once == bytes->size()) return;
+  machine.after(run_.between(0s, 500ms), [file = *file, bytes, at_once] {
+    file->write(at_once, std::string_view(*bytes).substr(at_once)).IgnoreError();
+  });
+}
+
+std::vector<std::string> OfficeNode::paths_in(const std::string& folder) {
+  std::vector<std::string> paths = machine.disk.list(folder).value_or(std::vector<std::string>{});
+  for (std::string& path : paths) path = fmt::format("{}/{}", folder, path);
+  return paths;
+}
+
+std::vector<std::string> OfficeNode::spool_files(const std::string& kind) {
+  std::vector<std::string> found;
+  for (const std::string& chain : paths_in(options.data_folder + "/chains")) {
+    for (const std::string& generation : paths_in(chain + "/spool")) {
+      std::ranges::move(paths_in(fmt::format("{}/{}", generation, kind)),
+                        std::back_inserter(found));
+    }
+  }
+  return found;
+}
+
+}  // namespace weir::sim

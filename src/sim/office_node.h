@@ -1,0 +1,41 @@
+// One real office node, and the two ways in which a diode's file reaches it.
+#pragma once
+
+#include "office/office.h"
+#include "sim/site.h"
+
+namespace weir::sim {
+
+class OfficeNode final : public Server {
+ public:
+  static constexpr const char* kLanding = "/landing";
+
+  OfficeNode(Run& run, fake::Network& network, const NodeName& name, office::OfficeOptions options)
+      : Server(network, name), options(std::move(options)), run_(run) {}
+
+  bool running() const override { return process != nullptr; }
+  Status launch() override;
+  // Marks what the process has done, and what it leaves on the disk.
+  void discard() override;
+  bool recovered() const override;
+  std::string describe() const override;
+
+  // `elsewhere` runs if the answer is that another node should get the file.
+  void upload(const SharedBytes& bytes, Task elsewhere);
+  // Into the landing folder: at once, growing, or with its full size before its bytes.
+  void land(const std::string& name, const SharedBytes& bytes);
+
+  // The paths in each of the replicas' folders of this name: "kept", "partial" or "unsolved".
+  std::vector<std::string> spool_files(const std::string& kind);
+
+  office::OfficeOptions options;
+  std::unique_ptr<office::Office> process;
+
+ private:
+  std::vector<std::string> paths_in(const std::string& folder);
+  void mark_metrics();
+
+  Run& run_;
+};
+
+}  // namespace weir::sim
