@@ -1,5 +1,7 @@
 #include "link/format/cut_span.h"
 
+#include <isa-l/crc64.h>
+
 #include <algorithm>
 #include <ranges>
 
@@ -14,7 +16,22 @@ namespace {
 constexpr uint32_t kFewShards = 16;
 constexpr uint32_t kShardSizeRange = 8;
 
+constexpr uint64_t kKeptBufferBytes = 32 << 20;
+
 uint64_t divide_up(uint64_t size, uint64_t part) { return (size + part - 1) / part; }
+
+// Every term of every packet goes through this, and it is twice as quick as `checksum`.
+uint64_t crc_of(std::string_view bytes) {
+  return crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
+}
+
+void add_to(std::string& sum, std::string_view term) {
+  if (sum.empty()) {
+    sum = term;
+  } else {
+    xor_into(sum, term);
+  }
+}
 
 // Short or empty at the end of `bytes`.
 std::string_view piece_of(std::string_view bytes, uint64_t index, uint64_t size) {
@@ -51,87 +68,102 @@ CutSpan::CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards)
       shape_(shape_of(*span_, shard_bytes_max)),
       parity_shards_(parity_shards) {}
 
-Result<SharedBytes> CutSpan::shard(uint32_t stripe, uint32_t shard) {
-  WEIR_TRY(failure_);
-  Result<SharedBytes> bytes = checked_shard(stripe, shard);
-  failure_ = bytes.status();
-  failed_ = !bytes.ok();
-  return bytes;
+Status CutSpan::add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers) {
+  if (failure_.ok() && checksums_.empty()) failure_ = check(buffers);
+  if (failure_.ok()) {
+    failure_ = shard < shape_.data_shards
+                   ? add_data(uint64_t{stripe} * shape_.data_shards + shard, sum, buffers)
+                   : add_parity(stripe, shard, sum, buffers);
+  }
+  failed_ = !failure_.ok();
+  return failure_;
 }
 
-Status CutSpan::check() {
+Status CutSpan::check(CutBuffers& buffers) {
   if (!Term{.span = shape_}.well_formed()) {
     return too_large("a span of {} bytes cannot cross the link", shape_.size_bytes);
   }
   // From one copy in memory, so that the bytes that are verified are those that are summed.
-  WEIR_ASSIGN(const SharedBytes bytes, span_->bytes());
-  WEIR_ASSIGN(const SpanPtr copy, Span::open(bytes));
+  const auto buffer =
+      shape_.size_bytes <= kKeptBufferBytes ? buffers.span : std::make_shared<std::string>();
+  WEIR_ASSIGN(const std::string_view bytes, span_->view(0, shape_.size_bytes, *buffer));
+  const bool copied = bytes.data() == buffer->data();
+  WEIR_ASSIGN(const SpanPtr copy, copied ? Span::open(SharedBytes(buffer)) : span_);
   if (copy->fingerprint() != shape_.fingerprint) return corrupt("the span's file has changed");
   WEIR_TRY(verify_bytes(*copy));
   for (uint64_t index = 0; index < shape_.stripes() * shape_.data_shards; ++index) {
-    checksums_.push_back(checksum(piece_of(*bytes, index, shape_.shard_bytes)));
+    checksums_.push_back(crc_of(piece_of(bytes, index, shape_.shard_bytes)));
   }
   return ok();
 }
 
-Result<SharedBytes> CutSpan::checked_shard(uint32_t stripe, uint32_t shard) {
-  if (checksums_.empty()) WEIR_TRY(check());
-  if (shape_.kind == SpanKind::live && shape_.stripes() == 1) return span_->bytes();  // in memory
-  if (shard >= shape_.data_shards) return parity_shard(stripe, shard);
-  WEIR_ASSIGN(std::string bytes,
-              read_data_shards(uint64_t{stripe} * shape_.data_shards + shard, 1));
-  return share(std::move(bytes));
+Status CutSpan::add_data(uint64_t index, std::string& sum, CutBuffers& buffers) const {
+  WEIR_ASSIGN(const std::string_view bytes, read_data(index, 1, buffers.shard));
+  add_to(sum, bytes);
+  sum.resize(std::max<size_t>(sum.size(), shape_.shard_bytes));
+  return ok();
 }
 
-Result<SharedBytes> CutSpan::parity_shard(uint32_t stripe, uint32_t shard) {
+Status CutSpan::add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers) {
   const bool keep = keeps_parity_;
   if (!parity_.contains({stripe, shard})) {
-    WEIR_ASSIGN(const std::string data,
-                read_data_shards(uint64_t{stripe} * shape_.data_shards, shape_.data_shards));
+    std::string& data = buffers.stripe;
+    WEIR_ASSIGN(const std::string_view bytes,
+                read_data(uint64_t{stripe} * shape_.data_shards, shape_.data_shards, data));
+    if (bytes.data() != data.data()) data = bytes;
+    data.resize(shape_.stripe_bytes());
     uint32_t index = shape_.data_shards;
-    for (std::string& bytes : make_parity(data, shape_.data_shards, parity_shards_)) {
+    for (std::string& parity : make_parity(data, shape_.data_shards, parity_shards_)) {
       // They are asked for in order, so earlier ones would wait for a whole turn.
-      if (keep || index >= shard) parity_[{stripe, index}] = share(std::move(bytes));
+      if (keep || index >= shard) parity_[{stripe, index}] = std::move(parity);
       ++index;
     }
   }
-  return keep ? parity_.at({stripe, shard}) : parity_.extract({stripe, shard}).mapped();
+  add_to(sum, parity_.at({stripe, shard}));
+  if (!keep) parity_.erase({stripe, shard});
+  return ok();
 }
 
-Result<std::string> CutSpan::read_data_shards(uint64_t first, uint32_t count) const {
-  const uint64_t size = uint64_t{count} * shape_.shard_bytes;
+Result<std::string_view> CutSpan::read_data(uint64_t first, uint32_t count,
+                                            std::string& buffer) const {
   const uint64_t offset = std::min(first * shape_.shard_bytes, shape_.size_bytes);
-  WEIR_ASSIGN(std::string bytes, span_->read(offset, std::min(size, shape_.size_bytes - offset)));
+  const uint64_t size = std::min(uint64_t{count} * shape_.shard_bytes, shape_.size_bytes - offset);
+  WEIR_ASSIGN(const std::string_view bytes, span_->view(offset, size, buffer));
   for (uint32_t index = 0; index < count; ++index) {
-    if (checksum(piece_of(bytes, index, shape_.shard_bytes)) != checksums_[first + index]) {
+    if (crc_of(piece_of(bytes, index, shape_.shard_bytes)) != checksums_[first + index]) {
       return corrupt("the span is damaged after offset {}", (first + index) * shape_.shard_bytes);
     }
   }
-  bytes.resize(size);
   return bytes;
 }
 
-CutPackets cut(const std::vector<PacketOrder>& orders) {
+CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers) {
   CutPackets made;
   for (const PacketOrder& order : orders) {
-    Packet packet;
+    uint32_t size_bytes = 0;
+    for (const ShardOrder& term : order) {
+      size_bytes = std::max(size_bytes, term.span->shape().shard_bytes);
+    }
     std::string sum;
+    sum.reserve(size_bytes);
+    PacketLabel label;
     for (const auto& [span, stripe, shard] : order) {
-      Result<SharedBytes> bytes = span->shard(stripe, shard);
-      if (bytes.ok()) {
-        packet.label.terms.push_back({span->shape(), stripe, shard});
-        packet.bytes = *std::move(bytes);
-        if (order.size() > 1) xor_into(sum, *packet.bytes);
+      if (const Status added = span->add_shard(stripe, shard, sum, buffers); added.ok()) {
+        label.terms.push_back({span->shape(), stripe, shard});
       } else if (std::ranges::count(made.failures | std::views::keys, span->span()) == 0) {
-        made.failures.emplace_back(span->span(), bytes.status());
+        made.failures.emplace_back(span->span(), added);
       }
     }
-    if (packet.label.terms.empty()) continue;
-    if (order.size() > 1) packet.bytes = share(std::move(sum));
-    packet.label.hash = sha256(*packet.bytes);
-    made.packets.push_back(std::move(packet));
+    if (label.terms.empty()) continue;
+    label.hash = sha256(sum);
+    made.packets.push_back({std::move(label), share(std::move(sum))});
   }
   return made;
+}
+
+CutPackets cut(const std::vector<PacketOrder>& orders) {
+  CutBuffers buffers;
+  return cut(orders, buffers);
 }
 
 CutPackets cut(const std::vector<ShardOrder>& orders) {

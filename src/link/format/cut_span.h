@@ -18,8 +18,15 @@ inline constexpr uint32_t kTermBytes = 56;
 // repeated rather than coded, so each of its pieces is a stripe of its own.
 SpanLabel cut_of(SpanKind kind, uint64_t size_bytes, uint32_t shard_bytes_max);
 
+// What shards are read into. Fresh memory costs more than the reading, so a sender keeps these.
+struct CutBuffers {
+  std::string shard;
+  std::string stripe;
+  std::shared_ptr<std::string> span = std::make_shared<std::string>();
+};
+
 // The loop reads `span` and `shape`, which never change, and may call `failed` and `keep_parity`.
-// One lane at a time calls `shard`.
+// One lane at a time calls `add_shard`.
 class CutSpan {
  public:
   CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards);
@@ -29,9 +36,10 @@ class CutSpan {
   uint32_t shards_per_stripe() const { return shape_.data_shards + parity_shards_; }
   uint64_t parity_bytes() const { return shape_.stripes() * parity_shards_ * shape_.shard_bytes; }
 
-  // No damaged byte is ever given out. The first call verifies the whole span and notes a checksum
-  // of each data shard, which every later read must match. After one failure, all calls fail.
-  Result<SharedBytes> shard(uint32_t stripe, uint32_t shard);
+  // XORs a shard into `sum`, or fails and leaves that as it was. No damaged byte is ever added: the
+  // first call verifies the whole span and notes a checksum of each data shard, which every later
+  // read must match. After one failure, all calls fail.
+  Status add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers);
   bool failed() const { return failed_; }
 
   // A stripe's parity is made all at once. Each shard of it stays in memory until it is asked for,
@@ -39,10 +47,11 @@ class CutSpan {
   void keep_parity(bool keep) { keeps_parity_ = keep; }
 
  private:
-  Status check();
-  Result<SharedBytes> checked_shard(uint32_t stripe, uint32_t shard);
-  Result<SharedBytes> parity_shard(uint32_t stripe, uint32_t shard);
-  Result<std::string> read_data_shards(uint64_t first, uint32_t count) const;
+  Status check(CutBuffers& buffers);
+  Status add_data(uint64_t index, std::string& sum, CutBuffers& buffers) const;
+  Status add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers);
+  // Without the padding at the span's end.
+  Result<std::string_view> read_data(uint64_t first, uint32_t count, std::string& buffer) const;
 
   const SpanPtr span_;
   const SpanLabel shape_;
@@ -51,7 +60,7 @@ class CutSpan {
   std::atomic<bool> failed_ = false;
   std::atomic<bool> keeps_parity_ = false;
   std::vector<uint64_t> checksums_;  // of each data shard, without its padding
-  std::map<std::pair<uint32_t, uint32_t>, SharedBytes> parity_;
+  std::map<std::pair<uint32_t, uint32_t>, std::string> parity_;
 };
 
 // A shard that is yet to be read.
@@ -72,6 +81,7 @@ struct CutPackets {
 };
 
 // On a lane. A shard that cannot be read is left out of its packet.
+CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers);
 CutPackets cut(const std::vector<PacketOrder>& orders);
 // The same, with a plain packet for each shard.
 CutPackets cut(const std::vector<ShardOrder>& orders);

@@ -8,6 +8,10 @@
 namespace weir {
 namespace {
 
+bool gives(const std::shared_ptr<CutSpan>& span, uint32_t shard) {
+  return cut(std::vector{ShardOrder{span, 0, shard}}).packets.size() == 1;
+}
+
 class CutSpanTest : public testing::Test {
  protected:
   std::shared_ptr<CutSpan> stored(uint64_t tick) {
@@ -27,16 +31,16 @@ class CutSpanTest : public testing::Test {
 TEST_F(CutSpanTest, ASpanThatIsDamagedAnywhereGivesNoShard) {
   const auto span = stored(1);
   disk_.flip_bit("/1", 4 * span->shape().size_bytes);
-  EXPECT_FALSE(span->shard(0, 0).ok());
+  EXPECT_FALSE(gives(span, 0));
   EXPECT_TRUE(span->failed());
 }
 
 TEST_F(CutSpanTest, DamageAfterTheFirstReadIsNeitherSentNorCoded) {
   for (const bool parity : {false, true}) {
     const auto span = stored(1);
-    ASSERT_TRUE(span->shard(0, 1).ok());
+    ASSERT_TRUE(gives(span, 1));
     disk_.flip_bit("/1", 8 * (span->shape().shard_bytes + 3));
-    EXPECT_FALSE(span->shard(0, parity ? span->shape().data_shards : 1).ok());
+    EXPECT_FALSE(gives(span, parity ? span->shape().data_shards : 1));
   }
 }
 
@@ -48,7 +52,7 @@ TEST_F(CutSpanTest, ADamagedSpanDoesNotHoldUpThoseThatRideWithIt) {
       cut(std::vector<PacketOrder>{{{sound, 0, 0}, {damaged, 0, 0}}, {{damaged, 0, 1}}});
   ASSERT_EQ(made.packets.size(), 1);
   EXPECT_EQ(made.packets[0].label.terms, (std::vector<Term>{{sound->shape(), 0, 0}}));
-  EXPECT_EQ(*made.packets[0].bytes, **sound->shard(0, 0));
+  EXPECT_EQ(*made.packets[0].bytes, *sound->span()->read(0, sound->shape().shard_bytes));
   EXPECT_EQ(made.failures.size(), 1);
 }
 

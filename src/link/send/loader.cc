@@ -50,7 +50,8 @@ void Loader::prefetch() {
   if (orders.empty()) return;
   prefetching_ = true;
   runtime_.offload(
-      {"link-cut", Priority::bulk}, [orders = std::move(orders)] { return cut(orders); },
+      {"link-cut", Priority::bulk},
+      [orders = std::move(orders), buffers = buffers_] { return cut(orders, *buffers); },
       lifetime_.guard([this](CutPackets made) { prefetched(std::move(made)); }));
 }
 

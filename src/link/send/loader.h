@@ -29,6 +29,7 @@ class Loader {
   Schedule schedule_;
   std::deque<Packet> ready_;
   uint64_t ready_bytes_ = 0;
+  std::shared_ptr<CutBuffers> buffers_ = std::make_shared<CutBuffers>();  // the lane's
   bool prefetching_ = false;
   Credit link_;
   Duration loaded_at_;
