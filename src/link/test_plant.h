@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "base/metronome.h"
 #include "fake/machine.h"
 #include "link/send/sender.h"
 #include "link/test_key.h"
@@ -72,9 +73,12 @@ class Plant final : public SenderHost {
     if (!note_.empty()) sender->restore(note_);
     sender->start();
     sender->lead();
+    ticks_.emplace(machine_, options.budget.tick(), [this] {
+      if (sender) close_tick(sender->tick());
+    });
   }
 
-  void close_tick(Task done) override {
+  void close_tick(Task done) {
     if (!commits) return;
     const Duration elapsed = log_time() - std::exchange(written_until_, log_time());
     const auto bytes = static_cast<uint64_t>(bytes_per_s * to_seconds(elapsed));
@@ -142,6 +146,7 @@ class Plant final : public SenderHost {
 
   fake::Scheduler& scheduler_;
   fake::Machine machine_;
+  std::optional<Metronome> ticks_;
   std::map<Position, Duration> written_;
   std::string note_;
   Duration written_until_{};

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "base/metronome.h"
 #include "fake/machine.h"
 #include "link/send/sender.h"
 #include "link/test_key.h"
@@ -11,7 +12,7 @@
 
 namespace weir::office {
 
-// Writes one tick of rows whenever the sender closes one, unless it is idle.
+// Writes one tick of rows for each diode file, unless it is idle.
 class TestPlant final : SenderHost {
  public:
   using Diode = std::function<void(SharedBytes file)>;
@@ -37,6 +38,7 @@ class TestPlant final : SenderHost {
     write_tick(start == Start::from_disk);
     sender_->start();
     sender_->lead();
+    ticks_.emplace(machine_, budget.tick(), [this] { close_tick(sender_->tick()); });
   }
 
   static SigningKey key_of(const std::string& source) { return test_key(source); }
@@ -100,7 +102,7 @@ class TestPlant final : SenderHost {
     append(encode_span(contents, rows).value());
   }
 
-  void close_tick(Task done) override {
+  void close_tick(Task done) {
     if (!idle || (unsealed_ && seal_due())) write_tick(false);
     done();
   }
@@ -118,6 +120,7 @@ class TestPlant final : SenderHost {
   uint64_t epoch_;
   std::unique_ptr<Store> store_;
   std::unique_ptr<Sender> sender_;
+  std::optional<Metronome> ticks_;
   std::vector<SpanPtr> history_;
   Duration log_origin_{};
   Duration sealed_at_{};

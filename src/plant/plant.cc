@@ -30,14 +30,14 @@ Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Repl
       catalog_(replica_->store().catalog()),
       names_(catalog_),
       disk_room_(environment.runtime, replica_->store(), options_.sender.budget),
-      leader_known_at_(environment.runtime.now()),
-      tick_closed_at_(leader_known_at_) {}
+      leader_known_at_(environment.runtime.now()) {}
 
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
   sender_.start();
+  ticks_.emplace(environment_.runtime, options_.sender.budget.tick(), [this] { tick(); });
   keep_house();
 }
 
@@ -166,11 +166,6 @@ std::optional<std::string> Plant::replaced_url(const NodeName& node) const {
 
 // ---- The sender's host ----
 
-void Plant::close_tick(Task done) {
-  tick_closed_at_ = environment_.runtime.now();
-  replica_->close_tick(std::move(done));
-}
-
 void Plant::note(std::string cursors) {
   replica_->submit(encode_entry(Note{kCursorsRegister, std::move(cursors)}), [](const Status&) {});
 }
@@ -189,6 +184,12 @@ bool Plant::has_quorum() const {
 }
 
 // ---- Events ----
+
+// Whatever becomes of the link, ticks and seals close, and so the log is trimmed.
+void Plant::tick() {
+  Task stored = sender_.tick();
+  if (role() == LogRole::leader) replica_->close_tick(std::move(stored));
+}
 
 void Plant::role_changed(LogRole role) {
   leadership_.renew();
@@ -219,10 +220,6 @@ void Plant::keep_house() {
   // A winner of an election calls itself the leader, but sends nothing until it has committed.
   const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
   if (is_led) leader_known_at_ = now;
-  // Whatever becomes of the sender, seals close and the log is trimmed.
-  if (role() == LogRole::leader && now - tick_closed_at_ > 2 * options_.sender.budget.tick()) {
-    close_tick([] {});
-  }
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();

@@ -9,6 +9,7 @@
 
 #include <atomic>
 
+#include "base/metronome.h"
 #include "link/send/sender.h"
 #include "plant/disk_room.h"
 #include "plant/replica.h"
@@ -85,16 +86,18 @@ class Plant final : private SenderHost {
   // Of this node.
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
+  // Stops the process unless this node's parts agree. The simulator calls it between tasks.
+  void check_invariants() const;
 
  private:
   Plant(Environment environment, PlantOptions options, std::unique_ptr<Replica> replica);
 
-  void close_tick(Task done) override;
   void note(std::string cursors) override;
   void hand_over() override;
   Duration log_time() const override { return replica_->log().log_time(); }
   bool has_quorum() const override;
 
+  void tick();
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void act_until_saved(const Act& act);
@@ -122,12 +125,12 @@ class Plant final : private SenderHost {
   WriteCounters counters_;
   RegisterListener register_listener_;
   Duration leader_known_at_;
-  Duration tick_closed_at_;
   std::optional<Duration> evicted_at_;
   Duration yield_at_ = Duration::min();
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
   bool sending_ = false;
+  std::optional<Metronome> ticks_;
   Lifetime leadership_;
   Lifetime lifetime_;
 };

@@ -109,6 +109,13 @@ PlantHealth Plant::health() const {
   return health;
 }
 
+void Plant::check_invariants() const {
+  replica_->check_invariants();
+  if (!sending_ || role() != LogRole::leader) return;
+  // Only committed history leaves the plant.
+  WEIR_CHECK(replica_->store().applied().position <= replica_->log().status().committed);
+}
+
 void Plant::report(Metrics& metrics) const {
   const auto count = [&](const char* name, const char* help, uint64_t value) {
     metrics.counter(name, help, static_cast<double>(value));

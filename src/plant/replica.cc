@@ -17,12 +17,6 @@ constexpr uint64_t kIdleEntriesMax = 4096;
 // Each message is one live span, from the leader.
 constexpr std::string_view kOfferChannel = "live";
 
-std::string checkpoint_path(const ReplicaOptions& options) {
-  return options.folder + "/checkpoint";
-}
-
-LogMark mark_of(const Boundary& boundary) { return {boundary.position, boundary.hash}; }
-
 // Without a good one, the node replays its log or catches up from a peer.
 Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path) {
   const Result<std::string> bytes = read_file(fs, path);
@@ -47,7 +41,7 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   // log is about to be trimmed up to it.
   WEIR_TRY(environment.fs.sync_folder(options.folder));
   options.log.folder = options.folder + "/log";
-  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, checkpoint_path(options)));
+  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, options.checkpoint_path()));
   WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,
                                                     .folder = options.folder + "/store",
                                                     .seal_lanes = options.seal_lanes,
@@ -80,7 +74,7 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
       log_(environment, options_.log, *this),
       registers_(std::move(checkpoint.registers)),
       checkpointed_(checkpoint.sealed) {
-  if (store_->sealed().position < checkpointed_.position) checkpointed_ = mark_of(store_->sealed());
+  if (store_->sealed().position < checkpointed_.position) checkpointed_ = sealed_mark();
   offered_ = checkpointed_;
   restart_machine();
 }
@@ -112,6 +106,7 @@ void Replica::restart_machine() {
                                        store_->seal_count(), store_->series_count()},
                    store_->catalog());
   applied_ = store_->applied().position;
+  catching_up_ = false;
 }
 
 // ---- Proposing ----
@@ -294,79 +289,17 @@ void Replica::note_disagreement(const Status& difference) {
   disagreement_ = difference;
 }
 
-// ---- The snapshot ----
+// ---- Health ----
 
-void Replica::checkpoint_if_due() {
-  const Position sealed = store_->sealed().position;
-  if (checkpointing_ || sealed <= checkpointed_.position || registers_.through < sealed) return;
-  checkpointing_ = true;
-  save_checkpoint(mark_of(store_->sealed()), [this](const Status& saved) {
-    if (saved.ok()) log_.trim(checkpointed_.position);
-    environment_.runtime.after(saved.ok() ? 0s : 1s, lifetime_.guard([this] {
-      checkpointing_ = false;
-      checkpoint_if_due();
-    }));
-  });
-}
-
-void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
-  offered_ = sealed;
-  environment_.runtime.offload(
-      "checkpoint",
-      [&fs = environment_.fs, path = checkpoint_path(options_),
-       bytes = encode_checkpoint({sealed, registers_})] { return publish_file(fs, path, bytes); },
-      lifetime_.guard([this, sealed, done = std::move(done)](const Status& saved) mutable {
-        checkpoint_failure_ = saved;
-        if (saved.ok()) checkpointed_ = sealed;
-        done(saved);
-      }));
-}
-
-void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
-                       Callback<Result<LogMark>> done) {
-  spans_.abandon();
-  // The machine restarts only at a seal, so any live spans here must be covered by a file too.
-  const Position needed = std::max(target.position, store_->applied().position);
-  if (store_->sealed().position >= needed) return finish_catch_up(target, std::move(done));
-
-  std::vector<NodeName> able;
-  for (const NodeName& peer : peers) {
-    const NodeReport* report = reports_.fresh(peer);
-    if (report == nullptr || report->role == LogRole::stopped) continue;
-    if (report->sealed >= needed) able.push_back(peer);
-  }
-  if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
-  // In turn, since one of them may have a damaged file; first the one that has evicted least.
-  std::ranges::stable_sort(
-      able, {}, [this](const NodeName& peer) { return reports_.fresh(peer)->floor.position; });
-  const NodeName& peer = able[pulls_++ % able.size()];
-  exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
-                 [this, target, done = std::move(done)](const Status& pulled) mutable {
-                   if (pulled.ok()) pulls_ = 0;
-                   pulled.ok() ? finish_catch_up(target, std::move(done)) : done(pulled);
-                 });
-}
-
-// If the registers are behind the spans, the log resumes early, and its entries fill them in.
-void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
-  const Boundary sealed = store_->sealed();
-  if (store_->applied() != sealed) return done(unavailable("a seal is still being written"));
-  const bool may_come =
-      registers_.through < target.position && ask_around_for_registers(target.position);
-  if (registers_.through < target.position) {
-    if (may_come) {
-      return done(unavailable("no peer has told of its registers at {}", target.position));
-    }
-    log::error("no node has its checkpoint: check for tokens that were revoked before position {}",
-               target.position);
-    registers_.through = target.position;
-  }
-  restart_machine();
-  regulate();
-  const LogMark reached = registers_.through >= sealed.position ? mark_of(sealed) : target;
-  save_checkpoint(reached, [reached, done = std::move(done)](const Status& saved) mutable {
-    saved.ok() ? done(reached) : done(saved);
-  });
+void Replica::check_invariants() const {
+  const Position closed = machine_->last_boundary().position;
+  WEIR_CHECK(applied_ >= closed);
+  WEIR_CHECK(closed >= store_->applied().position || catching_up_);
+  WEIR_CHECK(store_->applied().position >= store_->sealed().position);
+  WEIR_CHECK(store_->sealed().position >= checkpointed_.position);
+  WEIR_CHECK(store_->sealed().position >= store_->floor().position);
+  WEIR_CHECK(registers_.through >= checkpointed_.position);
+  WEIR_CHECK(store_->catalog().size() >= store_->series_count());
 }
 
 std::vector<Alarm> Replica::alarms() const {

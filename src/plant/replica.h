@@ -1,5 +1,12 @@
 // One node's copy of a plant's history: the replicated log, applied to the store (docs/writing.md).
 // Lives on the loop.
+//
+// Each stage trails the one before it, which `check_invariants` asserts:
+//
+//     applied from the log >= last closed tick >= in the store >= in files >= in the checkpoint
+//
+// The one exception is a catch-up, in which a peer's files put the store ahead of the log. The log
+// is trimmed only up to the checkpoint, and the registers are complete at least that far.
 #pragma once
 
 #include <memory>
@@ -23,6 +30,8 @@ struct ReplicaOptions {
   uint64_t seal_bytes_max = uint64_t{96} << 20;  // of encoded live spans
   size_t encode_lanes = 2;
   size_t seal_lanes = 2;
+
+  std::string checkpoint_path() const { return folder + "/checkpoint"; }
 };
 
 class Replica final : private ReplicatedLog::Application {
@@ -65,6 +74,7 @@ class Replica final : private ReplicatedLog::Application {
   // How many of a peer's spans have passed their check, and spared this node the making.
   uint64_t copied_spans() const { return spans_.copied_spans() + seals_.copied_seals(); }
   std::vector<Alarm> alarms() const;
+  void check_invariants() const;
   // Has the store follow the retention that most nodes report.
   void heed_retention();
 
@@ -92,6 +102,7 @@ class Replica final : private ReplicatedLog::Application {
   bool seal_is_due() const;
   int64_t seal_period_at(Duration log_time) const;
   void regulate();
+  LogMark sealed_mark() const;
   void checkpoint_if_due();
   void save_checkpoint(LogMark sealed, Callback<Status> done);
   Status failure() const;
@@ -117,6 +128,7 @@ class Replica final : private ReplicatedLog::Application {
   Status disagreement_;  // the latest span of a peer that differed from this node's rows
   bool checkpointing_ = false;
   bool paused_ = false;
+  bool catching_up_ = false;  // from its first try until the state machine restarts
   uint64_t pulls_ = 0;
   Lifetime lifetime_;
 };

@@ -50,6 +50,7 @@ void Chain::step(double fault_share) {
   Substation& active = both_run ? *run_.pick(plants_) : plant();
   active.make_request();
   if (run_.chance(fault_share)) active.site().strike();
+  if (run_.chance(fault_share / 20)) active.freeze_on_a_write();
   active.site().tend();
   if (run_.chance(fault_share / 2) && run_.now() >= link_dead_until_) crossing_.strike();
   if (run_.chance(0.5)) read_at_office();

@@ -116,11 +116,22 @@ void Substation::make_request() {
     return node->running() && node->plant->role() == LogRole::leader;
   };
   if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
+  for (const auto& node : nodes_) {
+    if (node->running()) node->plant->check_invariants();
+  }
   Node& node = *run_.pick(nodes_);
   if (!node.running()) return;
   const uint64_t kind = run_.below(20);
   if (kind == 0) return erase(node);
   if (kind < 4) return node.machine.post([this, &node] { read(node, [](const View&) {}); });
+  const RequestId id = run_.next_id();
+  write_or_retry(node, id, random_write(run_, id));
+}
+
+void Substation::freeze_on_a_write() {
+  Node& node = *run_.pick(nodes_);
+  if (!node.running()) return;
+  node.machine.pause_for(run_.between(kRequestLife, 2 * kRequestLife));
   const RequestId id = run_.next_id();
   write_or_retry(node, id, random_write(run_, id));
 }

@@ -38,6 +38,8 @@ class Substation {
 
   // A write, a deletion or a read through any node. Its outcome is judged when it comes.
   void make_request();
+  // Pauses a node for longer than a write lives, with one in its socket.
+  void freeze_on_a_write();
   // Waits until every node has saved a write and shown it. Returns what the last one has.
   std::optional<View> settle(Duration limit);
   // What the operator does with a code from the office.

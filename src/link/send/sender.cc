@@ -44,8 +44,9 @@ struct Sender::State {
         dispatcher(on, plan, spans.source(), options),
         resend_limit(plan.budget.link_bytes_per_s()) {}
 
-  void tick();
-  void tick_leading();
+  Task tick();
+  void tick_following();
+  Task tick_leading();
   void send_owed_file();
   void send(Cargo cargo);
   void note();
@@ -69,7 +70,6 @@ struct Sender::State {
   std::optional<Moment> complete_at;  // while leading: all saved before this is in the store
   bool file_owed = false;
   bool span_awaited = false;
-  Duration next_tick{};
   Duration next_note{};
   Duration next_health{};
   Duration next_hand_over{};
@@ -77,14 +77,17 @@ struct Sender::State {
   Lifetime lifetime;
 };
 
-void Sender::State::tick() {
-  const Duration now = runtime.now();
-  next_tick = std::max(next_tick + plan.tick, now + plan.tick / 2);
-  runtime.after(next_tick - now, lifetime.guard([this] { tick(); }));
+Task Sender::State::tick() {
   dispatcher.check();
-  if (!loader || !loader->schedule().is_resending()) resend_limit.end(now);
+  if (!loader || !loader->schedule().is_resending()) resend_limit.end(runtime.now());
   dispatcher.limit(resend_limit.bytes_per_s());
   if (loader) return tick_leading();
+  tick_following();
+  return [] {};
+}
+
+void Sender::State::tick_following() {
+  const Duration now = runtime.now();
   if (host.has_quorum()) return dispatcher.rest();
   if (now < next_health) return;
   next_health = now + std::max(kHealthInterval, plan.tick);
@@ -92,7 +95,7 @@ void Sender::State::tick() {
   if (dispatcher.ready()) send({});
 }
 
-void Sender::State::tick_leading() {
+Task Sender::State::tick_leading() {
   const Duration now = runtime.now();
   span_awaited = false;
   send_owed_file();  // the last tick's, if its span is late
@@ -109,16 +112,17 @@ void Sender::State::tick_leading() {
   if (now >= next_note) note();
   file_owed = span_awaited = true;
   const Moment asked{host.log_time(), runtime.wall_ns()};
-  host.close_tick(lifetime.guard([this, asked, asked_in = session] {
+  Task stored = lifetime.guard([this, asked, asked_in = session] {
     if (asked_in != session) return;
     if (!complete_at || asked.log_time >= complete_at->log_time) complete_at = asked;
     span_awaited = false;
     send_owed_file();
-  }));
+  });
   if (loader && dispatcher.wants_relief() && now >= next_hand_over) {
     next_hand_over = now + kHandOverInterval;
     host.hand_over();
   }
+  return stored;
 }
 
 void Sender::State::send_owed_file() {
@@ -227,13 +231,13 @@ Sender::~Sender() = default;
 
 void Sender::start() {
   State& state = *state_;
-  state.next_tick = state.next_note = state.next_health = state.next_hand_over =
-      state.runtime.now();
+  state.next_note = state.next_health = state.next_hand_over = state.runtime.now();
   state.store.on_change(state.lifetime.guard([&state] {
     if (state.loader) state.loader->schedule().take_new_spans();
   }));
-  state.runtime.post(state.lifetime.guard([&state] { state.tick(); }));
 }
+
+Task Sender::tick() { return state_->tick(); }
 
 void Sender::restore(std::string_view cursors) {
   Result<Cursors> decoded = Cursors::decode(cursors);

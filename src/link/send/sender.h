@@ -1,10 +1,11 @@
 // A plant node's end of the link (docs/link.md). Every node has one for as long as it runs. The
-// leader's closes the ticks and writes the files; the others keep its cursors, ready to go on.
+// leader's writes a file each tick; the others keep its cursors, ready to go on.
 // Nothing here ever delays a write.
 //
 //     WEIR_ASSIGN(SenderOptions options, SenderOptions::from(settings, fs, node_name));
 //     Sender sender(runtime, store, host, options);
 //     sender.start();
+//     Task stored = sender.tick();  // once every `budget.tick()`
 #pragma once
 
 #include <memory>
@@ -23,10 +24,6 @@ class SenderHost {
  public:
   virtual ~SenderHost() = default;
 
-  // Once a tick while leading: proposes a boundary if anything was written since the last, or if a
-  // seal is due. Calls `done` once that span is in the store, or at once if none is needed. If
-  // `done` is late or dropped, the tick's file leaves without the span.
-  virtual void close_tick(Task done) = 0;
   // Proposes a log entry that closes no tick and counts as no write. Where it is applied, on every
   // node, it goes to Sender::restore. It may be lost. The newest must outlive log trimming.
   virtual void note(std::string cursors) = 0;
@@ -75,6 +72,10 @@ class Sender {
   Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options);
   ~Sender();
   void start();
+  // Call once every `Budget::tick`, on every node. The leader then closes its tick, and runs the
+  // returned task once that span is in the store, or at once if none was needed. If the task is
+  // late or dropped, the tick's file leaves without the span.
+  Task tick();
 
   // Takes the newest note: at a start, and whenever one is applied. With none, everything in the
   // store counts as unsent.

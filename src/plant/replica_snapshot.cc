@@ -1,0 +1,83 @@
+// A Replica's part as its log's snapshot: saving a checkpoint, and catching up from a peer's files.
+#include "base/log.h"
+#include "plant/replica.h"
+
+namespace weir {
+
+LogMark Replica::sealed_mark() const { return {store_->sealed().position, store_->sealed().hash}; }
+
+void Replica::checkpoint_if_due() {
+  const Position sealed = store_->sealed().position;
+  if (checkpointing_ || sealed <= checkpointed_.position || registers_.through < sealed) return;
+  checkpointing_ = true;
+  save_checkpoint(sealed_mark(), [this](const Status& saved) {
+    if (saved.ok()) log_.trim(checkpointed_.position);
+    environment_.runtime.after(saved.ok() ? 0s : 1s, lifetime_.guard([this] {
+      checkpointing_ = false;
+      checkpoint_if_due();
+    }));
+  });
+}
+
+void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
+  offered_ = sealed;
+  environment_.runtime.offload(
+      "checkpoint",
+      [&fs = environment_.fs, path = options_.checkpoint_path(),
+       bytes = encode_checkpoint({sealed, registers_})] { return publish_file(fs, path, bytes); },
+      lifetime_.guard([this, sealed, done = std::move(done)](const Status& saved) mutable {
+        checkpoint_failure_ = saved;
+        if (saved.ok()) checkpointed_ = sealed;
+        done(saved);
+      }));
+}
+
+void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
+                       Callback<Result<LogMark>> done) {
+  spans_.abandon();
+  catching_up_ = true;
+  // The machine restarts only at a seal, so any live spans here must be covered by a file too.
+  const Position needed = std::max(target.position, store_->applied().position);
+  if (store_->sealed().position >= needed) return finish_catch_up(target, std::move(done));
+
+  std::vector<NodeName> able;
+  for (const NodeName& peer : peers) {
+    const NodeReport* report = reports_.fresh(peer);
+    if (report == nullptr || report->role == LogRole::stopped) continue;
+    if (report->sealed >= needed) able.push_back(peer);
+  }
+  if (able.empty()) return done(unavailable("no peer has told of spans up to {}", needed));
+  // In turn, since one of them may have a damaged file; first the one that has evicted least.
+  std::ranges::stable_sort(
+      able, {}, [this](const NodeName& peer) { return reports_.fresh(peer)->floor.position; });
+  const NodeName& peer = able[pulls_++ % able.size()];
+  exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
+                 [this, target, done = std::move(done)](const Status& pulled) mutable {
+                   if (pulled.ok()) pulls_ = 0;
+                   pulled.ok() ? finish_catch_up(target, std::move(done)) : done(pulled);
+                 });
+}
+
+// If the registers are behind the spans, the log resumes early, and its entries fill them in.
+void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
+  const Boundary sealed = store_->sealed();
+  if (store_->applied() != sealed) return done(unavailable("a seal is still being written"));
+  const bool may_come =
+      registers_.through < target.position && ask_around_for_registers(target.position);
+  if (registers_.through < target.position) {
+    if (may_come) {
+      return done(unavailable("no peer has told of its registers at {}", target.position));
+    }
+    log::error("no node has its checkpoint: check for tokens that were revoked before position {}",
+               target.position);
+    registers_.through = target.position;
+  }
+  restart_machine();
+  regulate();
+  const LogMark reached = registers_.through >= sealed.position ? sealed_mark() : target;
+  save_checkpoint(reached, [reached, done = std::move(done)](const Status& saved) mutable {
+    saved.ok() ? done(reached) : done(saved);
+  });
+}
+
+}  // namespace weir
