@@ -55,6 +55,7 @@ TEST_F(LeadershipTest, HoldsWritesWhileItVotesASilentNodeOutStepByStep) {
   acknowledge("b", 3);
   EXPECT_EQ(log.point(Position{4}).membership, (Membership{Stage::sealed, 2}));
   acknowledge("b", 4);
+  acknowledge("b", 4);
   EXPECT_EQ(log.last().position, Position{5});
 }
 
@@ -67,11 +68,13 @@ TEST_F(LeadershipTest, WritersThatTookTurnsComeToShareOneCommit) {
   acknowledge("b", 3);
   EXPECT_EQ(leadership.lingers_until(), now + 1ms);
   propose(3);  // the first writer's next
+  acknowledge("b", 4);
   EXPECT_EQ(log.last().position, Position{5});
 
   now += 1s;
   acknowledge("b", 5);
   propose(4);
+  acknowledge("b", 4);
   EXPECT_EQ(log.last().position, Position{5});
   now += 2ms;  // the other writer has stopped
   advance();
