@@ -6,7 +6,7 @@ namespace weir {
 // The values are niceness, beyond that of the process's first thread.
 enum class Priority {
   normal = 0,
-  bulk = 10,   // catching up and sealing
+  bulk = 10,   // catching up and sealing, at the office
   query = 10,  // SQL workers, and the scans that serve them
   tidy = 19,   // compaction, thinning and the scrub
 };

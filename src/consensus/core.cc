@@ -123,7 +123,8 @@ Effects Core::advance(Clocks clocks) {
   if (leads()) leadership_->advance(clocks);
   if (std::exchange(ack_due_, false) && !leads() && !leader_.empty()) acknowledge();
   if (gate_.is_open() && !leader_.empty()) overridden_ = false;
-  return {std::exchange(outbox_, {}), next_write(), leads() ? leadership_->lingers_until() : std::nullopt};
+  return {std::exchange(outbox_, {}), next_write(),
+          leads() ? leadership_->lingers_until() : std::nullopt};
 }
 
 std::optional<Write> Core::next_write() {

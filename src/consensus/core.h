@@ -44,7 +44,8 @@ class Core {
   void receive(const NodeName& from, Message message);
   void written(bool succeeded);
   void stop_lingering() {
- if (leads()) leadership_->stop_lingering(); }
+    if (leads()) leadership_->stop_lingering();
+  }
   // Call after any run of the other events.
   Effects advance(Clocks clocks);
 

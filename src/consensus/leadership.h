@@ -74,7 +74,8 @@ class Leadership {
   };
 
   // The proposals that were appended together last. Their writers send again as soon as they are
-  // answered, so the next round waits a moment for them. Otherwise they split into groups that take turns.
+  // answered, so the next round waits a moment for them. Otherwise they split into groups that take
+  // turns.
   struct Round {
     Duration began{};
     size_t size = 0;

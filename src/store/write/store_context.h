@@ -12,10 +12,11 @@ namespace weir::storage {
 // What arrives has lanes of the chain's own, so that no chain can delay another. Merges share a few
 // among all of a node's chains: they come due together, and each takes much memory.
 struct Lanes {
-  explicit Lanes(const std::string& source)
+  // `filing` is the priority of all that turns into sealed files.
+  Lanes(const std::string& source, Priority filing)
       : live("live-" + source),
-        install{Lane("in0-" + source, Priority::bulk), Lane("in1-" + source, Priority::bulk)},
-        seal(fmt::format("seal{}", checksum(source) % 2), Priority::bulk),
+        install{Lane("in0-" + source, filing), Lane("in1-" + source, filing)},
+        seal(fmt::format("seal{}", checksum(source) % 2), filing),
         tidy(fmt::format("tidy{}", checksum(source) % 2), Priority::tidy) {}
 
   Lane live;                    // verifies and journals live spans
@@ -33,7 +34,8 @@ struct StoreContext {
   Runtime& runtime;
   FileSystem& fs;
   StoreOptions options;
-  Lanes lanes{options.source};
+  // A plant's writes wait once its sealing falls behind, so there it must not yield.
+  Lanes lanes{options.source, options.journal ? Priority::bulk : Priority::normal};
   std::shared_ptr<Catalog> catalog = std::make_shared<Catalog>();
   std::function<void()> changed;
   std::function<void(const SpanIngester&, const Stored&)> file_added;  // may be empty
