@@ -35,7 +35,9 @@ void ReplaySieve::check(uint64_t epoch, const Landmark& head, Callback<Result<bo
       },
       lifetime_.guard([this, done = std::move(done)](const Result<bool>& replay) mutable {
         --waiting_;
-        done(replay);
+        // Damage may never be mended. A refused file's packets would wait in a queue until then,
+        // with all later ones behind them, and the chain would not count as halted.
+        done(absl::IsDataLoss(replay.status()) ? true : replay);
       }));
 }
 
