@@ -32,7 +32,7 @@ bool is_small(const Overlay::Cursor& cursor) {
                lane.passes,
                [](const Nest::PassCursor& pass) {
                  return std::max<uint64_t>({pass.older.from, pass.older.to, pass.older.rows,
-                                            pass.rounds_left}) < kSmall;
+                                            pass.rounds_left, pass.older_shards_left}) < kSmall;
                });
   });
 }
