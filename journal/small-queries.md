@@ -122,7 +122,7 @@ Medians of three alternating runs on a quiet machine:
 Each step became cheaper within a run, but neither statement's time left the noise between runs. The profile of the means
 was flat, with a quarter in decoding, and nothing was tried there.
 
-## The majority read is unchanged
+## The majority read, at first unchanged
 
 The replica still pins, then asks, and releases nothing before a fresh confirmation. It merely reads
 the first page meanwhile. Asking one peer instead of two would save four wake-ups, but a peer that is
@@ -153,3 +153,49 @@ machines, which was not measured.
 Left: driving a plain chain of operators without DuckDB's executor might save 45 µs by the profile,
 and would be a second way to run a plan. `latest` takes two exchanges, since its scan depends on what
 the pin reports. After a lineage break, each pin hashes all names.
+
+## The cost to the whole office
+
+`bench/small_query.py` adds up CPU and context switches over six nodes and their workers, less the idle
+office's, at 200 statements a second. Runs one after another differed by a third on a machine with a load of 20 to
+45, so the programs take turns each 1.5 s. At that pace every thread starts with cold caches: a
+statement costs a worker 0.9 ms, of which no function has much.
+
+At fe9868f the 34 switches were about 11 for the roll call, 10 for the majority read, 4 in the worker, 2 for
+the workers' supervisor, and the rest in connection threads.
+
+| Change | Alone, for 75 rows of one series |
+|---|---|
+| The second peer is asked only after 2 ms, or within 15 ms of a new span; a statement's only scan takes no lease; the supervisor sleeps on a timer that a short statement resets; DuckDB's defaults are parsed once (00b7432) | 2.52 to 2.28 ms, 38 to 28 switches, timed together |
+| The worker polls before it reads, so taking its answer does not wake it (9817ba0) | 2.28 to 2.23 ms, which is within the noise |
+| A plan that only picks columns skips DuckDB's executor (4ea41ff) | 2.63 to 2.29 ms |
+| Not scanning before the confirmation | 2.23 to 2.17 ms. Not taken: it is within the noise, and the overlap should pay between machines |
+
+The first and third reverse choices above. Holding back the second question is, to the protocol, only a slow
+message, so no guarantee depends on it; a paused peer costs one read 2 ms. Skipping the executor was
+judged at 45 µs from a warm profile, and is worth seven times that cold.
+
+With the cheaper roll call and hand-offs too, three runs at 243ef7d:
+
+| | fe9868f | Now |
+|---|---|---|
+| Rows by key, CPU ms | 2.87, 2.98, 3.06 | 1.93, 2.18, 1.90 |
+| Its context switches | 34, 34, 38 | 17, 17, 19 |
+| Its median wait, ms | 2.50, 2.84, 3.04 | 1.95, 2.22, 2.27 |
+| A maximum by tag, CPU ms | 3.34, 3.24, 3.36 | 2.50, 2.45, 2.42 |
+
+Starting the roll call on the client's own thread then took 1.82 to 1.74 ms, against 2.42 for fe9868f in that run.
+The switches are halved. The CPU is not: it fell by 25 to 38%, and by a quarter for the maximum. What is left
+is some ten messages with their wake-ups, 0.18 ms to evaluate the literals, and 0.13 ms to scan.
+
+## Lifting stays
+
+Lifting was to go unless it gained a third by itself. With only `Lifting::mark` turned off, a plan serves just the same
+text. In turns, CPU ms over the whole office:
+
+| | Without | With | Gain |
+|---|---|---|---|
+| Rows by key | 2.94, 3.59, 3.37 | 1.83, 2.17, 2.11 | 38, 40, 37% |
+| A maximum by tag | 3.79, 4.00, 3.95 | 2.48, 2.69, 2.50 | 34, 33, 37% |
+
+The wait fell by 31 to 48%. That was before the cheaper hand-offs, which raise its share.

@@ -44,7 +44,7 @@ class Service final : public SqlEngine {
  private:
   Result<Located> begin_locating() {
     WEIR_ASSIGN(Locations presumed, locate());
-    std::future<Status> pending = begin_on_loop<Status>(
+    std::future<Status> pending = begin_on_loop<Status, &Runtime::dispatch>(
         runtime_, [this](Callback<Status> done) { sources_.confirm_sources(std::move(done)); });
     return Located{std::move(presumed),
                    [this, pending = std::move(pending)]() mutable -> Result<Locations> {
