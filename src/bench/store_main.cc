@@ -87,7 +87,8 @@ class Bench {
     for (uint64_t files = 0; files != stats().file_count;) {
       files = stats().file_count;
       WEIR_CHECK(await<Status>(runtime_, 1h, [this](auto done) {
-                   runtime_.offload(storage::Lanes("s01").tidy, ok, std::move(done));
+                   runtime_.offload(storage::Lanes("s01", Priority::bulk).tidy, ok,
+                                    std::move(done));
                  }).ok());
     }
     std::this_thread::sleep_for(1500ms);
