@@ -25,11 +25,20 @@ test expects to stay open.
 | round robin | a sixth of all files wait, and files overtake each other all day |
 | every file to two nodes | none, but twice the office's intake all day |
 
-Built: the first node gets every file, and the next gets a copy if there is no answer within 75 ms plus
-the bytes' time. The office discards duplicates anyway. A node whose last upload failed still gets a
-copy now and then, but no file waits for it, so there is no health check to get wrong. With
-`bench/relay.py`, 500 files of 100 kB: p99 6.1 ms with both nodes well, and p99 5.4 ms, max 82 ms, with
-the first hung. Flat out it carried 2.5 Gbit/s, with the Python on either side setting the pace.
+Built first: the first node got every file, and the next a copy if there was no answer within 75 ms plus
+the bytes' time, or if a file had waited 25 ms. That hid a hung node almost entirely, but no real diode does it: a busy
+node's files went to the others, which flatters an office that must take a chain on one host.
+
+Now the relay has one node at a time, with up to three uploads once a megabyte waits. It turns to the next on a refusal, or
+after 750 ms without an answer plus the bytes' time, and comes back when a trial copy is taken. With `bench/relay.py`, two
+alternate runs each on a busy machine, where the Python on either side set the rates:
+
+| | Copies to the next node (fe9868f) | One node at a time |
+|---|---|---|
+| 100 kB files, p99 | 2.1, 9.0 ms | 2.6, 5.9 ms |
+| flat out | 2.7, 1.9 Gbit/s | 2.5, 2.1 Gbit/s |
+| cores at about 900 Mbit/s | 0.19, 0.23 | 0.19, 0.22 |
+| longest delay when the first node hangs | 94, 158 ms | 785, 768 ms |
 
 **Ports in the demo.** Asking the kernel for port 0 gives an ephemeral port, which any outgoing
 connection may take while its node is down for a test. The demo takes blocks of 40 ports below that

@@ -123,6 +123,7 @@ class Folder {
 
   void tick() {
     std::vector<OutboxFile> listing;
+    listing.reserve(files_.size());
     for (const auto& [name, file] : files_) listing.push_back({name, file.read && reads_show});
     for (const std::string& name : gauge.observe(listing, now_)) {
       removed_unread += files_.extract(name).mapped().read ? 0 : 1;

@@ -25,9 +25,9 @@ class CatchUpMeter {
   void observe(const Reading& reading);
   // `link_time` is how long the link needs from the first reading, if the plant says so.
   CatchUp estimate(std::optional<Duration> link_time);
-  Duration elapsed() const { return readings_.back().now - first_.now; }
 
  private:
+  Duration elapsed() const { return readings_.back().now - first_.now; }
   std::optional<Duration> office_time_left(Duration link_time);
   std::optional<Duration> extrapolated() const;
 

@@ -176,9 +176,11 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (!progress_.outage) progress_.outage = manifest.log_time - first.after.log_time;
   const uint64_t bytes_per_s = manifest.budget.used_bytes_per_s;
   if (bytes_per_s > 0 && manifest.health.unsent_bytes > bytes_per_s) {
-    const double left_s = kCodedShare * static_cast<double>(manifest.health.unsent_bytes) /
-                          static_cast<double>(bytes_per_s);
-    progress_.backlog_time = progress_.meter.elapsed() + from_seconds(std::min(left_s, 1e9));
+    // Spans count as unsent until their last shard has left, so the figure falls late.
+    progress_.backlog_bytes = std::max(progress_.backlog_bytes, manifest.health.unsent_bytes);
+    const double total_s = kCodedShare * static_cast<double>(progress_.backlog_bytes) /
+                           static_cast<double>(bytes_per_s);
+    progress_.backlog_time = from_seconds(std::min(total_s, 1e9));
   }
   if (progress_.backlog_time) return progress_.backlog_time;
   if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {

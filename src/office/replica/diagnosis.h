@@ -34,6 +34,7 @@ class Diagnosis {
     CatchUpMeter meter;
     std::optional<Duration> outage;        // how old the oldest gap was at its start
     std::optional<Duration> backlog_time;  // if the plant is sending these spans for the first time
+    uint64_t backlog_bytes = 0;
   };
 
   std::vector<Gap> gaps_of(const Facts& facts) const;
