@@ -87,9 +87,9 @@ struct Devices {
   std::mt19937_64 random{1};
 
   std::vector<SeriesName> series() const {
-    std::vector<SeriesName> names;
-    for (uint32_t id = 0; id < count * kFields; ++id) {
-      names.push_back({"", fmt::format("m,id={}", id / kFields), fmt::format("f{}", id % kFields)});
+    std::vector<SeriesName> names(size_t{count} * kFields);
+    for (size_t id = 0; id < names.size(); ++id) {
+      names[id] = {"", fmt::format("m,id={}", id / kFields), fmt::format("f{}", id % kFields)};
     }
     return names;
   }
