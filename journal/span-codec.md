@@ -64,8 +64,7 @@ The generator's spans shrank by 0.5%. Solar remains a draw with VictoriaMetrics'
 | a minimum match of 5 | 0.0572 | larger |
 | spikes for runs up to 35%, or 65%, nonzero | 0.0560, 0.0570 | no gain |
 
-Larger blocks for slow series, or times shared between blocks, would save at most 0.012, and would cost every
-reader memory or a second read. They were not built.
+Larger blocks for slow series would save at most 0.012 here, and would cost every reader memory. They were not built.
 
 ## Reading one series of a shared block
 
@@ -153,7 +152,101 @@ The row checksum is a sum, so a merge can check the rows that it read against it
 cost: every seal proves the live codec on that minute's data. A sum ignores order, so rewrites within one tick
 are told apart by their seed.
 
-## Known weak spot
+## Version 2: fewer bytes
 
-A long series has its own blocks, so the fields of one line each pay for their times. With jittered 50 Hz
-times that is 1.24 bytes sealed against 0.53 live.
+Version 1 gave a long series blocks of its own, so the fields of one line each paid for their times. Short series shared times only
+if they were exactly alike, which one missing field spoils. With times stamped in nanoseconds that was two thirds of a span.
+
+`span_bench` weighs whole sealed spans. *pmu* is the 12 measured columns of the real phasor data. The *devices* (`--devices-hz`) have eight
+decimal fields, of which 5% are left out, and 100 µs of jitter. Each idea alone, switched on in a build that had none but the smaller index:
+
+| | pmu | nrel | openstef | Generator | Devices, 1 Hz | Devices, 50 Hz |
+|---|---|---|---|---|---|---|
+| version 1 | 2.145 | 2.320 | 0.445 | 2.361 | 3.673 | 3.640 |
+| the index: times as differences, floats' bytes reversed | 2.134 | 2.317 | 0.445 | 2.359 | 3.669 | 3.640 |
+| clocks shared within a block | 2.134 | 2.317 | 0.445 | 2.355 | **1.643** | 3.640 |
+| clocks and ticks borrowed from an earlier block | **2.034** | 2.317 | 0.445 | **2.276** | 3.669 | **1.601** |
+| grades: a step that grows with the value | 2.134 | **1.813** | 0.445 | 2.359 | 3.669 | 3.640 |
+| the damped predictor | **2.114** | 2.317 | 0.446 | 2.359 | 3.669 | 3.640 |
+| a shift for each 32 residuals | **2.113** | 2.262 | 0.444 | 2.351 | 3.669 | 3.641 |
+
+All together, as released. The times are those of a scan without positions, old and new on one core at the same time.
+
+| | Version 1 | Version 2 | Size | Time to decode |
+|---|---|---|---|---|
+| pmu | 2.145 | 1.994 | -7.0% | 0.9 |
+| all 23 columns of it | 3.528 | 3.380 | -4.2% | 0.9 |
+| nrel | 2.320 | 1.804 | -22% | 1.15 |
+| openstef, indsl, solar, telegraf | 0.445, 0.185, 0.0561, 1.251 | 0.441, 0.184, 0.0560, 1.243 | under -1% | 0.8 to 1.0 |
+| generator: live, sealed | 3.204, 2.357 | 3.113, 2.253 | -2.8%, -4.4% | 0.95 to 1.15 |
+| the same, `--incompressible`, sealed | 9.44 | 8.44 | -11% | 0.8 |
+| devices, 1 Hz | 3.668 | 1.630 | -56% | 0.8 |
+| devices, 50 Hz | 3.640 | 1.598 | -56% | 0.8 |
+| the same, 30% left out | 4.141 | 2.11 | -49% | 1.1 |
+| the same, 5% left out and no jitter | 1.380 | 1.280 | -7% | 0.8 to 1.1 |
+| the same, 30% left out and no jitter | 1.6023 | 1.6029 | +0.04% | 1.0 |
+
+Reading one borrowing series alone is dearer, since its lenders are decoded for it alone: 1.2 to 1.3 times with 5% left out, and 1.7 times with 30%. That
+misses the aim of 1.5. Allowing two lenders rather than three left it at 1.7 and cost 7% in size.
+
+**Why borrow.** A device's fields in one block would have ended the summaries, and made one series cost all. A clock of its own, written before the fields, needs
+the union of fields that the writer has not yet seen: 12 million rows in the largest spans. So the first field lends its times, and a field that adds many
+becomes the next lender. Where times are regular only the ticks are borrowed, and a read without positions touches no other block.
+
+**Guesses that were wrong.**
+
+- The step sizes that the real data has are not a converter's. The solar arrays' logger keeps five significant digits, so the step grows tenfold with each decade. A
+  converter's even steps, where they are whole in the last decimal, version 1 already divides out. Uneven ones were not built. Neither were float32s
+  printed with ten digits, which openstef seems to hold.
+- Grades first made openstef 1.6% larger, probably because they bend straight lines. They are now taken only if second differences shrink.
+- Fitted linear prediction gains 0.9% at order 1 or 2, and no more up to order 12. One fixed pair of weights does as well, with no fitting and no product.
+- Letting the shift follow the residuals before, with nothing stored, was no better than storing it (1.914 at best, against 1.913 in the same model). Pieces of 16
+  gain another 0.35%, for twice the calls.
+- Cutting a block where its candidate lender ends, before knowing whether it would borrow, cost pmu 1.1%: two of its devices recorded the same events.
+
+Prediction from sibling channels and an ANS coder were left out, having been measured at three times the cost of decoding.
+
+**What remains.** Only neighbouring ids share. A field that is missing from its device's first lines may get a distant id, and then pays in full; the benchmark's
+devices have no such field. A device whose fields straddle two blocks stores its clock twice.
+
+## Version 2: less time
+
+A plant encodes a sample once, checks the live span twice, seals once and checks the seal three times. Each office replica verifies the live span and the seal, and
+compacts and verifies three times.
+
+**The roofline.** The codec is bound by instructions, about 9 a nanosecond when both threads of a core are busy; only a seal's sort waits for memory. By
+count, a pass that verifies needs about 80 a row: 22 to hash, 15 to split tokens and bits, 10 for Huffman's code, 10 to predict, 10 for floats and
+13 for order and summary. Encoding needs about 130 with its sort. Callgrind, part of the way through this work, counted 160 for checking a seal, 330 for checking a live span (two hashes), and
+510 for encoding one. So the codec is two to four times above its floor, and the excess is spread thin: no function of ours has more than a ninth of a live span's encoding.
+
+Old and new on one core at the same time, three runs, in ns a sample. The machine was so busy that the runs differ by half; the ratios hold.
+
+| | Encode | Check live | Verify live | Seal | Check seal | Compact | Verify |
+|---|---|---|---|---|---|---|---|
+| version 1 | 72, 64, 92 | 37, 33, 49 | 29, 26, 37 | 101, 90, 129 | 20, 18, 24 | 52, 60, 75 | 13, 17, 21 |
+| version 2 | 58, 50, 75 | 32, 27, 41 | 24, 21, 30 | 85, 75, 116 | 16, 14, 20 | 47, 50, 56 | 12, 15, 19 |
+| ratio | 0.80 | 0.84 | 0.81 | 0.86 | 0.80 | 0.83 | 0.89 |
+
+Run one after the other, the plant's sum was 1.08, 0.83 and 0.75 of version 1's. The second level of compaction (`--rate 15000 --seals 24`) fell from 52, 59 and 61 to 27, 56 and 28.
+That is a sixth less in all, and not the half that was hoped for. The changes were not timed one at a time; these are their functions' shares of a profile before and after:
+
+| Change | Before | After |
+|---|---|---|
+| tokens that repeat skip zstd, which took 2 to 6 µs for a stream that came to 20 to 130 bytes; live spans also shrink by 2.6% | encoding 18.5, decoding 6.8 | 15.5, 5.0 |
+| one product rules out a decimal, and the last decimal's form survives the doubles between | 14.2 | 8.4 |
+| runs of sorted inputs are copied whole, and few inputs are decoded in place | compaction 8.4 | 3.9 |
+| order and series in one loop, skipped where times rise; hashing in a loop of its own, also for a follower's own rows | checking a live span 9.9 | 8.5 |
+| a long block that gains no row keeps its coded values | | most of the second level's gain |
+
+Values are reused only from blocks of 4,096 rows and bytes, so the first level still joins a 50 Hz series' minutes. Reusing those too would leave nearly three times
+the blocks for every later query. The reuse rests on the merger holding all of the block's rows. A merge that leaves out single rows broke that: a block that lost one row and gained
+another kept its old values, and failed verification. Such merges now reuse nothing.
+
+Tried and left:
+
+- `-march=x86-64-v3` gave nothing, a third time, and `v4` 3 to 8%.
+- Prefetching the pieces of a seal's round, and rounds of other sizes, moved the sort by a tenth at most.
+- zstd compresses noise 40% faster without its search for matches, at the same size, but only through a parameter that a shared library must not be given.
+- A fixed Huffman code of our own would save perhaps a tenth more. It would be a second entropy coder to keep for ever.
+
+Both fuzzers ran for five minutes on the new code under ASan and UBSan: 467,000 forged spans and 3,500 scripts, with no failure.

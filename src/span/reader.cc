@@ -97,7 +97,10 @@ Status SpanReader::decode(const BlockInfo& block, Columns columns, Rows& rows) {
   if (!columns.positions) return ok();
   WEIR_ASSIGN(const codec::TickTable* table, tick_table());
   for (Position& position : rows.position) position = table->ticks()[position.value].position;
-  rows.position.resize(rows.size(), span().header().last.position);
+  if (rows.position.empty()) {
+    rows.position.resize(rows.size());
+    std::ranges::fill(rows.position, Position(span().header().last.position));
+  }
   return ok();
 }
 

@@ -16,7 +16,9 @@ constexpr size_t kPieceRows = 32;
 constexpr size_t kLongRows = 256;
 
 // Wide runs are shifted until their mean width is this, where the direct tokens resolve it well.
-constexpr unsigned kShiftedWidth = 4;
+constexpr uint64_t kShiftedWidth = 3;
+// A piece's mean is known less well, so its tokens must resolve more.
+constexpr uint64_t kPieceShiftedWidth = 4;
 
 void put_spikes(ResidualStreams<NumberWriter>& out, std::span<const uint64_t> residuals) {
   Scratch places;
@@ -93,14 +95,14 @@ void for_each_piece(size_t count, const Visit& visit) {
   }
 }
 
-uint64_t shape_of(std::span<const uint64_t> residuals, Spread spread) {
+uint64_t shape_of(std::span<const uint64_t> residuals, Spread spread, uint64_t shifted_width) {
   const auto [count, nonzero, widths, products] = spread;
   if (nonzero == 0 && all_bits_of(residuals) == 0) return kAllZero;
   if (2 * nonzero < count) return kMostlyZero;
   if (widths < 2 * count) return kNarrow;
   // A shift would make each zero pay for bits that it does not have.
   if (8 * nonzero < 7 * count) return kWide;
-  return kWide + std::max<uint64_t>(widths / count + 1, kShiftedWidth) - kShiftedWidth;
+  return kWide + std::max(widths / count + 1, shifted_width) - shifted_width;
 }
 
 void put_piece(ResidualStreams<NumberWriter>& out, uint64_t shape,
@@ -143,14 +145,15 @@ void put_residuals(ResidualStreams<NumberWriter>& out, std::span<const uint64_t>
   const Spread spread = spread_of(residuals);
   uint64_t shape = 0;
   if (residuals.size() < kLongRows || !spread.wanders()) {
-    shape = shape_of(residuals, spread);
+    shape = shape_of(residuals, spread, kShiftedWidth);
     out.shapes.put(shape);
     return put_piece(out, shape, residuals);
   }
   out.shapes.put(kInPieces);
   for_each_piece(residuals.size(), [&](size_t begin, size_t count) {
     const auto piece = residuals.subspan(begin, count);
-    const uint64_t before = std::exchange(shape, shape_of(piece, spread_of(piece)));
+    const uint64_t before =
+        std::exchange(shape, shape_of(piece, spread_of(piece), kPieceShiftedWidth));
     out.shapes.put(difference(before, shape));
     put_piece(out, shape, piece);
   });
