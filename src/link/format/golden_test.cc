@@ -6,6 +6,7 @@
 #include "link/format/reed_solomon.h"
 #include "link/format/resend_code.h"
 #include "link/send/cursors.h"
+#include "link/test_key.h"
 #include "span/reader.h"
 
 namespace weir {
@@ -36,6 +37,25 @@ TEST(Golden, DiodeFileOfVersion1Opens) {
   const ParityShard parity{unpacked.packets[2].label.terms.at(0).shard, *unpacked.packets[2].bytes};
   rebuild_stripe(stripe, label.data_shards, {0}, {&parity, 1});
   EXPECT_EQ(checksum(stripe.substr(0, label.size_bytes)), label.fingerprint);
+}
+
+// A parity shard of one span, and its XOR with the first shard of another.
+TEST(Golden, DiodeFileOfVersion2Opens) {
+  const std::string file = golden("diode-file-2.weir");
+  const FileHead head = read_head(file, {{"s01", {test_key("s01").public_key()}}});
+  ASSERT_FALSE(head.rejection) << head.detail;
+  EXPECT_EQ(head.manifest.counter, 42);
+  EXPECT_EQ(head.manifest.budget.steps, (std::vector<CatchUpStep>{{7min, 30s}}));
+  EXPECT_EQ(head.manifest.outbox, (OutboxFacts{12345, 30s}));
+
+  const Unpacked unpacked = unpack(head, file, [](const PacketLabel&) { return true; });
+  ASSERT_EQ(unpacked.packets.size(), 2);
+  const SpanLabel& label = unpacked.packets[1].label.terms.at(0).span;
+  const std::string span = golden("span-2-sealed.bin");
+  EXPECT_EQ(label.fingerprint, Span::open(share(span)).value()->fingerprint());
+  std::string sum = *unpacked.packets[1].bytes;
+  xor_into(sum, *unpacked.packets[0].bytes);
+  EXPECT_EQ(sum.substr(0, label.shard_bytes), span.substr(0, label.shard_bytes));
 }
 
 TEST(Golden, NoteOfVersion1Opens) {
