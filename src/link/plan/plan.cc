@@ -217,4 +217,11 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const S
   return steps;
 }
 
+Duration usual_catch_up(const KeptBudget& kept, Duration outage) {
+  if (kept.steps.empty()) return kept.catch_up;
+  // One turn brings all that the plant still sends, however long the outage was.
+  const Duration stated = kept.catch_up_after(std::min(outage, kept.steps.back().outage));
+  return std::min(stated, scaled(kept.catch_up, kTurnShare));
+}
+
 }  // namespace weir

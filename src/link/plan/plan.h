@@ -117,4 +117,7 @@ SealedPace wavering(const Plan& plan, SealedPace pace, Duration log_time);
 std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const SealedPace& pace,
                                         const std::function<Duration(double)>& age_of_youngest);
 
+// What an office should expect after `outage`: the stated time, less its reserve for bad luck.
+Duration usual_catch_up(const KeptBudget& kept, Duration outage);
+
 }  // namespace weir

@@ -59,7 +59,12 @@ std::optional<Duration> CatchUpMeter::office_time_left(Duration link_time) {
 
 std::optional<Duration> CatchUpMeter::extrapolated() const {
   const Reading& newest = readings_.back();
-  const Reading& peak = *std::ranges::max_element(readings_, {}, &Reading::missing);
+  // From when it began to fall, not from the start of the wait before that.
+  const Duration most = std::ranges::max(readings_, {}, &Reading::missing).missing;
+  const auto near_most = [&](const Reading& reading) {
+    return reading.missing >= most - most / 200;
+  };
+  const Reading& peak = *std::find_if(readings_.rbegin(), readings_.rend(), near_most);
   const Duration gained = peak.missing - newest.missing;
   if (gained <= 0s) return std::nullopt;
   return bounded(to_seconds(newest.now - peak.now) * to_seconds(newest.missing) /

@@ -34,7 +34,8 @@ TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {
   CatchUpMeter meter;
   meter.observe({.now = 0s, .missing = 100min});
   EXPECT_EQ(meter.estimate(std::nullopt).left, std::nullopt);
-  meter.observe({.now = 10s, .missing = 80min});
+  meter.observe({.now = 15s, .missing = 100min});
+  meter.observe({.now = 25s, .missing = 80min});
   EXPECT_EQ(meter.estimate(std::nullopt).left, 40s);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "link/format/resend_code.h"
+#include "link/plan/plan.h"
 #include "office/replica/link_alarms.h"
 
 namespace weir::office {
@@ -118,7 +119,7 @@ std::vector<Gap> Diagnosis::gaps_of(const Facts& facts) const {
 
 void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool silent) {
   // While the office itself has work to do, a gap says nothing about the link.
-  const bool excused = silent || facts.queued_bytes > 0 || facts.awaits_peers;
+  const bool excused = silent || facts.queued_bytes > 0 || facts.awaits_peers();
   const Duration passed = excused ? 0s : std::min<Duration>(facts.now - last_seen_, 1s);
   last_seen_ = facts.now;
   if (gaps.empty()) {
@@ -146,7 +147,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
 std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
                                                 const Facts& facts) const {
   const std::optional<Manifest>& manifest = facts.hearing.newest();
-  if (gaps.empty() || !manifest || facts.awaits_peers) return std::nullopt;
+  if (gaps.empty() || !manifest || facts.awaits_peers()) return std::nullopt;
   // One turn of the carousel may fail, and that is within the budget.
   const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
   const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
@@ -186,7 +187,7 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {
     return std::nullopt;
   }
-  return manifest.budget.catch_up_after(*progress_.outage);
+  return usual_catch_up(manifest.budget, *progress_.outage);
 }
 
 CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bool moving) {
@@ -196,6 +197,11 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
     return {.missing = missing};
   }
   progress_.meter.observe({facts.now, missing, facts.taken_bytes, facts.queued_bytes});
+  if (facts.copies_later) {
+    CatchUp copying = progress_.meter.estimate(std::nullopt);
+    copying.office_is_slower = true;
+    return copying;
+  }
   return progress_.meter.estimate(link_time(gaps.front(), *facts.hearing.newest()));
 }
 

@@ -18,7 +18,10 @@ class Diagnosis {
     Duration now{};
     uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
     uint64_t taken_bytes = 0;   // running total of the sealed packets that it has worked through
-    bool awaits_peers = false;  // one has what it lacks first, or it will copy from them later
+    bool peer_is_ahead = false;
+    bool copies_later = false;  // it takes no sealed packets (third_copy.h)
+
+    bool awaits_peers() const { return peer_is_ahead || copies_later; }
   };
 
   Diagnosis(Duration silence, Duration now)

@@ -56,7 +56,8 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
           .now = now(),
           .queued_bytes = node_.roster.queued_bytes(source, self()),
           .taken_bytes = installer_.receiver().taken_bytes(),
-          .awaits_peers = third_copy_.copies_later() || std::ranges::any_of(peers(), is_ahead)};
+          .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
+          .copies_later = third_copy_.copies_later()};
 }
 
 ReplicaReport Replica::report() const {

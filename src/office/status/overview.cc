@@ -64,13 +64,13 @@ const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, s
 const ReplicaReport& deciding_of(std::vector<const ReplicaReport*> reports, size_t majority) {
   const ReplicaReport& best = best_of(reports, majority);
   std::erase_if(reports, [](const ReplicaReport* report) {
-    return report->state != ReplicaState::open || report->copies_later ||
-           report->chain.state > ChainState::repairing;
+    return report->state != ReplicaState::open || report->chain.state > ChainState::repairing;
   });
   if (best.chain.state > ChainState::repairing || reports.size() < majority) return best;
   std::ranges::sort(reports, {}, [](const ReplicaReport* report) {
     const std::optional<CatchUp>& catch_up = report->chain.catch_up;
-    return catch_up ? catch_up->left.value_or(Duration::max()) : Duration::min();
+    return std::pair(catch_up ? catch_up->left.value_or(Duration::max()) : Duration::min(),
+                     report->copies_later);
   });
   const ReplicaReport& last = *reports[majority - 1];
   return last.chain.catch_up.value_or(CatchUp{}).missing >= kLastingGap ? last : best;
