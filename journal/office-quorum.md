@@ -30,7 +30,20 @@ Two things would have reopened the hole, and each has a test in `roll_call_test.
 
 ## The cost of asking
 
-COST
+A voter now asks one peer, and any other node two. Statements that overlap share their questions, and all calls share one timer.
+`bench/small_query.py` sends 200 queries a second, one at a time, so it shows no sharing. Three alternating runs on a busy machine:
+
+| For each query, over all nodes | Context switches | CPU ms |
+|---|---|---|
+| Before this change | 29.7, 30.0, 31.4 | 2.47, 2.34, 2.20 |
+| After it | 28.6, 26.2, 28.3 | 2.49, 2.73, 2.25 |
+| With no roll call at all | 19.3, 18.0, 19.3 | 2.11, 1.93, 1.77 |
+| Later, once messages no longer wake an idle loop | 18.9, 19.6, 18.2 | 1.69, 1.57, 2.10 |
+| The same, starting the roll call on the client's thread (dropped) | 19.2, 19.6, 18.0 | 1.81, 1.68, 1.82 |
+| The same, with no roll call at all | 12.5, 12.9, 11.5 | 1.57, 1.47, 1.59 |
+
+So this change by itself saves one to four switches, and no CPU time that shows above the noise. I had expected more from the
+timers. With the cheaper messages the roll call costs 6.5 switches instead of 11, and 0.1 to 0.5 ms.
 
 A lease would remove the rest: a node that heard a quorum 200 ms ago need not ask. It was not built, because it is wrong
 on a virtual machine that is suspended with its clocks. Such a node wakes with a valid lease and a waiting request.
@@ -53,6 +66,12 @@ for 1.5 s and hope. Now the grown office has a new certificate authority, so cli
 
 The first version dropped the lone node's log at the growth while a committed command was not yet in its copy of the directory. The end-to-end test
 lost a source that way. Every command is now answered only once the copies have it.
+
+## Plants
+
+A write with a revoked token was saved if it waited on a cut-off node that then returned. A node that has not heard the leader for 3 s now first
+saves an empty entry, which brings it up to date, and checks the token again. SQL did so already. Doing it for every request would cost a log entry each, so the
+revocation instead waits out those 3 s before it returns.
 
 ## Left open
 
