@@ -30,7 +30,7 @@ def cpu_seconds(node: Node) -> float:
 def make_site(folder: Path, options: argparse.Namespace) -> list[Node]:
     blocks = range(0, options.nodes, HOSTS_PER_BLOCK)
     hosts = [free_hosts(min(HOSTS_PER_BLOCK, options.nodes - first)) for first in blocks]
-    command = [BINARY, "init", "office", "--dir", folder / "site"]
+    command: list[str | Path] = [BINARY, "init", "office", "--dir", folder / "site"]
     command += ["--data", folder / "data", "--hosts", ",".join(hosts)]
     for chain in range(options.chains):
         command += ["--source", f"s{chain:03}={secrets.token_hex(32)}"]
