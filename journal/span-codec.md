@@ -227,7 +227,7 @@ Old and new on one core at the same time, three runs, in ns a sample. The machin
 | version 2 | 58, 50, 75 | 32, 27, 41 | 24, 21, 30 | 85, 75, 116 | 16, 14, 20 | 47, 50, 56 | 12, 15, 19 |
 | ratio | 0.80 | 0.84 | 0.81 | 0.86 | 0.80 | 0.83 | 0.89 |
 
-Run one after the other, the plant's sum was 1.08, 0.83 and 0.75 of version 1's. The second level of compaction (`--rate 15000 --seals 24`) fell from 52, 59 and 61 to 27, 56 and 28.
+Run one after the other, the plant's sum was 1.07, 0.80 and 0.72 of version 1's. The second level of compaction (`--rate 15000 --seals 24`) fell from 52, 59 and 61 to 27, 56 and 28.
 That is a sixth less in all, and not the half that was hoped for. The changes were not timed one at a time; these are their functions' shares of a profile before and after:
 
 | Change | Before | After |
