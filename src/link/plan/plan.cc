@@ -15,6 +15,9 @@ constexpr double kFourEchoesLossMax = 0.005;
 
 // Of the catch-up time. The rest is for installing, for a failover and for a storm.
 constexpr double kTurnShare = 0.795;
+// With little loss, the last stripes are whole before their parity has come. Measured: 0.92 to
+// 0.95.
+constexpr double kUsualShareOfTurn = 0.94;
 // A young plant turns sooner, as if it had a full window of such data, but only down to this.
 constexpr Duration kYoungTurn = 30s;
 // A still smaller carousel would gain less than the wait for unsealed data.
@@ -221,7 +224,7 @@ Duration usual_catch_up(const KeptBudget& kept, Duration outage) {
   if (kept.steps.empty()) return kept.catch_up;
   // One turn brings all that the plant still sends, however long the outage was.
   const Duration stated = kept.catch_up_after(std::min(outage, kept.steps.back().outage));
-  return std::min(stated, scaled(kept.catch_up, kTurnShare));
+  return std::min(stated, scaled(kept.catch_up, kTurnShare * kUsualShareOfTurn));
 }
 
 }  // namespace weir

@@ -39,7 +39,6 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> link_time) {
 }
 
 std::optional<Duration> CatchUpMeter::office_time_left(Duration link_time) {
-  const Reading& oldest = readings_.front();
   const Reading& newest = readings_.back();
   const auto taken = static_cast<double>(newest.taken_bytes - first_.taken_bytes);
   const auto queued = static_cast<double>(newest.queued_bytes);
@@ -49,9 +48,11 @@ std::optional<Duration> CatchUpMeter::office_time_left(Duration link_time) {
     needed_bytes_ =
         at_first + (taken + queued - at_first) * to_seconds(link_time) / to_seconds(elapsed());
   }
-  if (newest.queued_bytes == 0 || newest.taken_bytes <= oldest.taken_bytes) {
-    return std::nullopt;
-  }
+  if (newest.queued_bytes == 0) return std::nullopt;
+  // Until packets queued, the rate was the link's.
+  const Reading& oldest =
+      *std::ranges::find_if(readings_, [](const Reading& one) { return one.queued_bytes > 0; });
+  if (newest.taken_bytes <= oldest.taken_bytes) return std::nullopt;
   const double bytes_per_s = static_cast<double>(newest.taken_bytes - oldest.taken_bytes) /
                              to_seconds(newest.now - oldest.now);
   return bounded((needed_bytes_ > taken ? needed_bytes_ - taken : queued) / bytes_per_s);
