@@ -6,7 +6,7 @@ Weir's promises break, if they do, when several rare things meet: a disk is rest
 leader is cut off, while the diode drops a burst. Real processes try a few such meetings a minute,
 and cannot repeat one. All logic was therefore written against `Environment`, and two seeded
 simulations run it: the replicated log alone (about 16 ms a seed) and the whole system (about 110 ms).
-`docs/simulator.md` says what they do.
+`docs/internals/simulator.md` says what they do.
 
 ## Choices
 

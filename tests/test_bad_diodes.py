@@ -25,7 +25,7 @@ def capture(plant):
 
 
 def signed_size(file):
-    """The offsets are those of docs/formats/diode-file.md."""
+    """The offsets are those of docs/internals/formats/diode-file.md."""
     manifest_at = 16 + file[10]
     return manifest_at + 4 + struct.unpack_from("<I", file, manifest_at)[0]
 

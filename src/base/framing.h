@@ -1,4 +1,4 @@
-// The frame around a small record that is a file of its own (docs/formats/wire.md).
+// The frame around a small record that is a file of its own (docs/internals/formats/wire.md).
 #pragma once
 
 #include <concepts>

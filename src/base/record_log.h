@@ -1,4 +1,4 @@
-// An append-only log of numbered, checksummed records in segment files (docs/formats/log.md).
+// An append-only log of numbered, checksummed records in files (docs/internals/formats/log.md).
 //
 // Every call blocks on the disk, and none is thread-safe: keep a log on one lane. After any failed
 // change the log refuses further ones; `open` it again, which recovers all that was synced.

@@ -1,4 +1,4 @@
-// Turns plain structs into bytes and back, field by field in declared order (docs/formats/wire.md).
+// Turns plain structs into bytes and back, field by field (docs/internals/formats/wire.md).
 // Reordering the fields of a stored or shipped struct therefore changes its format.
 //
 // Supported: integers, enums, bool, double, Duration, std::string, SharedBytes (never null),

@@ -1,4 +1,4 @@
-// The entries of the replicated log, as stored and sent (docs/formats/log.md).
+// The entries of the replicated log, as stored and sent (docs/internals/formats/log.md).
 #pragma once
 
 #include <utility>

@@ -1,5 +1,5 @@
-// One node's part in a replicated log (docs/consensus.md). Everything here runs on the loop, and no
-// callback runs inside the call that caused it, so callbacks may call back in.
+// One node's part in a replicated log (docs/internals/consensus.md). Everything here runs on the
+// loop, and no callback runs inside the call that caused it, so callbacks may call back in.
 #pragma once
 
 #include <memory>

@@ -6,7 +6,7 @@
 
 namespace weir::raft {
 
-// A node's term and log on disk (docs/formats/log.md). Blocks, so keep it on one lane.
+// A node's term and log on disk (docs/internals/formats/log.md). Blocks, so keep it on one lane.
 class Storage {
  public:
   struct Opened {

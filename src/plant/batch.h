@@ -1,4 +1,4 @@
-// The samples of one write request, as they travel in the log (docs/formats/plant-log.md).
+// One write request's samples, as they travel in the log (docs/internals/formats/plant-log.md).
 #pragma once
 
 #include <absl/container/flat_hash_map.h>

@@ -1,4 +1,4 @@
-// What a plant puts in its replicated log (docs/formats/plant-log.md).
+// What a plant puts in its replicated log (docs/internals/formats/plant-log.md).
 #pragma once
 
 #include <optional>

@@ -1,7 +1,7 @@
 // The little that a plant replicates besides its history: the sender's cursors, tokens and the
 // addresses of replaced nodes. Spans do not carry it, so it has a file of its own to outlive the
-// log's trimming (docs/formats/plant-log.md), and nodes that skip entries learn it from their
-// peers.
+// log's trimming (docs/internals/formats/plant-log.md), and nodes that skip entries learn it from
+// their peers.
 #pragma once
 
 #include <map>

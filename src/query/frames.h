@@ -1,5 +1,5 @@
 // Framed messages on a socket: between a node and its SQL workers, and between those and the
-// replicas (docs/formats/scan.md).
+// replicas (docs/internals/formats/scan.md).
 #pragma once
 
 #include <string>

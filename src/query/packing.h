@@ -1,5 +1,5 @@
 // A light coding of a page's columns, cheaper than sending the bytes that it saves: steps between
-// neighbours, in as many whole bytes as they need (docs/formats/scan.md).
+// neighbours, in as many whole bytes as they need (docs/internals/formats/scan.md).
 #pragma once
 
 #include <span>

@@ -32,7 +32,8 @@ TEST(Page, CarriesTheWantedCellsAndRefusesAnyPrefix) {
                   .texts = {"x"}};
   std::string bytes;
   encode_page(page, 0b10, bytes);
-  // The example of docs/formats/scan.md, which nodes of other releases must go on reading.
+  // The example of docs/internals/formats/scan.md, which nodes of other releases must go on
+  // reading.
   EXPECT_EQ(to_hex(bytes), "0201080000010114000108f6030001000000010178");
   Page copy;
   ASSERT_EQ(decode_page(bytes, 0b10, copy), ok());

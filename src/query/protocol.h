@@ -1,4 +1,4 @@
-// What a SQL worker asks of a replica's scan service (docs/formats/scan.md).
+// What a SQL worker asks of a replica's scan service (docs/internals/formats/scan.md).
 #pragma once
 
 #include <variant>

@@ -1,4 +1,4 @@
-// The whole of Weir in one thread, from one seed (docs/simulator.md).
+// The whole of Weir in one thread, from one seed (docs/internals/simulator.md).
 #pragma once
 
 #include "sim/run.h"

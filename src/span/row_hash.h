@@ -1,4 +1,4 @@
-// The rows' parts of a span's row checksum (docs/formats/span.md).
+// The rows' parts of a span's row checksum (docs/internals/formats/span.md).
 #pragma once
 
 #include "span/block.h"

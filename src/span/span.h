@@ -1,5 +1,5 @@
-// The one thing that is stored and shipped (docs/formats/span.md). See encode.h and merge.h for
-// making one, and reader.h for its rows.
+// The one thing that is stored and shipped (docs/internals/formats/span.md). See encode.h and
+// merge.h for making one, and reader.h for its rows.
 #pragma once
 
 #include <memory>

@@ -1,5 +1,5 @@
-// The one kind of file that crosses the diode (docs/formats/diode-file.md): a signed head, then
-// packets. Everything here is a pure function, safe on any thread and with any bytes.
+// The one kind of file that crosses the diode (docs/internals/formats/diode-file.md): a signed
+// head, then packets. Everything here is a pure function, safe on any thread and with any bytes.
 //
 //     FileHead head = read_head(bytes, keyring);       // or only the file's first bytes
 //     if (head.rejection) return count(*head.rejection);

@@ -1,6 +1,6 @@
 // A sealed span whose shards are still coming, in a file that will be the span itself: each data
-// shard is written once, in its place (docs/formats/office.md). Blocks, and belongs to one lane.
-// It keeps no file open, since a node may have thousands.
+// shard is written once, in its place (docs/internals/formats/office.md). Blocks, and belongs to
+// one lane. It keeps no file open, since a node may have thousands.
 #pragma once
 
 #include <bitset>

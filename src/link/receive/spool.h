@@ -1,5 +1,5 @@
-// Records that wait on a disk and leave in any order (docs/formats/office.md). Nothing is synced:
-// they outlast a restart, and a power cut may lose some. Blocks, and belongs to one lane.
+// Records that wait on a disk and leave in any order (docs/internals/formats/office.md). Nothing is
+// synced: they outlast a restart, and a power cut may lose some. Blocks, and belongs to one lane.
 #pragma once
 
 #include <map>

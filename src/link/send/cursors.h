@@ -1,5 +1,5 @@
-// What a sender notes in the log, so that any node can go on (docs/formats/diode-file.md). A stale
-// note costs only duplicates.
+// What a sender notes in the log, so that any node can go on
+// (docs/internals/formats/diode-file.md). A stale note costs only duplicates.
 #pragma once
 
 #include <string>

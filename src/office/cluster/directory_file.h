@@ -1,4 +1,4 @@
-// The directory on disk, in a node's data folder or in a backup (docs/formats/office.md).
+// The directory on disk, in a node's data folder or in a backup (docs/internals/formats/office.md).
 #pragma once
 
 #include "base/file_system.h"

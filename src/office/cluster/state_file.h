@@ -1,4 +1,4 @@
-// Small records that an office node keeps, one to a file (docs/formats/office.md).
+// Small records that an office node keeps, one to a file (docs/internals/formats/office.md).
 #pragma once
 
 #include <optional>

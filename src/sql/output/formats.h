@@ -19,7 +19,7 @@ class ResultFormat {
 };
 
 std::unique_ptr<ResultFormat> json_format();
-// The frames in which a worker answers (docs/formats/scan.md).
+// The frames in which a worker answers (docs/internals/formats/scan.md).
 std::unique_ptr<ResultFormat> batches_format();
 // RFC 4180. A text that a spreadsheet would run as a formula gets an apostrophe before it.
 std::unique_ptr<ResultFormat> csv_format();

@@ -1,4 +1,4 @@
-// The store's two small files (docs/formats/store.md).
+// The store's two small files (docs/internals/formats/store.md).
 #pragma once
 
 #include "store/disk/stored.h"

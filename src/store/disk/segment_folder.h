@@ -1,5 +1,5 @@
-// The folder of one era (docs/formats/store.md). Every call blocks on the disk; any thread may
-// call.
+// The folder of one era (docs/internals/formats/store.md). Every call blocks on the disk; any
+// thread may call.
 #pragma once
 
 #include <absl/functional/function_ref.h>
