@@ -1,9 +1,10 @@
 #!/usr/bin/python3
-"""What a sample costs: one substation and the office, under TLS, with full carousels and no queries.
+"""What a sample costs at one substation and the office: TLS, full carousels and no queries.
 
 The budget has the default's ratio of outage to catch-up, and the plant starts on a history that
 fills it. The last line has CPU-ns a sample, each site's nodes summed. Fails unless the office ends
-with exactly what was acknowledged. WEIR_BINARY names another build. Takes about 90 s and 3 GB of disk.
+with exactly what was acknowledged. WEIR_BINARY names another build.
+Takes about 90 s and 3 GB of disk.
 """
 
 import argparse

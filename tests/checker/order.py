@@ -1,9 +1,9 @@
 """Whether one order of a source's write requests explains every read of it.
 
 The reads must nest, so they cut the order into stretches. Within a stretch, the order is found
-backward: a request can be the last if no other began after it had its place, and it owns each of its
-cells that no later request wrote. Taking such a request never rules out another, so no search is
-needed, and the verdict is exact.
+backward: a request can be the last if no other began after it had its place, and it owns each of
+its cells that no later request wrote. Taking such a request never rules out another, so no search
+is needed, and the verdict is exact.
 """
 
 import math
