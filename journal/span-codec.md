@@ -249,4 +249,4 @@ Tried and left:
 - zstd compresses noise 40% faster without its search for matches, at the same size, but only through a parameter that a shared library must not be given.
 - A fixed Huffman code of our own would save perhaps a tenth more. It would be a second entropy coder to keep for ever.
 
-Both fuzzers ran for five minutes on the new code under ASan and UBSan: 467,000 forged spans and 3,500 scripts, with no failure.
+Both fuzzers ran for nine minutes under ASan and UBSan: 884,000 forged spans and 6,300 scripts, with no failure.
