@@ -71,8 +71,8 @@ class Verifier {
     WEIR_TRY(fs_.remove(scratch_));
     WEIR_TRY(fs_.make_folder(scratch_));
     for (const std::string& name : *names) {
-      WEIR_ASSIGN(const auto from, fs_.open(folder + "/" + name, OpenMode::read));
-      WEIR_ASSIGN(const auto to, fs_.open(scratch_ + "/" + name, OpenMode::replace));
+      WEIR_ASSIGN(const auto from, fs_.open(fmt::format("{}/{}", folder, name), OpenMode::read));
+      WEIR_ASSIGN(const auto to, fs_.open(fmt::format("{}/{}", scratch_, name), OpenMode::replace));
       WEIR_TRY(copy_bytes(*from, *to));
     }
     WEIR_ASSIGN(const std::vector<SpanPtr> spans, Journal(fs_, scratch_).recover(Position{}));
