@@ -26,6 +26,7 @@ def test_the_promises_hold_through_a_short_storm(tmp_path):
     run = tmp_path / "run"
     options = "--seed 1 --seconds 40 --longest 3 --rate 3000 --writers 4 --readers 2".split()
     options += "--patience 120 --set budget.outage=120s --set budget.catch_up=5s".split()
+    options += "--history 20s --also catch-ups one-landing tokens".split()
     subprocess.run([*CHECKER, "record", run, *options], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
@@ -34,7 +35,7 @@ def test_the_promises_hold_while_operators_work_in_a_storm(tmp_path):
     run = tmp_path / "run"
     options = "--seed 2 --seconds 15 --longest 2 --rate 3000 --writers 2 --readers 1".split()
     options += "--patience 120 --set budget.outage=5s --set budget.catch_up=2s".split()
-    options += "--also moves outage restore postgresql rot folders".split()
+    options += "--also moves outage restore postgresql rot folders retention".split()
     subprocess.run([*CHECKER, "record", run, *options], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
 
@@ -77,8 +78,12 @@ def test_a_client_sends_nothing_on_a_connection_that_its_node_has_closed():
 
 @pytest.mark.parametrize(
     "pid, noted",
-    [(os.getpid(), ["closed", "refused"]), (None, ["closed"])],
-    ids=["left running", "retired"],
+    [
+        (os.getpid(), ["closed", "refused"]),
+        (os.getppid(), ["killed", "refused"]),
+        (None, ["killed"]),
+    ],
+    ids=["left running", "restarted", "retired"],
 )
 def test_a_node_that_shuts_a_client_out_is_noted_though_another_answers(pid, noted):
     with forgetful_node() as (staying, serve_staying):
@@ -86,6 +91,7 @@ def test_a_node_that_shuts_a_client_out_is_noted_though_another_answers(pid, not
             turns = iter([leaving, leaving, staying])
             chance = types.SimpleNamespace(choice=lambda _: next(turns))
             roamer = Roamer([leaving, staying], chance)
+            leaving.pid = os.getpid()
             serve_leaving(roamer)
         leaving.pid = pid
         second = serve_staying(roamer)
@@ -144,7 +150,7 @@ B1 = write("2", 1, ["x", "y"], 1, 2)
 A2 = write("1", 2, ["x"], 3, 4)
 UNKNOWN = write("3", 1, ["z"], 3, 4, status=None)
 B2 = write("2", 2, ["x"], 5, 6)
-A3 = write("1", 3, ["y"], 41, 42) | shut_out("closed", 3, 41)
+A3 = write("1", 3, ["y"], 41, 42) | shut_out("killed", 3, 41)
 ORDER = [A1, B1, A2, B2, UNKNOWN, A3]
 
 
@@ -162,6 +168,8 @@ def sound_history():
         "settled": dict(kind="mark", name="settled", at=40),
         "stopped": dict(kind="mark", name="stopped", at=70),
         "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain], alarms=[]),
+        "drops": dict(kind="drops", node="office", start=9, end=9.1, bytes=0),
+        "built": dict(kind="history", source="s01", acknowledged=[[5, 7]], found=[[[], [[5, 7]]]]),
         "clock": dict(kind="clock", source="s01", node="plant1", ahead_s=100),
         "load": dict(kind="load", source="s01", acknowledged=series, found=[[["o1"], series]]),
     }
@@ -205,6 +213,8 @@ DOCTORED = {
     "lag in calm": ("late", "late", read("office", 60, 30, ORDER[:5]) | {"lag_s": 18}),
     "a write blocked by the link": ("blocked", "fault", {"where": "s01 link"}),
     "a connection closed in calm": ("blocked", "write 5", shut_out("closed", 30, 41)),
+    "a connection closed just after a fault": ("blocked", "write 5", shut_out("closed", 4.9, 5.1)),
+    "a node killed with no fault": ("blocked", "write 5", shut_out("killed", 30, 41)),
     "a connection closed before a fault": ("blocked", "write 5", shut_out("closed", 0.1, 0.2)),
     "a connection refused in calm": ("blocked", "write 5", shut_out("refused", 40, 41)),
     "a write that fails after a restart": ("blocked", "write 5", {"status": None}),
@@ -218,6 +228,9 @@ DOCTORED = {
     "no lag at the end": ("invisible", "final", {"lag_s": None}),
     "a chain left out": ("invisible", "status", {"chains": []}),
     "one wrong bit": ("load", "load", {"found": [[["o1"], [["volts", "value", "float", 5, 76]]]]}),
+    "a built history cut short": ("load", "built", {"found": [[["o1"], [[4, 6]]]]}),
+    "bytes dropped": ("dropped", "drops", {"bytes": 1}),
+    "an alarm of dropped packets": ("dropped", "status", {"alarms": ["packets_dropped"]}),
     "complete too soon": ("incomplete", "early", {"complete_through": 104.02}),
     "a span that a follower rejects": ("harm", "status", {"alarms": ["replicas_differ"]}),
     "another statement's range": ("lookup", "points", {"last": 2}),
@@ -283,6 +296,12 @@ def eventful_history():
         "unenrolled": status(0.5) | {"chains": []},
         "replace": order("replace-node", "node replace o3 o4 --http U", 10),
         "revoke": order("revoke-key", "source revoke-key s01 old", 12),
+        "token": order("", "token revoke eve", 14),
+        "use": dict(
+            kind="use", where="office", token="eve", node="o1", start=14.9, end=16, status=200
+        ),
+        "fill": dict(kind="fault", where="office", what=["fill o1"], start=17, end=18),
+        "drops": sound["drops"] | {"start": 19, "end": 20, "bytes": 1},
         "rot": dict(kind="fault", where="office", what=["rot o1 x.span"], start=10, end=12),
         "mending": status(11) | {"alarms": ["span_damaged"]},
         "outage": dict(kind="outage", source="s01", start=20, end=43, alarm_within_s=12),
@@ -312,6 +331,10 @@ EVENTFUL = {
     "an enrolment forgotten": ("undone", "roster", {"keys": {}}),
     "a command not audited": ("undone", "roster", {"audit": AUDIT[:-1]}),
     "a ruling not audited": ("undone", "roster again", {"audit": AUDIT}),
+    "a revoked token answered": ("revoked", "use", {"start": 15.1}),
+    "a token refused oddly": ("refused", "use", {"status": 500}),
+    "a token that never worked": ("unfinished", "use", {"status": 401}),
+    "bytes dropped for a plant's full disk": ("dropped", "fill", {"where": "s01"}),
     "no roster": ("unfinished", "roster", {"kind": "other"}),
     "an enrolled chain left out": ("invisible", "unenrolled", {"start": 50, "end": 51}),
     "an enrolled chain read as empty": ("backward", "late", read("office", 60, 0, [])),

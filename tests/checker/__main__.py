@@ -15,12 +15,13 @@ from pathlib import Path
 
 sys.path[:1] = [str(Path(__file__).resolve().parents[2] / part) for part in ("tests", "bench")]
 
-from checker import extras  # noqa: E402
+from checker import catch_ups, extras  # noqa: E402
 from checker.faults import ClusterStorm, LinkStorm, Storm  # noqa: E402
 from checker.history import Recorder, read_history  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
-from checker.promises import check, summary  # noqa: E402
+from checker.promises import check  # noqa: E402
 from checker.run import CALM_S, Plan, record_run  # noqa: E402
+from checker.summary import summary  # noqa: E402
 from fleet_site import read_fleet  # noqa: E402
 from harness import Cluster  # noqa: E402
 
@@ -52,6 +53,7 @@ def parse_arguments() -> argparse.Namespace:
             "--also", nargs="+", default=[], choices=known, metavar="NAME", help=described
         )
     record.add_argument("--substations", type=int, default=1)
+    record.add_argument("--history", metavar="5m", help="that each plant has sent in vain before")
     record.add_argument("--fill", action="store_true", help="disks are in memory, and get full")
     record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     for step in (watch, checking):
@@ -61,6 +63,14 @@ def parse_arguments() -> argparse.Namespace:
         parser.error("a backup does not know of later replacements: choose replace or restore")
     if getattr(options, "fill", False) and "outage" in options.also:
         parser.error("with a small budget, a full plant drops history: choose --fill or outage")
+    if options.step == "record":
+        also = set(options.also)
+        if "one-landing" in also and {"moves", "folders"} & also:
+            parser.error("one-landing needs uploads to a node that stays: not moves or folders")
+        if "retention" in also and {"enrol", "catch-ups"} & also:
+            parser.error("a chain with no rows takes any retention: not with enrol or catch-ups")
+        if options.history and (options.fill or "catch-ups" not in also):
+            parser.error("--history needs --also catch-ups, and real disks")
     return options
 
 
@@ -92,6 +102,10 @@ def record(options: argparse.Namespace) -> None:
     machines.add_spares(to_office="moves" in options.also, to_plants="replace" in options.also)
     if "folders" in options.also:
         machines.use_folders()
+    if "one-landing" in options.also:
+        machines.use_one_landing_node()
+    if options.history:
+        catch_ups.build_histories(machines.cluster, options.history, options.rate)
     if options.fill and isolated:
         machines.use_volumes()
     with contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder, machines:
@@ -105,7 +119,8 @@ def record(options: argparse.Namespace) -> None:
             run(cluster, storms, options, recorder)
         finally:
             for node in cluster.crashed():
-                recorder.add("crash", node=repr(node), log=node.log_tail())
+                log = f"{node.log_tail()}\nexit code {node.exit_code()}"
+                recorder.add("crash", node=repr(node), log=log)
     if not machines.volumes:
         shutil.rmtree(options.dir / "data")
     for copy in list(options.dir.glob("**/*-disk")):

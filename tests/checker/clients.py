@@ -14,6 +14,7 @@ from harness import Node, Response, Substation
 HOT_KEYS, HOT_TIMES = 3, 2
 TIMEOUT_S = 6
 SHUN_S = 1
+DROPS = ("weir_office_overflow_bytes_total", "weir_office_dropped_bytes_total")
 
 QUERY = """
 SELECT 'receipt', key, count(*), max(time_ns), sum(int_value), NULL::DOUBLE FROM samples
@@ -33,11 +34,14 @@ class Roamer:
         self._connections = {node: node.connect(timeout_s) for node in nodes}
         self._shunned_until = dict.fromkeys(nodes, 0.0)
         self._seen_open = 0.0
+        self._pids: dict[Node, int | None] = {}  # of the process that each was last asked
+        self._timeout_s = timeout_s
         self._chance = chance
 
     def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
         """Tries until a node lets it connect; a refused connection has carried nothing. Nor is
-        anything sent on one that its node has closed. The event notes both in `shut_out`."""
+        anything sent on one that its node has closed. The event notes both in `shut_out`. The
+        timeout is for connecting and asking together, as a collector's is."""
         shut_out = []
         while True:
             time.sleep(max(min(self._shunned_until.values()) - time.monotonic(), 0))
@@ -46,9 +50,12 @@ class Roamer:
             for peer, connection in self._connections.items():
                 if connection.hung_up():
                     connection.close()
-                    shut_out.append([repr(peer), "closed", self._seen_open, time.monotonic()])
+                    how = "closed" if peer.pid == self._pids[peer] else "killed"
+                    shut_out.append([repr(peer), how, self._seen_open, time.monotonic()])
             response, refused, self._seen_open = None, False, start
             try:
+                self._connections[node].connect_within(self._timeout_s)
+                self._pids[node] = node.pid
                 response = self._connections[node].request(method, path, body)
             except OSError as error:
                 refused = isinstance(error.__cause__, ConnectionRefusedError)
@@ -134,6 +141,7 @@ def read_status(roamer: Roamer, record: Recorder) -> list[Event]:
     event, response = roamer.ask("GET", "/status")
     if response:
         kept = ("source", "state", "lag_s", "lag_unknown", "applied", "gaps", "alarms")
+        kept += ("replica_details",)
         status = response.json()
         if "chains" in status:
             event["chains"] = [{key: chain[key] for key in kept} for chain in status["chains"]]
@@ -141,6 +149,15 @@ def read_status(roamer: Roamer, record: Recorder) -> list[Event]:
         codes = {alarm["code"] for part in parts for alarm in part["alarms"]}
         record.add("status", alarms=sorted(codes), **event)
     return event.get("chains", [])
+
+
+def watch_drops(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
+    roamer = Roamer(nodes, chance)
+    while not stop.wait(0.2):
+        event, response = roamer.ask("GET", "/metrics")
+        if response:
+            lines = [line for line in response.text.splitlines() if line.startswith(DROPS)]
+            record.add("drops", bytes=sum(float(line.split()[-1]) for line in lines), **event)
 
 
 def watch_status(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:

@@ -2,15 +2,19 @@
 
 from functools import partial
 
-from checker import disasters
+from checker import catch_ups, disasters
 from checker.faults import FOLDER_FAULTS, SCRUB_PERIOD_S, ClusterStorm, LinkStorm, Storm
 from checker.history import Recorder
 from checker.operators import Desk, OfficeOperator, PlantOperator
 from checker.run import Plan, Script
+from checker.tokens import Tokens
 from harness import Cluster
 
 ENROL_WITHIN_S = 3  # any later, and a slow carousel must bring the start of its history
+BLIND_MAX_S = 30
 ANYWHERE = {
+    "catch-ups": "all links lose everything at once, again and again, within the budget",
+    "tokens": "tokens are given and revoked, and their holders go on asking each node",
     "moves": "office nodes are drained and added back; by `record` also added and replaced",
     "outage": "s01's link outlasts the budget, which must be small; codes are passed on",
     "postgresql": "each office node is also read over PostgreSQL's protocol",
@@ -22,6 +26,8 @@ ON_ONE_MACHINE = {
     "restore": "in the end s01 is restored from a backup, and gets a new lineage",
     "rot": "bits flip in stored files",
     "folders": "the diode takes files from a folder, and puts them in one",
+    "one-landing": "each diode delivers to one office node, and knows no other",
+    "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
 }
 
 
@@ -46,7 +52,7 @@ def write_script(
     if "enrol" in also:
         script.unenrolled = cluster.substations[-1]
         script.in_storm.append(partial(operator.enrol, script.unenrolled, ENROL_WITHIN_S))
-    if storms.get("office") and {"enrol", "keys", "restore"} & set(also):
+    if storms.get("office") and {"enrol", "keys", "restore", "tokens"} & set(also):
         storms["office"].directory_changes = True
     for desk in desks if {"keys", "replace"} & set(also) else []:
         local = PlantOperator(desk, office, storms[desk.where], plan.chance(f"{desk.where} staff"))
@@ -55,6 +61,15 @@ def write_script(
         )
         script.in_storm.append(local.run)
 
+    if "catch-ups" in also:
+        script.blind = [p for p in cluster.substations if storms[f"{p.name} link"].blows]
+        links = [storms[f"{plant.name} link"] for plant in script.blind]
+        blind = partial(catch_ups.blind_all_links, links, office, BLIND_MAX_S, plan.chance("blind"))
+        script.in_storm.append(blind)
+    for desk in [office, *desks] if "tokens" in also else []:
+        tokens = Tokens(desk)
+        script.in_storm.append(partial(tokens.give_and_revoke, chance=plan.chance(desk.where * 2)))
+        script.clients += [partial(tokens.hold, node) for node in desk.nodes]
     if "outage" in also:
         script.in_storm.append(partial(disasters.outlast_budget, storms["s01 link"], office))
         for desk in desks:
@@ -72,6 +87,8 @@ def write_script(
     for storm in storms.values():
         if isinstance(storm, ClusterStorm) and "rot" in also:
             storm.further_kinds += ["rot", "rot", "damage", "damage"]
+        if isinstance(storm, ClusterStorm) and "retention" in also:
+            storm.further_kinds += ["mistype_all"] * 2
         if isinstance(storm, LinkStorm) and "folders" in also:
             storm.faults += FOLDER_FAULTS
     return script

@@ -18,6 +18,7 @@ Fault = Iterator[str]
 FALLING_BEHIND_S = 2
 SCRUB_PERIOD_S = 5
 MENDING_MAX_S = 120
+OF_MANY_NODES = ("blackout", "amnesia", "mistype_all")
 CLEAN_LINK = dict.fromkeys(("truncate", "corrupt", "duplicate", "reorder", "delay_ms"), 0)
 CLEAN_LINK |= {"drop": 0.002, "burst": 1, "mode": "pass"}
 CLEAN_LINK |= {"rename": False, "slow_write_ms": 0, "scan_s": 0}
@@ -128,7 +129,7 @@ class ClusterStorm(Storm):
         if len(self.nodes) < 3:  # one has been destroyed
             return [self.chance.choice([self.kill, self.pause])(self.chance.choice(self.nodes))]
         kinds = [self.deck.pop()]
-        if kinds[0] not in ("blackout", "amnesia") and self.chance.random() < 0.3:
+        if kinds[0] not in OF_MANY_NODES and self.chance.random() < 0.3:
             kinds.append(self.chance.choice(["kill", "pause", "cut"][: 2 + self.machines.isolated]))
         victims = self.chance.sample(self.nodes, len(self.nodes))
         if self.chance.random() < 0.7:
@@ -279,14 +280,25 @@ class ClusterStorm(Storm):
         self.machines.set_clock(node, offset_s)
         yield f"clock {node} {offset_s:+} s"
 
-    @contextlib.contextmanager
-    def mistype(self, node: Node) -> Fault:
-        """Until its next restart, it has a retention of seconds that no other node shares."""
+    def restart_with_retention(self, node: Node, seconds: int) -> None:
+        """Which it has until its next restart."""
         key = "office.retention" if self.where == "office" else "plant.retention"
         assert node.running(), f"{node} ended by itself"
         node.kill()
-        self.machines.start(node, "--set", f"{key}={self.nodes.index(node) + 1}s")
+        self.machines.start(node, "--set", f"{key}={seconds}s")
+
+    @contextlib.contextmanager
+    def mistype(self, node: Node) -> Fault:
+        """A retention that no other node shares."""
+        self.restart_with_retention(node, self.nodes.index(node) + 2)
         yield f"mistype {node}"
+
+    @contextlib.contextmanager
+    def mistype_all(self, _: Node) -> Fault:
+        """A retention that all nodes share, and that nobody confirms."""
+        for node in self.nodes:
+            self.restart_with_retention(node, 1)
+        yield "mistype_all"
 
     @contextlib.contextmanager
     def full(self, nodes: list[Node]) -> Iterator[None]:

@@ -13,6 +13,9 @@
 | crash  | node, log                                                                          |
 | load   | source, acknowledged (a count and a checksum for each series), found: each         |
 |        | distinct answer, as [nodes, series]                                                |
+| history| as a load, with one count and checksum for all that `weir history` built          |
+| drops  | node, start, end, bytes: that this office node has dropped, by its metrics         |
+| use    | where, token, node, start, end, status: of a query with a token that was given     |
 | clock  | source, node, ahead_s: its wall clock less this record's clock, at most            |
 | order  | where, verb (as audited), words, start, end, tries [[node, exit code, output]]     |
 | roster | node, and what it says in the end: nodes {name: state}, keys and replicas          |
@@ -22,8 +25,9 @@
 |        | "stopped": so have the writers, and later reads are final. "restored", with source:|
 |        | that plant now runs on old disks, and the other two marks come again.              |
 
-A request may have `shut_out`, [[node, "closed" or "refused", since, by]]: what nodes did to the
-client's connections before it was sent, and between which times.
+A request may have `shut_out`, [[node, how, since, by]]: what became of the client's connections
+before it was sent, and between which times. `how` is "refused", "closed", or "killed" if the
+checker has ended the process at the other end.
 
 A session is a writer's run of requests, numbered from 1, each sent after the last one's 204. Any
 other outcome ends the session. A request leaves its number as a receipt, so every read tells

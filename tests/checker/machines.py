@@ -108,6 +108,13 @@ class Machines:
             plant.relay.command += ["--set", f"relay.inbox={outbox}"]
             plant.relay.command += ["--set", f"relay.deliver={landing}"]
 
+    def use_one_landing_node(self) -> None:
+        """Before the start: each diode knows only the first of its office nodes."""
+        for plant in self.cluster.substations:
+            config = tomllib.loads((plant.relay.folder / "weir.toml").read_text())
+            first = config["relay"]["deliver"].split(",")[0]
+            plant.relay.command += ["--set", f"relay.deliver={first}"]
+
     def use_volumes(self) -> None:
         """Before the start: gives each node a disk in memory, which can be filled."""
         for node in self.cluster.nodes():

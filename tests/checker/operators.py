@@ -69,10 +69,11 @@ class Desk:
             keys = dict(verb=verb, words=words, start=start, end=time.monotonic(), tries=tries)
             self.record.add("order", where=self.where, **keys)
 
-    def try_once(self, words: list[str], chance: random.Random, node: Node | None = None) -> None:
+    def try_once(self, words: list[str], chance: random.Random, node: Node | None = None) -> Any:
         with self._recording("", words) as tries:
             tries.append(self._run(words, node or self._any_node(chance)))
         time.sleep(RETRY_S)
+        return tries[0]
 
     def insist(self, verb: str, words: list[str], chance: random.Random, done: str = "") -> None:
         """Repeats a command until it succeeds, or is refused with `done` after an earlier try."""

@@ -1,6 +1,7 @@
 """What an operator was told had been done must have been done, on every node, and audited."""
 
 import collections
+import math
 from collections.abc import Iterator
 
 from checker.history import Event
@@ -30,6 +31,23 @@ def wishes_of(orders: list[Event]) -> tuple[dict[str, str], dict[tuple[str, str]
             case ["source", "enrol" | "add-key" | "revoke-key" as verb, source, key]:
                 keys[source, key] = verb != "revoke-key"
     return states, keys
+
+
+def check_tokens(orders: list[Event], uses: list[Event]) -> Iterator[Violation]:
+    revoked = {
+        (order["where"], order["words"][2]): order["end"]
+        for order in orders
+        if order["words"][:2] == ["token", "revoke"] and order["tries"][-1][1] == 0
+    }
+    for use in uses:
+        evidence = f"{use['token']} got {use['status']} from {use['node']} at {use['start']:.3f}"
+        revoked_at = revoked.get((use["where"], use["token"]), math.inf)
+        if use["status"] not in (200, 401, 503):
+            yield "refused", evidence
+        elif use["status"] == 200 and use["start"] > revoked_at:
+            yield "revoked", f"{evidence}, though it was revoked by {revoked_at:.3f}"
+    if revoked and not any(use["status"] == 200 for use in uses):
+        yield "unfinished", "no token ever worked"
 
 
 def check_orders(orders: list[Event], rosters: list[Event]) -> Iterator[Violation]:

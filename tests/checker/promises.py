@@ -10,7 +10,7 @@ from checker.books import Moments, check_books
 from checker.history import Event
 from checker.order import Violation, Writes, check_alone, check_order, describe
 from checker.order import prefix_of, saved_at, size_of
-from checker.orders import check_orders
+from checker.orders import check_orders, check_tokens
 
 Measure = Callable[[Event], int]
 
@@ -23,7 +23,7 @@ CLOCKS_APART_MAX_S = 0.09  # within one plant
 # A node that raises one of these may have mended the harm, and so hidden a bug from every other
 # rule. The checker gives cause only for `span_damaged`, by the fault `rot`.
 HARM = {"replicas_differ", "seal_mismatch", "span_damaged", "replicas_disagree", "log_diverged"}
-HARM |= {"spans_evicted", "gap_lost"}
+HARM |= {"spans_evicted", "gap_lost", "merge_wrong"}
 
 
 class Record:
@@ -206,7 +206,9 @@ def check_answers(record: Record) -> Iterator[Violation]:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
             for node, how, since, by in event.get("shut_out", []):
-                if not record.disturbed(place, since, by, PLANT_RECOVERY_S):
+                # A node that lives on has no cause to close anything once its fault is over.
+                when = (by, by, 0) if how == "closed" else (since, by, PLANT_RECOVERY_S)
+                if not record.disturbed(place, *when):
                     yield "blocked", f"{node} {how} a writer's connection by {by:.3f}, in calm"
     for crash in record.of["crash"]:
         yield "crash", f"{crash['node']} ended by itself:\n{crash['log']}"
@@ -236,8 +238,19 @@ def check_status(record: Record) -> Iterator[Violation]:
                 yield "invisible", f"{where} has no lag, and no reason: {chain}"
 
 
+def check_drops(record: Record) -> Iterator[Violation]:
+    """However busy the office is, only a full disk may make it drop what it still needs."""
+    fills = [f for f in record.of["fault"] if f["where"] == "office" and "fill" in str(f["what"])]
+    first_full = min((fault["start"] for fault in fills), default=math.inf)
+    signs = [status for status in record.of["status"] if "packets_dropped" in status["alarms"]]
+    for sign in signs + [drops for drops in record.of["drops"] if drops["bytes"]]:
+        if sign["end"] < first_full:
+            what = f"{sign['bytes']:.0f} bytes" if "bytes" in sign else "packets"
+            yield "dropped", f"{sign['node']} tells of dropped {what} at {sign['start']:.3f}"
+
+
 def check_loads(record: Record) -> Iterator[Violation]:
-    for load in record.of["load"]:
+    for load in record.of["load"] + record.of["history"]:
         sent = collections.Counter(map(tuple, load["acknowledged"]))
         for nodes, series in load["found"]:
             if sent != (found := collections.Counter(map(tuple, series))):
@@ -251,7 +264,9 @@ def check_loads(record: Record) -> Iterator[Violation]:
 def check_record(record: Record) -> Iterator[Violation]:
     yield from check_answers(record)
     yield from check_status(record)
+    yield from check_drops(record)
     yield from check_loads(record)
+    yield from check_tokens(record.of["order"], record.of["use"])
     yield from check_orders(record.of["order"], record.of["roster"])
     for source in record.sources:
         yield from check_source(record, source)
@@ -266,7 +281,7 @@ def across_the_break(before: list[Event], after: list[Event]) -> list[Event]:
     source = after[0]["source"]
     own = [event for event in before if event.get("source") == source]
     last = max((e for e in own if e["kind"] == "read" and e["status"] == 200), key=size_of)
-    kept, ended = prefix_of(last), ("mark", "roster", "load")
+    kept, ended = prefix_of(last), ("mark", "roster", "load", "history")
 
     def as_ranked(event: Event) -> Event:
         if event["kind"] == "write" and event["source"] == source:
@@ -291,24 +306,3 @@ def check(events: list[Event]) -> list[Violation]:
     if events[end:]:
         violations += check_record(Record(across_the_break(events[:end], events[end:])))
     return list(dict.fromkeys(violations))
-
-
-def summary(events: list[Event]) -> str:
-    """How much the record has put to the test."""
-    of = Record(events).of
-    saved = sum(write["status"] == 204 for write in of["write"])
-    answered = collections.Counter(read["side"] for read in of["read"] if read["status"] == 200)
-    faults = collections.Counter(what.split()[0] for f in of["fault"] for what in f["what"])
-    samples = sum(series[3] for load in of["load"] for series in load["acknowledged"])
-    deletes = sum(entry["status"] == 200 for entry in of["entry"])
-    lookups = sum(lookup["status"] == 200 for lookup in of["lookup"])
-    orders = collections.Counter(order["verb"] or order["words"][0] for order in of["order"])
-    postgresql = sum("protocol" in read and read["status"] == 200 for read in of["read"])
-    return (
-        f"{saved} writes saved, {len(of['write']) - saved} unknown; {answered['office']} office "
-        f"reads ({postgresql} by PostgreSQL), {answered['plant']} plant reads, "
-        f"{len(of['read']) - answered.total()} failed; "
-        f"{deletes} deletes; {lookups} lookups, {len(of['lookup']) - lookups} failed; "
-        f"{samples} load samples; {faults.total()} faults {dict(sorted(faults.items()))}; "
-        f"{orders.total()} commands {dict(sorted(orders.items()))}"
-    )

@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from functools import partial
+from typing import Any
 
 from checker import clients
 from checker.bookkeepers import Shelf
@@ -16,6 +17,7 @@ from checker.faults import CLEAN_LINK, Storm
 from checker.history import Recorder
 from checker.orders import states_in
 from harness import Cluster, Load, Node, Substation, wait_until
+from trial import HISTORY_DIGEST
 
 Job = Callable[[Recorder, threading.Event], None]
 CALM_S = 3
@@ -40,6 +42,7 @@ class Script:
     in_storm: list[Job] = field(default_factory=list)
     clients: list[Callable[..., None]] = field(default_factory=list)  # jobs that take `chance`
     unenrolled: Substation | None = None  # at the start
+    blind: list[Substation] = field(default_factory=list)  # whose links are dead at the start
     restore: Callable[[Recorder], None] | None = None  # the first plant, after the last read
     rule: Callable[[], None] | None = None  # on the fork that follows
 
@@ -74,7 +77,7 @@ def client_jobs(
     plan: Plan,
     restored: Substation | None = None,
 ) -> list[Job]:
-    jobs = [partial(clients.watch_status, cluster.office)]
+    jobs = [partial(watch, cluster.office) for watch in (clients.watch_status, clients.watch_drops)]
     for plant, shelf in zip(cluster.substations, shelves):
         jobs += [partial(clients.write, plant)] * plan.writers
         jobs += [partial(clients.reader(cluster.office, "office"), plant)] * plan.readers
@@ -87,13 +90,17 @@ def client_jobs(
     return [partial(job, chance=plan.chance(f"client {n}")) for n, job in enumerate(jobs)]
 
 
-def settle(cluster: Cluster, timeout_s: float, unenrolled: Substation | None = None) -> None:
-    """Waits until every node serves and every chain is current, and gives no command."""
+def settle(cluster: Cluster, timeout_s: float, start: Script | None = None) -> None:
+    """Waits until every node serves and every chain is current, and gives no command. At the
+    `start`, some chains are meant to be behind."""
+    start = start or Script([])
     for plant in cluster.substations:
-        wait_until(lambda: plant.faults(**CLEAN_LINK) or True, f"answer from {plant.relay}")
+        link = CLEAN_LINK | ({"mode": "blackhole"} if plant in start.blind else {})
+        wait_until(lambda: plant.faults(**link) or True, f"answer from {plant.relay}")
+    for plant in cluster.substations:
         for node in running_of(plant.nodes):
             wait_until(lambda: node.get("/health").ok(), f"health of {node}", timeout_s)
-        if plant is not unenrolled:
+        if plant is not start.unenrolled and plant not in start.blind:
             cluster.wait_current(plant, timeout_s)
     for node in running_of(cluster.office):
 
@@ -103,6 +110,20 @@ def settle(cluster: Cluster, timeout_s: float, unenrolled: Substation | None = N
             return bool(node.sql("SELECT * FROM chains"))
 
         wait_until(all_open, f"open replicas at {node}", timeout_s)
+
+
+def wait_for_third_copies(cluster: Cluster, timeout_s: float) -> None:
+    """Queries need only two replicas, so no read would miss one that stays behind."""
+    node = running_of(cluster.office)[0]
+    due = {chain["source"]: chain["applied"] for chain in wait_until(node.status)["chains"]}
+
+    def all_have_it() -> bool:
+        for chain in node.status()["chains"]:
+            applied = [replica["applied"] or 0 for replica in chain["replica_details"]]
+            assert len(applied) >= 3 and min(applied) >= due[chain["source"]], chain
+        return True
+
+    wait_until(all_have_it, "third copies", timeout_s)
 
 
 def read_everywhere(
@@ -129,15 +150,28 @@ def record_clocks(cluster: Cluster, record: Recorder) -> None:
             record.add("clock", source=plant.name, node=repr(node), ahead_s=ahead_s)
 
 
-def record_load(load: Load, nodes: list[Node], record: Recorder) -> None:
-    """Asks every node, since each plant node has spans of its own, or ones that it adopted."""
-    query = load.report["query"].replace("{where}", f"source = '{load.plant.name}' AND db = 'load'")
+def distinct_answers(query: str, nodes: list[Node]) -> list[list[Any]]:
+    """Each as [nodes, rows]."""
     askers = collections.defaultdict(list)
     for node in nodes:
         answer = wait_until(lambda: node.sql(query, timeout=300), f"load on {node}", 300)
         askers[tuple(sorted(map(tuple, answer["rows"])))].append(repr(node))
-    found = [[names, series] for series, names in askers.items()]
-    record.add("load", source=load.plant.name, acknowledged=load.report["series"], found=found)
+    return [[names, rows] for rows, names in askers.items()]
+
+
+def built_history(plant: Substation) -> Any:
+    """No client wrote it, so the plant is asked, before any fault."""
+    return distinct_answers(HISTORY_DIGEST.format(plant.name), plant.nodes[:1])[0][1]
+
+
+def record_load(load: Load, history: Any, nodes: list[Node], record: Recorder) -> None:
+    """Asks every node, since each plant node has spans of its own, or ones that it adopted."""
+    source = load.plant.name
+    query = load.report["query"].replace("{where}", f"source = '{source}' AND db = 'load'")
+    found = distinct_answers(query, nodes)
+    record.add("load", source=source, acknowledged=load.report["series"], found=found)
+    found = distinct_answers(HISTORY_DIGEST.format(source), nodes)
+    record.add("history", source=source, acknowledged=history, found=found)
 
 
 def record_rosters(cluster: Cluster, record: Recorder) -> None:
@@ -164,15 +198,17 @@ def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -
 
     def record_the_end(loads: list[Load], restored: Substation | None = None) -> None:
         settle_and_mark("stopped")
+        wait_for_third_copies(cluster, plan.patience_s)
         record_clocks(cluster, record)
         for load in loads:
             nodes = {"office": cluster.office, "plant": load.plant.nodes}
             sides = {side: running_of(nodes[side]) for side in sides_of(load.plant, restored)}
             read_everywhere(load.plant, sides, plan, record)
-            record_load(load, sum(sides.values(), []), record)
+            record_load(load, histories[load.plant], sum(sides.values(), []), record)
         record_rosters(cluster, record)
 
-    settle(cluster, plan.patience_s, script.unenrolled)
+    settle(cluster, plan.patience_s, script)
+    histories = {plant: built_history(plant) for plant in cluster.substations}
     record_clocks(cluster, record)
     shelves = [Shelf(plant) for plant in cluster.substations]
     with contextlib.ExitStack() as stack:
@@ -181,6 +217,9 @@ def record_run(cluster: Cluster, script: Script, plan: Plan, record: Recorder) -
             for plant in cluster.substations
         ]
         with running(client_jobs(cluster, shelves, script, plan), record):
+            start = time.monotonic()
+            for link in (f"{plant.name} link" for plant in script.blind):
+                record.add("fault", where=link, what=[], start=start, end=start + CALM_S)
             time.sleep(CALM_S)
             with running([storm.run for storm in script.storms] + script.in_storm, record):
                 time.sleep(plan.seconds)

@@ -8,6 +8,7 @@ import shutil
 import signal
 import ssl
 import subprocess
+import time
 import urllib.parse
 from collections.abc import Mapping
 from dataclasses import dataclass
@@ -64,6 +65,17 @@ class Connection:
         except (OSError, http.client.HTTPException) as error:
             self.close()
             raise ConnectionError(f"port {self._http.port} {path}: {error!r}") from error
+
+    def connect_within(self, timeout: float) -> None:
+        """Opens it if need be. The next request then has only what is left of that time."""
+        deadline = time.monotonic() + timeout
+        try:
+            if self._http.sock is None:
+                self._http.connect()
+        except OSError as error:
+            self.close()
+            raise ConnectionError(f"port {self._http.port}: {error!r}") from error
+        self._http.sock.settimeout(max(deadline - time.monotonic(), 1e-3))
 
     def hung_up(self) -> bool:
         """Whether the other end has closed it since the last answer."""
@@ -176,6 +188,10 @@ class Node:
             return self._child.poll() is None
         started = started_at_tick(self.pid)
         return started is not None and started == self._started_at_tick
+
+    def exit_code(self) -> int | None:
+        """Of a process that `start` began. A signal's number is negative."""
+        return self._child.poll() if self._child else None
 
     def peak_memory_bytes(self) -> int:
         return peak_memory_bytes(self.pid)
