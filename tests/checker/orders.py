@@ -33,11 +33,12 @@ def wishes_of(orders: list[Event]) -> tuple[dict[str, str], dict[tuple[str, str]
     return states, keys
 
 
-def check_tokens(orders: list[Event], uses: list[Event]) -> Iterator[Violation]:
+def check_tokens(orders: list[Event], uses: list[Event], settled: float) -> Iterator[Violation]:
+    """A repeated revocation may find that a failed one took effect. That binds once all is calm."""
     revoked = {
-        (order["where"], order["words"][2]): order["end"]
+        (order["where"], order["words"][2]): settled if order["tries"][-1][1] else order["end"]
         for order in orders
-        if order["words"][:2] == ["token", "revoke"] and order["tries"][-1][1] == 0
+        if order["words"][:2] == ["token", "revoke"]
     }
     for use in uses:
         evidence = f"{use['token']} got {use['status']} from {use['node']} at {use['start']:.3f}"

@@ -266,7 +266,8 @@ def check_record(record: Record) -> Iterator[Violation]:
     yield from check_status(record)
     yield from check_drops(record)
     yield from check_loads(record)
-    yield from check_tokens(record.of["order"], record.of["use"])
+    marks = [mark["at"] for mark in record.of["mark"] if mark["name"] == "settled"]
+    yield from check_tokens(record.of["order"], record.of["use"], min(marks, default=math.inf))
     yield from check_orders(record.of["order"], record.of["roster"])
     for source in record.sources:
         yield from check_source(record, source)

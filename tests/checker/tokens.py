@@ -29,7 +29,7 @@ class Tokens:
             if code == 0:
                 self._given.append((name, said.split()[0]))
                 stop.wait(chance.uniform(0, LIFE_MAX_S))
-                self._desk.insist("", ["token", "revoke", name], chance)
+                self._desk.insist("", ["token", "revoke", name], chance, done="no token named")
 
     def hold(self, node: Node, record: Recorder, stop: Flag, chance: random.Random) -> None:
         """Stays with one node, and mostly tries the newest tokens, which it may not know of yet."""
