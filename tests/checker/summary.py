@@ -35,6 +35,6 @@ def summary(events: list[Event]) -> str:
         f"{deletes} deletes; {lookups} lookups, {len(of['lookup']) - lookups} failed; "
         f"{samples} load samples, {built} of built history; uses of tokens {dict(uses)}; "
         f"{faults.total()} faults {dict(sorted(faults.items()))}, "
-        f"{faults_in_catch_ups(of['fault'], of['status'])} on nodes while several chains caught up; "
+        f"{faults_in_catch_ups(of['fault'], of['status'])} on nodes in joint catch-ups; "
         f"{orders.total()} commands {dict(sorted(orders.items()))}"
     )
