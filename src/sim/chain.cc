@@ -32,7 +32,7 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       fate_(fate),
       office_(office),
       budget_(budget_for(fate, run.scale)),
-      crossing_(run, std::bind_front(&Headquarters::deliver, &office, source_)),
+      crossing_(run, std::bind_front(&Chain::deliver, this)),
       shown_(plants_) {
   found_plant({});
 }
@@ -43,6 +43,11 @@ Substation& Chain::found_plant(const Substation::Backup& backup) {
   plant().site().choose_weather(true);
   plant().site().start_all();
   return plant();
+}
+
+void Chain::deliver(const std::string& name, const SharedBytes& bytes) {
+  if (listener_) listener_->hear(*bytes);
+  office_.deliver(source_, name, bytes);
 }
 
 void Chain::step(double fault_share) {
@@ -105,6 +110,14 @@ void Chain::require_all_written() {
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *last_written_); };
   if (!last_written_ || office_comes_to(is_whole, kHealLimit, false)) return;
   fail("P6: the office heard a whole turn, and does not catch up");
+}
+
+void Chain::require_all_heard() {
+  for (const Range& span : listener_.value().solve()) {
+    if (run_.await([&] { return office_.has_span(source_, span); }, kHealLimit)) continue;
+    return fail(fmt::format("the packets of positions {} to {} crossed, and the office lost some",
+                            span.after + 1, span.last));
+  }
 }
 
 // ---- Judging reads ----

@@ -38,12 +38,16 @@ class Chain {
   // Every replica must come to show what was written before the stop, though the link be dead.
   void stop_writing();
   void require_all_written();
+  // The office must come to have each span that the files from now on can give.
+  void listen() { listener_ = office_.listener_for(source_); }
+  void require_all_heard();
 
  private:
   Substation& plant() { return *plants_.back(); }
   bool has_rival() const { return plants_.size() > 1; }
   Substation& found_plant(const Substation::Backup& backup);
 
+  void deliver(const std::string& name, const SharedBytes& bytes);
   void read_at_office();
   // Judges a read that began when `floor` had been shown, and returns what it saw.
   std::optional<View> judge(const Server& node, const PinnedSource& pinned, Position floor,
@@ -70,6 +74,7 @@ class Chain {
   Substation::Backup backup_;
   Duration link_dead_until_{};
   std::optional<View> last_written_;
+  std::optional<Listener> listener_;
   Shown shown_;
   Position shown_through_;
   Boundary shown_last_;

@@ -220,6 +220,31 @@ void Headquarters::struggle_for(Duration length) {
   watch_for(end - run_.now());
 }
 
+Listener Headquarters::listener_for(const std::string& source) {
+  std::map<Listener::FileName, size_t> copies;
+  size_t replicas = 0;
+  Position stored;
+  for (const auto& node : nodes_) {
+    const office::Replica* replica = node->running() ? node->process->replica(source) : nullptr;
+    if (replica == nullptr) continue;
+    ++replicas;
+    stored = std::max(stored, replica->report().holdings.applied);
+    for (const Listener::FileName& name : node->kept_files(source)) ++copies[name];
+  }
+  std::set<Listener::FileName> kept;
+  for (const auto& [name, count] : copies) {
+    if (count == replicas) kept.insert(name);
+  }
+  return {kept, stored};
+}
+
+bool Headquarters::has_span(const std::string& source, Range range) {
+  return std::ranges::any_of(nodes_, [&](const auto& node) {
+    const office::Replica* replica = node->running() ? node->process->replica(source) : nullptr;
+    return replica != nullptr && replica->report().wants.stored.covers(range);
+  });
+}
+
 void Headquarters::watch_for(Duration length) {
   for (const Duration end = run_.now() + length; run_.now() < end;) {
     run_.run_for(std::min<Duration>(end - run_.now(), 300ms));

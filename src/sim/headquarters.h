@@ -1,6 +1,7 @@
 // The real office nodes, and the operator who watches them.
 #pragma once
 
+#include "sim/listener.h"
 #include "sim/office_node.h"
 
 namespace weir::sim {
@@ -43,6 +44,10 @@ class Headquarters {
   // Faults that cost a catch-up no packet, before it begins and while it lasts.
   void prepare_for_one_turn();
   void struggle_for(Duration length);
+  // One that knows only what every running replica of `source` does.
+  Listener listener_for(const std::string& source);
+  // Whether any replica has the sealed span.
+  bool has_span(const std::string& source, Range range);
 
   // Marks passing states.
   void watch();

@@ -113,4 +113,15 @@ std::vector<std::string> OfficeNode::spool_files(const std::string& kind) {
   return found;
 }
 
+std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source) {
+  std::vector<Listener::FileName> names;
+  for (const std::string& path : spool_files("kept")) {
+    if (path.find(fmt::format("/{}/", source)) == std::string::npos) continue;
+    const std::vector<std::string> parts = absl::StrSplit(path.substr(path.rfind('/') + 1), '-');
+    names.emplace_back(Range{{std::stoull(parts[0])}, {std::stoull(parts[1])}},
+                       std::stoull(parts[2]));
+  }
+  return names;
+}
+
 }  // namespace weir::sim

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "office/office.h"
+#include "sim/listener.h"
 #include "sim/site.h"
 
 namespace weir::sim {
@@ -27,6 +28,7 @@ class OfficeNode final : public Server {
 
   // The paths in each of the replicas' folders of this name: "kept", "partial" or "unsolved".
   std::vector<std::string> spool_files(const std::string& kind);
+  std::vector<Listener::FileName> kept_files(const std::string& source);
 
   office::OfficeOptions options;
   std::unique_ptr<office::Office> process;

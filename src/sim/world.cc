@@ -9,7 +9,7 @@ namespace {
 
 constexpr int kStormSteps = 120;
 constexpr Duration kStepMax = 300ms;
-constexpr Duration kOutageMax = 16s;
+constexpr Duration kOutageMax = 30s;
 // For the last writes to be sealed, and the seal to have its first flight.
 constexpr Duration kSealedWithin = 3s;
 
@@ -52,7 +52,7 @@ class World {
     const bool catching_up = run_.chance(chains_.size() > 1 ? 0.5 : 0.2);
     if (catching_up) {
       run_.mark("storm during a catch-up");
-      work_blind();
+      work_blind(kOutageMax / 2);
       for (Chain& chain : chains_) chain.regain_link();
     }
     for (Chain& chain : chains_) chain.meet_fate();
@@ -64,7 +64,7 @@ class World {
       if (!run_.failed()) chain.require_recovery();
     }
     const auto outlasts = [](const Chain& chain) { return chain.budget().outage > 2 * kOutageMax; };
-    if (!run_.failed() && run_.chance(0.4) && office_.keeps_every_packet() &&
+    if (!run_.failed() && run_.chance(0.6) && office_.keeps_every_packet() &&
         std::ranges::all_of(chains_, outlasts)) {
       hear_one_turn();
     }
@@ -73,30 +73,37 @@ class World {
   }
 
  private:
-  void work_blind() {
+  void work_blind(Duration length_max) {
     for (Chain& chain : chains_) chain.lose_link();
-    for (const Duration end = run_.now() + run_.between(0s, kOutageMax); run_.now() < end;) {
+    for (const Duration end = run_.now() + run_.between(0s, length_max); run_.now() < end;) {
       for (Chain& chain : chains_) chain.work();
       office_.site().tend();
       run_.run_for(run_.between(0s, 2 * kStepMax));
     }
   }
 
-  // A carousel hides a lost packet by bringing it again. So here the link returns for just the
+  // A carousel hides a lost packet by bringing it again. So here the link returns for at most the
   // budget's catch-up time, and then stays dead.
   void hear_one_turn() {
-    work_blind();
+    work_blind(kOutageMax);
     for (Chain& chain : chains_) chain.stop_writing();
     office_.prepare_for_one_turn();
     run_.run_for(kSealedWithin);
-    if (!std::ranges::all_of(chains_, &Chain::keeps_its_budget)) return;
-    run_.mark("one turn heard");
-    for (Chain& chain : chains_) chain.regain_link();
-    office_.struggle_for(chains_.front().budget().catch_up);
+    const bool whole = run_.chance(0.4) && std::ranges::all_of(chains_, &Chain::keeps_its_budget);
+    run_.mark(whole ? "one turn heard" : "part of a turn heard");
+    for (Chain& chain : chains_) {
+      chain.listen();
+      chain.regain_link();
+    }
+    const Duration catch_up = chains_.front().budget().catch_up;
+    office_.struggle_for(whole ? catch_up : run_.between(1s, catch_up * 2 / 3));
     for (Chain& chain : chains_) chain.lose_link();
     run_.run_for(1s);
     office_.site().start_all();
-    for (Chain& chain : chains_) chain.require_all_written();
+    for (Chain& chain : chains_) {
+      chain.require_all_heard();
+      if (whole) chain.require_all_written();
+    }
   }
 
   void rage(bool catching_up) {
