@@ -42,9 +42,15 @@ const NodeName* PeerReports::holder_of_seal(Position last) const {
     if (report == nullptr || report->role == LogRole::gated || report->role == LogRole::stopped) {
       continue;  // it may have another history
     }
-    if (report->sealed >= last) return &peer;
+    if (report->floor.position < last && last <= report->sealed) return &peer;
   }
   return nullptr;
+}
+
+bool PeerReports::has_dropped_seal(Position last) const {
+  return holder_of_seal(last) == nullptr && std::ranges::any_of(peers_, [&](const NodeName& peer) {
+           return fresh(peer) != nullptr && fresh(peer)->floor.position >= last;
+         });
 }
 
 bool PeerReports::has_listened() const {

@@ -43,8 +43,10 @@ class PeerReports {
   void broadcast(const NodeReport& own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
-  // A peer that is in step, and has the files up to `last`. Null if there is none.
+  // A peer that is in step, and has the file that ends at `last`. Null if there is none.
   const NodeName* holder_of_seal(Position last) const;
+  // Whether there is none, and a peer has expired or evicted that file.
+  bool has_dropped_seal(Position last) const;
   // Whether every peer that runs has had the time to report since this node started.
   bool has_listened() const;
   // Refuses if a node of that name has reported from another URL than `url` in the last 3 s, or if

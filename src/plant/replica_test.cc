@@ -94,6 +94,26 @@ TEST_F(Substation, AFingerprintThatNoNodeCanMatchIsOverruled) {
   }
 }
 
+TEST_F(Substation, ANodeThatFellBehindSealsAloneWhatItsPeersHaveDropped) {
+  Node& behind = follower();
+  const Store& store = behind.plant->replica().store();
+  ASSERT_EQ(write(leader(), "m", 1, 1), ok());
+  ASSERT_TRUE(scheduler.run_until([&] { return store.seal_count() == 1; }, 5s));
+  ASSERT_EQ(store.sealed().position, Position{});
+  network.isolate(behind.machine.self());
+  write_for(30s);
+  for (Node& node : nodes) {
+    if (&node != &behind) node.plant->replica().store().evict_oldest();
+  }
+  scheduler.run_for(2s);
+  ASSERT_EQ(leader().plant->replica().store().floor().position, store.applied().position);
+
+  network.faults.cut.clear();
+  scheduler.run_for(15s);
+  ASSERT_EQ(store.sealed(), leader().plant->replica().store().sealed());
+  EXPECT_EQ(read(behind), saved);
+}
+
 TEST_F(Substation, FollowersEncodeNothingWhileTheLeaderIsWell) {
   write_for(2s);
   scheduler.run_for(3s);

@@ -52,7 +52,9 @@ void SealAgreement::poll() {
   for (auto next = candidates_.begin(); next != candidates_.end();) {
     auto& [last, candidate] = *next;
     const bool needless = last <= store_.sealed().position || file_ending_at(last);
-    if (needless || agreed(last) == candidate.fingerprint) {
+    // With the peers' files gone there is nothing to agree with. Nor could the log say: a node
+    // that is so far behind applies no entry until it has this file.
+    if (needless || agreed(last) == candidate.fingerprint || reports_.has_dropped_seal(last)) {
       candidate.verdict(!needless);
       next = candidates_.erase(next);
     } else {
