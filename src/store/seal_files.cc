@@ -52,4 +52,8 @@ void SealFiles::offer(const std::string& path, Range range, Callback<Result<Verd
 
 void SealFiles::hold_compaction(bool held) { store_.history().context().compaction_held = held; }
 
+void SealFiles::limit_compaction_delay(Duration delay_max) {
+  store_.history().context().compaction_delay_max = delay_max;
+}
+
 }  // namespace weir

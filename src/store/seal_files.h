@@ -30,6 +30,8 @@ class SealFiles {
 
   // While held, the store begins no compaction.
   void hold_compaction(bool held);
+  // Neither that nor a peer's copying delays it for longer than this on end.
+  void limit_compaction_delay(Duration delay_max);
 
  private:
   Store& store_;

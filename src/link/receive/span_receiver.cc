@@ -103,13 +103,6 @@ void SpanReceiver::set_generation(uint64_t generation) {
   if (std::exchange(options_.generation, generation) != generation) start_solver();
 }
 
-void SpanReceiver::hold_compaction(bool held) {
-  const Duration now = environment_.runtime.now();
-  const Duration since = compaction_held_since_.value_or(now);
-  compaction_held_since_ = held ? std::optional(since) : std::nullopt;
-  seal_files_.hold_compaction(held && (now - since) / kCompactionHeldCatchUpsMax < catch_up_);
-}
-
 void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
   environment_.runtime.offload(
       lane_, [worker = worker_, work = std::move(work)]() mutable { return worker->run(work); },
@@ -251,7 +244,9 @@ void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict)
 }
 
 void SpanReceiver::tick(const Manifest* newest) {
-  if (newest != nullptr) catch_up_ = newest->budget.catch_up;
+  if (newest != nullptr) {
+    seal_files_.limit_compaction_delay(kCompactionHeldCatchUpsMax * newest->budget.catch_up);
+  }
   update_wants(newest);
   decide_sealing(newest);
   offer_kept();

@@ -9,7 +9,6 @@
 #pragma once
 
 #include "link/format/diode_file.h"
-#include "link/plan/budget.h"
 #include "link/receive/live_assembler.h"
 #include "link/receive/solver.h"
 #include "store/seal_files.h"
@@ -49,9 +48,8 @@ class SpanReceiver {
   // While paused, nothing more goes to the store.
   void pause(bool paused) { paused_ = paused; }
   void set_generation(uint64_t generation);
-  // Call it with each tick. A hold lapses after a few catch-up times, since a chain that is halted,
-  // or a peer whose disk is full, is catching up for ever.
-  void hold_compaction(bool held);
+  // A hold lapses after a few catch-up times.
+  void hold_compaction(bool held) { seal_files_.hold_compaction(held); }
 
   bool paused() const { return paused_; }
   const Wants& wants() const { return wants_; }
@@ -109,8 +107,6 @@ class SpanReceiver {
   std::optional<Duration> seal_due_since_;
   Position own_seals_through_;
   Duration tidied_at_{};
-  Duration catch_up_ = Budget().catch_up;
-  std::optional<Duration> compaction_held_since_;
   uint64_t taken_bytes_ = 0;
   uint64_t installed_bytes_ = 0;
   uint64_t adopted_seals_ = 0;

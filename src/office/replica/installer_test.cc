@@ -38,5 +38,13 @@ TEST(Installer, AHaltedChainDoesNotKeepAnotherFromCompacting) {
   EXPECT_LT(files_in(world, "o1", "/data/chains/s02/store"), files + 60);
 }
 
+TEST(Installer, APeerWithAFullDiskDoesNotKeepAReplicaFromCompacting) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.machine("o3").disk.faults.capacity_bytes = 1;
+  world.run_for(2min);
+  EXPECT_LT(files_in(world, "o1", "/data/chains/s01/store"), 60);
+}
+
 }  // namespace
 }  // namespace weir::office

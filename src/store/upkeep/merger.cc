@@ -76,10 +76,18 @@ void Merger::bundle() {
   run(bundling_, context_.lanes.bundle, history_.newest(), {std::move(spans), SpanKind::live});
 }
 
-void Merger::compact() {
-  if (!context_.options.compact || context_.compaction_held || !is_free(tidying_)) return;
+// A halted chain is catching up for ever, and a peer whose disk is full is copying for ever.
+bool Merger::compaction_is_delayed() {
+  const Duration now = context_.runtime.now();
   // A peer that has some of the inputs would have to fetch their rows again.
-  if (context_.runtime.now() < context_.copied_at + kCompactAfterCopying) return;
+  const bool asked = context_.compaction_held || now < context_.copied_at + kCompactAfterCopying;
+  const Duration since = delayed_since_.value_or(now);
+  delayed_since_ = asked ? std::optional(since) : std::nullopt;
+  return asked && now - since < context_.compaction_delay_max;
+}
+
+void Merger::compact() {
+  if (!context_.options.compact || compaction_is_delayed() || !is_free(tidying_)) return;
   for (size_t era = 0; era < history_.ingesters().size(); ++era) {
     const auto& ingester = history_.ingesters()[era];
     // While a chain catches up, the disk has better things to do.
@@ -104,9 +112,8 @@ void Merger::copy_compacted(size_t era, Range range) {
   context_.copy_compacted(era, range, lifetime_.guard([this](const Status& copied) {
     const Duration now = context_.runtime.now();
     tidying_.busy = false;
-    if (absl::IsNotFound(copied) && now - waiting_since_.value_or(now) < kCompactorPatience) {
-      return;
-    }
+    const Duration patience = std::min(kCompactorPatience, context_.compaction_delay_max);
+    if (absl::IsNotFound(copied) && now - waiting_since_.value_or(now) < patience) return;
     waiting_since_.reset();
     if (copied.ok()) return;
     log::info("{}: compacting without a peer's help: {}", context_.options.source,

@@ -34,6 +34,7 @@ class Merger {
   bool is_free(const WorkSlot& slot) const { return slot.is_free(context_.runtime.now()); }
   void seal();
   void bundle();
+  bool compaction_is_delayed();
   void compact();
   void copy_compacted(size_t era, Range range);
   void thin();
@@ -56,6 +57,7 @@ class Merger {
   // Of compacted files: since when the peer has had none to copy, and until when it is not asked.
   std::optional<Duration> waiting_since_;
   Duration compact_alone_until_ = Duration::min();
+  std::optional<Duration> delayed_since_;
   Status wrong_merge_;  // the latest
   Lifetime lifetime_;
 };

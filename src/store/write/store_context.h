@@ -43,6 +43,8 @@ struct StoreContext {
   // the files there. `not_found` if the peer has yet to make it.
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
   bool compaction_held = false;
+  // How long that, or copying, may hold compaction back on end.
+  Duration compaction_delay_max = 30min;
   Duration copied_at = Duration::min();  // when a file last went to or came from a peer
   uint64_t evicted_held_spans = 0;
   Status disk_failure;  // of the latest write
