@@ -14,8 +14,12 @@ constexpr Duration kLagPromised = 10s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
 
+bool has_small_budget(Chain::Fate fate) {
+  return fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
+}
+
 Budget budget_for(Chain::Fate fate, Scale scale) {
-  const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
+  const bool small = has_small_budget(fate);
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
@@ -100,8 +104,8 @@ void Chain::work() {
   plant().site().tend();
 }
 
-void Chain::regain_link() {
-  if (run_.now() >= link_dead_until_) crossing_.heal(kCalmLoss);
+void Chain::regain_link(bool lossy) {
+  if (run_.now() >= link_dead_until_) crossing_.heal(lossy ? kCalmLoss : 0);
 }
 
 void Chain::stop_writing() { last_written_ = settle_plant(); }
@@ -167,6 +171,7 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
 // ---- Healing ----
 
 void Chain::require_recovery() {
+  waited_too_long_ = run_.now() > budget_.outage;
   crossing_.spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
   if (fate_ == Fate::supplanted && has_rival()) return_to_original();
@@ -209,7 +214,10 @@ void Chain::require_convergence() {
   if (has_rival()) leave_one_plant();
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
-  const auto has_excuse = [&] { return run_.scale != Scale::wide_link && !keeps_its_budget(); };
+  // A resend that is asked for again goes more slowly. On a narrow link it then crawls.
+  const auto has_excuse = [&] {
+    return run_.scale != Scale::wide_link && (has_small_budget(fate_) || !keeps_its_budget());
+  };
   if (!office_comes_to(is_whole, kHealLimit) &&
       !(has_excuse() && office_comes_to(is_whole, kSlowLinkRemembered))) {
     return fail(has_rival() ? "the operator cannot resolve the fork"
@@ -276,7 +284,7 @@ void Chain::answer_alarms(const office::ChainView& chain) {
                      {{"source", source_}, {"reason", "the plant was restored"}}});
     run_.run_for(kOperatorPatience);
   }
-  if (fate_ == Fate::within_budget) return;
+  if (fate_ == Fate::within_budget && !waited_too_long_) return;
   for (const office::ChainAlarm& alarm : chain.report.alarms) {
     if (!alarm.resend_code.empty()) plant().resend(alarm.resend_code);
     if (alarm.alarm.code != "gap_lost" || !break_allowed_) continue;

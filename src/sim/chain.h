@@ -31,7 +31,7 @@ class Chain {
   // The parts of an outage of which the plant is not told.
   void lose_link();
   void work();
-  void regain_link();
+  void regain_link(bool lossy);
   bool keeps_its_budget() { return plant().keeps_its_budget(); }
   const Budget& budget() const { return budget_; }
   bool has_shown_rows() const { return has_shown_rows_; }
@@ -79,6 +79,7 @@ class Chain {
   Position shown_through_;
   Boundary shown_last_;
   bool has_shown_rows_ = false;
+  bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
   bool break_allowed_ = false;
 };
 

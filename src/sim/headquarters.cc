@@ -34,6 +34,7 @@ Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bo
   if (run.chance(0.2)) options.chain.store.held_live_bytes_max = 1000;
   if (run.chance(0.3)) options.queue_memory_bytes = run.chance(0.7) ? 0 : 2000;
   if (run.scale == Scale::cramped) {
+    run.mark("cramped office");
     options.chain.spool_bytes_max = 12'000;
     options.chain.store.held_bytes_max = 3000;
   }
