@@ -144,6 +144,8 @@ class Merger {
     for (const Deletion& deletion : sections_.notes.deletions) {
       used.insert(used.end(), deletion.series.begin(), deletion.series.end());
     }
+    // So a name outlasts the rows that retention leaves out: a later live span may rest on it.
+    for (const auto& [id, name] : known_names_) used.push_back(id);
     std::ranges::sort(used);
     used.erase(std::ranges::unique(used).begin(), used.end());
     for (const SeriesId id : used) {

@@ -80,6 +80,24 @@ TEST_F(UpkeepTest, ARuleKeepsSomeSeriesForLessTime) {
   EXPECT_EQ(node.span_files(), files);
 }
 
+TEST_F(UpkeepTest, PastAGapALiveSpanOutlastsARestartThoughItsSeriesWasThinnedOut) {
+  node.options.retention_rules = {{"rare *", 5s}};
+  node.start();
+  chain.add_seals(1);
+  node.offer(chain.sealed);
+  const Position before = chain.last().position;
+  chain.add({.writes = {{"rare", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({before, chain.lineage(), chain.last().position}), ok());
+  chain.add({.writes = {{"rare", 2}}, .closes_seal = true});
+  chain.add_seals(10);
+  node.offer(part(chain.sealed, 2, chain.sealed.size()));
+  world.scheduler.run_for(5s);
+  ASSERT_FALSE(node.table().contains({"rare", 2}));
+  ASSERT_EQ(node.offer(chain.add({.writes = {{"rare", 3}}})), Verdict::apply);
+  node.power_cycle();
+  EXPECT_TRUE(node.table().contains({"rare", 3}));
+}
+
 TEST_F(UpkeepTest, AnOldLineageExpiresBeforeTheNewOne) {
   node.options.retention = 10s;
   node.start();
