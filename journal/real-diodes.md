@@ -43,6 +43,9 @@ Each manifest now carries the bytes written before it, so the office knows the s
 | Rate | in five seconds, a quarter more was sent than has arrived in any second since | Testing whether losses are evenly spaced: sharp for an ideal bucket, but a real diode's rate wanders |
 | Size | five lost runs, each of larger files than any that arrived since the first of them | "Larger than any since its own loss", which chance gives whenever files shrink |
 
+On real processes, a rate cap with a buffer of two files was called a size limit, since it loses large files first. A size is now blamed
+only if few small files were lost as well.
+
 Heavy loss by chance can look like a rate, so that evidence only words an alarm that fires anyway. If every file is too large, the office
 would hear nothing, so a heartbeat follows each hundred large files, at 1% more files.
 

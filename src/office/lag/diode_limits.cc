@@ -18,6 +18,8 @@ constexpr size_t kLostRunsKept = 64;
 constexpr Duration kLostRunLife = 1h;
 // Chance takes the largest file now and then, but not this many times over.
 constexpr size_t kOversizedRunsMin = 5;
+constexpr size_t kOversizedPerSmallMin = 4;
+constexpr Duration kLookBack = 30s;
 
 }  // namespace
 
@@ -117,6 +119,11 @@ std::optional<SizeLimit> DiodeLimits::size_limit(Duration now) const {
       least_lost = std::min(least_lost, run.mean_bytes);
     }
     if (oversized < kOversizedRunsMin) continue;
+    // A full buffer loses large files first, but small ones too.
+    const auto small_ones = std::ranges::count_if(lost_, [&](const LostRun& run) {
+      return run.mean_bytes <= crossed && run.at >= lost_[count - 1].at - kLookBack;
+    });
+    if (static_cast<size_t>(small_ones) * kOversizedPerSmallMin > oversized) continue;
     return SizeLimit{largest_bytes_ < least_lost ? largest_bytes_ : crossed, least_lost};
   }
   return std::nullopt;

@@ -69,6 +69,15 @@ TEST(DiodeLimits, ADiodeThatDropsTheExcessIsMeasuredByOneResend) {
   }
 }
 
+TEST(DiodeLimits, ASmallBufferThatLosesLargeFilesFirstIsNoSizeLimit) {
+  Crossing link({.mbit = 10, .buffer_mb = 1});
+  for (int second = 0; second < 120; ++second) {
+    link.send(20 + second / 2 + second % 3 * 10, 1s);
+    for (const Alarm& alarm : link.alarms()) ASSERT_EQ(alarm.code, "loss_over_budget") << second;
+  }
+  EXPECT_NEAR(advised_mbit(link.manifests).value(), 8, 2);
+}
+
 TEST(DiodeLimits, ThePlantsOwnRemovalsAreNamedAsACause) {
   Crossing link({.mbit = 80, .buffer_mb = 16});
   link.remove_after = 30s;
