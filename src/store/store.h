@@ -1,4 +1,4 @@
-// One chain's history on one node, at a plant or at the office (docs/storage.md).
+// One chain's history on one node, at a plant or at the office (docs/internals/storage.md).
 //
 // The applied spans form an unbroken prefix: sealed files, then live spans in memory. Once a live
 // span closes a seal, the store merges the seal's spans into a file in the background. Spans beyond

@@ -1,4 +1,4 @@
-// What each machine needs for a workload: the second half of `weir plan` (docs/link.md).
+// What each machine needs for a workload: the second half of `weir plan` (docs/sizing.md).
 #pragma once
 
 #include "link/plan/forecast.h"

@@ -1,5 +1,5 @@
 // Repeats the sealed spans of the window, so that an outage heals in proportion to its length
-// (docs/link.md). It knows the spans only by their sizes, and answers with the names of shards.
+// (docs/internals/link.md). It knows the spans only by their sizes, and answers with shards' names.
 //
 // A new span first flies plain, or no office could cancel it. It then joins one of three lanes,
 // each a Nest. The lanes take turns to send a packet, and stay a round apart. So an office that
