@@ -22,6 +22,7 @@ from harness import (
     wait_until,
     weir,
 )
+from harness.links import broken_links
 
 
 def run(*command):
@@ -152,6 +153,14 @@ def test_what_root_types_is_done_as_the_nodes_user(packages):
         shutil.rmtree(node.data)
         weir("restore", volume / "backup", "--confirm", *config)
         assert {path.owner() for path in node.data.rglob("*")} == {"nobody"}
+
+
+def test_the_manual_leads_nowhere_outside_either_package(packages, tmp_path):
+    run("tar", "-xf", next(packages.glob("*.tar.gz")), "-C", tmp_path)
+    run("dpkg-deb", "--extract", next(packages.glob("*.deb")), tmp_path)
+    [unpacked] = tmp_path.glob("weir-*")
+    assert broken_links(unpacked) == []
+    assert broken_links(tmp_path / "opt/weir") == []
 
 
 def test_the_deb_has_the_program_its_services_and_its_licences(packages):
