@@ -72,7 +72,8 @@ TEST(DiodeLimits, ADiodeThatDropsTheExcessIsMeasuredByOneResend) {
 TEST(DiodeLimits, ASmallBufferThatLosesLargeFilesFirstIsNoSizeLimit) {
   Crossing link({.mbit = 10, .buffer_mb = 1});
   for (int second = 0; second < 120; ++second) {
-    link.send(20 + second / 2 + second % 3 * 10, 1s);
+    const int mbit = 20 + second / 2 + second % 3 * 10;
+    link.send(mbit, 1s);
     for (const Alarm& alarm : link.alarms()) ASSERT_EQ(alarm.code, "loss_over_budget") << second;
   }
   EXPECT_NEAR(advised_mbit(link.manifests).value(), 8, 2);
