@@ -28,13 +28,23 @@ All have 150,000 samples/s at 2.35 B, the default budget and 0.2% loss in bursts
 | as the plant states it | 33 | 33 | 54 | 97 | 182 | 503 |
 | Target on 90% of 100 Mbit/s | 80 | 150 | 180 | 400 | 600 | 1,800 |
 | **Overlay there**, 112 chains | **68** | **96** | **164** | **334** | **643, a miss** | **1,699** |
-| the same at 1% loss | 69 | 97 | 164 | 337 | 643 | SLOWLOSS |
+| the same at 1% loss | 69 | 97 | 164 | 337 | 643 | 1,699 |
 
 - 40 GB (9.3 B a sample) takes 531 s on 90% of the link, where it took 1,118 s on the old default of half.
 - With `link.share=0.95` and `budget.catch_up=100s`, 10 GB takes 112 s (103 s in virtual time), for 81 s at link rate. With
   `300s`, 40 GB took 486 s in one virtual run, for 321 s at link rate.
 
-REAL
+On real processes, one chain of three plant nodes ran into the default office, and every row was the same on both sides. Times are true.
+To fit the disk, the sample rate and the link were both cut to the given part. Each is one run, at one phase, on a busy machine.
+
+| Outage | Part | Rows | Current after | Link |
+|---|---|---|---|---|
+| 7 min, with a full window | 0.1 | 459 million | 19 s | 25% |
+| 25 min, with a full window, at 53affc5 | 0.125 | 574 million | 31 s | 26% |
+| 8 h | 0.3 | 1,292 million | 453 s | 24% |
+| 45 min under a budget of 90 s, with the sender and a replica killed | 1 | 392 million | 61 s | 16% |
+
+The 8-hour plant had only those 8 hours, so its turn was 6% shorter than with a full window.
 
 ## The rival
 
@@ -134,8 +144,10 @@ One plant node with 10.4 GB in the page cache and no live load, for 60 s, on a b
 | Plain carousels (fe9868f) | 0.10 | 76 | 184 |
 | Overlay, in its first turn | 0.23 | 279 | 212 |
 | with kept buffers, and a CRC in place of XXH3 | 0.16 | 270 | 211 |
-STEADY
+| the same after its first turn, when all spans are verified | 0.09 | 271 | 206 |
+| 7 GB of incompressible data in turns of 90 s, in its first | 0.30 | 336 | 770 |
 
 A span is verified once while a node leads, and each later read is checked against a CRC of that shard. Up to 128 MB of the youngest
-spans' parity is kept. Even so the sender costs **more** than before, since it reads 3.7 shards for each that it sends. A new leader verifies some
+spans' parity is kept. That pays for reading 3.7 shards for each that is sent, and no more: the sender costs about
+what it did, and 200 MB more. A new leader verifies some
 200 spans in its first seconds, which took 3.6 CPU s.
