@@ -16,7 +16,7 @@ std::string url_of(const NodeName& node) { return "http://" + node; }
 }  // namespace
 
 Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bool moving)
-    : run_(run), site_(run), by_folder_(run.chance(0.2)), to_fixed_nodes_(run.chance(0.5)) {
+    : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);
@@ -156,22 +156,12 @@ void Headquarters::drain_or_restore_a_node() {
   command({"drain-node", {{"node", run_.pick(nodes_)->name()}}});
 }
 
-// A kept file is a copy that only saves time, so any number may go. The store may share it by a
-// hard link, so one that rots is first given bytes of its own.
 void Headquarters::spoil_kept_files() {
-  OfficeNode& node = *run_.pick(nodes_);
-  fake::Disk& disk = node.machine.disk;
+  kept_files_spoilt_ = true;
   const bool rot = run_.chance(0.6);
-  for (const std::string& path : node.spool_files("kept")) {
-    if (!run_.chance(0.5)) continue;
-    const std::string bytes = read_file(disk, path).value_or("");
-    if (bytes.empty() || !disk.remove(path).ok()) continue;
-    run_.note("{}: {} {}", node.name(), path, rot ? "rots" : "goes missing");
-    run_.mark(rot ? "kept file rotten" : "kept file missing");
-    kept_files_spoilt_ = true;
-    if (rot && publish_file(disk, path, bytes).ok())
-      disk.flip_bit(path, run_.below(bytes.size() * 8));
-  }
+  // On all nodes at once, no peer can make up for it.
+  if (run_.chance(0.5)) return run_.pick(nodes_)->spoil_kept_files(0.5, rot);
+  for (const auto& node : nodes_) node->spoil_kept_files(1, rot);
 }
 
 bool Headquarters::keeps_every_packet() const {
@@ -200,7 +190,7 @@ void Headquarters::prepare_for_one_turn() {
 
 void Headquarters::struggle_for(Duration length) {
   const Duration end = run_.now() + length;
-  const bool slow = run_.chance(0.5);
+  const bool slow = run_.chance(0.35);
   if (slow) {
     run_.note("the office is slow");
     run_.mark("office too slow for a turn");
@@ -210,8 +200,10 @@ void Headquarters::struggle_for(Duration length) {
       }
     }
   }
+  const bool lossy = run_.chance(0.3);
+  if (lossy) site_.network().faults.loss = 0.25;
   // What waits in a node's memory is lost with it.
-  if (run_.chance(0.6) && (!slow || nodes_.front()->options.queue_memory_bytes == 0)) {
+  if (run_.chance(0.8) && (!(slow || lossy) || nodes_.front()->options.queue_memory_bytes == 0)) {
     watch_for(run_.between(0s, length - kFilesTakenWithin));
     files_wait_until_ = run_.now() + kFilesTakenWithin + 1ms;
     watch_for(kFilesTakenWithin);

@@ -37,7 +37,7 @@ class Headquarters {
     return confirmed_.contains(source);
   }
 
-  // Removes or rots some of the plant's files that one node keeps for solving packets.
+  // Removes or rots some of the plant's files that nodes keep for solving packets.
   void spoil_kept_files();
   // Whether nothing has happened that may cost a catch-up a further turn.
   bool keeps_every_packet() const;

@@ -83,7 +83,7 @@ void OfficeNode::land(const std::string& name, const SharedBytes& bytes) {
   machine.disk.make_folder(kLanding).IgnoreError();
   const auto file = machine.disk.open(fmt::format("{}/{}", kLanding, name), OpenMode::replace);
   if (!file.ok()) return;
-  const size_t at_once = run_.chance(0.3) ? run_.below(bytes->size() + 1) : bytes->size();
+  const size_t at_once = run_.chance(0.4) ? run_.below(bytes->size() + 1) : bytes->size();
   std::string start = bytes->substr(0, at_once);
   if (at_once < bytes->size() && run_.chance(0.5)) {
     run_.mark("file with its full size first");
@@ -122,6 +122,22 @@ std::vector<Listener::FileName> OfficeNode::kept_files(const std::string& source
                        std::stoull(parts[2]));
   }
   return names;
+}
+
+// A kept file only saves time, so any number may go. The store may share it by a hard link, so one
+// that rots is first given bytes of its own.
+void OfficeNode::spoil_kept_files(double share, bool rot) {
+  fake::Disk& disk = machine.disk;
+  for (const std::string& path : spool_files("kept")) {
+    if (!run_.chance(share)) continue;
+    const std::string bytes = read_file(disk, path).value_or("");
+    if (bytes.empty() || !disk.remove(path).ok()) continue;
+    run_.note("{}: {} {}", name(), path, rot ? "rots" : "goes missing");
+    run_.mark(rot ? "kept file rotten" : "kept file missing");
+    if (rot && publish_file(disk, path, bytes).ok()) {
+      disk.flip_bit(path, run_.below(bytes.size() * 8));
+    }
+  }
 }
 
 }  // namespace weir::sim

@@ -29,6 +29,8 @@ class OfficeNode final : public Server {
   // The paths in each of the replicas' folders of this name: "kept", "partial" or "unsolved".
   std::vector<std::string> spool_files(const std::string& kind);
   std::vector<Listener::FileName> kept_files(const std::string& source);
+  // Rots or removes about this share of them.
+  void spoil_kept_files(double share, bool rot);
 
   office::OfficeOptions options;
   std::unique_ptr<office::Office> process;

@@ -99,7 +99,7 @@ class World {
     office_.struggle_for(whole ? catch_up : run_.between(1s, catch_up * 2 / 3));
     for (Chain& chain : chains_) chain.lose_link();
     run_.run_for(1s);
-    office_.site().start_all();
+    office_.site().heal();
     for (Chain& chain : chains_) {
       chain.require_all_heard();
       if (whole) chain.require_all_written();
