@@ -61,3 +61,25 @@ So the refusal stays. Nothing of the batch was acknowledged, the refusal is coun
 The alarm needs an hour of readings. libfaketime stops the loop's timers, so a one-node plant ran with only its
 monotonic clock made 60 times as fast, on a volume of 400 MiB that lost 144 MB a day. It was quiet at 50 minutes, and
 at 66 said 2.8 days, where 2.86 were left.
+
+## Names without end
+
+A changing text in a tag filled the 256 MiB of names, and then no sensor could be added. Freeing the names of
+deleted series was ruled out: ids are dense, catalogs are read without locks, and hidden samples stay for the
+auditor, on both sides of the diode. So the largest measurement stops once 80% is used, an alarm names it at 60%,
+and the limit is a setting that travels in the entry.
+
+## Back-fills and full disks
+
+Files inside the link's window cannot be dropped, so a back-fill that filled the disk stopped live data for
+eight hours. Reserving the measured live rate times the window fails at commissioning, when the back-fill
+comes first and the rate is nought. A fixed third needs no measurement. The price is that a back-fill is known
+by its timestamps, so a flood of current samples still fills the disk.
+
+## Writes that stalled in a storm
+
+Three nodes and three busy loops on three cores, at 1.5 million samples/s for 90 s, on a busy machine; one run each.
+At fe9868f the first seal, at niceness 10, was not done when the second closed. Applying paused behind it, and every write
+timed out for 25 s, and again from 82 s on. With a plant's sealing and copying at normal priority no write failed:
+p99 58 ms, and the slowest 1.7 s. On two cores with random values, which is more work than they can do,
+writes still get 503 for seconds at a time, since back-pressure is all or nothing.

@@ -1,0 +1,40 @@
+# A write that got no answer expires
+
+## The problem
+
+Freeze a plant node, send it `rev=1`, give up after 5 s, and send `rev=1` and `rev=2` to another node. When the
+first node wakes it reads the request from its socket and saves it, and the value goes back to 1. The manual's
+own advice to retry led there. `tests/test_late_writes.py` fails on fe9868f, with a leader or a follower frozen.
+
+## What has to be bounded
+
+The first guess was the time of the commit. That cannot be bounded: a deposed leader's entry may be committed
+by a successor an hour later. It need not be, either. An entry's hash fixes all that precedes it, so once appended
+it is either dropped, or committed ahead of every request that was sent afterwards. Only the *append* needs a
+deadline, and one comparison in `Leadership::append_pending` is the whole enforcement. A pause between reading
+the clock and appending is harmless, since all that precedes the entry had come in before the reading.
+
+| Where a write waits | Options | Chosen |
+|---|---|---|
+| The socket of a frozen node | Drop it if the client has closed: misses a client that leaves the connection open. `SO_TIMESTAMP`: a wall clock, and hidden under TLS. `TCP_INFO`'s age of the last bytes received | `TCP_INFO`, asked before the first read, since reading reopens the window and makes old bytes look new |
+| Between follower and leader | A time to live: blind to time in transit. Wall clocks: may be wrong. The log's time: after a restart in an idle plant, a follower's is hours behind. The leader's monotonic clock, bounded from below by its messages | The last. An error can only shorten the life |
+| After an early 503 (the node fell behind, or stopped) | Call it unknown for 4 s more; hold the answer until the write has expired | Hold it, so that every 503 means the same |
+
+The life is 4 s, which leaves a client of 5 s a second for its upload. Upload time does not count, or a large
+body on a slow line could never be saved.
+
+Dropping every request whose client has hung up would silently lose all data of a device that connects, sends
+and leaves. So a connection's first request is served, if it is read within 0.5 s of connecting.
+
+## What stays open
+
+- After a broken connection, or a timeout under 5 s, the client knows nothing, and the write has the rest of its 4 s.
+- A proxy, or TCP's retransmission after a partition, can deliver an old request as new. Only the close that
+  follows gives it away, and that may come a round trip too late. The same goes for a virtual machine whose clock
+  stood still. Closing these takes a deadline or a sequence number from the client, which line protocol lacks.
+
+## Evidence
+
+With the leader's comparison removed, the log's simulation fails within its 200 seeds. With the wait in the
+socket ignored, 7 of the system simulator's first 100 seeds fail. Both are planted bugs now. The checker's
+sound history used to have a write that took its place after its own 503; that is now a violation, `revived`.
