@@ -16,7 +16,7 @@ constexpr size_t kWindowBytes = size_t{8} << 20;
 // A sync costs as much as handling 500 samples, and a disk does one at a time. So while a commit or
 // one follower's sync is under way, further entries gather up to this size, and then share the
 // next.
-constexpr size_t kGatheredBytesMax = size_t{64} << 10;
+constexpr size_t kGatheredBytesMax = size_t{256} << 10;
 // A round waits for company no longer than the last one took, and no longer than this.
 constexpr Duration kLingerMax = 2ms;
 // Appended, and not yet both committed and on this disk.
