@@ -67,6 +67,7 @@ def parse_arguments() -> argparse.Namespace:
     catch_up.add_argument("--at", type=float, required=True)
     catch_up.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
     catch_up.add_argument("--viewers", type=int, default=0, help="of each spared chain's dashboard")
+    catch_up.add_argument("--victim", help="an office machine that will be lost; no client asks it")
     catch_up.add_argument("--patience", type=float, default=PATIENCE_S, help="seconds")
     start.add_argument("--history", help="how much each plant has sent in vain before it starts")
     drive.add_argument("--at", type=float, required=True)
@@ -208,7 +209,9 @@ def drive(options: argparse.Namespace, fleet: Cluster) -> None:
 
 
 def catch_up_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
-    return drive_chain(options, fleet_from(options, index), index)
+    fleet = fleet_from(options, index)
+    fleet.office = [node for node in fleet.office if host_of(node) != options.victim]
+    return drive_chain(options, fleet, index)
 
 
 def catch_up(options: argparse.Namespace, fleet: Cluster) -> None:
@@ -216,6 +219,9 @@ def catch_up(options: argparse.Namespace, fleet: Cluster) -> None:
     office = [node for node in fleet.office if host_of(node) == options.host]
     for node in office:
         node.pid = int(file_of(node, options.logs, "pid").read_text())
+    fleet.office = [
+        node for node in fleet.office if host_of(node) != options.victim or node in office
+    ]
     with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
         chains = pool.map(catch_up_one, [options] * len(here), here)
         for result in itertools.chain(measure_office(options, fleet, office), chains):

@@ -292,6 +292,13 @@ Result<std::string> Office::open_directory_gate(const std::string& actor) {
   return fmt::format("the directory no longer waits on {}", self());
 }
 
+void Office::check_invariants() const {
+  for (const auto& [source, record] : directory().sources) {
+    if (const Replica* replica = replicas_.find(source)) replica->check_invariants();
+  }
+  intake_.forwarder().check_invariants();
+}
+
 Overview Office::overview() const {
   Overview overview = survey(directory(), nodes_, roster_);
   overview.node = self();

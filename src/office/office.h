@@ -52,6 +52,8 @@ class Office final : public Sources {
   // The same for this node's copy of the directory, or its seat in the log.
   Result<std::string> open_directory_gate(const std::string& actor);
 
+  // For the simulator. Each replica's, and the forwarder's, stand with their classes.
+  void check_invariants() const;
   Overview overview() const;
   const LagHistory& lag_history() const { return lag_history_; }
   // Those that this node is the one to raise, by source, or by "" for the rest.

@@ -113,7 +113,7 @@ struct ReplicaReport {
   Position position;  // shown
   Holdings holdings;
   Wants wants;
-  bool copies_later = false;      // it takes no sealed packets (third_copy.h)
+  bool copies_later = false;      // it is the third copy (replica/third_copy.h)
   bool at_rest = false;           // no span is on its way into the store
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;

@@ -21,8 +21,8 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
     if (report == nullptr || report->holdings.breaks != record.breaks.size()) continue;
     destination.holdings = report->holdings;
     destination.wants = report->wants;
-    destination.takes_sealed = !report->copies_later && report->state != ReplicaState::leaving &&
-                               report->state != ReplicaState::failed;
+    destination.takes_sealed =
+        report->state != ReplicaState::leaving && report->state != ReplicaState::failed;
     // A replica that lags may not see the fork itself.
     found.forked |= report->fork && report->fork->rulings >= record.rulings;
   }

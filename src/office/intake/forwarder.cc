@@ -14,9 +14,6 @@ static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQue
 constexpr Duration kPatienceMin = 2s;
 constexpr Duration kPatienceMax = 2min;
 constexpr Duration kRetryAfter = 200ms;
-constexpr Duration kQueuedAfter = 500ms;
-constexpr Duration kTooSlowAfter = 10s;
-constexpr Duration kDropShownFor = 1min;
 
 }  // namespace
 
@@ -118,19 +115,47 @@ void Forwarder::spill(const std::string& source, uint64_t number,
   memory_bytes_ -= waiting.bytes;
   spilled_bytes_ += waiting.bytes;
   ++outcome->unqueued;
-  chain.queue->spill(
-      number, waiting.parcel, [this, &chain, number, outcome](const Status& spilled) {
-        const auto parcel = chain.parcels.find(number);
-        if (!spilled.ok() && parcel != chain.parcels.end()) {
-          // What one replica has, the others can copy from it.
-          if (!parcel->second.taken && parcel->second.in_flight.empty()) {
-            dropped_bytes_ += parcel->second.bytes;
-            last_drop_ = {environment_.runtime.now(), spilled};
-          }
-          erase(chain, parcel, unavailable("no replica had room, and {}", message_of(spilled)));
-        }
-        outcome->note_queued();
-      });
+  write_out(source, number, outcome);
+}
+
+void Forwarder::write_out(const std::string& source, uint64_t number,
+                          const std::shared_ptr<Outcome>& outcome) {
+  Chain& chain = chains_.at(source);
+  auto written = [this, &chain, source, number, outcome](const Status& spilled) {
+    const bool made_room = !spilled.ok() && make_room(source, chain);
+    const auto parcel = chain.parcels.find(number);
+    if (spilled.ok() || parcel == chain.parcels.end()) return outcome->note_queued();
+    if (made_room) return write_out(source, number, outcome);
+    if (parcel->second.in_flight.empty()) {
+      dropped_bytes_ += parcel->second.bytes;
+      last_drop_ = {environment_.runtime.now(), spilled};
+    }
+    erase(chain, parcel, unavailable("no replica had room, and {}", message_of(spilled)));
+    outcome->note_queued();
+  };
+  chain.queue->spill(number, chain.parcels.at(number).parcel, std::move(written));
+}
+
+bool Forwarder::is_third(const std::string& source, const NodeName& node) const {
+  return backlogs_ && backlogs_->is_third(source, node);
+}
+
+// What one replica has, the others can copy from it. So what waits only for the third copy goes, or
+// else all that any replica has taken.
+bool Forwarder::make_room(const std::string& source, Chain& chain) {
+  const size_t before = chain.parcels.size();
+  for (const bool only_third : {true, false}) {
+    for (auto next = chain.parcels.begin(); next != chain.parcels.end();) {
+      const auto one = next++;
+      const auto is_served = [&](const Destination& to) {
+        return !only_third || one->second.settled.contains(to.node) || is_third(source, to.node);
+      };
+      if (one->second.taken && std::ranges::all_of(chain.destinations.up, is_served))
+        erase(chain, one, ok());
+    }
+    if (chain.parcels.size() < before) return true;
+  }
+  return false;
 }
 
 void Forwarder::pump(const NodeName& to) {
@@ -138,7 +163,7 @@ void Forwarder::pump(const NodeName& to) {
   auto next = chains_.upper_bound(peer.last_served);
   for (size_t idle = 0; idle < chains_.size() && peer.in_flight_bytes < kPeerWindowBytes; ++next) {
     if (next == chains_.end()) next = chains_.begin();
-    if (!next->second.parcels.empty() && send_next(next->second, to)) {
+    if (!next->second.parcels.empty() && send_next(next->first, next->second, to)) {
       peer.last_served = next->first;
       idle = 0;
     } else {
@@ -148,12 +173,13 @@ void Forwarder::pump(const NodeName& to) {
 }
 
 // Whether anything was sent.
-bool Forwarder::send_next(Chain& chain, const NodeName& to) {
+bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeName& to) {
   const auto destination = std::ranges::find(chain.destinations.up, to, &Destination::node);
   if (destination == chain.destinations.up.end() || !destination->takes_sealed) return false;
   Feed& feed = chain.feeds[to];
   const Duration now = environment_.runtime.now();
   if (feed.in_flight_bytes >= kChainWindowBytes || now < feed.retry_at) return false;
+  if (backlogs_ && backlogs_->gives_way(source, to)) return false;
   for (auto next = chain.parcels.lower_bound(feed.next); next != chain.parcels.end(); ++next) {
     auto& [number, waiting] = *next;
     feed.next = number + 1;
@@ -175,7 +201,7 @@ bool Forwarder::send_next(Chain& chain, const NodeName& to) {
     waiting.in_flight.insert(to);
     feed.in_flight_bytes += bytes;
     peers_[to].in_flight_bytes += bytes;
-    deliveries_[delivery.id] = {waiting.parcel.origin.source, number, to, bytes, now};
+    deliveries_[delivery.id] = {source, number, to, bytes, now};
     chain.queue->send(number, std::move(indices), to, std::move(delivery));
     return true;
   }
@@ -257,85 +283,11 @@ void Forwarder::tick() {
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
   }
+  backlogs_.reset();
+  if (!fed.empty()) backlogs_.emplace(*directory_, roster_);
   for (const uint64_t id : lost) finish(id, "no answer");
   for (const NodeName& node : fed) pump(node);
   for (auto& [source, chain] : chains_) sweep(chain);
-}
-
-bool Forwarder::is_backlogged(const std::string& source) const {
-  const auto chain = chains_.find(source);
-  return chain != chains_.end() && chain->second.parcels_on_disk > 0;
-}
-
-// The oldest parcel that has yet to leave for that replica.
-const Forwarder::Waiting* Forwarder::oldest_for(const Chain& chain,
-                                                const Destination& destination) const {
-  if (!destination.takes_sealed) return nullptr;
-  const auto feed = chain.feeds.find(destination.node);
-  const auto oldest = chain.parcels.lower_bound(feed == chain.feeds.end() ? 0 : feed->second.next);
-  return oldest == chain.parcels.end() ? nullptr : &oldest->second;
-}
-
-std::map<std::string, std::map<NodeName, uint64_t>> Forwarder::queued_bytes() const {
-  std::map<std::string, std::map<NodeName, uint64_t>> queued;
-  for (const auto& [source, chain] : chains_) {
-    for (const Destination& destination : chain.destinations.up) {
-      const Waiting* oldest = oldest_for(chain, destination);
-      if (oldest == nullptr || environment_.runtime.now() - oldest->since < kQueuedAfter) continue;
-      queued[source][destination.node] = chain.queued_total - oldest->bytes_before;
-    }
-  }
-  return queued;
-}
-
-std::vector<Alarm> Forwarder::alarms() const {
-  const Duration now = environment_.runtime.now();
-  const NodeName& self = environment_.transport.self();
-  std::set<NodeName> slow;
-  uint64_t bytes = 0;
-  Duration waited{};
-  for (const auto& [source, chain] : chains_) {
-    for (const Destination& destination : chain.destinations.up) {
-      const Waiting* oldest = oldest_for(chain, destination);
-      if (oldest == nullptr || now - oldest->since < kTooSlowAfter) continue;
-      slow.insert(destination.node);
-      bytes += chain.queued_total - oldest->bytes_before;
-      waited = std::max(waited, now - oldest->since);
-    }
-  }
-  std::vector<Alarm> alarms;
-  if (!slow.empty()) {
-    alarms.push_back(
-        {"office_too_slow",
-         fmt::format("the office is the bottleneck: {} MB have crossed the diodes, and have waited "
-                     "on {} for up to {:.0f} s to be taken by {}",
-                     bytes / 1'000'000, self, to_seconds(waited), fmt::join(slow, " and ")),
-         "Nothing is lost, but catching up takes longer than the budget. Compare these nodes' "
-         "network and disks with what `weir plan` says that they need."});
-  }
-  if (last_drop_ && now - last_drop_->first < kDropShownFor) {
-    alarms.push_back({"packets_dropped",
-                      fmt::format("{} could not keep wanted packets for slow replicas: {}", self,
-                                  message_of(last_drop_->second)),
-                      "Free space on this node's disk, or raise office.spool_max. Until then a "
-                      "catch-up takes further turns."});
-  }
-  return alarms;
-}
-
-void Forwarder::report(Metrics& metrics) const {
-  uint64_t waiting_bytes = 0;
-  for (const auto& [source, chain] : chains_) {
-    if (chain.parcels.empty()) continue;
-    waiting_bytes += chain.queued_total - chain.parcels.begin()->second.bytes_before;
-  }
-  metrics.gauge("weir_office_queued_bytes", "Wanted packets that wait here for a replica.",
-                static_cast<double>(waiting_bytes));
-  metrics.counter("weir_office_spilled_bytes_total", "Bytes of those that went to the disk.",
-                  static_cast<double>(spilled_bytes_));
-  metrics.counter("weir_office_overflow_bytes_total",
-                  "Wanted bytes that no replica took, and that the disk had no room for.",
-                  static_cast<double>(dropped_bytes_));
 }
 
 }  // namespace weir::office

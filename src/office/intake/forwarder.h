@@ -5,6 +5,7 @@
 
 #include "base/alarm.h"
 #include "base/metrics.h"
+#include "office/cluster/backlogs.h"
 #include "office/intake/destinations.h"
 #include "office/intake/packet_queue.h"
 
@@ -33,6 +34,8 @@ class Forwarder {
   bool is_backlogged(const std::string& source) const;
   // By source, then by the replica that has yet to take them. Only where that has lasted.
   std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes() const;
+  // Each byte is counted once, in memory or on the disk, and each delivery once as in flight.
+  void check_invariants() const;
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
@@ -81,8 +84,12 @@ class Forwarder {
   void recovered(const std::string& source, PacketQueue::Recovered parcels);
   void locate(const std::string& source, Chain& chain);
   void spill(const std::string& source, uint64_t number, const std::shared_ptr<Outcome>& outcome);
+  void write_out(const std::string& source, uint64_t number,
+                 const std::shared_ptr<Outcome>& outcome);
+  bool make_room(const std::string& source, Chain& chain);
+  bool is_third(const std::string& source, const NodeName& node) const;
   void pump(const NodeName& to);
-  bool send_next(Chain& chain, const NodeName& to);
+  bool send_next(const std::string& source, Chain& chain, const NodeName& to);
   void finish(uint64_t id, const std::optional<std::string>& refusal);
   void sweep(Chain& chain);
   void erase(Chain& chain, Parcels::iterator parcel, const Status& fate);
@@ -92,6 +99,7 @@ class Forwarder {
   const Roster& roster_;
   Options options_;
   const Directory* directory_ = nullptr;
+  std::optional<Backlogs> backlogs_;  // as of the last tick, if any packet waits here
   std::map<std::string, Chain> chains_;
   std::map<NodeName, Peer> peers_;
   std::map<uint64_t, Delivery> deliveries_;  // in flight, by id

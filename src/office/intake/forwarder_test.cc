@@ -162,6 +162,18 @@ TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
   EXPECT_EQ(from_.disk.used_bytes(), 0);
 }
 
+TEST_F(ForwarderTest, AtTheBoundWhatOneReplicaHasMakesRoom) {
+  from_.kill();
+  start(10 * kPacketBytes);
+  b_.each = 1s;
+  for (int file = 0; file < 60; ++file) {
+    send("greedy", 1);
+    run_for(100ms);
+  }
+  EXPECT_EQ(a_.packets.size(), 60);
+  EXPECT_THAT(forwarder_->alarms(), IsEmpty());
+}
+
 TEST_F(ForwarderTest, AFullDiskIsAnAlarm) {
   a_.each = b_.each = 1s;
   from_.disk.faults.capacity_bytes = 10 * kPacketBytes;

@@ -53,6 +53,7 @@ struct PacketQueue::Bytes {
     if (spool.bytes() >= disk_bytes_max) return no_space("its queue has reached office.spool_max");
     std::vector<Place>& places = parcels.at(number);
     for (size_t index = 0; index < places.size(); ++index) {
+      if (std::holds_alternative<Spool::Place>(places[index])) continue;  // by an earlier try
       const std::string head = wire::encode(Spilled{parcel.origin, parcel.labels[index]});
       WEIR_ASSIGN(places[index], spool.append(head, *std::get<SharedBytes>(places[index])));
     }
@@ -111,12 +112,7 @@ void PacketQueue::add(uint64_t number, std::vector<SharedBytes> packets) {
 
 void PacketQueue::spill(uint64_t number, const Parcel& parcel, Callback<Status> done) {
   runtime_.offload(
-      lane_,
-      [bytes = bytes_, number, parcel] {
-        Status spilled = bytes->spill(number, parcel);
-        if (!spilled.ok()) bytes->remove(number);
-        return spilled;
-      },
+      lane_, [bytes = bytes_, number, parcel] { return bytes->spill(number, parcel); },
       std::move(done));
 }
 

@@ -28,7 +28,7 @@ class PacketQueue {
   static constexpr uint64_t kFirstNumber = uint64_t{1} << 32;
 
   void add(uint64_t number, std::vector<SharedBytes> packets);
-  // Moves the parcel from memory to the disk. If there is no room, it is gone.
+  // Moves the parcel from memory to the disk. What finds no room stays in memory.
   void spill(uint64_t number, const Parcel& parcel, Callback<Status> done);
   // Sends `delivery`, whose labels are those of the packets at `indices`. Those that cannot be read
   // are left out.

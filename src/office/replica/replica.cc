@@ -14,12 +14,6 @@ namespace {
 constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
-constexpr Duration kPeerSilenceMax = 1s;
-constexpr Duration kCompareEvery = 1s;
-// Time for the peers to compare with each other as well.
-constexpr Duration kStartOverAfter = 3 * kCompareEvery;
-// Time for a repair to be tried with each peer.
-constexpr Duration kGiveUpDamageAfter = 10s;
 constexpr Duration kRememberEvery = 5s;
 
 std::string memory_path(const std::string& folder) { return folder + "/replica"; }
@@ -46,6 +40,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       folder_(std::move(disk.folder)),
       options_(options),
       store_(std::move(disk.store)),
+      peers_{self(), store_->source(), record_.placement, node.roster},
       installer_(node.environment, *store_,
                  {folder_ + "/spool", options.spool_bytes_max, record.rulings},
                  [this](Range range) {
@@ -54,8 +49,11 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
                    heed_peers();
                  }),
       repair_(node.environment.runtime, node.exchange, *store_),
+      third_copy_(peers_),
       gate_(node.calls, *store_),
       quorum_read_(node.environment.runtime, node.calls, *this),
+      dissent_(peers_, quorum_read_, repair_),
+      lone_damage_(*store_, peers_),
       manifests_(options.transit, std::move(disk.memory.hearing)),
       forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
       replays_(node.environment.runtime, *store_, record_),
@@ -69,38 +67,9 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
 
 Replica::~Replica() { node_.exchange.detach(store_->source()); }
 
-std::vector<NodeName> Replica::others(std::vector<NodeName> nodes) const {
-  std::erase(nodes, self());
-  return nodes;
-}
-
-std::set<NodeName> Replica::dissenters() const {
-  std::set<NodeName> found;
-  for (const NodeName& peer : peers()) {
-    if (quorum_read_.dissenters().contains(peer) || repair_.contradicting().contains(peer)) {
-      found.insert(peer);
-    }
-  }
-  return found;
-}
-
-bool Replica::is_outvoted() const {
-  const std::set<NodeName> against = dissenters();
-  const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
-    return node_.roster.is_open(peer, store_->source()) &&
-           std::ranges::none_of(node_.roster.replica_on(peer, store_->source())->dissenters,
-                                [&](const NodeName& other) { return against.contains(other); });
-  });
-  return votes >= record_.placement.majority();
-}
-
-bool Replica::must_start_over() const {
-  return outvoted_since_ && now() - *outvoted_since_ >= kStartOverAfter;
-}
-
 ReplicaState Replica::state() const {
   const Placement& placement = record_.placement;
-  if (is_outvoted()) return ReplicaState::diverged;
+  if (dissent_.is_outvoted()) return ReplicaState::diverged;
   if (!placement.is_replica(self())) return ReplicaState::joining;
   if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
     return ReplicaState::leaving;
@@ -129,7 +98,7 @@ void Replica::adopt(SourceRecord record) {
   forks_.heed_rulings();
   // Detaching ends a pull, which a stopped replica must not go on with.
   if (state() == ReplicaState::leaving) node_.exchange.detach(store_->source());
-  node_.exchange.attach(*store_, others(record_.placement.holders()));
+  node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
   start_next_lineage();
 }
@@ -169,14 +138,16 @@ void Replica::store_changed() {
 void Replica::tick(bool may_open, bool node_is_busy) {
   if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
   store_changed();
-  compare_histories();
-  give_up_lone_damage();
+  dissent_.tick(now());
+  lone_damage_.tick(now(), forked_);
   heed_retention();
   if (!is_frozen()) forks_.tick();
   heed_peers();
   start_next_lineage();
   installer_.tick(manifests_.newest());
-  pace_catch_up(node_is_busy);
+  third_copy_.tick(now(), chain_report_, node_is_busy);
+  // A peer that is behind should get the plant's own files, and the disk has better things to do.
+  installer_.receiver().hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
   mend();
   chain_report_ = diagnosis_.examine(facts_for_diagnosis());
   chain_report_.successor = successor();
@@ -185,45 +156,19 @@ void Replica::tick(bool may_open, bool node_is_busy) {
 
 bool Replica::is_catching_up() const {
   const SpanReceiver& receiver = installer_.receiver();
-  return receiver.wants().solving && receiver.filling_after() && !third_copy_.copies_later();
-}
-
-void Replica::pace_catch_up(bool node_is_busy) {
-  const std::string& source = store_->source();
-  ThirdCopy::Facts facts{.now = now(),
-                         .solving = manifests_.newest() && installer_.receiver().wants().solving};
-  bool peer_copies = false;
-  for (const NodeName& peer : peers()) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, source);
-    if (report == nullptr) continue;
-    peer_copies |= report->copies_later;
-    if (!facts.solving) continue;
-    facts.peers.push_back({.usable = report->state == ReplicaState::open &&
-                                     node_.roster.silent_for(peer) < kPeerSilenceMax,
-                           .solving = report->wants.solving,
-                           .copies_later = report->copies_later,
-                           .ahead = store_->lacks(report->holdings)});
-  }
-  if (facts.solving) {
-    facts.is_third = is_open() && !record_.placement.move &&
-                     third_replica(record_.placement, node_.roster.landing_of(source)) == self();
-    facts.node_is_busy = node_is_busy;
-    facts.stored_bytes = store_->stats().held_bytes + store_->stats().file_bytes;
-    facts.catch_up = manifests_.newest()->budget.catch_up;
-  }
-  third_copy_.tick(facts);
-  // A peer that is behind should get the plant's own files, and the disk has better things to do.
-  installer_.receiver().hold_compaction(node_is_busy || peer_copies || is_catching_up());
+  return receiver.wants().solving && !third_copy_.is_this() &&
+         (receiver.filling_after() || node_.exchange.pulling(store_->source()));
 }
 
 void Replica::mend() {
+  if (third_copy_.gives_way()) return node_.exchange.abandon(store_->source());
   // What waits in a queue for this replica would cross the network twice.
-  const bool backlogged =
-      is_catching_up() && node_.roster.queued_bytes(store_->source(), self()) > 0;
-  if (state() == ReplicaState::leaving || third_copy_.waits() || backlogged) return;
+  const bool backlogged = installer_.receiver().filling_after() &&
+                          node_.roster.queued_bytes(store_->source(), self()) > 0;
+  if (state() == ReplicaState::leaving || backlogged) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
-  for (const NodeName& peer : others(record_.placement.holders())) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+  for (const NodeName& peer : peers_.holders()) {
+    const ReplicaReport* report = peers_.report_of(peer);
     if (report == nullptr || report->state == ReplicaState::diverged ||
         report->state == ReplicaState::failed || quorum_read_.dissenters().contains(peer)) {
       continue;
@@ -283,8 +228,8 @@ void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> don
 
 // And acts on a fork, whoever found it.
 void Replica::heed_peers() {
-  for (const NodeName& peer : others(record_.placement.holders())) {
-    if (const ReplicaReport* report = node_.roster.replica_on(peer, store_->source())) {
+  for (const NodeName& peer : peers_.holders()) {
+    if (const ReplicaReport* report = peers_.report_of(peer)) {
       forks_.adopt(report->fork);
       manifests_.suggest_offset(report->chain.clock_offset);
       if (const std::optional<PlantClock>& clock = report->chain.plant_clock) {
@@ -302,55 +247,11 @@ void Replica::heed_retention() {
   std::vector<RetentionReport> heard;
   if (record_.placement.is_replica(self())) heard.push_back(control.report());
   for (const NodeName& peer : peers()) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
+    const ReplicaReport* report = peers_.report_of(peer);
     if (report != nullptr && report->state != ReplicaState::failed)
       heard.push_back(report->retention);
   }
   control.heed(heard, record_.placement.replicas.size());
-}
-
-// Where all peers stand on a stopped chain, if a damaged file keeps them from coming this far.
-// Or where an earlier lineage was ended, if one reaches beyond that.
-std::optional<EraPosition> Replica::lone_damage_after() const {
-  if (std::optional<EraPosition> end = store_->damage_past_an_end()) return end;
-  const std::vector<Range> damage = store_->proved_damage();
-  if (damage.empty() || peers().empty()) return std::nullopt;
-  const Holdings own = store_->holdings();
-  bool stopped = forked_;
-  Position furthest;
-  for (const NodeName& peer : peers()) {
-    const ReplicaReport* report = node_.roster.replica_on(peer, store_->source());
-    if (report == nullptr || report->state == ReplicaState::failed ||
-        report->holdings.era != own.era) {
-      return std::nullopt;
-    }
-    stopped |= report->chain.state == ChainState::halted;
-    furthest = std::max(furthest, report->holdings.applied);
-  }
-  const auto blocks = [&](Range range) { return range.after <= furthest && furthest < range.last; };
-  if (!stopped || std::ranges::none_of(damage, blocks)) return std::nullopt;
-  return EraPosition{own.era, furthest};
-}
-
-// No peer has confirmed that far, so no read has shown it, and none ever can. Meanwhile the
-// replicas would never agree where the chain ends, which every ruling needs.
-void Replica::give_up_lone_damage() {
-  const std::optional<EraPosition> after = lone_damage_after();
-  lone_damage_since_ = after ? lone_damage_since_.value_or(now()) : std::optional<Duration>();
-  if (!after || now() - *lone_damage_since_ < kGiveUpDamageAfter) return;
-  lone_damage_since_.reset();
-  log::warning("no sound copy of {} goes beyond position {}", store_->source(), after->position);
-  store_->give_up_damage(*after, [this](const Status& removed) { must_reopen_ = removed.ok(); });
-}
-
-// Even when nobody reads, so that a replica that went astray finds out, and reads that
-// would fail raise their alarm.
-void Replica::compare_histories() {
-  if (now() - compared_at_ >= kCompareEvery && record_.placement.is_replica(self())) {
-    compared_at_ = now();
-    quorum_read_.try_a_read();
-  }
-  outvoted_since_ = is_outvoted() ? outvoted_since_.value_or(now()) : std::optional<Duration>();
 }
 
 std::optional<Successor> Replica::successor() const {

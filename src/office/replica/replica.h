@@ -9,8 +9,10 @@
 #include "office/lineage/fork_watch.h"
 #include "office/lineage/replay_sieve.h"
 #include "office/replica/diagnosis.h"
+#include "office/replica/dissent.h"
 #include "office/replica/gate.h"
 #include "office/replica/installer.h"
+#include "office/replica/lone_damage.h"
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
 #include "office/replica/third_copy.h"
@@ -56,7 +58,7 @@ class Replica final : QuorumRead::Reader {
   // Until `may_open`, the node is not sure that its placement is current. A busy node has
   // another chain catching up.
   void tick(bool may_open, bool node_is_busy);
-  // Whether packets from the diode are filling a gap.
+  // Whether it is filling a gap that a majority waits for.
   bool is_catching_up() const;
 
   void take(LiveDelivery delivery);
@@ -69,26 +71,28 @@ class Replica final : QuorumRead::Reader {
   Status force_gate();
   // Whether both peers are open on one history and this copy holds another. No read ever showed
   // the difference, so the copy is best removed.
-  bool must_start_over() const;
+  bool must_start_over() const { return dissent_.is_outvoted_for_good(now()); }
   // Whether the store has given up files, and must be opened again to stand where it now does.
-  bool must_reopen() const { return must_reopen_; }
+  bool must_reopen() const { return lone_damage_.was_given_up(); }
 
+  // Between any two tasks:
+  // - its node is one of the chain's holders, and it is open only as one of its replicas;
+  // - it shows no less than it has stored as files, and has applied nothing beyond a gap;
+  // - it takes no span while its chain is stopped by a fork.
+  void check_invariants() const;
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
   Store& store() { return *store_; }
 
  private:
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
-  std::vector<NodeName> peers() const override { return others(record_.placement.replicas); }
+  std::vector<NodeName> peers() const override { return peers_.replicas(); }
   PinnedSource pin_own() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
 
   const NodeName& self() const { return node_.environment.transport.self(); }
   Duration now() const { return node_.environment.runtime.now(); }
-  std::vector<NodeName> others(std::vector<NodeName> nodes) const;
-  std::set<NodeName> dissenters() const;
-  bool is_outvoted() const;
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
 
@@ -96,14 +100,10 @@ class Replica final : QuorumRead::Reader {
   void update_pause();
   void start_next_lineage();
   Diagnosis::Facts facts_for_diagnosis() const;
-  void pace_catch_up(bool node_is_busy);
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);
   void heed_peers();
   void heed_retention();
-  void compare_histories();
-  std::optional<EraPosition> lone_damage_after() const;
-  void give_up_lone_damage();
   std::optional<Successor> successor() const;
   void remember();
   std::vector<Alarm> alarms() const;
@@ -113,11 +113,14 @@ class Replica final : QuorumRead::Reader {
   ChainOptions options_;
   SourceRecord record_;
   std::unique_ptr<Store> store_;
+  ChainPeers peers_;
   Installer installer_;
   PeerRepair repair_;
   ThirdCopy third_copy_;
   Gate gate_;
   QuorumRead quorum_read_;
+  Dissent dissent_;
+  LoneDamage lone_damage_;
   ManifestTracker manifests_;
   ForkWatch forks_;
   ReplaySieve replays_;
@@ -128,10 +131,6 @@ class Replica final : QuorumRead::Reader {
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;
-  Duration compared_at_{};
-  std::optional<Duration> outvoted_since_;
-  std::optional<Duration> lone_damage_since_;
-  bool must_reopen_ = false;
   Duration remembered_at_{};
   std::string remembered_;
   Lifetime lifetime_;

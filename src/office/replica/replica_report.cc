@@ -57,7 +57,18 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
           .queued_bytes = node_.roster.queued_bytes(source, self()),
           .taken_bytes = installer_.receiver().taken_bytes(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
-          .copies_later = third_copy_.copies_later()};
+          .copies_later = third_copy_.is_this()};
+}
+
+void Replica::check_invariants() const {
+  const Placement& placement = record_.placement;
+  WEIR_CHECK(std::ranges::count(placement.holders(), self()) == 1);
+  WEIR_CHECK(!is_open() || placement.is_replica(self()));
+  const Position applied = store_->applied().position;
+  WEIR_CHECK(store_->floor().position <= store_->sealed().position &&
+             store_->sealed().position <= applied);
+  for (const Gap& gap : store_->gaps()) WEIR_CHECK(gap.after.position >= applied);
+  WEIR_CHECK(!forked_ || installer_.receiver().paused());
 }
 
 ReplicaReport Replica::report() const {
@@ -67,9 +78,9 @@ ReplicaReport Replica::report() const {
           .position = store_->position(),
           .holdings = store_->holdings(),
           .wants = installer_.receiver().wants(),
-          .copies_later = third_copy_.copies_later(),
+          .copies_later = third_copy_.is_this(),
           .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
-          .dissenters = dissenters(),
+          .dissenters = dissent_.dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
           .retention = store_->retention_control().report(),

@@ -1,57 +1,40 @@
 #include "office/replica/third_copy.h"
 
-#include <algorithm>
+#include "office/cluster/backlogs.h"
 
 namespace weir::office {
 namespace {
 
-constexpr Duration kDecideWithin = 10s;
-// Then the peers cannot serve it after all, and the plant may still.
-constexpr Duration kCopyStalledAfter = 10s;
-
-bool takes_packets(const ThirdCopy::Peer& peer) { return peer.usable && !peer.copies_later; }
+// A smaller hole is no burden, and is mended at once.
+constexpr Duration kFarBehind = 1min;
+constexpr Duration kSilenceMax = 1s;
+// A chain that never stops catching up must not keep others at two copies.
+constexpr int kCatchUpsWaitedMax = 3;
 
 }  // namespace
 
-const NodeName& third_replica(const Placement& placement, const std::optional<NodeName>& landing) {
-  const std::vector<NodeName>& replicas = placement.replicas;
-  const auto first = std::ranges::find(replicas, landing);
-  return first == replicas.begin() || first == replicas.end() ? replicas.back() : *std::prev(first);
-}
-
-ThirdCopy::State ThirdCopy::next_state(const Facts& facts) const {
-  if (!facts.solving) return State::current;
-  const bool can_wait = facts.node_is_busy && facts.peers.size() == 2 &&
-                        std::ranges::all_of(facts.peers, takes_packets);
-  const Duration lasted = facts.now - since_;
-  switch (state_) {
-    case State::current:
-      return State::deciding;
-    case State::deciding:
-      if (facts.is_third && can_wait && std::ranges::all_of(facts.peers, &Peer::solving)) {
-        return State::waiting;
-      }
-      return lasted < kDecideWithin ? state_ : State::taking;
-    case State::waiting:
-      // A chain that never stops catching up must not keep others at two copies.
-      return can_wait && lasted < 3 * facts.catch_up ? state_ : State::copying;
-    case State::copying:
-      return std::ranges::any_of(facts.peers, takes_packets) && lasted < kCopyStalledAfter
-                 ? state_
-                 : State::taking;
-    case State::taking:
-      break;
+void ThirdCopy::tick(Duration now, const ChainReport& own, bool node_is_busy) {
+  size_t current_peers = 0;
+  bool a_peer_solves = false;
+  exists_ = false;
+  for (const NodeName& peer : peers_.replicas()) {
+    const ReplicaReport* report = peers_.report_of(peer);
+    if (report == nullptr) continue;
+    const bool sound =
+        report->state == ReplicaState::open && peers_.roster.silent_for(peer) < kSilenceMax;
+    current_peers += sound && report->chain.state == ChainState::live ? 1 : 0;
+    a_peer_solves |= report->wants.solving;
+    exists_ |= report->copies_later;
   }
-  return state_;
-}
-
-void ThirdCopy::tick(const Facts& facts) {
-  const bool grew = std::exchange(stored_bytes_, facts.stored_bytes) < facts.stored_bytes;
-  const bool peers_solve = std::ranges::any_of(facts.peers, &Peer::solving);
-  const bool peer_ahead = std::ranges::any_of(facts.peers, &Peer::ahead);
-  if (state_ == State::copying && (grew || (peers_solve && !peer_ahead))) since_ = facts.now;
-  const State next = next_state(facts);
-  if (std::exchange(state_, next) != next) since_ = facts.now;
+  const bool queued_last =
+      third_copy_of(peers_.source, peers_.placement, peers_.roster) == peers_.self;
+  const bool left_behind = current_peers >= peers_.placement.majority() && own.catch_up &&
+                           own.catch_up->missing >= kFarBehind;
+  since_ = queued_last || left_behind ? since_.value_or(now) : std::optional<Duration>();
+  exists_ |= is_this();
+  gives_way_ = since_ && own.budget &&
+               (now - *since_) / kCatchUpsWaitedMax < own.budget->catch_up &&
+               (node_is_busy || a_peer_solves);
 }
 
 }  // namespace weir::office

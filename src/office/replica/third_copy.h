@@ -1,57 +1,29 @@
-// Decides whether a replica sits a catch-up out. Two replicas make a majority, so when many chains
-// catch up at once, a node gives its network and disk to those that it is needed for. For its other
-// chains it takes no sealed packets, and copies the finished spans from a peer afterward. It copies
-// at once if either peer fails.
+// Whether a replica is its chain's third copy: behind in a catch-up, while its peers make a
+// majority without it. It then copies nothing from them for as long as its node is needed for other
+// chains. Its packets are held back likewise, by the node that has them (cluster/backlogs.h).
 #pragma once
 
-#include <vector>
-
-#include "office/cluster/directory.h"
+#include "office/replica/chain_peers.h"
 
 namespace weir::office {
 
-// The replica that can best wait: the last, counting round from the node where the files land.
-const NodeName& third_replica(const Placement& placement, const std::optional<NodeName>& landing);
-
 class ThirdCopy {
  public:
-  struct Peer {
-    bool usable = false;  // open, and lately heard from
-    bool solving = false;
-    bool copies_later = false;
-    bool ahead = false;  // it has spans that this replica lacks
-  };
-  struct Facts {
-    Duration now{};
-    bool is_third = false;
-    bool solving = false;
-    bool node_is_busy = false;  // with another chain's packets
-    std::vector<Peer> peers;
-    uint64_t stored_bytes = 0;
-    Duration catch_up{};  // the budget's
-  };
+  explicit ThirdCopy(const ChainPeers& peers) : peers_(peers) {}
 
-  void tick(const Facts& facts);
+  // `own` is what this replica knows of its chain. A busy node has another chain catching up.
+  void tick(Duration now, const ChainReport& own, bool node_is_busy);
 
-  // Whether it takes no sealed packets.
-  bool copies_later() const { return state_ == State::waiting || state_ == State::copying; }
-  // Whether it takes nothing from its peers either.
-  bool waits() const { return state_ == State::waiting; }
+  bool is_this() const { return since_.has_value(); }
+  // Whether any of the chain's replicas is.
+  bool exists() const { return exists_; }
+  bool gives_way() const { return gives_way_; }
 
  private:
-  enum class State : uint8_t {
-    current,
-    deciding,  // takes packets, in the first moments of a catch-up
-    taking,    // and from then on, since what it has begun would go to waste
-    waiting,
-    copying,
-  };
-
-  State next_state(const Facts& facts) const;
-
-  State state_ = State::current;
-  Duration since_{};  // the state began, or it last had a reason to last
-  uint64_t stored_bytes_ = 0;
+  const ChainPeers& peers_;
+  std::optional<Duration> since_;
+  bool exists_ = false;
+  bool gives_way_ = false;
 };
 
 }  // namespace weir::office

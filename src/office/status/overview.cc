@@ -230,7 +230,7 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
     gauge("weir_chain_office_is_slower", "1 while the office, not the link, limits a catch-up.",
           catch_up.office_is_slower);
   }
-  gauge("weir_chain_copies_following", "Replicas that sit a catch-up out, and copy afterward.",
+  gauge("weir_chain_copies_following", "Replicas that are behind as a third copy.",
         std::ranges::count(chain.replicas, true, &ReplicaView::copies_later));
   gauge("weir_chain_loss_ratio", "The share of recent files lost.", report.link.loss);
   gauge("weir_chain_link_bytes_per_second", "What arrives.", report.link.bytes_per_second);

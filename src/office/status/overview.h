@@ -18,7 +18,7 @@ struct ReplicaView {
   bool joining = false;
   std::optional<ReplicaState> state;  // empty if down
   Position position;
-  bool copies_later = false;  // it sits a catch-up out, and then copies from a peer
+  bool copies_later = false;  // it is the third copy (replica/third_copy.h)
 };
 
 struct ChainView {

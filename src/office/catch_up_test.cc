@@ -1,5 +1,3 @@
-#include "office/replica/third_copy.h"
-
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -10,9 +8,9 @@ using testing::IsEmpty;
 const std::vector<std::string> kSources = {"s01", "s02", "s03"};
 
 // Three chains on three nodes, each landing on another. All have just come out of an outage.
-class ThirdCopyTest : public testing::TestWithParam<uint64_t> {
+class OfficeWideOutage : public testing::TestWithParam<uint64_t> {
  protected:
-  ThirdCopyTest() {
+  OfficeWideOutage() {
     for (size_t chain = 0; chain < kSources.size(); ++chain) {
       world_.link(kSources[chain]).divert = [this, chain](const SharedBytes& file) {
         if (blind_) return;
@@ -25,17 +23,6 @@ class ThirdCopyTest : public testing::TestWithParam<uint64_t> {
     blind_ = true;
     world_.run_for(18s);
     blind_ = false;
-  }
-
-  // Of all chains.
-  size_t copying_later() {
-    size_t count = 0;
-    for (const NodeName& node : world_.up()) {
-      for (const std::string& source : kSources) {
-        count += world_.office(node).replica(source)->report().copies_later ? 1 : 0;
-      }
-    }
-    return count;
   }
 
   void expect_all_whole_within(Duration limit) {
@@ -61,32 +48,19 @@ class ThirdCopyTest : public testing::TestWithParam<uint64_t> {
   bool blind_ = false;
 };
 
-TEST_P(ThirdCopyTest, EachChainsLastReplicaWaitsAndThenCopies) {
-  ASSERT_TRUE(world_.eventually([&] { return copying_later() == kSources.size(); }, 1s));
-  EXPECT_TRUE(world_.office("o3").replica("s01")->report().copies_later);
+TEST_P(OfficeWideOutage, EveryReplicaHealsWithinTheBudget) {
   expect_all_whole_within(kSmallBudget.catch_up + 1s);
   world_.run_for(2s);
-  EXPECT_EQ(copying_later(), 0);
   EXPECT_THAT(world_.alarm_codes(), IsEmpty());
 }
 
-TEST_P(ThirdCopyTest, ItStepsInWhenANodeIsLost) {
-  ASSERT_TRUE(world_.eventually([&] { return copying_later() == kSources.size(); }, 1s));
-  world_.run_for(500ms);
+TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
+  world_.run_for(1s);
   world_.crash("o1");
   expect_all_whole_within(kSmallBudget.catch_up + 2s);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, ThirdCopyTest, testing::Range<uint64_t>(1, 4));
-
-TEST(ThirdReplica, IsTheLastCountingRoundFromTheLandingNode) {
-  const Placement placement{.replicas = {"a", "b", "c"}};
-  EXPECT_EQ(third_replica(placement, "a"), "c");
-  EXPECT_EQ(third_replica(placement, "b"), "a");
-  EXPECT_EQ(third_replica(placement, "c"), "b");
-  EXPECT_EQ(third_replica(placement, "x"), "c");
-  EXPECT_EQ(third_replica(placement, std::nullopt), "c");
-}
+INSTANTIATE_TEST_SUITE_P(Seeds, OfficeWideOutage, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace weir::office

@@ -1,0 +1,108 @@
+// What the forwarder tells the other nodes, its operator and the simulator of itself.
+#include <algorithm>
+
+#include "office/intake/forwarder.h"
+
+namespace weir::office {
+namespace {
+
+constexpr Duration kQueuedAfter = 500ms;
+constexpr Duration kTooSlowAfter = 10s;
+constexpr Duration kDropShownFor = 1min;
+
+}  // namespace
+
+void Forwarder::check_invariants() const {
+  uint64_t in_memory = 0;
+  uint64_t feeding = 0;
+  for (const auto& [source, chain] : chains_) {
+    uint64_t on_disk = 0;
+    for (const auto& [number, waiting] : chain.parcels) {
+      waiting.on_disk ? ++on_disk : in_memory += waiting.bytes;
+    }
+    WEIR_CHECK(on_disk == chain.parcels_on_disk);
+    for (const auto& [node, feed] : chain.feeds) feeding += feed.in_flight_bytes;
+  }
+  uint64_t delivering = 0;
+  for (const auto& [id, delivery] : deliveries_) delivering += delivery.bytes;
+  WEIR_CHECK(in_memory == memory_bytes_ && feeding == delivering);
+}
+
+bool Forwarder::is_backlogged(const std::string& source) const {
+  const auto chain = chains_.find(source);
+  return chain != chains_.end() && chain->second.parcels_on_disk > 0;
+}
+
+// The oldest parcel that has yet to leave for that replica.
+const Forwarder::Waiting* Forwarder::oldest_for(const Chain& chain,
+                                                const Destination& destination) const {
+  if (!destination.takes_sealed) return nullptr;
+  const auto feed = chain.feeds.find(destination.node);
+  const auto oldest = chain.parcels.lower_bound(feed == chain.feeds.end() ? 0 : feed->second.next);
+  return oldest == chain.parcels.end() ? nullptr : &oldest->second;
+}
+
+std::map<std::string, std::map<NodeName, uint64_t>> Forwarder::queued_bytes() const {
+  std::map<std::string, std::map<NodeName, uint64_t>> queued;
+  for (const auto& [source, chain] : chains_) {
+    for (const Destination& destination : chain.destinations.up) {
+      const Waiting* oldest = oldest_for(chain, destination);
+      if (oldest == nullptr || environment_.runtime.now() - oldest->since < kQueuedAfter) continue;
+      queued[source][destination.node] = chain.queued_total - oldest->bytes_before;
+    }
+  }
+  return queued;
+}
+
+std::vector<Alarm> Forwarder::alarms() const {
+  const Duration now = environment_.runtime.now();
+  const NodeName& self = environment_.transport.self();
+  std::set<NodeName> slow;
+  uint64_t bytes = 0;
+  Duration waited{};
+  for (const auto& [source, chain] : chains_) {
+    for (const Destination& destination : chain.destinations.up) {
+      const Waiting* oldest = oldest_for(chain, destination);
+      if (oldest == nullptr || now - oldest->since < kTooSlowAfter) continue;
+      if (is_third(source, destination.node)) continue;
+      slow.insert(destination.node);
+      bytes += chain.queued_total - oldest->bytes_before;
+      waited = std::max(waited, now - oldest->since);
+    }
+  }
+  std::vector<Alarm> alarms;
+  if (!slow.empty()) {
+    alarms.push_back(
+        {"office_too_slow",
+         fmt::format("the office is the bottleneck: {} MB have crossed the diodes, and have waited "
+                     "on {} for up to {:.0f} s to be taken by {}",
+                     bytes / 1'000'000, self, to_seconds(waited), fmt::join(slow, " and ")),
+         "Nothing is lost, but catching up takes longer than the budget. Compare these nodes' "
+         "network and disks with what `weir plan` says that they need."});
+  }
+  if (last_drop_ && now - last_drop_->first < kDropShownFor) {
+    alarms.push_back({"packets_dropped",
+                      fmt::format("{} could not keep wanted packets for slow replicas: {}", self,
+                                  message_of(last_drop_->second)),
+                      "Free space on this node's disk, or raise office.spool_max. Until then a "
+                      "catch-up takes further turns."});
+  }
+  return alarms;
+}
+
+void Forwarder::report(Metrics& metrics) const {
+  uint64_t waiting_bytes = 0;
+  for (const auto& [source, chain] : chains_) {
+    if (chain.parcels.empty()) continue;
+    waiting_bytes += chain.queued_total - chain.parcels.begin()->second.bytes_before;
+  }
+  metrics.gauge("weir_office_queued_bytes", "Wanted packets that wait here for a replica.",
+                static_cast<double>(waiting_bytes));
+  metrics.counter("weir_office_spilled_bytes_total", "Bytes of those that went to the disk.",
+                  static_cast<double>(spilled_bytes_));
+  metrics.counter("weir_office_overflow_bytes_total",
+                  "Wanted bytes that no replica took, and that the disk had no room for.",
+                  static_cast<double>(dropped_bytes_));
+}
+
+}  // namespace weir::office

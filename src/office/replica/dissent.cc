@@ -1,0 +1,45 @@
+#include "office/replica/dissent.h"
+
+#include <algorithm>
+
+namespace weir::office {
+namespace {
+
+constexpr Duration kCompareEvery = 1s;
+constexpr Duration kForGoodAfter = 3 * kCompareEvery;
+
+}  // namespace
+
+void Dissent::tick(Duration now) {
+  if (now - compared_at_ >= kCompareEvery && peers_.placement.is_replica(peers_.self)) {
+    compared_at_ = now;
+    reads_.try_a_read();
+  }
+  outvoted_since_ = is_outvoted() ? outvoted_since_.value_or(now) : std::optional<Duration>();
+}
+
+std::set<NodeName> Dissent::dissenters() const {
+  std::set<NodeName> found;
+  for (const NodeName& peer : peers_.replicas()) {
+    if (reads_.dissenters().contains(peer) || repair_.contradicting().contains(peer)) {
+      found.insert(peer);
+    }
+  }
+  return found;
+}
+
+bool Dissent::is_outvoted() const {
+  const std::set<NodeName> against = dissenters();
+  const size_t votes = std::ranges::count_if(against, [&](const NodeName& peer) {
+    return peers_.roster.is_open(peer, peers_.source) &&
+           std::ranges::none_of(peers_.report_of(peer)->dissenters,
+                                [&](const NodeName& other) { return against.contains(other); });
+  });
+  return votes >= peers_.placement.majority();
+}
+
+bool Dissent::is_outvoted_for_good(Duration now) const {
+  return outvoted_since_ && now - *outvoted_since_ >= kForGoodAfter;
+}
+
+}  // namespace weir::office
