@@ -1,12 +1,13 @@
 """A write that its client has given up on never undoes a later one."""
 
 import socket
+import threading
 import time
 import urllib.parse
 
 import pytest
 
-from harness import wait_until
+from harness import free_hosts, site_nodes, wait_until, weir
 
 VALUE = "SELECT int_value FROM samples WHERE db = 'late' AND key = '{}'"
 
@@ -57,6 +58,25 @@ def test_writes_that_waited_in_a_frozen_node_expire(shared_cluster, role):
             assert b" 503 " in connection.recv(1000)
     save(frozen, "warm v=3i 1")
     assert [value_of(frozen, key) for key in keys] == [2, 2, 2, 2]
+
+
+def test_a_handshake_that_waited_in_a_frozen_node_uses_up_the_first_writes_life(tmp_path):
+    weir(
+        *("init", "plant", "--dir", tmp_path / "site", "--source", "s01", "--hosts", free_hosts(1)),
+        *("--outbox", tmp_path / "outbox", "--data", tmp_path / "data"),
+    )
+    [node] = site_nodes(tmp_path / "site", "plant")
+    connection = node.connect()
+    node.start()
+    try:
+        save(node, "greeted rev=1i 1")
+        node.pause()
+        threading.Timer(6, node.resume).start()
+        assert connection.request("POST", "/write?db=late", "greeted rev=2i 1").status == 503
+        assert value_of(node, "greeted") == 1
+        assert connection.request("POST", "/write?db=late", "greeted rev=3i 1").status == 204
+    finally:
+        node.kill()
 
 
 def test_a_client_that_sends_and_leaves_at_once_is_served(shared_cluster):

@@ -30,6 +30,7 @@ struct HttpRequest {
   // Whether the caller has hung up. Valid while the handler and its stream run.
   std::function<bool()> abandoned;
   // When it reached this machine, on the monotonic clock, plus the time that its upload took.
+  // A connection's first request is dated back by the time that the TLS handshake took.
   Duration arrived_at{};
   // It is its connection's first, and the connection was made just before it was read.
   bool came_at_once = false;

@@ -94,10 +94,12 @@ struct HttpConnection::State {
 
   bool body_consumed = false;
   bool answered_before = false;
-  Duration unread_for{};  // how long the request lay in the socket before it was first read
+  Duration unread_for{};      // how long the request lay in the socket before it was first read
+  Duration handshake_took{};  // zero after the first request
 };
 
-HttpConnection::HttpConnection(Socket& socket) : state_(new State{.socket = socket}) {}
+HttpConnection::HttpConnection(Socket& socket, Duration handshake_took)
+    : state_(new State{.socket = socket, .handshake_took = handshake_took}) {}
 HttpConnection::~HttpConnection() = default;
 
 Result<HttpRequest> HttpConnection::read_head() {
@@ -122,14 +124,16 @@ Result<HttpRequest> HttpConnection::read_head() {
     request.headers[absl::AsciiStrToLower(std::string(field.name_string()))] = field.value();
   }
   request.abandoned = [&socket = state_->socket] { return socket.peer_hung_up(); };
-  request.arrived_at = activity.received_at;
+  if (state_->answered_before) state_->handshake_took = {};
+  request.arrived_at = activity.received_at - state_->handshake_took;
   request.came_at_once = !std::exchange(state_->answered_before, true) &&
                          now - activity.sent_at < HttpRequest::kAtOnce;
   return request;
 }
 
 Duration HttpConnection::arrival_of_body() const {
-  return std::min(monotonic_now() - state_->unread_for, state_->socket.last_activity().received_at);
+  const Duration received_at = state_->socket.last_activity().received_at;
+  return std::min(monotonic_now() - state_->unread_for, received_at) - state_->handshake_took;
 }
 
 Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)>& may_grow_to) {

@@ -10,7 +10,8 @@ namespace weir {
 // The server's side of HTTP/1.1 on one socket: read a head, perhaps its body, respond, repeat.
 class HttpConnection {
  public:
-  explicit HttpConnection(Socket& socket);
+  // The first request counts as older by `handshake_took`, since its client's timeout was running.
+  HttpConnection(Socket& socket, Duration handshake_took);
   ~HttpConnection();
 
   // A request without its body. `unavailable` when the connection has ended.

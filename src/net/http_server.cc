@@ -152,10 +152,11 @@ struct HttpServer::State {
 
   void converse(Socket& socket, bool busy) {
     socket.set_timeout(kStrangerTimeout);
+    const Duration greeted_at = socket.last_activity().received_at;
     if (const Status secured = tls ? socket.accept_tls(tls) : ok(); !secured.ok()) {
       return log::debug("{}", message_of(secured));
     }
-    HttpConnection connection(socket);
+    HttpConnection connection(socket, tls ? monotonic_now() - greeted_at : Duration{});
     for (bool known = false, more = true; more;) {
       Result<HttpRequest> request = connection.read_head();
       if (absl::IsUnavailable(request.status())) return;
