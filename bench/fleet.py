@@ -10,9 +10,10 @@
 
 The links lose everything until --at, while the plants take writes. `drive` times each chain until
 it is current. It then measures lag, first while the office settles and then in the steady state,
-and checks the office against what was acknowledged. `catch-up` also times the third copy, counts what
-the office dropped, and can keep the last chains current and queried meanwhile. `check` compares every row of the history with
-the plant's. DIR holds every secret of every site, so this is for trials only.
+and checks the office against what was acknowledged. `catch-up` also times the third copy, counts
+what the office dropped, and can keep the last chains current and queried meanwhile. `check`
+compares every row of the history with the plant's. DIR holds every secret of every site, so this
+is for trials only.
 """
 
 import argparse
@@ -28,12 +29,12 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
 from dashboard import Dashboard  # noqa: E402
-from fleet_catch_up import (
+from fleet_catch_up import (  # noqa: E402
     drive_chain,
     forget_the_dead,
     measure_office,
     print_catch_up,
-)  # noqa: E402
+)
 from fleet_report import print_report  # noqa: E402
 from fleet_site import host_of, read_fleet, write_sites  # noqa: E402
 from harness import Cluster, Load, Node, Probe, Substation, wait_until, weir  # noqa: E402

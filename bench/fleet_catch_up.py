@@ -135,7 +135,7 @@ def wait_for_all(options: argparse.Namespace, fleet: Cluster, done: Any, each: A
 def drive_chain(options: argparse.Namespace, fleet: Cluster, index: int) -> dict[str, Any]:
     plant = fleet.substations[index]
     spared = index >= len(fleet.substations) - options.spare
-    shape = {"incompressible": True} if options.incompressible else {}
+    shape: dict[str, Any] = {"incompressible": True} if options.incompressible else {}
     link = {
         "mode": "pass",
         "drop": 0.002,

@@ -114,7 +114,7 @@ Result<KnownShards::Gain> KnownShards::learn(const Term& term, std::string_view 
     partial = partials_.emplace(term.span, Partial{{fs_, partial_folder_, term.span}}).first;
   }
   PartialSpan& span = partial->second.span;
-  if (const Status added = span.add(term.stripe, term.shard, bytes); !added.ok()) {
+  if (Status added = span.add(term.stripe, term.shard, bytes); !added.ok()) {
     if (span.bytes() == 0) drop(partial);
     return added;
   }
