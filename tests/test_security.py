@@ -184,12 +184,17 @@ def test_a_restored_office_revives_no_token_and_no_key(cluster, tmp_path, machin
     first, backup = cluster.office[0], tmp_path / "backup"
     key = cluster.chain()["keys"][0]
     kept, late = (admin(first, "token", "add", n, "--role", "read").stdout.strip() for n in "ab")
+    early = admin(first, "token", "add", "early", "--role", "read").stdout.strip()
+    admin(first, "token", "revoke", "early")
     wait_until(lambda: admin(first, "backup", backup), "a backup")
     admin(first, "token", "revoke", "b")
     admin(first, "source", "revoke-key", "s01", key)
 
     for node in cluster.office:
         node.wipe()
+    refusal = weir("restore", backup, "--config", first.folder / "weir.toml", check=False)
+    assert refusal.returncode == 1 and "--confirm" in refusal.stderr
+    assert not (first.data / "directory").exists()
     for node in cluster.office:
         restore = ("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
         if machines == "new":
@@ -197,12 +202,13 @@ def test_a_restored_office_revives_no_token_and_no_key(cluster, tmp_path, machin
             refusal = weir(*restore, check=False)
             assert refusal.returncode == 1 and "--keep" in refusal.stderr
             assert all(text in refusal.stdout for text in ("token b", "demo (admin)", key[:16]))
+            assert "early" not in refusal.stdout
             assert not (node.data / "directory").exists()
             restore += ("--keep", "demo,a")
         weir(*restore)
     for node in cluster.office:
         node.start()
-        assert node.get("/status", token=late).status == 401
+        assert [node.get("/status", token=token).status for token in (early, late)] == [401, 401]
         assert node.status()["chains"][0]["keys"] == []
     for node in cluster.office:
         wait_until(lambda: node.post("/sql", "SELECT 1", token=kept).status == 200, "a read")

@@ -85,7 +85,7 @@ TEST(RollCall, TwoVotersOrMostNodesAreEnoughAndTheDeadCostLittleTime) {
     for (const char* node : dead) world.crash(node);
     const Duration began = world.scheduler.now();
     EXPECT_EQ(sources_on(world, "o3").value(), 1);
-    EXPECT_LT(world.scheduler.now() - began, 40ms);
+    EXPECT_LT(world.scheduler.now() - began, 22ms);
   }
 }
 
@@ -156,6 +156,28 @@ TEST(RollCall, NodesThatMissedTheOfficesGrowthStillCountAgainstARevocation) {
   world.run_for(3s);
   EXPECT_EQ(sources_on(world, "o4").status(), ok());  // three of the five that it knows
   EXPECT_THAT(message_of(revoke_on(world, "o1")), HasSubstr("may ignore it"));
+}
+
+TEST(RollCall, NodesStopCountingAgainstARevocationOnlyOnceTheirDisksHaveTheGrowth) {
+  for (const bool full : {false, true}) {
+    World world({.nodes = 5});
+    world.run_for(3s);
+    for (const char* node : {"o3", "o4", "o5"}) {
+      if (full) world.machine(node).disk.faults.capacity_bytes = 0;
+    }
+    world.start("o7");
+    ASSERT_TRUE(world.eventually([&] {
+      return world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).ok();
+    }));
+    world.run_for(10s);
+    for (const char* node : {"o3", "o4", "o5"}) world.crash(node);
+    world.run_for(5s);
+    if (full) {
+      EXPECT_THAT(message_of(revoke_on(world, "o1")), HasSubstr("may ignore it"));
+    } else {
+      EXPECT_EQ(revoke_on(world, "o1"), ok());
+    }
+  }
 }
 
 TEST(RollCall, StatementsThatOverlapShareQuestionsButNoneThatWasAskedBeforeThem) {
@@ -241,7 +263,20 @@ TEST(RollCall, AnOfficeOfSixThatIsDownToTwoAnswersAndRevokesOnceTheDeadAreDraine
   for (const char* node : {"o5", "o6"}) {
     ASSERT_EQ(world.run("drain-node", {{"node", node}}).status(), ok());
   }
+  EXPECT_EQ(sources_on(world, "o1").status(), ok());
   EXPECT_EQ(revoke_on(world, "o1"), ok());
+}
+
+TEST(RollCall, TheCommandThatARefusedEnrolmentNamesLetsItThrough) {
+  World world({.nodes = 7, .office = {.replace_after = 5s}});
+  for (const char* node : {"o7", "o6", "o5", "o4"}) {
+    world.run_for(10s);
+    world.crash(node);
+  }
+  world.run_for(5s);
+  EXPECT_THAT(message_of(world.run("enrol", kNewSource).status()), HasSubstr("weir node drain o7"));
+  ASSERT_EQ(world.run("drain-node", {{"node", "o7"}}).status(), ok());
+  EXPECT_TRUE(world.eventually([&] { return world.run("enrol", kNewSource).ok(); }));
 }
 
 TEST(RollCall, EveryNodeAnswersAgainAfterAllHaveRestarted) {
