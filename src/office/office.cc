@@ -283,7 +283,8 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
   DirectoryLog* log = seated_log();
-  if (!directory_.excuse_silent_nodes()) {
+  WEIR_ASSIGN(const bool excused, directory_.excuse_silent_nodes());
+  if (!excused) {
     const Status opened = log != nullptr ? log->override_gate()
                                          : refused("{} is no voter in the directory's log", self());
     if (directory().version == 0 || !roll_call_.vouch_for_self()) WEIR_TRY(opened);

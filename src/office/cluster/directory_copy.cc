@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "office/cluster/directory_file.h"
 #include "office/cluster/growth.h"
+#include "office/cluster/quorum.h"
 #include "office/cluster/state_file.h"
 
 namespace weir::office {
@@ -128,8 +129,17 @@ Status DirectoryCopy::check_not_growing() const {
                      fmt::join(nodes.empty() ? directory_.electorate().voters : nodes, " and "));
 }
 
-bool DirectoryCopy::excuse_silent_nodes() {
-  return !awaited_nodes().empty() && !std::exchange(excused_, true);
+Result<bool> DirectoryCopy::excuse_silent_nodes() {
+  const std::vector<NodeName> awaited = awaited_nodes();
+  if (awaited.empty()) return false;
+  const auto is_heard = [&](const NodeName& node) { return roster_.report_of(node) != nullptr; };
+  if (!is_quorum(intended().electorate(), is_heard)) {
+    return refused(
+        "without {}, the grown office could answer no query. Start one of them, on an empty disk "
+        "if need be. To stay an office of one, start this node with its old folder of settings",
+        fmt::join(awaited, " and "));
+  }
+  return !std::exchange(excused_, true);
 }
 
 std::vector<Alarm> DirectoryCopy::alarms() const {

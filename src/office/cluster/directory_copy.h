@@ -36,8 +36,9 @@ class DirectoryCopy {
   const Directory& intended() const { return grown_ ? *grown_ : directory_; }
   // `unavailable` while the office is growing.
   Status check_not_growing() const;
-  // Lets it grow without the nodes that are silent. False if it waits for none.
-  bool excuse_silent_nodes();
+  // Lets it grow without the nodes that are silent. False if it waits for none. Refused if the
+  // others are no quorum: the office could then neither answer nor go back.
+  Result<bool> excuse_silent_nodes();
 
   std::vector<Alarm> alarms() const;
 

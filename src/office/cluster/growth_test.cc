@@ -74,6 +74,36 @@ TEST(Growth, TheFirstNodeOnItsOldOrAnEmptyDiskAnswersOnlyOnceTheOthersHaveToldIt
   }
 }
 
+TEST(Growth, TheFirstNodeRejoinsFromItsOldOrAnEmptyDiskAndTakesCommands) {
+  for (const auto& [empty, down_for] : {std::pair(false, 0s), {false, 10s}, {true, 0s}}) {
+    World world({.nodes = 1});
+    world.run_for(5s);
+    const fake::Disk::Image old_disk = world.machine("o1").disk.image();
+    grow(world);
+    world.crash("o1");
+    world.run_for(down_for);
+    world.restart_from("o1", empty ? fake::Disk::Image() : old_disk);
+    EXPECT_TRUE(comes_to_answer(world, "o1"));
+    EXPECT_EQ(world.office("o1").directory().members().size(), 3);
+    EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
+  }
+}
+
+TEST(Growth, TheFirstNodeThatLearnsOfItLateStillWaitsAtItsGate) {
+  World world({.nodes = 1});
+  world.run_for(5s);
+  const fake::Disk::Image old_disk = world.machine("o1").disk.image();
+  grow(world);
+  world.crash("o3");
+  world.network.isolate("o1");
+  world.restart_from("o1", old_disk);
+  world.run_for(5s);
+  world.network.faults.cut.clear();
+  world.run_for(3s);
+  EXPECT_EQ(world.office("o1").directory().members().size(), 3);
+  EXPECT_EQ(world.office("o1").replica("s01")->report().state, ReplicaState::gated);
+}
+
 TEST(Growth, AnOverrideEndsTheWaitForANodeThatNeverCame) {
   World world({.nodes = 1});
   world.run_for(5s);
@@ -87,6 +117,34 @@ TEST(Growth, AnOverrideEndsTheWaitForANodeThatNeverCame) {
   ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
   EXPECT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
   EXPECT_EQ(confirm_sources(world, "o1"), ok());
+  EXPECT_TRUE(comes_to_answer(world, "o1"));
+  EXPECT_TRUE(world.eventually([&] {
+    return std::ranges::any_of(world.any().office_audit(),
+                               [](const auto& event) { return event.action == "override"; });
+  }));
+}
+
+TEST(Growth, AnOverrideIsRefusedWhileTheGrownOfficeCouldNotAnswer) {
+  World world({.nodes = 1});
+  world.run_for(5s);
+  for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
+  world.restart("o1");
+  EXPECT_FALSE(comes_to_answer(world, "o1"));
+  EXPECT_THAT(message_of(world.office("o1").open_directory_gate("ada").status()),
+              HasSubstr("its old folder"));
+  world.run_for(3s);
+  EXPECT_EQ(world.office("o1").directory().members().size(), 1);
+
+  world.start("o2");
+  world.run_for(3s);
+  ASSERT_EQ(world.office("o1").open_directory_gate("ada").status(), ok());
+  world.run_for(15s);
+  for (const char* node : {"o1", "o2"}) {
+    ASSERT_EQ(world.office(node).open_directory_gate("ada").status(), ok());
+  }
+  EXPECT_TRUE(comes_to_answer(world, "o1"));
+  EXPECT_EQ(confirm_sources(world, "o1"), ok());
+  EXPECT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
 }
 
 TEST(Growth, ALoneNodeTakesNoSecondByCommand) {
