@@ -166,9 +166,8 @@ TEST(RollCall, NodesStopCountingAgainstARevocationOnlyOnceTheirDisksHaveTheGrowt
       if (full) world.machine(node).disk.faults.capacity_bytes = 0;
     }
     world.start("o7");
-    ASSERT_TRUE(world.eventually([&] {
-      return world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).ok();
-    }));
+    ASSERT_TRUE(world.eventually(
+        [&] { return world.run("add-node", {kAdded, kAddedUrl, kAddedHttp}).ok(); }));
     world.run_for(10s);
     for (const char* node : {"o3", "o4", "o5"}) world.crash(node);
     world.run_for(5s);
