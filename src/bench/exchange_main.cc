@@ -13,6 +13,7 @@
 #include "span/encode.h"
 #include "span/rows.h"
 #include "store/exchange/exchange.h"
+#include "store/office_store.h"
 
 namespace weir {
 namespace {
@@ -52,7 +53,7 @@ struct Node {
   Node(const NodeName& name, const std::string& folder, Duration delay)
       : tcp(name, runtime, *server, {.token = "bench"}),
         transport(tcp, runtime, delay),
-        store(Store::open(environment, {.source = "s01", .folder = folder, .journal = true})
+        store(OfficeStore::open(environment, {.source = "s01", .folder = folder, .journal = true})
                   .value()) {
     url = fmt::format("http://127.0.0.1:{}", server->serve({.address = "127.0.0.1:0"}).value());
     store->start();
@@ -77,7 +78,7 @@ struct Node {
   TcpTransport tcp;
   DelayedTransport transport;
   Environment environment{runtime, posix_file_system(), transport};
-  std::unique_ptr<Store> store;
+  std::unique_ptr<OfficeStore> store;
   SpanExchange exchange{environment};
   std::string url;
 };

@@ -17,7 +17,8 @@
 #include "demo/generator.h"
 #include "query/scans.h"
 #include "span/encode.h"
-#include "store/store.h"
+#include "store/office_store.h"
+#include "store/plant_store.h"
 #include "store/test_selection.h"
 #include "store/write/span_ingester.h"
 
@@ -62,9 +63,10 @@ struct Built {
 class Bench {
  public:
   Bench(const std::string& folder, bool compact) {
-    store_ = Store::open({runtime_, posix_file_system(), transport_},
-                         {.source = "s01", .folder = folder, .journal = true, .compact = compact})
-                 .value();
+    store_ =
+        OfficeStore::open({runtime_, posix_file_system(), transport_},
+                          {.source = "s01", .folder = folder, .journal = true, .compact = compact})
+            .value();
     store_->start();
     runtime_.start();
   }
@@ -97,7 +99,7 @@ class Bench {
  private:
   ThreadRuntime runtime_;
   NoTransport transport_{"bench"};
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<OfficeStore> store_;
 };
 
 template <class Work>
@@ -376,7 +378,7 @@ void snapshots(const std::string& folder, Built built) {
   ThreadRuntime runtime;
   NoTransport transport("bench");
   const auto store =
-      Store::open({runtime, fs, transport}, {.source = "s01", .folder = folder}).value();
+      PlantStore::open({runtime, fs, transport}, {.source = "s01", .folder = folder}).value();
   uint64_t tick = built.minutes * kTicksPerSeal;
   std::vector<SpanPtr> spans;
   for (int i = 0; i < 200; ++i, ++tick) {

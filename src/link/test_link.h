@@ -6,6 +6,7 @@
 #include "link/test_key.h"
 #include "link/test_plant.h"
 #include "relay/diode.h"
+#include "store/office_store.h"
 
 namespace weir::test_link {
 
@@ -13,8 +14,8 @@ class Receiver {
  public:
   explicit Receiver(fake::Network& network)
       : machine_(network, "office"),
-        store(Store::open(machine_.environment(),
-                          {.source = kSource, .folder = "/office", .journal = true})
+        store(OfficeStore::open(machine_.environment(),
+                                {.source = kSource, .folder = "/office", .journal = true})
                   .value()),
         spans(machine_.environment(), *store, {.folder = "/spool"},
               [](Range, const Result<Verdict>& verdict) {
@@ -53,7 +54,7 @@ class Receiver {
   Keyring keyring_ = {{kSource, {test_key(kSource).public_key()}}};
 
  public:
-  std::unique_ptr<Store> store;
+  std::unique_ptr<OfficeStore> store;
   SpanReceiver spans;
   Manifest newest;
 };

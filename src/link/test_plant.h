@@ -11,6 +11,7 @@
 #include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"
+#include "store/plant_store.h"
 
 namespace weir::test_link {
 
@@ -46,7 +47,8 @@ class Plant final : public SenderHost {
   Plant(fake::Scheduler& scheduler, fake::Network& network, const Budget& budget)
       : scheduler_(scheduler), machine_(network, "plant") {
     options = {.budget = budget, .keys = {test_key(kSource)}, .outbox = outbox};
-    store = Store::open(machine_.environment(), {.source = kSource, .folder = "/plant"}).value();
+    store =
+        PlantStore::open(machine_.environment(), {.source = kSource, .folder = "/plant"}).value();
     store->start();
   }
 
@@ -113,7 +115,7 @@ class Plant final : public SenderHost {
   uint64_t hand_overs = 0;
   std::shared_ptr<MemoryOutbox> outbox = std::make_shared<MemoryOutbox>();
   SenderOptions options;
-  std::unique_ptr<Store> store;
+  std::unique_ptr<PlantStore> store;
   std::unique_ptr<Sender> sender;
 
  private:

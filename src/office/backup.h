@@ -7,6 +7,7 @@
 
 #include "office/office.h"
 #include "store/backup/backup.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -26,7 +27,7 @@ class ChainBackup {
   Result<std::string> write(FileSystem& fs, const std::string& folder, bool prune);
 
  private:
-  ChainBackup(Store& store, Directory directory)
+  ChainBackup(OfficeStore& store, Directory directory)
       : source_(store.source()), store_(store), directory_(std::move(directory)) {}
 
   std::string source_;

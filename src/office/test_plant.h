@@ -9,6 +9,7 @@
 #include "link/test_key.h"
 #include "span/encode.h"
 #include "span/rows.h"
+#include "store/plant_store.h"
 
 namespace weir::office {
 
@@ -27,8 +28,8 @@ class TestPlant final : SenderHost {
         source_(std::move(source)),
         budget_(budget),
         epoch_(machine_.random()),
-        store_(*Store::open(machine_.environment(),
-                            {.source = source_, .folder = "/store", .retention = retention})) {
+        store_(*PlantStore::open(machine_.environment(),
+                                 {.source = source_, .folder = "/store", .retention = retention})) {
     store_->start();
     for (const SpanPtr& span : past) append(span);
     log_origin_ = machine_.now() - store_->applied().log_time;
@@ -46,7 +47,7 @@ class TestPlant final : SenderHost {
   void stop() { machine_.kill(); }
   fake::Machine& machine() { return machine_; }
   Sender& sender() { return *sender_; }
-  const Store& store() const { return *store_; }
+  const PlantStore& store() const { return *store_; }
   const std::vector<SpanPtr>& history() const { return history_; }
 
   bool idle = false;
@@ -118,7 +119,7 @@ class TestPlant final : SenderHost {
   std::string source_;
   Budget budget_;
   uint64_t epoch_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<PlantStore> store_;
   std::unique_ptr<Sender> sender_;
   std::optional<Metronome> ticks_;
   std::vector<SpanPtr> history_;

@@ -125,7 +125,7 @@ class Builder {
 
   Result<HistorySummary> finish() {
     WEIR_TRY(drain_to(0));
-    Store& store = replica_->store();
+    PlantStore& store = replica_->store();
     WEIR_TRY(wait_until([this, &store] {
       return store.seal_count() == seal_count_ &&
              replica_->checkpointed() == store.applied().position;

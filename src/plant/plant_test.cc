@@ -175,7 +175,7 @@ TEST_F(Substation, ALeaderThatHasEvictedYieldsToAPeerThatHasEverything) {
 
 TEST_F(Substation, ADamagedFileGoesOnlyOnceBothPeersHaveDroppedTheirs) {
   write_for(30s);
-  Store& store = nodes[0].plant->replica().store();
+  PlantStore& store = nodes[0].plant->replica().store();
   const Range first = range_of(store.spans_after({}, 1).at(0)->header());
   nodes[1].plant->replica().store().evict_oldest();
   stop(nodes[2]);
@@ -198,7 +198,7 @@ TEST_F(Substation, ADamagedFileGoesOnlyOnceBothPeersHaveDroppedTheirs) {
 
 TEST_F(Substation, TheLastCopyOfAFileOutlastsATimeOfFailingReads) {
   write_for(30s);
-  Store& store = nodes[0].plant->replica().store();
+  PlantStore& store = nodes[0].plant->replica().store();
   const Range first = range_of(store.spans_after({}, 1).at(0)->header());
   nodes[1].plant->replica().store().evict_oldest();
   nodes[2].plant->replica().store().evict_oldest();

@@ -42,17 +42,17 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   WEIR_TRY(environment.fs.sync_folder(options.folder));
   options.log.folder = options.folder + "/log";
   WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, options.checkpoint_path()));
-  WEIR_ASSIGN(auto store, Store::open(environment, {.source = options.source,
-                                                    .folder = options.folder + "/store",
-                                                    .seal_lanes = options.seal_lanes,
-                                                    .retention = options.retention,
-                                                    .retention_awaited = true,
-                                                    .scrub_period = options.scrub_period}));
+  WEIR_ASSIGN(auto store, PlantStore::open(environment, {.source = options.source,
+                                                         .folder = options.folder + "/store",
+                                                         .seal_lanes = options.seal_lanes,
+                                                         .retention = options.retention,
+                                                         .retention_awaited = true,
+                                                         .scrub_period = options.scrub_period}));
   return std::unique_ptr<Replica>(
       new Replica(environment, std::move(options), std::move(store), std::move(checkpoint)));
 }
 
-Replica::Replica(Environment environment, ReplicaOptions options, std::unique_ptr<Store> store,
+Replica::Replica(Environment environment, ReplicaOptions options, std::unique_ptr<PlantStore> store,
                  Checkpoint checkpoint)
     : environment_(environment),
       options_(std::move(options)),

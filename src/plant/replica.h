@@ -17,6 +17,7 @@
 #include "plant/seal_copier.h"
 #include "plant/span_maker.h"
 #include "store/exchange/exchange.h"
+#include "store/plant_store.h"
 
 namespace weir {
 
@@ -62,7 +63,7 @@ class Replica final : private ReplicatedLog::Application {
   // Writes the registers to the checkpoint now, and not only at the next seal.
   void save_registers(Callback<Status> done) { save_checkpoint(offered_, std::move(done)); }
 
-  Store& store() const { return *store_; }
+  PlantStore& store() const { return *store_; }
   ReplicatedLog& log() { return log_; }
   const ReplicatedLog& log() const { return log_; }
   PeerReports& reports() { return reports_; }
@@ -79,7 +80,7 @@ class Replica final : private ReplicatedLog::Application {
   void heed_retention();
 
  private:
-  Replica(Environment environment, ReplicaOptions options, std::unique_ptr<Store> store,
+  Replica(Environment environment, ReplicaOptions options, std::unique_ptr<PlantStore> store,
           Checkpoint checkpoint);
 
   void apply(const CommittedEntry& entry) override;
@@ -109,7 +110,7 @@ class Replica final : private ReplicatedLog::Application {
 
   Environment environment_;
   ReplicaOptions options_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<PlantStore> store_;
   SpanExchange exchange_;
   SpanMaker spans_;
   PeerReports reports_;

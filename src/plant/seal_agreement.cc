@@ -13,7 +13,7 @@ constexpr Duration kPatience = 10s;
 
 }  // namespace
 
-SealAgreement::SealAgreement(Runtime& runtime, Store& store, SpanExchange& exchange,
+SealAgreement::SealAgreement(Runtime& runtime, PlantStore& store, SpanExchange& exchange,
                              const PeerReports& reports, Submit submit)
     : runtime_(runtime),
       store_(store),

@@ -13,6 +13,7 @@
 #include "plant/entry.h"
 #include "plant/peer_reports.h"
 #include "store/exchange/exchange.h"
+#include "store/plant_store.h"
 
 namespace weir {
 
@@ -23,8 +24,8 @@ class SealAgreement {
  public:
   using Submit = std::function<void(SharedBytes entry, Callback<Status> done)>;
 
-  SealAgreement(Runtime& runtime, Store& store, SpanExchange& exchange, const PeerReports& reports,
-                Submit submit);
+  SealAgreement(Runtime& runtime, PlantStore& store, SpanExchange& exchange,
+                const PeerReports& reports, Submit submit);
 
   // A SealApprover.
   void approve(Position last, uint64_t fingerprint, Callback<bool> verdict);
@@ -54,7 +55,7 @@ class SealAgreement {
   SpanPtr file_ending_at(Position last) const;
 
   Runtime& runtime_;
-  Store& store_;
+  PlantStore& store_;
   SpanExchange& exchange_;
   const PeerReports& reports_;
   Submit submit_;

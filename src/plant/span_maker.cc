@@ -26,7 +26,7 @@ struct SpanMaker::Made {
   std::optional<Status> check;  // of the offer, if there was one
 };
 
-SpanMaker::SpanMaker(Runtime& runtime, Store& store, size_t lanes, Listener listener)
+SpanMaker::SpanMaker(Runtime& runtime, PlantStore& store, size_t lanes, Listener listener)
     : runtime_(runtime), store_(store), lanes_(lanes), listener_(std::move(listener)) {}
 
 void SpanMaker::add(ClosedTick tick) {

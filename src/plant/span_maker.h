@@ -7,7 +7,7 @@
 #include <map>
 
 #include "plant/state_machine.h"
-#include "store/store.h"
+#include "store/plant_store.h"
 
 namespace weir {
 
@@ -20,7 +20,7 @@ class SpanMaker {
     std::function<void(const Status&)> disagreed;
   };
 
-  SpanMaker(Runtime& runtime, Store& store, size_t lanes, Listener listener);
+  SpanMaker(Runtime& runtime, PlantStore& store, size_t lanes, Listener listener);
 
   void add(ClosedTick tick);
   // A peer's span, which is not trusted. It may come before its tick, or too late.
@@ -52,7 +52,7 @@ class SpanMaker {
   void finish(Position last, uint64_t held_bytes, Made made);
 
   Runtime& runtime_;
-  Store& store_;
+  PlantStore& store_;
   size_t lanes_;
   Listener listener_;
   std::map<Position, ClosedTick> awaiting_;  // an offer; all of these maps are by last position

@@ -121,7 +121,7 @@ void Headquarters::command(office::OfficeCommand command) {
 }
 
 void Headquarters::remove_unshown_copies(const std::string& source, const Boundary& shown) {
-  std::map<NodeName, const Store*> stores;
+  std::map<NodeName, const OfficeStore*> stores;
   for (const auto& node : nodes_) {
     office::Replica* replica = node->process ? node->process->replica(source) : nullptr;
     if (replica != nullptr) stores[node->name()] = &replica->store();
@@ -133,7 +133,7 @@ void Headquarters::remove_unshown_copies(const std::string& source, const Bounda
   if (kept == stores.end()) return;
   const auto differs = [&](const auto& node) {
     if (!stores.contains(node->name())) return false;
-    const Store& copy = *stores.at(node->name());
+    const OfficeStore& copy = *stores.at(node->name());
     return kept->second->contradicts(copy.lineage(), copy.epochs(), copy.applied());
   };
   for (const auto& node : nodes_ | std::views::filter(differs)) {

@@ -15,7 +15,7 @@ class Ordeal {
     const size_t next = node.store->applied().position.value / 3;
     SpanPtr span = chain.live[std::min(chain.live.size() - 1, next + dice.below(4))];
     if (dice.chance(0.04)) span = chain.sealed[dice.below(chain.sealed.size())];
-    node.store->offer(*span->bytes(), [this, span](const Result<Verdict>& verdict) {
+    node.office().offer(*span->bytes(), [this, span](const Result<Verdict>& verdict) {
       if (!verdict.ok()) return;
       EXPECT_NE(*verdict, Verdict::fork);
       if (*verdict == Verdict::apply) {

@@ -46,7 +46,7 @@ class Replicas {
     const size_t first = chain.live.size();
     chain.add_random(ticks);
     for (Node* node : {&a_, &b_}) {
-      if (node->store->breaks().size() + 1 < chains_.size()) continue;
+      if (node->office().breaks().size() + 1 < chains_.size()) continue;
       for (const SpanPtr& span : std::span(chain.live).subspan(first)) {
         if (dice_.chance(0.97)) offer(*node, span);
       }
@@ -57,7 +57,7 @@ class Replicas {
   }
 
   static void offer(Node& node, const SpanPtr& span) {
-    node.store->offer(*span->bytes(), [](const Result<Verdict>& verdict) {
+    node.office().offer(*span->bytes(), [](const Result<Verdict>& verdict) {
       EXPECT_FALSE(verdict.ok() && *verdict == Verdict::fork);
     });
   }

@@ -6,7 +6,7 @@ namespace weir {
 
 using namespace storage;
 
-SealFiles::SealFiles(Store& store, Listener listener) : store_(store) {
+SealFiles::SealFiles(OfficeStore& store, Listener listener) : store_(store) {
   History& history = store_.history();
   history.context().file_added = [&history, listener = std::move(listener)](
                                      const SpanIngester& ingester, const Stored& stored) {

@@ -3,7 +3,7 @@
 // written twice. On the loop. The store must outlive it.
 #pragma once
 
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir {
 
@@ -14,7 +14,7 @@ class SealFiles {
 
   // `listener` hears of each such file of the newest lineage, whoever made it: soon of those that
   // are here, and then of each new one.
-  SealFiles(Store& store, Listener listener);
+  SealFiles(OfficeStore& store, Listener listener);
   SealFiles(const SealFiles&) = delete;
   ~SealFiles();
 
@@ -24,7 +24,7 @@ class SealFiles {
   // Whether the applied live spans close a seal that has no file yet.
   bool seal_is_due() const;
 
-  // As Store::offer, for the sealed span of `range` at `path`, which stays there. In place of
+  // As OfficeStore::offer, for the sealed span of `range` at `path`, which stays there. In place of
   // applied live spans it is decoded in full, and `refused` unless it holds just what they do.
   void offer(const std::string& path, Range range, Callback<Result<Verdict>> done);
 
@@ -34,7 +34,7 @@ class SealFiles {
   void limit_compaction_delay(Duration delay_max);
 
  private:
-  Store& store_;
+  OfficeStore& store_;
   Lifetime lifetime_;
 };
 

@@ -11,24 +11,8 @@ using namespace storage;
 
 namespace {
 
-constexpr size_t kHeldRunsMax = 64;
 constexpr double kDiskDaysMin = 7;
 constexpr uint64_t kDiskFreeBytesMin = uint64_t{1} << 30;
-
-std::vector<Range> held_runs(const Era& era, bool files_only) {
-  std::vector<Range> runs;
-  const Era::Entries& entries = era.entries();
-  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
-    if (files_only && !next->second.stored.file) continue;
-    const Range range = next->second.stored.range();
-    if (!runs.empty() && runs.back().last == range.after) {
-      runs.back().last = range.last;
-    } else if (runs.size() < kHeldRunsMax) {
-      runs.push_back(range);
-    }
-  }
-  return runs;
-}
 
 std::optional<Alarm> disk_alarm(const StoreStats& stats) {
   const uint64_t low_bytes = std::min(kDiskFreeBytesMin, stats.disk.total_bytes / 20);
@@ -53,22 +37,22 @@ struct Store::State {
   std::unique_ptr<History> history;
   Upkeep upkeep;
   RetentionControl retention;
-  std::optional<Range> mismatch;  // the latest seal that differed from the plant's
-  Lifetime lifetime;
 };
 
-Result<std::unique_ptr<Store>> Store::open(Environment environment, const StoreOptions& options) {
+Status Store::recover(Environment environment, const StoreOptions& options) {
   WEIR_ASSIGN(auto history, History::open(environment, options));
   WEIR_ASSIGN(auto record, RetentionControl::load(environment.fs, options.folder));
-  return std::unique_ptr<Store>(new Store(std::make_unique<State>(
-      std::move(history), std::move(record), environment.transport.self())));
+  state_ =
+      std::make_unique<State>(std::move(history), std::move(record), environment.transport.self());
+  return ok();
 }
 
-Store::Store(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Store::Store() = default;
 Store::~Store() = default;
 
 void Store::start() { state_->upkeep.start(); }
-History& Store::history() { return *state_->history; }
+History& Store::history() const { return *state_->history; }
+Upkeep& Store::upkeep() const { return state_->upkeep; }
 const std::string& Store::source() const { return state_->history->context().options.source; }
 
 void Store::on_change(std::function<void()> listener) {
@@ -82,12 +66,11 @@ uint64_t Store::seal_count() const { return state_->era().applied().seals; }
 SeriesId Store::series_count() const { return state_->era().applied().series; }
 uint64_t Store::lineage() const { return state_->era().lineage(); }
 const std::vector<Epoch>& Store::epochs() const { return state_->era().notes()->epochs; }
-const std::vector<LineageBreak>& Store::breaks() const { return state_->history->breaks(); }
 Position Store::position() const { return state_->history->position(); }
 SnapshotPtr Store::snapshot() const { return state_->history->snapshot(); }
 
 Position Store::shown(Position plant_position) const {
-  return state_->history->shown(breaks().size(), plant_position);
+  return state_->history->shown(state_->history->breaks().size(), plant_position);
 }
 
 std::vector<SpanPtr> Store::spans_after(Position position, size_t count_max) const {
@@ -109,98 +92,9 @@ RetentionSetting Store::retention() const {
   return {options.retention, options.retention_rules};
 }
 
-Catalog& Store::catalog() { return *state_->history->context().catalog; }
-void Store::append(const SpanPtr& span) { state_->history->newest().append(span); }
 void Store::hold_sealing(bool held) { state_->upkeep.merger().hold_sealing(held); }
-void Store::approve_seals_with(SealApprover approve) {
-  state_->upkeep.merger().approve_seals_with(std::move(approve));
-}
-
-void Store::discard_file(Position last) {
-  const auto found = state_->era().entries().find(last);
-  if (found == state_->era().entries().end() || !found->second.stored.file) return;
-  const Stored stored = found->second.stored;
-  state_->history->newest().condemn(stored);
-}
-
-void Store::pin_after(Position position) { state_->upkeep.expiry().pin_after(position); }
-void Store::evict_oldest() { state_->upkeep.expiry().evict_oldest(); }
-
-bool Store::wants(Range range, SpanKind kind) const { return state_->era().wants(range, kind); }
-
-void Store::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
-  state_->history->offer(std::move(bytes), std::move(done));
-}
-
-bool Store::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
-                        const Boundary& newest) const {
-  return state_->era().contradicts(lineage, epochs, newest);
-}
 
 std::vector<Gap> Store::gaps(const Boundary& newest) const { return state_->era().gaps(newest); }
-
-std::optional<Position> Store::first_held_seal() const {
-  const Era::Entries& entries = state_->era().entries();
-  for (auto next = entries.upper_bound(applied().position); next != entries.end(); ++next) {
-    if (next->second.stored.file) return next->second.stored.range().after;
-  }
-  return std::nullopt;
-}
-
-void Store::drop_held() {
-  for (const auto& ingester : state_->history->ingesters()) {
-    ingester->drop_held([this](const Status& status) {
-      if (!status.ok()) state_->history->context().disk_failure = status;
-    });
-  }
-}
-
-std::optional<bool> Store::check_seal(Range range, uint64_t row_checksum) {
-  const auto found = state_->era().entries().find(range.last);
-  if (found == state_->era().entries().end()) return std::nullopt;
-  const Stored stored = found->second.stored;
-  if (!stored.file || stored.range() != range) return std::nullopt;
-  if (stored.header().row_checksum == row_checksum) return true;
-  state_->mismatch = range;
-  state_->history->newest().condemn(stored);
-  return false;
-}
-
-std::vector<LineageExtent> Store::lineages() const {
-  std::vector<LineageExtent> extents;
-  for (const auto& ingester : state_->history->ingesters()) {
-    const Era& era = ingester->era();
-    extents.push_back({era.lineage(), era.notes()->epochs, era.read_through()});
-  }
-  return extents;
-}
-
-void Store::start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done) {
-  state_->history->add_break(breaks_before, std::move(facts), std::move(done));
-}
-
-Holdings Store::holdings() const {
-  const size_t working = state_->history->working_era();
-  const Era& era = state_->history->ingesters()[working]->era();
-  std::vector<Range> damaged = era.damage();
-  damaged.resize(std::min(damaged.size(), kHeldRunsMax));
-  return {breaks().size(),      working,           era.applied().position(), held_runs(era, false),
-          held_runs(era, true), std::move(damaged)};
-}
-
-bool Store::lacks(const Holdings& peer) const {
-  const size_t working = state_->history->working_era();
-  if (peer.breaks > breaks().size() || peer.era > working) return true;
-  if (peer.era < working) return false;
-  const Era& era = state_->history->ingesters()[working]->era();
-  if (peer.applied > era.reach()) return true;
-  const std::vector<Gap> gaps = era.gaps({.position = era.end().value_or(Position{UINT64_MAX})});
-  return std::ranges::any_of(gaps, [&](const Gap& gap) {
-    return std::ranges::any_of(peer.held, [&](Range run) {
-      return run.overlaps({gap.after.position, gap.last.position});
-    });
-  });
-}
 
 void Store::suspect(Range range) {
   const Era::Entries& entries = state_->era().entries();
@@ -210,30 +104,6 @@ void Store::suspect(Range range) {
 
 std::vector<Range> Store::proved_damage() const {
   return state_->history->ingesters()[state_->history->working_era()]->era().proved_damage();
-}
-
-std::optional<EraPosition> Store::damage_past_an_end() const {
-  for (size_t index = 0; index < state_->history->working_era(); ++index) {
-    const Era& era = state_->history->ingesters()[index]->era();
-    const std::vector<Range> damage = era.proved_damage();
-    if (!damage.empty() && damage.back().last > era.read_through()) {
-      return EraPosition{index, era.read_through()};
-    }
-  }
-  return std::nullopt;
-}
-
-void Store::give_up_damage(EraPosition from, Callback<Status> done) {
-  const SpanIngester& ingester = *state_->history->ingesters().at(from.era);
-  std::vector<std::string> paths;
-  for (const auto& [last, entry] : ingester.era().entries()) {
-    if (entry.proved && last > from.position) paths.push_back(entry.stored.file->path());
-  }
-  const StoreContext& context = state_->history->context();
-  context.runtime.offload(
-      context.lanes.files,
-      [folder = ingester.folder(), paths = std::move(paths)] { return folder->remove(paths); },
-      state_->lifetime.guard(std::move(done)));
 }
 
 StoreStats Store::stats() const {
@@ -265,13 +135,6 @@ std::vector<Alarm> Store::alarms() const {
         {"span_damaged",
          fmt::format("{} files of {} are damaged or unreadable", now.damaged_spans, source()),
          "The node fetches them from a peer. Check that one is up, and check the disk."});
-  }
-  if (const std::optional<Range> range = state_->mismatch) {
-    alarms.push_back(
-        {"seal_mismatch",
-         fmt::format("the rows of {} at positions {} to {} differed from the plant's", source(),
-                     range->after + 1, range->last),
-         "The plant's copy replaces them. Test this node's memory, and report a bug."});
   }
   if (auto alarm = state_->upkeep.merger().alarm()) alarms.push_back(*std::move(alarm));
   std::ranges::copy(state_->retention.alarms(), std::back_inserter(alarms));

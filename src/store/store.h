@@ -1,4 +1,5 @@
-// One chain's history on one node, at a plant or at the office (docs/internals/storage.md).
+// One chain's history on one node, at a plant or at the office (docs/internals/storage.md). This is
+// what both sides share; each opens its own kind, a PlantStore or an OfficeStore.
 //
 // The applied spans form an unbroken prefix: sealed files, then live spans in memory. Once a live
 // span closes a seal, the store merges the seal's spans into a file in the background. Spans beyond
@@ -8,7 +9,6 @@
 #pragma once
 
 #include <functional>
-#include <span>
 
 #include "base/alarm.h"
 #include "base/environment.h"
@@ -34,20 +34,20 @@ struct StoreStats {
 class RetentionControl;
 namespace storage {
 class History;
-}
+class Upkeep;
+}  // namespace storage
 
 class Store {
  public:
-  // Recovers from whatever a crash left. Blocks on the disk, so call it before the loop starts or
-  // on a lane, and then call `start` on the loop (or before it starts). A lost or unreadable file
-  // becomes a gap, so `applied` may be lower than it once was.
-  static Result<std::unique_ptr<Store>> open(Environment environment, const StoreOptions& options);
-  ~Store();
+  Store(const Store&) = delete;
+  virtual ~Store();
+
+  // Call it on the loop, or before that starts.
   void start();
 
   const std::string& source() const;
 
-  // `listener` runs on the loop, in a task of its own, after `applied`, `sealed` or `gaps` changed.
+  // `listener` runs on the loop, in a task of its own, after any span has come or gone.
   void on_change(std::function<void()> listener);
 
   // ---- Where the chain stands ----
@@ -68,6 +68,9 @@ class Store {
   uint64_t lineage() const;  // 0 until the first span
   const std::vector<Epoch>& epochs() const;
 
+  // The ranges missing between `applied` and `newest` or the last held span, in order.
+  std::vector<Gap> gaps(const Boundary& newest = {}) const;
+
   // Cheap, and shared until the store changes.
   SnapshotPtr snapshot() const;
 
@@ -75,100 +78,40 @@ class Store {
   // A SpanPtr stays readable (on a lane) whatever happens to the store's files.
   std::vector<SpanPtr> spans_after(Position position, size_t count_max = SIZE_MAX) const;
 
-  // ---- Retention ----
+  // ---- Background work ----
+
+  // While held, closed seals stay in memory, unless their files come from elsewhere.
+  void hold_sealing(bool held);
 
   // Which retention the store follows, and the change that waits to be confirmed.
   RetentionControl& retention_control() const;
   // The setting that the store follows: for ever, until one is agreed.
   RetentionSetting retention() const;
 
-  // ---- At a plant ----
-
-  // The state machine adds names as it applies the log, ahead of the span that registers them.
-  // Lives as long as the store and its snapshots, and may be read from any thread.
-  Catalog& catalog();
-
-  // Applies, at once, a live span that this node made. It must begin at `applied`, unless it ends
-  // at or before it: then a peer's span came first, and this one is ignored.
-  void append(const SpanPtr& span);
-
-  // While held, closed seals stay in memory, unless SpanExchange::copy_seals brings their files.
-  void hold_sealing(bool held);
-  // Each seal that this store merges then waits for `approve`. One that is refused is merged again.
-  void approve_seals_with(SealApprover approve);
-  // Gives up the file that ends at `last`, which is then fetched from a peer as if it were damaged.
-  void discard_file(Position last);
-
-  // Retention leaves every span that ends after `position`. Until the first call, a store without
-  // a journal expires nothing.
-  void pin_after(Position position);
-  // The last resort on a full disk: expires the oldest file, pinned or not.
-  void evict_oldest();
-
-  // ---- At the office ----
-
-  // Whether a span of this range would add or repair anything. Lets a packet be dropped unread.
-  bool wants(Range range, SpanKind kind) const;
-
-  // Verifies untrusted `bytes` on a lane, judges them and stores them. After `apply`, `applied`
-  // has passed the span; after `hold`, a sealed span is on disk. Errors are `corrupt`, `too_new`,
-  // `invalid` (another source's), `no_space` and `io_error`. The caller bounds what is in flight.
-  void offer(SharedBytes bytes, Callback<Result<Verdict>> done);
-
-  // Whether a plant that has reached `newest` through `epochs` has a history other than the
-  // applied one. `epochs` are its last few, oldest first.
-  bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;
-
-  // The ranges missing between `applied` and `newest` or the last held span, in order.
-  std::vector<Gap> gaps(const Boundary& newest = {}) const;
-  // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
-  std::optional<Position> first_held_seal() const;
-
-  // Forgets and removes all held spans, as when they may be from a history that was ruled out.
-  void drop_held();
-
-  // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
-  // none to compare (yet, or any more). A mismatch raises an alarm, and the file is not read again.
-  std::optional<bool> check_seal(Range range, uint64_t row_checksum);
-
-  // Durably ends the newest lineage at `facts.old_last`, the highest `applied` of any replica, and
-  // begins the next, which inherits the sealed spans held beyond a skipped gap. Does nothing if the
-  // store has more than `breaks_before` breaks, so it is safe to repeat. Peers learn of the break
-  // through SpanExchange.
-  void start_lineage(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);
-  const std::vector<LineageBreak>& breaks() const;
-  // Oldest first; one more than there are breaks.
-  std::vector<LineageExtent> lineages() const;
-
   // ---- Health ----
-
-  Holdings holdings() const;
-  // Whether a peer with these holdings has something that this store lacks.
-  bool lacks(const Holdings& peer) const;
 
   // For whoever finds that a span's bytes fail their checksums: has its file checked at once.
   void suspect(Range range);
-  // The part of `Holdings::damaged` whose bytes are known to be wrong. The rest only could not be
-  // read, and is tried again. Nothing may be given up but for proved damage.
+  // The damaged ranges whose bytes are known to be wrong. The others only could not be read, and
+  // are tried again. Nothing may be given up but for proved damage.
   std::vector<Range> proved_damage() const;
-  // The end of a complete lineage, if proved damage reaches beyond it. No peer need have that.
-  std::optional<EraPosition> damage_past_an_end() const;
-  // Removes that lineage's damaged files from `from` on. Once the store is opened again they are a
-  // gap, and what follows them is held.
-  void give_up_damage(EraPosition from, Callback<Status> done);
 
   StoreStats stats() const;
-  std::vector<Alarm> alarms() const;
+  virtual std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
 
   // For the rest of this module.
-  storage::History& history();
+  storage::History& history() const;
+
+ protected:
+  Store();
+  // Recovers from whatever a crash left, and blocks on the disk. A lost or unreadable file becomes
+  // a gap, so `applied` may be lower than it once was.
+  Status recover(Environment environment, const StoreOptions& options);
+  storage::Upkeep& upkeep() const;
 
  private:
   struct State;
-
-  explicit Store(std::unique_ptr<State> state);
-
   std::unique_ptr<State> state_;
 };
 

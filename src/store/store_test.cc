@@ -20,7 +20,7 @@ TEST_F(StoreTest, HoldsSpansBeyondAGapAndShowsNoneOfThem) {
   EXPECT_EQ(node.store->gaps(chain.last()),
             (std::vector<Gap>{{last(0), last(1)}, {last(2), last(5)}, {last(7), last(11)}}));
   EXPECT_EQ(node.table(), chain.table_at(end_of(chain.live[0])));
-  EXPECT_EQ(node.store->holdings().held_files, std::vector{range_of(chain.sealed[3])});
+  EXPECT_EQ(node.office().holdings().held_files, std::vector{range_of(chain.sealed[3])});
 
   EXPECT_EQ(node.offer(chain.live[1]), Verdict::apply);
   EXPECT_EQ(node.store->applied(), last(2));
@@ -33,7 +33,7 @@ TEST_F(StoreTest, RepeatsAreNotWantedAndChangeNothing) {
   node.offer(chain.live);
   for (const auto& spans : {chain.live, chain.sealed}) {
     for (const SpanPtr& span : spans) {
-      EXPECT_FALSE(node.store->wants(range_of(span), span->header().kind));
+      EXPECT_FALSE(node.office().wants(range_of(span), span->header().kind));
       EXPECT_EQ(node.offer(span), Verdict::discard);
     }
   }
@@ -43,7 +43,7 @@ TEST_F(StoreTest, RepeatsAreNotWantedAndChangeNothing) {
 TEST_F(StoreTest, HeldFilesSurviveAPowerCut) {
   node.offer(part(chain.sealed, 1, 6));
   node.power_cycle();
-  EXPECT_EQ(node.store->first_held_seal(), end_of(chain.sealed[0]));
+  EXPECT_EQ(node.office().first_held_seal(), end_of(chain.sealed[0]));
   EXPECT_EQ(node.offer(chain.sealed[0]), Verdict::apply);
   EXPECT_EQ(node.store->applied(), chain.last());
 }
@@ -54,7 +54,7 @@ TEST_F(StoreTest, ItsOwnSealsMatchThePlantsAndEmptyTheJournal) {
   EXPECT_EQ(node.store->sealed(), chain.last());
   EXPECT_EQ(node.store->stats().live_bytes, 0);
   for (const SpanPtr& span : chain.sealed) {
-    EXPECT_EQ(node.store->check_seal(range_of(span), span->header().row_checksum), true);
+    EXPECT_EQ(node.office().check_seal(range_of(span), span->header().row_checksum), true);
   }
   EXPECT_EQ(node.store->alarms(), std::vector<Alarm>());
 }
@@ -62,7 +62,7 @@ TEST_F(StoreTest, ItsOwnSealsMatchThePlantsAndEmptyTheJournal) {
 TEST_F(StoreTest, ASealThatDiffersAlarmsAndIsWantedAgain) {
   node.offer(chain.live);
   world.scheduler.run_for(2s);
-  EXPECT_EQ(node.store->check_seal(range_of(chain.sealed[2]), 1), false);
+  EXPECT_EQ(node.office().check_seal(range_of(chain.sealed[2]), 1), false);
   EXPECT_TRUE(node.alarmed("seal_mismatch"));
   EXPECT_FALSE(read_table(*node.store->snapshot(), {{0}}).ok());
   world.scheduler.run_for(10ms);
@@ -77,7 +77,7 @@ TEST_F(StoreTest, ARebuiltPlantIsAFork) {
   Chain rebuilt(2);
   rebuilt.add_seals(6);
   for (const size_t tick : {0, 3, 9}) EXPECT_EQ(node.offer(rebuilt.live[tick]), Verdict::fork);
-  EXPECT_TRUE(node.store->contradicts(rebuilt.lineage(), rebuilt.epochs, rebuilt.last()));
+  EXPECT_TRUE(node.office().contradicts(rebuilt.lineage(), rebuilt.epochs, rebuilt.last()));
 }
 
 TEST_F(StoreTest, ARestoredPlantIsAForkEvenWhereItLooksLikeARepeat) {
@@ -89,8 +89,8 @@ TEST_F(StoreTest, ARestoredPlantIsAForkEvenWhereItLooksLikeARepeat) {
   chain.add({});
   node.offer(chain.live);
 
-  EXPECT_TRUE(node.store->contradicts(chain.lineage(), restored.epochs, restored.last()));
-  EXPECT_FALSE(node.store->contradicts(chain.lineage(), chain.epochs, chain.last()));
+  EXPECT_TRUE(node.office().contradicts(chain.lineage(), restored.epochs, restored.last()));
+  EXPECT_FALSE(node.office().contradicts(chain.lineage(), chain.epochs, chain.last()));
   EXPECT_EQ(node.offer(restored.live.back()), Verdict::fork);
   restored.add({});
   restored.add({});
@@ -106,8 +106,8 @@ TEST_F(StoreTest, AnOldManifestAndAnUnseenEpochContradictNothing) {
   chain.add({.opens_epoch = true});
   node.offer(chain.live);
   chain.add({.opens_epoch = true});
-  EXPECT_FALSE(node.store->contradicts(chain.lineage(), old_epochs, old_last));
-  EXPECT_FALSE(node.store->contradicts(chain.lineage(), chain.epochs, chain.last()));
+  EXPECT_FALSE(node.office().contradicts(chain.lineage(), old_epochs, old_last));
+  EXPECT_FALSE(node.office().contradicts(chain.lineage(), chain.epochs, chain.last()));
 }
 
 TEST_F(StoreTest, NoDamagedOrMisdeliveredSpanGetsIn) {
@@ -116,10 +116,10 @@ TEST_F(StoreTest, NoDamagedOrMisdeliveredSpanGetsIn) {
     std::string bytes = whole;
     bytes[at] ^= 4;
     for (const std::string& bad : {bytes, whole.substr(0, at)}) {
-      EXPECT_FALSE(
-          world
-              .wait<Result<Verdict>>([&](const auto& done) { node.store->offer(share(bad), done); })
-              .ok());
+      EXPECT_FALSE(world
+                       .wait<Result<Verdict>>(
+                           [&](const auto& done) { node.office().offer(share(bad), done); })
+                       .ok());
     }
   }
   EXPECT_EQ(node.store->position(), Position{});
@@ -135,7 +135,7 @@ TEST_F(StoreTest, TheFurthestHeldSpanGivesWay) {
   EXPECT_EQ(node.offer(chain.sealed[4]), Verdict::hold);
   EXPECT_EQ(node.offer(chain.sealed[5]), Verdict::discard);
   EXPECT_EQ(node.offer(chain.sealed[2]), Verdict::hold);
-  EXPECT_EQ(node.store->holdings().held,
+  EXPECT_EQ(node.office().holdings().held,
             (std::vector<Range>{{end_of(chain.sealed[1]), end_of(chain.sealed[3])}}));
   node.offer(part(chain.sealed, 0, 2));
   EXPECT_EQ(node.store->position(), end_of(chain.sealed[3]));
@@ -155,13 +155,13 @@ TEST_F(StoreTest, APlantKeepsItsSealsAndReplaysTheRest) {
   Node plant(world, "b", plant_options());
   chain.add_random(1);
   chain.add({});
-  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  for (const SpanPtr& span : chain.live) plant.plant().append(span);
   EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
   world.scheduler.run_for(2s);
   plant.power_cycle();
   EXPECT_EQ(plant.store->applied(), chain.sealed.back()->header().last);
   EXPECT_EQ(plant.store->epochs().front(), chain.epochs.front());
-  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  for (const SpanPtr& span : chain.live) plant.plant().append(span);
   EXPECT_EQ(plant.table(), chain.table_at(chain.last().position));
 }
 
@@ -170,7 +170,7 @@ TEST_F(StoreTest, SealsSeveralAtOnceIfAsked) {
   options.seal_lanes = 4;
   Node plant(world, "b", options);
   chain.add_seals(30);
-  for (const SpanPtr& span : chain.live) plant.store->append(span);
+  for (const SpanPtr& span : chain.live) plant.plant().append(span);
   EXPECT_GT(plant.store->stats().live_bytes, 0);
   world.scheduler.run_for(100ms);
   EXPECT_EQ(plant.store->stats().live_bytes, 0);
@@ -179,7 +179,7 @@ TEST_F(StoreTest, SealsSeveralAtOnceIfAsked) {
 }
 
 TEST_F(StoreTest, MayBeDestroyedWithWorkInFlight) {
-  for (const SpanPtr& span : chain.live) node.store->offer(*span->bytes(), [](const auto&) {});
+  for (const SpanPtr& span : chain.live) node.office().offer(*span->bytes(), [](const auto&) {});
   world.scheduler.run_for(8ms);
   node.exchange->detach("s01");
   node.store.reset();

@@ -3,6 +3,8 @@
 
 #include "fake/machine.h"
 #include "store/exchange/exchange.h"
+#include "store/office_store.h"
+#include "store/plant_store.h"
 #include "store/test_chain.h"
 
 namespace weir::test_store {
@@ -41,7 +43,11 @@ class Node {
 
   Status try_start() {
     stop();
-    WEIR_ASSIGN(store, Store::open(machine.environment(), options));
+    if (options.journal) {
+      WEIR_ASSIGN(store, OfficeStore::open(machine.environment(), options));
+    } else {
+      WEIR_ASSIGN(store, PlantStore::open(machine.environment(), options));
+    }
     store->start();
     exchange = std::make_unique<SpanExchange>(machine.environment());
     exchange->attach(*store, {"a", "b"});
@@ -62,7 +68,7 @@ class Node {
 
   Result<Verdict> try_offer(const SpanPtr& span) {
     return world_.wait<Result<Verdict>>(
-        [&](const auto& done) { store->offer(*span->bytes(), done); });
+        [&](const auto& done) { office().offer(*span->bytes(), done); });
   }
   Verdict offer(const SpanPtr& span) { return must(try_offer(span)); }
   void offer(std::span<const SpanPtr> spans) {
@@ -76,8 +82,11 @@ class Node {
 
   Status start_lineage(const LineageBreak& facts) {
     return world_.wait<Status>(
-        [&](const auto& done) { store->start_lineage(store->breaks().size(), facts, done); });
+        [&](const auto& done) { office().start_lineage(office().breaks().size(), facts, done); });
   }
+
+  PlantStore& plant() const { return dynamic_cast<PlantStore&>(*store); }
+  OfficeStore& office() const { return dynamic_cast<OfficeStore&>(*store); }
 
   Table table() const { return table_of(store->snapshot()); }
 

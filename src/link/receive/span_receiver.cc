@@ -75,7 +75,7 @@ struct SpanReceiver::Worker {
   uint64_t told_version = 0;
 };
 
-SpanReceiver::SpanReceiver(Environment environment, Store& store, Options options,
+SpanReceiver::SpanReceiver(Environment environment, OfficeStore& store, Options options,
                            Listener listener)
     : environment_(environment),
       store_(store),

@@ -11,6 +11,7 @@
 #include "link/format/diode_file.h"
 #include "link/receive/live_assembler.h"
 #include "link/receive/solver.h"
+#include "store/office_store.h"
 #include "store/seal_files.h"
 
 namespace weir {
@@ -36,7 +37,7 @@ class SpanReceiver {
   // Hears what the store made of each span.
   using Listener = std::function<void(Range range, const Result<Verdict>& verdict)>;
 
-  SpanReceiver(Environment environment, Store& store, Options options, Listener listener);
+  SpanReceiver(Environment environment, OfficeStore& store, Options options, Listener listener);
 
   // Packets of either kind. `done` runs once they are on the disk, in the store, or of no use.
   void take(PacketRun packets, Task done);
@@ -86,7 +87,7 @@ class SpanReceiver {
   void tidy(const Manifest* newest);
 
   Environment environment_;
-  Store& store_;
+  OfficeStore& store_;
   Options options_;
   Listener listener_;
   Lane lane_;

@@ -36,7 +36,7 @@ void shorten(std::string& text) {
 }  // namespace
 
 struct Sender::State {
-  State(Runtime& on, Store& spans, SenderHost& plant, const SenderOptions& options)
+  State(Runtime& on, PlantStore& spans, SenderHost& plant, const SenderOptions& options)
       : runtime(on),
         store(spans),
         host(plant),
@@ -58,7 +58,7 @@ struct Sender::State {
   std::vector<Alarm> alarms() const;
 
   Runtime& runtime;
-  Store& store;
+  PlantStore& store;
   SenderHost& host;
   const Plan plan;
   Dispatcher dispatcher;
@@ -222,7 +222,7 @@ std::vector<Alarm> Sender::State::alarms() const {
   return alarms;
 }
 
-Sender::Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options)
+Sender::Sender(Runtime& runtime, PlantStore& store, SenderHost& host, const SenderOptions& options)
     : state_(std::make_unique<State>(runtime, store, host, options)) {
   state_->new_session();
 }

@@ -15,7 +15,7 @@
 #include "link/format/manifest.h"
 #include "link/outbox/outbox.h"
 #include "link/plan/budget.h"
-#include "store/store.h"
+#include "store/plant_store.h"
 
 namespace weir {
 
@@ -69,7 +69,7 @@ struct SenderStats {
 class Sender {
  public:
   // Pins what the link still needs in `store`, on every node.
-  Sender(Runtime& runtime, Store& store, SenderHost& host, const SenderOptions& options);
+  Sender(Runtime& runtime, PlantStore& store, SenderHost& host, const SenderOptions& options);
   ~Sender();
   void start();
   // Call once every `Budget::tick`, on every node. The leader then closes its tick, and runs the

@@ -3,6 +3,7 @@
 
 #include "link/format/manifest.h"
 #include "office/cluster/calls.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -17,7 +18,7 @@ struct Probe {
   static constexpr uint8_t kId = 1;
   struct Reply {
     Position position;
-    // Which history that is, as Store::contradicts takes it.
+    // Which history that is, as OfficeStore::contradicts takes it.
     uint64_t era = 0;
     uint64_t lineage = 0;
     std::vector<Epoch> epochs;

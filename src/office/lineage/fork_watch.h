@@ -4,6 +4,7 @@
 #include "office/cluster/directory.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/lineage/parting_search.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -24,7 +25,7 @@ class ForkWatch {
   };
 
   // The references are the replica's own members.
-  ForkWatch(Runtime& runtime, const Store& store, const SourceRecord& record,
+  ForkWatch(Runtime& runtime, const OfficeStore& store, const SourceRecord& record,
             const ManifestTracker& hearing, ForkMemory memory)
       : runtime_(runtime),
         store_(store),
@@ -65,7 +66,7 @@ class ForkWatch {
   void note_rival(const Manifest& manifest);
 
   Runtime& runtime_;
-  const Store& store_;
+  const OfficeStore& store_;
   const SourceRecord& record_;
   const ManifestTracker& manifests_;
   std::optional<Fork> fork_;

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "link/format/manifest.h"
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -15,7 +15,7 @@ class PartingSearch {
     Parting parting;
   };
 
-  PartingSearch(Runtime& runtime, const Store& store) : runtime_(runtime), store_(store) {}
+  PartingSearch(Runtime& runtime, const OfficeStore& store) : runtime_(runtime), store_(store) {}
 
   // Reads the disk, so it does nothing while another look is under way or has just been taken.
   void look(const Manifest& manifest, Task found);
@@ -29,7 +29,7 @@ class PartingSearch {
 
  private:
   Runtime& runtime_;
-  const Store& store_;
+  const OfficeStore& store_;
   std::optional<Finding> finding_;
   Duration next_look_at_ = Duration::min();
   Lifetime lifetime_;

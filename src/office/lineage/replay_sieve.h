@@ -3,7 +3,7 @@
 #pragma once
 
 #include "office/cluster/directory.h"
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -11,7 +11,7 @@ namespace weir::office {
 class ReplaySieve {
  public:
   // The references are the replica's own members.
-  ReplaySieve(Runtime& runtime, const Store& store, const SourceRecord& record)
+  ReplaySieve(Runtime& runtime, const OfficeStore& store, const SourceRecord& record)
       : runtime_(runtime), store_(store), record_(record), lane_("replays-" + store.source()) {}
 
   // Tells whether a file with this newest epoch and head is such a replay. That reads the disk
@@ -25,7 +25,7 @@ class ReplaySieve {
   bool may_be_replay(uint64_t epoch, const Landmark& head) const;
 
   Runtime& runtime_;
-  const Store& store_;
+  const OfficeStore& store_;
   const SourceRecord& record_;
   Lane lane_;
   size_t waiting_ = 0;

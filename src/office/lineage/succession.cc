@@ -29,7 +29,7 @@ struct Election {
 
 // Of the store's histories that may be the rival's, the one that may be so the longest ends with
 // this election, which the rival never had. Empty if one of them has had no such election.
-std::optional<Election> last_own_election(const Store& store, const Manifest& rival) {
+std::optional<Election> last_own_election(const OfficeStore& store, const Manifest& rival) {
   const std::vector<LineageExtent> lineages = store.lineages();
   std::vector<std::optional<Election>> by_history;
   for (size_t era = 0; era < lineages.size(); ++era) {
@@ -50,7 +50,7 @@ std::optional<Election> last_own_election(const Store& store, const Manifest& ri
 }
 
 // Fills in the stretch in which the two parted.
-void bound_doubt(const Store& store, const Manifest& rival, const Parting& parting,
+void bound_doubt(const OfficeStore& store, const Manifest& rival, const Parting& parting,
                  LineageBreak& facts) {
   const std::vector<LineageExtent> lineages = store.lineages();
   const auto foreign = std::ranges::find_if(rival.epochs, [&](const Epoch& epoch) {
@@ -84,7 +84,7 @@ std::vector<Landmark> landmarks_in(const Manifest& manifest) {
   return landmarks;
 }
 
-std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest) {
+std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& manifest) {
   std::vector<uint64_t> ids;
   for (const Epoch& epoch : manifest.epochs) {
     if (!has(store.epochs(), epoch)) ids.push_back(epoch.id);
@@ -92,11 +92,11 @@ std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifes
   return ids;
 }
 
-bool knows_epoch_of(const Store& store, const Manifest& manifest) {
+bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest) {
   return !manifest.epochs.empty() && has(store.lineages(), manifest.epochs.back());
 }
 
-Successor successor_of_fork(const Store& store, const Manifest& rival, const Parting& parting,
+Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
                             const std::optional<Manifest>& old) {
   Successor successor{.facts = {.lineage = rival.lineage,
                                 .new_after = std::max(parting.seal, rival.kept_after.position),
@@ -121,7 +121,7 @@ Successor successor_of_fork(const Store& store, const Manifest& rival, const Par
   return successor;
 }
 
-Successor successor_of_gap(const Store& store, const Manifest& newest) {
+Successor successor_of_gap(const OfficeStore& store, const Manifest& newest) {
   const Position kept_after = newest.kept_after.position;
   const bool plant_has_gap = kept_after <= store.applied().position;
   const Position arriving = store.first_held_seal().value_or(newest.sending_after);

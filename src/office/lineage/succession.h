@@ -2,7 +2,7 @@
 #pragma once
 
 #include "office/cluster/report.h"
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -11,16 +11,16 @@ Descent descent_of(const Manifest& manifest);
 std::vector<Landmark> landmarks_in(const Manifest& manifest);
 
 // The ids of `manifest`'s epochs that the store's history does not have.
-std::vector<uint64_t> foreign_epochs(const Store& store, const Manifest& manifest);
+std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& manifest);
 // Whether some history in the store has the epoch that the plant is in.
-bool knows_epoch_of(const Store& store, const Manifest& manifest);
+bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest);
 
 // For a plant with another history, given what its landmarks show. `old` is the last manifest
 // heard of the store's own, if any.
-Successor successor_of_fork(const Store& store, const Manifest& rival, const Parting& parting,
+Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
                             const std::optional<Manifest>& old);
 
 // For the same plant, past a gap.
-Successor successor_of_gap(const Store& store, const Manifest& newest);
+Successor successor_of_gap(const OfficeStore& store, const Manifest& newest);
 
 }  // namespace weir::office

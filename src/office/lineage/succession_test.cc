@@ -272,7 +272,7 @@ TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {
   EXPECT_TRUE(world.reaches(ChainState::live));
 }
 
-Successor successor_in(const Store& store, const Manifest& rival) {
+Successor successor_in(const OfficeStore& store, const Manifest& rival) {
   return successor_of_fork(
       store, rival, store.snapshot()->parting_from(rival.lineage, landmarks_in(rival)).value(), {});
 }
@@ -280,7 +280,7 @@ Successor successor_in(const Store& store, const Manifest& rival) {
 TEST(Fork, ARivalThatNoLongerListsASharedEpochIsPlacedByItsLandmarks) {
   World world({});
   world.run_for(8s);
-  const Store& store = world.plant().store();
+  const OfficeStore& store = world.office(world.replicas()[0]).replica("s01")->store();
   const Landmark shared = world.plant().history().at(20)->header().last.landmark();
   Manifest rival{.lineage = store.lineage(),
                  .epochs = {{{90}, 5, {{88}, 1}}},
@@ -299,7 +299,7 @@ TEST(Fork, EntriesThatAnElectionMayHaveDroppedAreDoubtedButALongerRunIsNot) {
   world.run_for(3s);
   elect(world);
   world.run_for(3s);
-  const Store& store = world.plant().store();
+  const OfficeStore& store = world.office(world.replicas()[0]).replica("s01")->store();
   const Epoch election = store.epochs().back();
   const Position ended = election.first - 1;
   const auto doubt_if_rival_has = [&](uint64_t more, Duration longer = 0s) {
@@ -354,7 +354,7 @@ TEST(Fork, APartingIsFoundBeyondASkippedGapButNotInIt) {
 
   const auto successor_if_restored_to = [&](const SpanPtr& last) {
     const Landmark follows = last->header().last.landmark();
-    return successor_in(*node.store,
+    return successor_in(node.office(),
                         {.lineage = chain.lineage(),
                          .epochs = {chain.epochs[0], {follows.position + 2, 5, follows}},
                          .head = {.position = {900}}});

@@ -10,7 +10,7 @@ constexpr size_t kEpochsComparedMax = 256;
 
 }  // namespace
 
-Probe::Reply Gate::answer_for(const Store& store) {
+Probe::Reply Gate::answer_for(const OfficeStore& store) {
   const std::span<const Epoch> epochs = store.epochs();
   const std::span<const Epoch> last = epochs.last(std::min(epochs.size(), kEpochsComparedMax));
   return {store.position(),

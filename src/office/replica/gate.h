@@ -6,15 +6,15 @@
 #include <map>
 
 #include "office/cluster/requests.h"
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
 class Gate {
  public:
-  Gate(Calls& calls, const Store& store) : calls_(calls), store_(store) {}
+  Gate(Calls& calls, const OfficeStore& store) : calls_(calls), store_(store) {}
 
-  static Probe::Reply answer_for(const Store& store);
+  static Probe::Reply answer_for(const OfficeStore& store);
 
   // Call it now and then until the gate is open. Other peers than before start it over.
   void probe(const ChainRef& chain, const std::vector<NodeName>& peers);
@@ -41,7 +41,7 @@ class Gate {
   std::vector<NodeName> peers_that(Test test) const;
 
   Calls& calls_;
-  const Store& store_;
+  const OfficeStore& store_;
   std::optional<std::map<NodeName, PeerState>> peers_;  // empty before the first probe
   bool forced_ = false;
   bool open_ = false;

@@ -13,7 +13,7 @@ const char* remedy_for(const Status& refusal) {
 
 }  // namespace
 
-Installer::Installer(Environment environment, Store& store, SpanReceiver::Options options,
+Installer::Installer(Environment environment, OfficeStore& store, SpanReceiver::Options options,
                      std::function<void(Range)> forked)
     : runtime_(environment.runtime),
       store_(store),

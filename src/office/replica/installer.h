@@ -3,13 +3,14 @@
 #pragma once
 
 #include "link/receive/span_receiver.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
 class Installer {
  public:
   // `forked` hears of a span from another history.
-  Installer(Environment environment, Store& store, SpanReceiver::Options options,
+  Installer(Environment environment, OfficeStore& store, SpanReceiver::Options options,
             std::function<void(Range)> forked);
 
   SpanReceiver& receiver() { return receiver_; }
@@ -23,7 +24,7 @@ class Installer {
   void note_outcome(Range range, const Result<Verdict>& verdict);
 
   Runtime& runtime_;
-  Store& store_;
+  OfficeStore& store_;
   std::function<void(Range)> forked_;
   SpanReceiver receiver_;
   uint64_t refused_spans_ = 0;

@@ -5,13 +5,13 @@
 #pragma once
 
 #include "office/replica/chain_peers.h"
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
 class LoneDamage {
  public:
-  LoneDamage(Store& store, const ChainPeers& peers) : store_(store), peers_(peers) {}
+  LoneDamage(OfficeStore& store, const ChainPeers& peers) : store_(store), peers_(peers) {}
 
   void tick(Duration now, bool forked);
   // Then the store must be opened again, to stand where it now does.
@@ -20,7 +20,7 @@ class LoneDamage {
  private:
   std::optional<EraPosition> begins_after(bool forked) const;
 
-  Store& store_;
+  OfficeStore& store_;
   const ChainPeers& peers_;
   std::optional<Duration> since_;
   bool given_up_ = false;

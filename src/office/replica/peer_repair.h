@@ -5,6 +5,7 @@
 #include <set>
 
 #include "store/exchange/exchange.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -16,7 +17,7 @@ class PeerRepair {
     Duration silent_for{};
   };
 
-  PeerRepair(Runtime& runtime, SpanExchange& exchange, Store& store)
+  PeerRepair(Runtime& runtime, SpanExchange& exchange, OfficeStore& store)
       : runtime_(runtime), exchange_(exchange), store_(store) {}
 
   // Replicas get the same files at nearly the same time, so one that is a little behind is not in
@@ -37,7 +38,7 @@ class PeerRepair {
 
   Runtime& runtime_;
   SpanExchange& exchange_;
-  Store& store_;
+  OfficeStore& store_;
   std::map<NodeName, Need> needs_;
   std::map<NodeName, Duration> failed_at_;
   NodeName pulling_from_;

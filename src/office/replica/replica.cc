@@ -31,7 +31,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
-  WEIR_ASSIGN(disk.store, Store::open(environment, store_options));
+  WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   return disk;
 }
 

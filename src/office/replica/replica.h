@@ -16,6 +16,7 @@
 #include "office/replica/peer_repair.h"
 #include "office/replica/quorum_read.h"
 #include "office/replica/third_copy.h"
+#include "store/office_store.h"
 
 namespace weir::office {
 
@@ -40,7 +41,7 @@ class Replica final : QuorumRead::Reader {
 
   struct Disk {
     std::string folder;
-    std::unique_ptr<Store> store;
+    std::unique_ptr<OfficeStore> store;
     ReplicaMemory memory;
   };
 
@@ -82,7 +83,7 @@ class Replica final : QuorumRead::Reader {
   void check_invariants() const;
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
-  Store& store() { return *store_; }
+  OfficeStore& store() { return *store_; }
 
  private:
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
@@ -112,7 +113,7 @@ class Replica final : QuorumRead::Reader {
   std::string folder_;
   ChainOptions options_;
   SourceRecord record_;
-  std::unique_ptr<Store> store_;
+  std::unique_ptr<OfficeStore> store_;
   ChainPeers peers_;
   Installer installer_;
   PeerRepair repair_;

@@ -222,7 +222,7 @@ struct Backup::State {
   BackupReport report;
 };
 
-Backup::Backup(Store& store)
+Backup::Backup(OfficeStore& store)
     : state_(new State{.position = store.position(), .breaks = store.breaks()}) {
   for (const auto& ingester : store.history().ingesters()) {
     const Era& era = ingester->era();

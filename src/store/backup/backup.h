@@ -6,7 +6,7 @@
 // before any backup had it. They are then *set aside* in a folder that is a backup of its own.
 #pragma once
 
-#include "store/store.h"
+#include "store/office_store.h"
 
 namespace weir {
 
@@ -27,7 +27,7 @@ class Backup {
   using NewFolder = std::function<Result<std::string>()>;
 
   // On the loop, and quick.
-  explicit Backup(Store& store);
+  explicit Backup(OfficeStore& store);
   Backup(Backup&&) noexcept;
   ~Backup();
 

@@ -9,7 +9,7 @@
 namespace weir::test_store {
 namespace {
 
-Result<BackupReport> write_backup(Store& store, fake::Disk& disk) {
+Result<BackupReport> write_backup(OfficeStore& store, fake::Disk& disk) {
   return Backup(store).write(disk, "backup", [&]() -> Result<std::string> {
     WEIR_TRY(disk.make_folder("aside"));
     return fmt::format("aside/{}", must(disk.list("aside")).size());
@@ -18,7 +18,7 @@ Result<BackupReport> write_backup(Store& store, fake::Disk& disk) {
 
 class BackupTest : public testing::Test {
  protected:
-  Result<BackupReport> back_up() { return write_backup(*node.store, node.machine.disk); }
+  Result<BackupReport> back_up() { return write_backup(node.office(), node.machine.disk); }
 
   BackupCheck check(const std::string& backup = "backup") {
     return must(verify_backup(node.machine.disk, backup, "scratch"));
@@ -91,7 +91,7 @@ TEST_F(BackupTest, KeepsWhatExpiresAcrossCompactionAndLineageBreaksUntilItIsPrun
   node.stop();
   node.machine.disk.restore(image);
   node.start();
-  must(Backup(*node.store).write_and_prune(node.machine.disk, "backup"));
+  must(Backup(node.office()).write_and_prune(node.machine.disk, "backup"));
   EXPECT_EQ(restore().damaged.size(), 0);
   EXPECT_EQ(node.span_files().size(), file_count);
   EXPECT_EQ(node.table(), table);
@@ -126,7 +126,7 @@ TEST_F(BackupTest, RefusesAnotherHistoryAndAFolderInUse) {
   other.offer(other_chain.sealed);
   chain.add_seals(3);
   node.offer(chain.sealed);
-  ASSERT_TRUE(write_backup(*other.store, node.machine.disk).ok());
+  ASSERT_TRUE(write_backup(other.office(), node.machine.disk).ok());
   EXPECT_TRUE(absl::IsFailedPrecondition(back_up().status()));
   EXPECT_TRUE(
       absl::IsFailedPrecondition(restore_backup(node.machine.disk, "backup", "data").status()));
@@ -149,7 +149,7 @@ TEST_F(BackupTest, ForgetsHeldFilesThatTheStoreHasSetAside) {
   ASSERT_EQ(node.offer(rival.sealed.back()), Verdict::hold);
   must(back_up());
 
-  node.store->drop_held();
+  node.office().drop_held();
   chain.add_seals(6);
   node.offer(chain.sealed);
   EXPECT_EQ(must(back_up()).position, chain.last().position);
@@ -164,7 +164,7 @@ TEST_F(BackupTest, RefusesAHistoryThatPartedInsideAFile) {
   add_seal(rival, "rival", 5);
   Node other(world, "b");
   other.offer(rival.sealed);
-  ASSERT_TRUE(write_backup(*other.store, node.machine.disk).ok());
+  ASSERT_TRUE(write_backup(other.office(), node.machine.disk).ok());
   for (int seal = 0; seal < 4; ++seal) {
     chain.add_seals(1);
     node.offer(chain.sealed);
@@ -179,7 +179,7 @@ TEST_F(BackupTest, AReplicaThatIsBehindTakesNothingFromTheBackup) {
   must(back_up());
   Node behind(world, "b");
   behind.offer(part(chain.live, 0, 5));
-  EXPECT_EQ(write_backup(*behind.store, node.machine.disk).status(), ok());
+  EXPECT_EQ(write_backup(behind.office(), node.machine.disk).status(), ok());
   restore();
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
@@ -190,7 +190,7 @@ TEST_F(BackupTest, ARebuiltOfficeTakesNoHeldFileFromTheBackup) {
   node.offer(part(chain.sealed, 2, 4));
   must(back_up());
   const Node rebuilt(world, "b");
-  EXPECT_EQ(write_backup(*rebuilt.store, node.machine.disk).status(), ok());
+  EXPECT_EQ(write_backup(rebuilt.office(), node.machine.disk).status(), ok());
   restore();
   node.offer(chain.sealed[1]);
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
@@ -212,7 +212,7 @@ TEST(Backup, ReplicasInTurnKeepItEqualToTheHistory) {
       node.offer(chain.sealed);
       node.offer(part(chain.live, chain.live.size() - 40, chain.live.size()));
       world.scheduler.run_for(world.scheduler.between(0s, 3s));
-      ASSERT_EQ(write_backup(*node.store, restored.machine.disk).status(), ok()) << seed;
+      ASSERT_EQ(write_backup(node.office(), restored.machine.disk).status(), ok()) << seed;
     }
     restored.stop();
     ASSERT_EQ(restored.machine.disk.remove("data"), ok());

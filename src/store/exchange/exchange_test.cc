@@ -31,9 +31,9 @@ TEST_F(ExchangeTest, TwoReplicasFillEachOthersHolesOverABadNetwork) {
   chain.add_random(150);
   for (size_t i = 0; i < chain.sealed.size(); ++i) (i % 3 == 0 ? a : b).offer(chain.sealed[i]);
   for (size_t i = 0; i < chain.live.size(); ++i) (i % 2 == 0 ? a : b).offer(chain.live[i]);
-  EXPECT_TRUE(a.store->lacks(b.store->holdings()));
+  EXPECT_TRUE(a.office().lacks(b.office().holdings()));
   EXPECT_EQ(a.pull("b"), ok());
-  EXPECT_FALSE(a.store->lacks(b.store->holdings()));
+  EXPECT_FALSE(a.office().lacks(b.office().holdings()));
   EXPECT_EQ(b.pull("a"), ok());
   EXPECT_EQ(a.table(), chain.table_at(chain.last().position));
   EXPECT_EQ(b.table(), a.table());
@@ -65,8 +65,8 @@ TEST_F(ExchangeTest, AnEmptyPlantNodeCatchesUpEvenAfterExpiry) {
   b.start();
   chain.add({.writes = {{"early", 1}}, .closes_seal = true});
   chain.add_seals(12);
-  for (const SpanPtr& span : chain.live) a.store->append(span);
-  a.store->pin_after(chain.last().position);
+  for (const SpanPtr& span : chain.live) a.plant().append(span);
+  a.plant().pin_after(chain.last().position);
   world.scheduler.run_for(5s);
   ASSERT_GT(a.store->floor().position, Position{3});
 
@@ -74,9 +74,9 @@ TEST_F(ExchangeTest, AnEmptyPlantNodeCatchesUpEvenAfterExpiry) {
   EXPECT_EQ(b.pull("a", through), ok());
   b.power_cycle();
   EXPECT_EQ(b.store->sealed().position, through);
-  EXPECT_EQ(b.store->catalog().find({"", "early", "v"}), 0);
+  EXPECT_EQ(b.plant().catalog().find({"", "early", "v"}), 0);
   EXPECT_EQ(b.store->epochs(), chain.epochs);
-  for (const SpanPtr& span : chain.live) b.store->append(span);
+  for (const SpanPtr& span : chain.live) b.plant().append(span);
   EXPECT_EQ(b.table(), a.table());
   EXPECT_FALSE(b.pull("a", chain.last().position + 1).ok());
 }
@@ -168,7 +168,7 @@ TEST_F(ExchangeTest, APullOutlastsTheCompactionOfWhatWasListed) {
   std::optional<Status> outcome;
   b.exchange->pull("s01", "a", {}, [&](const Status& status) { outcome = status; });
   world.scheduler.run_for(300ms);
-  a.store->check_seal(range_of(chain.sealed[0]), 0);
+  a.office().check_seal(range_of(chain.sealed[0]), 0);
   a.offer(must(merge_spans(chain.sealed, {})));
   world.scheduler.run_for(5s);
   EXPECT_EQ(outcome, ok());
@@ -185,8 +185,8 @@ class SealCopyTest : public ExchangeTest {
     a.start();
     b.start();
     b.store->hold_sealing(true);
-    for (const SpanPtr& span : of_a.live) a.store->append(span);
-    for (const SpanPtr& span : of_b.live) b.store->append(span);
+    for (const SpanPtr& span : of_a.live) a.plant().append(span);
+    for (const SpanPtr& span : of_b.live) b.plant().append(span);
     world.scheduler.run_for(3s);
     ASSERT_EQ(b.store->sealed().position, Position{});
   }

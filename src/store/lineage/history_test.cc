@@ -42,7 +42,7 @@ TEST_F(LineageTest, ARebuiltPlantIsReadTogetherWithTheOldOne) {
     EXPECT_EQ(write, last);
   }
 
-  EXPECT_TRUE(b.store->lacks(a.store->holdings()));
+  EXPECT_TRUE(b.office().lacks(a.office().holdings()));
   EXPECT_EQ(b.pull("a"), ok());
   EXPECT_EQ(b.store->position(), a.store->position());
   EXPECT_EQ(b.table(), expected);
@@ -324,10 +324,10 @@ TEST_F(LineageTest, ASkippedGapKeepsWhatWasHeldAndWaitsForUnknownNames) {
   a.offer(part(old.live, 0, 3));
   a.offer(part(old.sealed, 3, 5));
   const Position before = a.store->position();
-  const Position after = *a.store->first_held_seal();
+  const Position after = *a.office().first_held_seal();
   ASSERT_EQ(a.start_lineage({before, old.lineage(), after}), ok());
   EXPECT_EQ(a.store->position(), old.last().position);
-  EXPECT_FALSE(a.store->contradicts(old.lineage(), old.epochs, old.last()));
+  EXPECT_FALSE(a.office().contradicts(old.lineage(), old.epochs, old.last()));
   EXPECT_EQ(a.offer(old.sealed[2]), Verdict::discard);
 
   EXPECT_EQ(a.offer(old.add({.writes = {{"a", 5}, {"fresh", 5}}})), Verdict::apply);
@@ -363,13 +363,13 @@ TEST_F(LineageTest, ABreakLearnedTwiceAtOnceCountsOnce) {
   b.exchange->pull("s01", "a", {}, [](const Status& status) { EXPECT_EQ(status, ok()); });
   ASSERT_EQ(b.start_lineage(facts), ok());
   world.scheduler.run_for(1s);
-  EXPECT_EQ(b.store->breaks(), a.store->breaks());
+  EXPECT_EQ(b.office().breaks(), a.office().breaks());
 }
 
 TEST_F(LineageTest, DroppedSpansAreNotHandedDown) {
   old.add_seals(4);
   a.offer(part(old.sealed, 2, 4));
-  a.store->drop_held();
+  a.office().drop_held();
   EXPECT_EQ(a.store->lineage(), 0);
   ASSERT_EQ(a.start_lineage({Position{}, old.lineage(), end_of(old.sealed[1])}), ok());
   a.power_cycle();
@@ -413,9 +413,9 @@ TEST(Lineage, APowerCutAtAnyStepOfABreakLosesNoHeldSpan) {
     const bool done = node.start_lineage(facts).ok();
     node.machine.disk.faults = {};
     node.power_cycle();
-    EXPECT_TRUE(!done || node.store->breaks().size() == 1);
+    EXPECT_TRUE(!done || node.office().breaks().size() == 1);
     EXPECT_EQ(
-        world.wait<Status>([&](const auto& end) { node.store->start_lineage(0, facts, end); }),
+        world.wait<Status>([&](const auto& end) { node.office().start_lineage(0, facts, end); }),
         ok());
     EXPECT_EQ(node.store->position(), chain.last().position) << step;
   }

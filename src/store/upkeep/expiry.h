@@ -12,7 +12,7 @@ class Expiry {
 
   // Begins to remove whatever is due.
   void expire();
-  // As Store::pin_after and Store::evict_oldest.
+  // As PlantStore::pin_after and PlantStore::evict_oldest.
   void pin_after(Position position) { pinned_after_ = position; }
   void evict_oldest();
   // Expiry writes the ledger before it frees anything, so room for that is set aside beforehand.

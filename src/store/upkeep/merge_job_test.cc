@@ -77,7 +77,7 @@ class WrongMerge : public testing::Test {
   void open() {
     node.stop();
     const Environment real = node.machine.environment();
-    node.store = must(Store::open({real.runtime, disk, real.transport}, node.options));
+    node.store = must(OfficeStore::open({real.runtime, disk, real.transport}, node.options));
     node.store->start();
   }
 

@@ -139,15 +139,15 @@ TEST_F(UpkeepTest, APlantExpiresNothingPinnedUnlessToldToEvict) {
   node.options.retention = 2s;
   node.start();
   chain.add_seals(10);
-  for (const SpanPtr& span : chain.live) node.store->append(span);
+  for (const SpanPtr& span : chain.live) node.plant().append(span);
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.store->floor().position, Position{});
-  node.store->pin_after(end_of(chain.sealed[2]) + 3);
+  node.plant().pin_after(end_of(chain.sealed[2]) + 3);
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.store->floor().position, end_of(chain.sealed[2]));
 
   node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes();
-  node.store->evict_oldest();
+  node.plant().evict_oldest();
   world.scheduler.run_for(5s);
   EXPECT_EQ(node.store->floor().position, end_of(chain.sealed[3]));
   EXPECT_EQ(node.span_files().size(), 6);

@@ -1,0 +1,35 @@
+#include "store/plant_store.h"
+
+#include "store/upkeep/upkeep.h"
+
+namespace weir {
+
+using namespace storage;
+
+Result<std::unique_ptr<PlantStore>> PlantStore::open(Environment environment,
+                                                     const StoreOptions& options) {
+  std::unique_ptr<PlantStore> store(new PlantStore);
+  WEIR_TRY(store->recover(environment, options));
+  return store;
+}
+
+Catalog& PlantStore::catalog() { return *history().context().catalog; }
+
+void PlantStore::append(const SpanPtr& span) { history().newest().append(span); }
+
+void PlantStore::approve_seals_with(SealApprover approve) {
+  upkeep().merger().approve_seals_with(std::move(approve));
+}
+
+void PlantStore::discard_file(Position last) {
+  const auto found = history().newest().era().entries().find(last);
+  if (found == history().newest().era().entries().end() || !found->second.stored.file) return;
+  const Stored stored = found->second.stored;
+  history().newest().condemn(stored);
+}
+
+void PlantStore::pin_after(Position position) { upkeep().expiry().pin_after(position); }
+
+void PlantStore::evict_oldest() { upkeep().expiry().evict_oldest(); }
+
+}  // namespace weir
