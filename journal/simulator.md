@@ -156,3 +156,36 @@ With the stricter model, and a build in which every world's first chain meets a 
 | 900,000 to 921,499 | 53ffa90 | usual | 1: [a read confirmed by a gated replica](replica-review.md#a-floor-is-only-a-position) |
 
 Each seed that showed a fault of the product passed once the fix was added to a build where it failed.
+
+## Catch-ups
+
+The overlay and the office's queue replaced the whole way from the diode to the store. The simulator passed at once, and that meant little.
+On its 1 Gbit/s link every span was one shard. And a carousel hides a lost packet by bringing it again: with 60 s to heal and a turn of
+4 s, an office could drop most of what it was sent.
+
+| Check | A solver that drops every unsolved packet |
+|---|---|
+| Narrow links, and the link returns for just one catch-up time | not found in 500 seeds |
+| The link returns for less, and the office must match a receiver that loses nothing | found by the 85th seed |
+
+The first failed because the simulated budget allows 10% loss, so half of all shards are parity and half a turn is enough. The second
+needs no margin, since it is judged by the packets that did cross. Both are kept: only the first judges the sender's schedule.
+
+Reading the new code found the first two bugs below, an old test the fourth, and new seeds the rest. Each now has a test of its own.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| A halted chain filled its disk, past `office.held_max` | A span that the store had no room for stayed among the kept files for ever, and was read again every 2 s | It goes with the plant's window, and only the nearest is offered |
+| No chain on three nodes was compacted, for ever | A halted chain counted as catching up, and a peer with a full disk as copying | Any delay lapses after three catch-up times |
+| **No read succeeded, and no alarm gave a resend code** | Two replicas waited for a third that was ahead, but whose file at their gap had rotted | Such a peer is not waited for |
+| A chain never halted, and its queue grew | Packets that a damaged lineage could not judge were refused, and retried for ever | They are dropped |
+| **A plant node never caught up** | It lacked a seal that both peers had evicted. It waited for the log to agree on that file, and the log waited for the file | It seals alone what a peer has dropped |
+| **Reads went back** after the office restarted | After a lineage break, names come only from files. Retention had thinned the last file that named a series, so applied live spans of it were merely held | A merger keeps its parts' names |
+
+Wrong guesses:
+
+- The first bound on delayed compaction was in the receiver. The store had two more reasons of its own to wait, so it moved there.
+- A seed that needed six resends was put down to the office's small bounds. That world had none. A repeated resend slows the link to as
+  little as a 64th, and on 1.3 Mbit/s that leaves almost nothing.
+- Several failures were the model's. A chain with no rows takes a shorter retention unconfirmed, as it should. A sender that has met
+  a slow diode keeps to that rate for two minutes, and says so.

@@ -18,14 +18,15 @@ bool has_small_budget(Chain::Fate fate) {
   return fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
 }
 
-Budget budget_for(Chain::Fate fate, Scale scale) {
+Budget budget_for(Run& run, Chain::Fate fate) {
   const bool small = has_small_budget(fate);
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
           .catch_up = small ? 2s : 5s,
-          .link_mbit = scale == Scale::wide_link ? 1000 : 1.3,
-          .files_per_hour = 18'000};
+          .link_mbit = run.scale == Scale::wide_link ? 1000 : 1.3,
+          // More files make room for a third carousel.
+          .files_per_hour = run.chance(0.15) ? 36'000.0 : 18'000.0};
 }
 
 }  // namespace
@@ -35,7 +36,7 @@ Chain::Chain(Run& run, std::string source, Fate fate, Headquarters& office)
       source_(std::move(source)),
       fate_(fate),
       office_(office),
-      budget_(budget_for(fate, run.scale)),
+      budget_(budget_for(run, fate)),
       crossing_(run, std::bind_front(&Chain::deliver, this)),
       shown_(plants_) {
   found_plant({});
