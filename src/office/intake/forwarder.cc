@@ -272,10 +272,12 @@ void Forwarder::tick() {
     const bool up = roster_.silent_for(delivery.to) < Roster::kDownAfter;
     if (up && now - delivery.sent_at < patience) continue;
     lost.push_back(id);
-    if (up) slow.insert(delivery.to);
+    // Deliveries that were lost together time out one by one, and count as one sign.
+    if (up && delivery.sent_at >= peers_[delivery.to].doubled_at) slow.insert(delivery.to);
   }
   for (const NodeName& node : slow) {
     peers_[node].patience = 2 * std::clamp(peers_[node].patience, kPatienceMin, kPatienceMax);
+    peers_[node].doubled_at = now;
   }
   std::set<NodeName> fed;
   for (auto& [source, chain] : chains_) {

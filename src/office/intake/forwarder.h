@@ -71,6 +71,7 @@ class Forwarder {
     uint64_t in_flight_bytes = 0;
     std::string last_served;
     Duration patience{};
+    Duration doubled_at = Duration::min();
   };
   struct Delivery {
     std::string source;

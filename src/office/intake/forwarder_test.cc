@@ -148,6 +148,17 @@ TEST_F(ForwarderTest, LostMessagesAreSentAgain) {
   EXPECT_EQ(b_.packets.size(), 30);
 }
 
+TEST_F(ForwarderTest, OneSecondOfLostMessagesCostsOnlyAFewMore) {
+  network_.faults.loss = 1;
+  for (int tick = 0; tick < 10; ++tick) {
+    send("greedy", 1);
+    run_for(Roster::kReportEvery);
+  }
+  network_.faults.loss = 0;
+  run_for(5s);
+  EXPECT_EQ(b_.packets.size(), 10);
+}
+
 TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
   a_.up = b_.up = false;
   send("greedy", 30);
