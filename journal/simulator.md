@@ -181,6 +181,7 @@ Reading the new code found the first two bugs below, an old test the fourth, and
 | A chain never halted, and its queue grew | Packets that a damaged lineage could not judge were refused, and retried for ever | They are dropped |
 | **A plant node never caught up** | It lacked a seal that both peers had evicted. It waited for the log to agree on that file, and the log waited for the file | It seals alone what a peer has dropped |
 | **Reads went back** after the office restarted | After a lineage break, names come only from files. Retention had thinned the last file that named a series, so applied live spans of it were merely held | A merger keeps its parts' names |
+| One second of lost messages held a replica's packets back for up to 2 minutes | Each timeout doubled the wait for the deliveries that were lost with it | Only one sent since the last doubling counts |
 
 Wrong guesses:
 

@@ -172,7 +172,6 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
 // ---- Healing ----
 
 void Chain::require_recovery() {
-  waited_too_long_ = run_.now() > budget_.outage;
   crossing_.spare_writers();
   if (fate_ == Fate::cloned) plants_.front()->site().heal();
   if (fate_ == Fate::supplanted && has_rival()) return_to_original();
@@ -210,9 +209,10 @@ std::optional<View> Chain::settle_plant() {
 }
 
 void Chain::require_convergence() {
+  waited_too_long_ = run_.now() > budget_.outage;
   std::optional<View> whole = settle_plant();
   if (!whole) return;
-  if (has_rival()) leave_one_plant();
+  if (has_rival() && !break_allowed_) leave_one_plant();
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
   // A resend that is asked for again goes more slowly. On a narrow link it then crawls.

@@ -27,6 +27,8 @@ class Chain {
 
   // Ends this chain's faults. The office must then come to show just what the plant saved.
   void require_recovery();
+  // The same, where the faults have ended already.
+  void require_convergence();
 
   // The parts of an outage of which the plant is not told.
   void lose_link();
@@ -56,7 +58,6 @@ class Chain {
   void run_out_of_disk();
   void return_to_original();
   std::optional<View> settle_plant();
-  void require_convergence();
   // Whether every replica comes to show something that `wanted` accepts, and the chain is `live`.
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,
                        bool live = true);

@@ -104,6 +104,11 @@ class World {
       chain.require_all_heard();
       if (whole) chain.require_all_written();
     }
+    if (whole || run_.failed()) return;
+    // The office may now have the young spans, and need them to cancel out of the old ones.
+    office_.spoil_kept_files();
+    for (Chain& chain : chains_) chain.regain_link(true);
+    for (Chain& chain : chains_) chain.require_convergence();
   }
 
   void rage(bool catching_up) {
