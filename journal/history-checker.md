@@ -298,15 +298,77 @@ teardown then waited in vain for one of its "nodes" to die. The harness killed e
 already reaped them, and ids came round about every 25 s. The ids were not logged, so this is not proved. It now checks a process's start time first.
 A seed does not fix a run's timing, so the second attempt's pass does not prove the cause either.
 
+## The check of release 0.2.0
+
+The list of promises was made afresh from the manual, and held against the rules.
+
+| New promise | Added |
+|---|---|
+| Faults during a catch-up cost only time | `--also catch-ups one-landing` and `--history`. The summary counts the faults on nodes that met several chains with a gap |
+| A busy office drops nothing | the rule `dropped`, from the alarm and from two counters that start again with the node, and so are polled |
+| The third copy follows | a run must end with three replicas of each chain at its last position |
+| A revoked token gets no answer | `--also tokens`, and the rule `revoked` |
+| A shorter retention waits to be confirmed | `--also retention`. Erased rows break `skipped` and `load` |
+| A write that got no answer cannot undo a later one | `revived` was there. Its writers now have 5 s in all |
+| A node that is cut off answers an upload with 503 | nothing: the relay uploads, and the record does not see it |
+
+To show that the new rules can fail on real processes, 0.1.0 got a storm at its plant (seed 311004). It broke `revived` 8 times,
+`revoked` 4 times, and with an unconfirmed retention `skipped`, `lookup` and `load`. `dropped` has failed only doctored histories.
+
+The gap in `blocked` is closed. Times could not tell a late notice of a kill from a closing in calm, so the client now notes whether the process
+at the other end is still the same. If it is, the closing is excused only during a fault, and no longer for 15 s after it.
+
+### A handshake that gave a write a second life
+
+`revived` took a write to be over 5 s after its start. But the writers' timeout was Python's, which starts again with each step, so a
+slow TLS handshake made the rule claim more than the client had waited for. Telegraf's timeout covers the whole request. With that mended,
+the question was whether the system counted the handshake, and it did not.
+
+Storms did not show it: 24 pauses of about 5 s, with 24 writers that connect anew for each request, broke nothing (seed 311007). It takes
+two stalls, so it was staged. All three nodes are frozen, and a client connects. Its node wakes at 4.5 s, finishes the handshake, takes the write with
+a fresh 4 s, and freezes again. The client gives up at 5 s and saves a correction through the others. Then the first node wakes.
+
+| | The old value came back |
+|---|---|
+| Before | 4 times of 4 |
+| With the first request dated back by the time that the handshake took (5d89091) | 0 of 4 |
+
+Counting from the connection's start was rejected, since pools connect long before they write. One relative is left, and the manual states it:
+an upload's time does not count, so neither does a freeze that begins while the node is reading a large body.
+
+### Runs on the way
+
+All were on one machine, with a load average of 25 to 265 on 32 cores. "Catch-ups" is three substations, `--history 5m`,
+`--also catch-ups one-landing tokens`, `budget.outage=600s` and `budget.catch_up=12s`.
+
+| Commit | Seed | Options | Faults | Rules broken |
+|---|---|---|---|---|
+| 3afd9d6 | 311001 | as 206001 | 195 | none |
+| | 311002 | as 206002 | 85 | none |
+| | 311003 | catch-ups | 113 | `crash`, `unfinished` |
+| before 720596b | 311005 | catch-ups | 147 | stopped by hand, so `unfinished` |
+| | 311006 | catch-ups | 160 | none |
+| 720596b | 311008 | as 206003, with `tokens retention` | 169 | none |
+| | 311009 | three substations, `--history 8m --longest 3 --also catch-ups moves rot` | 314 | none |
+| 5d89091 | 311010 | as 206002, with `tokens retention` | 84 | none |
+| | 311011 | two substations, `--fill --longest 12 --also catch-ups one-landing tokens` | 83 | none |
+
+In 311003 an office node ended 0.6 s into a pause, with nothing in its log. That was the second in which the shell that had put the run in the
+background ended. A stopped `sleep` under such a shell died the same way, by SIGHUP, and lived under `setsid`, which all later runs used. The
+node's exit code was not kept, so this is not proved; a `crash` now records it.
+
+In 311005 the checker was wrong. A revocation lost its answer, its repeat was told that there is no such token, and the operator went on insisting.
+That answer now ends the command, and binds from `settled` on.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
   retention erases anything, or that a dead node's chains move by themselves.
 - No clone, resumed snapshot, `dismiss-fork` or office backup.
-- No `trend`, `values_at` or `energy`, and no token changes. Other tests have them, but under no storm.
+- No `trend`, `values_at` or `energy`, and no retention that is confirmed. Other tests have them, but under no storm.
 - No rule reads `lag_basis` or an answer's notices, or bounds how long lag stays null before the clocks are right.
-- No rule or test on real processes holds a write's answer to its 4 s, or runs a node outside its certificate's validity.
-- P6's 40 GB a substation has run only in virtual time. No two releases have met, as none is out.
+- No rule holds a write's answer to its 4 s, or judges the answer to an upload. Nothing runs a node outside its certificate's validity.
+- The largest backlog under faults is ten minutes on each of three chains. No run mixes two releases.
 - The checker captures no packets. On one machine P10 rests on the missing route.
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.

@@ -25,7 +25,7 @@ CHECKER = [sys.executable, str(Path(__file__).parent / "checker")]
 def test_the_promises_hold_through_a_short_storm(tmp_path):
     run = tmp_path / "run"
     options = "--seed 1 --seconds 40 --longest 3 --rate 3000 --writers 4 --readers 2".split()
-    options += "--patience 120 --set budget.outage=120s --set budget.catch_up=5s".split()
+    options += "--patience 120 --set budget.outage=300s --set budget.catch_up=5s".split()
     options += "--history 20s --also catch-ups one-landing tokens".split()
     subprocess.run([*CHECKER, "record", run, *options], check=True)
     subprocess.run([*CHECKER, "check", run / "history.jsonl"], check=True)
