@@ -166,6 +166,7 @@ def test_plan_says_what_to_change_and_the_change_works():
     for change in changes:
         weir(*noisy, "--set", change)
     assert "budget.loss" in weir("plan", "--set", "budget.loss=2", check=False).stderr
+    assert "three and more" in weir("plan", "--office-nodes", 2, check=False).stderr
 
 
 def test_inspect_explains_a_file_and_fails_for_what_is_wrong(tmp_path):

@@ -90,6 +90,9 @@ Status print_plan(const Budget& budget, const Workload& workload, const Fleet& f
   if (!(fleet.office_nodes >= 1 && fleet.office_nodes == std::floor(fleet.office_nodes))) {
     return invalid("--office-nodes must be a whole number, 1 or more");
   }
+  if (fleet.office_nodes == 2) {
+    return invalid("--office-nodes: an office has one node, or three and more");
+  }
   const Plan plan(budget);
   const Forecast made = forecast(plan, workload);
   if (made.keeps_up) {
