@@ -3,7 +3,7 @@ export function duration(seconds) {
   if (seconds === null || seconds === undefined) return "unknown";
   if (seconds < 1) return `${Math.round(seconds * 1000)} ms`;
   if (seconds < 120) return `${+seconds.toFixed(1)} s`;
-  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 7200) return `${+(seconds / 60).toFixed(1)} min`;
   return `${+(seconds / 3600).toFixed(1)} h`;
 }
 
