@@ -3,22 +3,13 @@
 #include <gtest/gtest.h>
 
 #include "base/hash.h"
+#include "query/test_pages.h"
 
 namespace weir {
 namespace {
 
-struct Pages final : PageSink {
-  Status send(const Page& page) override {
-    all.push_back(page);
-    return ok();
-  }
-  Status pulse() override { return ok(); }
-
-  std::vector<Page> all;
-};
-
 TEST(Page, StaysSmallThoughAllRowsHaveOneSeriesAndTime) {
-  Pages pages;
+  CollectedPages pages;
   PageBuilder out(pages);
   for (int row = 0; row < 30'000; ++row) ASSERT_EQ(out.add_row(1, 5, {}), ok());
   ASSERT_EQ(out.flush(), ok());

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "query/test_pages.h"
 #include "query/test_replica.h"
 
 namespace weir::test_query {
@@ -68,15 +69,6 @@ class Meter {
   }
 
  private:
-  struct Pages final : PageSink {
-    Status send(const Page& page) override {
-      all.push_back(page);
-      return ok();
-    }
-    Status pulse() override { return ok(); }
-    std::vector<Page> all;
-  };
-
   static Chain chain_of(const test_store::Tick& tick) {
     Chain chain(1);
     chain.add(tick);
@@ -91,7 +83,7 @@ class Meter {
   }
 
   std::vector<Page> run(const ScanKind& kind) const {
-    Pages pages;
+    CollectedPages pages;
     EXPECT_EQ(run_scan(*holding_.snapshot(), {.series = {0}}, kind, pages), ok());
     return pages.all;
   }
