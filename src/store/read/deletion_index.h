@@ -33,7 +33,7 @@ class DeletionIndex {
   DeletionIndex() = default;
   // Series that retention has expired count as deleted.
   DeletionIndex(const SnapshotParts& parts, const Selection& selection);
-  DeletionIndex(DeletionIndex&&) = default;
+  DeletionIndex(DeletionIndex&&) noexcept = default;
 
   // All timelines in one, to rule a block out without looking at its series.
   const Timeline& of_any_series() const { return of_any_series_; }
