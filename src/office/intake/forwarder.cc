@@ -179,7 +179,14 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
   Feed& feed = chain.feeds[to];
   const Duration now = environment_.runtime.now();
   if (feed.in_flight_bytes >= kChainWindowBytes || now < feed.retry_at) return false;
-  if (backlogs_ && backlogs_->gives_way(source, to)) return false;
+  // A majority cannot count on a replica that takes nothing, however sound its reports say it is.
+  const auto is_stalled = [&](const Destination& other) {
+    return other.node != to && chain.feeds[other.node].stalled;
+  };
+  if (backlogs_ && backlogs_->gives_way(source, to) &&
+      std::ranges::none_of(chain.destinations.up, is_stalled)) {
+    return false;
+  }
   for (auto next = chain.parcels.lower_bound(feed.next); next != chain.parcels.end(); ++next) {
     auto& [number, waiting] = *next;
     feed.next = number + 1;
@@ -218,6 +225,7 @@ void Forwarder::finish(uint64_t id, const std::optional<std::string>& refusal) {
   Peer& peer = peers_[delivery.to];
   feed.in_flight_bytes -= delivery.bytes;
   peer.in_flight_bytes -= delivery.bytes;
+  feed.stalled = refusal.has_value();
   if (refusal) {
     feed.next = std::min(feed.next, delivery.number);
     feed.retry_at = now + kRetryAfter;

@@ -57,6 +57,7 @@ class Forwarder {
     uint64_t next = 0;  // all earlier parcels are settled or in flight
     uint64_t in_flight_bytes = 0;
     Duration retry_at{};
+    bool stalled = false;  // its last delivery to end was refused, or got no answer
   };
   struct Chain {
     std::unique_ptr<PacketQueue> queue;

@@ -140,6 +140,29 @@ TEST_F(ForwarderTest, ASlowReplicaGetsEverythingFromTheDiskAndDelaysNoOther) {
   EXPECT_EQ(from_.disk.used_bytes(), 0);
 }
 
+TEST_F(ForwarderTest, TheThirdCopyDoesNotGiveWayToAReplicaThatHangs) {
+  directory_.nodes["from"];
+  directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
+  a_.each = 1h;
+  b_.each = 100ms;
+  send("greedy", 60);
+  const ReplicaReport open{.state = ReplicaState::open};
+  ReplicaReport current = open;
+  current.wants.stored.append({{}, {sent_}});
+  for (uint64_t sequence = 1; sequence <= 200; ++sequence) {
+    roster_.tick(scheduler_.now());
+    for (const char* node : {"a", "b"}) {
+      roster_.record(node, {.sequence = sequence, .replicas = {{"greedy", open}}});
+    }
+    roster_.record("from", {.sequence = sequence,
+                            .queued_bytes = forwarder_->queued_bytes(),
+                            .replicas = {{"greedy", current}}});
+    forwarder_->tick();
+    scheduler_.run_for(Roster::kReportEvery);
+  }
+  EXPECT_EQ(b_.packets.size(), 60);
+}
+
 TEST_F(ForwarderTest, LostMessagesAreSentAgain) {
   network_.faults.loss = 0.2;
   send("greedy", 30);
