@@ -64,6 +64,12 @@ class World {
     nodes_.at(name).office.reset();
     machine(name).kill();
   }
+  // The disk keeps its unsynced writes.
+  void kill(const NodeName& name) {
+    machine(name).kill();
+    nodes_.at(name).office.reset();
+    machine(name).kill();
+  }
   void restart(const NodeName& name) {
     crash(name);
     start(name);

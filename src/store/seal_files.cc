@@ -37,12 +37,14 @@ bool SealFiles::seal_is_due() const {
   return era.applied().seals > era.sealed().seals;
 }
 
-void SealFiles::offer(const std::string& path, Range range, Callback<Result<Verdict>> done) {
+void SealFiles::offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done) {
   History& history = store_.history();
   SpanIngester& ingester = history.newest();
   history.context().runtime.offload(
       history.context().lanes.install[0],
-      [folder = ingester.folder(), path] { return folder->link_draft(path); },
+      [folder = ingester.folder(), path, by] {
+        return by == By::link ? folder->link_draft(path) : folder->copy_draft(path);
+      },
       lifetime_.guard(
           [&history, &ingester, range, done = std::move(done)](Result<Draft> draft) mutable {
             if (!draft.ok()) return done(draft.status());

@@ -26,7 +26,11 @@ class SealFiles {
 
   // As OfficeStore::offer, for the sealed span of `range` at `path`, which stays there. In place of
   // applied live spans it is decoded in full, and `refused` unless it holds just what they do.
-  void offer(const std::string& path, Range range, Callback<Result<Verdict>> done);
+  //
+  // A file whose sync may have failed must be copied: a second sync would succeed, and write
+  // nothing.
+  enum class By : uint8_t { link, copy };
+  void offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done);
 
   // While held, the store begins no compaction.
   void hold_compaction(bool held);

@@ -16,7 +16,8 @@ Status KeptFiles::recover() {
   for (const std::string& name : names) {
     std::vector<std::string> parts = absl::StrSplit(name, '-');
     parts.resize(4);
-    KeptFile file{.from_plant = parts[3] == "plant", .path = folder_ + "/" + name};
+    KeptFile file{
+        .from_plant = parts[3] == "plant", .path = folder_ + "/" + name, .recovered = true};
     const bool named = absl::SimpleAtoi(parts[0], &file.range.after.value) &&
                        absl::SimpleAtoi(parts[1], &file.range.last.value) &&
                        absl::SimpleAtoi(parts[2], &file.fingerprint) && path_for(file) == file.path;

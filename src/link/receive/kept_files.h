@@ -17,6 +17,7 @@ struct KeptFile {
   bool from_plant = false;
   std::string path;
   uint64_t size_bytes = 0;  // unknown after a restart
+  bool recovered = false;   // an earlier process left it
 };
 
 class KeptFiles {

@@ -193,7 +193,8 @@ void SpanReceiver::note_kept(const KeptFiles::Files& files) {
     return file == files.end() || file->second.path != entry.second.file.path;
   });
   for (const auto& [last, file] : files) {
-    kept_.try_emplace(last, Kept{file, file.from_plant ? Kept::State::fresh : Kept::State::done});
+    kept_.try_emplace(
+        last, Kept{file, file.from_plant ? Kept::State::fresh : Kept::State::done, file.recovered});
   }
   offer_kept();
 }
@@ -216,6 +217,7 @@ void SpanReceiver::offer_kept() {
     ++file_offers_;
     const bool adopts = !store_.wants(kept.file.range, SpanKind::sealed);
     seal_files_.offer(kept.file.path, kept.file.range,
+                      kept.may_have_failed_a_sync ? SealFiles::By::copy : SealFiles::By::link,
                       [this, adopts, file = kept.file](const Result<Verdict>& verdict) {
                         adopted_seals_ +=
                             adopts && verdict.ok() && *verdict == Verdict::apply ? 1 : 0;
@@ -233,6 +235,7 @@ void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict)
   const bool settled = verdict.ok() ? *verdict != Verdict::discard : bad;
   if (const auto kept = kept_.find(file.range.last); kept != kept_.end()) {
     kept->second.state = settled ? Kept::State::done : Kept::State::fresh;
+    kept->second.may_have_failed_a_sync |= !error.ok();
     kept->second.found_no_room =
         verdict.ok() && !settled && store_.wants(file.range, SpanKind::sealed);
     kept->second.retry_at = environment_.runtime.now() + kOfferAgainAfter;

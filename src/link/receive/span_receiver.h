@@ -71,6 +71,7 @@ class SpanReceiver {
   struct Kept {
     KeptFile file;
     enum class State : uint8_t { fresh, offering, done } state = State::fresh;
+    bool may_have_failed_a_sync = false;
     bool found_no_room = false;  // among the held spans, when it was last offered
     Duration retry_at{};
   };

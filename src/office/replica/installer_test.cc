@@ -1,5 +1,6 @@
-// What a chain that cannot catch up may cost its node.
+// What a chain that cannot catch up may cost its node, and what a failing disk may not.
 #include "office/test_world.h"
+#include "store/test_node.h"
 
 namespace weir::office {
 namespace {
@@ -44,6 +45,32 @@ TEST(Installer, APeerWithAFullDiskDoesNotKeepAReplicaFromCompacting) {
   world.machine("o3").disk.faults.capacity_bytes = 1;
   world.run_for(2min);
   EXPECT_LT(files_in(world, "o1", "/data/chains/s01/store"), 60);
+}
+
+// A second sync would succeed, and write nothing.
+TEST(Installer, AFileWhoseSyncHasFailedIsWrittenAnew) {
+  for (const bool restarts : {false, true}) {
+    World world({.nodes = 1});
+    world.run_for(3s);
+    world.link().loss = 1;
+    world.run_for(10s);
+    fake::Machine& machine = world.machine("o1");
+    machine.disk.faults.sync_failure = 1;
+    world.link().loss = 0;
+    world.run_for(6s);
+    world.link().loss = 1;
+    machine.disk.faults = {};
+    if (restarts) world.kill("o1");
+    if (restarts) world.start("o1");
+    world.run_for(3s);
+    const Position shown = world.read().value().snapshot->position();
+    ASSERT_GT(shown, Position{200});
+    world.restart("o1");
+    world.run_for(1s);
+    const SnapshotPtr after = world.read().value().snapshot;
+    EXPECT_EQ(after->position(), shown);
+    EXPECT_EQ(test_store::read_table(*after, {{0}}).status(), ok());
+  }
 }
 
 }  // namespace

@@ -130,6 +130,15 @@ Result<Draft> SegmentFolder::link_draft(const std::string& path) {
   return draft;
 }
 
+Result<Draft> SegmentFolder::copy_draft(const std::string& path) {
+  WEIR_ASSIGN(const std::string bytes, read_file(fs_, path));
+  WEIR_ASSIGN(const Draft draft, begin_draft());
+  const Status written = draft.file->write(0, bytes);
+  if (written.ok()) return draft;
+  discard(draft);
+  return written;
+}
+
 void SegmentFolder::discard(const Draft& draft) { fs_.remove(draft.path).IgnoreError(); }
 
 Result<Stored> SegmentFolder::publish(const Draft& draft, Range range, uint64_t thinned) {

@@ -39,6 +39,8 @@ class SegmentFolder {
   Result<Draft> begin_draft();
   // A draft that is a second name of the finished file at `path`.
   Result<Draft> link_draft(const std::string& path);
+  // The same with a copy of the file.
+  Result<Draft> copy_draft(const std::string& path);
   void discard(const Draft& draft);
   // Makes the draft a durable span file, or else discards it.
   Result<Stored> publish(const Draft& draft, Range range, uint64_t thinned = 0);
