@@ -171,7 +171,7 @@ On its 1 Gbit/s link every span was one shard. And a carousel hides a lost packe
 The first failed because the simulated budget allows 10% loss, so half of all shards are parity and half a turn is enough. The second
 needs no margin, since it is judged by the packets that did cross. Both are kept: only the first judges the sender's schedule.
 
-Reading the new code found the first two bugs below, an old test the fourth, and new seeds the rest. Each now has a test of its own.
+Reading the new code found the first two bugs below and the last, an old test the fourth, and new seeds the rest. Each now has a test of its own.
 
 | Effect | Cause | Fix |
 |---|---|---|
@@ -182,6 +182,8 @@ Reading the new code found the first two bugs below, an old test the fourth, and
 | **A plant node never caught up** | It lacked a seal that both peers had evicted. It waited for the log to agree on that file, and the log waited for the file | It seals alone what a peer has dropped |
 | **Reads went back** after the office restarted | After a lineage break, names come only from files. Retention had thinned the last file that named a series, so applied live spans of it were merely held | A merger keeps its parts' names |
 | One second of lost messages held a replica's packets back for up to 2 minutes | Each timeout doubled the wait for the deliveries that were lost with it | Only one sent since the last doubling counts |
+| **Reads went back** after a failed sync and a later power cut | The receiver's file is linked into the store, and was offered again. The second sync succeeded, and wrote nothing | After a failure or a restart, the store gets a copy |
+| One replica that hung kept a second from its packets, for ever | The third copy gave way to it, since its reports were sound | Nobody gives way to a replica whose deliveries fail |
 
 Wrong guesses:
 

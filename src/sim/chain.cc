@@ -248,6 +248,7 @@ bool Chain::office_comes_to(const std::function<bool(const View&)>& wanted, Dura
   for (const Duration end = run_.now() + limit; run_.now() < end && !run_.failed();) {
     const office::ChainView chain = office_.chain(source_).value();
     break_allowed_ |= *plant().floors().begin() > Position{};
+    office_.watch();
     answer_alarms(chain);
     bool done =
         !live || (chain.report.state == office::ChainState::live && chain.report.gaps.empty());

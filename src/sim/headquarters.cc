@@ -246,6 +246,9 @@ void Headquarters::watch_for(Duration length) {
 }
 
 void Headquarters::watch() {
+  for (const auto& node : nodes_) {
+    if (node->running()) node->process->check_invariants();
+  }
   const OfficeNode* node = any_running();
   for (const auto& [source, target] : targets_) {
     const office::Replica* replica = node != nullptr ? node->process->replica(source) : nullptr;

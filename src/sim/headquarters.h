@@ -49,7 +49,7 @@ class Headquarters {
   // Whether any replica has the sealed span.
   bool has_span(const std::string& source, Range range);
 
-  // Marks passing states.
+  // Checks the nodes' invariants, and marks passing states.
   void watch();
   // As any node that runs shows it.
   std::optional<office::ChainView> chain(const std::string& source);

@@ -121,7 +121,7 @@ class World {
       if (run_.chance(office_share)) office_.site().strike();
       if (spoiling && run_.chance(0.15)) office_.spoil_kept_files();
       office_.site().tend();
-      if (catching_up) office_.watch();
+      office_.watch();
       if (moving_ && run_.chance(0.04)) office_.drain_or_restore_a_node();
       run_.run_for(run_.between(0s, run_.chance(0.7) ? kStepMax : 5ms));
     }
