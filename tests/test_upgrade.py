@@ -174,9 +174,12 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
     upgrade(cluster.office)
     plant.write("m value=2 2")
     cluster.wait_current(plant)
+    add = ("token", "add", "interim", "--role", "read", *cluster.office[0].target)
+    interim = wait_until(lambda: weir(*add), "a token").stdout.strip()
 
     for node in cluster.office:
         node.wipe()
+        (node.folder / "access").unlink()
     for node in cluster.office:
         released("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
         node.command[0] = str(RELEASED)
@@ -184,6 +187,7 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
     cluster.wait_for_rows(query, [[1], [2]])
 
     upgrade(cluster.office)
+    assert {node.get("/status", token=interim).status for node in cluster.office} == {401}
     for node in plant.nodes:
         node.back_up(tmp_path / node.name)
     upgrade(plant.nodes)
