@@ -3,6 +3,7 @@
 import concurrent.futures
 import contextlib
 import random
+import shutil
 import time
 from threading import Event as Flag
 
@@ -25,6 +26,10 @@ def build_histories(cluster: Cluster, length: str, rate: int) -> None:
             *("--config", nodes[0].folder / "weir.toml"),
             timeout=3600,
         )
+        for node in nodes[1:]:  # they share files by hard links, so one bad bit would hit all
+            linked = node.data.rename(node.data.with_suffix(".linked"))
+            shutil.copytree(linked, node.data)
+            shutil.rmtree(linked)
 
     with concurrent.futures.ThreadPoolExecutor() as pool:
         list(pool.map(build, range(1, len(cluster.substations) + 1), cluster.substations))
