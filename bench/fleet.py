@@ -63,7 +63,7 @@ def parse_arguments() -> argparse.Namespace:
         step.add_argument("--rate", type=int, default=150_000)
         step.add_argument("--logs", type=Path, required=True)
     for step in (start, catch_up):
-        step.add_argument("--incompressible", action="store_true", help="9.3 bytes a sample")
+        step.add_argument("--incompressible", action="store_true", help="8.4 bytes a sample")
         step.add_argument("--spare", type=int, default=0, help="the last chains have no outage")
     catch_up.add_argument("--at", type=float, required=True)
     catch_up.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
