@@ -132,8 +132,8 @@ Result<Draft> SegmentFolder::link_draft(const std::string& path) {
 
 Result<Draft> SegmentFolder::copy_draft(const std::string& path) {
   WEIR_ASSIGN(const std::string bytes, read_file(fs_, path));
-  WEIR_ASSIGN(const Draft draft, begin_draft());
-  const Status written = draft.file->write(0, bytes);
+  WEIR_ASSIGN(Draft draft, begin_draft());
+  Status written = draft.file->write(0, bytes);
   if (written.ok()) return draft;
   discard(draft);
   return written;
