@@ -39,11 +39,13 @@ def write_sites(
     for number, plant in enumerate(plants, 1):
         name, (hosts, relay_host) = f"s{number:02}", plant.split("@")
         [relay] = with_ports(relay_host)
+        # The diodes of one node fall back on different ones, as docs/catching-up.md advises.
+        fallback = 1 + (number - 1) // len(office_addresses)
         init(
             *("relay", f"{name}-relay", [relay]),
             relay_deliver=",".join(
                 f"https://{office_addresses[(number + i) % len(office_addresses)]}"
-                for i in range(3)
+                for i in (0, fallback, fallback + 1)
             ),
             relay_deliver_token_file=folder / "office/write.token",
             relay_deliver_authority=folder / "office/authority.crt",
