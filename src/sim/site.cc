@@ -171,7 +171,9 @@ void Site::cut_one_way(Server& server) {
 void Site::step_clock(Server& server) {
   clock_stepped_ = true;
   const Duration reach = run_.chance(0.5) ? 10s : 1000h;
-  server.machine.wall_origin_ns += run_.between(-reach, reach).count();
+  const Duration step = run_.between(-reach, reach);
+  run_.note("{}: its clock steps by {:.1f} s", server.name(), to_seconds(step));
+  server.machine.wall_origin_ns += step.count();
 }
 
 void Site::fail_syncs(Server& server) { server.machine.disk.faults.sync_failure = 0.2; }
