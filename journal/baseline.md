@@ -68,7 +68,7 @@ from the new one's. No published figure came from such a run.
 ## Comparisons with the baseline
 
 At 89b4d99, three alternating runs of 70 s differed only in the office's memory (14% less); lag p99 was 109, 124 and 107 ms
-against 112, 141 and 107. At 2fd525c and 12685b1 the cost is [clearly lower](../docs/performance.md). The first
+against 112, 141 and 107. At 2fd525c and 12685b1 the cost is [clearly lower](release-0.1-figures.md). The first
 cannot be compared with those: they write four times the marks, and their queries are part of the office's cost.
 
 The office lost part of its gain between the last two. Its CPU-ns a sample rose by 15%, while the baseline's stayed level:

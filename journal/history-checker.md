@@ -145,7 +145,7 @@ Three bugs were built into the real binary, for one short run each.
 Fourteen runs on the way, with 1,302 faults, 122,316 reads and 247,176 lookups, broke no rule. Nor did
 these, of 2fd525c, at 150,000 samples/s for each substation. "Short seals" is `budget.outage=600s` and
 `budget.catch_up=10s`; "expiry" is `office.retention=scrap* *=10s`. On the VMs, the faults counted
-are the link's; docs/performance.md lists the others.
+are the link's; release-0.1-figures.md lists the others.
 
 | Where | Seed | Storm | Options | Faults | Reads | Lookups |
 |---|---|---|---|---|---|---|

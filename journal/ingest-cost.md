@@ -32,7 +32,7 @@ What was kept (edfb406), on the quiet machine: `mixed` made 1.48 and 1.47, again
 build run just before the second, and 1.41 in an earlier sitting. `narrow` made 1.21 and 1.23 against
 1.24 in the earlier sitting. So it is 4 to 12% for one shape and nothing for the other, from fewer
 than three alternating pairs: the output of the first rounds was lost. The `peak` figure in
-docs/performance.md, and `single` with the disk to itself, are from c3e582b.
+release-0.1-figures.md, and `single` with the disk to itself, are from c3e582b.
 
 ## The design: check the leader's spans
 
@@ -74,7 +74,7 @@ the next.
 
 With the design and the first and third of these (a1a76ac), three runs on a machine of their own gave
 2.35, 2.63 and 2.76 times VictoriaMetrics for `mixed`, 2.47 to 2.51 for `narrow` and 2.51 to 2.67 for
-`gzip`. The lowest ratio of each came from the quietest run. The later runs in docs/performance.md, at
+`gzip`. The lowest ratio of each came from the quietest run. The later runs in release-0.1-figures.md, at
 735eee6, have one ratio of 1.7: the host was contended, and the systems run one after another, so a
 burst can hit one alone. Their one quiet run agrees with the quiet one here, 2.4 to 2.7.
 

@@ -10,7 +10,7 @@ A profile of the short query was flat. Of the busy time, the worker had 37% (mos
 binder and optimizer), connection threads 25%, the loops and the peer links' threads 16%, and the
 Python client 14%. A request woke about twenty threads, one after another.
 
-Unless a figure is from docs/performance.md, it was taken on three cores of a machine with a load of
+Unless a figure is from release-0.1-figures.md, it was taken on three cores of a machine with a load of
 25 to 50, in turn with what it is compared to. Absolute times there moved by a factor of three from
 one minute to the next, so only ratios count.
 

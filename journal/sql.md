@@ -80,7 +80,7 @@ rest of the delay is about twenty thread wake-ups across the worker, the replica
 read. [Small queries](small-queries.md) tells what came of that.
 
 At a load near 50, an earlier build exported CSV at 5.8M rows/s and gave a month's quarter hours as
-JSON in 1.0 s; at 130 the figures are those in docs/performance.md. No run had a quiet machine.
+JSON in 1.0 s; at 130 the figures are those in release-0.1-figures.md. No run had a quiet machine.
 
 Parquet went through a table: all rows in, then `COPY`. Now `COPY` reads from a table function that is handed a row
 group at a time, on three threads, while more arrive. For 10M rows, alternately: 2.9 to 4.6M rows/s and 700 to 810 MB
