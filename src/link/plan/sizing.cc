@@ -20,7 +20,7 @@ constexpr double kPlantMemory = 512e6;
 constexpr double kPlantMemorySamplesPerS = 1'500'000;
 constexpr double kQueryMemory = 2e9;
 constexpr double kReplicaMemory = 330e6;
-constexpr double kReplicasPerCore = 4.5;
+constexpr double kReplicasPerCore = 2;  // in a catch-up, seven replicas take up to 2.5 cores
 
 Sizing::PlantNode size_plant(const Workload& workload, const Forecast& made, const Fleet& fleet) {
   const double kept = workload.bytes_per_s() * fleet.plant_days * kSecondsPerDay;

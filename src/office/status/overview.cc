@@ -261,7 +261,7 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
     chain.report.alarms.push_back(
         {{"enrolment_waiting",
           fmt::format("{} takes no files yet, since {}", source, message_of(enough)),
-          "The plant's carousels bring its files once that is done."}});
+          "The plant's repeats bring its files once that is done."}});
   }
   return overview;
 }

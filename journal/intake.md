@@ -1,0 +1,88 @@
+# From the diode to the replicas
+
+## The problem
+
+On six office machines, release 0.1 missed its catch-up budget, and said nothing. The node that took a file sent three copies
+from memory, and dropped the newest packets at 96 MiB a peer. A dropped shard costs a whole turn, since nothing can be asked for
+again. We reproduced it with a blind outage of 2 hours and a budget of 150 s: 128 to 173 s, 3 of 14 chains late, 10.5 GB dropped,
+and no alarm.
+
+All runs here are `bench/fleet.py catch-up`: 14 one-node plants on VMs of 4 cores, six office VMs of 8 cores, TLS, 0.2% loss in
+bursts of 5, and every row checked unless said. A *fleet* is one such set of machines.
+
+## The limit
+
+`bench/machine_limits.py` gave 162 to 389 MB/s into an office machine when all send, and about 265 in the middle. The network is
+tunnelled through the machine's own cores, so sending slows receiving, and one machine of each six is much slower than the rest.
+Disks wrote 190 to 270 MB/s where they had never been written, and 1.2 to 1.7 GB/s after.
+
+| At 29 MB/s a link | Into the mean node | Into a node with three diodes |
+|---|---|---|
+| the diodes alone | 68 MB/s | 87 |
+| and a second copy | 135 | 145 |
+| and a third | 203 | 203 |
+| five nodes, with all copies that are left | 203 | up to 260 |
+
+So two copies fit anywhere, three fit on most machines, and nothing is to spare once a node is lost. At 95% of 1 Gbit/s the diodes
+alone are 1,660 MB/s, which is all that six such machines can take. No design of ours can pass that.
+
+## What was built
+
+**A queue that spills.** Wanted packets wait until each replica has taken them, in memory up to 256 MiB and then on the disk. The
+issue's first answer wrote every packet to the disk. Spilling only the excess means that an office with room writes nothing extra: one fleet
+spilled 0 bytes in a whole catch-up, and those with a slow machine 7 GB of 30.
+
+**Receipts with a learnt patience.** The old fixed 5 s would have sent everything twice on a slow network, just when that hurts. The
+wait is now four times the slowest recent receipt, and doubles at each silence.
+
+**Two decoders, not one.** The cheapest design solves packets on the landing node alone, and lets the others copy finished spans: no
+parity and no XOR crosses the office. We did not build it. Up to 45% of a turn is unsolved at once, and would die with that node.
+A node lost a third of the way in would then cost a third of a turn, or 1.33 times in all.
+
+**One write.** A shard goes to its place in the file that will be the span. The store takes that file by a hard link, and the
+receiver keeps its own name for it until the plant stops repeating it. So the window needs no code in compaction or retention,
+and costs no disk until they have run. Only packets that must wait unsolved are written twice: about 40% in a full catch-up.
+
+**The span's own checksum as its name.** Version 1 labels had a hash that took a read of the whole file. To cancel a term, a replica must know that
+its file is the plant's. A span's last 8 bytes already vouch for all of it, so labels now carry those.
+
+We thought of dropping the SHA-256 of each packet for a cheap checksum, and signing only the span. That saves about 100 ns a sample at the plant. But
+whoever can add files to the diode could then spoil a span in every turn, so it stays.
+
+**Wanting old bytes only with a gap.** A replica that lacks part of the window could fetch it at once from the repeats. That would be a full catch-up for
+every replica at each upgrade, and a bug would cost 30 MB/s for ever. It wants them only while it has a gap.
+
+## The third copy
+
+| Design | Slowest chain, 2 h | With a node destroyed a third of the way in |
+|---|---|---|
+| release 0.1 | 173 s, 10.5 GB dropped | not run |
+| queue, and all three fed alike (9c02df3) | 117 s, 19 MB dropped on a full disk | not run |
+| the third sits out, and copies spans afterward (1a25997) | 150 s (rows not checked) | 184 s |
+| all three fed, and the last gives way (4be2a80) | see below | 224 s in a first form, on full disks |
+
+These are single runs on one fleet, whose slowest machines were replaced between some of them. The first two rows also differ in the sender, whose
+turn is 12% shorter, and in placement. So the queue alone is what removed the drops and the late chains, not the 12%.
+
+**Sitting out was our first choice, and lost.** By the table above it should have been the safe one. We learnt otherwise from a bug: in the first run
+no replica sat out, and that run was the quicker. Two reasons:
+
+- With three fed, the quickest two make the majority, so a slow machine delays nobody. With a fixed second, one chain in 14 waited for it.
+- Under the overlay, two thirds of the spans are finished in the last fifth of a turn. A replica that only copies spans leaves the network idle, and then
+  needs it all at once. That is worst just when it steps in for a lost node.
+
+Now all three are fed. Only when packets queue does the replica furthest behind give way, and only to one that a majority waits for. That rule has no state: each
+node works it out from the reports. Its first form forgot that a third copy may also be *copying*, as it does once a full disk has cost it its queue.
+Three such copies then competed with needed ones on the slowest machine, for the 224 s above. `ThirdCopy` holds those back too.
+
+Two hours of 14 chains did not leave these disks room for a queue, so the runs below have 90 minutes and a budget of 112 s.
+
+## Results
+
+RESULTS
+
+## What went wrong on the way
+
+- The benchmark's lag probe went on asking the destroyed node, and reported a p99 of 8.7 s. It now asks the others, as a client with a list would.
+- The simulated disk let `truncate` grow a file on a full disk. Setting aside a span's space that way made four tests of full disks pass through.
+- A replica that had never heard its plant counted as catching up. That was the bug above.
