@@ -209,10 +209,14 @@ def test_mixed_nodes_refuse_each_other_and_say_why(start_cluster):
     cluster = start_cluster(binary=RELEASED)
     plant = cluster.substations[0]
     plant.write("m value=1 1")
-    for upgraded, older, *_ in (cluster.office, plant.nodes):
+    for upgraded, *older in (cluster.office, plant.nodes):
         upgrade([upgraded])
         wait_until(lambda: "mixed_releases" in upgraded.get("/status").text, "the alarm")
-        wait_until(lambda: "Mixed releases" in older.log.read_text(), "the older node's log line")
+        # A node learns of it by calling the upgraded one, and a follower may never do that.
+        wait_until(
+            lambda: any("Mixed releases" in node.log.read_text() for node in older),
+            "an older node's log line",
+        )
         assert upgraded.post("/sql", f"SELECT value {BY_HAND}").status == 503
     plant.write("m value=2 2")
     upgrade(cluster.office)
