@@ -352,6 +352,8 @@ All were on one machine, with a load average of 25 to 265 on 32 cores. "Catch-up
 | | 311009 | three substations, `--history 8m --longest 3 --also catch-ups moves rot` | 314 | none |
 | 5d89091 | 311010 | as 206002, with `tokens retention` | 84 | none |
 | | 311011 | two substations, `--fill --longest 12 --also catch-ups one-landing tokens` | 83 | none |
+| | 311012 | three substations, `--history 10m --also catch-ups one-landing`, the default budget | 195 | none |
+| b10ec3a | 311013 | as 312002 below | 169 | `harm`, `unfinished` |
 
 In 311003 an office node ended 0.6 s into a pause, with nothing in its log. That was the second in which the shell that had put the run in the
 background ended. A stopped `sleep` under such a shell died the same way, by SIGHUP, and lived under `setsid`, which all later runs used. The
@@ -359,6 +361,37 @@ node's exit code was not kept, so this is not proved; a `crash` now records it.
 
 In 311005 the checker was wrong. A revocation lost its answer, its repeat was told that there is no such token, and the operator went on insisting.
 That answer now ends the command, and binds from `settled` on.
+
+In 311013 it was wrong again. `weir history` shares its files among a plant's nodes by hard links, so one flipped bit damaged all three disks.
+The nodes refused each other's bad copies and kept their alarms, as they should. Each node now gets a copy of its own.
+
+### Runs of the finished source
+
+Each substation took 150,000 samples/s, through 120 to 150 s of faults. The programs of bececa5 and f6599f7 are the same, byte for byte.
+"Joint" counts the faults on nodes that met several chains catching up.
+
+| Commit | Seed | Options | Faults | Joint | Reads | Lookups | Rules broken |
+|---|---|---|---|---|---|---|---|
+| e6aee28 | 312001 | catch-ups | 170 | 66 | 1,947 | 9,609 | none |
+| | 312002 | catch-ups with `folders rot` for `one-landing`, `office.replace_after=3s` | 209 | 55 | 2,090 | 10,540 | none |
+| | 312003 | as 206001 | 217 | 17 | 3,529 | 6,538 | none |
+| | 312004 | as 311010 | 71 | 0 | 2,653 | 5,641 | none |
+| bececa5 | 312005 | as 311009, with `--history 5m` | 344 | 79 | 7,256 | 30,504 | none |
+| | 312006 | as 311008 | 183 | 0 | 5,136 | 10,861 | none |
+| | 312007 | catch-ups without `tokens`; s01, its link and the office spared | 65 | 4 | 11,752 | 44,914 | none |
+| | 312008 | `--longest 14 --also tokens` | 46 | 0 | 7,071 | 13,893 | none |
+| | 312009 | as 311012, with `tokens` | 179 | 121 | 11,236 | 39,513 | none |
+| f6599f7 | 313001 | as 312001 | 166 | 56 | 2,820 | 16,350 | none |
+| | 313002 | as 312002 | 228 | 76 | 2,935 | 16,099 | none |
+| | 313003, first attempt | as 312003 | 132 | | 28,415 | 38,897 | hung, and was stopped by hand |
+| | 313004 | as 312004 | 92 | 0 | 3,695 | 8,327 | none |
+| The same program, with the operator mended | 313003 | as 312003 | 219 | 9 | 9,583 | 12,297 | none |
+| | 313005 | as 312003 | 226 | 32 | 9,917 | 11,945 | none |
+
+In the first attempt at 313003, one voter was drained, and another was cut off 0.2 s later. The drained one's heir waited for the one that was cut off,
+as a voter with an empty log must, and said so with `directory_waiting`. Files and queries went on, but no command could pass. The enrolling
+operator kept the cut until its command had passed, so each waited for the other. It now ends the cut if that alarm shows, and the command must
+still succeed. The guarantees now name this wait. A seed fixes no timing, so the later passes do not show that this office would have healed.
 
 ## Not yet covered
 

@@ -7,6 +7,7 @@ import subprocess
 import time
 import urllib.parse
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from threading import Event as Flag
@@ -231,7 +232,12 @@ class OfficeOperator(Operator):
             self.retire(old)
 
     def enrol(self, plant: Substation, within_s: float, record: Recorder, stop: Flag) -> None:
-        """Behind the back of one node, which stays cut off until the others show the new chain."""
+        """Behind the back of one node, which stays cut off until the others show the new chain. It
+        returns sooner if an alarm says that a new voter waits for it."""
+
+        def voter_waits() -> bool:
+            alarms = [alarm for status in self.desk.statuses() for alarm in status["alarms"]]
+            return any(alarm["code"] == "directory_waiting" for alarm in alarms)
 
         def is_shown() -> bool:
             return any(chain["applied"] for chain in self.desk.chains(plant.name))
@@ -240,7 +246,7 @@ class OfficeOperator(Operator):
         stop.wait(self.chance.uniform(0, within_s))
         public = plant.nodes[0].folder.parent / f"{plant.name}.pub"
         words = ["source", "enrol", plant.name, public.read_text().strip().partition("=")[2]]
-        with contextlib.ExitStack() as healing:
+        with ThreadPoolExecutor(1) as pool, contextlib.ExitStack() as healing:
             wait_until(
                 lambda: storm.take_turn_if_whole(healing), "whole office", self.desk.patience_s
             )
@@ -249,10 +255,12 @@ class OfficeOperator(Operator):
                 node = self.chance.choice(storm.nodes)
                 healing.enter_context(storm.apart([node]))
                 what.append(f"cut [{node}]")
-            self.desk.insist("enrol", words, self.chance, done="already enrolled")
+            order = pool.submit(self.desk.insist, "enrol", words, self.chance, "already enrolled")
+            wait_until(lambda: order.done() or voter_waits(), "enrolment", self.desk.patience_s)
             with contextlib.suppress(AssertionError):
                 wait_until(is_shown, timeout=FIRST_SPANS_S)
             time.sleep(1)
+        order.result()
         link, end = f"{plant.name} link", time.monotonic()
         record.add("fault", where=link, what=["unenrolled"], start=start, end=end)
 
