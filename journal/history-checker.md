@@ -383,7 +383,7 @@ Each substation took 150,000 samples/s, through 120 to 150 s of faults. The prog
 | | 312009 | as 311012, with `tokens` | 179 | 121 | 11,236 | 39,513 | none |
 | f6599f7 | 313001 | as 312001 | 166 | 56 | 2,820 | 16,350 | none |
 | | 313002 | as 312002 | 228 | 76 | 2,935 | 16,099 | none |
-| | 313003, first attempt | as 312003 | 132 | | 28,415 | 38,897 | hung, and was stopped by hand |
+| | 313003, first attempt | as 312003 | 132 | | 28,415 | 38,897 | hung, and was stopped by hand: `unfinished`, and `invisible` for the chain that was never enrolled |
 | | 313004 | as 312004 | 92 | 0 | 3,695 | 8,327 | none |
 | The same program, with the operator mended | 313003 | as 312003 | 219 | 9 | 9,583 | 12,297 | none |
 | | 313005 | as 312003 | 226 | 32 | 9,917 | 11,945 | none |
