@@ -61,8 +61,8 @@ every replica at each upgrade, and a bug would cost 30 MB/s for ever. It wants t
 | the third sits out, and copies spans afterward (1a25997) | 150 s (rows not checked) | 184 s |
 | all three fed, and the last gives way (4be2a80) | see below | 224 s in a first form, on full disks |
 
-These are single runs on one fleet, whose slowest machines were replaced between some of them. The first two rows also differ in the sender, whose
-turn is 12% shorter, and in placement. So the queue alone is what removed the drops and the late chains, not the 12%.
+These are single runs on one fleet, with one machine replaced between some of them. The second row also has the overlay, whose turn is about 12%
+shorter, and replicas on the landing nodes, so it is not the queue's gain alone. That was not measured on separate machines.
 
 **Sitting out was our first choice, and lost.** By the table above it should have been the safe one. We learnt otherwise from a bug: in the first run
 no replica sat out, and that run was the quicker. Two reasons:
@@ -79,7 +79,46 @@ Two hours of 14 chains did not leave these disks room for a queue, so the runs b
 
 ## Results
 
-RESULTS
+At 4be2a80, on three fleets at once. Seconds until the slowest of 14 chains was current:
+
+| Case | Fleet 1 | Fleet 2 | Fleet 3 |
+|---|---|---|---|
+| slowest machine's network, MB/s | 162 | 258 | 221 |
+| 231 Mbit/s a link | 87 | 87 | 88 |
+| the last third copy | 137 | 88 | 130 |
+| a node with three diodes destroyed, under dashboards and billing scans; its diodes all turn to the next node | 277 | 87 | 163 |
+| the same, but each diode turns to another node | 110 | 87 | 119 |
+
+Nothing was dropped and no chain halted in any of them. A 15th chain that had no outage kept a lag p99 of 0.33 to 0.58 s.
+
+We had not thought about where diodes fall back to. With six on one machine, its network lost 5 to 20% of their files before Weir saw them. The manual now says
+to spread them, and the benchmark does. Losing a node then costs nothing on the even fleet, and 26 and 35% on the others, against a target of 25%.
+
+Nearer the link's limit, one run each:
+
+| Case | Backlog's time on the link | Slowest chain | |
+|---|---|---|---|
+| 14 chains, 95% of 330 Mbit/s, 1.8 GB each | 44 s | 85 s | 11 chains within 61 s |
+| the same with random values, 8.6 B a sample | 45 s | 78 s | the plan's own turn is 75 s |
+| 14 chains, 95% of 1 Gbit/s, 2.3 GB each (1a25997) | 19 s | over 195 s | up to 70% of the files never reached the office. Stopped, rows not checked |
+| one chain, 95% of 1 Gbit/s, 13.5 GB | 108 s | over 264 s | stopped, rows not checked |
+
+The last row is the office's own miss. The landing replica kept up, but the second took packets far more slowly than they came. The queue then filled the landing
+node's disk and was given up, and the second fell back on copying spans. We suspect the single connection to each peer: under load, `ss` showed 20 to 60 MB/s for
+one on this network. Several connections to a peer are the next thing to try.
+
+**Three times the size.** 42 chains into 18 nodes, with one destroyed half way, were current after 81 to 110 s, and 39 of them within 88 s. Nothing was dropped, and
+35.4 billion samples were equal. The median node used 1.8 cores, as with six. The current chain's lag p99 was 0.23 s. What gives first is again the slowest machine's network.
+This was one run, and 140 chains were not run.
+
+**The time left** is within 5% while the link is the limit, until the last second or two: once the stated time has passed, it jumps to about 15 s. It is far off for
+a chain that waits for a slow node, and worst when the third copy changes. The worst error of the median chain was 12 to 29% in the plain runs, and 34 to 79% in most with a node lost.
+
+## Left open
+
+- A chain that is paused, as during a ruling, can hold all eight places for a landing folder's backlog. Other chains' backlogs then wait for it.
+- A replica acknowledges packets that it drops at its bound, so `weir import` can succeed while `packets_dropped` is raised.
+- On a disk that is full of spans beyond a gap, the receiver cannot evict them to make room for the gap's own shards.
 
 ## What went wrong on the way
 

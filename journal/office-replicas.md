@@ -16,7 +16,7 @@ peer costs nothing. Reports, ten a second, steer files and repairs, but no read 
 The intake sends shards to all three replicas, and each rebuilds the span. Sending them to one, for
 the others to pull, was not built: it moves the same bytes, and would lose a partly gathered span
 with that node, for a whole turn of the carousel. In a profile of a catch-up (4 chains, 250 Mbit/s
-each) the spool threads took 12% of a node's CPU, and compaction 41%.
+each) the spool threads took 12% of a node's CPU, and compaction 41%. [The intake](intake.md) has since been rebuilt.
 
 The directory has a three-seat log, but every node works from its own copy. A boot that had to read
 the log would have made its two live voters a point of failure for all chains. So a starting node
