@@ -101,3 +101,19 @@ def test_a_slow_upload_does_not_use_up_a_writes_life(shared_cluster):
         connection.sendall(b"rev=3i 1")
         assert b" 204 " in connection.recv(1000)
     assert value_of(node, "slow") == 3
+
+
+def test_an_upload_that_a_frozen_node_holds_up_uses_up_the_writes_life(shared_cluster):
+    node = shared_cluster.substations[0].nodes[0]
+    save(node, "held rev=1i 1")
+    # More than the node's socket holds, so that the end arrives only after it wakes.
+    body = b"held rev=2i 1\n" + (b"#" * 999 + b"\n") * 8000
+    with connect(node) as connection:
+        head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
+        connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body[:5])
+        time.sleep(0.5)
+        node.pause()
+        threading.Timer(6, node.resume).start()
+        connection.sendall(body[5:])
+        assert b" 503 " in connection.recv(1000)
+    assert value_of(node, "held") == 1

@@ -19,6 +19,8 @@ namespace http = boost::beast::http;
 constexpr size_t kHeadBytesMax = size_t{32} << 10;
 constexpr size_t kReadBytes = size_t{16} << 10;
 constexpr size_t kChunkedStepBytes = size_t{128} << 10;
+// Shorter delays are not the node's for sure: TLS waits for the rest of a record of 16 KiB.
+constexpr Duration kStallMin = 500ms;
 
 std::string head_of(const HttpResponse& response, std::string_view framing, bool keep_alive) {
   std::string reason = response.reason;
@@ -43,6 +45,16 @@ struct HttpConnection::State {
   boost::beast::flat_buffer unparsed;
   std::optional<http::request_parser<http::buffer_body>> parser;
 
+  // Reads, and notes a stall of this node's, which would otherwise pass for a slow upload.
+  Result<size_t> read_some(char* out, size_t size) {
+    WEIR_TRY(socket.await_input());
+    const Duration ready_at = std::max(read_at, socket.last_activity().received_at);
+    WEIR_ASSIGN(const size_t got, socket.read_some(out, size));
+    read_at = monotonic_now();
+    if (read_at - ready_at >= kStallMin) unread_for += read_at - ready_at;
+    return got;
+  }
+
   // Gives the parser what it will take, reading first if it needs more.
   Status advance() {
     while (true) {
@@ -52,7 +64,7 @@ struct HttpConnection::State {
       if (error != http::error::need_more) return invalid("bad HTTP: {}", error.message());
       if (unparsed.size() > kHeadBytesMax) return invalid("bad HTTP: a line is too long");
       char* space = static_cast<char*>(unparsed.prepare(kReadBytes).data());
-      WEIR_ASSIGN(const size_t got, socket.read_some(space, kReadBytes));
+      WEIR_ASSIGN(const size_t got, read_some(space, kReadBytes));
       unparsed.commit(got);
     }
   }
@@ -60,9 +72,12 @@ struct HttpConnection::State {
   // Straight from the socket into the body, since most bytes that a node receives come this way.
   Result<std::string> read_sized_body(size_t size) {
     std::string body(size, '\0');
-    const size_t buffered = boost::asio::buffer_copy(boost::asio::buffer(body), unparsed.data());
-    unparsed.consume(buffered);
-    WEIR_TRY(socket.read(body.data() + buffered, size - buffered));
+    size_t done = boost::asio::buffer_copy(boost::asio::buffer(body), unparsed.data());
+    unparsed.consume(done);
+    while (done < size) {
+      WEIR_ASSIGN(const size_t got, read_some(body.data() + done, size - done));
+      done += got;
+    }
     return body;
   }
 
@@ -94,7 +109,8 @@ struct HttpConnection::State {
 
   bool body_consumed = false;
   bool answered_before = false;
-  Duration unread_for{};      // how long the request lay in the socket before it was first read
+  Duration read_at{};         // when this node last attended to the socket
+  Duration unread_for{};      // how long the request has lain in the socket, waiting for this node
   Duration handshake_took{};  // zero after the first request
 };
 
@@ -108,6 +124,7 @@ Result<HttpRequest> HttpConnection::read_head() {
   if (state_->unparsed.size() == 0) WEIR_TRY(state_->socket.await_input());
   const Socket::Activity activity = state_->socket.last_activity();
   const Duration now = monotonic_now();
+  state_->read_at = now;
   state_->unread_for = now - activity.received_at;
   auto& parser = state_->parser.emplace();
   parser.header_limit(kHeadBytesMax);
@@ -133,7 +150,7 @@ Result<HttpRequest> HttpConnection::read_head() {
 
 Duration HttpConnection::arrival_of_body() const {
   const Duration received_at = state_->socket.last_activity().received_at;
-  return std::min(monotonic_now() - state_->unread_for, received_at) - state_->handshake_took;
+  return std::min(state_->read_at - state_->unread_for, received_at) - state_->handshake_took;
 }
 
 Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)>& may_grow_to) {
