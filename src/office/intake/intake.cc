@@ -112,6 +112,12 @@ void Intake::take(Offer offer) {
       });
 }
 
+bool Intake::is_cut_off_from(const std::string& source) const {
+  const auto found = directory_->sources.find(source);
+  return found != directory_->sources.end() &&
+         is_cut_off(environment_.transport.self(), found->second, *directory_, roster_);
+}
+
 void Intake::route(const JobPtr& job) {
   const auto found = directory_->sources.find(job->head.source);
   if (!job->head.rejection && found == directory_->sources.end()) {
@@ -125,7 +131,7 @@ void Intake::route(const JobPtr& job) {
   if (!job->patient()) landed_at_[source] = now;
   job->destinations = Destinations::of(source, record, roster_);
   job->backlogged = forwarder_.is_backlogged(source);
-  job->cut_off = is_cut_off(environment_.transport.self(), record, *directory_, roster_);
+  job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};
   if (job->destinations.up.empty()) {
     return finish(*job,
@@ -214,7 +220,8 @@ std::vector<Alarm> Intake::alarms() const {
          "If the plant is yours, use `weir source enrol` or `weir source add-key`. If not, find "
          "out who can write to the diode."});
   }
-  if (last_cut_off_ && now - last_cut_off_->first < kCutOffShownFor) {
+  if (last_cut_off_ && now - last_cut_off_->first < kCutOffShownFor &&
+      is_cut_off_from(last_cut_off_->second)) {
     alarms.push_back(
         {"intake_cut_off",
          fmt::format("{} gets files of {}, but cannot reach a majority of its replicas",

@@ -275,6 +275,21 @@ TEST(Landing, AFileWhosePacketsCanNeverBeReadRaisesAnAlarm) {
               testing::Contains(testing::Field(&Alarm::code, "landing_unreadable")));
 }
 
+TEST(Intake, TheAlarmOfANodeThatWasCutOffEndsWithTheCut) {
+  World world({});
+  world.run_for(2s);
+  const auto has_alarm = testing::Contains(testing::Field(&Alarm::code, "intake_cut_off"));
+  world.network.isolate("o6");
+  world.run_for(4s);
+  std::ignore = world.outcome_of<Result<Receipt>>(
+      [&](const auto& done) { world.office("o6").take_file(world.link().sent.back(), done); });
+  world.run_for(1s);
+  EXPECT_THAT(world.office("o6").overview().alarms, has_alarm);
+  world.network.faults.cut.clear();
+  world.run_for(3s);
+  EXPECT_THAT(world.office("o6").overview().alarms, testing::Not(has_alarm));
+}
+
 TEST(Intake, ANodeThatIsCutOffSendsTheDiodeElsewhere) {
   World world({});
   world.run_for(2s);
