@@ -333,8 +333,11 @@ a fresh 4 s, and freezes again. The client gives up at 5 s and saves a correctio
 | Before | 4 times of 4 |
 | With the first request dated back by the time that the handshake took (5d89091) | 0 of 4 |
 
-Counting from the connection's start was rejected, since pools connect long before they write. One relative is left, and the manual states it:
-an upload's time does not count, so neither does a freeze that begins while the node is reading a large body.
+Counting from the connection's start was rejected, since pools connect long before they write.
+
+It had a relative. An upload's time does not count, so neither did a freeze that began while the node was reading a large body. Staged with 8 MB and a
+freeze of 6 s, the write got a 204. Each read now compares its own end with when the kernel had the bytes, and a delay of 0.5 s or more counts as the node's (8fa1016).
+The write gets a 503. Counting every delay was rejected, because TLS waits inside a read for the rest of its record. So shorter stalls still pass for upload.
 
 ### Runs on the way
 

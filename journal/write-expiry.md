@@ -21,7 +21,7 @@ the clock and appending is harmless, since all that precedes the entry had come 
 | After an early 503 (the node fell behind, or stopped) | Call it unknown for 4 s more; hold the answer until the write has expired | Hold it, so that every 503 means the same |
 
 The life is 4 s, which leaves a client of 5 s a second for its upload. Upload time does not count, or a large
-body on a slow line could never be saved.
+body on a slow line could never be saved. Time for which [the node holds it up](history-checker.md#a-handshake-that-gave-a-write-a-second-life) does count.
 
 Dropping every request whose client has hung up would silently lose all data of a device that connects, sends
 and leaves. So a connection's first request is served, if it is read within 0.5 s of connecting.
