@@ -396,6 +396,14 @@ as a voter with an empty log must, and said so with `directory_waiting`. Files a
 operator kept the cut until its command had passed, so each waited for the other. It now ends the cut if that alarm shows, and the command must
 still succeed. The guarantees now name this wait. A seed fixes no timing, so the later passes do not show that this office would have healed.
 
+**On real machines.** Six office nodes, three plant machines and one client, with three substations at full rate for 190 s. Besides the checker's own faults
+on the links, 18 struck the machines: ten power losses (of a whole site five times, and twice onto an empty disk), four pauses and four partitions.
+
+| Commit | Seed | Writes saved | Unanswered | Reads | Lookups | Rules broken |
+|---|---|---|---|---|---|---|
+| 2afe3a8 | 320001 | 24,719 | 195 | 15,824 | 61,453 | none |
+| 8b11292, after the last fix | 320002 | 26,952 | 223 | 15,964 | 61,218 | none |
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a

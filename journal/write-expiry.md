@@ -38,3 +38,7 @@ and leaves. So a connection's first request is served, if it is read within 0.5 
 With the leader's comparison removed, the log's simulation fails within its 200 seeds. With the wait in the
 socket ignored, 7 of the system simulator's first 100 seeds fail. Both are planted bugs now. The checker's
 sound history used to have a write that took its place after its own 503; that is now a violation, `revived`.
+
+The test on real processes once got a 204 from a node that it had frozen. The test was wrong: it wrote straight after sending SIGSTOP, and a process's threads
+stop only some time later. With 48 busy loops on 32 cores, 190 of 330 such writes were already saved while the node stood still. When the test first waits for
+every thread to stop, none of 192 was.

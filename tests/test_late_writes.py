@@ -4,6 +4,7 @@ import socket
 import threading
 import time
 import urllib.parse
+from pathlib import Path
 
 import pytest
 
@@ -19,6 +20,16 @@ def connect(node):
 def send(connection, node, line):
     head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
     connection.sendall(f"{head}Content-Length: {len(line)}\r\n\r\n{line}".encode())
+
+
+def freeze(node):
+    """Returns once no thread runs. They stop a while after the signal, and may serve a write."""
+    node.pause()
+    threads = Path(f"/proc/{node.pid}/task")
+    wait_until(
+        lambda: all("T (stopped)" in one.read_text() for one in threads.glob("*/status")),
+        f"{node} to stop",
+    )
 
 
 def save(node, line):
@@ -41,7 +52,7 @@ def test_writes_that_waited_in_a_frozen_node_expire(shared_cluster, role):
     send(kept_alive, frozen, "warm v=2i 1")
     assert b" 204 " in kept_alive.recv(1000)
 
-    frozen.pause()
+    freeze(frozen)
     closed, left_open, impatient = connect(frozen), connect(frozen), connect(frozen)
     for connection, key in zip([closed, left_open, kept_alive], keys):
         send(connection, frozen, f"{key} rev=1i 1")
@@ -70,7 +81,7 @@ def test_a_handshake_that_waited_in_a_frozen_node_uses_up_the_first_writes_life(
     node.start()
     try:
         save(node, "greeted rev=1i 1")
-        node.pause()
+        freeze(node)
         threading.Timer(6, node.resume).start()
         assert connection.request("POST", "/write?db=late", "greeted rev=2i 1").status == 503
         assert value_of(node, "greeted") == 1
@@ -112,7 +123,7 @@ def test_an_upload_that_a_frozen_node_holds_up_uses_up_the_writes_life(shared_cl
         head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
         connection.sendall(f"{head}Content-Length: {len(body)}\r\n\r\n".encode() + body[:5])
         time.sleep(0.5)
-        node.pause()
+        freeze(node)
         threading.Timer(6, node.resume).start()
         connection.sendall(body[5:])
         assert b" 503 " in connection.recv(1000)
