@@ -42,3 +42,6 @@ sound history used to have a write that took its place after its own 503; that i
 The test on real processes once got a 204 from a node that it had frozen. The test was wrong: it wrote straight after sending SIGSTOP, and a process's threads
 stop only some time later. With 48 busy loops on 32 cores, 190 of 330 such writes were already saved while the node stood still. When the test first waits for
 every thread to stop, none of 192 was.
+
+`kill_in_mid_file` in the main job's test also races a signal against the program. It once failed to catch the sender inside a file for 120 s. The staging
+folder's times show that the sender was writing to the end, and the office raised no alarm. The cause is not proved, and that test is unchanged.
