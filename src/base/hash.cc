@@ -1,7 +1,7 @@
 #include "base/hash.h"
 
+#include <openssl/evp.h>
 #include <openssl/hmac.h>
-#include <openssl/sha.h>
 #include <sodium.h>
 #include <xxhash.h>
 
@@ -12,8 +12,11 @@ uint64_t checksum(std::string_view bytes, uint64_t seed) {
 }
 
 Digest sha256(std::string_view bytes) {
+  // Looking the algorithm up takes longer than hashing a token.
+  static const EVP_MD* const kAlgorithm = EVP_MD_fetch(nullptr, "SHA256", nullptr);
   Digest digest;
-  SHA256(reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(), digest.data());
+  WEIR_CHECK(EVP_Digest(bytes.data(), bytes.size(), digest.data(), nullptr, kAlgorithm, nullptr) ==
+             1);
   return digest;
 }
 
