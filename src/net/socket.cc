@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <utility>
 
 #include "net/address.h"
 
@@ -75,6 +76,7 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, uint16_
 // wake-up.
 void Socket::begin_tls(const TlsContext& tls) {
   constexpr int kBufferBytes = 128 << 10;
+  unread_ = {};  // plain text that came early must not pass for encrypted
   tls_ = SSL_new(tls.get());
   BIO* buffer = BIO_new(BIO_f_buffer());
   BIO_set_write_buffer_size(buffer, kBufferBytes);
@@ -113,13 +115,18 @@ std::string Socket::certificate_hash() const {
 }
 
 void Socket::set_timeout(Duration timeout) {
+  if (std::exchange(timeout_, timeout) == timeout) return;
   const timeval value{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};
   set_option(descriptor_, SOL_SOCKET, SO_RCVTIMEO, value);
   set_option(descriptor_, SOL_SOCKET, SO_SNDTIMEO, value);
 }
 
+bool Socket::has_buffered_input() const {
+  return tls_ != nullptr ? SSL_has_pending(tls_) == 1 : !unread_.empty();
+}
+
 Status Socket::await_input() {
-  if (tls_ != nullptr && SSL_has_pending(tls_) == 1) return ok();
+  if (has_buffered_input()) return ok();
   char first = 0;
   const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, &first, 1, MSG_PEEK));
   if (got > 0) return ok();
@@ -132,13 +139,26 @@ Result<size_t> Socket::read_some(char* out, size_t size) {
     if (call_tls([&] { return SSL_read_ex(tls_, out, size, &got); }) == 1) return got;
     return unavailable("cannot read: {}", take_tls_error());
   }
+  if (unread_.empty()) return receive(out, size);
+  const size_t got = unread_.copy(out, size);
+  unread_.remove_prefix(got);
+  return got;
+}
+
+Result<size_t> Socket::receive(char* out, size_t size) const {
   const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, out, size, 0));
   if (got > 0) return got;
   return got == 0 ? unavailable("the connection ended") : failure("read");
 }
 
 Status Socket::read(char* out, size_t size) {
+  constexpr size_t kBufferBytes = 16 << 10;
   for (size_t done = 0; done < size;) {
+    if (tls_ == nullptr && unread_.empty() && size - done < kBufferBytes) {
+      buffer_.resize(kBufferBytes);
+      WEIR_ASSIGN(const size_t buffered, receive(buffer_.data(), kBufferBytes));
+      unread_ = {buffer_.data(), buffered};
+    }
     WEIR_ASSIGN(const size_t got, read_some(out + done, size - done));
     done += got;
   }

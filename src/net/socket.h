@@ -35,7 +35,10 @@ class Socket {
   Status await_input();
   // At least one byte.
   Result<size_t> read_some(char* out, size_t size);
+  // Takes in more than a small `size` if it can, so that a header and its body cost one call.
   Status read(char* out, size_t size);
+  // Whether a read would be served from memory. Polling the descriptor does not show that.
+  bool has_buffered_input() const;
   // With `more`, some may be held back until the next write.
   Status write(std::string_view bytes, bool more = false);
   // Whether the peer is still there, and a write of `size` bytes would not wait.
@@ -59,9 +62,14 @@ class Socket {
 
  private:
   void begin_tls(const TlsContext& tls);
+  Result<size_t> receive(char* out, size_t size) const;
 
   int descriptor_;
   ssl_st* tls_ = nullptr;
+  Duration timeout_{};
+  // Without TLS, which has its own buffer: what `read` has taken in, and the part not yet given.
+  std::string buffer_;
+  std::string_view unread_;
 };
 
 }  // namespace weir

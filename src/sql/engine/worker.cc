@@ -34,7 +34,7 @@ void die_with_node() {
 // A thread that blocks in reading a Unix socket is also woken when its last answer is taken.
 Status read_request(Socket& socket, Frame& frame) {
   pollfd watch{.fd = kWorkerDescriptor, .events = POLLIN};
-  TEMP_FAILURE_RETRY(poll(&watch, 1, -1));
+  if (!socket.has_buffered_input()) TEMP_FAILURE_RETRY(poll(&watch, 1, -1));
   return read_frame(socket, frame);
 }
 

@@ -74,16 +74,17 @@ Status WorkerProcess::send(WorkerRequest request, const Locations& sources) {
 }
 
 Status WorkerProcess::receive(Frame& frame, const std::function<bool()>& abandoned) {
-  for (pollfd watch{.fd = descriptor_, .events = POLLIN}; poll(&watch, 1, kAbandonPollMs) <= 0;) {
+  pollfd watch{.fd = descriptor_, .events = POLLIN};
+  while (!socket_.has_buffered_input() && poll(&watch, 1, kAbandonPollMs) <= 0) {
     if (abandoned && abandoned()) kill(absl::CancelledError("the client has left"));
   }
-  WEIR_TRY(health());
+  WEIR_TRY(fate());
   return read_frame(socket_, frame).ok() ? ok() : lost();
 }
 
 Status WorkerProcess::lost() {
   kill(unavailable("the SQL worker ended unexpectedly"));
-  return health();
+  return fate();
 }
 
 void WorkerProcess::kill(Status reason) {
@@ -92,12 +93,12 @@ void WorkerProcess::kill(Status reason) {
   ::kill(pid_, SIGKILL);
 }
 
-Status WorkerProcess::health() {
+Status WorkerProcess::fate() {
   const std::scoped_lock lock(mutex_);
-  if (fate_.ok() && socket_.peer_hung_up())
-    fate_ = unavailable("the SQL worker ended unexpectedly");
   return fate_;
 }
+
+bool WorkerProcess::is_alive() { return fate().ok() && !socket_.peer_hung_up(); }
 
 uint64_t WorkerProcess::resident_bytes() const {
   uint64_t size_pages = 0;
@@ -147,7 +148,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire() {
   if (!freed_.wait_for(lock, kQueueWaitMax, [&] { return busy_.size() < workers_max_; })) {
     return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
   }
-  while (!idle_.empty() && !idle_.back()->health().ok()) idle_.pop_back();
+  while (!idle_.empty() && !idle_.back()->is_alive()) idle_.pop_back();
   if (idle_.empty()) WEIR_TRY(add_worker());
   std::shared_ptr<WorkerProcess> worker = std::move(idle_.back());
   idle_.pop_back();

@@ -33,13 +33,14 @@ class WorkerProcess {
 
   // From any thread. The first reason is what `receive` gives from then on.
   void kill(Status reason);
-  Status health();
+  bool is_alive();
   uint64_t resident_bytes() const;
 
   Clock::time_point since;  // when it last became busy or idle; the pool's to use
 
  private:
   Status lost();
+  Status fate();
 
   pid_t pid_;
   int descriptor_;
