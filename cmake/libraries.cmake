@@ -11,6 +11,7 @@ pkg_check_modules(isal REQUIRED IMPORTED_TARGET libisal)
 pkg_check_modules(zstd REQUIRED IMPORTED_TARGET libzstd)
 pkg_check_modules(sodium REQUIRED IMPORTED_TARGET libsodium)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
+find_library(ipsec_mb libIPSec_MB.a REQUIRED)
 find_library(prometheus_core prometheus-cpp-core REQUIRED)
 
 set(duckdb_source ${CMAKE_SOURCE_DIR}/.deps/duckdb-headers/src/duckdb)

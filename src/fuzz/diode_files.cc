@@ -4,6 +4,7 @@
 #include "fake/disk.h"
 #include "fuzz/target.h"
 #include "link/format/diode_file.h"
+#include "link/format/packet_hash.h"
 #include "link/receive/live_assembler.h"
 #include "link/receive/solver.h"
 #include "link/test_key.h"
@@ -27,9 +28,9 @@ std::vector<std::string> files() {
                           .epochs = {{{1}, 7}},
                           .seals = {{}},
                           .health = {.nodes_down = {"b"}, .alarms = {{"c", "m", "a"}}},
-                          .packets = {{{{whole}}, sha256(shard)},
-                                      {{{cut, 0, 1}}, sha256(shard)},
-                                      {{{cut, 0, 0}, {cut, 0, 3}}, sha256(shard)}}};
+                          .packets = {{{{whole}}, packet_hash(shard)},
+                                      {{{cut, 0, 1}}, packet_hash(shard)},
+                                      {{{cut, 0, 0}, {cut, 0, 3}}, packet_hash(shard)}}};
   std::string version_1 = golden("diode-file-1.weir");
   const uint64_t sum = checksum({});
   std::memcpy(&version_1[head_size(version_1) - sizeof sum], &sum, sizeof sum);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "link/format/packet_hash.h"
 #include "link/format/reed_solomon.h"
 
 namespace weir {
@@ -155,7 +156,7 @@ CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers) {
       }
     }
     if (label.terms.empty()) continue;
-    label.hash = sha256(sum);
+    label.hash = packet_hash(sum);
     made.packets.push_back({std::move(label), share(std::move(sum))});
   }
   return made;

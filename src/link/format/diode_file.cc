@@ -4,6 +4,7 @@
 
 #include "base/wire.h"
 #include "link/format/manifest_v1.h"
+#include "link/format/packet_hash.h"
 
 namespace weir {
 namespace {
@@ -100,13 +101,14 @@ template <class Read>
 Unpacked unpack_with(const FileHead& head, uint64_t size, const PacketFilter& wanted, Read read) {
   Unpacked unpacked;
   if (size < head.file_bytes) unpacked.damage = Rejection::truncated;
+  const auto hash = head.version == 1 ? sha256 : packet_hash;
   uint64_t end = head.head_bytes;
   for (const PacketLabel& label : head.manifest.packets) {
     end += label.size_bytes();
     if (end > size) break;
     if (!wanted(label)) continue;
     Result<std::string> bytes = read(end - label.size_bytes(), label.size_bytes());
-    if (bytes.ok() && sha256(*bytes) == label.hash) {
+    if (bytes.ok() && hash(*bytes) == label.hash) {
       unpacked.packets.push_back({label, share(*std::move(bytes))});
     } else if (!bytes.ok() && !absl::IsDataLoss(bytes.status())) {
       unpacked.unread = bytes.status();

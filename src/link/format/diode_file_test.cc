@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "link/format/cut_span.h"
+#include "link/format/packet_hash.h"
 #include "link/test_key.h"
 
 namespace weir {
@@ -17,7 +18,7 @@ bool all(const PacketLabel& /*label*/) { return true; }
 Packet packet_of(uint64_t last, const std::string& bytes) {
   SpanLabel span = cut_of(SpanKind::live, bytes.size(), kShardBytesMax);
   span.range = {{last - 1}, {last}};
-  return {{.terms = {{span}}, .hash = sha256(bytes)}, share(bytes)};
+  return {{.terms = {{span}}, .hash = packet_hash(bytes)}, share(bytes)};
 }
 
 std::string make_file(const std::vector<SigningKey>& keys = {kKey}) {

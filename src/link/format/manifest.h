@@ -54,7 +54,7 @@ struct Term {
 // One with a single term is plain. A live span always travels plain.
 struct PacketLabel {
   std::vector<Term> terms;
-  Digest hash{};
+  Digest hash{};  // packet_hash.h
 
   bool well_formed() const;
   uint32_t size_bytes() const;
