@@ -34,6 +34,9 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   fmt::print("{:<16}{:>10}{:>10}{:>8}\n", "Carousels", "window", "turn", "link");
   carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
   carousel("sealed spans", made.window, shares.turn, shares.sealed);
+  if (const uint32_t copies = shares.pace.last_chance_copies; copies > 0) {
+    carousel("last chance", plan.last_chance(), plan.last_chance() / copies, shares.last_chance);
+  }
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
   fmt::print("Catch-up        for the slowest of {}, after a blind outage of up to\n",

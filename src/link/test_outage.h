@@ -95,6 +95,7 @@ class OutageRun {
     const Duration oldest = now - plan_.window(plan_.stretch(shares_.turn));
     while (expired_ < spans_.size() && spans_[expired_].sealed_at < oldest) ++expired_;
     overlay_->expire(Position{expired_});
+    overlay_->begin_last_chances([&](Duration sealed_at) { return sealed_at - oldest; });
     const double live = outage_.bytes_per_s * std::min(outage_.traffic(now_), 10.0);
     const Duration unflown = seal_interval_ * 11 / 20;
     shares_ = share_out(plan_, {live, live * to_seconds(unflown), overlay_->demand(now)},
@@ -125,6 +126,9 @@ class OutageRun {
       const std::vector<ShardName> terms = overlay_->next();
       terms_ += static_cast<double>(terms.size());
       if (heard) solver_.take(terms);
+    }
+    while (const std::optional<ShardName> shard = overlay_->next_last_chance()) {
+      if (heard) solver_.take({*shard});
     }
   }
 

@@ -69,12 +69,13 @@ CutSpan::CutSpan(SpanPtr span, uint32_t shard_bytes_max, uint32_t parity_shards)
       shape_(shape_of(*span_, shard_bytes_max)),
       parity_shards_(parity_shards) {}
 
-Status CutSpan::add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers) {
+Status CutSpan::add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers,
+                          bool out_of_turn) {
   if (failure_.ok() && checksums_.empty()) failure_ = check(buffers);
   if (failure_.ok()) {
     failure_ = shard < shape_.data_shards
                    ? add_data(uint64_t{stripe} * shape_.data_shards + shard, sum, buffers)
-                   : add_parity(stripe, shard, sum, buffers);
+                   : add_parity(stripe, shard, sum, buffers, out_of_turn);
   }
   failed_ = !failure_.ok();
   return failure_;
@@ -105,7 +106,8 @@ Status CutSpan::add_data(uint64_t index, std::string& sum, CutBuffers& buffers) 
   return ok();
 }
 
-Status CutSpan::add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers) {
+Status CutSpan::add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers,
+                           bool out_of_turn) {
   const bool keep = keeps_parity_;
   if (!parity_.contains({stripe, shard})) {
     std::string& data = buffers.stripe;
@@ -116,7 +118,8 @@ Status CutSpan::add_parity(uint32_t stripe, uint32_t shard, std::string& sum, Cu
     uint32_t index = shape_.data_shards;
     for (std::string& parity : make_parity(data, shape_.data_shards, parity_shards_)) {
       // They are asked for in order, so earlier ones would wait for a whole turn.
-      if (keep || index >= shard) parity_[{stripe, index}] = std::move(parity);
+      if (keep || index == shard || (index > shard && !out_of_turn))
+        parity_[{stripe, index}] = std::move(parity);
       ++index;
     }
   }
@@ -148,8 +151,9 @@ CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers) {
     std::string sum;
     sum.reserve(size_bytes);
     PacketLabel label;
-    for (const auto& [span, stripe, shard] : order) {
-      if (const Status added = span->add_shard(stripe, shard, sum, buffers); added.ok()) {
+    for (const auto& [span, stripe, shard, out_of_turn] : order) {
+      if (const Status added = span->add_shard(stripe, shard, sum, buffers, out_of_turn);
+          added.ok()) {
         label.terms.push_back({span->shape(), stripe, shard});
       } else if (std::ranges::count(made.failures | std::views::keys, span->span()) == 0) {
         made.failures.emplace_back(span->span(), added);

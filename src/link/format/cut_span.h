@@ -38,8 +38,10 @@ class CutSpan {
 
   // XORs a shard into `sum`, or fails and leaves that as it was. No damaged byte is ever added: the
   // first call verifies the whole span and notes a checksum of each data shard, which every later
-  // read must match. After one failure, all calls fail.
-  Status add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers);
+  // read must match. After one failure, all calls fail. A shard that is `out_of_turn` will not be
+  // followed by the rest of its stripe.
+  Status add_shard(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers,
+                   bool out_of_turn = false);
   bool failed() const { return failed_; }
 
   // A stripe's parity is made all at once. Each shard of it stays in memory until it is asked for,
@@ -49,7 +51,8 @@ class CutSpan {
  private:
   Status check(CutBuffers& buffers);
   Status add_data(uint64_t index, std::string& sum, CutBuffers& buffers) const;
-  Status add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers);
+  Status add_parity(uint32_t stripe, uint32_t shard, std::string& sum, CutBuffers& buffers,
+                    bool out_of_turn);
   // Without the padding at the span's end.
   Result<std::string_view> read_data(uint64_t first, uint32_t count, std::string& buffer) const;
 
@@ -68,6 +71,7 @@ struct ShardOrder {
   std::shared_ptr<CutSpan> span;
   uint32_t stripe = 0;
   uint32_t shard = 0;
+  bool out_of_turn = false;  // see CutSpan::add_shard
 
   uint64_t cost_bytes() const { return span->shape().shard_bytes + kLabelBytes; }
 };

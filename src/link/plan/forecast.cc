@@ -38,6 +38,8 @@ Shares shares_at(const Plan& plan, const Stream& stream, const SpanLabel& cut, d
                                  .shard_bytes = static_cast<double>(cut.shard_bytes),
                                  .stripe_shards = stripe_shards,
                                  .new_shards_per_s = shards_per_s,
+                                 .leaving_bytes = shards_per_s * to_seconds(plan.last_chance()) *
+                                                  (cut.shard_bytes + kLabelBytes),
                                  .history = window}};
   return share_out(plan, demand, plan.budget.link_bytes_per_s() * plan.budget.link_share);
 }

@@ -185,6 +185,13 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
       .depth = depth_for(plan, shares.turn),
       .stripes_in_flight = repeats_per_s * to_seconds(plan.spread) / sealed.stripe_shards,
       .growth = std::min(sealed.new_shards_per_s / repeats_per_s, 0.25)};
+
+  const double copy = sealed.leaving_bytes / to_seconds(plan.last_chance());
+  const double spare = std::max(left() - shares.sealed * (1 + kWaver), 0.0);
+  shares.pace.last_chance_copies =
+      static_cast<uint32_t>(std::min<double>(spare / std::max(copy, 1.0), kLastChanceCopies));
+  shares.last_chance = copy * shares.pace.last_chance_copies;
+  shares.total += shares.last_chance;
   return shares;
 }
 

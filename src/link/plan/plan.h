@@ -19,6 +19,9 @@ inline constexpr std::array<uint32_t, 5> kEchoes = {1, 31, 7, 15, 3};
 // further one has half of the one before.
 inline constexpr uint32_t kOuterRounds = 3;
 
+// How often each shard is sent plain before it leaves the window, if the link has room.
+inline constexpr uint32_t kLastChanceCopies = 3;
+
 // The part that does not depend on the data.
 struct Plan {
   explicit Plan(const Budget& budget);
@@ -62,6 +65,8 @@ struct Plan {
   // How old the oldest span is that is still repeated. Even that of the longest outage gets
   // three turns, or two on a link that is too slow.
   Duration window(double stretch) const;
+  // The end of a span's stay in the window, which even the longest outage does not reach into.
+  Duration last_chance() const { return window(1) - budget.outage; }
 };
 
 // The sealed spans of the window.
@@ -72,6 +77,7 @@ struct SealedDemand {
   double stripe_shards = 1;  // the mean
   double new_shards_per_s = 0;
   double unflown_shards = 0;  // of spans that have yet to end their first flight
+  double leaving_bytes = 0;   // of spans that have their last chance, with parity and labels
   Duration history{};         // the age of the oldest row
 };
 
@@ -88,6 +94,7 @@ struct SealedPace {
   uint32_t depth = 0;  // how many ever smaller carousels ride under the largest
   double stripes_in_flight = 0;
   double growth = 0;  // the share by which new spans lengthen a pass while it lasts
+  uint32_t last_chance_copies = 0;
 
   // The time that a packet of this size uses up.
   Duration time_for(uint64_t cost_bytes) const;
@@ -99,13 +106,15 @@ struct Shares {
   double echo = 0;    // a limit on them, for a sudden storm
   double hiccup = 0;
   double sealed = 0;
+  double last_chance = 0;
   double total = 0;  // of all that is expected to flow, first sendings included
   SealedPace pace;
   Duration turn{};  // that the overlay is expected to keep
   double sealed_packets_per_s = 0;
 };
 
-// First sendings come first, then echoes. The repeats slow down to fit in what is left.
+// First sendings come first, then echoes. The repeats slow down to fit in what is left, and
+// last chances get only what the repeats leave.
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s);
 
 // Makes the turn a little shorter or longer for a few turns at a time, so that a link that fails

@@ -36,7 +36,7 @@ TEST(LossModel, AgreesWithDrawnLosses) {
 TEST(Plan, DefaultBudgetIsMetOnAQuarterOfTheLink) {
   const Workload usual{.bytes_per_sample = 2.35};
   EXPECT_TRUE(forecast(Plan(Budget()), usual).met);
-  EXPECT_LE(link_share({}, usual), 0.24);
+  EXPECT_LE(link_share({}, usual), 0.25);
 }
 
 TEST(Plan, FortyGigabytesMeetTheDefaultBudgetButNotOnHalfTheLink) {

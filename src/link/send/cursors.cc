@@ -63,6 +63,14 @@ Duration SendingClock::wind_back(Duration now, Duration window) {
   return horizon;
 }
 
+Duration SendingClock::between(Duration from, Duration to) const {
+  Duration sending = to - from;
+  for (const Pause& pause : pauses) {
+    sending -= std::max(std::min(pause.to, to) - std::max(pause.from, from), Duration{});
+  }
+  return sending;
+}
+
 std::string Cursors::encode() const { return kCursorsVersion + wire::encode(*this); }
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {

@@ -23,6 +23,8 @@ struct SendingClock {
   void pause(Duration from, Duration to);
   // The log time since which there has been `window` of sending. Earlier pauses are forgotten.
   Duration wind_back(Duration now, Duration window);
+  // How much sending there has been between two log times.
+  Duration between(Duration from, Duration to) const;
 };
 
 struct Cursors {

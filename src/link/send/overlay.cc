@@ -33,7 +33,19 @@ void Overlay::count_as_flown(Position position) {
 void Overlay::expire(Position position) {
   spans_.erase(spans_.begin(), first_after(position));
   for (Nest& lane : lanes_) lane.stripes().expire(position);
+  last_chance_.expire(position);
   count_as_flown(position);
+}
+
+void Overlay::begin_last_chances(const std::function<Duration(Duration)>& time_left) {
+  for (auto entry = first_after(leaving_); entry != spans_.end(); ++entry) {
+    const Duration left = time_left(entry->span.sealed_at);
+    // It must be listed before its first copy is due, and is looked at only now and then.
+    if (left > plan_.last_chance() + 2 * plan_.replan_interval) break;
+    leaving_ = entry->span.last;
+    last_chance_.add(leaving_, entry->cut.stripes(), entry->cut.data_shards + entry->parity_shards,
+                     left, plan_.last_chance());
+  }
 }
 
 std::deque<Overlay::Entry>::iterator Overlay::first_after(Position position) {
@@ -59,6 +71,9 @@ SealedDemand Overlay::demand(Duration now) const {
     bytes += shards * entry.cut.shard_bytes;
     demand.shard_bytes += shards * entry.cut.shard_bytes * entry.cut.shard_bytes;
     if (entry.span.last > flown_) demand.unflown_shards += shards;
+    if (entry.span.last <= leaving_) {
+      demand.leaving_bytes += shards * (entry.cut.shard_bytes + kLabelBytes);
+    }
     // Recent seals count for more, and a steady rate comes out as itself.
     const double age = to_seconds(now - entry.span.sealed_at) / memory_s;
     demand.new_shards_per_s += shards * std::exp(-std::max(age, 0.0)) / memory_s;
@@ -77,6 +92,7 @@ void Overlay::set_pace(const SealedPace& pace, Duration now) {
   }
   pace_ = pace;
   now_ = now;
+  last_chance_.set_copies(pace.last_chance_copies);
   shape_ = {.depth = pace.depth,
             .rows = plan_.stripe_shards_max,
             .reach = static_cast<uint32_t>(std::ceil(pace.stripes_in_flight / kLanes)) + 1,
@@ -87,7 +103,10 @@ void Overlay::set_pace(const SealedPace& pace, Duration now) {
   }
 }
 
-void Overlay::earn(Duration elapsed) { owed_ = std::min(owed_ + elapsed, plan_.arrears_max()); }
+void Overlay::earn(Duration elapsed) {
+  owed_ = std::min(owed_ + elapsed, plan_.arrears_max());
+  last_chance_.earn(elapsed);
+}
 
 std::vector<ShardName> Overlay::next() {
   // A first flight has every other packet.

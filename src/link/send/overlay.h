@@ -3,10 +3,12 @@
 //
 // A new span first flies plain, or no office could cancel it. It then joins one of three lanes,
 // each a Nest. The lanes take turns to send a packet, and stay a round apart. So an office that
-// lacks everything solves a third of it in each round, and never has all its work at once.
+// lacks everything solves a third of it in each round, and never has all its work at once. Before
+// a span leaves the window, it has its LastChance.
 #pragma once
 
 #include "link/plan/plan.h"
+#include "link/send/last_chance.h"
 #include "link/send/nest.h"
 
 namespace weir {
@@ -35,6 +37,8 @@ class Overlay {
   void count_as_flown(Position position);
   // Forgets the spans up to `position`, even in mid-flight.
   void expire(Position position);
+  // `time_left` says how much longer a span that was sealed at some log time stays in the window.
+  void begin_last_chances(const std::function<Duration(Duration)>& time_left);
 
   SealedDemand demand(Duration now) const;
   // Call it before `earn`, and again as the demand changes.
@@ -45,6 +49,8 @@ class Overlay {
 
   // The terms of the next packet. Empty if there is nothing to send, which forfeits what is owed.
   std::vector<ShardName> next();
+  // A shard to send plain, besides those packets. Empty if none is due.
+  std::optional<ShardName> next_last_chance() { return last_chance_.next(); }
 
   // The age of the oldest span among the youngest `share` of the shards.
   Duration age_of_youngest(double share) const;
@@ -83,6 +89,9 @@ class Overlay {
   };
   std::optional<Flight> first_flight_;
   bool first_flights_turn_ = true;
+
+  LastChance last_chance_;
+  Position leaving_;  // the spans up to here have begun their last chance
 
   SealedPace pace_;
   Duration now_{};

@@ -71,6 +71,29 @@ TEST(Overlay, ALinkThatFailsOnceATurnDoesNotStarveAnyShard) {
   }
 }
 
+TEST(Overlay, NoRhythmHaltsAChainAfterTheLongestOutage) {
+  const Duration turn = Plan(Budget()).turn;
+  for (const Duration period : {turn * 98 / 100, turn, turn * 102 / 100, turn / 2}) {
+    const auto down = [=](Duration time) { return (time + 100 * period) % period < period / 4; };
+    EXPECT_LE(slowest({.length = 8h, .down = down}, 1), 8h) << format_duration(period);
+  }
+}
+
+TEST(LastChance, SendsEachShardThreeTimesWhoeverLeads) {
+  std::map<ShardName, uint32_t> sent;
+  std::optional<LastChance> leader;
+  for (Duration left = 31min; left > 0s; left -= 1s) {
+    if (!leader || left % 7min == 0s) {
+      leader.emplace().add(Position{9}, 3, 32, left, 30min);
+      leader->set_copies(kLastChanceCopies);
+    }
+    leader->earn(1s);
+    while (const std::optional<ShardName> shard = leader->next()) ++sent[*shard];
+  }
+  EXPECT_EQ(sent.size(), 3 * 32);
+  for (const auto& [shard, copies] : sent) EXPECT_EQ(copies, kLastChanceCopies);
+}
+
 // As after a full disk made the plant drop spans, or a restart with another budget.
 TEST(Overlay, ACursorOfOtherSpansStillGivesSoundPacketsAndEveryShard) {
   const Plan plan((Budget()));

@@ -135,7 +135,8 @@ void Schedule::replan(double capacity_bytes_per_s) {
 }
 
 void Schedule::move_window() {
-  const Duration oldest = clock_.wind_back(now_, plan_.window(plan_.stretch(slowest_turn_)));
+  const Duration length = plan_.window(plan_.stretch(slowest_turn_));
+  const Duration oldest = clock_.wind_back(now_, length);
   const Position sent_once = sent();
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
@@ -146,6 +147,8 @@ void Schedule::move_window() {
   }
   overlay_.take(window, now_);
   overlay_.expire(std::max(window_after_, store_.floor().position));
+  overlay_.logic().begin_last_chances(
+      [&](Duration sealed_at) { return length - clock_.between(sealed_at, now_); });
 }
 
 // A slow disk or a busy outbox may let fewer packets out than the shares allow.
@@ -188,7 +191,8 @@ std::vector<PacketOrder> Schedule::order_sealed(uint64_t bytes_max) {
       order = overlay_.next();
       packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
     } else {
-      break;
+      if (!backlog_) order = overlay_.next_last_chance();
+      if (order.empty()) break;
     }
     if (order.empty()) continue;
     bytes += std::ranges::max(order, {}, &ShardOrder::cost_bytes).cost_bytes();

@@ -44,9 +44,18 @@ void SealedFeed::expire(Position position) {
   logic_.expire(position);
 }
 
-PacketOrder SealedFeed::next() {
+PacketOrder SealedFeed::next() { return order_of(logic_.next()); }
+
+PacketOrder SealedFeed::next_last_chance() {
+  const std::optional<ShardName> shard = logic_.next_last_chance();
+  PacketOrder order = shard ? order_of({*shard}) : PacketOrder();
+  for (ShardOrder& term : order) term.out_of_turn = true;
+  return order;
+}
+
+PacketOrder SealedFeed::order_of(const std::vector<ShardName>& terms) const {
   PacketOrder order;
-  for (const auto& [last, stripe, shard] : logic_.next()) {
+  for (const auto& [last, stripe, shard] : terms) {
     const std::shared_ptr<CutSpan>& span = cuts_.at(last).span;
     // A repair may have brought another node's file, of another size.
     const bool exists = stripe < span->shape().stripes() && shard < span->shards_per_stripe();

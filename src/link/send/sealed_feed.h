@@ -20,6 +20,7 @@ class SealedFeed {
 
   // Empty if there is nothing to send.
   PacketOrder next();
+  PacketOrder next_last_chance();
 
   Overlay& logic() { return logic_; }
   const Overlay& logic() const { return logic_; }
@@ -29,6 +30,8 @@ class SealedFeed {
     std::shared_ptr<CutSpan> span;
     Duration made_at{};
   };
+
+  PacketOrder order_of(const std::vector<ShardName>& terms) const;
 
   const Plan& plan_;
   Overlay logic_;
