@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include "pg/types.h"
+#include "pg/variables.h"
 
 namespace weir::pg {
 namespace {
@@ -38,6 +39,12 @@ std::string type_rows() {
     rows.push_back(fmt::format("({}, '_{}', '{}[]', '', 0, -1, {}, 'A')", type.array_oid, type.name,
                                type.long_name, type.oid));
   }
+  return fmt::to_string(fmt::join(rows, ", "));
+}
+
+std::string setting_rows() {
+  std::vector<std::string> rows = Variables::names();
+  for (std::string& row : rows) row = fmt::format("('{0}', current_setting('{0}'))", row);
   return fmt::to_string(fmt::join(rows, ", "));
 }
 
@@ -84,6 +91,11 @@ const std::vector<CatalogTable>& catalog_tables() {
          SELECT 10 AS oid, 'weir' AS rolname, false AS rolsuper, true AS rolinherit,
            false AS rolcreaterole, false AS rolcreatedb, true AS rolcanlogin,
            false AS rolreplication, false AS rolbypassrls, -1 AS rolconnlimit)"},
+      {"pg_settings", R"(
+         SELECT *, NULL::TEXT AS unit, NULL::TEXT AS short_desc, 'user' AS context,
+           'string' AS vartype
+         FROM (VALUES )" + setting_rows() +
+                          ") t(name, setting)"},
       {"pg_user", "SELECT oid AS usesysid, rolname AS usename FROM pg_roles"},
       {"pg_class", R"(
          SELECT view_oid::INT AS oid, view_name AS relname, 2200 AS relnamespace, 'r' AS relkind,

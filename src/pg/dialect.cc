@@ -113,12 +113,12 @@ const Rules& catalog_rules() {
 // Clients ask about these, often in syntax that DuckDB lacks. Weir has none of them, so such a
 // query has no rows.
 constexpr std::array kAbsentCatalogs = {
-    "_pg_expandarray",   "pg_aggregate",     "pg_available_extensions",
-    "pg_constraint",     "pg_conversion",    "pg_default_acl",
-    "pg_enum",           "pg_event_trigger", "pg_foreign_data_wrapper",
-    "pg_foreign_server", "pg_language",      "pg_matviews",
-    "pg_opclass",        "pg_policy",        "pg_publication",
-    "pg_rewrite",        "pg_statistic_ext", "pg_trigger"};
+    "_pg_expandarray", "pg_aggregate", "pg_available_extensions", "pg_constraint", "pg_conversion",
+    "pg_default_acl", "pg_enum", "pg_event_trigger", "pg_foreign_data_wrapper", "pg_foreign_server",
+    "pg_language", "pg_matviews", "pg_opclass", "pg_policy", "pg_publication", "pg_rewrite",
+    "pg_statistic_ext", "pg_trigger",
+    // Only a list of functions asks for this column.
+    "prorettype"};
 
 // The number of words that `rule` matches at the start of `words`, or 0.
 size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {
@@ -174,6 +174,25 @@ std::optional<std::string> translate_show(Words words, const Variables& variable
   return fmt::format("SELECT {} AS {}", quote(*value, '\''), name);
 }
 
+// A query with the columns of this one, and no rows. A column is named by its last word.
+std::string without_rows(Words words) {
+  std::vector<std::string> columns;
+  bool in_list = false;
+  for (size_t at = 0; at <= words.size(); ++at) {
+    const bool is_last = at == words.size() || words[at].is("from");
+    if (in_list && (is_last || words[at].is(","))) {
+      const Word& name = words[at - 1];
+      const bool is_named = absl::ascii_isalpha(name.text[0]) || name.text[0] == '"';
+      columns.push_back("NULL::TEXT AS " + quote(is_named ? name.value() : "?column?", '"'));
+    }
+    if (is_last) break;
+    in_list |= words[at].is("select");
+    if (words[at].is("(")) at = closing_bracket(words, at);
+  }
+  if (columns.empty()) columns.emplace_back("NULL");
+  return fmt::format("SELECT {} WHERE false", fmt::join(columns, ", "));
+}
+
 // Makes each catalog table a common table expression. Gives nothing if the query reads none.
 std::optional<std::string> with_catalog(const std::string& query) {
   const auto& tables = catalog_tables();
@@ -192,7 +211,7 @@ std::optional<std::string> with_catalog(const std::string& query) {
     reads_catalog = true;
     return {count, short_name(*table)};
   });
-  if (reads_absent) return "SELECT NULL WHERE false";
+  if (reads_absent) return without_rows(words_of(query));
   if (!reads_catalog) return {};
 
   // Twice, for a call inside a call.
@@ -251,7 +270,8 @@ std::string translate(const std::string& query, const Variables& variables) {
   if (auto shown = translate_show(words_of(query), variables)) return *shown;
   std::string plain = apply_rules(general_rules(), apply_rules(general_rules(), query));
   plain = translate_operators(fill_in_variables(plain, variables));
-  return with_catalog(plain).value_or(plain);
+  const std::optional<std::string> on_catalog = with_catalog(plain);
+  return on_catalog ? fill_in_variables(*on_catalog, variables) : plain;
 }
 
 }  // namespace weir::pg

@@ -71,6 +71,7 @@ const std::vector<Known> kKnown = {
     {"default_table_access_method", "heap", nullptr, false},
     {"default_transaction_isolation", "read committed", nullptr, false},
     {"max_identifier_length", "63", nullptr, false},
+    {"max_index_keys", "32", nullptr, false},
     {"server_version_num", "150000", nullptr, false},
     {"statement_timeout", "0", check_timeout, false},
     {"transaction_isolation", "read committed", nullptr, false},
@@ -85,6 +86,13 @@ const std::vector<Known> kKnown = {
 };
 
 }  // namespace
+
+std::vector<std::string> Variables::names() {
+  std::vector<std::string> names;
+  names.reserve(kKnown.size());
+  for (const Known& known : kKnown) names.emplace_back(known.name);
+  return names;
+}
 
 Variables::Variables(const std::string& user) {
   for (const Known& known : kKnown) current_[absl::AsciiStrToLower(known.name)] = known.initial;

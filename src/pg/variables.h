@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "base/time.h"
 
@@ -15,6 +16,8 @@ namespace weir::pg {
 class Variables {
  public:
   using Values = std::map<std::string, std::string>;
+
+  static std::vector<std::string> names();
 
   explicit Variables(const std::string& user);
 
