@@ -59,18 +59,36 @@ bool Rhythm::shows_switching() const {
   return true;
 }
 
-int64_t Rhythm::hold_ns(ValueType type) const {
-  if (type == ValueType::boolean || gap_count() < kGapsMin) return kForever;
-  if (is_periodic()) {
-    const bool timed = period_ns_ >= kSwitchingPeriodMinNs && shows_switching();
-    return timed ? kForever : times(period_ns_, kPeriodsHeld);
-  }
-  if (type != ValueType::float64 || shows_switching()) return kForever;
-  int64_t longest_ns = 0;
+// Most samples only say again what the one before did, so something asks for them.
+bool Rhythm::shows_polling() const {
+  size_t repeats = 0;
   for (size_t steps = 0; steps < gap_count(); ++steps) {
-    longest_ns = std::max(longest_ns, gap_between(back(steps + 1).time_ns, back(steps).time_ns));
+    if (back(steps).value == back(steps + 1).value) ++repeats;
   }
-  return std::max(times(longest_ns, kLongestGapsHeld), kIrregularHoldMinNs);
+  return repeats * 4 >= gap_count() * 3;
+}
+
+int64_t Rhythm::gap_of_rank(size_t rank) const {
+  std::array<int64_t, kSamples> gaps_ns{};
+  for (size_t steps = 0; steps < gap_count(); ++steps) {
+    gaps_ns[steps] = gap_between(back(steps + 1).time_ns, back(steps).time_ns);
+  }
+  std::nth_element(gaps_ns.begin(), gaps_ns.begin() + rank, gaps_ns.begin() + gap_count());
+  return gaps_ns[rank];
+}
+
+int64_t Rhythm::hold_ns(ValueType type) const {
+  if (gap_count() < kGapsMin) return kForever;
+  const bool is_boolean = type == ValueType::boolean;
+  if (is_periodic()) {
+    // A contact that chatters is regular too, however fast.
+    if ((is_boolean || period_ns_ >= kSwitchingPeriodMinNs) && shows_switching()) return kForever;
+    // A trip and a reclosure between two polls are no new period.
+    const int64_t usual_ns = is_boolean ? gap_of_rank(gap_count() / 2) : 0;
+    return times(std::max(period_ns_, usual_ns), kPeriodsHeld);
+  }
+  if (type == ValueType::float64 ? shows_switching() : !shows_polling()) return kForever;
+  return std::max(times(gap_of_rank(gap_count() - 1), kLongestGapsHeld), kIrregularHoldMinNs);
 }
 
 // A scan has one time range, so series share one with those whose last rows lie near their own.
@@ -80,7 +98,7 @@ Result<Rows> with_rhythm(const Snapshot& snapshot, const Rows& last, PageBuilder
   std::vector<size_t> wanting;
   for (size_t row = 0; row < last.size(); ++row) {
     append_rows(tails[last.series[row]], last, row, row + 1);
-    if (last.type[row] != ValueType::boolean) wanting.push_back(row);
+    wanting.push_back(row);
   }
   std::ranges::sort(wanting, {}, [&](size_t row) { return last.time_ns[row]; });
   for (int64_t reach_ns = Duration(40s).count(); !wanting.empty(); reach_ns = times(reach_ns, 8)) {

@@ -1,8 +1,8 @@
 // How long a sample stays in force, going by how its series has been reporting.
 //
 // A sensor that reports every second and then stops has failed, so its last value soon means
-// nothing. A breaker reports only when it moves, so its silence means that it has not. The samples
-// up to and including the one in question tell which it is, and later ones change nothing.
+// nothing. A breaker may report only when it moves, and then its silence means that it has not. The
+// samples up to and including the one in question tell which it is, and later ones change nothing.
 #pragma once
 
 #include <algorithm>
@@ -60,6 +60,8 @@ class Rhythm {
   size_t gap_count() const { return std::clamp<size_t>(count_, 1, kSamples) - 1; }
   bool is_periodic() const;
   bool shows_switching() const;
+  bool shows_polling() const;
+  int64_t gap_of_rank(size_t rank) const;  // 0 for the shortest
 
   std::array<Sample, kSamples> samples_{};
   size_t count_ = 0;

@@ -168,8 +168,19 @@ TEST(Trend, ASilentSensorLosesCoverageAndASwitchKeepsItsState) {
   EXPECT_EQ(held_s([&](int64_t n) { return real("m", uneven(n), 0.5 * n); }), kDayS);
   EXPECT_EQ(held_s([&](int64_t n) { return whole("tap", uneven(n), n % 9); }), 35 * kDayS);
   EXPECT_EQ(held_s([&](int64_t n) { return whole("m", every(3600, n), 1 + n % 2); }), 35 * kDayS);
-  EXPECT_EQ(held_s([&](int64_t n) { return Write{"m", every(1, n), ValueType::boolean, 1}; }),
-            35 * kDayS);
+
+  const auto state = [](int64_t time_ns, uint64_t on) {
+    return Write{"m", time_ns, ValueType::boolean, on};
+  };
+  // Polled, steadily or not; then reporting only its changes.
+  EXPECT_EQ(held_s([&](int64_t n) { return state(every(1, n), 1); }), 3);
+  EXPECT_EQ(held_s([&](int64_t n) { return state(every(10, n), n / 3 % 2); }), 30);
+  EXPECT_EQ(held_s([&](int64_t n) { return state(uneven(n), 1); }), kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return whole("tap", uneven(n), n / 20); }), kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return state(uneven(n), n % 2); }), 35 * kDayS);
+  EXPECT_EQ(held_s([&](int64_t n) { return state(every(1, n), n % 2); }), 35 * kDayS);
+  const auto tripped = [&](int64_t n) { return n < 3 ? -n * kSecondNs / 10 : every(900, n - 2); };
+  EXPECT_EQ(held_s([&](int64_t n) { return state(tripped(n), n % 2 == 1 || n > 2); }), 2700);
 }
 
 TEST(Trend, ABucketHasTheSameCoverageInEveryPeriodThatHoldsIt) {
