@@ -29,6 +29,8 @@ COLUMNS = (
     "source db key measurement tags field time time_ns type value int_value text_value".split()
 )
 BYTEA_OID = 17
+TEXT_OID = 25
+TIMESTAMPTZ_OID = 1184
 TEXT_ARRAY_OID = 1009
 ENDLESS = "SELECT count(*) FROM range(1000000000000) t(i) WHERE hash(i) = 1"
 
@@ -274,6 +276,46 @@ def test_the_kinds_of_statement_that_jdbc_sends(url):
         WHERE pg_type.oid = 1186 AND array_upper(current_schemas(false), 1) = 1"""
     assert psql(url, kind) == "interval|f\n"
     assert psql(url, "SELECT (information_schema._pg_expandarray(indkey)).n FROM pg_index") == ""
+    with psycopg.connect(url, options="-c TimeZone=Europe/Oslo") as connection:
+        setting = "SELECT setting FROM pg_catalog.pg_settings WHERE name=%s"
+        assert connection.execute(setting, ["max_index_keys"]).fetchall() == [("32",)]
+        assert connection.execute(setting, ["TimeZone"]).fetchall() == [("Europe/Oslo",)]
+        keys = connection.execute(
+            """SELECT NULL::text AS PKTABLE_CAT, pos.n AS "Seq", (SELECT 1 FROM t), con.conname
+            FROM pg_catalog.pg_constraint con, pg_catalog.generate_series(1, 32) pos(n)"""
+        )
+        names = [column.name for column in keys.description]
+        assert (names, keys.fetchall()) == (["pktable_cat", "Seq", "?column?", "conname"], [])
+
+
+@pytest.mark.parametrize("oid", [0, TEXT_OID, TIMESTAMPTZ_OID])
+@pytest.mark.parametrize(
+    "argument",
+    [
+        "$1",
+        "$1::TIMESTAMPTZ",
+        "CAST($1::TIMESTAMP AS TIMESTAMPTZ)",
+        "INTERVAL '1 day' + $1::TIMESTAMPTZ - INTERVAL '24 hours'",
+        "$1::TIMESTAMP AT TIME ZONE 'UTC'",
+    ],
+)
+def test_a_parameter_keeps_its_nanoseconds_in_an_argument(url, argument, oid):
+    query = f"SELECT time_ns FROM values_at({argument}) WHERE db = 'pg' AND field = 'wh'".encode()
+    with psycopg.connect(url) as connection:
+        for nanos, rows in ((788, 0), (789, 1)):
+            time = f"2026-07-02T13:46:40.123456{nanos}Z".encode()
+            result = connection.pgconn.exec_params(query, [time], [oid])
+            assert (result.error_message, result.ntuples) == (b"", rows)
+
+
+def test_an_argument_is_refused_only_if_it_would_lose_nanoseconds(url):
+    query = "SELECT count(*) FROM values_at({}) WHERE db = 'pg' AND field = 'wh'"
+    time = "'2026-07-02 13:46:40.123456789Z'"
+    for argument in (f"least({time}, now())", f"epoch_ns({time}::TIMESTAMPTZ)"):
+        with psycopg.connect(url) as connection, pytest.raises(psycopg.Error, match="nanoseconds"):
+            connection.execute(query.format(argument))
+    assert psql(url, query.format(f"epoch_ns({time}::TIMESTAMP_NS)")) == "1\n"
+    assert psql(url, query.format(f"date_trunc('second', {time}::TIMESTAMPTZ)")) == "0\n"
 
 
 def test_pandas_reads_through_sqlalchemy(url):

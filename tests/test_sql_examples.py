@@ -144,6 +144,7 @@ def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
     plant, node = cluster.substations[0], cluster.office[0]
     plant.write("\n".join(f"bay amps={i % 7}.5 {NOON - i * 10 * SECOND}" for i in range(60)))
     plant.write(f"bay closed=t {NOON - 400 * 86400 * SECOND}")
+    plant.write("\n".join(f"bay polled=t {NOON - i * 2 * SECOND}" for i in range(60)))
     cluster.wait_current(plant)
 
     def weeks(options=""):
@@ -152,8 +153,9 @@ def test_a_dead_sensor_has_no_mean_and_a_breaker_keeps_its_state(cluster):
         return node.sql(f"SELECT {columns} FROM {call} WHERE key = 'bay' ORDER BY field, time")
 
     whole = [1.0, 21 * 86400]
-    assert weeks()["rows"] == [[0.5, 30], [None, 0], whole, whole]
-    assert weeks(", hold := '1 hour'")["rows"] == [[0.5, 3600], [None, 0], [None, 0], [None, 0]]
+    assert weeks()["rows"] == [[0.5, 30], [None, 0], whole, whole, [1.0, 6], [None, 0]]
+    held = [[0.5, 3600], [None, 0], [None, 0], [None, 0], [1.0, 3600], [None, 0]]
+    assert weeks(", hold := '1 hour'")["rows"] == held
 
 
 def test_age_grows_while_a_chain_stands_still(cluster):

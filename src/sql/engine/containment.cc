@@ -5,12 +5,10 @@
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/parser/parser.hpp>
 #include <duckdb/parser/statement/explain_statement.hpp>
-#include <duckdb/parser/statement/select_statement.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
 #include "sql/tables/tables.h"
-#include "sql/tables/time_literals.h"
 
 namespace weir {
 namespace {
@@ -107,9 +105,6 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   for (const auto& statement : parser.statements) check_kind(*statement);
   if (parser.statements.size() != 1) {
     throw ParserException("expected one statement, and got %d", parser.statements.size());
-  }
-  if (parser.statements[0]->type == StatementType::SELECT_STATEMENT) {
-    keep_nanoseconds(*parser.statements[0]->Cast<SelectStatement>().node);
   }
   return std::move(parser.statements[0]);
 }

@@ -3,10 +3,12 @@
 #include <duckdb/common/random_engine.hpp>
 #include <duckdb/main/stream_query_result.hpp>
 #include <duckdb/parallel/task_scheduler.hpp>
+#include <duckdb/parser/statement/select_statement.hpp>
 #include <thread>
 
 #include "sql/engine/containment.h"
 #include "sql/tables/conversion.h"
+#include "sql/tables/nanoseconds.h"
 
 namespace weir {
 namespace {
@@ -48,6 +50,9 @@ Parsed parse(ClientContext& context, const WorkerRequest& request) {
   for (const auto& [name, unused] : parsed.statement->named_param_map) {
     const Parameter& parameter = request.parameters[std::stoul(name) - 1];
     parsed.bindings[name] = BoundParameterData(parameter_value(context, parameter));
+  }
+  if (parsed.statement->type == StatementType::SELECT_STATEMENT) {
+    keep_nanoseconds(*parsed.statement->Cast<SelectStatement>().node, request.parameters);
   }
   return parsed;
 }

@@ -1,12 +1,6 @@
 #include "sql/tables/time_literals.h"
 
 #include <duckdb/optimizer/optimizer_extension.hpp>
-#include <duckdb/parser/expression/cast_expression.hpp>
-#include <duckdb/parser/expression/constant_expression.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
-#include <duckdb/parser/expression/subquery_expression.hpp>
-#include <duckdb/parser/parsed_expression_iterator.hpp>
-#include <duckdb/parser/tableref/table_function_ref.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression/bound_function_expression.hpp>
@@ -47,39 +41,7 @@ void check_plan(LogicalOperator& plan) {
   for (const auto& child : plan.children) check_plan(*child);
 }
 
-void remove_rounding_cast(unique_ptr<ParsedExpression>& argument) {
-  if (argument->GetExpressionClass() != ExpressionClass::CAST) return;
-  auto& cast = argument->Cast<CastExpression>();
-  if (cast.child->GetExpressionClass() != ExpressionClass::CONSTANT) return;
-  const auto time = read_time_text(cast.child->Cast<ConstantExpression>().value.ToString());
-  if (time.ok() && time->nanos % 1000 != 0 && cast.cast_type != LogicalType::DATE) {
-    argument = unique_ptr<ParsedExpression>(std::move(cast.child));
-  }
-}
-
-void keep_in_table(TableRef& table) {
-  if (table.type != TableReferenceType::TABLE_FUNCTION) return;
-  ParsedExpression& function = *table.Cast<TableFunctionRef>().function;
-  if (function.GetExpressionClass() != ExpressionClass::FUNCTION) return;
-  auto& call = function.Cast<FunctionExpression>();
-  static const case_insensitive_set_t kTakingTimes{"energy", "energy_total", "trend", "values_at"};
-  if (kTakingTimes.contains(call.function_name)) {
-    std::ranges::for_each(call.children, remove_rounding_cast);
-  }
-}
-
-void keep_in_subqueries(unique_ptr<ParsedExpression>& expression) {
-  if (expression->GetExpressionClass() == ExpressionClass::SUBQUERY) {
-    keep_nanoseconds(*expression->Cast<SubqueryExpression>().subquery->node);
-  }
-  ParsedExpressionIterator::EnumerateChildren(*expression, keep_in_subqueries);
-}
-
 }  // namespace
-
-void keep_nanoseconds(QueryNode& query) {
-  ParsedExpressionIterator::EnumerateQueryNodeChildren(query, keep_in_subqueries, keep_in_table);
-}
 
 Status check_time_text(const std::string& text, const LogicalType& type) {
   switch (type.id()) {
