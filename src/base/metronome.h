@@ -17,6 +17,8 @@ class Metronome {
   }
   Metronome(const Metronome&) = delete;
 
+  Duration next_beat() const { return next_; }
+
  private:
   void beat() {
     const Duration now = runtime_.now();

@@ -145,6 +145,9 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
        std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Commit>(body))) {
     leader_clock_.hear(message->term, message->sent_at, environment_.runtime.now());
   }
+  if (const auto* forward = std::get_if<raft::Forward>(&body); forward && core_->leads()) {
+    application_.proposal_came(*forward->payload);
+  }
   core_->receive(from, *std::move(message));
   if (core_->diverged()) return stop_diverged();
   wake();
@@ -209,12 +212,15 @@ void ReplicatedLog::Node::forward_proposals() {
   const auto by_leaders_clock = [&](Duration own) {
     return leads ? own : leader_clock_.at_least(own);
   };
-  for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
-    raft::Message message{core_->term(), std::move(forward)};
-    if (leads) {
-      core_->receive(group_.self, std::move(message));
-    } else {
-      transmit({core_->leader(), std::move(message)});
+  // The application may answer a proposal with another.
+  while (proposals_.has_unsent()) {
+    for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
+      if (leads) {
+        application_.proposal_came(*forward.payload);
+        core_->receive(group_.self, {core_->term(), std::move(forward)});
+      } else {
+        transmit({core_->leader(), {core_->term(), std::move(forward)}});
+      }
     }
   }
 }

@@ -26,6 +26,7 @@ class Proposals {
   // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`.
   void add(SharedBytes payload, Duration expires_at, Duration deadline, Done done);
 
+  bool has_unsent() const { return resume_ < newest_; }
   // What to send now to the leader whose opening was applied last.
   std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock);
   // `taken` is that leader's word.

@@ -45,6 +45,10 @@ class ReplicatedLog {
     virtual void catch_up(LogMark target, const std::vector<NodeName>& peers,
                           Callback<Result<LogMark>> done) = 0;
 
+    // On the leader: any node's proposal has come, and is yet to be appended. What is proposed
+    // during this call shares its messages and syncs.
+    virtual void proposal_came(std::string_view /*payload*/) {}
+
     virtual void role_changed(LogRole /*role*/) {}
   };
 

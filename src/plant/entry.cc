@@ -42,6 +42,11 @@ SharedBytes encode_entry(const Note& note) { return encode_as(Kind::note, note);
 SharedBytes encode_entry(const Act& act) { return encode_as(Kind::act, act); }
 SharedBytes encode_entry(const Sealed& sealed) { return encode_as(Kind::sealed, sealed); }
 
+bool holds_samples(std::string_view payload) {
+  return payload.starts_with(static_cast<char>(Kind::samples)) ||
+         payload.starts_with(static_cast<char>(Kind::samples_with_limit));
+}
+
 Result<PlantEntry> decode_entry(std::string_view payload) {
   if (payload.empty()) return corrupt("an empty entry");
   const auto kind = static_cast<Kind>(payload.front());

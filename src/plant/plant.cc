@@ -30,11 +30,13 @@ Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Repl
       catalog_(replica_->store().catalog()),
       names_(catalog_),
       disk_room_(environment.runtime, replica_->store(), options_.sender.budget),
+      rhythm_(options_.sender.budget.tick()),
       leader_known_at_(environment.runtime.now()) {}
 
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
+                   .write_came = [this] { write_came(); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
   sender_.start();
   ticks_.emplace(environment_.runtime, options_.sender.budget.tick(), [this] { tick(); });
@@ -189,6 +191,11 @@ bool Plant::has_quorum() const {
 void Plant::tick() {
   Task stored = sender_.tick();
   if (role() == LogRole::leader) replica_->close_tick(std::move(stored));
+}
+
+void Plant::write_came() {
+  if (!rhythm_.is_last_before(ticks_->next_beat(), environment_.runtime.now())) return;
+  replica_->submit(encode_entry(Tick{}), [](const Status&) {});
 }
 
 void Plant::role_changed(LogRole role) {

@@ -14,6 +14,7 @@
 #include "plant/disk_room.h"
 #include "plant/replica.h"
 #include "plant/write_request.h"
+#include "plant/write_rhythm.h"
 
 namespace weir {
 
@@ -98,6 +99,7 @@ class Plant final : private SenderHost {
   bool has_quorum() const override;
 
   void tick();
+  void write_came();
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
   void act_until_saved(const Act& act);
@@ -120,6 +122,7 @@ class Plant final : private SenderHost {
   const Catalog& catalog_;
   NameCensus names_;
   DiskRoom disk_room_;
+  WriteRhythm rhythm_;
   std::optional<Duration> back_fill_held_at_;
   Spellings spellings_;
   WriteCounters counters_;

@@ -132,6 +132,10 @@ void Replica::close_tick(Task done) {
   });
 }
 
+void Replica::proposal_came(std::string_view payload) {
+  if (holds_samples(payload)) listener_.write_came();
+}
+
 bool Replica::seal_is_due() const {
   const std::optional<Duration> began = machine_->seal_began();
   if (!began) return applied_ - machine_->last_boundary().position > kIdleEntriesMax;

@@ -39,6 +39,8 @@ class Replica final : private ReplicatedLog::Application {
  public:
   struct Listener {
     std::function<void(LogRole)> role_changed = [](LogRole) {};
+    // On the leader: a write is about to go into the log, and an entry submitted now goes with it.
+    std::function<void()> write_came = [] {};
     // Also for each register that a restart finds.
     std::function<void(const std::string& name, const std::string& value)> register_changed =
         [](const std::string&, const std::string&) {};
@@ -86,6 +88,7 @@ class Replica final : private ReplicatedLog::Application {
   void apply(const CommittedEntry& entry) override;
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
+  void proposal_came(std::string_view payload) override;
   void role_changed(LogRole role) override;
 
   void span_appended(const Span& span);

@@ -130,6 +130,23 @@ TEST_F(Substation, FollowersEncodeNothingWhileTheLeaderIsWell) {
   EXPECT_EQ(replica.copied_spans() - copied_before, spans);
 }
 
+TEST_F(Substation, ASteadyCollectorsTicksAreClosedWithItsWrites) {
+  for (Node* node : {&leader(), &follower()}) {
+    const Replica& replica = leader().plant->replica();
+    const Duration began = scheduler.now();
+    int closed_at_once = 0;
+    for (int turn = 1; turn <= 144; ++turn) {
+      ASSERT_EQ(write(*node, "m", turn, 1), ok());
+      const Position written = replica.log().status().applied;
+      scheduler.run_for(began + turn * 50ms - scheduler.now());
+      const std::vector<SpanPtr> spans = replica.store().spans_after(written - 1, 1);
+      closed_at_once += !spans.empty() && spans[0]->header().last.position == written;
+    }
+    EXPECT_GT(closed_at_once, 85);  // in the time of 100 files
+  }
+  EXPECT_EQ(read(follower()), saved);
+}
+
 TEST_F(Substation, AFollowerSealsByItselfIfNoPeerServesIt) {
   Node& node = follower();
   for (const char* channel : {"live", "span-data"}) {
