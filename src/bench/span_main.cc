@@ -240,7 +240,9 @@ Status run_substation(Substation substation, uint64_t seal_count) {
     for (SpanPtr& span : spans) {
       const Tick& tick = substation.next_tick();
       WEIR_ASSIGN(span, timed(encode_ns, [&] { return encode_span(tick.contents, tick.rows); }));
-      WEIR_TRY(timed(check_ns, [&] { return check_encoding(*span, tick.contents, tick.rows); }));
+      WEIR_ASSIGN(const Rewrites rewrites, proofread(*span));
+      WEIR_TRY(timed(check_ns,
+                     [&] { return check_encoding(*span, rewrites, tick.contents, tick.rows); }));
       WEIR_TRY(live.add(span));
     }
     WEIR_ASSIGN(seal, timed(seal_ns, [&] { return merge_spans(spans, options); }));

@@ -134,7 +134,7 @@ const Target kRoundTrip("round_trip", scripts, [](std::string_view text) {
   for (const Rows& rows : Script(text).ticks()) {
     const SpanContents tick = contents(spans.size(), spans.size() + 1, kSeries);
     spans.push_back(holding(encode_span(tick, rows), rows));
-    WEIR_CHECK(check_encoding(*spans.back(), tick, rows).ok());
+    WEIR_CHECK(check_encoding(*spans.back(), proofread(*spans.back()).value(), tick, rows).ok());
     append_rows(all, rows, 0, rows.size());
   }
   const SpanPtr sealed = holding(merge_spans(spans, sealing()), all);

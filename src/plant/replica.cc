@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/log.h"
+#include "base/wire.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -14,7 +15,7 @@ constexpr uint64_t kUnmergedBytesMin = uint64_t{40} << 20;
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
-// Each message is one live span, from the leader.
+// Each message is a SpanMaker::Offer, from the leader.
 constexpr std::string_view kOfferChannel = "live";
 
 // Without a good one, the node replays its log or catches up from a peer.
@@ -58,7 +59,8 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
       options_(std::move(options)),
       store_(std::move(store)),
       exchange_(environment),
-      spans_(environment.runtime, *store_, options_.encode_lanes,
+      spans_(environment.runtime, *store_,
+             {.lanes = options_.encode_lanes, .has_peers = options_.log.voters.size() > 1},
              {.appended = std::bind_front(&Replica::span_appended, this),
               .progressed = [this] { regulate(); },
               .disagreed = std::bind_front(&Replica::note_disagreement, this)}),
@@ -93,8 +95,8 @@ void Replica::start(Listener listener) {
   store_->start();
   exchange_.attach(*store_, reports_.peers());
   environment_.transport.listen(
-      kOfferChannel, lifetime_.guard([this](const NodeName& /*from*/, std::string message) {
-        take_offer(std::move(message));
+      kOfferChannel, lifetime_.guard([this](const NodeName& /*from*/, const std::string& message) {
+        take_offer(message);
       }));
   log_.start(checkpointed_);
   log_.trim(checkpointed_.position);
@@ -274,22 +276,23 @@ void Replica::role_changed(LogRole role) {
   listener_.role_changed(role);
 }
 
-void Replica::span_appended(const Span& span) {
+void Replica::span_appended(const Span& span, const std::optional<SpanMaker::Offer>& offer) {
   if (span.header().closes_seal()) seals_.seal_closed(span.header().last.position);
-  if (log_.role() != LogRole::leader) return;
+  if (log_.role() != LogRole::leader || !offer) return;
   for (const NodeName& peer : reports_.peers()) {
-    if (reports_.fresh(peer)) environment_.transport.send(peer, kOfferChannel, **span.bytes());
+    if (reports_.fresh(peer))
+      environment_.transport.send(peer, kOfferChannel, wire::encode(*offer));
   }
 }
 
-void Replica::take_offer(std::string message) {
+void Replica::take_offer(std::string_view message) {
   if (log_.role() != LogRole::follower) return;
-  Result<SpanPtr> span = Span::open(share(std::move(message)));
-  if (span.ok()) spans_.offer(*std::move(span));
+  Result<SpanMaker::Offer> offer = wire::decode<SpanMaker::Offer>(message);
+  if (offer.ok()) spans_.offer(*std::move(offer));
 }
 
 void Replica::note_disagreement(const Status& difference) {
-  if (disagreement_.ok()) log::error("a peer's span is wrong: {}", message_of(difference));
+  if (disagreement_.ok()) log::error("a span is wrong: {}", message_of(difference));
   disagreement_ = difference;
 }
 
@@ -316,7 +319,7 @@ std::vector<Alarm> Replica::alarms() const {
   }
   if (!disagreement_.ok()) {
     alarms.push_back({"replicas_differ",
-                      "a peer's span did not match this node's log: " + message_of(disagreement_),
+                      "a span did not match this node's log: " + message_of(disagreement_),
                       "Test the memory of this node, or of the leader if both followers say so."});
   }
   if (!checkpoint_failure_.ok()) {

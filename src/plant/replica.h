@@ -91,8 +91,8 @@ class Replica final : private ReplicatedLog::Application {
   void proposal_came(std::string_view payload) override;
   void role_changed(LogRole role) override;
 
-  void span_appended(const Span& span);
-  void take_offer(std::string message);
+  void span_appended(const Span& span, const std::optional<SpanMaker::Offer>& offer);
+  void take_offer(std::string_view message);
   void note_disagreement(const Status& difference);
 
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
@@ -129,7 +129,7 @@ class Replica final : private ReplicatedLog::Application {
   Status last_outcome_;  // of the entry that was applied last, which its proposer hears at once
   Status unreadable_;    // an entry of a later release, at which applying has stopped
   Status checkpoint_failure_;
-  Status disagreement_;  // the latest span of a peer that differed from this node's rows
+  Status disagreement_;  // the latest span that differed from this node's rows
   bool checkpointing_ = false;
   bool paused_ = false;
   bool catching_up_ = false;  // from its first try until the state machine restarts

@@ -172,8 +172,8 @@ TEST_F(Substation, AFollowerKeepsItsOwnRowsIfTheLeadersSpanIsWrong) {
   Rows rows = read_all_rows(right).value();
   rows.bits.at(0) ^= 1;
   network.faults.cut.clear();
-  leader().machine.send(node.machine.self(), "live",
-                        **encode_span({right->header()}, rows).value()->bytes());
+  const SpanMaker::Offer forgery{.span = *encode_span({right->header()}, rows).value()->bytes()};
+  leader().machine.send(node.machine.self(), "live", wire::encode(forgery));
   scheduler.run_for(5s);
   EXPECT_EQ(read(node), saved);
   EXPECT_THAT(leader().plant->health().alarms,

@@ -1,13 +1,13 @@
 #include "plant/span_maker.h"
 
-#include "span/copy_check.h"
-
 namespace weir {
 namespace {
 
 // The largest usual tick takes the leader about 30 ms.
 constexpr Duration kOfferPatience = 500ms;
 constexpr uint64_t kOfferBytesMax = uint64_t{16} << 20;
+// Checking an offer of 25,000 rows takes 0.1 ms, no more than waking a lane does.
+constexpr uint64_t kCheckedOnLoopBytesMax = uint64_t{512} << 10;
 
 uint64_t memory_bytes_of(const ClosedTick& tick) {
   constexpr uint64_t kRowBytes = 21;
@@ -22,30 +22,42 @@ uint64_t memory_bytes_of(const ClosedTick& tick) {
 }  // namespace
 
 struct SpanMaker::Made {
-  Result<SpanPtr> span;
-  std::optional<Status> check;  // of the offer, if there was one
+  Result<Encoded> encoded;
+  bool copied = false;
+  Status fault;  // of a span that was not taken
 };
 
-SpanMaker::SpanMaker(Runtime& runtime, PlantStore& store, size_t lanes, Listener listener)
-    : runtime_(runtime), store_(store), lanes_(lanes), listener_(std::move(listener)) {}
+SpanMaker::SpanMaker(Runtime& runtime, PlantStore& store, Options options, Listener listener)
+    : runtime_(runtime), store_(store), options_(options), listener_(std::move(listener)) {}
 
 void SpanMaker::add(ClosedTick tick) {
   const Position last = tick.contents.header.last.position;
   waiting_bytes_ += memory_bytes_of(tick);
-  awaiting_.emplace(last, std::move(tick));
+  awaiting_.emplace(last, Awaiting{std::move(tick), runtime_.now()});
   begin_all_that_can();
-  if (awaiting_.empty()) return;
-  runtime_.after(kOfferPatience, lifetime_.guard([this, last] {
-    if (awaiting_.contains(last)) expect_no_offers();
+  watch_for_late_offers();
+}
+
+// One timer for all ticks, since each that runs out wakes a thread.
+void SpanMaker::watch_for_late_offers() {
+  if (awaiting_.empty() || watching_) return;
+  const Duration left = awaiting_.begin()->second.since + kOfferPatience - runtime_.now();
+  if (left <= 0s) return expect_no_offers();
+  watching_ = true;
+  runtime_.after(left, lifetime_.guard([this] {
+    watching_ = false;
+    watch_for_late_offers();
   }));
 }
 
-void SpanMaker::offer(SpanPtr span) {
-  const Position last = span->header().last.position;
+void SpanMaker::offer(Offer offer) {
+  const Result<SpanPtr> span = Span::open(std::move(offer.span));
+  if (!span.ok()) return;
+  const Position last = (*span)->header().last.position;
   last_offer_ = last;
   if (last > last_begun_ && offer_bytes_ < kOfferBytesMax && !offers_.contains(last)) {
-    offer_bytes_ += span->size_bytes();
-    offers_.emplace(last, std::move(span));
+    offer_bytes_ += (*span)->size_bytes();
+    offers_.emplace(last, Encoded{*span, std::move(offer.rewrites)});
   }
   begin_all_that_can();
 }
@@ -60,61 +72,80 @@ void SpanMaker::begin_all_that_can() {
   const Position wanted = waiters_.empty() ? Position{} : waiters_.rbegin()->first;
   while (!awaiting_.empty()) {
     const Position last = awaiting_.begin()->first;
-    SpanPtr offered = take_offer(last);
-    if (!offered && last_offer_ && last > *last_offer_ && last > wanted) return;
-    begin(std::move(awaiting_.extract(last).mapped()), std::move(offered));
+    Encoded offered = take_offer(last);
+    if (!offered.span && last_offer_ && last > *last_offer_ && last > wanted) return;
+    begin(std::move(awaiting_.extract(last).mapped().tick), std::move(offered));
   }
 }
 
-SpanPtr SpanMaker::take_offer(Position last) {
+SpanMaker::Encoded SpanMaker::take_offer(Position last) {
   while (!offers_.empty() && offers_.begin()->first <= last) {
     auto offer = offers_.extract(offers_.begin());
-    offer_bytes_ -= offer.mapped()->size_bytes();
+    offer_bytes_ -= offer.mapped().span->size_bytes();
     if (offer.key() == last) return std::move(offer.mapped());
   }
-  return nullptr;
+  return {};
 }
 
-void SpanMaker::begin(ClosedTick tick, SpanPtr offered) {
+SpanMaker::Made SpanMaker::make(const ClosedTick& tick, Encoded offered, bool proofreads) {
+  Status fault;
+  if (offered.span) {
+    fault = check_encoding(*offered.span, *offered.rewrites, tick.contents, tick.rows);
+    if (fault.ok()) return {.encoded = std::move(offered), .copied = true};
+    if (!absl::IsFailedPrecondition(fault) && !absl::IsDataLoss(fault)) fault = ok();
+  }
+  Result<SpanPtr> span = encode_span(tick.contents, tick.rows);
+  if (span.ok() && proofreads) {
+    Result<Rewrites> rewrites = proofread(**span);
+    if (rewrites.ok()) return {.encoded = Encoded{*span, *std::move(rewrites)}, .fault = fault};
+    fault = at("this node's own span", rewrites.status());
+    span = encode_span(tick.contents, tick.rows);
+  }
+  if (!span.ok()) return {.encoded = span.status(), .fault = fault};
+  return {.encoded = Encoded{*span}, .fault = fault};
+}
+
+void SpanMaker::begin(ClosedTick tick, Encoded offered) {
   const Position last = last_begun_ = tick.contents.header.last.position;
   const uint64_t held_bytes = memory_bytes_of(tick);
+  const bool is_quick = offered.span && held_bytes <= kCheckedOnLoopBytesMax;
   // One lane keeps its caches warm; the others help only when it falls behind.
-  const size_t lane = in_progress_.empty() ? 0 : ++ticks_begun_ % lanes_;
-  in_progress_[last] = nullptr;
-  runtime_.offload(
-      fmt::format("encode-{}", lane),
-      [tick = std::move(tick), offered = std::move(offered)]() -> Made {
-        std::optional<Status> check;
-        if (offered) check = check_encoding(*offered, tick.contents, tick.rows);
-        return {check == ok() ? offered : encode_span(tick.contents, tick.rows), check};
-      },
-      lifetime_.guard(
-          [this, last, held_bytes](Made made) { finish(last, held_bytes, std::move(made)); }));
+  const size_t lane = in_progress_.empty() ? 0 : ++ticks_begun_ % options_.lanes;
+  in_progress_[last] = {};
+  auto work = [tick = std::move(tick), offered = std::move(offered),
+               proofreads = options_.has_peers]() mutable {
+    return make(tick, std::move(offered), proofreads);
+  };
+  auto done = lifetime_.guard(
+      [this, last, held_bytes](Made made) { finish(last, held_bytes, std::move(made)); });
+  if (is_quick) {
+    runtime_.post([work = std::move(work), done = std::move(done)]() mutable { done(work()); });
+  } else {
+    runtime_.offload(fmt::format("encode-{}", lane), std::move(work), std::move(done));
+  }
 }
 
 void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
   const auto where = [last] { return fmt::format("the tick that ends at {}", last); };
   waiting_bytes_ -= held_bytes;
-  if (made.check == ok()) {
-    ++copied_spans_;
-  } else if (made.check &&
-             (absl::IsFailedPrecondition(*made.check) || absl::IsDataLoss(*made.check))) {
-    listener_.disagreed(at(where(), *made.check));
-  }
-  if (made.span.ok()) {
-    in_progress_[last] = *std::move(made.span);
+  if (made.copied) ++copied_spans_;
+  if (!made.fault.ok()) listener_.disagreed(at(where(), made.fault));
+  if (made.encoded.ok()) {
+    in_progress_[last] = *std::move(made.encoded);
   } else {
-    failure_ = at(where(), made.span.status());
+    failure_ = at(where(), made.encoded.status());
   }
-  while (!in_progress_.empty() && in_progress_.begin()->second) {
-    const SpanPtr next = std::move(in_progress_.extract(in_progress_.begin()).mapped());
+  while (!in_progress_.empty() && in_progress_.begin()->second.span) {
+    auto [next, rewrites] = std::move(in_progress_.extract(in_progress_.begin()).mapped());
     open_seal_bytes_ += next->size_bytes();
     if (next->header().closes_seal()) {
       last_seal_ = next->header().last.position;
       last_seal_bytes_ = std::exchange(open_seal_bytes_, 0);
     }
     store_.append(next);
-    listener_.appended(*next);
+    std::optional<Offer> offer;
+    if (rewrites) offer = {*std::move(rewrites), *next->bytes()};
+    listener_.appended(*next, offer);
   }
   release_waiters();
   listener_.progressed();
@@ -122,6 +153,7 @@ void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
 
 void SpanMaker::abandon() {
   lifetime_.renew();
+  watching_ = false;
   awaiting_.clear();
   in_progress_.clear();
   offers_.clear();

@@ -1,30 +1,44 @@
 // Turns closed ticks into live spans off the loop, and appends those to the store in order.
 //
-// The leader encodes them. Any other node takes the leader's span if that comes soon and holds
-// exactly this node's own rows, and otherwise encodes too: so it depends on no peer.
+// The leader encodes and proofreads them (span/copy_check.h). Any other node takes the leader's
+// span if that comes soon and holds exactly this node's own rows, and otherwise encodes too: so it
+// depends on no peer.
 #pragma once
 
 #include <map>
 
 #include "plant/state_machine.h"
+#include "span/copy_check.h"
 #include "store/plant_store.h"
 
 namespace weir {
 
 class SpanMaker {
  public:
+  struct Options {
+    size_t lanes = 1;
+    bool has_peers = false;  // or nobody needs the proofreading
+  };
+
+  // A span as its maker sends it to the other nodes.
+  struct Offer {
+    Rewrites rewrites;
+    SharedBytes span;
+  };
+
   struct Listener {
-    std::function<void(const Span&)> appended;
+    // With an offer if the span has been proofread.
+    std::function<void(const Span&, const std::optional<Offer>&)> appended;
     std::function<void()> progressed;
-    // An offered span was wrong, by this node's rows.
+    // A span was wrong: an offered one by this node's rows, or its own by the proofreading.
     std::function<void(const Status&)> disagreed;
   };
 
-  SpanMaker(Runtime& runtime, PlantStore& store, size_t lanes, Listener listener);
+  SpanMaker(Runtime& runtime, PlantStore& store, Options options, Listener listener);
 
   void add(ClosedTick tick);
   // A peer's span, which is not trusted. It may come before its tick, or too late.
-  void offer(SpanPtr span);
+  void offer(Offer offer);
   // Encodes every tick at once, until the next offer.
   void expect_no_offers();
   // Drops the ticks that are not in the store yet, which a peer's spans are about to replace.
@@ -44,22 +58,33 @@ class SpanMaker {
   const Status& failure() const { return failure_; }
 
  private:
+  struct Awaiting {
+    ClosedTick tick;
+    Duration since{};
+  };
+  struct Encoded {
+    SpanPtr span;
+    std::optional<Rewrites> rewrites;  // once it is proofread
+  };
   struct Made;
 
+  static Made make(const ClosedTick& tick, Encoded offered, bool proofreads);
+  void watch_for_late_offers();
   void begin_all_that_can();
-  SpanPtr take_offer(Position last);
-  void begin(ClosedTick tick, SpanPtr offered);
+  Encoded take_offer(Position last);
+  void begin(ClosedTick tick, Encoded offered);
   void finish(Position last, uint64_t held_bytes, Made made);
 
   Runtime& runtime_;
   PlantStore& store_;
-  size_t lanes_;
+  Options options_;
   Listener listener_;
-  std::map<Position, ClosedTick> awaiting_;  // an offer; all of these maps are by last position
-  std::map<Position, SpanPtr> offers_;       // that await their ticks
-  std::map<Position, SpanPtr> in_progress_;  // null until made
+  std::map<Position, Awaiting> awaiting_;    // an offer; all of these maps are by last position
+  std::map<Position, Encoded> offers_;       // that await their ticks
+  std::map<Position, Encoded> in_progress_;  // with no span until made
   std::multimap<Position, Task> waiters_;
   std::optional<Position> last_offer_;  // unless none is expected
+  bool watching_ = false;
   Position last_begun_;
   uint64_t offer_bytes_ = 0;
   uint64_t ticks_begun_ = 0;

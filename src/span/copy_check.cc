@@ -14,7 +14,7 @@ namespace weir {
 namespace {
 
 // The row checksum numbers the rows that share a series and a time, and finding those among
-// unsorted rows would cost more than the rest of the check. So the copy says which they are. If it
+// unsorted rows would cost more than the rest of the check. So the maker says which they are. If it
 // is wrong about that, some row is hashed with a number that the copy does not have, and the sums
 // differ.
 class TickChecksum {
@@ -75,10 +75,21 @@ Status check_against(const Span& copy, const SpanContents& own) {
 
 }  // namespace
 
-Status check_encoding(const Span& copy, const SpanContents& contents, const Rows& rows) {
+Result<Rewrites> proofread(const Span& span) {
+  Rewrites rewrites;
+  WEIR_TRY(codec::verify_rows(span, [&](SeriesId series, int64_t time_ns) {
+    const std::pair rewrite(series, time_ns);
+    if (rewrites.empty() || rewrites.back() != rewrite) rewrites.push_back(rewrite);
+  }));
+  return rewrites;
+}
+
+Status check_encoding(const Span& copy, const Rewrites& rewrites, const SpanContents& contents,
+                      const Rows& rows) {
   WEIR_TRY(check_place(copy.header(), contents.header));
+  WEIR_TRY(verify_bytes(copy));
   TickChecksum checksum;
-  WEIR_TRY(codec::verify_rows(copy, std::bind_front(&TickChecksum::note_rewrite, &checksum)));
+  for (const auto& [series, time_ns] : rewrites) checksum.note_rewrite(series, time_ns);
   SpanContents own{contents.header, contents.notes};
   WEIR_ASSIGN(own.header.row_checksum, checksum.of(rows, own.header.last.position));
   WEIR_TRY(check_against(copy, own));

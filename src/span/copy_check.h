@@ -1,5 +1,9 @@
-// Whether a span that another node made holds exactly what this node would have put in it. Checking
-// costs about a third of making, and takes nothing on trust: every row is decoded.
+// Whether a span that another node made holds exactly what this node would have put in it.
+//
+// That takes two steps. The maker decodes every row of what it made, which shows that the rows have
+// the checksum in the header. Each node that copies the span compares that checksum with its own
+// rows', and checks that no byte has changed since. So bad memory on either node is found, and the
+// rows are decoded once.
 //
 // The errors are `invalid` for a span of another range or history, `corrupt` for one that is not
 // sound in itself, and `refused` for a sound one with other contents.
@@ -13,8 +17,15 @@
 
 namespace weir {
 
-// In place of `encode_span(contents, rows)`, for one tick.
-Status check_encoding(const Span& copy, const SpanContents& contents, const Rows& rows);
+// Each series and time that has several rows in one tick.
+using Rewrites = std::vector<std::pair<SeriesId, int64_t>>;
+
+// The maker's step for a live span: as `verify`, and returns what the other step needs.
+Result<Rewrites> proofread(const Span& span);
+
+// In place of `encode_span(contents, rows)`, for one tick. Wrong `rewrites` can only fail it.
+Status check_encoding(const Span& copy, const Rewrites& rewrites, const SpanContents& contents,
+                      const Rows& rows);
 
 // In place of merging `parts` into a file, and reads no row of theirs. `knows` says whether a name
 // is right. `newly_expired` is the checksum of the rows that the parts have and the copy lacks.

@@ -8,7 +8,8 @@ namespace {
 bool knows(const NamedSeries& named) { return named.name == name_of(named.id); }
 
 Status check_copy_of(const Rows& copied, const Rows& own) {
-  return check_encoding(*must(encode_span(contents(0, 1, 50), copied)), contents(0, 1, 50), own);
+  const SpanPtr copy = must(encode_span(contents(0, 1, 50), copied));
+  return check_encoding(*copy, must(proofread(*copy)), contents(0, 1, 50), own);
 }
 
 Rows writes_at_one_time(std::initializer_list<uint64_t> values) {
@@ -48,12 +49,31 @@ TEST(CopyCheck, RewritesMustAllBeThereAndInOrder) {
   EXPECT_NE(check_copy_of(writes_at_one_time({2}), own), ok());
 }
 
+TEST(CopyCheck, AMakerCannotHideARewrite) {
+  const SpanContents tick = contents(0, 1, 50);
+  const SpanPtr copy = must(encode_span(tick, writes_at_one_time({1, 2})));
+  EXPECT_NE(check_encoding(*copy, {}, tick, writes_at_one_time({2, 1})), ok());
+}
+
+TEST(CopyCheck, FindsAnyByteThatChangedAfterTheProofreading) {
+  const SpanContents tick = contents(0, 1, 50);
+  const Rows rows = History(1, 50).tick(1, 100);
+  const SpanPtr right = must(encode_span(tick, rows));
+  const Rewrites rewrites = must(proofread(*right));
+  for (size_t at = 0; at < right->size_bytes(); ++at) {
+    std::string bytes = *must(right->bytes());
+    bytes[at] ^= 1;
+    const Result<SpanPtr> copy = Span::open(share(std::move(bytes)));
+    EXPECT_FALSE(copy.ok() && check_encoding(**copy, rewrites, tick, rows).ok()) << at;
+  }
+}
+
 TEST(CopyCheck, ComparesAllThatIsNotARow) {
   const SpanContents own = contents(0, 1, 3);
   const auto check_changed = [&](const std::function<void(SpanContents&)>& change) {
     SpanContents changed = own;
     change(changed);
-    return check_encoding(*must(encode_span(changed, {})), own, {}).code();
+    return check_encoding(*must(encode_span(changed, {})), {}, own, {}).code();
   };
   constexpr auto kRefused = absl::StatusCode::kFailedPrecondition;
   EXPECT_EQ(check_changed([](auto& copy) { copy.names[1].name.field = "other"; }), kRefused);

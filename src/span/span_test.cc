@@ -109,7 +109,8 @@ TEST(Span, TheDocumentedExampleOpens) {
     EXPECT_EQ(span->version(), version);
     EXPECT_TRUE(same_rows(must(read_all_rows(span)), rows));
     const std::vector<NamedSeries> names = {{0, {"", "m", "v"}}};
-    EXPECT_EQ(check_encoding(*span, {.header = span->header(), .names = names}, rows), ok());
+    const SpanContents own{.header = span->header(), .names = names};
+    EXPECT_EQ(check_encoding(*span, must(proofread(*span)), own, rows), ok());
   }
 }
 
