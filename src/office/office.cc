@@ -201,6 +201,10 @@ void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done)
   replica->read(std::move(done));
 }
 
+void Office::hurry_pin(const std::string& source) {
+  if (Replica* replica = replicas_.find(source)) replica->hurry_reads();
+}
+
 SnapshotPtr Office::peek(const std::string& source) const {
   Replica* replica = replicas_.find(source);
   return replica == nullptr ? nullptr : replica->store().snapshot();

@@ -34,13 +34,15 @@ class Office final : public Sources {
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return readers_; }
   void confirm_sources(Callback<Status> done) override {
-    roll_call_.confirm(RollCall::Voices::vouched_for, std::move(done));
+    roll_call_.confirm_for_statement(std::move(done));
   }
+  void hurry_confirmation() override { roll_call_.ask_around(); }
   // Succeeds once the directory's listener has had each revocation that those voices know of.
   void confirm_tokens(RollCall::Voices voices, Callback<Status> done) {
     roll_call_.confirm(voices, std::move(done));
   }
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
+  void hurry_pin(const std::string& source) override;
   SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
 

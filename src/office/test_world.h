@@ -105,6 +105,7 @@ class World {
         if (pinned.ok()) note_read(source, floor, pinned->snapshot->last());
         done(pinned);
       });
+      machine(name).after(Sources::kHurryEvery, [=, this] { office(name).hurry_pin(source); });
     });
   }
   Result<PinnedSource> read_on(const NodeName& name, const std::string& source = "s01") {

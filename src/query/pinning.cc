@@ -1,6 +1,6 @@
 #include "query/pinning.h"
 
-#include "base/await.h"
+#include "query/hurry.h"
 
 namespace weir {
 namespace {
@@ -10,13 +10,16 @@ constexpr Duration kPinWaitMax = 3s;
 }  // namespace
 
 Pinning::Pinning(Runtime& runtime, Sources& sources, const std::string& source, bool wants_guess)
-    : asked_at_(std::chrono::steady_clock::now()) {
+    : runtime_(runtime),
+      sources_(sources),
+      source_(source),
+      asked_at_(std::chrono::steady_clock::now()) {
   std::promise<Result<SnapshotPtr>> guess;
   std::promise<Result<PinnedSource>> outcome;
   if (wants_guess) guess_ = guess.get_future();
   pending_ = outcome.get_future();
-  runtime.post([&sources, source, wants_guess, guess = std::move(guess),
-                outcome = std::move(outcome)]() mutable {
+  runtime.dispatch([&sources, source, wants_guess, guess = std::move(guess),
+                    outcome = std::move(outcome)]() mutable {
     if (wants_guess) guess.set_value(sources.peek(source));
     sources.pin(source, [outcome = std::move(outcome)](Result<PinnedSource> pinned) mutable {
       outcome.set_value(std::move(pinned));
@@ -33,7 +36,11 @@ bool Pinning::is_decided() const {
 }
 
 const Result<PinnedSource>& Pinning::outcome() {
-  if (!outcome_) outcome_ = outcome_of(pending_, asked_at_, kPinWaitMax);
+  if (!outcome_) {
+    outcome_ =
+        hurried_outcome_of(pending_, asked_at_, kPinWaitMax, runtime_,
+                           [&sources = sources_, source = source_] { sources.hurry_pin(source); });
+  }
   return *outcome_;
 }
 

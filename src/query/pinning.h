@@ -21,6 +21,9 @@ class Pinning {
   const Result<PinnedSource>& outcome();
 
  private:
+  Runtime& runtime_;
+  Sources& sources_;
+  const std::string source_;
   std::chrono::steady_clock::time_point asked_at_;
   std::future<Result<SnapshotPtr>> guess_;
   std::future<Result<PinnedSource>> pending_;

@@ -52,6 +52,10 @@ struct PinnedSource {
 // Every method but `published` runs on the loop.
 class Sources {
  public:
+  // Several round trips in an office's network, and all that a paused peer adds to a pin.
+  static constexpr Duration kHurryEvery = 2ms;
+  static constexpr int kHurriesMax = 12;
+
   virtual ~Sources() = default;
 
   // Every enrolled source, sorted by name. Called for each query, so it must be cheap.
@@ -67,6 +71,11 @@ class Sources {
   // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
   // `unavailable` at once if this node cannot, so that the query can try another replica.
   virtual void pin(const std::string& source, Callback<Result<PinnedSource>> done) = 0;
+
+  // Whoever waits for `confirm_sources` or `pin` calls these each kHurryEvery, at most kHurriesMax
+  // times. The node then asks more peers, which it would otherwise do only at its next tick.
+  virtual void hurry_confirmation() {}
+  virtual void hurry_pin(const std::string& /*source*/) {}
 
   // What `pin` would probably give, or null. It is not confirmed, and serves only to get ahead.
   virtual std::shared_ptr<const Snapshot> peek(const std::string& /*source*/) const { return {}; }

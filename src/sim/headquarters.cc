@@ -105,6 +105,7 @@ void Headquarters::read_on(const NodeName& name, const std::string& source,
                       [&node, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
                         if (pinned.ok()) done(node, *pinned);
                       });
+    node.machine.after(Sources::kHurryEvery, [&node, source] { node.process->hurry_pin(source); });
   });
 }
 

@@ -37,7 +37,16 @@ RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& c
 }
 
 void RollCall::confirm(Voices voices, Callback<Status> done) {
-  requests_.push_back({++serial_, voices, std::move(done), environment_.runtime.now()});
+  begin(voices, true, std::move(done));
+}
+
+void RollCall::confirm_for_statement(Callback<Status> done) {
+  begin(Voices::vouched_for, false, std::move(done));
+}
+
+void RollCall::begin(Voices voices, bool needs_timer, Callback<Status> done) {
+  requests_.push_back(
+      {++serial_, voices, std::move(done), environment_.runtime.now(), needs_timer});
   finish_decided();
   ask_around();
 }
@@ -118,7 +127,8 @@ void RollCall::ask_around() {
   for (const NodeName& node : nodes_to_ask()) ask(node);
   // Once all have been asked, the ticks take over.
   const bool all_asked = environment_.runtime.now() - requests_.front().began >= 2 * kAskMoreAfter;
-  if (all_asked || std::exchange(timer_set_, true)) return;
+  if (all_asked || std::ranges::none_of(requests_, &Request::needs_timer)) return;
+  if (std::exchange(timer_set_, true)) return;
   environment_.runtime.after(kAskMoreAfter, [this] {
     timer_set_ = false;
     ask_around();

@@ -27,6 +27,10 @@ class RollCall {
 
   // Gives `unavailable` after a few seconds.
   void confirm(Voices voices, Callback<Status> done);
+  // The same for the voices `vouched_for`, but it sets no timer: the caller does the next.
+  void confirm_for_statement(Callback<Status> done);
+  // Asks more nodes, if those asked so far are slow.
+  void ask_around();
   // Call it when the directory has changed, and every tick.
   void advance();
 
@@ -40,6 +44,7 @@ class RollCall {
     Voices voices = Voices::vouched_for;
     Callback<Status> done;
     Duration began{};
+    bool needs_timer = true;
     bool token_revoked = false;
   };
   struct PeerState {
@@ -54,7 +59,7 @@ class RollCall {
   Status why_unconfirmed(const Request& request) const;
   void finish_decided();
   std::vector<NodeName> nodes_to_ask() const;
-  void ask_around();
+  void begin(Voices voices, bool needs_timer, Callback<Status> done);
   void ask(const NodeName& node);
   void note_revocations();
 

@@ -15,7 +15,13 @@ const std::pair<std::string, std::string> kAddedHttp{"http", World::peer("o7").h
 // How many sources a statement on that node would read.
 Result<size_t> sources_on(World& world, const NodeName& node) {
   WEIR_TRY(world.outcome_of<Status>([&](const auto& done) {
-    world.machine(node).post([&world, node, done] { world.office(node).confirm_sources(done); });
+    world.machine(node).post([&world, node, done] {
+      world.office(node).confirm_sources(done);
+      for (int count = 1; count <= Sources::kHurriesMax; ++count) {
+        world.machine(node).after(count * Sources::kHurryEvery,
+                                  [&world, node] { world.office(node).hurry_confirmation(); });
+      }
+    });
   }));
   return world.office(node).locate().size();
 }

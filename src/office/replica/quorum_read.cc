@@ -8,8 +8,6 @@ namespace {
 // Short enough to ask again within a read, in case a message was lost.
 constexpr Duration kConfirmTimeout = 1s;
 constexpr Duration kWitnessPatience = kConfirmTimeout / 2;
-// Several round trips in an office's network, and all that a paused peer adds to a read.
-constexpr Duration kAskSecondAfter = 2ms;
 // For this long after the reader has synced a span, either peer may still be syncing it.
 constexpr Duration kPeersMayTrailFor = 15ms;
 constexpr uint64_t kNoRead = 0;
@@ -36,7 +34,7 @@ QuorumRead::~QuorumRead() {
 
 void QuorumRead::read(Callback<Result<PinnedSource>> done) {
   const uint64_t id = ++reads_begun_;
-  reads_[id] = {.done = std::move(done), .deadline = runtime_.now() + kReadTimeout};
+  reads_[id] = {.done = std::move(done), .began = runtime_.now()};
   advance_read(id);
 }
 
@@ -64,7 +62,7 @@ void QuorumRead::advance_read(uint64_t id) {
   Read& read = found->second;
   const std::string source = reader_.chain().source;
   if (!reader_.is_open()) return finish(id, unavailable("this copy of {} is not open", source));
-  if (runtime_.now() >= read.deadline) {
+  if (runtime_.now() - read.began >= kReadTimeout) {
     return finish(id, unavailable("no second replica of {} confirms this one, since {}", source,
                                   why_unfinished(read)));
   }
@@ -80,7 +78,6 @@ void QuorumRead::advance_read(uint64_t id) {
     if (!read.asking.insert(peer).second) continue;
     if (one_will_do && peer != quickest_ && !read.held_back) {
       read.held_back = {peer, pinned};
-      runtime_.after(kAskSecondAfter, lifetime_.guard([this, id] { ask_held_back(id); }));
     } else {
       ask(id, peer, pinned, read.floor.has_value());
     }
@@ -92,11 +89,11 @@ bool QuorumRead::expects_quick_answer(const std::vector<NodeName>& peers, Positi
          runtime_.now() - advanced_at_ >= kPeersMayTrailFor;
 }
 
-void QuorumRead::ask_held_back(uint64_t id) {
-  const auto read = reads_.find(id);
-  if (read == reads_.end()) return;
-  if (const auto held = std::exchange(read->second.held_back, std::nullopt)) {
-    ask(id, held->first, held->second, false);
+void QuorumRead::hurry() {
+  for (auto& [id, read] : reads_) {
+    if (!read.held_back || runtime_.now() - read.began < Sources::kHurryEvery) continue;
+    ask(id, read.held_back->first, read.held_back->second, false);
+    read.held_back.reset();
   }
 }
 
@@ -228,6 +225,7 @@ void QuorumRead::advance() {
   ids.reserve(reads_.size());
   for (const auto& [id, read] : reads_) ids.push_back(id);
   for (const uint64_t id : ids) advance_read(id);
+  hurry();
 }
 
 }  // namespace weir::office

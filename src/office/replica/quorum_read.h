@@ -7,8 +7,8 @@
 // confirmation will do. So three replicas that are stuck at three positions, as on full disks,
 // answer from the middle one.
 //
-// One answer is nearly always enough, so the question to the second peer is held back for a moment,
-// and mostly never sent. To the rules above, that is only a slow message.
+// One answer is nearly always enough, so the question to the second peer is held back until
+// `hurry` or the next tick, and mostly never sent. To the rules above, that is only a slow message.
 #pragma once
 
 #include <list>
@@ -44,6 +44,8 @@ class QuorumRead {
   void read(Callback<Result<PinnedSource>> done);
   // The request's placement version is this replica's.
   void witness(const NodeName& from, const Confirm& request, Calls::Respond<Confirm> respond);
+  // Asks the second peer too, for the reads that have waited Sources::kHurryEvery.
+  void hurry();
   // Call it when the store has advanced, and every tick.
   void advance();
 
@@ -59,7 +61,7 @@ class QuorumRead {
  private:
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
-    Duration deadline{};
+    Duration began{};
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
     std::set<NodeName> asking;
@@ -78,7 +80,6 @@ class QuorumRead {
   std::string why_unfinished(const Read& read) const;
   void ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned, bool above_floor);
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
-  void ask_held_back(uint64_t id);
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
   void lower_floor(uint64_t id, Position open_at);

@@ -65,6 +65,7 @@ class Replica final : QuorumRead::Reader {
   void take(LiveDelivery delivery);
   void take(const Origin& origin, PacketRun packets, Callback<Status> done);
   void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
+  void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one each second at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "base/await.h"
+#include "query/hurry.h"
 #include "query/scan_service.h"
 #include "sql/server/http_route.h"
 #include "sql/server/pooled_session.h"
@@ -46,11 +46,12 @@ class Service final : public SqlEngine {
     WEIR_ASSIGN(Locations presumed, locate());
     std::future<Status> pending = begin_on_loop<Status, &Runtime::dispatch>(
         runtime_, [this](Callback<Status> done) { sources_.confirm_sources(std::move(done)); });
-    return Located{std::move(presumed),
-                   [this, pending = std::move(pending)]() mutable -> Result<Locations> {
-                     WEIR_TRY(outcome_of(pending, std::chrono::steady_clock::now(), 5s));
-                     return locate();
-                   }};
+    return Located{
+        std::move(presumed), [this, pending = std::move(pending)]() mutable -> Result<Locations> {
+          WEIR_TRY(hurried_outcome_of(pending, std::chrono::steady_clock::now(), 5s, runtime_,
+                                      [this] { sources_.hurry_confirmation(); }));
+          return locate();
+        }};
   }
 
   Result<Locations> locate() {
