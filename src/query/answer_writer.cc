@@ -1,25 +1,43 @@
 #include "query/answer_writer.h"
 
-#include "base/time.h"
+#include <thread>
+
+#include "base/priority.h"
 
 namespace weir {
 namespace {
 
 constexpr Duration kPulseInterval = 200ms;
 constexpr int kPulsesWithoutProgressMax = 20s / kPulseInterval;
+constexpr Duration kShortAnswerMax = 2ms;
+// A new thread costs about as much as it saves on a few pins.
+constexpr int kShortAnswersToRise = 4;
 
 }  // namespace
 
-AnswerWriter::~AnswerWriter() {
-  {
+void AnswerWriter::run(absl::FunctionRef<void()> answer_requests) {
+  stopping_ = false;
+  const std::jthread answerer([&] {
+    answer_requests();
     const std::scoped_lock lock(mutex_);
     stopping_ = true;
-  }
-  changed_.notify_one();
-  pulser_.join();
+    changed_.notify_one();
+  });
+  send_pulses();
+}
+
+bool AnswerWriter::is_worth_replacing() const {
+  return short_answers_ >= kShortAnswersToRise && is_own_thread_lowered();
+}
+
+bool AnswerWriter::is_long() const { return monotonic_now() - began_ > kShortAnswerMax; }
+
+void AnswerWriter::yield_if_long() const {
+  if (!is_own_thread_lowered() && is_long()) lower_own_thread_to(Priority::query);
 }
 
 void AnswerWriter::begin() {
+  began_ = monotonic_now();
   const std::scoped_lock lock(mutex_);
   answering_ = true;
   pulses_without_progress_ = 0;
@@ -32,6 +50,7 @@ Status AnswerWriter::head(std::string_view body) {
 }
 
 Status AnswerWriter::data(std::string_view body) {
+  yield_if_long();
   const std::scoped_lock lock(mutex_);
   pulses_without_progress_ = 0;
   return writer_.write(FrameKind::data, body);
@@ -43,11 +62,13 @@ Status AnswerWriter::send(const Page& page) {
 }
 
 Status AnswerWriter::pulse() {
+  yield_if_long();
   pulses_without_progress_.store(0, std::memory_order_relaxed);
   return worker_has_left_ ? unavailable("the worker has left") : ok();
 }
 
 Status AnswerWriter::finish(const Result<std::string>& outcome) {
+  short_answers_ = is_long() ? 0 : std::min(short_answers_ + 1, kShortAnswersToRise);
   const std::scoped_lock lock(mutex_);
   answering_ = false;
   return writer_.finish(outcome);

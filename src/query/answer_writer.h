@@ -1,11 +1,13 @@
 // The replica's end of a worker's connection.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
-#include <thread>
 
+#include "base/time.h"
 #include "query/frames.h"
 #include "query/page.h"
 
@@ -13,10 +15,17 @@ namespace weir {
 
 // While a request is being served, a second thread sends pulses, so that the worker can tell slow
 // work from a paused node. They stop if the work makes no progress for long, as on a hung disk.
+//
+// The thread that answers has the node's priority at first, which lets it run the loop for a pin.
+// Once an answer has taken 2 ms, it yields to replication. A thread cannot rise again, so it is
+// replaced when the answers have become short.
 class AnswerWriter final : public PageSink {
  public:
-  explicit AnswerWriter(Socket& socket) : writer_(socket), pulser_([this] { send_pulses(); }) {}
-  ~AnswerWriter() override;
+  explicit AnswerWriter(Socket& socket) : writer_(socket) {}
+
+  // Runs `answer_requests` on a new thread, and sends the pulses from this one until it returns.
+  void run(absl::FunctionRef<void()> answer_requests);
+  bool is_worth_replacing() const;
 
   void begin();
   void want_cells(uint32_t wanted) { wanted_cells_ = wanted; }
@@ -28,7 +37,11 @@ class AnswerWriter final : public PageSink {
 
  private:
   void send_pulses();
+  bool is_long() const;
+  void yield_if_long() const;
 
+  Duration began_{};
+  int short_answers_ = 0;  // in a row
   uint32_t wanted_cells_ = 0;
   std::string page_bytes_;
 
@@ -40,7 +53,6 @@ class AnswerWriter final : public PageSink {
   bool asleep_ = false;
   bool stopping_ = false;
   std::atomic<int> pulses_without_progress_ = 0;
-  std::thread pulser_;
 };
 
 }  // namespace weir

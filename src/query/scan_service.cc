@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/await.h"
-#include "base/priority.h"
 #include "query/mark_check.h"
 #include "query/name_transfer.h"
 #include "query/numbering.h"
@@ -70,7 +69,7 @@ ScanService::ScanService(Runtime& runtime, Sources& sources, HttpServer& peer_ht
 }
 
 void ScanService::serve(Socket& socket, const WorkerId& worker) {
-  Connection connection(socket, worker);  // its pulses keep the node's priority
+  Connection connection(socket, worker);
   {
     const std::scoped_lock lock(mutex_);
     connections_.insert(&connection);
@@ -79,25 +78,34 @@ void ScanService::serve(Socket& socket, const WorkerId& worker) {
     const std::scoped_lock lock(mutex_);
     connections_.erase(&connection);
   };
-  lower_own_thread_to(Priority::query);
   // A worker reads as slowly as its client does, so only the deadline limits a write.
   socket.set_timeout(0s);
-  for (Frame frame; read_frame(socket, frame).ok();) {
-    Result<ReplicaRequest> request = wire::decode<ReplicaRequest>(frame.body);
-    if (!request.ok()) return;
-    const auto handle = [&]<class Request>(Request& message) {
-      if constexpr (std::is_same_v<Request, ReleaseRequest>) {
-        release(message.lease);
-        return ok();
-      } else {
-        connection.deadline = runtime_.now() + kAnswerWithoutLeaseMax;
-        connection.writer.begin();
-        return connection.writer.finish(answer(message, connection));
-      }
-    };
-    if (!std::visit(handle, *request).ok()) return;
-    connection.deadline = Duration::max();
+  for (Status served; served.ok();) {
+    connection.writer.run([&] {
+      Frame frame;
+      do {
+        served = serve_next(connection, frame);
+      } while (served.ok() && !connection.writer.is_worth_replacing());
+    });
   }
+}
+
+Status ScanService::serve_next(Connection& connection, Frame& frame) {
+  WEIR_TRY(read_frame(connection.socket, frame));
+  WEIR_ASSIGN(ReplicaRequest request, wire::decode<ReplicaRequest>(frame.body));
+  const auto handle = [&]<class Request>(Request& message) {
+    if constexpr (std::is_same_v<Request, ReleaseRequest>) {
+      release(message.lease);
+      return ok();
+    } else {
+      connection.deadline = runtime_.now() + kAnswerWithoutLeaseMax;
+      connection.writer.begin();
+      return connection.writer.finish(answer(message, connection));
+    }
+  };
+  WEIR_TRY(std::visit(handle, request));
+  connection.deadline = Duration::max();
+  return ok();
 }
 
 // A lineage assigns the ids. After a break, no two catalogs are known to agree.

@@ -14,7 +14,7 @@ namespace weir {
 
 class Pinning;
 
-// Each connection is served on its own thread, at a low priority and never on the loop.
+// Each connection is served by its own threads (answer_writer.h), and never on the loop.
 class ScanService {
  public:
   static constexpr size_t kLeasesMax = 16384;
@@ -41,6 +41,7 @@ class ScanService {
   };
 
   void serve(Socket& socket, const WorkerId& worker);
+  Status serve_next(Connection& connection, Frame& frame);
   Result<std::string> answer(const PinRequest& request, Connection& connection);
   Result<std::string> answer(ScanRequest& request, Connection& connection);
   Result<std::string> answer(const AuditRequest& request, Connection& connection);
