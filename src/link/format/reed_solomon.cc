@@ -32,6 +32,16 @@ void multiply(uint8_t* rows, std::vector<uint8_t*>& inputs, std::vector<uint8_t*
                  outputs.data());
 }
 
+// ISA-L's own XOR needs aligned buffers.
+[[gnu::target_clones("avx2", "default")]] void xor_bytes(char* sum, std::string_view term) {
+  using Block = uint64_t __attribute__((vector_size(32), aligned(1), may_alias));
+  size_t done = 0;
+  for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
+    *reinterpret_cast<Block*>(sum + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
+  }
+  for (; done < term.size(); ++done) sum[done] ^= term[done];
+}
+
 }  // namespace
 
 std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards,
@@ -48,15 +58,8 @@ std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shar
 }
 
 void xor_into(std::string& sum, std::string_view term) {
-  // ISA-L's own XOR needs aligned buffers. Memory is the limit either way.
-  using Block = uint8_t __attribute__((vector_size(64), aligned(1), may_alias));
   if (sum.size() < term.size()) sum.resize(term.size());
-  char* const out = sum.data();
-  size_t done = 0;
-  for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
-    *reinterpret_cast<Block*>(out + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
-  }
-  for (; done < term.size(); ++done) out[done] ^= term[done];
+  xor_bytes(sum.data(), term);
 }
 
 void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,
