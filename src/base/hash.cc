@@ -3,12 +3,13 @@
 #include <openssl/evp.h>
 #include <openssl/hmac.h>
 #include <sodium.h>
-#include <xxhash.h>
+#include <xxh_x86dispatch.h>
 
 namespace weir {
 
 uint64_t checksum(std::string_view bytes, uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
+  // The plain function is built for the oldest processors, and is several times slower.
+  return XXH3_64bits_withSeed_dispatch(bytes.data(), bytes.size(), seed);
 }
 
 Digest sha256(std::string_view bytes) {

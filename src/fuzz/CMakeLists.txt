@@ -11,5 +11,5 @@ target_compile_definitions(weir_fuzz_targets PRIVATE WEIR_GOLDEN="${CMAKE_SOURCE
 if(WEIR_FUZZ)
   add_executable(weir_fuzz)
   target_link_libraries(weir_fuzz weir_fuzz_targets)
-  target_link_options(weir_fuzz PRIVATE -fsanitize=fuzzer -Wl,--wrap=XXH3_64bits_withSeed)
+  target_link_options(weir_fuzz PRIVATE -fsanitize=fuzzer -Wl,--wrap=XXH3_64bits_withSeed_dispatch)
 endif()

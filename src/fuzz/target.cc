@@ -44,6 +44,8 @@ extern "C" int LLVMFuzzerTestOneInput(const char* bytes, size_t size) {
 }
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier): the linker chooses this name
-extern "C" uint64_t __wrap_XXH3_64bits_withSeed(const void*, size_t, uint64_t) { return 1; }
+extern "C" uint64_t __wrap_XXH3_64bits_withSeed_dispatch(const void*, size_t, uint64_t) {
+  return 1;
+}
 
 }  // namespace weir::fuzz

@@ -1,7 +1,5 @@
 #include "link/format/cut_span.h"
 
-#include <isa-l/crc64.h>
-
 #include <algorithm>
 #include <ranges>
 
@@ -20,11 +18,6 @@ constexpr uint32_t kShardSizeRange = 8;
 constexpr uint64_t kKeptBufferBytes = 32 << 20;
 
 uint64_t divide_up(uint64_t size, uint64_t part) { return (size + part - 1) / part; }
-
-// Every term of every packet goes through this, and it is twice as quick as `checksum`.
-uint64_t crc_of(std::string_view bytes) {
-  return crc64_ecma_refl(0, reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size());
-}
 
 void add_to(std::string& sum, std::string_view term) {
   if (sum.empty()) {
@@ -94,7 +87,7 @@ Status CutSpan::check(CutBuffers& buffers) {
   if (copy->fingerprint() != shape_.fingerprint) return corrupt("the span's file has changed");
   WEIR_TRY(verify_bytes(*copy));
   for (uint64_t index = 0; index < shape_.stripes() * shape_.data_shards; ++index) {
-    checksums_.push_back(crc_of(piece_of(bytes, index, shape_.shard_bytes)));
+    checksums_.push_back(checksum(piece_of(bytes, index, shape_.shard_bytes)));
   }
   return ok();
 }
@@ -134,7 +127,7 @@ Result<std::string_view> CutSpan::read_data(uint64_t first, uint32_t count,
   const uint64_t size = std::min(uint64_t{count} * shape_.shard_bytes, shape_.size_bytes - offset);
   WEIR_ASSIGN(const std::string_view bytes, span_->view(offset, size, buffer));
   for (uint32_t index = 0; index < count; ++index) {
-    if (crc_of(piece_of(bytes, index, shape_.shard_bytes)) != checksums_[first + index]) {
+    if (checksum(piece_of(bytes, index, shape_.shard_bytes)) != checksums_[first + index]) {
       return corrupt("the span is damaged after offset {}", (first + index) * shape_.shard_bytes);
     }
   }
