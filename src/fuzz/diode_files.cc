@@ -50,7 +50,7 @@ void solve(const std::vector<Packet>& packets) {
     };
     if (std::ranges::any_of(label.terms, is_large)) continue;
     if (label.kind() == SpanKind::sealed) {
-      solver.add(label, *bytes);
+      solver.add(label, *bytes).IgnoreError();
     } else if (const SharedBytes whole = live.add(label.terms[0], *bytes)) {
       WEIR_CHECK(whole->size() == label.terms[0].span.size_bytes);
     }

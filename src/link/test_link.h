@@ -33,7 +33,7 @@ class Receiver {
       if (label.kind() == SpanKind::sealed) return spans.wants().wants(label);
       return store->wants(label.terms[0].span.range, SpanKind::live);
     });
-    spans.take(PacketRun::of(unpacked.packets), {});
+    spans.take(PacketRun::of(unpacked.packets), [](const Status&) {});
   }
 
   void offer(SharedBytes bytes, Task done) {

@@ -52,6 +52,10 @@ void SealFiles::offer(const std::string& path, Range range, By by, Callback<Resu
           }));
 }
 
+void SealFiles::evict_held(Position position, uint64_t bytes) {
+  store_.history().newest().evict_held_files(position, bytes);
+}
+
 void SealFiles::hold_compaction(bool held) { store_.history().context().compaction_held = held; }
 
 void SealFiles::limit_compaction_delay(Duration delay_max) {

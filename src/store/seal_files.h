@@ -32,6 +32,9 @@ class SealFiles {
   enum class By : uint8_t { link, copy };
   void offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done);
 
+  // Removes the furthest files beyond a gap, up to about `bytes`, if they end after `position`.
+  void evict_held(Position position, uint64_t bytes);
+
   // While held, the store begins no compaction.
   void hold_compaction(bool held);
   // Neither that nor a peer's copying delays it for longer than this on end.

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kPartialSpansMax = 8192;
 constexpr size_t kUnsolvedPacketsMax = 500'000;
 
+Status spool_is_full() { return too_large("unfinished spans have reached office.spool_max"); }
+
 }  // namespace
 
 Solver::Solver(FileSystem& fs, const std::string& folder, uint64_t bytes_max)
@@ -34,36 +36,39 @@ size_t Solver::count_unknown(const std::vector<Term>& terms) const {
   return std::ranges::count_if(terms, [&](const Term& term) { return !known_.knows(term); });
 }
 
-void Solver::add(const PacketLabel& label, std::string_view bytes) {
+Status Solver::add(const PacketLabel& label, std::string_view bytes) {
   for (const Term& term : label.terms) {
     const KeptFile* kept = known_.kept().overlapping(term.span.range);
     if (kept == nullptr) continue;
     // A plain packet cancels nothing, so any encoding of its span will do.
-    if (kept->range == term.span.range && label.terms.size() == 1) return;
+    if (kept->range == term.span.range && label.terms.size() == 1) return ok();
     // The store's own sealing gave other bytes than the plant's. They must not pass for known.
     if (kept->range != term.span.range || kept->fingerprint != term.span.fingerprint) {
       forget(kept->range.last);
     }
   }
   const size_t unknown = count_unknown(label.terms);
-  if (unknown == 0) return;
+  if (unknown == 0) return ok();
   if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {});
-  if (unknown == 1 && solve_packet(label.terms, sum_.assign(bytes))) return;
-  hold(label.terms, bytes);
+  if (unknown == 1) {
+    if (auto learnt = solve_packet(label.terms, sum_.assign(bytes))) return *std::move(learnt);
+  }
+  return hold(label.terms, bytes);
 }
 
-// Just one term must be unknown. False if another could not be read, and so is unknown as well.
-bool Solver::solve_packet(std::vector<Term> terms, std::string& sum) {
+// Just one term must be unknown. Says whether its shard was kept, or nothing if another term could
+// not be read, and so is unknown as well.
+std::optional<Status> Solver::solve_packet(std::vector<Term> terms, std::string& sum) {
   std::ranges::partition(terms, [&](const Term& term) { return !known_.knows(term); });
   const std::span<const Term> known = std::span(terms).subspan(1);
   for (const Term& term : known) {
-    if (!known_.cancel(term, sum).ok()) return false;
+    if (!known_.cancel(term, sum).ok()) return std::nullopt;
   }
-  learn(terms.front(), std::string_view(sum).substr(0, terms.front().span.shard_bytes), known);
-  return true;
+  return learn(terms.front(), std::string_view(sum).substr(0, terms.front().span.shard_bytes),
+               known);
 }
 
-void Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled) {
+Status Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled) {
   const auto is_full = [&] {
     // Unsolved packets have a bound of their own, and solving them frees it.
     return known_.partial_bytes() + bytes.size() >
@@ -79,7 +84,7 @@ void Solver::learn(const Term& term, std::string_view bytes, std::span<const Ter
   while (is_full() && make_room()) {
   }
   Result<KnownShards::Gain> gain =
-      is_full() ? no_space("the spool is full") : known_.learn(term, bytes, cancelled);
+      is_full() ? spool_is_full() : known_.learn(term, bytes, cancelled);
   while (absl::IsResourceExhausted(gain.status()) && make_room()) {
     gain = known_.learn(term, bytes, cancelled);
   }
@@ -91,15 +96,23 @@ void Solver::learn(const Term& term, std::string_view bytes, std::span<const Ter
   } else {
     wake({last, term.stripe, term.shard, 0}, {last, term.stripe, term.shard + 1, 0});
   }
+  return gain.status();
 }
 
-void Solver::hold(const std::vector<Term>& terms, std::string_view bytes) {
+Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes) {
+  // It comes again if another packet of its parcel found no room.
+  const Term& first = terms.front();
+  const Position last = first.span.range.last;
+  for (auto same = listings_.lower_bound({last, first.stripe, first.shard, 0});
+       same != listings_.end() && *same < Listing{last, first.stripe, first.shard + 1, 0}; ++same) {
+    if (unsolved_.at(std::get<uint64_t>(*same)).terms == terms) return ok();
+  }
   const bool fits =
       spool_.bytes() + bytes.size() <= bytes_max_ / 2 && unsolved_.size() < kUnsolvedPacketsMax;
   const Result<Spool::Place> place =
-      fits ? spool_.append(wire::encode(terms), bytes) : no_space("the spool is full");
-  if (place.ok()) return list({terms, *place});
-  count_dropped(bytes.size(), bytes.size());
+      fits ? spool_.append(wire::encode(terms), bytes) : spool_is_full();
+  place.ok() ? list({terms, *place}) : count_dropped(bytes.size(), bytes.size());
+  return place.status();
 }
 
 void Solver::list(Unsolved packet) {

@@ -37,8 +37,9 @@ class Solver {
   // Call it first, and until it succeeds.
   Status recover();
 
-  // `label` is well formed, and vouches for `bytes`.
-  void add(const PacketLabel& label, std::string_view bytes);
+  // `label` is well formed, and vouches for `bytes`. An error says why the packet was not kept:
+  // `too_large` at the bound, or the disk's own.
+  Status add(const PacketLabel& label, std::string_view bytes);
   // A file that the store has from elsewhere.
   void adopt(const KeptFile& file);
   void forget(Position last) { known_.kept().remove(last); }
@@ -63,9 +64,9 @@ class Solver {
   using Listing = std::tuple<Position, uint32_t, uint32_t, uint64_t>;
 
   size_t count_unknown(const std::vector<Term>& terms) const;
-  bool solve_packet(std::vector<Term> terms, std::string& sum);
-  void learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
-  void hold(const std::vector<Term>& terms, std::string_view bytes);
+  std::optional<Status> solve_packet(std::vector<Term> terms, std::string& sum);
+  Status learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
+  Status hold(const std::vector<Term>& terms, std::string_view bytes);
   void list(Unsolved packet);
   void wake(const Listing& from, const Listing& to);
   void release(uint64_t number);

@@ -52,7 +52,7 @@ class SolverTest : public testing::Test {
   }
 
   void add(std::span<const Packet> packets) {
-    for (const Packet& packet : packets) solver_->add(packet.label, *packet.bytes);
+    for (const Packet& packet : packets) solver_->add(packet.label, *packet.bytes).IgnoreError();
     solver_->solve(UINT64_MAX);
   }
 

@@ -21,6 +21,12 @@ constexpr Duration kSealSilenceMax = 15s;
 constexpr uint64_t kUnsealedBytesMax = 128 << 20;
 constexpr int kCompactionHeldCatchUpsMax = 3;
 
+// Whether the store might take the same span later, since the error is not the span's own.
+bool may_pass(const Status& error) {
+  return !absl::IsDataLoss(error) && !absl::IsInvalidArgument(error) &&
+         !absl::IsFailedPrecondition(error) && !absl::IsNotFound(error);
+}
+
 }  // namespace
 
 PacketRun PacketRun::of(const std::vector<Packet>& packets) {
@@ -118,16 +124,18 @@ void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
       }));
 }
 
-void SpanReceiver::take(PacketRun packets, Task done) {
+void SpanReceiver::take(PacketRun packets, Callback<Status> done) {
   struct Pending {
     size_t count = 1;
-    Task done;
+    Status kept;
+    Callback<Status> done;
   };
   const auto pending = std::make_shared<Pending>(Pending{.done = std::move(done)});
-  const auto settle = [pending] {
-    if (--pending->count == 0 && pending->done) pending->done();
+  const auto settle = [pending](const Status& kept) {
+    if (!kept.ok()) pending->kept = no_space("{}", message_of(kept));
+    if (--pending->count == 0) pending->done(pending->kept);
   };
-  std::vector<std::pair<PacketLabel, std::string_view>> sealed;
+  std::vector<SealedPacket> sealed;
   ByteReader in(packets.bytes);
   for (PacketLabel& label : packets.labels) {
     const std::string_view bytes = in.raw(label.size_bytes());
@@ -147,12 +155,34 @@ void SpanReceiver::take(PacketRun packets, Task done) {
     taken_bytes_ += bytes.size();
     sealed.emplace_back(std::move(label), bytes);
   }
-  if (sealed.empty()) return settle();
+  if (sealed.empty()) return settle(ok());
+  solve(std::move(sealed), std::move(packets.buffer), settle);
+}
+
+void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer,
+                         Callback<Status> done) {
+  struct Outcome {
+    Status kept = io_error("its spool folder cannot be opened");  // unless the work runs
+    std::vector<Term> met_a_full_disk;
+  };
+  const auto outcome = std::make_shared<Outcome>();
   run(
-      [sealed = std::move(sealed), buffer = std::move(packets.buffer)](Solver& solver) {
-        for (const auto& [label, bytes] : sealed) solver.add(label, bytes);
+      [outcome, packets = std::move(packets), buffer = std::move(buffer)](Solver& solver) {
+        outcome->kept = ok();
+        for (const auto& [label, bytes] : packets) {
+          const Status added = solver.add(label, bytes);
+          outcome->kept.Update(added);
+          if (!absl::IsResourceExhausted(added)) continue;
+          std::ranges::copy(label.terms, std::back_inserter(outcome->met_a_full_disk));
+        }
       },
-      settle);
+      [this, outcome, done = std::move(done)]() mutable {
+        for (const Term& term : outcome->met_a_full_disk) {
+          if (!store_.wants(term.span.range, SpanKind::sealed)) continue;
+          short_of_disk_[term.span.range] = term.span.size_bytes;
+        }
+        done(outcome->kept);
+      });
 }
 
 void SpanReceiver::take_live(const std::vector<Packet>& packets) {
@@ -161,17 +191,18 @@ void SpanReceiver::take_live(const std::vector<Packet>& packets) {
         label.kind() != SpanKind::live || live_offered_bytes_ > kLiveOfferedBytesMax) {
       continue;
     }
-    offer_live(label.terms.front(), *bytes, label.is_whole_span() ? bytes : nullptr, [] {});
+    offer_live(label.terms.front(), *bytes, label.is_whole_span() ? bytes : nullptr,
+               [](const Status&) {});
   }
 }
 
 // `whole` saves a copy, if the piece is all of its span.
 void SpanReceiver::offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
-                              Task done) {
+                              Callback<Status> done) {
   const SpanLabel& span = piece.span;
-  if (!store_.wants(span.range, SpanKind::live)) return done();
+  if (!store_.wants(span.range, SpanKind::live)) return done(ok());
   if (!whole) whole = live_.add(piece, bytes);
-  if (!whole) return done();
+  if (!whole) return done(ok());
   ++offers_;
   live_offered_bytes_ += span.size_bytes;
   store_.offer(
@@ -183,7 +214,7 @@ void SpanReceiver::offer_live(const Term& piece, std::string_view bytes, SharedB
           installed_bytes_ += span.size_bytes;
         }
         listener_(span.range, verdict);
-        done();
+        done(may_pass(verdict.status()) ? verdict.status() : ok());
       }));
 }
 
@@ -230,9 +261,7 @@ void SpanReceiver::offered(const KeptFile& file, const Result<Verdict>& verdict)
   --offers_;
   --file_offers_;
   const Status& error = verdict.status();
-  const bool bad = absl::IsDataLoss(error) || absl::IsInvalidArgument(error) ||
-                   absl::IsFailedPrecondition(error) || absl::IsNotFound(error);
-  const bool settled = verdict.ok() ? *verdict != Verdict::discard : bad;
+  const bool settled = verdict.ok() ? *verdict != Verdict::discard : !may_pass(error);
   if (const auto kept = kept_.find(file.range.last); kept != kept_.end()) {
     kept->second.state = settled ? Kept::State::done : Kept::State::fresh;
     kept->second.may_have_failed_a_sync |= !error.ok();
@@ -304,35 +333,6 @@ void SpanReceiver::decide_sealing(const Manifest* newest) {
   }
   store_.hold_sealing(!gives_up);
   std::erase_if(filled_at_, [&](const auto& span) { return now - span.second > kSealSilenceMax; });
-}
-
-void SpanReceiver::tidy(const Manifest* newest) {
-  tidied_at_ = environment_.runtime.now();
-  live_.retain([&](Range range) { return store_.wants(range, SpanKind::live); });
-  Position window_after = newest != nullptr ? newest->sending_after : Position{};
-  // The window only makes a later catch-up shorter, so it gives way to the data itself.
-  if (is_nearly_full(store_.stats().disk) && (!wants_.solving || newest == nullptr)) {
-    window_after = std::max(window_after, sealed_);
-  }
-  std::vector<Position> stale;
-  bool store_is_full = false;
-  for (const auto& [last, kept] : kept_) {
-    store_is_full |= kept.found_no_room;
-    if (!store_.wants(kept.file.range, SpanKind::sealed)) continue;
-    // The store has lost or refused it, and it may share the cause, so it must come afresh.
-    const bool lost = kept.state == Kept::State::done;
-    // Or it would be a way round the bound on held spans.
-    const bool in_excess =
-        store_is_full && kept.state == Kept::State::fresh && last <= window_after;
-    if (lost || in_excess) stale.push_back(last);
-  }
-  tidying_ = true;
-  run(
-      [stale, wants = wants_, window_after](Solver& solver) {
-        for (const Position last : stale) solver.forget(last);
-        solver.tidy(wants, window_after);
-      },
-      [this] { tidying_ = false; });
 }
 
 std::optional<Position> SpanReceiver::filling_after() const {

@@ -40,7 +40,8 @@ class SpanReceiver {
   SpanReceiver(Environment environment, OfficeStore& store, Options options, Listener listener);
 
   // Packets of either kind. `done` runs once they are on the disk, in the store, or of no use.
-  void take(PacketRun packets, Task done);
+  // It gets `no_space` if some could not be kept. The others then are, and all may be given again.
+  void take(PacketRun packets, Callback<Status> done);
   // What does not fit in memory is dropped, for an echo or a peer to bring again.
   void take_live(const std::vector<Packet>& packets);
   // Ten times a second. `newest` is the plant's last manifest, if any has been heard.
@@ -68,6 +69,7 @@ class SpanReceiver {
 
  private:
   struct Worker;
+  using SealedPacket = std::pair<PacketLabel, std::string_view>;
   struct Kept {
     KeptFile file;
     enum class State : uint8_t { fresh, offering, done } state = State::fresh;
@@ -81,11 +83,14 @@ class SpanReceiver {
   void note_kept(const KeptFiles::Files& files);
   void offer_kept();
   void offered(const KeptFile& file, const Result<Verdict>& verdict);
-  void offer_live(const Term& piece, std::string_view bytes, SharedBytes whole, Task done);
+  void offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
+                  Callback<Status> done);
+  void solve(std::vector<SealedPacket> packets, SharedBytes buffer, Callback<Status> done);
   void update_wants(const Manifest* newest);
   bool has_lasting_gap(const Manifest& newest) const;
   void decide_sealing(const Manifest* newest);
   void tidy(const Manifest* newest);
+  std::vector<Position> free_disk_for_gaps(const Manifest* newest);
 
   Environment environment_;
   OfficeStore& store_;
@@ -105,6 +110,8 @@ class SpanReceiver {
   uint64_t file_offers_ = 0;
   uint64_t live_offered_bytes_ = 0;
   std::map<Range, Duration> filled_at_;  // when a packet last came for a span that the store wants
+  // The sizes of the missing spans whose shards have met a full disk since the last tidying.
+  std::map<Range, uint64_t> short_of_disk_;
   Position sealed_;
   std::optional<Duration> seal_due_since_;
   Position own_seals_through_;

@@ -37,10 +37,12 @@ struct BulkDelivery {
   std::vector<PacketLabel> labels;
 };
 
-// Sent once the packets are on the replica's disk, or of no use to it.
+// With no refusal, the packets are on the replica's disk, or of no use to it.
 struct BulkReceipt {
   uint64_t id = 0;
   std::optional<std::string> refusal;  // why it cannot take them now
+  // It could not keep them all. Later packets may still fit, or make room, so they should not wait.
+  bool no_room = false;
 };
 
 }  // namespace weir::office

@@ -17,27 +17,12 @@ constexpr Duration kRetryAfter = 200ms;
 
 }  // namespace
 
-// Of one call of `send`, whose parcels share it.
-struct Forwarder::Outcome {
-  size_t unqueued = 1;
-  size_t untaken = 1;
-  Task queued;
-  Callback<Status> taken;
-
-  void note_queued() {
-    if (--unqueued == 0) queued();
-  }
-  void note_fate(const Status& fate) {
-    if ((--untaken == 0 || !fate.ok()) && taken) std::exchange(taken, nullptr)(fate);
-  }
-};
-
 Forwarder::Forwarder(Environment environment, const Roster& roster, Options options)
     : environment_(environment), roster_(roster), options_(std::move(options)) {
   environment_.transport.listen(
       kBulkReceiptChannel, [this](const NodeName&, const std::string& message) {
         const Result<BulkReceipt> receipt = wire::decode<BulkReceipt>(message);
-        if (receipt.ok()) finish(receipt->id, receipt->refusal);
+        if (receipt.ok()) finish(*receipt);
       });
 }
 
@@ -122,14 +107,12 @@ void Forwarder::write_out(const std::string& source, uint64_t number,
                           const std::shared_ptr<Outcome>& outcome) {
   Chain& chain = chains_.at(source);
   auto written = [this, &chain, source, number, outcome](const Status& spilled) {
-    const bool made_room = !spilled.ok() && make_room(source, chain);
+    const bool made_room =
+        !spilled.ok() && (make_room(source, chain) || drop_set_aside(chain, spilled));
     const auto parcel = chain.parcels.find(number);
     if (spilled.ok() || parcel == chain.parcels.end()) return outcome->note_queued();
     if (made_room) return write_out(source, number, outcome);
-    if (parcel->second.in_flight.empty()) {
-      dropped_bytes_ += parcel->second.bytes;
-      last_drop_ = {environment_.runtime.now(), spilled};
-    }
+    if (parcel->second.in_flight.empty()) count_dropped(parcel->second.bytes, spilled);
     erase(chain, parcel, unavailable("no replica had room, and {}", message_of(spilled)));
     outcome->note_queued();
   };
@@ -215,7 +198,8 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
   return false;
 }
 
-void Forwarder::finish(uint64_t id, const std::optional<std::string>& refusal) {
+void Forwarder::finish(const BulkReceipt& receipt) {
+  const auto& [id, refusal, no_room] = receipt;
   const auto found = deliveries_.extract(id);
   if (!found) return;
   const Delivery& delivery = found.mapped();
@@ -226,7 +210,7 @@ void Forwarder::finish(uint64_t id, const std::optional<std::string>& refusal) {
   feed.in_flight_bytes -= delivery.bytes;
   peer.in_flight_bytes -= delivery.bytes;
   feed.stalled = refusal.has_value();
-  if (refusal) {
+  if (refusal && !no_room) {
     feed.next = std::min(feed.next, delivery.number);
     feed.retry_at = now + kRetryAfter;
   } else {
@@ -239,6 +223,9 @@ void Forwarder::finish(uint64_t id, const std::optional<std::string>& refusal) {
       waiting.settled.insert(delivery.to);
       waiting.taken = true;
       if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
+    } else if (no_room) {
+      waiting.settled.insert(delivery.to);
+      waiting.no_room[delivery.to] = *refusal;
     }
   }
   pump(delivery.to);
@@ -255,20 +242,32 @@ void Forwarder::sweep(Chain& chain) {
       return !destination.takes_sealed || oldest.settled.contains(destination.node);
     };
     if (!std::ranges::all_of(up, is_served)) return;
-    erase(chain, chain.parcels.begin(), ok());
+    found_no_room(chain, oldest) ? set_aside(chain, chain.parcels.begin())
+                                 : erase(chain, chain.parcels.begin(), ok());
   }
 }
 
 void Forwarder::erase(Chain& chain, Parcels::iterator parcel, const Status& fate) {
-  const Waiting waiting = std::move(parcel->second);
   chain.queue->remove(parcel->first);
+  const Waiting waiting = take_out(chain, parcel);
+  if (waiting.outcome) waiting.outcome->note_fate(fate);
+}
+
+// Its bytes stay in the chain's PacketQueue.
+Forwarder::Waiting Forwarder::take_out(Chain& chain, Parcels::iterator parcel) {
+  Waiting waiting = std::move(parcel->second);
   chain.parcels.erase(parcel);
   if (waiting.on_disk) {
     --chain.parcels_on_disk;
   } else {
     memory_bytes_ -= waiting.bytes;
   }
-  if (waiting.outcome) waiting.outcome->note_fate(fate);
+  return waiting;
+}
+
+void Forwarder::count_dropped(uint64_t bytes, const Status& why) {
+  dropped_bytes_ += bytes;
+  last_drop_ = {environment_.runtime.now(), why};
 }
 
 void Forwarder::tick() {
@@ -289,13 +288,14 @@ void Forwarder::tick() {
   }
   std::set<NodeName> fed;
   for (auto& [source, chain] : chains_) {
+    bring_back(chain);
     if (chain.parcels.empty()) continue;
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
   }
   backlogs_.reset();
   if (!fed.empty()) backlogs_.emplace(*directory_, roster_);
-  for (const uint64_t id : lost) finish(id, "no answer");
+  for (const uint64_t id : lost) finish({id, "no answer"});
   for (const NodeName& node : fed) pump(node);
   for (auto& [source, chain] : chains_) sweep(chain);
 }

@@ -40,15 +40,31 @@ class Forwarder {
   void report(Metrics& metrics) const;
 
  private:
-  struct Outcome;
+  // Of one call of `send`, whose parcels share it.
+  struct Outcome {
+    size_t unqueued = 1;
+    size_t untaken = 1;
+    Task queued;
+    Callback<Status> taken;
+    bool sender_waits = static_cast<bool>(taken);  // and so still has the packets
+
+    void note_queued() {
+      if (--unqueued == 0) queued();
+    }
+    void note_fate(const Status& fate) {
+      if ((--untaken == 0 || !fate.ok()) && taken) std::exchange(taken, nullptr)(fate);
+    }
+  };
   struct Waiting {
     Parcel parcel;
     uint64_t bytes = 0;
     uint64_t bytes_before = 0;  // of all the chain's earlier parcels
     Duration since{};
     bool on_disk = false;
-    bool taken = false;          // by any replica
-    std::set<NodeName> settled;  // have taken it, or want none of it
+    bool taken = false;  // by any replica
+    bool was_set_aside = false;
+    std::set<NodeName> settled;               // have taken it, want none of it, or had no room
+    std::map<NodeName, std::string> no_room;  // why not
     std::set<NodeName> in_flight;
     std::shared_ptr<Outcome> outcome;
   };
@@ -67,6 +83,8 @@ class Forwarder {
     uint64_t parcels_on_disk = 0;
     Destinations destinations;
     std::map<NodeName, Feed> feeds;
+    std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
+    Duration bring_back_at{};
   };
   struct Peer {
     uint64_t in_flight_bytes = 0;
@@ -92,9 +110,18 @@ class Forwarder {
   bool is_third(const std::string& source, const NodeName& node) const;
   void pump(const NodeName& to);
   bool send_next(const std::string& source, Chain& chain, const NodeName& to);
-  void finish(uint64_t id, const std::optional<std::string>& refusal);
+  void finish(const BulkReceipt& receipt);
   void sweep(Chain& chain);
   void erase(Chain& chain, Parcels::iterator parcel, const Status& fate);
+  Waiting take_out(Chain& chain, Parcels::iterator parcel);
+  void count_dropped(uint64_t bytes, const Status& why);
+
+  // In forwarder_no_room.cc.
+  static bool found_no_room(const Chain& chain, const Waiting& waiting);
+  void set_aside(Chain& chain, Parcels::iterator parcel);
+  void bring_back(Chain& chain);
+  bool drop_set_aside(Chain& chain, const Status& why);
+
   const Waiting* oldest_for(const Chain& chain, const Destination& destination) const;
 
   Environment environment_;

@@ -93,6 +93,7 @@ std::vector<Alarm> Forwarder::alarms() const {
 void Forwarder::report(Metrics& metrics) const {
   uint64_t waiting_bytes = 0;
   for (const auto& [source, chain] : chains_) {
+    for (const auto& [number, parcel] : chain.set_aside) waiting_bytes += parcel.size_bytes();
     if (chain.parcels.empty()) continue;
     waiting_bytes += chain.queued_total - chain.parcels.begin()->second.bytes_before;
   }

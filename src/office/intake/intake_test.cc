@@ -23,12 +23,13 @@ std::string signed_head(const std::string& source, const std::string& signer,
   return write_head(source, {}, keys, version);
 }
 
-void land(World& world, const std::string& name, std::string_view bytes) {
-  ASSERT_EQ(publish_file(world.machine("o6").disk, "/landing/" + name, bytes), ok());
+void land(World& world, const std::string& name, std::string_view bytes,
+          const NodeName& node = "o6") {
+  ASSERT_EQ(publish_file(world.machine(node).disk, "/landing/" + name, bytes), ok());
 }
 
-std::vector<std::string> landed(World& world) {
-  return world.machine("o6").disk.list("/landing").value();
+std::vector<std::string> landed(World& world, const NodeName& node = "o6") {
+  return world.machine(node).disk.list("/landing").value();
 }
 
 std::map<std::string, uint64_t> files_on(World& world, const NodeName& node) {
@@ -241,6 +242,29 @@ TEST(Landing, APileLongerThanTheBudgetIsWorkedOffBehindNewFiles) {
   EXPECT_TRUE(world.eventually([&] { return landed(world).size() < 3; }));
   EXPECT_TRUE(world.reaches(ChainState::live));
   EXPECT_LT(world.chain().report.lag.value(), 300ms);
+}
+
+TEST(Landing, APausedChainsPileHoldsUpNoOtherChains) {
+  World world({.office = kWithLanding});
+  world.run_for(2s);
+  // A new chain takes nothing until most nodes have saved its enrolment.
+  for (const char* node : {"o3", "o4", "o5", "o6"})
+    world.machine(node).disk.faults.capacity_bytes = 0;
+  world.link().loss = world.link("s09").loss = 1;
+  ASSERT_EQ(world.run("enrol", {{"source", "s09"}, {"key", World::key_of("s09")}}).status(), ok());
+  world.start_plant("s09");
+  world.run_for(30s);
+  world.plant().stop();
+  ASSERT_TRUE(world.any().directory().sources.at("s09").awaited);
+  size_t files = 0;
+  for (const char* source : {"s09", "s01"}) {
+    for (const SharedBytes& file : world.link(source).sent) {
+      land(world, fmt::format("{:08}", ++files), *file, "o1");
+    }
+  }
+  const size_t paused_files = world.link("s09").sent.size();
+  EXPECT_TRUE(world.catches_up());
+  EXPECT_TRUE(world.eventually([&] { return landed(world, "o1").size() == paused_files; }));
 }
 
 TEST(Landing, AFileThatHasItsFullSizeBeforeItsBytesIsTakenWhole) {

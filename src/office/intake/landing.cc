@@ -7,7 +7,11 @@ namespace {
 
 constexpr std::string_view kScanLane = "office-landing-scan";
 constexpr std::string_view kFileLane = "office-landing";
+// Files being taken at once: of the fresh ones, and of the backlogs, which share as many evenly.
 constexpr size_t kTakingMax = 8;
+constexpr size_t kBacklogTakingMin = 2;
+// Files can claim any number of sources, and each that is being taken is open.
+constexpr size_t kOpenFilesMax = 512;
 constexpr Duration kRetryAfter = 500ms;
 
 }  // namespace
@@ -31,18 +35,34 @@ void Landing::poll() {
 
 void Landing::enqueue(LandingScanner::Scan scan) {
   error_ = scan.status;
-  std::ranges::move(scan.backlog, std::back_inserter(backlog_.files));
+  for (LandedFile& landed : scan.backlog) add_to_backlog(std::move(landed));
   std::ranges::move(scan.fresh, std::back_inserter(fresh_.files));
   for (; fresh_.files.size() > LandingScanner::kFreshFilesMax; fresh_.files.pop_front()) {
-    backlog_.files.push_back(std::move(fresh_.files.front()));
+    add_to_backlog(std::move(fresh_.files.front()));
   }
-  pump(fresh_);
-  pump(backlog_);
+  pump();
 }
 
-void Landing::pump(Queue& queue) {
-  for (; queue.taking < kTakingMax && !queue.files.empty(); queue.files.pop_front()) {
+void Landing::add_to_backlog(LandedFile landed) {
+  Queue& backlog = backlogs_[landed.source];
+  backlog.files.push_back(std::move(landed));
+}
+
+void Landing::pump() {
+  pump(fresh_, kTakingMax);
+  std::erase_if(backlogs_, [](const auto& backlog) {
+    return backlog.second.files.empty() && backlog.second.taking == 0;
+  });
+  for (auto& [source, backlog] : backlogs_) {
+    if (taking_ >= kOpenFilesMax) return;
+    pump(backlog, std::max(kBacklogTakingMin, kTakingMax / backlogs_.size()));
+  }
+}
+
+void Landing::pump(Queue& queue, size_t taking_max) {
+  for (; queue.taking < taking_max && !queue.files.empty(); queue.files.pop_front()) {
     ++queue.taking;
+    ++taking_;
     take(queue, queue.files.front());
   }
 }
@@ -56,7 +76,8 @@ void Landing::take(Queue& queue, const LandedFile& landed) {
       [this, &queue, landed](const Result<std::shared_ptr<File>>& file) {
         auto make_way = [this, &queue](const Result<Receipt>& /*receipt*/) {
           --queue.taking;
-          pump(queue);
+          --taking_;
+          pump();
         };
         if (!file.ok()) {
           make_way(file.status());
@@ -76,8 +97,7 @@ void Landing::finish(const LandedFile& landed, const Result<Receipt>& receipt) {
     const Status fault = absl::IsUnavailable(receipt.status()) ? ok() : receipt.status();
     tell_scanner([name, fault](LandingScanner& scanner) { scanner.note(name, fault); });
     // The file may be all that is left of its spans, so it waits for a replica, behind the rest.
-    return environment_.runtime.after(kRetryAfter,
-                                      [this, landed] { backlog_.files.push_back(landed); });
+    return environment_.runtime.after(kRetryAfter, [this, landed] { add_to_backlog(landed); });
   }
   if (receipt->damaged() && !landed.settled) {
     return tell_scanner([name](LandingScanner& scanner) { scanner.watch(name); });
@@ -102,6 +122,12 @@ void Landing::remove(const std::string& name) {
 void Landing::tell_scanner(absl::AnyInvocable<void(LandingScanner&)> news) {
   environment_.runtime.on_lane(
       kScanLane, [scanner = scanner_, news = std::move(news)]() mutable { news(*scanner); });
+}
+
+uint64_t Landing::waiting_files() const {
+  uint64_t files = fresh_.files.size();
+  for (const auto& [source, backlog] : backlogs_) files += backlog.files.size();
+  return files;
 }
 
 std::vector<Alarm> Landing::alarms() const {

@@ -53,7 +53,7 @@ LandingScanner::Scan LandingScanner::scan() {
     if (name.ends_with(kDiodeFileSuffix) || entry.seen) note(entry, ready.status());
     entry.passed_on = ready.value_or(false);
     if (!entry.passed_on) continue;
-    (entry.backlog ? scan.backlog : scan.fresh).push_back({name, has_settled(entry)});
+    (entry.backlog ? scan.backlog : scan.fresh).push_back({name, entry.source, has_settled(entry)});
   }
   return scan;
 }
@@ -88,6 +88,10 @@ Result<bool> LandingScanner::is_ready(const std::string& name, Entry& entry) {
   const uint64_t seen = checksum(start, size);
   const bool changed = std::exchange(entry.seen, seen) != seen;
   if (changed) entry.changed_at = runtime_.now();
+  const FileHead head = read_head_unverified(start);
+  entry.source = head.source;
+  // An exported file waits for the replicas, which a fresh file must never do.
+  entry.backlog |= head.manifest.standing == Standing::exported;
   if (entry.watched_at) {
     entry.watched_at = runtime_.now();
     entry.changed_since_taken |= changed;
@@ -98,7 +102,6 @@ Result<bool> LandingScanner::is_ready(const std::string& name, Entry& entry) {
     if (!may_be_ours(name, start)) entry.foreign = start.find_first_not_of('\0') != start.npos;
     return may_be_ours(name, start);
   }
-  const FileHead head = read_head_unverified(start);
   return !head.rejection && size >= head.file_bytes && !has_temporary_name(name);
 }
 

@@ -15,6 +15,7 @@ namespace weir::office {
 
 struct LandedFile {
   std::string name;
+  std::string source;    // as it claims, if its head can be read
   bool settled = false;  // it has not changed for so long that it is taken as it is
 };
 
@@ -45,6 +46,7 @@ class LandingScanner {
 
  private:
   struct Entry {
+    std::string source;
     bool backlog = false;
     bool passed_on = false;
     bool foreign = false;

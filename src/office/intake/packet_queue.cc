@@ -124,6 +124,12 @@ void PacketQueue::send(uint64_t number, std::vector<size_t> indices, const NodeN
   });
 }
 
+void PacketQueue::renumber(uint64_t from, uint64_t to) {
+  runtime_.on_lane(lane_, [bytes = bytes_, from, to] {
+    bytes->parcels[to] = std::move(bytes->parcels.extract(from).mapped());
+  });
+}
+
 void PacketQueue::remove(uint64_t number) {
   runtime_.on_lane(lane_, [bytes = bytes_, number] { bytes->remove(number); });
 }

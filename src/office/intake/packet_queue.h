@@ -34,6 +34,7 @@ class PacketQueue {
   // are left out.
   void send(uint64_t number, std::vector<size_t> indices, const NodeName& to,
             BulkDelivery delivery);
+  void renumber(uint64_t from, uint64_t to);
   void remove(uint64_t number);
 
  private:

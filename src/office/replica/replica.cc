@@ -221,8 +221,7 @@ void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> don
                    if (installer_.receiver().paused()) {
                      return done(refused("{} is stopped, and takes no spans", store_->source()));
                    }
-                   installer_.receiver().take(std::move(packets),
-                                              [done = std::move(done)]() mutable { done(ok()); });
+                   installer_.receiver().take(std::move(packets), std::move(done));
                  });
 }
 

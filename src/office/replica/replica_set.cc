@@ -61,6 +61,7 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
                  id = delivery.id](const Status& taken) {
     BulkReceipt receipt{id};
     if (!taken.ok()) receipt.refusal = message_of(taken);
+    receipt.no_room = absl::IsResourceExhausted(taken);
     transport.send(from, kBulkReceiptChannel, wire::encode(receipt));
   };
   Replica* replica = find(delivery.origin.source);

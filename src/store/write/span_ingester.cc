@@ -207,13 +207,18 @@ void SpanIngester::install(Candidate candidate, Done done) {
           era_.insert(std::move(shared->arrival), true);
         } else if (absl::IsResourceExhausted(file.status())) {
           // Spans further on give way, so that the next copy of this one lands.
-          const uint64_t held = era_.held().file_bytes;
-          make_room(true, offered.range().last, std::min(held, offered.span->size_bytes()), held);
+          evict_held_files(offered.range().last, offered.span->size_bytes());
         }
         settle();
         if (!file.ok()) return done(file.status());
         done(offered.range().last <= era_.applied().position() ? Verdict::apply : Verdict::hold);
       }));
+}
+
+void SpanIngester::evict_held_files(Position last, uint64_t bytes) {
+  const uint64_t held = era_.held().file_bytes;
+  make_room(true, last, std::min(held, bytes), held);
+  sweep();
 }
 
 // Evicts held spans that end after `last`, the furthest first, until `bytes` more would fit. It

@@ -1,0 +1,91 @@
+// What becomes of packets that a replica cannot keep.
+#include "link/format/resend_code.h"
+#include "link/send/export.h"
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+const std::vector<NodeName> kReplicas = {"o1", "o2", "o3"};
+
+// s01 stops at a gap that the plant no longer sends. Gives the gap as `weir export` would.
+SharedBytes halt_and_export(World& world) {
+  world.plant().rows_per_tick = 100;
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(60s);
+  world.link().loss = 0;
+  EXPECT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(40s);
+  std::string file;
+  const Result<Export> made = Export::prepare(world.plant().store(), {TestPlant::key_of("s01")},
+                                              world.chain().report.alarms.at(0).resend_code);
+  EXPECT_EQ(made->write([&](std::string_view piece) { return file += piece, ok(); }), ok());
+  return share(std::move(file));
+}
+
+Status import_file(World& world, const SharedBytes& file) {
+  return world
+      .outcome_of<Result<Receipt>>(
+          [&](const auto& done) { world.office("o6").take_file(file, done); })
+      .status();
+}
+
+void fill_disks(World& world) {
+  for (const NodeName& node : kReplicas) {
+    fake::Disk& disk = world.machine(node).disk;
+    disk.faults.capacity_bytes = disk.used_bytes();
+  }
+}
+
+TEST(NoRoom, AnImportThatNoReplicaCanKeepFailsAndSaysWhy) {
+  World world({.office = {.chain = {.spool_bytes_max = 1000}}});
+  const Status imported = import_file(world, halt_and_export(world));
+  EXPECT_TRUE(absl::IsUnavailable(imported)) << imported;
+  EXPECT_THAT(message_of(imported), testing::HasSubstr("office.spool_max"));
+}
+
+TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
+  World world({.adjust = [](const NodeName& node, OfficeOptions& options) {
+    if (node != "o3") options.chain.spool_bytes_max = 1000;
+  }});
+  EXPECT_EQ(import_file(world, halt_and_export(world)), ok());
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST(NoRoom, PacketsWaitWhereTheyLandedUntilAReplicaHasRoom) {
+  World world({});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
+  world.plant().rows_per_tick = 100;
+  world.run_for(3s);
+  world.link().loss = 1;
+  world.run_for(10s);
+  const Position outage_end = world.plant().store().position();
+  for (const NodeName& node : kReplicas) world.machine(node).disk.faults.capacity_bytes = 1;
+  world.link().loss = 0;
+  world.run_for(3 * kSmallBudget.catch_up);
+  world.link().loss = 1;
+  world.run_for(5s);
+  for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
+  EXPECT_TRUE(world.eventually([&] {
+    const Result<PinnedSource> read = world.read();
+    return read.ok() && read->snapshot->position() >= outage_end;
+  }));
+}
+
+TEST(NoRoom, SpansBeyondAGapGiveAFullDiskToTheGap) {
+  World world({});
+  const SharedBytes gap = halt_and_export(world);
+  world.link().loss = 1;
+  world.run_for(3s);
+  const Position gap_end = world.chain().report.gaps.at(0).last;
+  fill_disks(world);
+  EXPECT_TRUE(world.eventually([&] { return import_file(world, gap).ok(); }));
+  EXPECT_TRUE(world.eventually([&] {
+    const Result<PinnedSource> read = world.read();
+    return read.ok() && read->snapshot->position() >= gap_end;
+  }));
+}
+
+}  // namespace
+}  // namespace weir::office
