@@ -30,6 +30,11 @@ class Transport {
   // From any thread; never blocks. `to` may be this node. A channel is a short word, and each
   // costs a connection per peer, so put a chain's name in the message instead.
   virtual void send(const NodeName& to, std::string_view channel, std::string message) = 0;
+  // The same for a stream of large messages that may overtake each other. They spread over several
+  // connections while one cannot keep up, since a network may limit each flow by itself.
+  virtual void send_bulk(const NodeName& to, std::string_view channel, std::string message) {
+    send(to, channel, std::move(message));
+  }
   // `handler` runs on the loop, and replaces the channel's earlier one.
   virtual void listen(std::string_view channel, Handler handler) = 0;
   // Says where a peer listens now. An empty `url` forgets it.

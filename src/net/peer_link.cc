@@ -60,7 +60,7 @@ void PeerLink::send(std::string message) {
   }
   {
     const std::lock_guard lock(mutex_);
-    if (unsent_bytes_ >= Transport::kQueueBytesMax) return;
+    if (unsent_bytes_ >= options_.queue_bytes_max) return;
     if (unsent_bytes_ == 0 && message.size() <= kDirectBytesMax && socket_ &&
         socket_->has_room_for(message.size())) {
       if (!write_messages(*socket_, {&message, 1}).ok()) socket_.reset();

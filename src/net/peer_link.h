@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <mutex>
 #include <thread>
@@ -19,6 +20,7 @@ class PeerLink {
     std::string url;
     std::string upgrade_target;  // path and query
     Credentials credentials;
+    size_t queue_bytes_max = 0;
   };
 
   explicit PeerLink(Options options);
@@ -26,6 +28,7 @@ class PeerLink {
 
   // Never blocks; drops the message if too much is waiting, or it is over the limit.
   void send(std::string message);
+  size_t unsent_bytes() const { return unsent_bytes_; }
   // An error if the peer has just been found to run another release.
   Status refusal() const;
 
@@ -38,8 +41,8 @@ class PeerLink {
   mutable std::mutex mutex_;
   std::condition_variable wake_;
   std::vector<std::string> waiting_;
-  size_t unsent_bytes_ = 0;
-  Status last_outcome_;  // of the thread's last try, at `tried_at_`
+  std::atomic<size_t> unsent_bytes_ = 0;  // changed under the lock
+  Status last_outcome_;                   // of the thread's last try, at `tried_at_`
   Duration tried_at_{};
   bool stopping_ = false;
   std::thread thread_;

@@ -1,10 +1,18 @@
 #include "net/tcp_transport.h"
 
+#include <algorithm>
 #include <atomic>
 
 #include "net/http_client.h"
 
 namespace weir {
+namespace {
+
+// Bonded ports and tunnels give each flow one of their paths, by a hash. Of two paths, six flows
+// miss one 3% of the time (journal/intake.md).
+constexpr size_t kBulkLinksMax = 6;
+
+}  // namespace
 
 TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
                            Credentials credentials)
@@ -20,6 +28,15 @@ TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
 }
 
 void TcpTransport::send(const NodeName& to, std::string_view channel, std::string message) {
+  send_over(1, to, channel, std::move(message));
+}
+
+void TcpTransport::send_bulk(const NodeName& to, std::string_view channel, std::string message) {
+  send_over(kBulkLinksMax, to, channel, std::move(message));
+}
+
+void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_view channel,
+                             std::string message) {
   if (to == self_) {
     return runtime_.post(
         [this, channel = std::string(channel), message = std::move(message)]() mutable {
@@ -29,17 +46,18 @@ void TcpTransport::send(const NodeName& to, std::string_view channel, std::strin
   const std::lock_guard lock(mutex_);
   const auto destination = destinations_.find(to);
   if (destination == destinations_.end()) return;
-  auto& [url, links] = destination->second;
-  auto link = links.find(channel);
-  if (link == links.end()) {
+  auto& [url, channels] = destination->second;
+  auto found = channels.find(channel);
+  if (found == channels.end()) found = channels.try_emplace(std::string(channel)).first;
+  auto& links = found->second;
+  auto link = std::ranges::min_element(links, {}, &PeerLink::unsent_bytes);
+  if (links.size() < links_max && (links.empty() || (*link)->unsent_bytes() > 0)) {
     const std::string target = fmt::format("/messages?from={}&to={}&channel={}", url_escape(self_),
                                            url_escape(to), url_escape(channel));
-    link = links
-               .emplace(channel,
-                        std::make_unique<PeerLink>(PeerLink::Options{url, target, credentials_}))
-               .first;
+    link = links.insert(links.end(), std::make_unique<PeerLink>(PeerLink::Options{
+                                         url, target, credentials_, kQueueBytesMax / links_max}));
   }
-  link->second->send(std::move(message));
+  (*link)->send(std::move(message));
 }
 
 void TcpTransport::listen(std::string_view channel, Handler handler) {
@@ -60,8 +78,8 @@ void TcpTransport::locate(const NodeName& peer, const std::string& url) {
 std::vector<Alarm> TcpTransport::alarms() const {
   const std::lock_guard lock(mutex_);
   for (const auto& [peer, destination] : destinations_) {
-    for (const auto& [channel, link] : destination.links) {
-      if (const Status refusal = link->refusal(); !refusal.ok()) {
+    for (const auto& [channel, links] : destination.links) {
+      if (const Status refusal = links.front()->refusal(); !refusal.ok()) {
         return {{"mixed_releases", fmt::format("{} at {}", peer, message_of(refusal)),
                  "Install one release on all of this site's nodes, and restart them."}};
       }

@@ -11,7 +11,7 @@
 
 namespace weir {
 
-// The real Transport: a PeerLink for each peer and channel, arriving through the peer port.
+// The real Transport: PeerLinks for each peer and channel, arriving through the peer port.
 class TcpTransport final : public Transport {
  public:
   // Adds its route to `server`. Both `server` and `runtime` must stop before this is destroyed.
@@ -19,6 +19,7 @@ class TcpTransport final : public Transport {
 
   const NodeName& self() const override { return self_; }
   void send(const NodeName& to, std::string_view channel, std::string message) override;
+  void send_bulk(const NodeName& to, std::string_view channel, std::string message) override;
   void listen(std::string_view channel, Handler handler) override;
   void locate(const NodeName& peer, const std::string& url) override;
   std::vector<Alarm> alarms() const override;
@@ -26,9 +27,11 @@ class TcpTransport final : public Transport {
  private:
   struct Destination {
     std::string url;
-    std::map<std::string, std::unique_ptr<PeerLink>, std::less<>> links;
+    std::map<std::string, std::vector<std::unique_ptr<PeerLink>>, std::less<>> links;  // by channel
   };
 
+  void send_over(size_t links_max, const NodeName& to, std::string_view channel,
+                 std::string message);
   void receive(Socket& socket, const NodeName& from, const std::string& channel);
   void deliver(const NodeName& from, const std::string& channel, std::string message);
 

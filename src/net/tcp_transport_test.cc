@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <future>
+#include <set>
 
 #include "base/thread_runtime.h"
 
@@ -49,6 +50,23 @@ TEST(TcpTransport, SmallAndLargeMessagesArriveInOrder) {
   }
   a.transport.send("b", "test", "end");
   EXPECT_TRUE(b.done.get_future().get() == expected);
+}
+
+TEST(TcpTransport, BulkMessagesAllArriveThoughTheyQueue) {
+  constexpr int kMessages = 24;
+  Station a("a");
+  Station b("b");
+  a.transport.locate("b", b.url());
+  std::set<char> heard;
+  b.transport.listen("bulk", [&](const NodeName&, const std::string& message) {
+    EXPECT_TRUE(message == std::string(2 << 20, message.front()));
+    EXPECT_TRUE(heard.insert(message.front()).second);
+    if (heard.size() == kMessages) b.done.set_value({});
+  });
+  for (char fill = 0; fill < kMessages; ++fill) {
+    a.transport.send_bulk("b", "bulk", std::string(2 << 20, fill));
+  }
+  EXPECT_EQ(b.done.get_future().wait_for(60s), std::future_status::ready);
 }
 
 TEST(TcpTransport, FirstMessageAfterAPeersRestartArrives) {

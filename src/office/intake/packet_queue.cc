@@ -77,7 +77,7 @@ struct PacketQueue::Bytes {
         return send(number, readable, to, std::move(delivery));
       }
     }
-    environment.transport.send(to, kBulkChannel, std::move(message));
+    environment.transport.send_bulk(to, kBulkChannel, std::move(message));
   }
 
   void remove(uint64_t number) {

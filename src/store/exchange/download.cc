@@ -43,7 +43,7 @@ Download::~Download() {
 }
 
 // A chunk may be late merely because it waits behind others. It counts as lost only if nothing is
-// coming, or a later one has overtaken it.
+// coming, or one that was asked much later has overtaken it.
 void Download::tick() {
   const Duration now = environment_.runtime.now();
   for (auto& [id, asked] : asked_) {
@@ -51,8 +51,8 @@ void Download::tick() {
         asked.times > kTimesAskedMax) {
       return finish(unavailable("{} does not answer", route_.peer));
     }
-    const bool lost =
-        now >= flow_.heard_at + kRepeatAfter || flow_.answered_through > asked.last_at;
+    const bool lost = now >= flow_.heard_at + kRepeatAfter ||
+                      flow_.answered_through > asked.last_at + kRepeatAfter;
     if (lost && now >= asked.last_at + kRepeatAfter) ask(id, asked);
   }
   environment_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));

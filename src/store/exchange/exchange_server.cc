@@ -152,7 +152,7 @@ void Server::send_chunk(const NodeName& to, const Request& request, const ChunkO
         ByteWriter(message).fixed(id);
         message.resize(sizeof id + size);
         WEIR_TRY(read(chunk.offset, message.data() + sizeof id, size));
-        transport.send(to, kChunkChannel, std::move(message));
+        transport.send_bulk(to, kChunkChannel, std::move(message));
         return ok();
       },
       lifetime_.guard([this, to, request](const Status& sent) {
