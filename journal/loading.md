@@ -81,6 +81,33 @@ series were not tracked before, from 0.90 to 1.01 s to 1.20 to 1.24.
 306 variants of five samples, both exports among them, then found two faults: `Name,Tags` in capitals was refused, and row numbers
 written `0.0` were stored as a series. Both are mended.
 
+## Sensors that are numbered under an unknown name
+
+`time,Obj,kWh` with meters 17 and 42 still loaded as one series. No list of names can be complete, and asking about every
+column of repeating whole numbers would stop most files that have an integer. So the numbers must behave like names, in one of
+three ways: the times are in order only for each number; each number comes back at a steady period; or another reading leaps when the
+number changes, and is smooth for each.
+
+The real data sets were the test, with their readings rounded to play the column in question:
+
+| Files | Asked about |
+|---|---|
+| the 84 real CSV files | 0 |
+| 214 pairs of real readings, one of them rounded | 0 |
+| 2 to 5 real sensors under numbers, taking turns | 100 of 100 |
+| the same, sorted by sensor | 100 of 100 |
+| the same, at random times | 100 of 100 |
+| the same, each beginning when the last one ends | 55 of 100 |
+
+The last row cannot be made whole. Where the readings do not leap, that file is the same as one of a single sensor beside a setpoint.
+The first version also asked about six real files: a pump's running seconds stand still all night, and temperatures move faster
+while they count. Names repeat, and most of a counter's numbers do not, which now excuses it.
+
+`--integer-column` would have changed the type of a column that has fractions, so `--float-column` settles this doubt.
+
+A column of floats is given up after 16 different values. So `weir preview --lines` on 6M floats went from 1.05 to 1.11 CPU-s to 1.11 to 1.18,
+in three alternate runs. Six columns of small integers are followed to the end, and went from 0.78 to 0.87 s to 0.97 to 1.29.
+
 ## Speed
 
 Millions of samples a second into a running plant, on a machine with 30 to 60 other runnable threads. The last

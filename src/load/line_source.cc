@@ -78,8 +78,8 @@ Result<bool> begins_with_line_protocol(const TextFile& file) {
 // A user who says what the columns are for overrules the file's annotations.
 Result<Source> survey_table(const TextFile& file, const Options& options) {
   const bool is_told = !options.time_column.empty() || !options.tag_columns.empty() ||
-                       !options.integer_columns.empty() || !options.text_columns.empty() ||
-                       !options.ignored_columns.empty();
+                       !options.float_columns.empty() || !options.integer_columns.empty() ||
+                       !options.text_columns.empty() || !options.ignored_columns.empty();
   const std::optional<char> delimiter = is_told ? std::nullopt : find_flux_delimiter(file);
   return delimiter ? survey_flux(file, options, *delimiter) : survey_csv(file, options);
 }

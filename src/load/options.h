@@ -31,6 +31,7 @@ struct Options {
   // Each is a column's name, or its number from 1.
   std::string time_column;
   std::vector<std::string> tag_columns;
+  std::vector<std::string> float_columns;
   std::vector<std::string> integer_columns;
   std::vector<std::string> text_columns;
   std::vector<std::string> ignored_columns;

@@ -25,6 +25,12 @@ constexpr auto kIdentityWords = std::to_array<std::string_view>(
      "phase",   "station",  "substation",  "site",     "unit",     "line",
      "turbine", "inverter", "transformer", "customer", "asset",    "node",
      "mätare",  "zähler",   "anläggning",  "fack",     "mätpunkt", "zählpunkt"});
+constexpr auto kQuantityWords = std::to_array<std::string_view>(
+    {"w",        "kw",    "mw",       "wh",        "kwh",  "mwh",         "var",      "kvar",
+     "mvar",     "va",    "kva",      "kv",        "hz",   "amps",        "volts",    "voltage",
+     "current",  "power", "energy",   "frequency", "temp", "temperature", "humidity", "speed",
+     "position", "tap",   "setpoint", "count",     "on",   "open",        "closed",   "second",
+     "minute",   "hour",  "day",      "weekday",   "week", "month",       "year"});
 // Cells that tell a state, and so name no sensor.
 constexpr auto kStateWords = std::to_array<std::string_view>(
     {"good",  "bad",    "uncertain", "questionable", "ok",      "on",      "off",
@@ -61,23 +67,43 @@ bool names_identity(const std::string& word) {
          });
 }
 
+// The fields that neither the user nor their names have settled. A lone field is the reading.
+std::vector<size_t> open_columns(const TableLayout& layout) {
+  std::vector<size_t> open;
+  if (std::ranges::count_if(layout.columns, &Column::is_field) < 2) return open;
+  for (size_t i = 0; i < layout.columns.size(); ++i) {
+    const Column& column = layout.columns[i];
+    if (column.role == ColumnRole::field && !is_in(last_word(column.name), kRemarkWords)) {
+      open.push_back(i);
+    }
+  }
+  return open;
+}
+
+std::vector<size_t> without_quantities(const TableLayout& layout, std::vector<size_t> columns) {
+  std::erase_if(columns, [&](size_t column) {
+    return is_in(last_word(layout.columns[column].name), kQuantityWords);
+  });
+  return columns;
+}
+
 }  // namespace
 
-SensorColumnFinder::SensorColumnFinder(const TableLayout& layout) : layout_(layout) {
+SensorColumnFinder::SensorColumnFinder(const TableLayout& layout)
+    : layout_(layout), by_behaviour_(layout, without_quantities(layout, open_columns(layout))) {
   const std::vector<Column>& columns = layout.columns;
-  if (std::ranges::count_if(columns, &Column::is_field) < 2) return;
   const auto is_field = [](const Column& column) { return column.is_field(); };
   const bool readings_follow_time =
       std::any_of(columns.begin() + layout.time_column, columns.end(), is_field);
-  for (size_t i = 0; i < columns.size(); ++i) {
+  for (const size_t i : open_columns(layout)) {
     const std::string word = last_word(columns[i].name);
-    if (columns[i].role != ColumnRole::field || is_in(word, kRemarkWords)) continue;
     const bool leads = i < layout.time_column && readings_follow_time;
     watched_.push_back({.column = i, .may_be_numbered = leads || names_identity(word)});
   }
 }
 
 void SensorColumnFinder::observe(const DataRow& data) {
+  by_behaviour_.observe(data);
   firsts_.resize(std::max(firsts_.size(), (data.key_index + 1) * watched_.size()));
   for (size_t place = data.key_index * watched_.size(); Watched & watched : watched_) {
     First& first = firsts_[place++];
@@ -112,6 +138,7 @@ void SensorColumnFinder::settle(Doubts& doubts) const {
                  "is a reading, use --text-column or --integer-column; else --ignore-column.",
                  shown(layout_.columns[watched.column].name), watched.change);
   }
+  if (!doubts.has(Doubt::sensor_column)) by_behaviour_.settle(doubts);
 }
 
 std::map<uint64_t, Preview::Label> SensorColumnFinder::labels() const {

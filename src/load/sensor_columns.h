@@ -2,6 +2,7 @@
 // have different times never clash, so nothing else would keep them from becoming one series.
 #pragma once
 
+#include "load/numbered_sensors.h"
 #include "load/source.h"
 #include "load/table_walk.h"
 
@@ -10,6 +11,7 @@ namespace weir::load {
 // A column is watched if it holds words, or whole numbers under a name such as `Bay` or to the left
 // of the times. It is doubted once it holds two different ones under one key. Columns that the user
 // has settled, and names and words that describe a reading (`Status`, `Good`), are passed over.
+// Other numbers are doubted if they behave like names (numbered_sensors.h).
 class SensorColumnFinder {
  public:
   explicit SensorColumnFinder(const TableLayout& layout);
@@ -33,6 +35,7 @@ class SensorColumnFinder {
   };
 
   const TableLayout& layout_;
+  NumberedSensorFinder by_behaviour_;
   std::vector<Watched> watched_;
   std::vector<First> firsts_;  // by key, then watched column
 };

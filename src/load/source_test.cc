@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include <cmath>
+#include <random>
+
 #include "fake/disk.h"
 
 namespace weir::load {
@@ -189,6 +192,66 @@ TEST(Csv, TextThatDescribesAReadingNamesNoSensor) {
             "m Grid=2,Pump=\"OFF\",Op\\ note=\"b\" 1700000001000000000\n");
   EXPECT_EQ(read("time,a,b\n1700000000,1,x\n1700000001,2,y\n", {.text_columns = {"b"}}),
             "m a=1,b=\"x\" 1700000000000000000\nm a=2,b=\"y\" 1700000001000000000\n");
+}
+
+// `row` gives the seconds, the number and the reading of each of 200 rows.
+std::string numbered_table(const std::function<std::array<double, 3>(int)>& row) {
+  std::string text = "time,Obj,Pwr\n";
+  for (int i = 0; i < 200; ++i) {
+    const auto [second, number, reading] = row(i);
+    text += fmt::format("{:.0f},{},{:.4f}\n", 1'700'000'000 + second, number, reading);
+  }
+  return text;
+}
+
+TEST(Csv, NumbersThatBehaveLikeNamesAreDoubtedWhateverTheirColumnIsCalled) {
+  using Row = std::array<double, 3>;
+  std::mt19937 random(1);
+  const auto below = [&](int count) { return static_cast<double>(random() % count); };
+  using Table = std::pair<const char*, std::function<Row(int)>>;
+  for (const auto& [sign, row] : std::vector<Table>{
+           {"steady period", [&](int i) { return Row{i * 30.0, 17.0 + i % 2, below(9)}; }},
+           {"steady period", [&](int i) { return Row{i * 30.0, 1.5 + i % 3, below(9)}; }},
+           {"steady period",
+            [&](int i) { return Row{i + 60 * std::floor(i / 20.0), i % 20 * 1.0, below(9)}; }},
+           {"in order",
+            [&](int i) { return Row{i % 100 * 60 + i / 100.0, i < 100 ? 7.0 : 8.0, below(9)}; }},
+           {"leaps", [&](int i) { return Row{i * 1.0, i % 20 * 1.0, i % 20 * 900.0 + i}; }},
+           {"leaps",
+            [&](int i) {
+              const double meter = below(3);
+              return Row{i * 30 + below(29), meter, meter * 900 + i};
+            }},
+           {"leaps",
+            [&](int i) { return Row{i * 60.0, i < 90 ? 7.0 : 8.0, i < 90 ? 900.0 + i : i}; }},
+       }) {
+    const std::string text = numbered_table(row);
+    EXPECT_THAT(read(text), AllOf(HasSubstr("'Obj'"), HasSubstr(sign), HasSubstr("--tag-column")));
+    EXPECT_THAT(read(text, {.tag_columns = {"Obj"}}), testing::StartsWith("m,Obj="));
+    EXPECT_THAT(read(text, {.float_columns = {"Obj"}}), testing::StartsWith("m Obj="));
+  }
+  EXPECT_THAT(read("time,Obj,a\n1700000000,7,5\n1700000001,8,9\n1700000060,7,6\n1700000061,8,9\n"),
+              HasSubstr("'Obj' may number the sensors"));
+}
+
+TEST(Csv, WholeNumbersThatBehaveLikeReadingsAreNotDoubted) {
+  using Row = std::array<double, 3>;
+  std::mt19937 random(1);
+  const auto below = [&](int count) { return static_cast<double>(random() % count); };
+  // Noise, amps beside their power, a breaker, a tap changer, a slow register and a sawtooth.
+  for (const auto& row : std::vector<std::function<Row(int)>>{
+           [&](int i) { return Row{i * 1.0, 229 + below(3), below(99)}; },
+           [&](int i) {
+             const double amps = below(40);
+             return Row{i * 1.0, amps, amps * 23 + below(9)};
+           },
+           [&](int i) { return i / 50 % 2 == 0 ? Row{i * 1.0, 1, 400 + below(9)} : Row{i * 1.0}; },
+           [&](int i) { return Row{i * 1.0, 5.0 + i / 30 % 3, i / 30 % 3 * 150 + below(9)}; },
+           [&](int i) { return Row{i * 1.0, std::floor(i / 10.0), below(99)}; },
+           [&](int i) { return Row{i * 1.0, i % 10 * 1.0, below(99)}; },
+       }) {
+    EXPECT_THAT(read(numbered_table(row)), testing::StartsWith("m Obj="));
+  }
 }
 
 TEST(Csv, RowNumbersAreNoSamplesEvenWithAPoint) {

@@ -193,6 +193,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   guess_roles(head, options.tag_columns.empty(), layout.columns);
   find_influx_columns(head, options, layout.columns);
   WEIR_TRY(assign_role(layout, "--tag-column", options.tag_columns, ColumnRole::tag));
+  WEIR_TRY(assign_role(layout, "--float-column", options.float_columns, ColumnRole::float_field));
   WEIR_TRY(
       assign_role(layout, "--integer-column", options.integer_columns, ColumnRole::integer_field));
   WEIR_TRY(assign_role(layout, "--text-column", options.text_columns, ColumnRole::text_field));

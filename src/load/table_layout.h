@@ -17,6 +17,7 @@ enum class ColumnRole : uint8_t {
   tag_list,  // such as `bay=7,phase=a`
   tag,
   field,
+  float_field,  // read as any field, but known to name no sensor
   integer_field,
   text_field,
 };
