@@ -4,15 +4,13 @@
 
 #include "base/log.h"
 #include "base/version.h"
-#include "office/cluster/readers.h"
-#include "office/cluster/report_pace.h"
 
 namespace weir::office {
 namespace {
 
 constexpr std::string_view kReportChannel = "office-reports";
 constexpr char kReportVersion = 1;
-constexpr uint64_t kTicksPerSurvey = 5;
+constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
 constexpr Duration kLeaderPatience = 1500ms;  // outlasts an election
@@ -21,6 +19,7 @@ constexpr Duration kSilenceUnseen = 2 * Roster::kReportEvery;
 constexpr Duration kGateTimeout = 2s;
 constexpr Duration kAuditRetryAfter = 1s;
 constexpr Duration kDeafAfter = 10s;
+constexpr Duration kClientsFor = 10s;
 
 Alarm deaf_alarm(const NodeName& node, const std::string& url) {
   return {"office_node_unreachable",
@@ -76,7 +75,7 @@ void Office::tick() {
   replicas_.tick(directory_.is_current());
   intake_.tick();
   send_report();
-  publish_readers();
+  publish_readers(false);
   directory_.tick();
   roll_call_.advance();
   take_seat();
@@ -101,19 +100,19 @@ void Office::directory_changed() {
     nodes_[name].draining = directory().nodes.at(name).draining;
   }
   std::erase_if(nodes_, [&](const auto& node) { return !directory().nodes.contains(node.first); });
-  publish_readers();
+  // None from the settings alone: a statement takes a list of the same length for the same list.
+  if (directory().version > 0) readers_.adopt(directory(), nodes_);
+  publish_readers(true);
   intake_.adopt(directory());
   replicas_.adopt();
   if (directory_listener_) directory_listener_(directory());
   roll_call_.advance();
 }
 
-// None from the settings alone: a statement takes a list of the same length for the same list.
-void Office::publish_readers() {
-  std::vector<SourceLocation> ranked;
-  if (directory().version > 0) ranked = rank_readers(directory(), nodes_, roster_);
-  if (const Locations known = readers_; known && *known == ranked) return;
-  readers_ = std::make_shared<const std::vector<SourceLocation>>(std::move(ranked));
+void Office::publish_readers(bool directory_is_new) {
+  if (readers_.rank(roster_, pace_.interval_max(directory_.intended())) || directory_is_new) {
+    published_ = std::make_shared<const std::vector<SourceLocation>>(readers_.ranked());
+  }
 }
 
 DirectoryLog* Office::seated_log() const { return log_ && log_->seated() ? log_.get() : nullptr; }
@@ -144,6 +143,7 @@ void Office::send_report() {
                     .directory_unsaved = directory_.is_unsaved(),
                     .votes = log != nullptr && log->votes(),
                     .leads = log != nullptr && log->leads(),
+                    .has_clients = environment_.runtime.now() < client_seen_at_ + kClientsFor,
                     .disk = disk_,
                     .disk_days_left = replicas_.disk_days_left(),
                     .landing_files = landing_.waiting_files(),
@@ -163,8 +163,9 @@ void Office::send_report() {
     if (!roster_.is_up(node)) report.unheard.insert(node);
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
   }
-  const std::string message = kReportVersion + wire::encode(report);
-  for (const NodeName& node : due_for(report, self(), directory_.intended(), roster_)) {
+  std::string message;
+  for (const NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
+    if (message.empty()) message = kReportVersion + wire::encode(report);
     environment_.transport.send(node, kReportChannel, message);
   }
   roster_.record(self(), std::move(report));
@@ -211,6 +212,7 @@ SnapshotPtr Office::peek(const std::string& source) const {
 }
 
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {
+  client_seen_at_ = environment_.runtime.now();
   send_to_leader(command, environment_.runtime.now(), std::move(done));
 }
 

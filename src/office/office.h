@@ -11,6 +11,8 @@
 #include <atomic>
 
 #include "office/cluster/directory_copy.h"
+#include "office/cluster/readers.h"
+#include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
 #include "office/control/directory_log.h"
 #include "office/intake/landing.h"
@@ -32,8 +34,9 @@ class Office final : public Sources {
   void take_file(SharedBytes bytes, Callback<Result<Receipt>> done);
 
   std::vector<SourceLocation> locate() const override { return *published(); }
-  Locations published() const override { return readers_; }
+  Locations published() const override { return published_; }
   void confirm_sources(Callback<Status> done) override {
+    client_seen_at_ = environment_.runtime.now();
     roll_call_.confirm_for_statement(std::move(done));
   }
   void hurry_confirmation() override { roll_call_.ask_around(); }
@@ -73,7 +76,7 @@ class Office final : public Sources {
   void start();
   void tick();
   void directory_changed();
-  void publish_readers();
+  void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);
   DirectoryLog* seated_log() const;
   void take_seat();
@@ -93,7 +96,9 @@ class Office final : public Sources {
   SpanExchange exchange_;
   DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
-  std::atomic<Locations> readers_;
+  ReportPace pace_;
+  Readers readers_;
+  std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
   std::unique_ptr<DirectoryLog> log_;
   RollCall roll_call_;
@@ -104,6 +109,7 @@ class Office final : public Sources {
   DiskSpace disk_;
   LagHistory lag_history_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
+  Duration client_seen_at_ = Duration::min();
   uint64_t boot_;
   uint64_t ticks_ = 0;
 };

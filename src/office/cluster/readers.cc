@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "office/cluster/report_pace.h"
-
 namespace weir::office {
 namespace {
 
@@ -60,26 +58,40 @@ class FirstReaders {
 
 }  // namespace
 
-std::vector<SourceLocation> rank_readers(const Directory& directory,
-                                         const std::map<NodeName, NodeRecord>& nodes,
-                                         const Roster& roster) {
-  std::vector<SourceLocation> locations;
+void Readers::adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes) {
+  preferred_.clear();
   // The shares ignore health, so that one chain's trouble moves no other's reads.
   const FirstReaders first(directory);
-  const Duration late = report_interval_max(directory) + 2 * Roster::kReportEvery;
   for (const auto& [source, record] : directory.sources) {
-    using Rank = std::pair<decltype(handicap(roster, {}, source, late)), bool>;
-    std::multimap<Rank, const NodeName*> ranked;
+    std::vector<ReplicaAddress>& replicas =
+        preferred_.emplace_back(SourceLocation{source}).replicas;
     for (const NodeName& node : record.placement.replicas) {
-      ranked.emplace(
-          Rank(handicap(roster, node, source, late), !first.is_first(node, record.placement)),
-          &node);
+      replicas.insert(first.is_first(node, record.placement) ? replicas.begin() : replicas.end(),
+                      {node, nodes.at(node).url});
     }
-    SourceLocation& location = locations.emplace_back(SourceLocation{source});
-    for (const auto& [rank, node] : ranked)
-      location.replicas.push_back({*node, nodes.at(*node).url});
   }
-  return locations;
+  ranked_ = preferred_;
+}
+
+bool Readers::rank(const Roster& roster, Duration report_interval) {
+  const Duration late = report_interval + 2 * Roster::kReportEvery;
+  bool changed = false;
+  std::vector<std::pair<decltype(handicap(roster, {}, {}, late)), const ReplicaAddress*>> order;
+  for (size_t chain = 0; chain < preferred_.size(); ++chain) {
+    const SourceLocation& preferred = preferred_[chain];
+    order.clear();
+    for (const ReplicaAddress& replica : preferred.replicas) {
+      order.emplace_back(handicap(roster, replica.node, preferred.source, late), &replica);
+    }
+    std::ranges::sort(order);  // equal handicaps keep their order, which is that of the pointers
+    for (size_t place = 0; place < order.size(); ++place) {
+      ReplicaAddress& shown = ranked_[chain].replicas[place];
+      if (shown.node == order[place].second->node) continue;
+      shown = *order[place].second;
+      changed = true;
+    }
+  }
+  return changed;
 }
 
 }  // namespace weir::office

@@ -7,11 +7,22 @@
 
 namespace weir::office {
 
-// Every source with its replicas, best first. Among sound replicas, all nodes prefer the same one,
-// since only a replica that is read pays for bundling, and each node is first for an equal share.
-// `nodes` gives the addresses.
-std::vector<SourceLocation> rank_readers(const Directory& directory,
-                                         const std::map<NodeName, NodeRecord>& nodes,
-                                         const Roster& roster);
+// Among sound replicas, all nodes prefer the same one, since only a replica that is read pays for
+// bundling, and each node is first for an equal share.
+class Readers {
+ public:
+  // `nodes` gives the addresses.
+  void adopt(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes);
+  // Puts each chain's replicas in order, and says whether that has changed. A sound node reports
+  // at least every `report_interval`.
+  bool rank(const Roster& roster, Duration report_interval);
+
+  // Every source with its replicas, best first.
+  const std::vector<SourceLocation>& ranked() const { return ranked_; }
+
+ private:
+  std::vector<SourceLocation> preferred_;  // the order while all are sound
+  std::vector<SourceLocation> ranked_;
+};
 
 }  // namespace weir::office

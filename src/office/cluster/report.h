@@ -1,5 +1,5 @@
-// What each office node tells the others, ten times a second. Reports steer files, repairs, moves
-// and the status page. They may be stale, so no read and no gate ever rests on one.
+// What each office node tells the others (report_pace.h). Reports steer files, repairs, moves and
+// the status page. They may be stale, so no read and no gate ever rests on one.
 #pragma once
 
 #include <map>
@@ -114,6 +114,7 @@ struct ReplicaReport {
   Holdings holdings;
   Wants wants;
   bool copies_later = false;      // it is the third copy (replica/third_copy.h)
+  bool leans_on_peers = false;    // it has lately had to fetch from them what it lacked
   bool at_rest = false;           // no span is on its way into the store
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
@@ -137,6 +138,7 @@ struct NodeReport {
   bool directory_unsaved = false;  // so that a restart would bring back an older one
   bool votes = false;              // in the directory's log, and through its gate
   bool leads = false;
+  bool has_clients = false;  // it has lately had a query or a command
   DiskSpace disk;
   std::optional<double> disk_days_left;
   uint64_t landing_files = 0;

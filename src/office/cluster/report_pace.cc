@@ -2,23 +2,61 @@
 
 #include <algorithm>
 
+#include "base/wire.h"
+
 namespace weir::office {
 namespace {
 
 constexpr size_t kSmallOfficeMax = 8;
 // Well inside the second of silence after which a replica gives up on a peer.
-constexpr uint64_t kTicksPerSlowReport = 4;
+constexpr uint64_t kPartnerTicks = 4;
+// Three reports in a row must be lost before a node seems to be down.
+constexpr uint64_t kStrangerTicks = 8;
+static_assert(3 * kStrangerTicks * Roster::kReportEvery < Roster::kDownAfter);
+
+uint64_t prompt_ticks(const Directory& directory) {
+  return directory.nodes.size() <= kSmallOfficeMax ? 1 : kPartnerTicks;
+}
 
 bool is_calm(const ReplicaReport* replica) {
   return replica != nullptr && replica->state == ReplicaState::open &&
-         replica->chain.gaps.empty() && !replica->copies_later;
+         replica->chain.gaps.empty() && !replica->copies_later && !replica->leans_on_peers &&
+         !replica->fork && replica->dissenters.empty();
 }
 
-// A chain's replicas while any has work to do, the replicas that packets wait for, and the nodes
-// that choose packets for this one.
-std::set<NodeName> close_partners(const NodeReport& report, const Directory& directory,
-                                  const Roster& roster) {
-  std::set<NodeName> partners;
+// What the other nodes should hear of as soon as it changes. Figures that always move are left out,
+// and so are the alarms' texts, which quote them.
+std::string gist_of(const NodeReport& report, const Directory& directory, const Roster& roster) {
+  std::string gist;
+  ByteWriter out(gist);
+  const auto note = [&](const auto&... facts) { (wire::write(out, facts), ...); };
+  note(report.directory_version, report.access_digest, report.directory_unsaved, report.votes,
+       report.leads, report.has_clients, report.landing, report.unheard, report.failing_reads);
+  for (const Alarm& alarm : report.alarms) note(alarm.code);
+  for (const auto& [source, replica] : report.replicas) {
+    note(source, replica.placement_version, replica.retention, replica.holdings.breaks,
+         replica.holdings.damaged, replica.chain.state, replica.chain.lag.has_value(),
+         replica.chain.lag_basis);
+    for (const Alarm& alarm : replica.alarms) note(alarm.code);
+    for (const ChainAlarm& alarm : replica.chain.alarms) note(alarm.alarm.code);
+  }
+  // A node that has restarted knows nothing.
+  for (const auto& [node, record] : directory.nodes) {
+    if (const NodeReport* theirs = roster.report_of(node)) note(theirs->boot);
+  }
+  return gist;
+}
+
+// The ticks between reports to each node that holds one of this node's chains, chooses packets for
+// it, or has packets waiting here.
+std::map<NodeName, uint64_t> partners_of(const NodeReport& report, const Directory& directory,
+                                         const Roster& roster) {
+  std::map<NodeName, uint64_t> partners;
+  const auto add = [&](const NodeName& node, bool at_work) {
+    uint64_t& ticks = partners.try_emplace(node, kPartnerTicks).first->second;
+    if (at_work) ticks = 1;
+  };
+  std::map<std::string_view, bool> at_work;  // by source
   for (const auto& [source, replica] : report.replicas) {
     const auto record = directory.sources.find(source);
     if (record == directory.sources.end()) continue;
@@ -26,40 +64,64 @@ std::set<NodeName> close_partners(const NodeReport& report, const Directory& dir
     const auto works = [&, &source = source](const NodeName& node) {
       return roster.is_up(node) && !is_calm(roster.replica_on(node, source));
     };
-    if (std::ranges::any_of(holders, works)) partners.insert(holders.begin(), holders.end());
+    at_work[source] = !is_calm(&replica) || std::ranges::any_of(holders, works);
+    for (const NodeName& node : holders) add(node, at_work[source]);
   }
   for (const auto& [source, replicas] : report.queued_bytes) {
-    for (const auto& [node, bytes] : replicas) partners.insert(node);
+    for (const auto& [node, bytes] : replicas) add(node, true);
   }
-  const auto is_held = [&](const std::string& source) { return report.replicas.contains(source); };
   for (const auto& [node, record] : directory.nodes) {
     const NodeReport* theirs = roster.report_of(node);
-    if (theirs != nullptr && std::ranges::any_of(theirs->landing, is_held)) partners.insert(node);
+    if (theirs == nullptr) continue;
+    for (const std::string& source : theirs->landing) {
+      if (const auto held = at_work.find(source); held != at_work.end()) add(node, held->second);
+    }
   }
   return partners;
 }
 
 }  // namespace
 
-std::vector<NodeName> due_for(const NodeReport& report, const NodeName& self,
-                              const Directory& directory, const Roster& roster) {
-  // Commands go only to a leader that has just been heard from.
-  const bool to_all = directory.nodes.size() <= kSmallOfficeMax || report.leads;
-  const std::set<NodeName> partners =
-      to_all ? std::set<NodeName>() : close_partners(report, directory, roster);
+// News lasts a few ticks, since a report may be lost, and not every tick has one.
+bool ReportPace::has_news(const NodeReport& report, const Directory& directory,
+                          const Roster& roster) {
+  std::string gist = gist_of(report, directory, roster);
+  const auto is_idle = [](const auto& replica) { return is_calm(&replica.second); };
+  if (gist != gist_ || !report.queued_bytes.empty() ||
+      !std::ranges::all_of(report.replicas, is_idle)) {
+    news_until_ = report.sequence + kPartnerTicks;
+  }
+  gist_ = std::move(gist);
+  return report.sequence <= news_until_;
+}
+
+std::vector<NodeName> ReportPace::due_for(const NodeReport& report, const NodeName& self,
+                                          const Directory& directory, const Roster& roster) {
+  serving_ticks_ = report.has_clients ? serving_ticks_ + 1 : 0;
+  const bool news = has_news(report, directory, roster);
+  const std::map<NodeName, uint64_t> partners = partners_of(report, directory, roster);
+  const auto ticks_for = [&](const NodeName& node) {
+    const NodeReport* theirs = roster.report_of(node);
+    const bool serves = theirs != nullptr && theirs->has_clients;
+    // Reports to a silent node only pile up, so they slow down until it speaks.
+    if (roster.silent_for(node) >= Roster::kDownAfter) return kPartnerTicks;
+    // Commands go only to a leader that has just been heard from.
+    if (serves && report.leads) return uint64_t{1};
+    const auto partner = partners.find(node);
+    const uint64_t usual = partner == partners.end() ? kStrangerTicks : partner->second;
+    return news || serves ? std::min(usual, prompt_ticks(directory)) : usual;
+  };
   std::vector<NodeName> due;
   for (const auto& [node, record] : directory.nodes) {
-    // Reports to a silent node only pile up, so they slow down until it speaks.
-    const bool close =
-        (to_all || partners.contains(node)) && roster.silent_for(node) < Roster::kDownAfter;
-    if (node != self && (close || report.sequence % kTicksPerSlowReport == 1)) due.push_back(node);
+    if (node != self && (report.sequence - 1) % ticks_for(node) == 0) due.push_back(node);
   }
   return due;
 }
 
-Duration report_interval_max(const Directory& directory) {
-  return Roster::kReportEvery *
-         (directory.nodes.size() <= kSmallOfficeMax ? 1 : kTicksPerSlowReport);
+Duration ReportPace::interval_max(const Directory& directory) const {
+  // By then the others have heard that this node has clients, and have answered.
+  const bool is_known = serving_ticks_ > 2 * prompt_ticks(directory) + 1;
+  return Roster::kReportEvery * (is_known ? prompt_ticks(directory) : kStrangerTicks);
 }
 
 }  // namespace weir::office

@@ -1,6 +1,13 @@
-// Whom a node reports to at each tick. In a small office that is everyone. In a large one, reports
-// from all to all would cost each node a tenth of a core, so only the nodes that act on a report at
-// once get every one. The others get one in four.
+// Whom a node reports to at each tick. A report costs about 0.2 ms at its two ends, so all to all
+// at every tick would be a quarter of a small office's work, and grow with the square of a large
+// one. So a node reports often only to those that act on it (journal/office-cost.md).
+//
+//     every tick      to the nodes with which it is filling a gap, or moving a replica
+//     promptly        to all while it has news, and to a node that is serving queries or commands
+//     every 4 ticks   to the nodes with which it shares a chain
+//     every 8 ticks   to the rest
+//
+// Promptly is every tick in an office of up to eight nodes, and every 4 ticks in a larger one.
 #pragma once
 
 #include "office/cluster/directory.h"
@@ -8,11 +15,21 @@
 
 namespace weir::office {
 
-// The nodes of `directory`, other than `self`, that should get `report`.
-std::vector<NodeName> due_for(const NodeReport& report, const NodeName& self,
-                              const Directory& directory, const Roster& roster);
+class ReportPace {
+ public:
+  // Call it with each tick's `report`. Gives the nodes of `directory` that should get it.
+  std::vector<NodeName> due_for(const NodeReport& report, const NodeName& self,
+                                const Directory& directory, const Roster& roster);
 
-// The longest time between two reports of a sound node.
-Duration report_interval_max(const Directory& directory);
+  // The longest time between two reports of a sound node to this one.
+  Duration interval_max(const Directory& directory) const;
+
+ private:
+  bool has_news(const NodeReport& report, const Directory& directory, const Roster& roster);
+
+  std::string gist_;            // of the last report
+  uint64_t news_until_ = 0;     // a sequence number
+  uint64_t serving_ticks_ = 0;  // for how long this node has said that it has clients
+};
 
 }  // namespace weir::office

@@ -7,24 +7,69 @@ namespace {
 
 using testing::ElementsAre;
 
+// Node o03, which holds s01 with o04 and o05. Its files land on o02.
+struct PacedNode {
+  explicit PacedNode(size_t nodes) {
+    std::vector<Peer> peers(nodes);
+    for (size_t node = 0; node < nodes; ++node) peers[node].name = fmt::format("o{:02}", node);
+    directory = seed_directory(peers, {{"s01", {}, {"o03", "o04", "o05"}}});
+    for (const Peer& peer : peers) hear(peer.name, {});
+    for (const char* node : {"o03", "o04", "o05"}) hear(node, report);
+    hear("o02", {.landing = {"s01"}});
+    reports_in_eight_ticks();
+  }
+
+  void hear(const NodeName& node, NodeReport theirs) {
+    theirs.sequence = ++heard;
+    roster.record(node, std::move(theirs));
+  }
+
+  // To o00, o01, o02 and o04.
+  std::vector<size_t> reports_in_eight_ticks() {
+    std::map<NodeName, size_t> sent;
+    for (int tick = 0; tick < 8; ++tick) {
+      ++report.sequence;
+      ++report.replicas.at("s01").position.value;
+      for (const NodeName& node : pace.due_for(report, "o03", directory, roster)) ++sent[node];
+    }
+    return {sent["o00"], sent["o01"], sent["o02"], sent["o04"]};
+  }
+
+  Directory directory;
+  Roster roster{0s};
+  ReportPace pace;
+  NodeReport report{.replicas = {{"s01", {.state = ReplicaState::open}}}};
+  uint64_t heard = 0;
+};
+
+TEST(ReportPace, ACalmNodeReportsSeldomAndItsNewsAtOnce) {
+  PacedNode node(6);
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 1, 2, 2));
+  node.report.alarms.push_back({"disk_filling"});
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(5, 5, 5, 5));
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 1, 2, 2));
+  node.hear("o00", {.boot = 2});
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(5, 5, 5, 5));
+}
+
+TEST(ReportPace, ANodeWithClientsHearsOfAFrozenReplicaSooner) {
+  PacedNode node(6);
+  node.hear("o01", {.has_clients = true});
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 8, 2, 2));
+  EXPECT_EQ(node.pace.interval_max(node.directory), 800ms);
+  node.report.has_clients = true;
+  node.reports_in_eight_ticks();
+  EXPECT_EQ(node.pace.interval_max(node.directory), 100ms);
+}
+
 TEST(ReportPace, ALargeOfficeHurriesOnlyTheReportsThatSteerWork) {
-  std::vector<Peer> peers(12);
-  for (size_t node = 0; node < peers.size(); ++node) peers[node].name = fmt::format("o{:02}", node);
-  const Directory directory = seed_directory(peers, {{"s01", {}, {"o03", "o04", "o05"}}});
-  Roster roster(0s);
-  NodeReport report{.sequence = 2, .replicas = {{"s01", {.state = ReplicaState::open}}}};
-  for (const char* node : {"o03", "o04", "o05"}) roster.record(node, report);
-  roster.record("o09", {.sequence = 1, .landing = {"s01"}});
-  EXPECT_THAT(due_for(report, "o03", directory, roster), ElementsAre("o09"));
-
-  NodeReport behind = report;
-  behind.sequence = 3;
+  PacedNode node(12);
+  NodeReport behind = node.report;
   behind.replicas.at("s01").chain.gaps.emplace_back();
-  roster.record("o05", behind);
-  EXPECT_THAT(due_for(report, "o03", directory, roster), ElementsAre("o04", "o05", "o09"));
-
-  report.sequence = 5;
-  EXPECT_EQ(due_for(report, "o03", directory, roster).size(), 11);
+  node.hear("o05", behind);
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(1, 1, 8, 8));
+  node.report.replicas.at("s01").leans_on_peers = true;
+  EXPECT_THAT(node.reports_in_eight_ticks(), ElementsAre(2, 2, 8, 8));
 }
 
 TEST(ReportPace, ALargeOfficeHealsAnOutageAndADeadNodeAndTakesCommands) {

@@ -8,7 +8,9 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kRetryAfter = 1s;
-// Ten reports. A pull would wait longer by itself, which is right only if no other peer can help.
+constexpr Duration kLately = 2s;
+// Several reports. A pull would wait longer by itself, which is right only if no other peer can
+// help.
 constexpr Duration kSilenceMax = 1s;
 
 }  // namespace
@@ -58,6 +60,10 @@ void PeerRepair::tick(const std::map<NodeName, Peer>& peers, Duration patience) 
   pull(peer, peers.at(peer).holdings);
 }
 
+bool PeerRepair::has_pulled_lately() const {
+  return exchange_.pulling(store_.source()) || runtime_.now() < pulled_at_ + kLately;
+}
+
 void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
   auto pulled = [this, peer,
                  theirs = std::pair(holdings.era, holdings.applied)](const Status& status) {
@@ -72,6 +78,7 @@ void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
     store_.drop_held();
   };
   pulling_from_ = peer;
+  pulled_at_ = runtime_.now();
   exchange_.pull(store_.source(), peer, std::nullopt, lifetime_.guard(std::move(pulled)));
 }
 

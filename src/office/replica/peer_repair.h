@@ -24,6 +24,7 @@ class PeerRepair {
   // need. Pulls from a peer whose holdings of `patience` ago the store still lacks.
   void tick(const std::map<NodeName, Peer>& peers, Duration patience);
 
+  bool has_pulled_lately() const;
   // Those whose spans did not continue this store's applied history, at the last try.
   const std::set<NodeName>& contradicting() const { return contradicting_; }
 
@@ -42,6 +43,7 @@ class PeerRepair {
   std::map<NodeName, Need> needs_;
   std::map<NodeName, Duration> failed_at_;
   NodeName pulling_from_;
+  Duration pulled_at_ = Duration::min();  // when the last pull began
   std::set<NodeName> contradicting_;
   Lifetime lifetime_;
 };

@@ -79,6 +79,7 @@ ReplicaReport Replica::report() const {
           .holdings = store_->holdings(),
           .wants = installer_.receiver().wants(),
           .copies_later = third_copy_.is_this(),
+          .leans_on_peers = repair_.has_pulled_lately(),
           .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
           .dissenters = dissent_.dissenters(),
           .lineage = store_->lineage(),
