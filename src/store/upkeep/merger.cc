@@ -6,8 +6,6 @@
 namespace weir::storage {
 namespace {
 
-// Bundles cost a second encoding of every row, so they are made only while someone reads.
-constexpr Duration kBundleAfterRead = 5min;
 constexpr Duration kCompactAfterCopying = 2s;
 // The largest merge takes a minute, and may wait for those of a few other chains.
 constexpr Duration kCompactorPatience = 10min;
@@ -69,8 +67,8 @@ void Merger::seal() {
 
 void Merger::bundle() {
   const Duration now = context_.runtime.now();
-  if (history_.take_was_read()) bundle_until_ = now + kBundleAfterRead;
-  if (now >= bundle_until_ || !is_free(bundling_)) return;
+  if (history_.take_was_read()) reads_.note(now);
+  if (!reads_.expects_more(now) || !is_free(bundling_)) return;
   std::vector<Stored> spans = plan_bundle(history_.newest().era());
   if (spans.empty()) return;
   run(bundling_, context_.lanes.bundle, history_.newest(), {std::move(spans), SpanKind::live});

@@ -9,6 +9,7 @@
 #include "store/lineage/history.h"
 #include "store/upkeep/expiry.h"
 #include "store/upkeep/merge_job.h"
+#include "store/upkeep/read_forecast.h"
 #include "store/upkeep/work_slot.h"
 
 namespace weir::storage {
@@ -52,8 +53,8 @@ class Merger {
   bool sealing_held_ = false;
   Position sealing_through_;  // the end of the newest seal being merged
   WorkSlot bundling_;
-  WorkSlot tidying_;  // compaction and thinning
-  Duration bundle_until_ = Duration::min();
+  WorkSlot tidying_;    // compaction and thinning
+  ReadForecast reads_;  // bundles cost a second encoding of every row
   // Of compacted files: since when the peer has had none to copy, and until when it is not asked.
   std::optional<Duration> waiting_since_;
   Duration compact_alone_until_ = Duration::min();

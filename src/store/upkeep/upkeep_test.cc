@@ -1,5 +1,6 @@
 #include "store/test_node.h"
 #include "store/upkeep/disk_trend.h"
+#include "store/upkeep/read_forecast.h"
 
 namespace weir::test_store {
 namespace {
@@ -170,6 +171,21 @@ TEST(Upkeep, APowerCutAtAnyStepOfExpiryLeavesAWholeSuffix) {
     chain.play({node.store->floor().position, chain.last().position}, expected);
     EXPECT_EQ(node.table(), expected) << step;
   }
+}
+
+TEST(ReadForecast, OneQueryCountsBrieflyAndADashboardWithoutABreak) {
+  storage::ReadForecast reads;
+  EXPECT_FALSE(reads.expects_more(0s));
+  reads.note(1h);
+  EXPECT_TRUE(reads.expects_more(1h + 9s));
+  EXPECT_FALSE(reads.expects_more(1h + 11s));
+  for (Duration now = 61min; now < 80min; now += 1min) {
+    reads.note(now);
+    EXPECT_TRUE(reads.expects_more(now + 1min));
+  }
+  EXPECT_FALSE(reads.expects_more(85min));
+  reads.note(2h);
+  EXPECT_FALSE(reads.expects_more(2h + 11s));
 }
 
 TEST(DiskTrend, SteadyFillingGivesDaysLeftAndOneBurstDoesNot) {
