@@ -26,6 +26,7 @@ void Core::follow(const NodeName& leader) {
 void Core::on(const NodeName& from, Append& append) {
   if (!intact(append)) return;
   follow(from);
+  heartbeat_ = std::max(heartbeat_, std::optional(append.sent_after));
   if (!log_.holds(append.previous.mark())) return reject(append);
   wanted_base_.reset();
   for (Entry& entry : append.entries) {
@@ -60,7 +61,7 @@ void Core::reject(const Append& append) {
 void Core::on(const NodeName& from, Heartbeat& heartbeat) {
   on(from, Commit{heartbeat.committed});
   taken_ = heartbeat.taken;
-  heartbeat_ = heartbeat.sent_after;
+  heartbeat_ = std::max(heartbeat_, std::optional(heartbeat.sent_after));
   voters_ = std::move(heartbeat.voters);
   ack_due_ = true;
 }

@@ -8,8 +8,8 @@ namespace {
 constexpr int kUnreachableTicks = 20;
 constexpr int kStuckTicksMax = 60;
 constexpr int kHandOverTicks = 20;
-// A lease lasts five ticks from a heartbeat.
-constexpr int kHeartbeatsSkippedMax = 2;
+// Only a heartbeat tells a follower how the other voters are.
+constexpr int kHeartbeatsSkippedMax = 9;
 
 // Sent to one follower and not yet on its disk: 64 ms of a gigabit link.
 constexpr size_t kWindowBytes = size_t{8} << 20;
@@ -253,7 +253,8 @@ void Leadership::send_append(const NodeName& name, Follower& follower, std::vect
                     .previous = log_.point(previous),
                     .previous_is_base = previous == log_.base().position,
                     .entries = std::move(entries),
-                    .committed = log_.committed()});
+                    .committed = log_.committed(),
+                    .sent_after = advanced_at_});
 }
 
 void Leadership::send(const NodeName& to, decltype(Message::body) body) {

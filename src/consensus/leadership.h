@@ -47,7 +47,7 @@ class Leadership {
 
   // False once too few voters answer, or have disks that work.
   bool has_quorum() const;
-  // Whether a quorum has answered a heartbeat that was sent after `time`.
+  // Whether a quorum has answered a heartbeat or entries that were sent after `time`.
   bool confirmed_since(Duration time) const;
   ProposalId taken_from(const NodeName& name) const;
   std::vector<VoterHealth> voters() const;

@@ -36,6 +36,7 @@ struct Append {
   bool previous_is_base = false;  // the leader has nothing earlier to offer
   std::vector<Entry> entries;
   Position committed;
+  Duration sent_after{};  // as in a heartbeat
 };
 
 struct Reject {
@@ -59,7 +60,7 @@ struct Ack {
   Position agreed;  // the follower's log equals the leader's up to here
   Position synced;  // and is on disk up to here
   bool fit = false;
-  std::optional<Duration> heartbeat;  // `sent_after` of the last one heard
+  std::optional<Duration> heartbeat;  // the latest `sent_after` heard
 };
 
 struct Forward {

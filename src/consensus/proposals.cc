@@ -36,12 +36,15 @@ void Proposals::tick(Duration now, ProposalId taken) {
   while (!abandoned_.empty() && abandoned_.begin()->first <= now) {
     abandoned_.extract(abandoned_.begin()).mapped()();
   }
-  if (taken.proposer == proposer_ && taken.serial > taken_) {
-    taken_ = taken.serial;
-    stalled_ticks_ = 0;
-  }
+  if (taken.proposer == proposer_) note_taken(taken.serial);
   stalled_ticks_ = waiting_.empty() || taken_ >= sent_ ? 0 : stalled_ticks_ + 1;
   if (stalled_ticks_ >= kRepeatTicksMin && std::has_single_bit(stalled_ticks_)) resume_ = taken_;
+}
+
+void Proposals::note_taken(uint64_t serial) {
+  if (serial <= taken_) return;
+  taken_ = serial;
+  stalled_ticks_ = 0;
 }
 
 void Proposals::applied(const EntryHead& head) {
@@ -50,6 +53,7 @@ void Proposals::applied(const EntryHead& head) {
     for (Waiting& waiting : waiting_) waiting.expires_at_leader.reset();
   }
   if (head.proposal.proposer != proposer_) return;
+  note_taken(head.proposal.serial);
   while (!waiting_.empty() && waiting_.front().serial < head.proposal.serial) {
     finish_oldest(unavailable("the write waited too long, and nothing of it was saved"));
   }

@@ -47,6 +47,7 @@ class Proposals {
     std::optional<Duration> expires_at_leader;
   };
 
+  void note_taken(uint64_t serial);
   Waiting take_oldest();
   void abandon_oldest(const Status& cause);
   void finish_oldest(Result<Position> outcome);

@@ -125,6 +125,14 @@ TEST_F(Group, ALeaderWhoseOnlyFollowerHasAFullDiskStepsDown) {
   EXPECT_TRUE(cluster.write(*leader));
 }
 
+TEST_F(Group, ABusyLeaderKeepsItsLeaseByItsEntries) {
+  for (int turn = 0; turn < 200; ++turn) {
+    ASSERT_TRUE(cluster.write(*second));
+    wait(20ms);
+    ASSERT_TRUE(leader->log->holds_lease()) << turn;
+  }
+}
+
 TEST_F(Group, ALeaderThatWasPausedHasNoLeaseThoughItStillThinksThatItLeads) {
   wait(200ms);
   EXPECT_TRUE(leader->log->holds_lease());
