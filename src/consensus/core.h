@@ -66,6 +66,8 @@ class Core {
   Term term() const { return term_; }
   const NodeName& leader() const { return leader_; }
   bool leads() const { return leadership_.has_value(); }
+  // Whether this node follows a leader that it heard within the last two ticks.
+  bool hears_leader() const { return !leads() && !leader_.empty() && leader_silent_ticks_ <= 2; }
   bool led_since(Duration time) const { return leads() && leadership_->confirmed_since(time); }
   bool stands() const { return campaign_.has_value(); }
   bool disk_well() const;

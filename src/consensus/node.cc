@@ -10,6 +10,8 @@ namespace {
 static_assert(2 * ReplicatedLog::kPayloadBytesMax <= Transport::kMessageBytesMax);
 
 constexpr int kReopenTicks = 10;
+// With the two that may have been silent before, fewer than an election waits for.
+constexpr int kQuietTicks = 5;
 // Lets a leader pass its intact entries on before it cuts its log.
 constexpr int kRepairDelayTicks = 40;
 
@@ -58,7 +60,8 @@ void ReplicatedLog::Node::start(LogMark snapshot) {
         }));
   }
   open(has_peers());
-  environment_.runtime.after(options_.tick, lifetime_.guard([this] { tick(); }));
+  next_tick_at_ = environment_.runtime.now() + options_.tick;
+  set_timer(1);
 }
 
 void ReplicatedLog::Node::open(bool cut_at_damage) {
@@ -116,8 +119,28 @@ void ReplicatedLog::Node::stop(Alarm alarm) {
   proposals_.abandon_all(unavailable("{}", stopped_->message));
 }
 
+// A follower that hears its leader has nothing to do on time. So its timer runs out only every few
+// ticks, and those between are counted when a message wakes it anyway.
+void ReplicatedLog::Node::set_timer(int ticks) {
+  Runtime& runtime = environment_.runtime;
+  timer_at_ = next_tick_at_ + (ticks - 1) * options_.tick;
+  timer_.renew();
+  runtime.after(timer_at_ - runtime.now(), timer_.guard([this] {
+    count_ticks();
+    next_tick_at_ = environment_.runtime.now() + options_.tick;
+    set_timer(core_ && core_->hears_leader() ? kQuietTicks : 1);
+    advance();
+  }));
+}
+
+void ReplicatedLog::Node::count_ticks() {
+  const Duration now = environment_.runtime.now();
+  // A late timer shows that this node was held up, which is no silence of its leader's.
+  if (now > timer_at_ + options_.tick) next_tick_at_ = std::max(next_tick_at_, timer_at_);
+  for (; next_tick_at_ <= std::min(now, timer_at_); next_tick_at_ += options_.tick) tick();
+}
+
 void ReplicatedLog::Node::tick() {
-  environment_.runtime.after(options_.tick, lifetime_.guard([this] { tick(); }));
   const Duration now = environment_.runtime.now();
   proposals_.tick(now, core_ && in_leaders_epoch() ? core_->taken() : raft::ProposalId());
   if (!core_) return;
@@ -128,10 +151,11 @@ void ReplicatedLog::Node::tick() {
   if (catch_up_target_ && core_->leads()) core_->hand_over({}).IgnoreError();
   core_->tick();
   if (core_->gate().is_open() && !core_->leader().empty()) served_at_ = now;
-  advance();
 }
 
 void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) {
+  count_ticks();
+  wake();
   if (!core_) return;
   Result<raft::Message> message = wire::decode<raft::Message>(bytes);
   if (!message.ok()) {
@@ -149,8 +173,7 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
     application_.proposal_came(*forward->payload);
   }
   core_->receive(from, *std::move(message));
-  if (core_->diverged()) return stop_diverged();
-  wake();
+  if (core_->diverged()) stop_diverged();
 }
 
 void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done,
@@ -226,6 +249,8 @@ void ReplicatedLog::Node::forward_proposals() {
 }
 
 void ReplicatedLog::Node::advance() {
+  count_ticks();
+  if (next_tick_at_ < timer_at_ && core_ && core_->leads()) set_timer(1);
   if (core_ && in_leaders_epoch()) forward_proposals();
   if (core_) {
     if (applied_point_) core_->trim(trim_wanted_);

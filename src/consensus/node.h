@@ -37,6 +37,8 @@ class ReplicatedLog::Node {
   void on_storage_error(const Status& error);
   void drop_core();
   void stop(Alarm alarm);
+  void set_timer(int ticks);
+  void count_ticks();
   void tick();
   void receive(const NodeName& from, std::string_view bytes);
   void wake();
@@ -73,6 +75,8 @@ class ReplicatedLog::Node {
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
   raft::LeaderClock leader_clock_;
+  Duration next_tick_at_{};
+  Duration timer_at_{};
   bool awake_ = false;
   std::optional<Duration> lingers_until_;
   std::map<NodeName, std::deque<raft::Outgoing>> queued_appends_;
@@ -98,6 +102,7 @@ class ReplicatedLog::Node {
   uint64_t catch_ups_ = 0;
   uint64_t bad_messages_ = 0;
 
+  Lifetime timer_;
   Lifetime core_lifetime_;
   Lifetime lifetime_;
 };

@@ -39,7 +39,6 @@ void Plant::start(RegisterListener listener) {
                    .write_came = [this] { write_came(); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
   sender_.start();
-  ticks_.emplace(environment_.runtime, options_.sender.budget.tick(), [this] { tick(); });
   keep_house();
 }
 
@@ -187,6 +186,10 @@ bool Plant::has_quorum() const {
 
 // ---- Events ----
 
+void Plant::begin_ticks() {
+  ticks_.emplace(environment_.runtime, options_.sender.budget.tick(), [this] { tick(); });
+}
+
 // Whatever becomes of the link, ticks and seals close, and so the log is trimmed.
 void Plant::tick() {
   Task stored = sender_.tick();
@@ -194,19 +197,22 @@ void Plant::tick() {
 }
 
 void Plant::write_came() {
-  if (!rhythm_.is_last_before(ticks_->next_beat(), environment_.runtime.now())) return;
+  if (!ticks_ || !rhythm_.is_last_before(ticks_->next_beat(), environment_.runtime.now())) return;
   replica_->submit(encode_entry(Tick{}), [](const Status&) {});
 }
 
 void Plant::role_changed(LogRole role) {
   leadership_.renew();
   if (std::exchange(sending_, false)) sender_.follow();
+  ticks_.reset();
   if (role != LogRole::leader) return;
   leader_known_at_ = environment_.runtime.now();
+  begin_ticks();
   // The manifest names the sender's epoch, which the store learns from a span.
   replica_->when_stored(leadership_.guard([this] {
     sending_ = true;
     sender_.lead();
+    begin_ticks();  // afresh, so that the first file leaves at once
   }));
 }
 
@@ -227,6 +233,7 @@ void Plant::keep_house() {
   // A winner of an election calls itself the leader, but sends nothing until it has committed.
   const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
   if (is_led) leader_known_at_ = now;
+  if (!ticks_) sender_.tick();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();

@@ -98,6 +98,7 @@ class Plant final : private SenderHost {
   Duration log_time() const override { return replica_->log().log_time(); }
   bool has_quorum() const override;
 
+  void begin_ticks();
   void tick();
   void write_came();
   void role_changed(LogRole role);
@@ -133,7 +134,7 @@ class Plant final : private SenderHost {
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
   bool sending_ = false;
-  std::optional<Metronome> ticks_;
+  std::optional<Metronome> ticks_;  // while it leads
   Lifetime leadership_;
   Lifetime lifetime_;
 };

@@ -72,9 +72,9 @@ class Sender {
   Sender(Runtime& runtime, PlantStore& store, SenderHost& host, const SenderOptions& options);
   ~Sender();
   void start();
-  // Call once every `Budget::tick`, on every node. The leader then closes its tick, and runs the
-  // returned task once that span is in the store, or at once if none was needed. If the task is
-  // late or dropped, the tick's file leaves without the span.
+  // Call once every `Budget::tick` on the leader, and twice a second or more on the other nodes.
+  // The leader then closes its tick, and runs the returned task once that span is in the store, or
+  // at once if none was needed. If the task is late or dropped, the file leaves without the span.
   Task tick();
 
   // Takes the newest note: at a start, and whenever one is applied. With none, everything in the
