@@ -6,7 +6,8 @@ namespace weir::raft {
 namespace {
 
 constexpr int kElectionTicksMin = 8;
-constexpr int kElectionTicksSpread = 5;
+// Narrow, since two that try at once settle it between them.
+constexpr int kElectionTicksSpread = 2;
 // Below the election timeout, since two followers' ticks are out of phase.
 constexpr int kLoyaltyTicks = 6;
 constexpr int kTrialTicksMin = 2;
@@ -72,6 +73,8 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
     // Of two that try at once, one gives way, or they would split the vote.
     const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
     if (granted && outranked && campaign_ && campaign_->trial) campaign_.reset();
+    // The other has lost the leader too, and cannot win, so this one need wait no longer.
+    if (!worthy && !loyal && !campaign_) election_ticks_left_ = 1;
     return send(from, VoteReply{request.campaign, granted});
   }
   if (!worthy || (!vote_.empty() && vote_ != from)) {

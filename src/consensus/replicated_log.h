@@ -20,7 +20,7 @@ class ReplicatedLog {
     // replaced by an empty node of its name.
     std::vector<NodeName> voters;
     std::string channel = "log";  // this, and this with "-data" added
-    // The heartbeat. An election starts after 8 to 12 silent ticks.
+    // The heartbeat. An election starts after 8 or 9 silent ticks.
     Duration tick = 50ms;
     Duration proposal_timeout = 4s;
     Duration vote_out_after = 60s;
