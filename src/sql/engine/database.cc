@@ -59,7 +59,7 @@ void spell_out_defaults(DBConfig& config) {
 struct Database::State {
   explicit State(const WorkerSetup& setup) : world(setup) {}
 
-  void apply_session(const WorkerRequest& request) const;
+  void apply_session(const WorkerRequest& request);
   Description describe(const WorkerRequest& request) const;
   std::string recall_description(const WorkerRequest& request);
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
@@ -68,6 +68,7 @@ struct Database::State {
 
   World world;
   std::vector<SourceLocation> sources;
+  std::optional<std::string> time_zone;  // the connection's
   // By request. PostgreSQL's drivers ask before each statement, and the catalog never changes.
   std::map<std::string, std::string> descriptions;
   unique_ptr<DuckDB> database;
@@ -81,7 +82,9 @@ void Database::State::finish() {
   query.reset();
 }
 
-void Database::State::apply_session(const WorkerRequest& request) const {
+void Database::State::apply_session(const WorkerRequest& request) {
+  if (request.time_zone == time_zone) return;
+  time_zone.reset();
   ClientContext& context = runner->context();
   // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
   if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
@@ -96,6 +99,7 @@ void Database::State::apply_session(const WorkerRequest& request) const {
     option.set_function(context, SetScope::SESSION, zone);
   }
   context.config.set_variables["TimeZone"] = zone;
+  time_zone = request.time_zone;
 }
 
 Description Database::State::describe(const WorkerRequest& request) const {

@@ -1,6 +1,5 @@
 #include "sql/pushdown/lifting.h"
 
-#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
@@ -13,7 +12,6 @@
 
 #include "sql/pushdown/scan_views.h"
 #include "sql/tables/tables.h"
-#include "sql/tables/time_literals.h"
 
 namespace weir {
 namespace {
@@ -22,6 +20,7 @@ using namespace duckdb;
 
 // The binder carries an expression's place in the text along. A mark is a place beyond any text.
 constexpr idx_t kFirstMark = idx_t{1} << 40;
+constexpr size_t kPreparedPartsMax = 8;  // for each plan
 
 std::optional<size_t> mark_of(const Expression& expression) {
   const optional_idx location = expression.GetQueryLocation();
@@ -77,28 +76,6 @@ std::optional<size_t> slot_of(const ParsedExpression& expression, const Outline&
 Expression& below_casts(Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return expression;
   return below_casts(*expression.Cast<BoundCastExpression>().child);
-}
-
-// Replaces what needs no row by its value. False if that fails.
-bool fold(ClientContext& context, ExpressionPtr& expression) {
-  if (expression->GetExpressionClass() == ExpressionClass::BOUND_CAST) {
-    ExpressionPtr& child = expression->Cast<BoundCastExpression>().child;
-    if (child->return_type == expression->return_type) {
-      expression = ExpressionPtr(std::move(child));
-      return fold(context, expression);
-    }
-  }
-  if (expression->GetExpressionClass() == ExpressionClass::BOUND_CONSTANT) return true;
-  if (expression->IsFoldable()) {
-    Value value;
-    if (!ExpressionExecutor::TryEvaluateScalar(context, *expression, value)) return false;
-    expression = make_uniq<BoundConstantExpression>(std::move(value));
-    return true;
-  }
-  bool folded = true;
-  ExpressionIterator::EnumerateChildren(
-      *expression, [&](ExpressionPtr& child) { folded = folded && fold(context, child); });
-  return folded;
 }
 
 bool has_mark(const Expression& expression) {
@@ -171,9 +148,12 @@ void Lifting::lift_filter(ClientContext& context, LogicalOperator& filter, const
     ExpressionPtr condition = has_mark(*expression) ? over_table(*expression, get) : nullptr;
     if (!condition) return false;
     turn_round(*condition);
-    if (!add_to(trial, context, *condition, outline)) return false;
+    ConditionPattern pattern = pattern_of(*condition);
+    size_t prepared_left = 0;
+    ExpressionPtr filled = pattern.fill_in(context, outline, prepared_left);
+    if (!filled || !trial.add(std::move(filled))) return false;
     note_lifted(*condition);
-    conditions_.push_back(std::move(condition));
+    conditions_.push_back(std::move(pattern));
     return true;
   });
 }
@@ -210,26 +190,29 @@ bool Lifting::is_free(const Outline& outline, size_t slot) const {
          lifted == outline.parameter_uses[slot - outline.offsets.size()];
 }
 
-void Lifting::fill_in(Expression& expression, const Outline& outline) const {
+void Lifting::find_blanks(Expression& expression,
+                          std::vector<ConditionPattern::Blank>& blanks) const {
   if (const auto mark = mark_of(expression)) {
-    auto& constant = below_casts(expression).Cast<BoundConstantExpression>();
-    constant.value = outline.literals[marks_[*mark].slot].value;
+    blanks.push_back(
+        {&below_casts(expression).Cast<BoundConstantExpression>(), marks_[*mark].slot});
     return;
   }
   ExpressionIterator::EnumerateChildren(expression,
-                                        [&](Expression& child) { fill_in(child, outline); });
+                                        [&](Expression& child) { find_blanks(child, blanks); });
 }
 
-bool Lifting::add_to(Filters& filters, ClientContext& context, const Expression& condition,
-                     const Outline& outline) const {
+ConditionPattern Lifting::pattern_of(const Expression& condition) const {
   ExpressionPtr copy = condition.Copy();
-  fill_in(*copy, outline);
-  return check_time_literals(*copy).ok() && fold(context, copy) && filters.add(std::move(copy));
+  std::vector<ConditionPattern::Blank> blanks;
+  find_blanks(*copy, blanks);
+  return {std::move(copy), std::move(blanks)};
 }
 
-bool Lifting::apply(ClientContext& context, const Outline& outline, Filters& filters) const {
-  return std::ranges::all_of(conditions_, [&](const ExpressionPtr& condition) {
-    return add_to(filters, context, *condition, outline);
+bool Lifting::apply(ClientContext& context, const Outline& outline, Filters& filters) {
+  size_t prepared_left = kPreparedPartsMax;
+  return std::ranges::all_of(conditions_, [&](ConditionPattern& pattern) {
+    ExpressionPtr filled = pattern.fill_in(context, outline, prepared_left);
+    return filled && filters.add(std::move(filled));
   });
 }
 

@@ -2,7 +2,7 @@
 // that the plan does not depend on their literals and can run again with others.
 #pragma once
 
-#include "sql/pushdown/outline.h"
+#include "sql/pushdown/condition_pattern.h"
 #include "sql/tables/filters.h"
 
 namespace weir {
@@ -21,7 +21,7 @@ class Lifting {
 
   // Adds the lifted conditions, with these literals. False if one of them fails to evaluate or is
   // not for the scan after all; the statement then needs a plan of its own.
-  bool apply(duckdb::ClientContext& context, const Outline& outline, Filters& filters) const;
+  bool apply(duckdb::ClientContext& context, const Outline& outline, Filters& filters);
 
  private:
   // One place in the statement that holds a literal.
@@ -41,12 +41,12 @@ class Lifting {
   void unmark(duckdb::Expression& expression);
   void note_lifted(const duckdb::Expression& expression);
 
-  void fill_in(duckdb::Expression& expression, const Outline& outline) const;
-  bool add_to(Filters& filters, duckdb::ClientContext& context, const duckdb::Expression& condition,
-              const Outline& outline) const;
+  void find_blanks(duckdb::Expression& expression,
+                   std::vector<ConditionPattern::Blank>& blanks) const;
+  ConditionPattern pattern_of(const duckdb::Expression& condition) const;
 
   std::vector<Mark> marks_;
-  std::vector<ExpressionPtr> conditions_;  // over the scan's table
+  std::vector<ConditionPattern> conditions_;  // over the scan's table
 };
 
 }  // namespace weir
