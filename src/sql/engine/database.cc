@@ -148,10 +148,10 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
   const std::vector<ColumnInfo> columns =
       runner->start(with_fractions_as_numbers(runner->context(), request));
-  unique_ptr<DataChunk> chunk = runner->fetch();
+  DataChunk* chunk = runner->fetch();
   sent = true;
   WEIR_TRY(send(FrameKind::head, wire::encode(columns)));
-  for (ChunkEncoder encoder(runner->context()); chunk; chunk = runner->fetch()) {
+  for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
     WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
   }
   return ok();

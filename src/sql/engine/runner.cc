@@ -19,6 +19,9 @@ using Clock = std::chrono::steady_clock;
 constexpr size_t kPlansMax = 32;
 // Planning takes this long only if it computes large constants, which should not stay in memory.
 constexpr Duration kKeptPlanningMax = 20ms;
+// So many plans keep their buffers, unless their last run was long enough to have made them large.
+constexpr size_t kWarmPlansMax = 8;
+constexpr Duration kWarmRunMax = 5ms;
 // One thread fills the buffer and then empties it, so the client would wait for a large one.
 constexpr idx_t kBufferBytesAlone = idx_t{64} << 10;
 constexpr idx_t kBufferBytes = idx_t{1} << 20;
@@ -82,7 +85,8 @@ bool Runner::choose_plan(const WorkerRequest& request) {
 // Idle threads would wake for each task and race the caller for it. Starting and ending them costs
 // about as much as that does for one statement.
 void Runner::use_threads(bool all) {
-  alone_ = !all || threads_ == 1;
+  const bool alone = !all || threads_ == 1;
+  if (std::exchange(alone_, alone) && alone) return;
   TaskScheduler& scheduler = TaskScheduler::GetScheduler(context());
   scheduler.SetThreads(alone_ ? 1 : threads_, 1);
   scheduler.RelaunchThreads();
@@ -90,6 +94,7 @@ void Runner::use_threads(bool all) {
 }
 
 std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
+  started_at_ = monotonic_now();
   // One transaction for planning and running, so that they agree on now().
   context().transaction.SetAutoCommit(false);
   bool planned = false;
@@ -99,11 +104,11 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
     planned = false;
   }
   const bool threads_may_help = !planned || plans_.front().open(context());
-  if (!threads_may_help) direct_ = plans_.front().start_directly(context());
-  if (direct_) {
+  use_threads(threads_may_help);
+  if (!threads_may_help) serial_run_ = plans_.front().start_serially(context());
+  if (serial_run_ != nullptr) {
     return describe_columns(plans_.front().prepared().names, plans_.front().prepared().types);
   }
-  use_threads(threads_may_help);
   unique_ptr<PendingQueryResult> pending;
   if (planned) {
     pending = plans_.front().start(context(), request.statement);
@@ -121,7 +126,7 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   return describe_columns(result_->names, result_->types);
 }
 
-unique_ptr<DataChunk> Runner::fetch_result() {
+DataChunk* Runner::fetch_result() {
   if (result_->type == QueryResultType::STREAM_RESULT && !alone_) {
     auto& stream = result_->Cast<StreamQueryResult>();
     for (Backoff backoff; !stream.HasError();) {
@@ -130,24 +135,27 @@ unique_ptr<DataChunk> Runner::fetch_result() {
       backoff.wait();
     }
   }
-  auto chunk = result_->HasError() ? nullptr : result_->FetchRaw();
+  fetched_ = result_->HasError() ? nullptr : result_->FetchRaw();
   if (result_->HasError()) result_->ThrowError();
-  return chunk;
+  return fetched_.get();
 }
 
-unique_ptr<DataChunk> Runner::fetch() {
-  auto chunk = direct_ ? direct_->fetch() : fetch_result();
-  complete_ = !chunk || chunk->size() == 0;
-  return complete_ ? nullptr : std::move(chunk);
+DataChunk* Runner::fetch() {
+  DataChunk* chunk = serial_run_ != nullptr ? &serial_run_->fetch() : fetch_result();
+  complete_ = chunk == nullptr || chunk->size() == 0;
+  return complete_ ? nullptr : chunk;
 }
 
 void Runner::finish() {
-  direct_.reset();
+  serial_run_ = nullptr;
+  fetched_.reset();
   result_.reset();
   context().CancelTransaction();  // which ends only the running query
   if (context().transaction.HasActiveTransaction()) context().transaction.Rollback(nullptr);
   if (std::exchange(has_plan_, false)) {
     plans_.front().rest();
+    if (monotonic_now() - started_at_ > kWarmRunMax) plans_.front().cool_down();
+    if (plans_.size() > kWarmPlansMax) std::next(plans_.begin(), kWarmPlansMax)->cool_down();
     if (!complete_ || !keep_plan_ || !plans_.front().is_reusable()) plans_.pop_front();
     if (plans_.size() > kPlansMax) plans_.pop_back();
   }

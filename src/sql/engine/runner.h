@@ -17,7 +17,7 @@ class Runner {
 
   std::vector<ColumnInfo> start(const WorkerRequest& request);
   // Null at the end. Valid until the next call.
-  duckdb::unique_ptr<duckdb::DataChunk> fetch();
+  duckdb::DataChunk* fetch();
   // Ends the statement, however far it came.
   void finish();
 
@@ -27,7 +27,7 @@ class Runner {
   // Puts a plan for the request at the front. False leaves it to DuckDB, and so its errors too.
   bool choose_plan(const WorkerRequest& request);
   void use_threads(bool all);
-  duckdb::unique_ptr<duckdb::DataChunk> fetch_result();
+  duckdb::DataChunk* fetch_result();
 
   duckdb::Connection connection_;
   const size_t threads_;
@@ -37,7 +37,9 @@ class Runner {
   bool has_plan_ = false;
   bool keep_plan_ = false;
   duckdb::unique_ptr<duckdb::QueryResult> result_;
-  std::unique_ptr<DirectScan> direct_;  // instead of `result_`
+  duckdb::unique_ptr<duckdb::DataChunk> fetched_;  // from that
+  SerialRun* serial_run_ = nullptr;                // instead of `result_`
+  Duration started_at_{};
   bool complete_ = false;
   std::mt19937_64 seeds_{std::random_device()()};
 };

@@ -8,11 +8,11 @@
 #include <duckdb/planner/expression/bound_reference_expression.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/planner.hpp>
-#include <numeric>
 #include <set>
 
 #include "sql/tables/query.h"
 #include "sql/tables/scan_use.h"
+#include "sql/tables/volatility.h"
 
 namespace weir {
 namespace {
@@ -31,6 +31,15 @@ bool reads_only_plain_tables(const LogicalOperator& plan) {
   }
   return std::ranges::all_of(plan.children,
                              [](const auto& child) { return reads_only_plain_tables(*child); });
+}
+
+// Such a call may ask for the statement that DuckDB is running, as current_query() does.
+bool has_volatile_call(LogicalOperator& plan) {
+  bool found = false;
+  LogicalOperatorVisitor::EnumerateExpressions(
+      plan, [&](ExpressionPtr* expression) { found = found || !is_repeatable(**expression); });
+  return found || std::ranges::any_of(plan.children,
+                                      [](const auto& child) { return has_volatile_call(*child); });
 }
 
 // Not a sample, for one, whose seed is drawn while planning.
@@ -80,6 +89,7 @@ SelectPlan::SelectPlan(ClientContext& context, unique_ptr<SQLStatement> select,
   }
 
   auto optimized = Optimizer(*planner.binder, context).Optimize(std::move(planner.plan));
+  const bool is_steady = !has_volatile_call(*optimized);
   prepared_->physical_plan = PhysicalPlanGenerator(context).Plan(std::move(optimized));
   prepared_->names = std::move(planner.names);
   prepared_->types = std::move(planner.types);
@@ -88,6 +98,8 @@ SelectPlan::SelectPlan(ClientContext& context, unique_ptr<SQLStatement> select,
   prepared_->properties.allow_stream_result = planner.properties.allow_stream_result;
   prepared_->unbound_statement = make_uniq<SelectStatement>();
   trace_chain();
+  can_run_serially_ = is_steady && scan_ != nullptr && SerialRun::can_run(chain_) &&
+                      dynamic_cast<const ScanUse*>(scan_->bind_data.get()) != nullptr;
 }
 
 void SelectPlan::trace_chain() {
@@ -159,22 +171,13 @@ bool SelectPlan::open(ClientContext& context) {
   return size.parts > 1;
 }
 
-std::unique_ptr<DirectScan> SelectPlan::start_directly(ClientContext& context) const {
-  if (scan_ == nullptr || dynamic_cast<const ScanUse*>(scan_->bind_data.get()) == nullptr)
-    return {};
-  vector<column_t> picks(prepared_->types.size());
-  std::iota(picks.begin(), picks.end(), 0);
-  for (size_t index = 0; index + 1 < chain_.size(); ++index) {
-    const PhysicalOperator* step =
-        skips_sort_ && index == sort_index_ ? instead_of_sort_ : chain_[index];
-    if (step->type != Type::PROJECTION) return {};
-    for (column_t& pick : picks) {
-      const auto column = column_of(*step->Cast<PhysicalProjection>().select_list[pick]);
-      if (!column) return {};
-      pick = *column;
-    }
-  }
-  return std::make_unique<DirectScan>(context, *scan_, std::move(picks));
+SerialRun* SelectPlan::start_serially(ClientContext& context) {
+  if (!can_run_serially_) return nullptr;
+  std::vector<PhysicalOperator*> steps = chain_;
+  if (skips_sort_) steps[sort_index_] = instead_of_sort_;
+  if (!serial_run_) serial_run_ = std::make_unique<SerialRun>(context);
+  serial_run_->start(steps);
+  return serial_run_.get();
 }
 
 unique_ptr<PendingQueryResult> SelectPlan::start(ClientContext& context, const std::string& text) {
@@ -183,6 +186,7 @@ unique_ptr<PendingQueryResult> SelectPlan::start(ClientContext& context, const s
 }
 
 void SelectPlan::rest() {
+  if (serial_run_) serial_run_->rest();
   for (PhysicalOperator* step : chain_) {
     step->sink_state.reset();
     step->op_state.reset();

@@ -3,7 +3,7 @@
 
 #include <duckdb/main/prepared_statement_data.hpp>
 
-#include "sql/engine/direct_scan.h"
+#include "sql/engine/serial_run.h"
 #include "sql/pushdown/lifting.h"
 #include "sql/tables/tables.h"
 
@@ -25,13 +25,15 @@ class SelectPlan {
   bool bind(duckdb::ClientContext& context, const Outline& outline);
   // Pins what it reads, if that is one scan. True if more threads than one may help.
   bool open(duckdb::ClientContext& context);
-  // After an `open` that gave false. Null unless the plan only picks columns from its scan.
-  std::unique_ptr<DirectScan> start_directly(duckdb::ClientContext& context) const;
+  // After an `open` that gave false. Null if the plan needs DuckDB's executor.
+  SerialRun* start_serially(duckdb::ClientContext& context);
   const duckdb::PreparedStatementData& prepared() const { return *prepared_; }
   duckdb::unique_ptr<duckdb::PendingQueryResult> start(duckdb::ClientContext& context,
                                                        const std::string& text);
   // Frees what the run has left in the operators.
   void rest();
+  // Also frees what would make the next run quicker.
+  void cool_down() { serial_run_.reset(); }
 
  private:
   void trace_chain();
@@ -53,6 +55,8 @@ class SelectPlan {
   size_t sort_index_ = 0;
   duckdb::PhysicalOperator* instead_of_sort_ = nullptr;
   bool skips_sort_ = false;
+  bool can_run_serially_ = false;
+  std::unique_ptr<SerialRun> serial_run_;
 };
 
 }  // namespace weir

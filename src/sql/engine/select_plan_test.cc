@@ -87,6 +87,26 @@ TEST_F(PlanTest, AScanThatIsReadDirectlyGivesTheColumnsThatWerePicked) {
   }
 }
 
+TEST_F(PlanTest, OperatorsGiveTheSameRowsWithoutTheExecutor) {
+  for (const char* pattern :
+       {"SELECT value * 2, key || type FROM # AND value % 7 < 2",
+        "SELECT count(*), max(value), median(value), list(value ORDER BY time_ns DESC) FROM #",
+        "SELECT count(DISTINCT value), sum(value) FILTER (value > 50) FROM #",
+        "SELECT time_bucket(INTERVAL 1 MINUTE, time), max(value) FROM # GROUP BY 1 ORDER BY 1",
+        "SELECT value, count(DISTINCT time) FROM # GROUP BY 1 HAVING value > 5 ORDER BY 1",
+        "SELECT value > 50, type, count(*) FROM # GROUP BY CUBE (1, 2) ORDER BY ALL",
+        "SELECT DISTINCT value FROM # ORDER BY 1", "FROM # ORDER BY value, time_ns, field",
+        "FROM # ORDER BY time DESC, field LIMIT 5 OFFSET 2", "SELECT time_ns FROM # LIMIT 3",
+        "SELECT time_ns FROM # LIMIT 5000 OFFSET 3000", "SELECT time_ns FROM # OFFSET 27000",
+        "SELECT sum(value) FROM (FROM # LIMIT 2500) WHERE value > 9",
+        "SELECT (value * 2)::TINYINT FROM #", "SELECT current_query() > '', time_ns FROM #",
+        "SELECT list_transform([value], v -> current_query() IS NULL) FROM #"}) {
+    expect_right_for_each(
+        absl::StrReplaceAll(pattern, {{"#", "samples WHERE source = 's01' AND key = @"}}),
+        {"'long,bay=1'", "'m4'", "'none'"});
+  }
+}
+
 TEST_F(PlanTest, AParameterOutsideTheConditionsGetsAPlanForEachValue) {
   const std::string statement = "SELECT $1, count(*) FROM series WHERE key = $1";
   EXPECT_EQ(run(statement, {{"m1"}}), R"(["m1",2])");
