@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/all_equal.h"
+#include "base/vectorized.h"
 #include "span/numbers.h"
 #include "span/order.h"
 #include "span/row_hash.h"
+#include "span/scan.h"
 
 namespace weir::codec {
 namespace {
@@ -52,7 +54,23 @@ Status audit_names(const SpanHeader& header, const std::vector<NamedSeries>& nam
   return ok();
 }
 
-[[gnu::noinline]] Status out_of_order(SeriesId series, int64_t time_ns) {
+// From the second row on, appends each series that begins, and each row that does not come strictly
+// after the one before.
+WEIR_VECTORIZED void scan_order(std::span<const SeriesId> series, std::span<const int64_t> times_ns,
+                                std::vector<SeriesId>& begun, std::vector<uint32_t>& doubtful) {
+  for_each_where(
+      1, series.size(), [=](size_t i) { return series[i] != series[i - 1]; },
+      [&](size_t i) { begun.push_back(series[i]); });
+  for_each_where(
+      1, series.size(),
+      [=](size_t i) {
+        return either(series[i] < series[i - 1],
+                      both(series[i] == series[i - 1], times_ns[i] <= times_ns[i - 1]));
+      },
+      [&](size_t i) { doubtful.push_back(i); });
+}
+
+Status out_of_order(SeriesId series, int64_t time_ns) {
   return invalid("a row of series {} at time {} is out of order", series, time_ns);
 }
 
@@ -100,32 +118,27 @@ Status RowAudit::add(Slice slice) {
 Status RowAudit::add_order(Slice slice) {
   const auto series = slice.of(slice.rows.series);
   const auto times_ns = slice.of(slice.rows.time_ns);
-  std::array<SeriesId, kBlockRowsMax> begun;  // NOLINT(*-member-init): written before it is read
-  size_t count = 0;
-  // In a long series' block, mostly only the first row can be out of order or a rewrite.
-  const size_t end = all_equal(series) && rise_strictly(times_ns) ? 1 : series.size();
-  int64_t series_before = last_.series;
-  int64_t time_before_ns = last_.time_ns;
-  for (size_t i = 0; i < end; ++i) {
-    // No branch depends on where a series begins, which in a live span cannot be predicted.
-    const int64_t rise = series[i] - std::exchange(series_before, series[i]);
-    begun[count] = series[i];
-    count += static_cast<size_t>(rise != 0);
-    if (rise + static_cast<int64_t>(times_ns[i] > time_before_ns) <= 0) [[unlikely]] {
-      if (rise < 0 || times_ns[i] < time_before_ns || !add_repeat(slice, slice.begin + i)) {
-        return out_of_order(series[i], times_ns[i]);
-      }
-    }
-    time_before_ns = times_ns[i];
+  thread_local std::vector<uint32_t> doubtful;
+  doubtful.clear();
+  if (series[0] != last_.series) used_series_.push_back(series[0]);
+  if (std::pair(int64_t{series[0]}, times_ns[0]) <= std::pair(last_.series, last_.time_ns)) {
+    doubtful.push_back(0);
   }
-  used_series_.insert(used_series_.end(), begun.begin(), begun.begin() + count);
+  if (!all_equal(series) || !rise_strictly(times_ns)) {
+    scan_order(series, times_ns, used_series_, doubtful);
+  }
+  for (const size_t i : doubtful) {
+    const bool repeats = i > 0 ? series[i] == series[i - 1] && times_ns[i] == times_ns[i - 1]
+                               : series[i] == last_.series && times_ns[i] == last_.time_ns;
+    if (!repeats || !add_repeat(slice, slice.begin + i)) return out_of_order(series[i], times_ns[i]);
+  }
   const Position* ticks = ticks_of(slice.rows);
   last_ = {series.back(), times_ns.back(), ticks != nullptr ? ticks[slice.end - 1].value : 0};
   return ok();
 }
 
 // For a row with the series and time of the one before. False if its tick is an earlier one. Gives
-// a rewrite its seed, by replacing the hash that `add_values` adds for it.
+// a rewrite its seed, by replacing the hash that `add` adds for it.
 [[gnu::noinline]] bool RowAudit::add_repeat(const Slice& slice, size_t row) {
   const Position* ticks = ticks_of(slice.rows);
   const uint64_t tick = ticks != nullptr ? ticks[row].value : 0;

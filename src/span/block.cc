@@ -4,9 +4,11 @@
 #include <utility>
 
 #include "base/all_equal.h"
+#include "base/vectorized.h"
 #include "span/numbers.h"
 #include "span/order.h"
 #include "span/rows.h"
+#include "span/scan.h"
 
 namespace weir::codec {
 namespace {
@@ -20,25 +22,26 @@ struct RunStreams {
   Stream types;
 };
 
-void find_runs(Slice slice, std::vector<Run>& runs) {
+WEIR_VECTORIZED void find_runs(Slice slice, std::vector<Run>& runs) {
   const auto series = slice.of(slice.rows.series);
   const auto types = slice.of(slice.rows.type);
-  Scratch ends;
-  size_t count = 0;
-  if (series.front() != series.back() || !all_equal(types)) {
-    for (size_t i = 1; i < series.size(); ++i) {
-      ends[count] = i;
-      count += static_cast<size_t>(series[i] != series[i - 1]) |
-               static_cast<size_t>(types[i] != types[i - 1]);
-    }
-  }
-  ends[count++] = series.size();
-  runs.resize(count);
+  runs.clear();
   uint32_t begin = 0;
-  for (size_t i = 0; i < count; ++i) {
-    runs[i] = {begin, static_cast<uint32_t>(ends[i] - begin), series[begin], types[begin]};
-    begin = ends[i];
+  const auto end_run = [&](uint32_t end) {
+    Run& run = runs.emplace_back();
+    run.begin = begin;
+    run.size = end - begin;
+    run.series = series[begin];
+    run.type = types[begin];
+    begin = end;
+  };
+  if (series.front() != series.back() || !all_equal(types)) {
+    const auto begins_run = [=](size_t i) {
+      return either(series[i] != series[i - 1], types[i] != types[i - 1]);
+    };
+    for_each_where(1, series.size(), begins_run, end_run);
   }
+  end_run(series.size());
 }
 
 void encode_runs(Runs runs, ByteWriter& out) {
@@ -56,7 +59,7 @@ void encode_runs(Runs runs, ByteWriter& out) {
   flush_streams(streams, out);
 }
 
-bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run>& runs) {
+WEIR_VECTORIZED bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run>& runs) {
   thread_local RunStreams<NumberReader> streams;
   ByteReader in(bytes);
   load_streams(streams, in);
@@ -265,7 +268,7 @@ Status decode_block(std::string_view bytes, const BlockInfo& block, Columns colu
   return ok();
 }
 
-BlockInfo describe_block(Slice slice) {
+WEIR_VECTORIZED BlockInfo describe_block(Slice slice) {
   const auto series = slice.of(slice.rows.series);
   int64_t min_time_ns = slice.rows.time_ns[slice.begin];
   int64_t max_time_ns = slice.rows.time_ns[slice.end - 1];

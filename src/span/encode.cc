@@ -1,7 +1,9 @@
 #include "span/encode.h"
 
+#include "base/vectorized.h"
 #include "span/order.h"
 #include "span/rows.h"
+#include "span/scan.h"
 #include "span/writer.h"
 
 namespace weir {
@@ -9,20 +11,31 @@ namespace {
 
 using codec::Tick;
 
+// The count of rows if there is none.
+WEIR_VECTORIZED size_t first_invalid_value(const Rows& rows) {
+  size_t first = rows.size();
+  const auto check = [&](size_t i) {
+    if (rows.type[i] != ValueType::string || rows.bits[i] >= rows.texts.size() ||
+        rows.texts[rows.bits[i]].size() > kTextBytesMax) {
+      first = std::min(first, i);
+    }
+  };
+  codec::for_each_where(
+      0, rows.size(), [types = rows.type.data()](size_t i) { return types[i] >= ValueType::string; },
+      check);
+  return first;
+}
+
 Status check_columns(const Rows& rows) {
   if (rows.time_ns.size() != rows.size() || rows.type.size() != rows.size() ||
       rows.bits.size() != rows.size() ||
       (!rows.position.empty() && rows.position.size() != rows.size())) {
     return invalid("the columns differ in length");
   }
-  for (size_t i = 0; i < rows.size(); ++i) {
-    if (rows.type[i] < ValueType::string) continue;
-    if (rows.type[i] != ValueType::string || rows.bits[i] >= rows.texts.size()) {
-      return invalid("row {} has no valid value", i);
-    }
-    if (rows.texts[rows.bits[i]].size() > kTextBytesMax) {
-      return invalid("row {} has a string of more than {} bytes", i, kTextBytesMax);
-    }
+  const size_t row = first_invalid_value(rows);
+  if (row < rows.size()) {
+    return invalid("row {} has no valid value, or a string of more than {} bytes", row,
+                   kTextBytesMax);
   }
   return ok();
 }

@@ -4,7 +4,9 @@
 #include <optional>
 
 #include "base/all_equal.h"
+#include "base/vectorized.h"
 #include "span/corrections.h"
+#include "span/scan.h"
 
 namespace weir::codec {
 namespace {
@@ -16,7 +18,7 @@ constexpr int kFloatDigits = 6;
 double as_double(uint64_t bits) { return std::bit_cast<double>(bits); }
 
 // Without a branch for each, so that the loop is vectorised.
-bool all_narrow(std::span<const uint64_t> bits) {
+WEIR_VECTORIZED bool all_narrow(std::span<const uint64_t> bits) {
   if (!is_narrow(bits[0])) return false;
   uint64_t lost = 0;
   for (const uint64_t one : bits) lost |= one ^ widened_bits(narrowed(one));
@@ -28,8 +30,9 @@ constexpr double kShifter = 0x1.8p52;
 
 // NaN and huge values give zero.
 uint64_t nearest_integer(double value) {
-  if (!(std::fabs(value) < 0x1p51)) return 0;
-  return std::bit_cast<uint64_t>(value + kShifter) - std::bit_cast<uint64_t>(kShifter);
+  const uint64_t integer =
+      std::bit_cast<uint64_t>(value + kShifter) - std::bit_cast<uint64_t>(kShifter);
+  return std::fabs(value) < 0x1p51 ? integer : 0;
 }
 
 struct Mapped {
@@ -148,24 +151,29 @@ bool has_many_digits(uint64_t bits) {
   return std::fabs(scaled - (scaled + kShifter - kShifter)) > 1.0 / 32;
 }
 
-struct Misfits {
-  size_t count = 0;
-  uint64_t example_bits = 0;
-};
+// Calls `visit(form)` from a place of its own for each kind, so that its loops have no branch.
+template <class Visit>
+void with_constant_kind(FloatForm form, const Visit& visit) {
+  if (form.decimal) {
+    form.narrow ? visit({true, true, form.places}) : visit({false, true, form.places});
+  } else {
+    form.narrow ? visit({true, false}) : visit({false, false});
+  }
+}
 
-Misfits map_run(std::span<const uint64_t> bits, FloatForm form, std::span<uint64_t> integers,
-                std::span<uint64_t> corrections) {
-  Misfits misfits;
-  if (!form.decimal) {
-    for (size_t i = 0; i < bits.size(); ++i) integers[i] = rank_of(as_double(bits[i]), form.narrow);
-    return misfits;
-  }
-  for (size_t i = 0; i < bits.size(); ++i) {
-    const Mapped mapped = map_value(bits[i], form);
-    integers[i] = mapped.integer;
-    corrections[i] = mapped.correction;
-    if (mapped.correction >> kRoundingBitsMax != 0) misfits = {misfits.count + 1, bits[i]};
-  }
+// Returns how many values are misfits.
+WEIR_VECTORIZED size_t map_run(std::span<const uint64_t> bits, FloatForm form,
+                               uint64_t* __restrict integers, uint64_t* __restrict corrections) {
+  size_t misfits = 0;
+  with_constant_kind(form, [&](FloatForm known) {
+    for (size_t i = 0; i < bits.size(); ++i) {
+      const Mapped mapped = map_value(bits[i], known);
+      integers[i] = mapped.integer;
+      if (!known.decimal) continue;
+      corrections[i] = mapped.correction;
+      misfits += static_cast<size_t>(mapped.correction >> kRoundingBitsMax != 0);
+    }
+  });
   return misfits;
 }
 
@@ -184,60 +192,91 @@ FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t>
   // The sample may have met only round values. A misfit costs about 48 bits, and a further place
   // at most 3.3 bits a value: so widen when misfits are more than one value in 16 per place.
   while (true) {
-    const Misfits misfits = map_run(bits, form, integers, corrections);
-    if (misfits.count == 0) return form;
-    const unsigned places = places_of(misfits.example_bits, form.narrow);
+    const size_t misfits = map_run(bits, form, integers.data(), corrections.data());
+    if (misfits == 0) return form;
+    size_t last_misfit = bits.size() - 1;
+    while (corrections[last_misfit] >> kRoundingBitsMax == 0) --last_misfit;
+    const unsigned places = places_of(bits[last_misfit], form.narrow);
     if (places <= form.places || places > FloatForm::kPlacesMax ||
-        misfits.count * 16 < (places - form.places) * bits.size()) {
+        misfits * 16 < (places - form.places) * bits.size()) {
       return form;
     }
     form.places = places;
   }
 }
 
-void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
+WEIR_VECTORIZED void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
                         std::span<const uint64_t> corrections) {
-  if (!form.decimal || corrections.empty()) {
-    for (uint64_t& integer : integers) integer = float_bits_of(integer, form);
-    return;
-  }
-  for (size_t i = 0; i < integers.size(); ++i) {
-    const uint64_t rank = add_difference(rank_of_decimal(integers[i], form), corrections[i]);
-    integers[i] = bits_at_rank(rank, form.narrow);
-  }
+  with_constant_kind(form, [&](FloatForm known) {
+    if (!known.decimal || corrections.empty()) {
+      for (uint64_t& integer : integers) integer = float_bits_of(integer, known);
+      return;
+    }
+    for (size_t i = 0; i < integers.size(); ++i) {
+      const uint64_t rank = add_difference(rank_of_decimal(integers[i], known), corrections[i]);
+      integers[i] = bits_at_rank(rank, known.narrow);
+    }
+  });
 }
 
-void each_float_to_integer(std::span<const ValueType> types, std::span<const uint64_t> bits,
-                           std::span<uint64_t> integers, std::span<uint64_t> form_codes) {
+WEIR_VECTORIZED void each_float_to_integer(std::span<const ValueType> types,
+                                           std::span<const uint64_t> bits,
+                                           std::span<uint64_t> integers,
+                                           std::span<uint64_t> form_codes) {
   // A float32 that uses these bits is a measurement, not a round number: no need to try decimals.
   constexpr uint64_t kLastFloatBits = uint64_t{0x3ff} << 29;
+  constexpr uint64_t kMeasured = FloatForm{.narrow = true}.code();
+  for (size_t i = 0; i < types.size(); ++i) form_codes[i] = static_cast<uint64_t>(types[i]);
+  for (size_t i = 0; i < types.size(); ++i) {
+    const uint64_t one = bits[i];
+    const bool measured = both(form_codes[i] == static_cast<uint64_t>(ValueType::float64),
+                               both(is_narrow(one), (one & kLastFloatBits) != 0));
+    const uint64_t rank = rank_of(as_double(one), true);
+    integers[i] = measured ? rank : one;
+    form_codes[i] = measured ? kMeasured : 0;
+  }
   FloatForm last_decimal;
   uint64_t last_integer = 0;
-  for (size_t i = 0; i < types.size(); ++i) {
-    Mapped mapped{.integer = bits[i]};
-    FloatForm form;
-    if (types[i] == ValueType::float64) {
-      const bool narrow = is_narrow(bits[i]);
-      if (narrow ? (bits[i] & kLastFloatBits) != 0 : has_many_digits(bits[i])) {
-        form.narrow = narrow;
-        mapped.integer = rank_of(as_double(bits[i]), narrow);
-      } else {
-        // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
-        form = last_decimal;
-        mapped = map_value(bits[i], form);
-        const bool exact = mapped.correction == 0 && (!form.narrow || narrow);
-        if (!form.decimal || !exact || !is_near(last_integer, mapped.integer)) {
-          form = form_of_one(bits[i], mapped);
-        }
-        if (form.decimal) {
-          last_decimal = form;
-          last_integer = mapped.integer;
-        }
-      }
+  const auto is_left = [=](size_t i) {
+    return both(types[i] == ValueType::float64, form_codes[i] != kMeasured);
+  };
+  for_each_where(0, types.size(), is_left, [&](size_t i) {
+    const bool narrow = is_narrow(bits[i]);
+    if (!narrow && has_many_digits(bits[i])) {
+      integers[i] = rank_of(as_double(bits[i]), false);
+      return;
+    }
+    // The last decimal's places are the likeliest, and keep 49.90 close to 49.91.
+    FloatForm form = last_decimal;
+    Mapped mapped = map_value(bits[i], form);
+    const bool exact = mapped.correction == 0 && (!form.narrow || narrow);
+    if (!form.decimal || !exact || !is_near(last_integer, mapped.integer)) {
+      form = form_of_one(bits[i], mapped);
+    }
+    if (form.decimal) {
+      last_decimal = form;
+      last_integer = mapped.integer;
     }
     integers[i] = mapped.integer;
     form_codes[i] = form.code();
+  });
+}
+
+WEIR_VECTORIZED void each_integer_to_float(std::span<const ValueType> types,
+                                           std::span<const uint64_t> form_codes,
+                                           std::span<uint64_t> integers) {
+  // A form of decimals is a code of 2 or more.
+  for (size_t i = 0; i < types.size(); ++i) {
+    const uint64_t integer = integers[i];
+    const uint64_t narrow = bits_at_rank(integer, true);
+    const uint64_t wide = bits_at_rank(integer, false);
+    const uint64_t plain = form_codes[i] == 1 ? narrow : wide;
+    integers[i] = both(types[i] == ValueType::float64, form_codes[i] < 2) ? plain : integer;
   }
+  for_each_where(
+      0, types.size(),
+      [=](size_t i) { return both(types[i] == ValueType::float64, form_codes[i] >= 2); },
+      [&](size_t i) { integers[i] = float_bits_of(integers[i], FloatForm::from_code(form_codes[i])); });
 }
 
 }  // namespace weir::codec

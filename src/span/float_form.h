@@ -21,7 +21,7 @@ struct FloatForm {
   bool decimal = false;
   unsigned places = 0;
 
-  unsigned code() const { return 2 * (decimal ? places + 1 : 0) + static_cast<unsigned>(narrow); }
+  constexpr unsigned code() const { return 2 * (decimal ? places + 1 : 0) + static_cast<unsigned>(narrow); }
   static FloatForm from_code(unsigned code) {
     return {.narrow = code % 2 == 1, .decimal = code >= 2, .places = code >= 2 ? code / 2 - 1 : 0};
   }
@@ -40,6 +40,10 @@ void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
 // and get a code of zero.
 void each_float_to_integer(std::span<const ValueType> types, std::span<const uint64_t> bits,
                            std::span<uint64_t> integers, std::span<uint64_t> form_codes);
+
+// The reverse, in place. The codes are below FloatForm::kCodes.
+void each_integer_to_float(std::span<const ValueType> types, std::span<const uint64_t> form_codes,
+                           std::span<uint64_t> integers);
 
 inline constexpr auto kScales = powers_of_ten<double, FloatForm::kPlacesMax + 1>();
 

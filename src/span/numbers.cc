@@ -1,6 +1,9 @@
 #include "span/numbers.h"
 
+#include <utility>
+
 #include "base/all_equal.h"
+#include "base/vectorized.h"
 #include "span/compress.h"
 #include "span/repeats.h"
 
@@ -8,7 +11,7 @@ namespace weir::codec {
 namespace {
 
 // Room for 64 bits a number, and for a whole word to be loaded or stored at the end.
-size_t bit_bytes_for(size_t count) { return 8 * count + 16; }
+constexpr size_t bit_bytes_for(size_t count) { return 8 * count + 16; }
 
 // A zstd frame's own 9 bytes and its Huffman table outweigh what it could save on fewer.
 constexpr size_t kCompressedTokensMin = 32;
@@ -68,113 +71,205 @@ void read_tokens(ByteReader& in, uint64_t form, std::span<char> tokens) {
 
 constexpr uint8_t extra_bits(uint8_t token) { return token >= kDirectTokens ? token / 2 - 5 : 0; }
 
-// What a token says: the bits above those that are stored, and how many are stored.
+// What a token says: how many bits are stored, and the number if those are all zero.
 struct TokenTables {
-  std::array<uint8_t, 256> high{};
   std::array<uint8_t, 256> extra{};
-  std::array<uint64_t, 64> power{};  // a product is cheaper than a shift by a variable
-  // The reverse, by the place of a number's highest bit.
-  std::array<uint8_t, 64> extra_at{};
-  std::array<uint8_t, 64> token_at{};  // less the bits that are not stored
-  std::array<uint64_t, 64> mask{};
+  std::array<uint64_t, 256> least{};
 
   constexpr TokenTables() {
-    for (unsigned token = 0; token < high.size(); ++token) {
-      high[token] = token < kDirectTokens ? token : 2 + token % 2;
+    for (unsigned token = 0; token < extra.size(); ++token) {
       extra[token] = extra_bits(token);
-    }
-    for (unsigned i = 0; i < power.size(); ++i) {
-      power[i] = uint64_t{1} << i;
-      mask[i] = power[i] - 1;
-      extra_at[i] = power[i] < kDirectTokens ? 0 : i - 1;
-      token_at[i] = power[i] < kDirectTokens ? 0 : 2 * i + 6;
+      least[token] = uint64_t{token < kDirectTokens ? token : 2 + token % 2} << extra[token] % 64;
     }
   }
 };
 constexpr TokenTables kTables;
 
-struct Split {
-  char token = 0;
-  size_t count = 0;
-  uint64_t bits = 0;
+// The most bits that one load gives, or one store takes, at any offset within its first byte.
+constexpr unsigned kWordBitsMax = 56;
+
+// ---- Writing ----
+
+// Numbers are split this many at a time, so that no vector is partly filled.
+constexpr size_t kBatch = 64;
+static_assert(kBlockRowsMax % kBatch == 0);
+
+struct BitSink {
+  char* next = nullptr;
+  uint64_t pending = 0;
+  uint64_t pending_count = 0;  // below 8
+
+  void put_word(uint64_t bits, uint64_t count) {
+    pending |= bits << pending_count;
+    pending_count += count;
+    std::memcpy(next, &pending, sizeof pending);
+    next += pending_count / 8;
+    pending >>= pending_count & ~7U;
+    pending_count %= 8;
+  }
+  void put(uint64_t bits, uint64_t count) {
+    if (count > kWordBitsMax) [[unlikely]] {
+      put_word(low_bits(bits, 32), 32);
+      bits >>= 32;
+      count -= 32;
+    }
+    put_word(bits, count);
+  }
 };
 
-Split split(uint64_t number, unsigned shift) {
-  const size_t highest = 63 ^ std::countl_zero(number >> shift | 1);
-  const size_t count = kTables.extra_at[highest] + size_t{shift};
-  return {static_cast<char>((number >> count) + kTables.token_at[highest]), count,
-          number & kTables.mask[count]};
+template <size_t Size>
+struct BitStrings {
+  std::array<uint64_t, Size> bits;
+  std::array<uint64_t, Size> counts;
+};
+
+// Writes the first `used`. Neighbours are joined for as long as they fit in a word, since vectors
+// can do that and the writing is serial.
+template <size_t Size>
+void put_joined(const BitStrings<Size>& strings, size_t used, uint64_t count_max, BitSink& sink) {
+  if constexpr (Size > kBatch / 8) {
+    if (2 * count_max <= kWordBitsMax) {
+      BitStrings<Size / 2> pairs;  // NOLINT(*-member-init): filled at once
+      for (size_t i = 0; i < Size / 2; ++i) {
+        pairs.bits[i] = strings.bits[2 * i] | strings.bits[2 * i + 1] << strings.counts[2 * i];
+        pairs.counts[i] = strings.counts[2 * i] + strings.counts[2 * i + 1];
+      }
+      return put_joined(pairs, (used + 1) / 2, 2 * count_max, sink);
+    }
+  }
+  for (size_t i = 0; i < used; ++i) sink.put(strings.bits[i], strings.counts[i]);
 }
 
-// The most bits that one load gives, at any offset within its first byte.
-constexpr unsigned kLoadBitsMax = 56;
+// Both inputs are padded with zeros to whole batches. Returns the end of the bits.
+WEIR_VECTORIZED char* split_all(const uint64_t* __restrict numbers,
+                                const uint8_t* __restrict shifts, size_t size,
+                                char* __restrict tokens, char* __restrict bit_bytes) {
+  BitSink sink{.next = bit_bytes};
+  for (size_t begin = 0; begin < size; begin += kBatch) {
+    uint64_t any_bits = 0;
+    uint8_t any_shift = 0;
+    for (size_t i = 0; i < kBatch; ++i) any_bits |= numbers[begin + i];
+    for (size_t i = 0; i < kBatch; ++i) any_shift |= shifts[begin + i];
+    if (any_shift == 0 && any_bits < kDirectTokens) {
+      for (size_t i = 0; i < kBatch; ++i) tokens[begin + i] = static_cast<char>(numbers[begin + i]);
+      continue;
+    }
+    BitStrings<kBatch> strings;  // NOLINT(*-member-init): filled at once
+    for (size_t i = 0; i < kBatch; ++i) strings.counts[i] = shifts[begin + i];
+    std::array<uint64_t, kBatch> wide_tokens;  // NOLINT(*-member-init): filled at once
+    int64_t count_max = 0;
+    for (size_t i = 0; i < kBatch; ++i) {
+      const uint64_t number = numbers[begin + i];
+      const uint64_t high = number >> strings.counts[i];
+      const uint64_t extra = high < kDirectTokens ? 0 : vector_width_of(high) - 2;
+      const uint64_t count = strings.counts[i] += extra;
+      wide_tokens[i] = (number >> count) + (high < kDirectTokens ? 0 : 2 * extra + 8);
+      strings.bits[i] = number - (number >> count << count);
+      count_max = std::max(count_max, static_cast<int64_t>(count));
+    }
+    for (size_t i = 0; i < kBatch; ++i) tokens[begin + i] = static_cast<char>(wide_tokens[i]);
+    put_joined(strings, std::min(kBatch, size - begin), count_max, sink);
+  }
+  sink.put_word(0, 7);
+  return sink.next;
+}
 
-template <bool MayExceedLoad>
+// ---- Reading ----
+
+uint64_t word_at(const char* bytes, size_t bit_offset) {
+  uint64_t word = 0;
+  std::memcpy(&word, bytes + bit_offset / 8, sizeof word);
+  return word >> bit_offset % 8;
+}
+
+// For a number of any width.
 uint64_t join(uint8_t token, unsigned shift, const char* bytes, size_t& bit_offset) {
-  size_t count = kTables.extra[token] + shift;
-  uint64_t bits = 0;
-  std::memcpy(&bits, bytes + bit_offset / 8, sizeof bits);
-  bits >>= bit_offset % 8;
-  if (MayExceedLoad && count > kLoadBitsMax) {
+  unsigned count = kTables.extra[token] + shift;
+  uint64_t bits = word_at(bytes, bit_offset);
+  if (count > kWordBitsMax) {
     const uint64_t ninth = static_cast<uint8_t>(bytes[bit_offset / 8 + 8]);
     bits |= ninth << 56 << (8 - bit_offset % 8);
     count %= 64;
   }
   bit_offset += count;
-  return kTables.high[token] * kTables.power[count] | (bits & kTables.mask[count]);
+  return kTables.least[token] << shift | low_bits(bits, count);
+}
+
+// Joins whole groups of numbers whose bits fit in one word, and returns how many numbers.
+template <size_t Group>
+size_t join_groups(std::span<const uint8_t> tokens, unsigned shift, const char* bytes,
+                   size_t& bit_offset, uint64_t* numbers) {
+  const size_t end = tokens.size() / Group * Group;
+#pragma GCC unroll 2
+  for (size_t begin = 0; begin < end; begin += Group) {
+    uint64_t word = word_at(bytes, bit_offset);
+    for (size_t i = 0; i < Group; ++i) {
+      const uint8_t token = tokens[begin + i];
+      const unsigned count = kTables.extra[token] + shift;
+      numbers[begin + i] = kTables.least[token] << shift | low_bits(word, count);
+      word >>= count;
+      bit_offset += count;
+    }
+  }
+  return end;
+}
+
+// Returns the offset after the last number's bits.
+WEIR_VECTORIZED size_t join_all(std::span<const uint8_t> tokens, unsigned shift, const char* bytes,
+                                size_t bit_offset, uint64_t* __restrict numbers) {
+  uint8_t highest = 0;
+  for (const uint8_t token : tokens) highest = std::max(highest, token);
+  const unsigned count_max = extra_bits(highest) + shift;
+  size_t done = 0;
+  if (count_max == 0) {
+    for (; done < tokens.size(); ++done) numbers[done] = tokens[done];
+  } else if (4 * count_max <= kWordBitsMax) {
+    done = join_groups<4>(tokens, shift, bytes, bit_offset, numbers);
+  } else if (2 * count_max <= kWordBitsMax) {
+    done = join_groups<2>(tokens, shift, bytes, bit_offset, numbers);
+  } else if (count_max <= kWordBitsMax) {
+    done = join_groups<1>(tokens, shift, bytes, bit_offset, numbers);
+  }
+  for (; done < tokens.size(); ++done) numbers[done] = join(tokens[done], shift, bytes, bit_offset);
+  return bit_offset;
+}
+
+WEIR_VECTORIZED uint32_t count_bits(std::span<const uint8_t> tokens, unsigned shift) {
+  uint32_t count = 0;
+  for (const uint8_t token : tokens) count += static_cast<uint8_t>(extra_bits(token) + shift) % 64;
+  return count;
 }
 
 }  // namespace
 
-// NOLINTBEGIN(*-avoid-c-arrays)
-NumberWriter::NumberWriter()
-    : tokens_(std::make_unique_for_overwrite<char[]>(kBlockRowsMax)),
-      bit_bytes_(std::make_unique_for_overwrite<char[]>(bit_bytes_for(kBlockRowsMax))),
-      bits_{.next = bit_bytes_.get()} {}
-// NOLINTEND(*-avoid-c-arrays)
+WEIR_VECTORIZED uint64_t all_bits_of(std::span<const uint64_t> numbers) {
+  uint64_t bits = 0;
+  for (const uint64_t number : numbers) bits |= number;
+  return bits;
+}
+
+NumberWriter::NumberWriter() : held_(std::make_unique_for_overwrite<Held>()) {}
 
 void NumberWriter::put_all(std::span<const uint64_t> numbers, unsigned shift) {
   WEIR_CHECK(count_ + numbers.size() <= kBlockRowsMax);
-  char* token = &tokens_[count_];
+  std::ranges::copy(numbers, held_->numbers.begin() + count_);
+  std::fill_n(held_->shifts.begin() + count_, numbers.size(), static_cast<uint8_t>(shift));
   count_ += numbers.size();
-  const uint64_t all_bits = all_bits_of(numbers);
-  if (shift == 0 && all_bits < kDirectTokens) {
-    for (const uint64_t number : numbers) *token++ = static_cast<char>(number);
-    return;
-  }
-  // Locals stay in registers; members would be reloaded after each store of a char.
-  BitSink bits = bits_;
-  size_t i = 0;
-  if (std::max(width_of(all_bits), shift) <= kLoadBitsMax / 2) {
-    for (; i + 2 <= numbers.size(); i += 2) {
-      const Split a = split(numbers[i], shift);
-      const Split b = split(numbers[i + 1], shift);
-      token[i] = a.token;
-      token[i + 1] = b.token;
-      bits.put_up_to_56(a.bits | b.bits << a.count, a.count + b.count);
-    }
-  }
-  for (; i < numbers.size(); ++i) {
-    const Split one = split(numbers[i], shift);
-    token[i] = one.token;
-    bits.put(one.bits, one.count);
-  }
-  bits_ = bits;
-}
-
-char NumberWriter::put_bits_of(uint64_t number) {
-  const Split one = split(number, 0);
-  bits_.put(one.bits, one.count);
-  return one.token;
 }
 
 void NumberWriter::flush(ByteWriter& out) {
-  bits_.put(0, 7);
-  const std::string_view bits(bit_bytes_.get(), bits_.next);
-  write_tokens({tokens_.get(), count_}, bits.size(), out);
+  const size_t padding = (kBatch - count_ % kBatch) % kBatch;
+  std::fill_n(held_->numbers.begin() + count_, padding, 0);
+  std::fill_n(held_->shifts.begin() + count_, padding, uint8_t{0});
+  // NOLINTBEGIN(*-member-init): written before they are read
+  std::array<char, kBlockRowsMax> tokens;
+  std::array<char, bit_bytes_for(kBlockRowsMax)> bit_bytes;
+  // NOLINTEND(*-member-init)
+  const std::string_view bits(
+      bit_bytes.data(), split_all(held_->numbers.data(), held_->shifts.data(), count_,
+                                  tokens.data(), bit_bytes.data()));
+  write_tokens({tokens.data(), std::exchange(count_, 0)}, bits.size(), out);
   if (!bits.empty()) out.sized(bits);
-  count_ = 0;
-  bits_ = {.next = bit_bytes_.get()};
 }
 
 void NumberReader::clear() { count_ = next_ = bit_byte_count_ = bit_offset_ = 0; }
@@ -202,7 +297,7 @@ void NumberReader::load(ByteReader& in) {
 }
 
 uint64_t NumberReader::get_wide(uint8_t token) {
-  return join<true>(token, 0, bit_bytes_.data(), bit_offset_);
+  return join(token, 0, bit_bytes_.data(), bit_offset_);
 }
 
 void NumberReader::get_all(std::span<uint64_t> numbers, unsigned shift) {
@@ -213,21 +308,7 @@ void NumberReader::get_all(std::span<uint64_t> numbers, unsigned shift) {
   }
   const auto tokens = std::span(tokens_).subspan(next_, numbers.size());
   next_ += numbers.size();
-  uint8_t highest = 0;
-  for (const uint8_t token : tokens) highest = std::max(highest, token);
-  const unsigned bits_max = extra_bits(highest) + shift;
-  const char* bytes = bit_bytes_.data();
-  size_t offset = bit_offset_;
-  uint64_t* number = numbers.data();
-  if (bits_max == 0) {
-    std::ranges::copy(tokens, number);
-  } else if (bits_max <= kLoadBitsMax) {
-#pragma GCC unroll 4
-    for (const uint8_t token : tokens) *number++ = join<false>(token, shift, bytes, offset);
-  } else {
-    for (const uint8_t token : tokens) *number++ = join<true>(token, shift, bytes, offset);
-  }
-  bit_offset_ = offset;
+  bit_offset_ = join_all(tokens, shift, bit_bytes_.data(), bit_offset_, numbers.data());
 }
 
 void NumberReader::skip(size_t count, unsigned shift) {
@@ -235,11 +316,7 @@ void NumberReader::skip(size_t count, unsigned shift) {
     fail();
     return;
   }
-  uint32_t bit_count = 0;
-  for (const uint8_t token : std::span(tokens_).subspan(next_, count)) {
-    bit_count += static_cast<uint8_t>(extra_bits(token) + shift) % 64;
-  }
-  bit_offset_ += bit_count;
+  bit_offset_ += count_bits(std::span(tokens_).subspan(next_, count), shift);
   next_ += count;
 }
 

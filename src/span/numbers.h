@@ -26,11 +26,15 @@ inline uint64_t low_bits(uint64_t number, unsigned count) {
   return number & ((uint64_t{1} << count) - 1);
 }
 
-inline uint64_t all_bits_of(std::span<const uint64_t> numbers) {
-  uint64_t bits = 0;
-  for (const uint64_t number : numbers) bits |= number;
-  return bits;
+// The same as `width_of` for a number that is not zero, in operations that vectors have: a double
+// that holds the number has its width in the exponent.
+inline uint64_t vector_width_of(uint64_t number) {
+  const uint64_t dropped = number >> 52 != 0 ? 12 : 0;
+  const double value = std::bit_cast<double>(number >> dropped | std::bit_cast<uint64_t>(0x1p52));
+  return (std::bit_cast<uint64_t>(value - 0x1p52) >> 52) - 1022 + dropped;
 }
+
+uint64_t all_bits_of(std::span<const uint64_t> numbers);
 
 // Room for a number for each row of a block. It is written before it is read, so never zeroed.
 class Scratch {
@@ -52,13 +56,15 @@ inline uint64_t add_difference(uint64_t from, uint64_t difference) {
   return from + static_cast<uint64_t>(unzigzag(difference));
 }
 
+// Only collects numbers until `flush`, which splits them many at a time.
 class NumberWriter {
  public:
   NumberWriter();
 
   void put(uint64_t number) {
     WEIR_CHECK(count_ < kBlockRowsMax);
-    tokens_[count_++] = number < kDirectTokens ? static_cast<char>(number) : put_bits_of(number);
+    held_->shifts[count_] = 0;
+    held_->numbers[count_++] = number;
   }
   // The token describes `number >> shift`, so that runs of different sizes can share one code.
   void put_all(std::span<const uint64_t> numbers, unsigned shift);
@@ -68,37 +74,13 @@ class NumberWriter {
   void flush(ByteWriter& out);
 
  private:
-  struct BitSink {
-    char* next = nullptr;
-    uint64_t pending = 0;
-    unsigned pending_count = 0;  // below 8
-
-    void put_up_to_56(uint64_t bits, unsigned count) {
-      pending |= bits << pending_count;
-      pending_count += count;
-      std::memcpy(next, &pending, sizeof pending);
-      next += pending_count / 8;
-      pending >>= pending_count & ~7U;
-      pending_count %= 8;
-    }
-    void put(uint64_t bits, unsigned count) {
-      if (count > 56) [[unlikely]] {
-        put_up_to_56(low_bits(bits, 32), 32);
-        bits >>= 32;
-        count -= 32;
-      }
-      put_up_to_56(bits, count);
-    }
+  struct Held {
+    std::array<uint8_t, kBlockRowsMax> shifts;
+    std::array<uint64_t, kBlockRowsMax> numbers;
   };
 
-  // Returns its token.
-  char put_bits_of(uint64_t number);
-
-  // Not vectors, which would touch all of their memory to zero it.
-  std::unique_ptr<char[]> tokens_;     // NOLINT(*-avoid-c-arrays)
-  std::unique_ptr<char[]> bit_bytes_;  // NOLINT(*-avoid-c-arrays)
+  std::unique_ptr<Held> held_;  // not zeroed, so that pages which no number reaches cost nothing
   size_t count_ = 0;
-  BitSink bits_;
 };
 
 // Safe on any bytes: past the end it gives zeros, and `finished()` is then false.

@@ -8,6 +8,9 @@
 #include <numeric>
 #include <utility>
 
+#include "base/vectorized.h"
+#include "span/scan.h"
+
 namespace weir::codec {
 namespace {
 
@@ -128,7 +131,7 @@ size_t counts_to_places(std::span<uint32_t> counts, size_t first_place) {
 
 }  // namespace
 
-bool rise_strictly(std::span<const int64_t> times_ns) {
+WEIR_VECTORIZED bool rise_strictly(std::span<const int64_t> times_ns) {
   // This loop is vectorised, unlike a comparison. 2^13 steps of under 2^50 cannot wrap right round.
   uint64_t bits = 0;
   for (size_t i = 1; i < times_ns.size(); ++i) {

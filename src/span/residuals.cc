@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "base/vectorized.h"
+
 namespace weir::codec {
 namespace {
 
@@ -141,7 +143,7 @@ void skip_piece(ResidualStreams<NumberReader>& in, uint64_t shape, size_t count)
 
 }  // namespace
 
-void put_residuals(ResidualStreams<NumberWriter>& out, std::span<const uint64_t> residuals) {
+WEIR_VECTORIZED void put_residuals(ResidualStreams<NumberWriter>& out, std::span<const uint64_t> residuals) {
   const Spread spread = spread_of(residuals);
   uint64_t shape = 0;
   if (residuals.size() < kLongRows || !spread.wanders()) {

@@ -3,6 +3,7 @@
 #include <numeric>
 #include <utility>
 
+#include "base/vectorized.h"
 #include "span/decimal.h"
 
 namespace weir::codec {
@@ -190,7 +191,7 @@ uint64_t get_unit(SequenceStreams<NumberReader>& in) {
 
 }  // namespace
 
-void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> numbers) {
+WEIR_VECTORIZED void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> numbers) {
   if (const uint64_t step = numbers[1] - numbers[0];
       as_signed(step) >= 0 && steps_are_equal(numbers)) {
     out.predictors.put(static_cast<uint64_t>(step == 0 ? Predictor::constant : Predictor::even));
@@ -202,33 +203,29 @@ void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> 
   const uint64_t unit = common_unit(numbers);
   measure_offsets(numbers, unit, offsets);
   const Model model = choose_model(offsets);
-  predict(model, offsets.size(), [&](size_t i, uint64_t guess) {
-    return std::exchange(offsets[i], difference(guess, offsets[i]));
-  });
+  predict(model, offsets.size(),
+          [&](size_t i, uint64_t guess) { return std::exchange(offsets[i], offsets[i] - guess); });
+  for (uint64_t& residual : offsets) residual = difference(0, residual);
   out.predictors.put(static_cast<uint64_t>(model.predictor));
   put_unit(out, unit);
   out.steps.put(zigzag(as_signed(model.step)));
   put_residuals(out.residuals, offsets);
 }
 
-void get_sequence(SequenceStreams<NumberReader>& in, std::span<uint64_t> numbers) {
+WEIR_VECTORIZED void get_sequence(SequenceStreams<NumberReader>& in, std::span<uint64_t> numbers) {
   const auto predictor = static_cast<Predictor>(in.predictors.get());
   const uint64_t first = numbers[0];
   const uint64_t unit = predictor == Predictor::constant ? 0 : get_unit(in);
   if (predictor <= Predictor::even) {
-    uint64_t next = first;
-    for (uint64_t& number : numbers) number = std::exchange(next, next + unit);
+    for (size_t i = 1; i < numbers.size(); ++i) numbers[i] = first + i * unit;
     return;
   }
   const Model model{predictor, static_cast<uint64_t>(unzigzag(in.steps.get()))};
   const std::span<uint64_t> rest = numbers.subspan(1);
   get_residuals(in.residuals, rest);
   for (uint64_t& residual : rest) residual = add_difference(0, residual);
-  predict(model, rest.size(), [&](size_t i, uint64_t guess) {
-    const uint64_t offset = guess + rest[i];
-    rest[i] = first + offset * unit;
-    return offset;
-  });
+  predict(model, rest.size(), [&](size_t i, uint64_t guess) { return rest[i] += guess; });
+  for (uint64_t& offset : rest) offset = first + offset * unit;
 }
 
 void skip_sequence(SequenceStreams<NumberReader>& in, size_t count) {

@@ -1,5 +1,6 @@
 #include <utility>
 
+#include "base/vectorized.h"
 #include "span/columns.h"
 #include "span/residuals.h"
 
@@ -95,7 +96,7 @@ constexpr std::array<Position, 1> kBeforeFirstRun{};
 
 }  // namespace
 
-void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const Position> ticks,
+WEIR_VECTORIZED void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const Position> ticks,
                   const TickTable& table, ByteWriter& out) {
   thread_local TickStreams<NumberWriter> thread_streams;
   auto& streams = thread_streams;
@@ -123,7 +124,7 @@ void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const 
   flush_streams(streams, out);
 }
 
-bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view bytes,
+WEIR_VECTORIZED bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view bytes,
                   const TickTable& table, std::span<Position> ticks) {
   thread_local TickStreams<NumberReader> thread_streams;
   auto& streams = thread_streams;

@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "base/vectorized.h"
+
 namespace weir::codec {
 namespace {
 
@@ -30,7 +32,7 @@ std::vector<int64_t> smooth(const std::vector<Tick>& ticks) {
 
 }  // namespace
 
-int64_t frontier_of(std::span<const int64_t> times_ns) {
+WEIR_VECTORIZED int64_t frontier_of(std::span<const int64_t> times_ns) {
   if (times_ns.empty()) return kNoFrontier;
   // The upper quartile of a sample, so that back-fill may be most of a tick.
   std::array<int64_t, 16> sample{};
@@ -42,8 +44,8 @@ int64_t frontier_of(std::span<const int64_t> times_ns) {
   const int64_t limit_ns =
       std::min(frontier_ns, std::numeric_limits<int64_t>::max() - kAheadNsMax) + kAheadNsMax;
   for (const int64_t time_ns : times_ns) {
-    if (time_ns > frontier_ns && time_ns <= limit_ns) [[unlikely]]
-      frontier_ns = time_ns;
+    const int64_t plausible = -static_cast<int64_t>(time_ns <= limit_ns);
+    frontier_ns = std::max(frontier_ns, (time_ns & plausible) | (kNoFrontier & ~plausible));
   }
   return frontier_ns;
 }

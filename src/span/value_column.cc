@@ -2,10 +2,12 @@
 
 #include <utility>
 
+#include "base/vectorized.h"
 #include "span/columns.h"
 #include "span/compress.h"
 #include "span/corrections.h"
 #include "span/float_form.h"
+#include "span/scan.h"
 #include "span/sequence.h"
 #include "span/significant.h"
 
@@ -39,6 +41,31 @@ class LastIntegers {
  private:
   std::array<uint64_t, FloatForm::kCodes*(static_cast<size_t>(ValueType::string) + 1)> integers_{};
 };
+
+// Both in place: each integer as its difference from the last of its type and form, and back.
+WEIR_VECTORIZED void integers_to_steps(std::span<const ValueType> types, const uint64_t* codes,
+                                       uint64_t* __restrict numbers) {
+  LastIntegers lasts;
+#pragma GCC unroll 4
+  for (size_t i = 0; i < types.size(); ++i) {
+    numbers[i] -= std::exchange(lasts.of(types[i], codes[i]), numbers[i]);
+  }
+  for (size_t i = 0; i < types.size(); ++i) numbers[i] = difference(0, numbers[i]);
+}
+
+WEIR_VECTORIZED bool steps_to_integers(std::span<const ValueType> types, const uint64_t* codes,
+                                       uint64_t* __restrict numbers) {
+  uint64_t highest_code = 0;
+  for (size_t i = 0; i < types.size(); ++i) {
+    highest_code = std::max(highest_code, codes[i]);
+    numbers[i] = add_difference(0, numbers[i]);
+  }
+  if (highest_code >= FloatForm::kCodes) return false;
+  LastIntegers lasts;
+#pragma GCC unroll 4
+  for (size_t i = 0; i < types.size(); ++i) numbers[i] = lasts.of(types[i], codes[i]) += numbers[i];
+  return true;
+}
 
 // Numbers a block's distinct strings in order of appearance.
 class Dictionary {
@@ -175,15 +202,11 @@ void encode_values_by_row(std::span<const ValueType> types, std::span<const uint
   Scratch integers;
   Scratch codes;
   each_float_to_integer(types, bits, integers.first(types.size()), codes.first(types.size()));
-  LastIntegers lasts;
   Dictionary dictionary;
-  for (size_t i = 0; i < types.size(); ++i) {
-    if (types[i] == ValueType::string) {
-      dictionary.number_all(bits.subspan(i, 1), texts, {&integers[i], 1}, streams.text_sizes);
-    }
-    const uint64_t integer = integers[i];
-    integers[i] = difference(std::exchange(lasts.of(types[i], codes[i]), integer), integer);
-  }
+  for_each_of_type(types, ValueType::string, [&](size_t i) {
+    dictionary.number_all(bits.subspan(i, 1), texts, {&integers[i], 1}, streams.text_sizes);
+  });
+  integers_to_steps(types, &codes[0], &integers[0]);
   streams.forms.put_all(codes.first(types.size()), 0);
   streams.steps.put_all(integers.first(types.size()), 0);
   flush_streams(streams, out);
@@ -199,19 +222,12 @@ bool decode_values_by_row(std::span<const ValueType> types, std::string_view byt
   Scratch codes;
   streams.forms.get_all(codes.first(types.size()), 0);
   streams.steps.get_all(bits, 0);
-  LastIntegers lasts;
-  for (size_t i = 0; i < types.size(); ++i) {
-    if (codes[i] >= FloatForm::kCodes) return false;
-    uint64_t& last = lasts.of(types[i], codes[i]);
-    last = add_difference(last, bits[i]);
-    if (types[i] == ValueType::float64) {
-      bits[i] = float_bits_of(last, FloatForm::from_code(codes[i]));
-    } else {
-      bits[i] = last;
-      if (types[i] == ValueType::string && last >= texts.size()) return false;
-    }
-  }
-  return streams_finished(streams);
+  if (!steps_to_integers(types, &codes[0], bits.data())) return false;
+  each_integer_to_float(types, codes.first(types.size()), bits);
+  bool texts_exist = true;
+  for_each_of_type(types, ValueType::string,
+                   [&](size_t i) { texts_exist &= bits[i] < texts.size(); });
+  return texts_exist && streams_finished(streams);
 }
 
 }  // namespace weir::codec
