@@ -130,7 +130,8 @@ Status RowAudit::add_order(Slice slice) {
   for (const size_t i : doubtful) {
     const bool repeats = i > 0 ? series[i] == series[i - 1] && times_ns[i] == times_ns[i - 1]
                                : series[i] == last_.series && times_ns[i] == last_.time_ns;
-    if (!repeats || !add_repeat(slice, slice.begin + i)) return out_of_order(series[i], times_ns[i]);
+    if (!repeats || !add_repeat(slice, slice.begin + i))
+      return out_of_order(series[i], times_ns[i]);
   }
   const Position* ticks = ticks_of(slice.rows);
   last_ = {series.back(), times_ns.back(), ticks != nullptr ? ticks[slice.end - 1].value : 0};

@@ -59,7 +59,8 @@ void encode_runs(Runs runs, ByteWriter& out) {
   flush_streams(streams, out);
 }
 
-WEIR_VECTORIZED bool decode_runs(std::string_view bytes, const BlockInfo& block, std::vector<Run>& runs) {
+WEIR_VECTORIZED bool decode_runs(std::string_view bytes, const BlockInfo& block,
+                                 std::vector<Run>& runs) {
   thread_local RunStreams<NumberReader> streams;
   ByteReader in(bytes);
   load_streams(streams, in);

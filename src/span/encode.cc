@@ -21,8 +21,8 @@ WEIR_VECTORIZED size_t first_invalid_value(const Rows& rows) {
     }
   };
   codec::for_each_where(
-      0, rows.size(), [types = rows.type.data()](size_t i) { return types[i] >= ValueType::string; },
-      check);
+      0, rows.size(),
+      [types = rows.type.data()](size_t i) { return types[i] >= ValueType::string; }, check);
   return first;
 }
 

@@ -206,7 +206,7 @@ FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t>
 }
 
 WEIR_VECTORIZED void integers_to_floats(FloatForm form, std::span<uint64_t> integers,
-                        std::span<const uint64_t> corrections) {
+                                        std::span<const uint64_t> corrections) {
   with_constant_kind(form, [&](FloatForm known) {
     if (!known.decimal || corrections.empty()) {
       for (uint64_t& integer : integers) integer = float_bits_of(integer, known);
@@ -276,7 +276,9 @@ WEIR_VECTORIZED void each_integer_to_float(std::span<const ValueType> types,
   for_each_where(
       0, types.size(),
       [=](size_t i) { return both(types[i] == ValueType::float64, form_codes[i] >= 2); },
-      [&](size_t i) { integers[i] = float_bits_of(integers[i], FloatForm::from_code(form_codes[i])); });
+      [&](size_t i) {
+        integers[i] = float_bits_of(integers[i], FloatForm::from_code(form_codes[i]));
+      });
 }
 
 }  // namespace weir::codec

@@ -21,7 +21,9 @@ struct FloatForm {
   bool decimal = false;
   unsigned places = 0;
 
-  constexpr unsigned code() const { return 2 * (decimal ? places + 1 : 0) + static_cast<unsigned>(narrow); }
+  constexpr unsigned code() const {
+    return 2 * (decimal ? places + 1 : 0) + static_cast<unsigned>(narrow);
+  }
   static FloatForm from_code(unsigned code) {
     return {.narrow = code % 2 == 1, .decimal = code >= 2, .places = code >= 2 ? code / 2 - 1 : 0};
   }

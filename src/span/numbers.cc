@@ -265,9 +265,9 @@ void NumberWriter::flush(ByteWriter& out) {
   std::array<char, kBlockRowsMax> tokens;
   std::array<char, bit_bytes_for(kBlockRowsMax)> bit_bytes;
   // NOLINTEND(*-member-init)
-  const std::string_view bits(
-      bit_bytes.data(), split_all(held_->numbers.data(), held_->shifts.data(), count_,
-                                  tokens.data(), bit_bytes.data()));
+  const std::string_view bits(bit_bytes.data(),
+                              split_all(held_->numbers.data(), held_->shifts.data(), count_,
+                                        tokens.data(), bit_bytes.data()));
   write_tokens({tokens.data(), std::exchange(count_, 0)}, bits.size(), out);
   if (!bits.empty()) out.sized(bits);
 }

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <limits>
 #include <numeric>
+#include <tuple>
 #include <utility>
 
 #include "base/vectorized.h"
@@ -65,6 +66,24 @@ bool order_by_insertion(Rows& rows, size_t begin, size_t first_late, size_t end,
   return true;
 }
 
+// Lists the rows after `first` that are earlier than the row before, of the same series.
+WEIR_VECTORIZED void find_late_rows(const Rows& rows, size_t first, std::vector<uint32_t>& late) {
+  const auto is_late = [series = rows.series.data(), times_ns = rows.time_ns.data()](size_t i) {
+    return both(series[i] == series[i - 1], times_ns[i] < times_ns[i - 1]);
+  };
+  for_each_where(first + 1, rows.size(), is_late, [&](size_t i) { late.push_back(i); });
+}
+
+WEIR_VECTORIZED std::pair<SeriesId, SeriesId> least_and_greatest(std::span<const SeriesId> series) {
+  SeriesId least = series[0];
+  SeriesId greatest = series[0];
+  for (const SeriesId one : series) {
+    least = std::min(least, one);
+    greatest = std::max(greatest, one);
+  }
+  return {least, greatest};
+}
+
 // A piece of a sealed span has many rows of each series, which are copied together.
 bool has_long_runs(const Piece& piece) {
   constexpr size_t kRunRowsMin = 16;
@@ -103,14 +122,19 @@ void copy_run(const Piece& run, Rows& to, size_t place, bool positions) {
 template <class Digit, class PutPosition>
 void scatter_rows(const Piece& piece, Digit digit, uint32_t* places, Rows& to,
                   PutPosition put_position) {
-  const Rows& from = *piece.rows;
+  // A store of a type could alias the vectors themselves, which would be read again for each row.
+  const auto columns_of = [](auto& rows) {
+    return std::tuple(rows.series.data(), rows.time_ns.data(), rows.type.data(), rows.bits.data());
+  };
+  const auto [series, times_ns, types, bits] = columns_of(*piece.rows);
+  const auto [to_series, to_times_ns, to_types, to_bits] = columns_of(to);
   for (size_t i = piece.begin, end = piece.end; i < end; ++i) {
-    const SeriesId series = from.series[i];
-    const uint32_t place = places[digit.of(series)]++;
-    to.series[place] = series;
-    to.time_ns[place] = from.time_ns[i];
-    to.type[place] = from.type[i];
-    to.bits[place] = from.bits[i];
+    const SeriesId id = series[i];
+    const uint32_t place = places[digit.of(id)]++;
+    to_series[place] = id;
+    to_times_ns[place] = times_ns[i];
+    to_types[place] = types[i];
+    to_bits[place] = bits[i];
     put_position(i, place);
   }
 }
@@ -218,16 +242,12 @@ void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
   SeriesId highest = 0;
   size_t count = 0;
   for (const Piece piece : pieces) {
-    const SeriesId* series = piece.rows->series.data();
-    if (piece.sorted && piece.begin < piece.end) {
-      lowest = std::min(lowest, series[piece.begin]);
-      highest = std::max(highest, series[piece.end - 1]);
-    } else {
-      for (size_t i = piece.begin; i < piece.end; ++i) {
-        lowest = std::min(lowest, series[i]);
-        highest = std::max(highest, series[i]);
-      }
-    }
+    if (piece.begin == piece.end) continue;
+    const auto series = std::span(piece.rows->series).subspan(piece.begin, piece.end - piece.begin);
+    const auto [least, greatest] =
+        piece.sorted ? std::pair(series.front(), series.back()) : least_and_greatest(series);
+    lowest = std::min(lowest, least);
+    highest = std::max(highest, greatest);
     count += piece.end - piece.begin;
   }
   if (count == 0) return;
@@ -248,16 +268,16 @@ void RowSorter::append_sorted(std::span<const Piece> pieces, Rows& to) {
   const SeriesId* series = to.series.data();
   const int64_t* times_ns = to.time_ns.data();
   if (range == 0 && count <= 8192 && rise_strictly({times_ns + base, count})) return;
-  for (size_t i = base + 1, end = to.size(); i < end; ++i) {
-    // One branch, since in a live span neither half of the test could be predicted.
-    const bool same_series = series[i] == series[i - 1];
-    if (static_cast<int>(same_series) + static_cast<int>(times_ns[i] < times_ns[i - 1]) < 2)
-      continue;
-    const auto [first, last] = std::equal_range(series + base, series + end, series[i]);
-    if (!order_by_insertion(to, first - series, i, last - series, keeps_positions_)) {
-      order_by_time(to, first - series, last - series);
+  std::vector<uint32_t> late_rows;
+  find_late_rows(to, base, late_rows);
+  size_t ordered = base;
+  for (const size_t late : late_rows) {
+    if (late < ordered) continue;
+    const auto [first, last] = std::equal_range(series + base, series + to.size(), series[late]);
+    ordered = last - series;
+    if (!order_by_insertion(to, first - series, late, ordered, keeps_positions_)) {
+      order_by_time(to, first - series, ordered);
     }
-    i = last - series;
   }
 }
 

@@ -143,7 +143,8 @@ void skip_piece(ResidualStreams<NumberReader>& in, uint64_t shape, size_t count)
 
 }  // namespace
 
-WEIR_VECTORIZED void put_residuals(ResidualStreams<NumberWriter>& out, std::span<const uint64_t> residuals) {
+WEIR_VECTORIZED void put_residuals(ResidualStreams<NumberWriter>& out,
+                                   std::span<const uint64_t> residuals) {
   const Spread spread = spread_of(residuals);
   uint64_t shape = 0;
   if (residuals.size() < kLongRows || !spread.wanders()) {

@@ -54,10 +54,10 @@ WEIR_VECTORIZED uint64_t sum_in_vectors(Words words, size_t count) {
   std::memcpy(secret.data(), XXH3_kSecret, sizeof secret);
   uint64_t sum = 0;
   for (size_t i = 0; i < count; ++i) {
-    sum += XXH3_avalanche(
-        sizeof secret * XXH_PRIME64_1 +
-        folded_product(words.labels[i] ^ secret[0], words.times_ns[i] ^ secret[1]) +
-        folded_product(words.values[i] ^ secret[2], words.positions[i] ^ secret[3]));
+    sum +=
+        XXH3_avalanche(sizeof secret * XXH_PRIME64_1 +
+                       folded_product(words.labels[i] ^ secret[0], words.times_ns[i] ^ secret[1]) +
+                       folded_product(words.values[i] ^ secret[2], words.positions[i] ^ secret[3]));
   }
   return sum;
 }
@@ -87,7 +87,8 @@ WEIR_VECTORIZED bool booleans_are_valid(Slice slice, const uint64_t* labels) {
   const auto bits = slice.of(slice.rows.bits);
   uint64_t any_bits = 0;
   for (size_t i = 0; i < bits.size(); ++i) {
-    any_bits |= bits[i] & (labels[i] >> 32 == static_cast<uint64_t>(ValueType::boolean) ? ~0ULL : 0);
+    any_bits |=
+        bits[i] & (labels[i] >> 32 == static_cast<uint64_t>(ValueType::boolean) ? ~0ULL : 0);
   }
   return any_bits <= 1;
 }
@@ -129,7 +130,8 @@ Result<uint64_t> sum_row_hashes(Slice slice, std::span<const Tick> ticks) {
     Words words{labels.data(), &rows.time_ns[begin], &rows.bits[begin], positions.data()};
     const ValueType highest = list_labels(part, labels.data());
     if (highest >= ValueType::boolean && !booleans_are_valid(part, labels.data())) {
-      return invalid("a boolean of series {} or a later one is neither 0 nor 1", rows.series[begin]);
+      return invalid("a boolean of series {} or a later one is neither 0 nor 1",
+                     rows.series[begin]);
     }
     if (highest >= ValueType::string) {
       list_hashed_values(part, values.data());

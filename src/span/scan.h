@@ -12,8 +12,12 @@
 namespace weir::codec {
 
 // Unlike && and ||, these never become a branch.
-inline bool both(bool a, bool b) { return (static_cast<uint8_t>(a) & static_cast<uint8_t>(b)) != 0; }
-inline bool either(bool a, bool b) { return (static_cast<uint8_t>(a) | static_cast<uint8_t>(b)) != 0; }
+inline bool both(bool a, bool b) {
+  return (static_cast<uint8_t>(a) & static_cast<uint8_t>(b)) != 0;
+}
+inline bool either(bool a, bool b) {
+  return (static_cast<uint8_t>(a) | static_cast<uint8_t>(b)) != 0;
+}
 
 // Calls `visit(i)`, in order, for each i in [begin, end) for which `test(i)` holds. The tests run
 // up to 64 rows ahead, in vectors if the caller is WEIR_VECTORIZED, so they must be simple.

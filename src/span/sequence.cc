@@ -191,7 +191,8 @@ uint64_t get_unit(SequenceStreams<NumberReader>& in) {
 
 }  // namespace
 
-WEIR_VECTORIZED void put_sequence(SequenceStreams<NumberWriter>& out, std::span<const uint64_t> numbers) {
+WEIR_VECTORIZED void put_sequence(SequenceStreams<NumberWriter>& out,
+                                  std::span<const uint64_t> numbers) {
   if (const uint64_t step = numbers[1] - numbers[0];
       as_signed(step) >= 0 && steps_are_equal(numbers)) {
     out.predictors.put(static_cast<uint64_t>(step == 0 ? Predictor::constant : Predictor::even));

@@ -96,8 +96,9 @@ constexpr std::array<Position, 1> kBeforeFirstRun{};
 
 }  // namespace
 
-WEIR_VECTORIZED void encode_ticks(Runs runs, std::span<const int64_t> times_ns, std::span<const Position> ticks,
-                  const TickTable& table, ByteWriter& out) {
+WEIR_VECTORIZED void encode_ticks(Runs runs, std::span<const int64_t> times_ns,
+                                  std::span<const Position> ticks, const TickTable& table,
+                                  ByteWriter& out) {
   thread_local TickStreams<NumberWriter> thread_streams;
   auto& streams = thread_streams;
   Scratch residuals;
@@ -124,8 +125,9 @@ WEIR_VECTORIZED void encode_ticks(Runs runs, std::span<const int64_t> times_ns, 
   flush_streams(streams, out);
 }
 
-WEIR_VECTORIZED bool decode_ticks(Runs runs, std::span<const int64_t> times_ns, std::string_view bytes,
-                  const TickTable& table, std::span<Position> ticks) {
+WEIR_VECTORIZED bool decode_ticks(Runs runs, std::span<const int64_t> times_ns,
+                                  std::string_view bytes, const TickTable& table,
+                                  std::span<Position> ticks) {
   thread_local TickStreams<NumberReader> thread_streams;
   auto& streams = thread_streams;
   ByteReader in(bytes);

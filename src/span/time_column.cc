@@ -1,3 +1,4 @@
+#include "base/vectorized.h"
 #include "span/columns.h"
 #include "span/sequence.h"
 
@@ -35,26 +36,54 @@ std::array<uint64_t, kPrecisionsNs.size()> in_each_precision(int64_t time_ns) {
   return counts;
 }
 
-// For runs of one size that have the same times.
-void get_shared_times(SequenceStreams<NumberReader>& in, uint64_t first_ns, Runs runs,
-                      std::span<int64_t> times_ns) {
-  std::span<const uint64_t> decoded;
-  for (const Run& run : runs) {
-    if (run.skipped) continue;
-    const std::span<uint64_t> times(reinterpret_cast<uint64_t*>(&times_ns[run.begin]), run.size);
-    times[0] = first_ns;
-    if (run.size == 1) continue;
-    if (decoded.empty()) {
-      get_sequence(in, times);
-      decoded = times;
-    } else if (run.is_short_in(times_ns)) {
-      std::memmove(times.data(), decoded.data(), kShortRunRows * sizeof(uint64_t));
-    } else {
-      std::ranges::copy(decoded, times.begin());
+// The times that the runs of one line's fields share. They are decoded for the first that is not
+// skipped.
+class SharedTimes {
+ public:
+  SharedTimes(SequenceStreams<NumberReader>& in, std::span<int64_t> column)
+      : in_(in), column_(column) {}
+
+  uint32_t size() const { return size_; }
+
+  void begin(uint64_t first_ns, uint32_t size) {
+    finish();
+    first_ns_ = first_ns;
+    size_ = size;
+    decoded_ = nullptr;
+  }
+  void finish() {
+    if (decoded_ == nullptr && size_ > 1) skip_sequence(in_, size_);
+  }
+
+  void give_to(const Run& run) {
+    auto* times = reinterpret_cast<uint64_t*>(&column_[run.begin]);
+    if (decoded_ == nullptr) {
+      // Reading back what has just been stored in another width would stall the processor.
+      uint64_t* room = size_ <= kShortRunRows ? few_.data() : times;
+      room[0] = first_ns_;
+      if (size_ == 1) {
+        times[0] = first_ns_;
+        decoded_ = room;
+        return;
+      }
+      get_sequence(in_, {room, size_});
+      decoded_ = room;
+    }
+    if (run.is_short_in(column_)) {
+      std::memcpy(times, few_.data(), sizeof few_);
+    } else if (decoded_ != times) {
+      std::copy_n(decoded_, size_, times);
     }
   }
-  if (decoded.empty() && runs[0].size > 1) skip_sequence(in, runs[0].size);
-}
+
+ private:
+  SequenceStreams<NumberReader>& in_;
+  std::span<int64_t> column_;
+  uint64_t first_ns_ = 0;
+  uint32_t size_ = 0;
+  const uint64_t* decoded_ = nullptr;
+  std::array<uint64_t, kShortRunRows> few_{};
+};
 
 }  // namespace
 
@@ -82,27 +111,33 @@ void encode_times(Runs runs, int64_t least_ns, std::span<const int64_t> times_ns
   flush_streams(streams, out);
 }
 
-bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes,
-                  std::span<int64_t> times_ns) {
+WEIR_VECTORIZED bool decode_times(Runs runs, int64_t least_ns, std::string_view bytes,
+                                  std::span<int64_t> times_ns) {
   thread_local TimeStreams<NumberReader> thread_streams;
   auto& streams = thread_streams;
   ByteReader in(bytes);
   load_streams(streams, in);
   auto last_counts = in_each_precision(least_ns);
   const bool stops_early = runs.back().skipped;
-  uint64_t start = streams.starts.get();
-  while (!runs.empty()) {
-    const uint64_t precision = start - 1;
-    if (precision >= kPrecisionsNs.size()) return false;
-    last_counts[precision] = add_difference(last_counts[precision], streams.firsts.get());
-    size_t sharing = 1;
-    while (sharing < runs.size() && (start = streams.starts.get()) == kAsBefore) {
-      if (runs[sharing++].size != runs[0].size) return false;
+  Scratch starts;
+  Scratch firsts;
+  streams.starts.get_all(starts.first(runs.size()), 0);
+  const size_t first_count = runs.size() - std::ranges::count(starts.first(runs.size()), kAsBefore);
+  streams.firsts.get_all(firsts.first(first_count), 0);
+  const uint64_t* next_first = &firsts[0];
+  SharedTimes shared(streams.rest, times_ns);
+  for (size_t i = 0; i < runs.size(); ++i) {
+    const Run& run = runs[i];
+    if (starts[i] != kAsBefore) {
+      const uint64_t precision = starts[i] - 1;
+      if (precision >= kPrecisionsNs.size()) return false;
+      last_counts[precision] = add_difference(last_counts[precision], *next_first++);
+      shared.begin(last_counts[precision] * kPrecisionsNs[precision], run.size);
     }
-    get_shared_times(streams.rest, last_counts[precision] * kPrecisionsNs[precision],
-                     runs.first(sharing), times_ns);
-    runs = runs.subspan(sharing);
+    if (run.size != shared.size()) return false;
+    if (!run.skipped) shared.give_to(run);
   }
+  shared.finish();
   return in.finished() && streams_finished(streams, stops_early);
 }
 
