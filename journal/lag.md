@@ -134,3 +134,23 @@ the figure, some of them in loops.
 failover on, and so ends the `behind` alarm. The second is honest, but a plant whose clock is 2 s wrong would never show a lag,
 and a substation's clock is often all that it has. The third shows a lag of hours for a wrong time zone, with an alarm for ever.
 None is both simple and as useful, so the estimator stays. The rivals were throwaway code, and are not in the history.
+
+## An outage that the plant's clock cancelled, unheard
+
+In the simulator's seed 3010445 a plant was down for 11 s while its link was dead, and came back with its clock 9.8 s behind. Log time
+omits such a pause, and now wall time did too. A halted chain showed a lag of 14 s where 25 s was right. Nothing that the plant sends can
+tell this from an ordinary election, so the plant's clocks cannot be the only witness.
+
+| Option | Verdict |
+|---|---|
+| The plant reports how long it was down | It has only the same wall clock to go by |
+| Unknown whenever an election lies after the data held | Exact, but blind in each catch-up with a failover in it |
+| The same, unless the office's own clock shows that the pauses were short | Chosen |
+
+Each manifest lists its sender's election, with the log time. Between a session that the replica heard and the present one, the baseline
+rises by the sum of all pauses, whatever any wall clock did. So a replica keeps the last 32 baselines. Data from before the election has a
+lag if a baseline from no later than that data is within 1 s, plus 2% of the data's age, of the present one. That is the tolerance that the
+wall clocks already had. With no election since the data, nothing changes, also after a boot of the office.
+
+The price: if the office has booted and the plant has had an election since the data held, the lag is unknown until the catch-up has passed
+that election. The seed passes, with the model as strict as it was.

@@ -19,6 +19,7 @@ constexpr Duration kSteadyDelayMax = 30min;
 constexpr int64_t kDriftDivisor = 20'000;
 // That is 30 ms in this time, and the least delay of so many files varies by less.
 constexpr Duration kDriftWindow = 10min;
+constexpr size_t kPastSessionsMax = 32;
 
 // Wall clocks may hold anything, and sums of them must not overflow.
 Duration wall_difference(int64_t later_ns, int64_t earlier_ns) {
@@ -33,6 +34,9 @@ Duration step_between(Instant earlier, Instant later) {
 }
 
 bool agree(Duration one, Duration other) { return abs(one - other) <= kTolerance; }
+
+// A pause of the plant's that is too short to matter for data of this age.
+Duration negligible_pause(Duration age) { return kTolerance + age / 50; }
 
 Shift plus(Shift shift, Duration change) { return shift ? Shift(*shift + change) : shift; }
 
@@ -62,7 +66,13 @@ Duration LagEstimator::expected_delay(Instant sent, Instant arrived) const {
 }
 
 void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
-  if (session_.baseline) earlier_ = session_.baseline;
+  if (session_.baseline) {
+    earlier_ = session_.baseline;
+    past_differences_[session_.unbroken_from()] = earlier_->difference;
+    if (past_differences_.size() > kPastSessionsMax) {
+      past_differences_.erase(past_differences_.begin());
+    }
+  }
   const Duration difference = arrived.monotonic - sent.monotonic;
   session_ = {.id = id,
               .first_log_time = sent.monotonic,
@@ -76,6 +86,7 @@ void LagEstimator::begin_session(uint64_t id, Instant sent, Instant arrived) {
 void LagEstimator::resume(const Anchor& anchor) {
   const Duration difference = anchor.arrived.monotonic - anchor.sent.monotonic;
   earlier_ = {difference - anchor.delay, anchor.shift};
+  past_differences_[anchor.sent.monotonic] = earlier_->difference;
   if (anchor.session != session_.id) return;
   session_.baseline = earlier_;
   window_ = {anchor.arrived.monotonic, difference, difference};
@@ -263,7 +274,18 @@ Duration LagEstimator::delay() const {
 bool LagEstimator::seems_interrupted_since(Instant moment) const {
   const Duration by_log = last_sent_.monotonic - moment.monotonic;
   return moment.monotonic < session_.first_log_time &&
-         abs(step_between(moment, last_sent_)) > kTolerance + by_log / 50;
+         abs(step_between(moment, last_sent_)) > negligible_pause(by_log);
+}
+
+// Log time omits the pause before an election, and a clock that was set back hides it from the
+// plant's wall time too. Only this machine's own clock can show that it was short: the baseline has
+// risen by all such pauses since one that held at `log_time`, or before.
+bool LagEstimator::may_hide_outage_since(Duration log_time) const {
+  if (log_time >= session_.unbroken_from()) return false;
+  const auto later = past_differences_.upper_bound(log_time);
+  return later == past_differences_.begin() ||
+         session_.baseline->difference - std::prev(later)->second >
+             negligible_pause(last_sent_.monotonic - log_time);
 }
 
 void LagEstimator::still_held_at(Instant moment) {
@@ -283,6 +305,10 @@ Result<Duration> LagEstimator::office_time_of(Instant moment) const {
   }
   if (moment.monotonic < unsure_before_ || seems_interrupted_since(moment)) {
     return unavailable("the plant was down, or its clock stepped, since the last data held");
+  }
+  if (may_hide_outage_since(moment.monotonic)) {
+    return unavailable(
+        "the plant has had an election since the last data held, and may have been down");
   }
   return moment.monotonic + session_.baseline->difference - transit_;
 }

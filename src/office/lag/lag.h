@@ -7,6 +7,7 @@
 // the plant's.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <string>
 
@@ -68,6 +69,8 @@ class LagEstimator {
   // A file that is newer than all before it. `pick_up` is how long the plant sees files wait for
   // the diode.
   void heard(uint64_t session, Instant sent, Instant arrived, Duration pick_up = {});
+  // After `heard`: the log time at which that file's sender was elected.
+  void leads_since(Duration log_time) { session_.elected_at = log_time; }
   // Another replica's `clock_offset`, for one that has lost its own.
   void suggest_offset(std::optional<Duration> offset) { offset_ = offset_ ? offset_ : offset; }
   // Another replica's `plant_clock`, which came at `now`. It can make the lag known, or larger,
@@ -107,6 +110,7 @@ class LagEstimator {
   struct Session {
     uint64_t id = 0;
     Duration first_log_time{};
+    Duration elected_at = Duration::min();  // a log time
     Duration least_difference{};
     Duration steady_difference{};  // the least, when it last fell by much
     Duration steady_since{};
@@ -115,6 +119,9 @@ class LagEstimator {
     std::optional<Baseline> peers;     // the least of theirs
     std::optional<Leap> leap;
     Suspended suspended;
+
+    // Log time has run without a pause from here on.
+    Duration unbroken_from() const { return std::min(first_log_time, elected_at + 1ns); }
   };
 
   // The least difference in a stretch of time, and in the stretch before.
@@ -132,6 +139,7 @@ class LagEstimator {
   void allow_for(Suspended suspended);
   void mark(Baseline& baseline, Instant sent, Instant arrived);
   bool seems_interrupted_since(Instant moment) const;
+  bool may_hide_outage_since(Duration log_time) const;
   Duration wall_delay(Instant sent, Instant arrived) const;
   Duration expected_delay(Instant sent, Instant arrived) const;
 
@@ -142,6 +150,8 @@ class LagEstimator {
   bool heard_ = false;
   // Log time omits the pause between leaders, so a baseline never falls from one to the next.
   std::optional<Baseline> earlier_;
+  // The baselines of the last few sessions, each by the log time from which it held.
+  std::map<Duration, Duration> past_differences_;
   Window window_;
   // An anchor of a few seconds before the last, and whether the delay has held since the one
   // before that.

@@ -14,6 +14,7 @@ struct Rig {
   Duration office_ahead{};
   Duration pick_up{};
   uint64_t session = 1;
+  Duration elected_at{};  // a log time
   LagEstimator estimator{0s, {}};
   Instant last_sent;
 
@@ -23,11 +24,13 @@ struct Rig {
       now += 100ms;
       last_sent = {now - delay - log_origin, (now - delay + plant_ahead).count()};
       estimator.heard(session, last_sent, {now - booted, (now + office_ahead).count()}, pick_up);
+      estimator.leads_since(elected_at);
     }
   }
   void change_leader(Duration pause) {
     now += pause;
     log_origin += pause;
+    elected_at = now - log_origin;
     ++session;
   }
   // Both of the plant's clocks stop, and its session goes on.
@@ -211,6 +214,36 @@ TEST(Lag, AMomentBeforeAnUnseenPlantOutageIsUnknown) {
   rig.now += 10s;
   rig.send_for(2s, 0s);
   EXPECT_FALSE(rig.estimator.office_time_of(last_applied).ok());
+}
+
+TEST(Lag, AClockThatIsSetBackHidesNoUnseenOutage) {
+  for (const bool office_boots : {false, true}) {
+    Rig rig{.plant_ahead = 1h};
+    rig.send_for(5s, 0s);
+    const Instant last_applied = rig.last_sent;
+    rig.change_leader(1h);
+    rig.plant_ahead = 0s;
+    if (office_boots) rig.restart_office();
+    rig.send_for(5s, 0s);
+    const Result<Duration> applied_at = rig.estimator.office_time_of(last_applied);
+    EXPECT_TRUE(!applied_at.ok() || rig.now - rig.booted - *applied_at >= 1h) << office_boots;
+  }
+}
+
+TEST(Lag, ACatchUpAcrossAShortElectionOrNoneHasALag) {
+  Rig rig;
+  rig.send_for(5s, 0s);
+  const Instant last_applied = rig.last_sent;
+  Rig booted = rig;
+  rig.now += 10min;
+  rig.change_leader(500ms);
+  rig.send_for(5s, 0s);
+  EXPECT_NEAR(to_seconds(rig.now - rig.estimator.office_time_of(last_applied).value()), 605, 1);
+
+  booted.now += 10min;
+  booted.restart_office();
+  booted.send_for(5s, 0s);
+  EXPECT_NEAR(to_seconds(5s - booted.estimator.office_time_of(last_applied).value()), 605, 0.01);
 }
 
 TEST(Lag, AFigureThatTheWallClocksNeverAgreedWithSaysSoUntilTheyDo) {

@@ -58,6 +58,7 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   plant_has_quorum_ = true;
   const Instant sent{manifest.log_time, manifest.wall_ns};
   estimator_.heard(manifest.session, sent, arrived, manifest.budget.pick_up);
+  if (!manifest.epochs.empty()) estimator_.leads_since(manifest.epochs.back().log_time);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
   this->applied(applied);
