@@ -1,11 +1,9 @@
 """Damaged, forged and stray files, and diodes with awkward habits, against running nodes."""
 
 import ctypes
-import os
 import random
 import re
 import struct
-import time
 
 import pytest
 
@@ -202,13 +200,22 @@ def test_a_diode_that_loses_large_files_alarms_with_a_size_that_mends_it(start_c
     load.check(cluster)
 
 
-def test_a_slow_diode_that_never_deletes_is_waited_for(start_cluster, start_load, tmp_path):
-    (tmp_path / "probe").write_text("x")
-    os.utime(tmp_path / "probe", (0, time.time()))
-    if (tmp_path / "probe").read_text() and (tmp_path / "probe").stat().st_atime == 0:
-        pytest.skip("this volume keeps no access times")
+def test_a_slow_diode_that_never_deletes_is_waited_for(start_cluster, start_load):
     cluster = start_cluster(settings={"link.remove_after": "5s", "link.mbit": 20})
     plant = cluster.substations[0]
     plant.faults(never_delete=True, mbit=1.5)
     start_load(plant, rate=5000, duration="15s", incompressible=True).check(cluster)
+    assert cluster.chain()["link"]["files_lost"] == 0
+
+
+def test_a_stalled_diode_that_never_deletes_loses_no_file(start_cluster, start_load):
+    cluster = start_cluster(settings={"link.remove_after": "2s"})
+    plant = cluster.substations[0]
+    plant.faults(never_delete=True)
+    start_load(plant, rate=1000, duration="5s").check(cluster)
+    plant.faults(mode="stall")
+    load = start_load(plant, rate=1000, duration="6s", db="later")
+    load.wait()
+    plant.faults(mode="pass")
+    load.check(cluster)
     assert cluster.chain()["link"]["files_lost"] == 0

@@ -1,7 +1,10 @@
 #include <fcntl.h>
+#include <sys/inotify.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
+#include <set>
 
 #include "link/outbox/outbox.h"
 
@@ -65,12 +68,26 @@ class FolderOutbox : public Outbox {
   std::string staged_;
 };
 
-// A file starts with an access time of zero, which the first read moves even under `relatime`.
+// The kernel reports each read that is made through this machine, even under `noatime`. A read on
+// another machine shows at best in the access time. That starts at zero, so the first read moves it
+// even under `relatime`.
 class MirroredFolderOutbox final : public FolderOutbox {
  public:
   using FolderOutbox::FolderOutbox;
+  ~MirroredFolderOutbox() override { ::close(watcher_); }
+
+  Result<std::vector<std::string>> waiting() override {
+    // Again each time, since a volume may have been mounted over the folder.
+    ::inotify_add_watch(watcher_, folder().c_str(), IN_ACCESS);
+    WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
+    const std::set<std::string_view> listed(names.begin(), names.end());
+    std::erase_if(read_, [&](const std::string& name) { return !listed.contains(name); });
+    take_reports();
+    return names;
+  }
 
   bool has_been_read(const std::string& name) override {
+    if (read_.contains(name)) return true;
     struct stat facts{};
     return marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
            facts.st_atim.tv_sec != 0;
@@ -82,6 +99,19 @@ class MirroredFolderOutbox final : public FolderOutbox {
     marks_ = ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
   }
 
+  void take_reports() {
+    alignas(inotify_event) std::array<char, 16 << 10> reports{};
+    for (ssize_t size = 0; (size = ::read(watcher_, reports.data(), reports.size())) > 0;) {
+      for (const char* next = reports.data(); next < reports.data() + size;) {
+        const auto* report = reinterpret_cast<const inotify_event*>(next);
+        if (report->len > 0) read_.emplace(report->name);
+        next += sizeof(inotify_event) + report->len;
+      }
+    }
+  }
+
+  const int watcher_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
+  std::set<std::string> read_;
   bool marks_ = false;  // whether the volume lets the time be set
 };
 

@@ -40,7 +40,7 @@ class Outbox {
 // Writes in `staging`, which is this node's alone and on the same volume, then renames.
 std::unique_ptr<Outbox> folder_outbox(FileSystem& fs, std::string folder, std::string staging);
 
-// The same on the real disk, for a diode that never deletes. Access times show what it has read.
+// The same on the real disk, for a diode that never deletes. It shows which files have been read.
 std::unique_ptr<Outbox> mirrored_folder_outbox(std::string folder, std::string staging);
 
 }  // namespace weir

@@ -104,7 +104,7 @@ TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Dur
     taken.add({1, entry->bytes, entry->bytes});
     if (!listed) continue;
     read_.push_back({std::move(entry->name), entry->bytes, now});
-    read_at_ = now;
+    note_read(now);
   }
   // An earlier sender's files are ahead in the queue just the same.
   for (const auto& [name, read] : strangers) {
@@ -129,9 +129,17 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
   return stale;
 }
 
-// The one who read a file may not have been the diode, so reads count only while they go on.
+void OutboxGauge::note_read(Duration now) {
+  if (!sees_takes(now)) reading_since_ = now;
+  read_at_ = now;
+}
+
+// The one who read a few files may not have been the diode, so at first reads count only while they
+// go on. Once they have gone on for long, their end means that the diode has stopped.
 bool OutboxGauge::sees_takes(Duration now) const {
-  return !remove_after_ || (read_at_ && now - *read_at_ < *remove_after_);
+  if (!remove_after_) return true;
+  return read_at_ &&
+         (now - *read_at_ < *remove_after_ || *read_at_ - reading_since_ >= *remove_after_);
 }
 
 void OutboxGauge::measure(const TakenFiles& taken, Duration now) {

@@ -19,7 +19,8 @@ namespace weir {
 class OutboxGauge {
  public:
   // With `remove_after`, the diode never deletes. A file then counts as taken once it has been
-  // read. Where the outbox does not show that, waiting files say nothing about the diode.
+  // read. Until the outbox has shown that, waiting files say nothing about the diode, and go by
+  // age.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
   void begin_file(Duration now);
@@ -64,6 +65,7 @@ class OutboxGauge {
   TakenFiles forget_taken(const std::vector<OutboxFile>& listing, Duration now);
   std::vector<std::string> forget_stale(Duration now);
   bool polls_seldom() const;
+  void note_read(Duration now);
   bool sees_takes(Duration now) const;
   Duration longest_wait(Duration now) const;
   void learn_pick_up(const TakenFiles& taken, Duration wait, Duration now);
@@ -82,6 +84,7 @@ class OutboxGauge {
   std::deque<Entry> entries_;  // not taken yet, oldest first
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
   std::optional<Duration> read_at_;
+  Duration reading_since_{};  // with no pause as long as `remove_after_`
   PickUpMeter pick_ups_;
   std::optional<Duration> observed_at_;
   std::optional<Duration> began_at_;

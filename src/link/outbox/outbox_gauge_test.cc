@@ -266,9 +266,22 @@ TEST(OutboxGauge, NoFileIsRemovedUnreadBeforeASlowDiodeThatNeverDeletes) {
   }
 }
 
-TEST(OutboxGauge, WhereReadsStopShowingFilesAreRemovedByAge) {
+TEST(OutboxGauge, ADiodeThatNeverDeletesIsWaitedForHoweverLongItStalls) {
   Folder link({.never_delete = true}, 5s);
   link.run_for(10s);
+  link.set_mode(DiodeMode::stall);
+  link.run_for(10min);
+  EXPECT_TRUE(link.gauge.full());
+  link.set_mode(DiodeMode::pass);
+  link.run_for(1min);
+  link.run_for(1min);
+  EXPECT_EQ(link.removed_unread, 0);
+  EXPECT_LT(link.lag_max, 200ms);
+}
+
+TEST(OutboxGauge, WhereOnlyAFewReadsEverShowedFilesAreRemovedByAge) {
+  Folder link({.never_delete = true}, 5s);
+  link.run_for(3s);
   link.reads_show = false;
   link.run_for(30s);
   link.run_for(1min);
