@@ -43,5 +43,9 @@ The test on real processes once got a 204 from a node that it had frozen. The te
 stop only some time later. With 48 busy loops on 32 cores, 190 of 330 such writes were already saved while the node stood still. When the test first waits for
 every thread to stop, none of 192 was.
 
-`kill_in_mid_file` in the main job's test also races a signal against the program. It once failed to catch the sender inside a file for 120 s. The staging
-folder's times show that the sender was writing to the end, and the office raised no alarm. The cause is not proved, and that test is unchanged.
+The main job's test also raced a signal against the program, to kill the sender inside a file, and once failed to catch it for 120 s. A file is staged for less
+time than SIGSTOP takes to reach its writer. With the released program, the test saw the file in 150 of 150 tries, and the signal was in time in 2. With both on one
+core, 18 of 25 looks of 2 s saw no file at all. So success rested on the scheduler, though the failed run itself cannot be replayed.
+
+A lease on the staged file would have held the sender in `open`, but Weir opens with `O_NONBLOCK`, and the write merely failed. Now a preloaded `rename` cuts the
+staged file in half and kills its own process. That strikes every time, and only in a real diode file, where the old way also accepted the outbox's probe.

@@ -10,6 +10,7 @@ import time
 import pytest
 
 from harness import Probe, wait_until
+from harness.mid_file import MidFileKiller
 
 FULL_SIZE = bool(os.environ.get("WEIR_FULL_SIZE"))
 RATE = 150_000 if FULL_SIZE else 3000
@@ -46,36 +47,19 @@ def test_the_check_notices_one_wrong_bit(cluster, start_load):
         load.check(cluster)
 
 
-def kill_in_mid_file(plant):
-    """Freezes the sender whenever it is writing a file, until it is caught before the rename."""
-    deadline = time.monotonic() + 120
-    while time.monotonic() < deadline:
-        sender = plant.leader()
-        [staging] = (sender.folder / "outbox").glob(".staging*")
-        look_until = time.monotonic() + 2
-        while time.monotonic() < look_until and not os.listdir(staging):
-            pass
-        sender.pause()
-        time.sleep(0.01)
-        if os.listdir(staging):
-            sender.kill()
-            return sender
-        sender.resume()
-    raise AssertionError("the sender was never caught writing a file")
-
-
-def test_killing_the_sender_and_office_nodes_loses_nothing(start_cluster, start_load):
+def test_killing_the_sender_and_office_nodes_loses_nothing(start_cluster, start_load, tmp_path):
     cluster = start_cluster(settings=BUDGET)
     plant = cluster.substations[0]
     plant.faults(drop=0.002)
+    killer = MidFileKiller(plant, tmp_path)
     load = start_load(plant, rate=RATE)
     with Probe(cluster, plant, marks_per_s=20) as probe:
         for replica in cluster.replicas(plant.name):
             time.sleep(20 if FULL_SIZE else 1)
-            sender = kill_in_mid_file(plant)
+            sender = killer.kill()
             replica.kill()
             cluster.wait_current(plant)
-            sender.start()
+            killer.start(sender)
             replica.start()
             wait_until(lambda: replica.sql("SELECT count(*) FROM samples WHERE time_ns = 0"))
             time.sleep(2)

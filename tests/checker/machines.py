@@ -12,6 +12,7 @@ from pathlib import Path
 
 from fleet_site import host_of, read_fleet, write_sites
 from harness import Cluster, Node, wait_until
+from harness.program import preloadable
 
 ISOLATE = "unshare --user --map-root-user --net --pid --fork --kill-child --mount-proc".split()
 ISOLATED = "WEIR_CHECKER_ISOLATED"
@@ -48,15 +49,13 @@ class Machines:
         self.spares: list[Node] = []  # switched off, until an operator needs them
         self.volumes: dict[Node, Path] = {}
         self._holders: list[subprocess.Popen[bytes]] = []
-        self._clock_library = folder / "wrong_clock.so"
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
         self._hosts = (f"{network}.{n}.2" for n in itertools.count(1))
         self._office_hosts = list(itertools.islice(self._hosts, OFFICE_NODES))
         self._plant_hosts = [list(itertools.islice(self._hosts, 4)) for _ in range(substations)]
         self._data, self._late, self._settings = folder / "data", late, settings
         self.cluster = self._write_sites(folder)
-        source = Path(__file__).with_name("wrong_clock.c")
-        subprocess.run(["gcc", "-shared", "-fPIC", "-o", self._clock_library, source], check=True)
+        self._clock_library = preloadable(Path(__file__).with_name("wrong_clock.c"), folder)
 
     def _write_sites(self, folder: Path) -> Cluster:
         office = ",".join(self._office_hosts)

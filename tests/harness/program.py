@@ -24,6 +24,13 @@ def weir(
     return result
 
 
+def preloadable(source: Path, folder: Path) -> Path:
+    """Compiles a C file into a library in `folder`, for LD_PRELOAD."""
+    library = folder / source.with_suffix(".so").name
+    subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, source], check=True)
+    return library
+
+
 def wait_until(probe: Callable[[], T | None], what: str = "", timeout: float = 60) -> T:
     """The first true value of `probe`. A failed assertion or connection counts as not yet."""
     deadline = time.monotonic() + timeout
