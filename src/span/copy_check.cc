@@ -108,4 +108,15 @@ Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
   return std::ranges::all_of(names, knows) ? ok() : refused("its names differ");
 }
 
+Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts) {
+  WEIR_ASSIGN(const SpanContents own, merged_contents(parts, SpanKind::sealed));
+  WEIR_TRY(check_place(copy.header(), own.header));
+  WEIR_TRY(verify_proofread(copy));
+  return check_against(copy, own);
+}
+
+Status verify_proofread(const Span& span) {
+  return span.version() == 1 ? verify(span) : verify_bytes(span);
+}
+
 }  // namespace weir

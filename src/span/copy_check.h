@@ -27,9 +27,16 @@ Result<Rewrites> proofread(const Span& span);
 Status check_encoding(const Span& copy, const Rewrites& rewrites, const SpanContents& contents,
                       const Rows& rows);
 
-// In place of merging `parts` into a file, and reads no row of theirs. `knows` says whether a name
-// is right. `newly_expired` is the checksum of the rows that the parts have and the copy lacks.
+// The maker's step for a file that it has merged from `parts`. `knows` says whether a name is
+// right. `newly_expired` is the checksum of the rows that the parts have and the file lacks.
 Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
                   absl::FunctionRef<bool(const NamedSeries&)> knows, uint64_t newly_expired = 0);
+
+// In place of merging `parts` into a file. It leaves out the names.
+Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts);
+
+// As `verify`, for a span whose maker has taken the first step. Release 0.1.0 never did, so its
+// spans are decoded here.
+Status verify_proofread(const Span& span);
 
 }  // namespace weir

@@ -25,7 +25,7 @@ class SealFiles {
   bool seal_is_due() const;
 
   // As OfficeStore::offer, for the sealed span of `range` at `path`, which stays there. In place of
-  // applied live spans it is decoded in full, and `refused` unless it holds just what they do.
+  // applied live spans it is `refused` unless its row checksum and notes are theirs.
   //
   // A file whose sync may have failed must be copied: a second sync would succeed, and write
   // nothing.

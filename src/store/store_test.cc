@@ -40,6 +40,20 @@ TEST_F(StoreTest, RepeatsAreNotWantedAndChangeNothing) {
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
+TEST_F(StoreTest, AProofreadLiveSpanIsRefusedIfAnyByteHasChangedSince) {
+  node.office().expect_proofread_spans(true);
+  for (const SpanPtr& span : part(chain.live, 0, 4)) {
+    for (size_t byte = 0; byte < span->size_bytes(); ++byte) {
+      std::string bytes = *must(span->bytes());
+      bytes[byte] ^= 1;
+      const auto offer = [&](const auto& done) { node.office().offer(share(bytes), done); };
+      EXPECT_FALSE(world.wait<Result<Verdict>>(offer).ok()) << byte;
+    }
+    EXPECT_EQ(node.offer(span), Verdict::apply);
+  }
+  EXPECT_EQ(node.table(), chain.table_at(end_of(chain.live[3])));
+}
+
 TEST_F(StoreTest, HeldFilesSurviveAPowerCut) {
   node.offer(part(chain.sealed, 1, 6));
   node.power_cycle();

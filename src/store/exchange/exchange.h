@@ -28,7 +28,7 @@ class SpanExchange {
   void pull(const std::string& source, const NodeName& peer, std::optional<Position> through,
             Callback<Status> done);
   // As `pull`, for seals that the store has applied up to `through`, but not merged. Each file is
-  // decoded in full, and taken only if it holds what the store's live spans do; else `refused`.
+  // taken only if its row checksum and names are those of the live spans; else `refused`.
   void copy_seals(const std::string& source, const NodeName& peer, Position through,
                   Callback<Status> done);
   // Ends a pull in progress with `unavailable`.

@@ -102,6 +102,14 @@ TEST_F(WrongMerge, ReplacesNoLiveSpans) {
   expect_nothing_lost(chain, 0);
 }
 
+TEST_F(WrongMerge, OfAPlantThatProofreadsNothingIsFoundInItsLiveSpan) {
+  const Chain chain = chain_of(1, 6);
+  const std::string wrong =
+      miscoded(part(chain.live, 0, 1), part(chain_of(1, 7).live, 0, 1), {.kind = SpanKind::live});
+  EXPECT_TRUE(absl::IsDataLoss(node.try_offer(must(Span::open(share(wrong)))).status()));
+  EXPECT_EQ(node.offer(chain.live[0]), Verdict::apply);
+}
+
 TEST_F(WrongMerge, ReplacesNoFilesInCompaction) {
   const Chain chain = chain_of(11, 7);
   node.options.compact = false;

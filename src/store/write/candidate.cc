@@ -1,24 +1,49 @@
 #include "store/write/candidate.h"
 
+#include <algorithm>
+
 #include "span/copy_check.h"
 
 namespace weir::storage {
+namespace {
 
-Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const std::string& source,
-                                     const IdMap* known, Position applied) {
-  WEIR_ASSIGN(const SpanPtr span, opened);
-  if (span->header().source != source) {
-    return invalid("a span of {} was offered to {}", span->header().source, source);
+constexpr uint64_t kQuickBytesMax = 128 << 10;
+
+Status verify_arrival(const Span& span, const Candidate::Setting& setting) {
+  const SpanHeader& header = span.header();
+  if (header.kind == SpanKind::live) {
+    return setting.live_is_proofread ? verify_proofread(span) : verify(span);
   }
   // Catching up must not decode every row. Whoever sealed the span checked them, compaction will
   // again, and a repair is checked here, since the copy that it replaces may have failed that.
-  const SpanHeader& header = span->header();
-  const bool bulk = header.kind == SpanKind::sealed && header.last.position > applied;
-  WEIR_TRY(bulk ? verify_bytes(*span) : verify(*span));
+  return header.last.position > setting.applied ? verify_bytes(span) : verify(span);
+}
+
+bool is_known(const Catalog& catalog, const IdMap& ids, const NamedSeries& named) {
+  const std::optional<SeriesId> id = ids.to_store(named.id);
+  return id && catalog.name(*id) == SeriesView::of(named.name);
+}
+
+}  // namespace
+
+Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Setting& setting) {
+  WEIR_ASSIGN(const SpanPtr span, opened);
+  if (span->header().source != setting.source) {
+    return invalid("a span of {} was offered to {}", span->header().source, setting.source);
+  }
+  WEIR_TRY(verify_arrival(*span, setting));
   Candidate candidate;
-  WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known));
+  WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, setting.known.get()));
   WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
   return candidate;
+}
+
+// Rows, names and deletions are compressed, so a small span may hold any amount of them.
+bool Candidate::is_quick(const Span& span, const Setting& setting) {
+  const SpanHeader& header = span.header();
+  const bool decodes_rows = !setting.live_is_proofread || span.version() == 1 || setting.known;
+  return header.kind == SpanKind::live && !decodes_rows && span.size_bytes() <= kQuickBytesMax &&
+         header.series_after == header.series_before && header.deletion_count == 0;
 }
 
 Result<Stored> Candidate::publish(SegmentFolder& folder) const {
@@ -30,11 +55,17 @@ Result<Stored> Candidate::publish(SegmentFolder& folder) const {
 
 Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Catalog& catalog,
                     const IdMap& ids, uint64_t newly_expired) {
-  const auto knows = [&](const NamedSeries& named) {
-    const std::optional<SeriesId> id = ids.to_store(named.id);
-    return id && catalog.name(*id) == SeriesView::of(named.name);
-  };
-  return check_seal(merged, parts, knows, newly_expired);
+  return check_seal(merged, parts, std::bind_front(is_known, std::cref(catalog), std::cref(ids)),
+                    newly_expired);
+}
+
+Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
+                           const Catalog& catalog, const IdMap& ids, bool all_names) {
+  WEIR_TRY(check_copied_seal(merged, parts));
+  if (!all_names && merged.header().series_after == merged.header().series_before) return ok();
+  WEIR_ASSIGN(const std::vector<NamedSeries> names, merged.names());
+  const auto knows = std::bind_front(is_known, std::cref(catalog), std::cref(ids));
+  return std::ranges::all_of(names, knows) ? ok() : refused("its names differ");
 }
 
 }  // namespace weir::storage

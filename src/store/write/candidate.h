@@ -8,9 +8,17 @@ namespace weir::storage {
 
 // A span that is sound, and has yet to be judged by the receiver rule.
 struct Candidate {
-  // `known` is as for `read_arrival`, and `applied` is the era's.
-  static Result<Candidate> examine(const Result<SpanPtr>& opened, const std::string& source,
-                                   const IdMap* known, Position applied);
+  // What the checks need to know of the store.
+  struct Setting {
+    std::string source;
+    std::shared_ptr<const IdMap> known;  // as for `read_arrival`
+    Position applied;
+    bool live_is_proofread = false;  // by the plant
+  };
+
+  static Result<Candidate> examine(const Result<SpanPtr>& opened, const Setting& setting);
+  // Whether that takes less time than waking a lane for it, and touches no disk.
+  static bool is_quick(const Span& span, const Setting& setting);
   // Makes a sealed span a durable file.
   Result<Stored> publish(SegmentFolder& folder) const;
 
@@ -23,5 +31,10 @@ struct Candidate {
 // Besides the rows that those lack, it may lack rows whose checksum is `newly_expired`.
 Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Catalog& catalog,
                     const IdMap& ids, uint64_t newly_expired = 0);
+
+// The same for a file that another node has merged and decoded. Its names cost far more than the
+// rest. Unless `all_names`, they are compared only if the store might learn a series from them.
+Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
+                           const Catalog& catalog, const IdMap& ids, bool all_names);
 
 }  // namespace weir::storage

@@ -43,8 +43,11 @@ SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position ori
 
 SpanIngester::~SpanIngester() { folder_->abandoned = true; }
 
-std::shared_ptr<const IdMap> SpanIngester::known_ids() const {
-  return era_.origin().value > 0 ? era_.ids() : nullptr;
+Candidate::Setting SpanIngester::setting() const {
+  return {.source = context_.options.source,
+          .known = era_.origin().value > 0 ? era_.ids() : nullptr,
+          .applied = era_.applied().position(),
+          .live_is_proofread = context_.live_is_proofread};
 }
 
 const Lane& SpanIngester::next_install_lane() {
@@ -55,21 +58,21 @@ void SpanIngester::offer(SharedBytes bytes, Position vouched, Done done) {
   // Opening reads only the header, which says whose lane this is.
   Result<SpanPtr> span = Span::open(std::move(bytes));
   const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
-  context_.runtime.offload(
-      sealed ? next_install_lane() : context_.lanes.live,
-      [span, source = context_.options.source, known = known_ids(),
-       applied = era_.applied().position()] {
-        return Candidate::examine(span, source, known.get(), applied);
-      },
-      then_admit(vouched, std::move(done)));
+  auto examine = [span, setting = setting()] { return Candidate::examine(span, setting); };
+  auto examined = then_admit(vouched, std::move(done));
+  if (span.ok() && Candidate::is_quick(**span, setting())) {
+    return context_.runtime.post(
+        [examine, examined = std::move(examined)]() mutable { examined(examine()); });
+  }
+  context_.runtime.offload(sealed ? next_install_lane() : context_.lanes.live, std::move(examine),
+                           std::move(examined));
 }
 
 void SpanIngester::offer(Draft draft, Position vouched, Done done) {
   context_.runtime.offload(
       next_install_lane(),
-      [draft = std::move(draft), folder = folder_, source = context_.options.source,
-       known = known_ids(), applied = era_.applied().position()] {
-        auto candidate = Candidate::examine(Span::open(draft.file), source, known.get(), applied);
+      [draft = std::move(draft), folder = folder_, setting = setting()] {
+        auto candidate = Candidate::examine(Span::open(draft.file), setting);
         if (candidate.ok() && candidate->arrival.stored.header().kind != SpanKind::sealed) {
           candidate = invalid("a live span was offered as a file");
         }
@@ -93,14 +96,16 @@ void SpanIngester::offer_compacted(Draft draft, Range range, Done done) {
   replace(spans_in(era_, range, true), std::move(draft), context_.lanes.tidy, std::move(done));
 }
 
+// A plant's files go on to the office, which may have to learn any name from them.
 void SpanIngester::replace(std::vector<SpanPtr> parts, Draft draft, const Lane& lane, Done done) {
   context_.runtime.offload(
       lane,
       [draft = std::move(draft), parts = std::move(parts), folder = folder_,
-       catalog = context_.catalog, ids = era_.ids()]() -> Result<Stored> {
+       catalog = context_.catalog, ids = era_.ids(),
+       at_plant = !context_.options.journal]() -> Result<Stored> {
         const Result<SpanPtr> merged = Span::open(draft.file);
         Status checked = merged.status();
-        if (merged.ok()) checked = check_merger(**merged, parts, *catalog, *ids);
+        if (merged.ok()) checked = check_copied_merger(**merged, parts, *catalog, *ids, at_plant);
         if (checked.ok()) return folder->publish(draft, range_of((*merged)->header()));
         folder->discard(draft);
         return checked;

@@ -66,7 +66,7 @@ class SpanIngester {
   void sweep();
 
  private:
-  std::shared_ptr<const IdMap> known_ids() const;
+  Candidate::Setting setting() const;
   const Lane& next_install_lane();
   Callback<Result<Candidate>> then_admit(Position vouched, Done done);
 
