@@ -276,12 +276,11 @@ void Replica::role_changed(LogRole role) {
   listener_.role_changed(role);
 }
 
-void Replica::span_appended(const Span& span, const std::optional<SpanMaker::Offer>& offer) {
+void Replica::span_appended(const Span& span, const SpanMaker::Offer& offer) {
   if (span.header().closes_seal()) seals_.seal_closed(span.header().last.position);
-  if (log_.role() != LogRole::leader || !offer) return;
+  if (log_.role() != LogRole::leader) return;
   for (const NodeName& peer : reports_.peers()) {
-    if (reports_.fresh(peer))
-      environment_.transport.send(peer, kOfferChannel, wire::encode(*offer));
+    if (reports_.fresh(peer)) environment_.transport.send(peer, kOfferChannel, wire::encode(offer));
   }
 }
 

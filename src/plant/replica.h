@@ -91,7 +91,7 @@ class Replica final : private ReplicatedLog::Application {
   void proposal_came(std::string_view payload) override;
   void role_changed(LogRole role) override;
 
-  void span_appended(const Span& span, const std::optional<SpanMaker::Offer>& offer);
+  void span_appended(const Span& span, const SpanMaker::Offer& offer);
   void take_offer(std::string_view message);
   void note_disagreement(const Status& difference);
 

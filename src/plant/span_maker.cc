@@ -87,22 +87,25 @@ SpanMaker::Encoded SpanMaker::take_offer(Position last) {
   return {};
 }
 
+Result<SpanMaker::Encoded> SpanMaker::encode(const ClosedTick& tick, bool proofreads) {
+  Encoded encoded;
+  WEIR_ASSIGN(encoded.span, encode_span(tick.contents, tick.rows));
+  if (!proofreads) return encoded;
+  WEIR_ASSIGN(encoded.rewrites, proofread(*encoded.span));
+  return encoded;
+}
+
 SpanMaker::Made SpanMaker::make(const ClosedTick& tick, Encoded offered, bool proofreads) {
   Status fault;
   if (offered.span) {
-    fault = check_encoding(*offered.span, *offered.rewrites, tick.contents, tick.rows);
+    fault = check_encoding(*offered.span, offered.rewrites, tick.contents, tick.rows);
     if (fault.ok()) return {.encoded = std::move(offered), .copied = true};
     if (!absl::IsFailedPrecondition(fault) && !absl::IsDataLoss(fault)) fault = ok();
   }
-  Result<SpanPtr> span = encode_span(tick.contents, tick.rows);
-  if (span.ok() && proofreads) {
-    Result<Rewrites> rewrites = proofread(**span);
-    if (rewrites.ok()) return {.encoded = Encoded{*span, *std::move(rewrites)}, .fault = fault};
-    fault = at("this node's own span", rewrites.status());
-    span = encode_span(tick.contents, tick.rows);
-  }
-  if (!span.ok()) return {.encoded = span.status(), .fault = fault};
-  return {.encoded = Encoded{*span}, .fault = fault};
+  Result<Encoded> own = encode(tick, proofreads);
+  if (!absl::IsDataLoss(own.status())) return {.encoded = std::move(own), .fault = fault};
+  // A flipped bit is unlikely to strike twice.
+  return {.encoded = encode(tick, proofreads), .fault = at("its own", own.status())};
 }
 
 void SpanMaker::begin(ClosedTick tick, Encoded offered) {
@@ -143,9 +146,7 @@ void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
       last_seal_bytes_ = std::exchange(open_seal_bytes_, 0);
     }
     store_.append(next);
-    std::optional<Offer> offer;
-    if (rewrites) offer = {*std::move(rewrites), *next->bytes()};
-    listener_.appended(*next, offer);
+    listener_.appended(*next, {std::move(rewrites), *next->bytes()});
   }
   release_waiters();
   listener_.progressed();

@@ -17,7 +17,7 @@ class SpanMaker {
  public:
   struct Options {
     size_t lanes = 1;
-    bool has_peers = false;  // or nobody needs the proofreading
+    bool has_peers = false;  // without them, the office does the proofreading
   };
 
   // A span as its maker sends it to the other nodes.
@@ -27,8 +27,7 @@ class SpanMaker {
   };
 
   struct Listener {
-    // With an offer if the span has been proofread.
-    std::function<void(const Span&, const std::optional<Offer>&)> appended;
+    std::function<void(const Span&, const Offer&)> appended;
     std::function<void()> progressed;
     // A span was wrong: an offered one by this node's rows, or its own by the proofreading.
     std::function<void(const Status&)> disagreed;
@@ -64,10 +63,11 @@ class SpanMaker {
   };
   struct Encoded {
     SpanPtr span;
-    std::optional<Rewrites> rewrites;  // once it is proofread
+    Rewrites rewrites;
   };
   struct Made;
 
+  static Result<Encoded> encode(const ClosedTick& tick, bool proofreads);
   static Made make(const ClosedTick& tick, Encoded offered, bool proofreads);
   void watch_for_late_offers();
   void begin_all_that_can();
