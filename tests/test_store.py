@@ -1,6 +1,7 @@
 """Stored files on running processes: rot is repaired from peers, and each side expires alone."""
 
 import re
+import time
 from pathlib import Path
 
 import pytest
@@ -125,7 +126,8 @@ def test_a_shorter_retention_erases_nothing_until_it_is_confirmed(start_cluster,
 def test_a_mark_is_refused_only_where_its_rows_are_gone(start_cluster):
     cluster = start_cluster(settings=SMALL_BUDGET | {"office.retention": "old *=3s"})
     plant = cluster.substations[0]
-    plant.write("old v=1 1\nmeter v=2 1")
+    next_month_ns = time.time_ns() + 30 * 86400 * 10**9
+    plant.write(f"old v=1 1\nmeter v=2 1\nold forecast=3 {next_month_ns}")
     cluster.wait_current(plant)
     mark = cluster.rows("SELECT mark()")[0][0]
     for node in cluster.replicas():
@@ -135,6 +137,15 @@ def test_a_mark_is_refused_only_where_its_rows_are_gone(start_cluster):
     assert cluster.rows(query.format(mark, "meter")) == [[2]]
     refusal = cluster.office[0].post("/sql", query.format(mark, "old"))
     assert refusal.status // 100 == 4 and "retention has erased" in refusal.text
+
+    # A node that starts empty gets only files that no longer have the forecast.
+    cluster.replicas()[0].wipe()
+    cluster.replicas()[0].start()
+    wait_until(lambda: cluster.office[0].replica_states() == ["open"] * 3, "three open replicas")
+    ahead = query.format(mark, "old") + " AND time_ns >= {}"
+    for node in cluster.replicas():
+        assert wait_until(lambda: node.sql(ahead.format(next_month_ns + 1)))["rows"] == []
+        assert "retention has erased" in node.post("/sql", ahead.format(next_month_ns)).text
 
     def a_new_mark_works():
         return cluster.rows(query.format(cluster.rows("SELECT mark()")[0][0], "old"), 1) == []

@@ -5,7 +5,6 @@
 #include <algorithm>
 
 #include "base/await.h"
-#include "query/mark_check.h"
 #include "query/name_transfer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
@@ -38,6 +37,9 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
   }
+  if (request.erasure) {
+    WEIR_ASSIGN(snapshot, snapshot->guarded_since(*request.erasure));
+  }
   std::vector<SeriesId>& series = request.selection.series;
   if (std::ranges::adjacent_find(series, std::greater_equal()) != series.end()) {
     return invalid("a scan's series must be sorted");
@@ -48,9 +50,6 @@ Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
              (request.registered && !snapshot->had_series(id, *request.registered));
     });
     const Selection selection{std::move(own), request.selection.from_ns, request.selection.to_ns};
-    if (request.erasure) {
-      WEIR_TRY(check_rows_are_kept(*snapshot, *request.erasure, selection, request.kind));
-    }
     return run_scan(*snapshot, selection, request.kind, pages);
   };
   if (!request.names) return scan(std::move(series), sink);

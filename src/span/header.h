@@ -51,6 +51,15 @@ struct SpanNotes {
   bool operator==(const SpanNotes&) const = default;
 };
 
+// The first and last time of some rows of one series (ahead.h).
+struct StampedAhead {
+  SeriesId series = 0;
+  int64_t from_ns = 0;
+  int64_t to_ns = 0;
+
+  bool operator==(const StampedAhead&) const = default;
+};
+
 struct NamedSeries {
   SeriesId id = 0;
   SeriesName name;

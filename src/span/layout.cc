@@ -42,17 +42,18 @@ std::string encode_section(const T& value, bool compress = true) {
 }
 
 template <class T>
-Result<T> read_section(const Span& span, Extent extent) {
+Result<T> read_section(const Span& span, Extent extent,
+                       Result<T> (*decode)(std::string_view) = wire::decode<T>) {
   if (extent.size == 0) return T{};
   std::string buffer;
   WEIR_ASSIGN(const std::string_view bytes, read_extent(span, extent, buffer));
   ByteReader in(bytes);
   const uint64_t plain_size = in.varint();
   const std::string_view stored = in.sized();
-  if (in.ok() && plain_size == stored.size()) return wire::decode<T>(stored);
+  if (in.ok() && plain_size == stored.size()) return decode(stored);
   if (in.ok() && plain_size <= bytes.size() * kExpansionMax) {
     std::string plain(plain_size, '\0');
-    if (expand_frame(stored, plain)) return wire::decode<T>(plain);
+    if (expand_frame(stored, plain)) return decode(plain);
   }
   return corrupt("the section at offset {} is malformed", extent.offset);
 }
@@ -216,12 +217,21 @@ Result<std::vector<Boundary>> read_boundary_section(const Span& span) {
   return inner;
 }
 
-std::string encode_note_section(const SpanNotes& notes) {
-  return notes == SpanNotes{} ? std::string() : encode_section(notes);
+std::string encode_note_section(const NoteSection& section) {
+  if (!section.erased_ahead.empty()) return encode_section(section);
+  return section.notes == SpanNotes{} ? std::string() : encode_section(section.notes);
 }
 
-Result<SpanNotes> read_note_section(const Span& span) {
-  return read_section<SpanNotes>(span, span.layout().notes);
+Result<NoteSection> read_note_section(const Span& span) {
+  const auto decode = [](std::string_view plain) -> Result<NoteSection> {
+    ByteReader in(plain);
+    NoteSection section;
+    wire::read(in, section.notes);
+    if (!in.finished()) wire::read(in, section.erased_ahead);
+    if (!in.finished()) return corrupt("a span's notes are malformed");
+    return section;
+  };
+  return read_section<NoteSection>(span, span.layout().notes, decode);
 }
 
 std::string encode_name_section(const std::vector<NamedSeries>& names) {

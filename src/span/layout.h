@@ -49,6 +49,12 @@ struct Sections {
   std::vector<Boundary> inner_boundaries;
   SpanNotes notes;
   std::vector<NamedSeries> names;
+  std::vector<StampedAhead> erased_ahead;
+};
+
+struct NoteSection {
+  SpanNotes notes;
+  std::vector<StampedAhead> erased_ahead;  // stored only if there are any
 };
 
 std::string span_prefix();
@@ -59,7 +65,7 @@ uint64_t trailer_checksum(std::string_view prefix, std::string_view trailer);
 std::string encode_page(std::vector<BlockInfo> blocks);
 std::string encode_tick_section(const std::vector<Tick>& ticks);
 std::string encode_boundary_section(const std::vector<Boundary>& inner);
-std::string encode_note_section(const SpanNotes& notes);
+std::string encode_note_section(const NoteSection& section);
 std::string encode_name_section(const std::vector<NamedSeries>& names);
 
 // These check the checksum, and whatever else a user of the result relies on.
@@ -67,7 +73,7 @@ Result<std::string_view> read_extent(const Span& span, Extent extent, std::strin
 Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page);
 Result<std::vector<Tick>> read_tick_section(const Span& span);
 Result<std::vector<Boundary>> read_boundary_section(const Span& span);
-Result<SpanNotes> read_note_section(const Span& span);
+Result<NoteSection> read_note_section(const Span& span);
 Result<std::vector<NamedSeries>> read_name_section(const Span& span);
 
 inline Extent extent_of(const BlockInfo& block) {

@@ -4,6 +4,7 @@
 
 #include <optional>
 
+#include "span/ahead.h"
 #include "span/interleave.h"
 #include "span/rows.h"
 #include "span/writer.h"
@@ -71,6 +72,7 @@ class Merger {
 
   Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
     WEIR_TRY(check_cancelled());
+    WEIR_TRY(add_erased_ahead(sections_.erased_ahead, *input));
     WEIR_ASSIGN(auto names, input->names());
     for (NamedSeries& series : names) known_names_.try_emplace(series.id, std::move(series.name));
 
@@ -99,11 +101,13 @@ class Merger {
   }
 
   // These two work from row `first` on.
-  Status remove_expired(Rows& rows, size_t first, codec::RowAudit& removed) const {
+  Status remove_expired(Rows& rows, size_t first, codec::RowAudit& removed) {
     std::vector<Run> runs;
     for (size_t begin = first, end = first + 1; begin < rows.size(); begin = end++) {
       while (end < rows.size() && rows.series[end] == rows.series[begin]) ++end;
-      if (options_.expired(rows.series[begin])) runs.push_back({begin, end});
+      if (!options_.expired(rows.series[begin])) continue;
+      runs.push_back({begin, end});
+      add_ahead(sections_.erased_ahead, rows, begin, end, options_.ahead_after_ns);
     }
     return remove(rows, runs, removed);
   }

@@ -16,6 +16,8 @@ struct MergeOptions {
   std::function<Result<SeriesName>(SeriesId)> name_of;
   // Retention: the rows of a series for which this is true are left out.
   std::function<bool(SeriesId)> expired;
+  // The merger remembers the times of those that are later than this (ahead.h).
+  int64_t ahead_after_ns = std::numeric_limits<int64_t>::max();
   // Given some of the rows at a time, with their positions: the rising indexes of those to leave
   // out. Rows with one series, time and position must fare alike. Not together with `expired`.
   std::function<Result<std::vector<size_t>>(const Rows&)> left_out;

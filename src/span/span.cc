@@ -61,7 +61,10 @@ Status Span::load_trailer() {
 
 const SpanHeader& Span::header() const { return layout_->header; }
 
-Result<SpanNotes> Span::notes() const { return codec::read_note_section(*this); }
+Result<SpanNotes> Span::notes() const {
+  WEIR_ASSIGN(codec::NoteSection section, codec::read_note_section(*this));
+  return std::move(section.notes);
+}
 
 Result<std::vector<Boundary>> Span::inner_boundaries() const {
   return codec::read_boundary_section(*this);

@@ -171,7 +171,7 @@ Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired
   header.audit_count = sections.notes.audit.size();
   layout_.ticks = append(encode_tick_section(table_.ticks()));
   layout_.boundaries = append(encode_boundary_section(sections.inner_boundaries));
-  layout_.notes = append(encode_note_section(sections.notes));
+  layout_.notes = append(encode_note_section({sections.notes, sections.erased_ahead}));
   layout_.names = append(encode_name_section(sections.names));
   pending_.append(encode_trailer(layout_));
   WEIR_TRY(drain());

@@ -8,36 +8,46 @@ namespace {
 
 constexpr std::string_view kLedgerMagic = "WLDG";
 constexpr std::string_view kBreaksMagic = "WBRK";
-constexpr uint32_t kVersion = 1;
+constexpr uint32_t kLedgerVersion = 2;
+constexpr uint32_t kBreaksVersion = 1;
 
 template <class T>
-std::string frame(std::string_view magic, const T& value) {
+std::string frame(std::string_view magic, uint32_t version, const T& value) {
   std::string bytes(magic);
   ByteWriter out(bytes);
-  out.fixed(kVersion);
+  out.fixed(version);
   wire::write(out, value);
   out.fixed(checksum(bytes));
   return bytes;
 }
 
-template <class T>
-Result<T> unframe(std::string_view magic, std::string_view bytes) {
+struct Framed {
+  uint32_t version = 0;
+  std::string_view body;
+};
+
+Result<Framed> unframe(std::string_view magic, uint32_t version_max, std::string_view bytes) {
   ByteReader whole(bytes);
   const std::string_view covered = whole.raw(bytes.size() - sizeof(uint64_t));
   if (whole.fixed<uint64_t>() != checksum(covered)) return corrupt("wrong checksum");
   ByteReader in(covered);
   if (in.raw(magic.size()) != magic) return corrupt("not a {} file", magic);
   const auto version = in.fixed<uint32_t>();
-  if (version != kVersion) return too_new("{} format version {}", magic, version);
-  return wire::decode<T>(in.rest());
+  if (version == 0 || version > version_max) return too_new("{} format version {}", magic, version);
+  return Framed{version, in.rest()};
 }
 
 }  // namespace
 
-std::string encode_ledger(const Ledger& ledger) { return frame(kLedgerMagic, ledger); }
+std::string encode_ledger(const Ledger& ledger) {
+  return frame(kLedgerMagic, kLedgerVersion, ledger);
+}
 
 Result<Ledger> decode_ledger(std::string_view bytes) {
-  WEIR_ASSIGN(Ledger ledger, unframe<Ledger>(kLedgerMagic, bytes));
+  WEIR_ASSIGN(const Framed framed, unframe(kLedgerMagic, kLedgerVersion, bytes));
+  std::string body(framed.body);
+  if (framed.version == 1) body += wire::encode(std::vector<StampedAhead>());
+  WEIR_ASSIGN(Ledger ledger, wire::decode<Ledger>(body));
   for (const NamedSeries& named : ledger.names) {
     if (named.id >= ledger.floor.series) return corrupt("series {} is not registered", named.id);
   }
@@ -45,11 +55,12 @@ Result<Ledger> decode_ledger(std::string_view bytes) {
 }
 
 std::string encode_breaks(const std::vector<LineageBreak>& breaks) {
-  return frame(kBreaksMagic, breaks);
+  return frame(kBreaksMagic, kBreaksVersion, breaks);
 }
 
 Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes) {
-  return unframe<std::vector<LineageBreak>>(kBreaksMagic, bytes);
+  WEIR_ASSIGN(const Framed framed, unframe(kBreaksMagic, kBreaksVersion, bytes));
+  return wire::decode<std::vector<LineageBreak>>(framed.body);
 }
 
 }  // namespace weir::storage

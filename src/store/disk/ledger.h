@@ -11,6 +11,7 @@ struct Ledger {
   Mark floor;  // the end of the last expired span
   SpanNotes notes;
   std::vector<NamedSeries> names;
+  std::vector<StampedAhead> erased_ahead;  // as in span/ahead.h; not in version 1
 };
 
 std::string encode_ledger(const Ledger& ledger);

@@ -15,12 +15,16 @@ TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
                       .notes = {.epochs = {{Position{4}, 7, {Position{3}, 8}, 1ns}},
                                 .deletions = {{Position{6}, {0}, 1, 2}},
                                 .audit = {{Position{6}, 3, "a", "b", "c"}}},
-                      .names = {{0, {"d", "m", "v"}}}};
-  EXPECT_EQ(to_hex(encode_ledger(ledger)), to_hex(golden("store-ledger-1.bin")));
-  const Ledger read = decode_ledger(golden("store-ledger-1.bin")).value();
-  EXPECT_EQ(read.floor, ledger.floor);
-  EXPECT_EQ(read.notes, ledger.notes);
-  EXPECT_EQ(read.names, ledger.names);
+                      .names = {{0, {"d", "m", "v"}}},
+                      .erased_ahead = {{0, 5, 6}}};
+  EXPECT_EQ(to_hex(encode_ledger(ledger)), to_hex(golden("store-ledger-2.bin")));
+  for (const int version : {1, 2}) {
+    const Ledger read = decode_ledger(golden(fmt::format("store-ledger-{}.bin", version))).value();
+    EXPECT_EQ(read.floor, ledger.floor);
+    EXPECT_EQ(read.notes, ledger.notes);
+    EXPECT_EQ(read.names, ledger.names);
+    EXPECT_EQ(read.erased_ahead, version == 1 ? std::vector<StampedAhead>() : ledger.erased_ahead);
+  }
 }
 
 TEST(StoreFormat, TheDocumentedBreakIsWrittenAndRead) {

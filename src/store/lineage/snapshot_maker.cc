@@ -25,14 +25,6 @@ auto expired_at(const RetentionSetting& setting, Duration age) {
   };
 }
 
-void add_erased(SnapshotParts& parts, size_t era, const Mark& through,
-                std::function<bool(const SeriesView&)> expired) {
-  const SeriesId series_end = parts.has_plant_ids ? through.series : parts.series_count;
-  parts.erased.push_back({through.boundary.wall_ns, series_end, std::move(expired)});
-  // Positive as a BIGINT.
-  parts.erasure = checksum(wire::encode(std::pair(era, through.position())), parts.erasure) / 4 + 1;
-}
-
 }  // namespace
 
 SnapshotPtr SnapshotMaker::snapshot() {
@@ -137,7 +129,8 @@ EraView SnapshotMaker::view_of(size_t era) const {
                .repeated = era > 0 ? history_.breaks()[era - 1].shared_through : Position{},
                .limit = spans.read_through(),
                .ids = spans.ids(),
-               .notes = spans.notes()};
+               .notes = spans.notes(),
+               .erased_ahead = spans.erased_ahead()};
   if (era > 0 && view.floor.position == spans.origin()) {
     view.floor.wall_ns = history_.breaks()[era - 1].wall_ns;
   }
@@ -201,22 +194,48 @@ void SnapshotMaker::add_lapses(SnapshotParts& parts) {
   }
   if (ends != files_.lapse_ends) {
     files_.overdue = false;
+    files_.hidden_ahead.clear();
     size_t next = 0;
     for (const auto& [end, stage] : ends) {
-      for (; next < end && !files_.overdue; ++next) {
+      for (; next < end; ++next) {
         const Stored& stored = parts.pieces[next].stored;
-        files_.overdue = !stored.file || stored.file->name().thinned != stage;
+        if (stored.file && stored.file->name().thinned == stage) continue;
+        files_.overdue = true;
+        add_hidden(parts.pieces[next], files_.hidden_ahead);
       }
     }
     files_.lapse_ends = std::move(ends);
   }
   if (!files_.overdue) parts.lapses.clear();
+  parts.hidden_ahead = files_.hidden_ahead;
+}
+
+void SnapshotMaker::add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const {
+  const SpanHeader& header = piece.stored.header();
+  const int64_t after_ns = history_.ingesters()[piece.era]->era().ahead_after_ns(header.last);
+  if (header.max_time_ns > after_ns || header.expired_checksum != 0) {
+    hidden.push_back({piece, after_ns});
+  }
+}
+
+void SnapshotMaker::add_erased(SnapshotParts& parts, size_t era, const Mark& through,
+                               std::function<bool(const SeriesView&)> expired) const {
+  const SeriesId series_end = parts.has_plant_ids ? through.series : parts.series_count;
+  parts.erased.push_back({history_.ingesters()[era]->era().plausible_through_ns(through.boundary),
+                          series_end, std::move(expired)});
+  // Positive as a BIGINT.
+  parts.erasure = checksum(wire::encode(std::pair(era, through.position())), parts.erasure) / 4 + 1;
 }
 
 void SnapshotMaker::add_erasures(SnapshotParts& parts) const {
   const size_t era = history_.first_kept_era();
   const Era& spans = history_.ingesters()[era]->era();
   if (spans.floor().position() > spans.origin()) add_erased(parts, era, spans.floor(), nullptr);
+  for (size_t earlier = 0; earlier < era; ++earlier) {
+    for (const auto& [last, entry] : history_.ingesters()[earlier]->era().entries()) {
+      add_hidden({entry.stored, earlier}, parts.hidden_ahead);
+    }
+  }
 
   const StoreOptions& options = history_.context().options;
   const RetentionSetting own{options.retention, options.retention_rules};

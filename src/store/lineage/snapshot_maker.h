@@ -37,6 +37,7 @@ class SnapshotMaker {
     // How many pieces each lapse covered when last asked, and whether any was still to be thinned.
     std::vector<std::pair<size_t, uint64_t>> lapse_ends;
     bool overdue = false;
+    std::vector<HiddenAhead> hidden_ahead;  // of those
   };
 
   std::vector<uint64_t> state_of_files() const;
@@ -47,6 +48,9 @@ class SnapshotMaker {
   size_t count_as_old_as(const PieceList& pieces, Duration age) const;
   void add_stretch(SnapshotParts& parts, uint64_t& stages);
   void add_lapses(SnapshotParts& parts);
+  void add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const;
+  void add_erased(SnapshotParts& parts, size_t era, const Mark& through,
+                  std::function<bool(const SeriesView&)> expired) const;
   void add_erasures(SnapshotParts& parts) const;
   void add_erasures_by(const RetentionSetting& setting, size_t count_max,
                        SnapshotParts& parts) const;

@@ -254,7 +254,7 @@ Rows rows_of(const std::vector<Seeker>& seekers) {
 
 }  // namespace
 
-Result<Rows> Snapshot::newest(const Selection& selection) const {
+Result<Rows> Snapshot::find_newest(const Selection& selection) const {
   *parts_->was_read = true;
   std::vector<Seeker> seekers(selection.series.size());
   std::vector<Seeker*> wanted;

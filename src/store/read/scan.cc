@@ -2,6 +2,7 @@
 #include <algorithm>
 
 #include "span/rows.h"
+#include "store/read/erased_rows.h"
 #include "store/read/versions.h"
 
 namespace weir {
@@ -207,13 +208,34 @@ class ChangeScan final : public CorrectionScan {
   Rows rows_;
 };
 
+class RefusedScan final : public Scan, public CorrectionScan {
+ public:
+  explicit RefusedScan(Status refusal) : refusal_(std::move(refusal)) {}
+
+  Result<bool> next(Rows& /*rows*/) override { return refusal_; }
+  Result<bool> next(Corrections& /*corrections*/) override { return refusal_; }
+  const std::vector<RunSummary>& summaries() const override { return none_; }
+
+ private:
+  Status refusal_;
+  std::vector<RunSummary> none_;
+};
+
+// Null if the selection may be read.
+std::unique_ptr<RefusedScan> refusal_of(const SnapshotParts& parts, const Selection& selection) {
+  Status kept = parts.guard ? parts.guard->check(selection) : ok();
+  return kept.ok() ? nullptr : std::make_unique<RefusedScan>(std::move(kept));
+}
+
 }  // namespace
 
 std::unique_ptr<Scan> Snapshot::scan(const Selection& selection, ScanOptions options) const {
+  if (auto refusal = refusal_of(*parts_, selection)) return refusal;
   return std::make_unique<FinalScan>(parts_, selection, std::move(options), progress_);
 }
 
 std::unique_ptr<CorrectionScan> Snapshot::corrections(const Selection& selection) const {
+  if (auto refusal = refusal_of(*parts_, selection)) return refusal;
   return std::make_unique<ChangeScan>(parts_, selection, progress_);
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numeric>
 
+#include "store/read/erased_rows.h"
 #include "store/read/snapshot_parts.h"
 
 namespace weir {
@@ -75,14 +76,18 @@ bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
 
 uint64_t Snapshot::erasure() const { return parts_->erasure; }
 
-std::optional<int64_t> Snapshot::erased_through_ns(SeriesId id) const {
-  std::optional<int64_t> through_ns;
-  for (const Erased& erased : parts_->erased) {
-    if (id >= erased.series_end || (erased.expired && !erased.expired(catalog().name(id))))
-      continue;
-    through_ns = std::max(through_ns, std::optional(plausible_until(erased.written_through_ns)));
+Result<SnapshotPtr> Snapshot::guarded_since(uint64_t marked) const {
+  auto parts = std::make_shared<SnapshotParts>(*parts_);
+  if (marked != erasure()) {
+    WEIR_ASSIGN(parts->guard, ErasedRows::of(*parts_));
   }
-  return through_ns;
+  return std::make_shared<const Snapshot>(std::move(parts));
+}
+
+Result<Rows> Snapshot::newest(const Selection& selection) const {
+  WEIR_ASSIGN(Rows rows, find_newest(selection));
+  if (parts_->guard) WEIR_TRY(parts_->guard->check_newest(selection, rows));
+  return rows;
 }
 
 Result<SnapshotPtr> Snapshot::as_of(Position position) const {

@@ -111,9 +111,10 @@ class Snapshot {
 
   // Changes whenever retention erases rows, and is 0 until it has. Replicas may differ in it.
   uint64_t erasure() const;
-  // The latest time of a row of this series that retention may have erased, if there is any. That
-  // is kClockLeadMax after the last such row was written.
-  std::optional<int64_t> erased_through_ns(SeriesId id) const;
+  // For a reader who wants the answers that it got when `erasure` was `marked`. If that has
+  // changed, each read of the result is `refused` if it may reach a row that has ever been erased,
+  // since such rows cannot say when they went.
+  Result<SnapshotPtr> guarded_since(uint64_t marked) const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.
@@ -141,6 +142,8 @@ class Snapshot {
   Result<Parting> parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const;
 
  private:
+  Result<Rows> find_newest(const Selection& selection) const;
+
   std::shared_ptr<const storage::SnapshotParts> parts_;
   Progress progress_;
 };

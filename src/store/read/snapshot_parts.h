@@ -32,7 +32,8 @@ struct EraView {
   Position limit;     // later rows and notes are not part of the snapshot
   std::shared_ptr<const IdMap> ids;
   std::shared_ptr<const SpanNotes> notes;
-  std::optional<Stretch> stretch;  // of what follows `repeated`
+  std::shared_ptr<const std::vector<StampedAhead>> erased_ahead;  // of its expired spans
+  std::optional<Stretch> stretch;                                 // of what follows `repeated`
 
   Position shown(Position position) const { return position + offset; }
 };
@@ -43,12 +44,20 @@ struct Lapse {
   std::function<bool(const SeriesView&)> expired;
 };
 
-// Rows that retention may have erased: those of some series, up to a boundary.
+// Rows that retention may have erased: those of some series, up to a time.
 struct Erased {
-  int64_t written_through_ns = 0;
+  int64_t through_ns = 0;
   SeriesId series_end = 0;                         // later series had no rows by then
   std::function<bool(const SeriesView&)> expired;  // null for all
 };
+
+// A file whose expired rows are hidden but not yet erased, and that may have some stamped ahead.
+struct HiddenAhead {
+  Piece piece;
+  int64_t after_ns = 0;
+};
+
+class ErasedRows;
 
 // One sample, or none.
 struct Sample {
@@ -84,6 +93,8 @@ struct SnapshotParts {
   PieceList pieces;
   std::vector<Lapse> lapses;
   std::vector<Erased> erased;
+  std::vector<HiddenAhead> hidden_ahead;
+  std::shared_ptr<const ErasedRows> guard;      // see Snapshot::guarded_since
   uint64_t erasure = 0;                         // as Snapshot::erasure
   std::shared_ptr<NewestMemo> memo;             // may be null
   std::shared_ptr<std::atomic<bool>> was_read;  // tells the store that bundles are worth making

@@ -25,7 +25,8 @@ Result<uint64_t> write_and_check(const Draft& draft, std::span<const SpanPtr> in
 
 MergeOptions options_of(const MergeJob& job, const SegmentFolder& folder, const Catalog& catalog,
                         const IdMap& ids) {
-  MergeOptions options{.kind = job.kind, .cancelled = &folder.abandoned};
+  MergeOptions options{
+      .kind = job.kind, .ahead_after_ns = job.ahead_after_ns, .cancelled = &folder.abandoned};
   options.name_of = [&](SeriesId id) -> Result<SeriesName> {
     const std::optional<SeriesId> known = ids.to_store(id);
     if (!known) return corrupt("series {} has no name", id);

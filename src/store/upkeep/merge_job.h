@@ -27,6 +27,7 @@ struct MergeJob {
   // For thinning: the new file's SpanFileName::thinned, and the series to leave out.
   uint64_t thinned = 0;
   std::function<bool(const SeriesView&)> expired;
+  int64_t ahead_after_ns = std::numeric_limits<int64_t>::max();  // as in MergeOptions
 };
 
 }  // namespace weir::storage

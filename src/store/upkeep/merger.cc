@@ -138,8 +138,9 @@ void Merger::thin() {
       const auto expired = [rules, age](const SeriesView& name) {
         return rules.expired(name, age);
       };
+      const int64_t ahead_after_ns = ingester.era().ahead_after_ns(entry.stored.header().last);
       return run(tidying_, context_.lanes.tidy, ingester,
-                 {{entry.stored}, SpanKind::sealed, stage, expired});
+                 {{entry.stored}, SpanKind::sealed, stage, expired, ahead_after_ns});
     }
   }
 }

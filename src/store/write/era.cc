@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "store/read/snapshot_parts.h"
+
 namespace weir::storage {
 namespace {
 
@@ -217,8 +219,23 @@ void Era::drop_all_held() {
   ++version_;
 }
 
+int64_t Era::wall_by_present_clock(const Boundary& boundary) const {
+  const Boundary& present = applied_.boundary;
+  const __int128 wall_ns =
+      __int128{present.wall_ns} - present.log_time.count() + boundary.log_time.count();
+  return static_cast<int64_t>(std::clamp<__int128>(wall_ns, INT64_MIN, INT64_MAX));
+}
+
+int64_t Era::ahead_after_ns(const Boundary& written) const {
+  return plausible_until(std::min(written.wall_ns, wall_by_present_clock(written)));
+}
+
+int64_t Era::plausible_through_ns(const Boundary& written) const {
+  return plausible_until(std::max(written.wall_ns, wall_by_present_clock(written)));
+}
+
 Ledger Era::ledger_at(const Mark& floor) const {
-  Ledger ledger{.lineage = lineage_, .floor = floor};
+  Ledger ledger{.lineage = lineage_, .floor = floor, .erased_ahead = *erased_ahead_};
   copy_notes(*notes_, {Position{}, floor.position()}, ledger.notes);
   return ledger;
 }
@@ -228,6 +245,7 @@ void Era::raise_floor(const Ledger& ledger) {
   if (position <= floor_.position()) return;
   lineage_ = ledger.lineage;
   floor_ = ledger.floor;
+  erased_ahead_ = std::make_shared<std::vector<StampedAhead>>(ledger.erased_ahead);
   erase_inside(entries_, {Position{}, position});
   erase_inside(patches_, {Position{}, position});
   std::erase_if(bundles_,

@@ -60,6 +60,15 @@ class Era {
   // Of everything applied, expired or not.
   const std::shared_ptr<const SpanNotes>& notes() const { return notes_; }
   std::shared_ptr<const IdMap> ids() const;
+  // Of the expired spans.
+  const std::shared_ptr<const std::vector<StampedAhead>>& erased_ahead() const {
+    return erased_ahead_;
+  }
+  // A row written by `written` is noted when it is erased if it is stamped after `ahead_after_ns`.
+  // So none that is not noted is stamped after `plausible_through_ns`. The two differ if the
+  // plant's clock has since been set, or the plant has been off.
+  int64_t ahead_after_ns(const Boundary& written) const;
+  int64_t plausible_through_ns(const Boundary& written) const;
 
   // A lineage break reads this era up to `end`, whether or not that much has arrived.
   void close(Position end);
@@ -120,6 +129,7 @@ class Era {
   uint64_t rewrites() const { return rewrites_; }
 
  private:
+  int64_t wall_by_present_clock(const Boundary& boundary) const;
   Entry* entry_of(const Stored& stored);
   const Entry* covering(Range range) const;
   bool conflicts(const SpanHeader& header, std::span<const Boundary> inner, Position through) const;
@@ -145,6 +155,8 @@ class Era {
   std::map<Position, Readable> bundles_;
   std::vector<SpanHeader> expected_;
   std::shared_ptr<const SpanNotes> notes_ = std::make_shared<SpanNotes>();
+  std::shared_ptr<const std::vector<StampedAhead>> erased_ahead_ =
+      std::make_shared<std::vector<StampedAhead>>();
   IdMap ids_;
   mutable std::shared_ptr<const IdMap> shared_ids_;
   std::vector<std::shared_ptr<const SpanFile>> retired_;

@@ -1,9 +1,24 @@
 // The ingester's ledger: how an era's floor rises, by expiry or from a peer.
 #include <algorithm>
 
+#include "span/ahead.h"
 #include "store/write/span_ingester.h"
 
 namespace weir::storage {
+namespace {
+
+// A file that cannot be read must expire too. Any of its series may then have had its last time.
+void note_ahead(std::vector<StampedAhead>& list, const SpanPtr& span, int64_t after_ns) {
+  Status read = add_ahead(list, span, after_ns);
+  read.Update(add_erased_ahead(list, *span));
+  const SpanHeader& header = span->header();
+  if (read.ok() || header.max_time_ns <= after_ns) return;
+  for (SeriesId series = 0; series < header.series_after; ++series) {
+    add_ahead(list, {series, after_ns + 1, header.max_time_ns});
+  }
+}
+
+}  // namespace
 
 absl::AnyInvocable<Ledger()> SpanIngester::ledger_maker(const Mark& floor) const {
   return [ledger = era_.ledger_at(floor), ids = era_.ids(), catalog = context_.catalog]() mutable {
@@ -17,7 +32,20 @@ absl::AnyInvocable<Ledger()> SpanIngester::ledger_maker(const Mark& floor) const
 }
 
 void SpanIngester::expire(const Mark& floor, Callback<Status> done) {
-  write_ledger(ledger_maker(floor), std::move(done));
+  std::vector<std::pair<Stored, int64_t>> leaving;
+  for (const auto& [last, entry] : era_.entries()) {
+    if (last > floor.position()) break;
+    leaving.emplace_back(entry.stored, era_.ahead_after_ns(entry.stored.header().last));
+  }
+  write_ledger(
+      [make = ledger_maker(floor), leaving = std::move(leaving)]() mutable {
+        Ledger ledger = make();
+        for (const auto& [stored, after_ns] : std::exchange(leaving, {})) {
+          note_ahead(ledger.erased_ahead, stored.span, after_ns);
+        }
+        return ledger;
+      },
+      std::move(done));
 }
 
 void SpanIngester::adopt_ledger(std::string bytes, Callback<Status> done) {

@@ -1,0 +1,125 @@
+// A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
+#include "query/scans.h"
+#include "query/test_pages.h"
+#include "store/test_node.h"
+#include "store/upkeep/retention_control.h"
+
+namespace weir::test_store {
+namespace {
+
+constexpr int64_t kDayNs = 86400 * kSecondNs;
+constexpr int64_t kLaterNs = kStartNs + 9 * kDayNs;
+constexpr int64_t kForecastNs = kStartNs + 30 * kDayNs;
+
+// Of the series 0 to 4, "a" and "b" are written every second, and the others only at the start.
+class MarksTest : public testing::Test {
+ protected:
+  MarksTest() {
+    chain.add({.writes = {{"a", 1}, {"b", 1}, {"breaker", 1}, {"b ok", 1}, {"f", kForecastNs}}});
+    chain.add_seals(20);
+    Tick later;
+    for (uint64_t minutes = 0; minutes <= 300; ++minutes) {
+      const int64_t time_ns = kLaterNs - static_cast<int64_t>(300 - minutes) * 60 * kSecondNs;
+      for (const char* key : {"a", "b"}) {
+        later.writes.push_back({key, time_ns, ValueType::integer, 1000 + minutes});
+      }
+    }
+    chain.add(later);
+    node.options.retention_awaited = true;
+    keep({});
+    node.offer(chain.live);
+  }
+
+  void keep(const RetentionSetting& setting, Duration wait = 5s) {
+    node.options.retention = setting.keep;
+    node.options.retention_rules = setting.rules;
+    node.start();
+    RetentionControl& control = node.store->retention_control();
+    control.heed({control.report()}, 1);
+    ASSERT_EQ(control.confirm(setting), ok());
+    if (wait > 0s) world.scheduler.run_for(wait);
+  }
+
+  bool passes(const Selection& selection, const ScanKind& kind = SampleScan{}) const {
+    CollectedPages pages;
+    const SnapshotPtr snapshot = must(node.store->snapshot()->guarded_since(marked));
+    const Status status = run_scan(*snapshot, selection, kind, pages);
+    EXPECT_TRUE(status.ok() || absl::IsFailedPrecondition(status)) << status;
+    return status.ok();
+  }
+
+  void expect_only_the_forecast_refused() const {
+    EXPECT_FALSE(passes({{4}, kForecastNs}));
+    EXPECT_FALSE(passes({{4}, kLaterNs}));
+    EXPECT_TRUE(passes({{4}, kLaterNs, kForecastNs - 1}));
+    EXPECT_TRUE(passes({{4}, kForecastNs + 1}));
+    EXPECT_TRUE(passes({{0, 1, 2, 3}, kLaterNs}));
+  }
+
+  World world;
+  Chain chain{1};
+  Node node{world, "a"};
+  uint64_t marked = 0;
+};
+
+TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
+  EXPECT_TRUE(passes({{0, 1, 2}}));
+  keep({10s});
+  EXPECT_FALSE(passes({{0}}));
+  EXPECT_FALSE(passes({{0}}, CorrectionsScan{}));
+  EXPECT_TRUE(passes({{0, 1, 2}, kLaterNs}));
+  marked = node.store->snapshot()->erasure();
+  EXPECT_TRUE(passes({{0, 1, 2}}));
+}
+
+TEST_F(MarksTest, AValueInForceMustStillBeThere) {
+  keep({10s});
+  EXPECT_TRUE(passes({.series = {0, 1}, .to_ns = kLaterNs}, NewestScan{}));
+  EXPECT_FALSE(passes({.series = {0, 1, 2}, .to_ns = kLaterNs}, NewestScan{}));
+  const TrendScan trend{.edges_ns = {kLaterNs, kLaterNs + 1}};
+  EXPECT_TRUE(passes({{0}}, trend));
+  EXPECT_FALSE(passes({{2}}, trend));
+}
+
+TEST_F(MarksTest, AnInvoicePassesWhileTheReadingsAroundItAreKept) {
+  keep({10s});
+  const auto ending_at = [](int64_t end_ns) {
+    return EnergyTotalScan{{.edges_ns = {end_ns - 60 * kSecondNs, end_ns}, .horizon_ns = kLaterNs}};
+  };
+  EXPECT_TRUE(passes({{0}}, ending_at(kLaterNs)));
+  EXPECT_FALSE(passes({{0}}, ending_at(kLaterNs - 250 * 60 * kSecondNs)));
+}
+
+TEST_F(MarksTest, TheQualityOfASeriesMustBeThereToo) {
+  keep({.rules = {{"* ok", 10s}}});
+  EXPECT_TRUE(passes({{1}, kLaterNs}));
+  EXPECT_FALSE(passes({{1}, kLaterNs}, SampleScan{.quality = QualityFilter{"ok", "*"}}));
+}
+
+TEST_F(MarksTest, ARuleTouchesOnlyItsSeriesEvenOnceItIsGone) {
+  for (const RetentionSetting& setting : {RetentionSetting{.rules = {{"a *", 10s}}}, {}, {}}) {
+    keep(setting);
+    EXPECT_FALSE(passes({{0, 1}}));
+    EXPECT_TRUE(passes({{1, 2}}));
+  }
+}
+
+TEST_F(MarksTest, ASampleStampedFarAheadIsMissedOnceItsFileHasExpired) {
+  keep({10s});
+  expect_only_the_forecast_refused();
+  node.power_cycle();
+  expect_only_the_forecast_refused();
+}
+
+TEST_F(MarksTest, ASampleStampedFarAheadIsMissedFromWhenARuleHidesIt) {
+  const std::vector<RetentionRule> rules{{"f *", 5s}};
+  keep({.rules = rules}, 0s);
+  expect_only_the_forecast_refused();
+  for (const RetentionSetting& setting : {RetentionSetting{.rules = rules}, {}, {10s}}) {
+    keep(setting);
+    expect_only_the_forecast_refused();
+  }
+}
+
+}  // namespace
+}  // namespace weir::test_store
