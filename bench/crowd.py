@@ -30,6 +30,13 @@ SHAPES: dict[str, Callable[[int], str]] = {
     "noise": lambda n: f'm v="{random.randbytes(600).hex()}" {n}\n',
     "series": lambda n: f"volts,sensor={n} value=1.5 {n}\n",
 }
+# Batches of about 1,000 lines from Telegraf's older output, which may pass those limits.
+TELEGRAF_SHAPES: dict[str, Callable[[int], str]] = {
+    "logs": lambda n: f'm v="{random.randbytes(15_000).hex()}" {n}\n',
+    "wide": lambda n: f"m {','.join(f'f{field}=t' for field in range(4000))} {n}\n",
+    "states": lambda n: "m " + ",".join(f'f{k}="{n}.{k}"' for k in range(2000)) + f" {n}\n",
+}
+SHAPES |= TELEGRAF_SHAPES
 # As many as one request may have.
 LINES_MAX = {"fields": 2_000_000 // 26, "texts": 249_999, "series": 250_000, "noise": 6_900}
 
@@ -56,6 +63,8 @@ def write_until(node: Node, body: bytes, headers: dict[str, str], end: float) ->
 def run(shape: str, options: argparse.Namespace) -> None:
     body = body_of(shape, int(options.megabytes * 1e6))
     headers = {"Content-Encoding": "gzip"} if options.gzip else {}
+    if shape in TELEGRAF_SHAPES:
+        headers["User-Agent"] = "Telegraf/1.33.0"
     body = gzip.compress(body, 1) if options.gzip else body
     with tempfile.TemporaryDirectory() as name, LonePlant(Path(name)) as plant:
         plant.start()

@@ -52,9 +52,25 @@ passes a limit with log lines of 8.4 kB, with 251 new series in each metric, or 
 | Answer 503 | Telegraf would send the same batch for ever, and lose all that waits behind it |
 | Commit several entries as one | Each node would again hold the whole request, and a tick could not close meanwhile |
 | Save a batch in parts, if `User-Agent` names Telegraf | Built in 6e2de27: 225 MiB took 1.9 to 2.0 s, with a peak of 190 MB. Removed, since a reader could see a part of a request, and whole requests are a fixed rule of the design |
+| **Let that output pass the limits that only save memory, and register its new series ahead** | Chosen |
 
-So the refusal stays. Nothing of the batch was acknowledged, the refusal is counted at the plant and the office, and the
-`influxdb_v2` output, which the manual sets up, halves the batch by itself.
+The output is known by its `User-Agent` and the path `/write`. Its batch is limited only by the body's 32 MiB and by what a log entry holds.
+Names are the exception, since each repeats its key, so 300,000 of them outgrow an entry whose text is 6 MB. They go first, in entries
+that have no samples, and the samples follow in one. The wide case was the worst: its series stayed new, so every batch was dropped.
+
+Peak MB of the largest node under `bench/crowd.py`, with batches of 30 MB sent without a pause, one run each:
+
+| Writers | logs | wide | states |
+|---|---|---|---|
+| 1 | 435 | 236 | 385 |
+| 6, on all nodes | 538 | 324 | 627 |
+
+Other clients can split a request, so they keep the limits that hold a node under 512 MB.
+
+A batch of over 32 MiB still gets 413, as it does from InfluxDB 1 at 25 MB. No answer saves it. Telegraf's source shows that a 503, or a 413
+whose body is not JSON, makes it keep the batch, but it then sends nothing else until its buffer overflows. That drops at least a part of
+the batch, and on a busy collector more than 413 does. Changing its settings empties the buffer. Only saving in parts would lose nothing.
+Telegraf itself was not run: neither Debian nor conda-forge had it. `tests/test_telegraf.py` sends what its source sends.
 
 ## Days left
 

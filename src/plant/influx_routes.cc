@@ -1,3 +1,5 @@
+#include <absl/strings/str_replace.h>
+
 #include <mutex>
 
 #include "base/await.h"
@@ -14,8 +16,7 @@ constexpr size_t kBodyBytesMax = size_t{32} << 20;
 // A write takes several times its body's size until it is applied, so large ones take turns.
 constexpr size_t kLargeBodyBytes = size_t{4} << 20;
 // Two MiB are left for the names' lengths.
-static_assert(kRequestRowBytesMax + kRequestTextBytesMax + kNewNameBytesMax + (2 << 20) <=
-              ReplicatedLog::kPayloadBytesMax);
+static_assert(kBatchBytesMax + (2 << 20) <= ReplicatedLog::kPayloadBytesMax);
 // The last release of InfluxDB 1 that also takes version 2's writes. Clients compare with this.
 constexpr const char* kInfluxVersion = "1.8.10";
 
@@ -34,6 +35,11 @@ std::string database_of(const HttpRequest& request) {
     if (db.ends_with(default_policy)) return db.substr(0, db.size() - default_policy.size());
   }
   return db;
+}
+
+// Telegraf's `influxdb` output throws away a batch that gets 413. Its newer one halves it.
+bool drops_large_batches(const HttpRequest& request) {
+  return request.path == "/write" && request.header("user-agent").starts_with("Telegraf/");
 }
 
 class WriteHandler {
@@ -74,8 +80,11 @@ class WriteHandler {
     }
     if (prepared.refused_lines == 0) return ok();
     counters.refused_lines += prepared.refused_lines;
-    return invalid("{}{} dropped={}", prepared.row_count > 0 ? "partial write: " : "",
-                   prepared.refusals, prepared.refused_lines);
+    // On these words, even in a quoted line, Telegraf would send the same batch for ever.
+    const std::string refusals =
+        absl::StrReplaceAll(prepared.refusals, {{"database not found", "database not-found"}});
+    return invalid("{}{} dropped={}", prepared.row_count > 0 ? "partial write: " : "", refusals,
+                   prepared.refused_lines);
   }
 
   Status save(const Prepared& prepared, const HttpRequest& request) {
@@ -105,10 +114,30 @@ class WriteHandler {
     const std::string body = std::move(request.body);
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
     const std::string db = database_of(request);
-    WEIR_ASSIGN(ParsedWrite parsed,
-                plant_.parse(body, {.db = db, .unit_ns = unit_ns, .now_ns = runtime_.wall_ns()}));
-    return Prepared{encode_entry(parsed.batch), parsed.batch.row_count(), parsed.refused_lines,
-                    std::move(parsed.refusals), parsed.is_back_fill()};
+    const WriteOptions options{.db = db,
+                               .unit_ns = unit_ns,
+                               .now_ns = runtime_.wall_ns(),
+                               .cannot_split = drops_large_batches(request)};
+    Result<ParsedWrite> parsed = plant_.parse(body, options);
+    while (options.cannot_split && absl::IsOutOfRange(parsed.status())) {
+      WEIR_ASSIGN(const bool registered, register_new_series(body, options, request));
+      if (!registered) break;
+      parsed = plant_.parse(body, options);
+    }
+    WEIR_TRY(parsed.status());
+    return Prepared{encode_entry(parsed->batch), parsed->batch.row_count(), parsed->refused_lines,
+                    std::move(parsed->refusals), parsed->is_back_fill()};
+  }
+
+  // Saves some of a request's new names ahead of it, so that its samples fit in one entry. False if
+  // there were none.
+  Result<bool> register_new_series(std::string_view body, WriteOptions options,
+                                   const HttpRequest& request) {
+    options.names_only = true;
+    WEIR_ASSIGN(const ParsedWrite names, plant_.parse(body, options));
+    if (names.batch.name_count() == 0) return false;
+    WEIR_TRY(save({.entry = encode_entry(names.batch)}, request));
+    return true;
   }
 
   Runtime& runtime_;

@@ -22,14 +22,17 @@ class RequestParser {
 
   Result<ParsedWrite> parse(std::string_view body) && {
     for (LineReader lines(body, options_.unit_ns, options_.now_ns); lines.next(line_);) {
+      Status fits;
       if (line_.fault != nullptr) {
         refuse(line_.fault);
       } else if (find_as_spelled()) {
         add_rows();
       } else {
-        WEIR_TRY(take_unfamiliar_line());
+        fits = take_unfamiliar_line();
       }
-      WEIR_TRY(check_size());
+      if (fits.ok()) fits = check_size();
+      if (!fits.ok() && options_.names_only) break;
+      WEIR_TRY(fits);
     }
     return std::move(parsed_);
   }
@@ -43,6 +46,10 @@ class RequestParser {
           limit, unit, line_.number);
     };
     const BatchWriter& batch = parsed_.batch;
+    if (options_.cannot_split && batch.name_count() <= kRequestStringsMax) {
+      const uint64_t bytes = batch.row_bytes() + batch.text_bytes() + batch.name_bytes();
+      return bytes <= kBatchBytesMax ? ok() : refusal(kBatchBytesMax >> 20, "MiB in binary");
+    }
     if (batch.row_count() > kRequestSamplesMax) return refusal(kRequestSamplesMax, "samples");
     if (batch.row_bytes() > kRequestRowBytesMax)
       return refusal(kRequestRowBytesMax >> 20, "MiB of samples in binary");
@@ -133,6 +140,7 @@ class RequestParser {
   }
 
   void add_rows() {
+    if (options_.names_only) return;
     const int64_t age_ns = kBackFillAge.count();
     if (line_.time_ns < options_.now_ns - age_ns || line_.time_ns > options_.now_ns + age_ns) {
       parsed_.old_rows += refs_.size();

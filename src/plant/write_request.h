@@ -20,6 +20,11 @@ struct WriteOptions {
   uint64_t series_max = 1'000'000;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
   NameCensus* census = nullptr;  // if set, keeps the last of the room from the largest measurement
+  // The client would throw a refused request away. So it may pass the limits below that only save
+  // memory, as far as one log entry holds it.
+  bool cannot_split = false;
+  // Gives no rows, and as many of the new series as one request may have.
+  bool names_only = false;
 };
 
 // A request is saved whole, so each node holds all of it at once: several copies of its batch, and
@@ -30,6 +35,9 @@ inline constexpr uint64_t kRequestRowBytesMax = uint64_t{22} << 20;
 inline constexpr uint64_t kRequestTextBytesMax = uint64_t{8} << 20;
 // Of the series that one request may introduce. A short line can name many long series.
 inline constexpr uint64_t kNewNameBytesMax = uint64_t{16} << 20;
+// Of rows, strings and names together. No request may pass it.
+inline constexpr uint64_t kBatchBytesMax =
+    kRequestRowBytesMax + kRequestTextBytesMax + kNewNameBytesMax;
 
 inline constexpr Duration kBackFillAge = 1h;
 
