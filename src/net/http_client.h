@@ -1,7 +1,9 @@
 #pragma once
 
 #include <functional>
+#include <span>
 
+#include "base/bytes.h"
 #include "base/time.h"
 #include "net/http.h"
 #include "net/tls.h"
@@ -17,6 +19,8 @@ struct HttpCall {
   std::string method = "GET";
   std::string url;
   std::string_view body;
+  // In place of `body`, for a large upload: these are sent in order, from where they lie.
+  std::span<const SharedBytes> pieces;
   std::map<std::string, std::string> headers;
   Duration timeout = 30s;  // for the whole call; zero for none
   // If set, takes a 2xx body piece by piece instead of the response. Its error ends the call.
@@ -41,6 +45,7 @@ class HttpClient {
  private:
   Credentials credentials_;
   void* curl_;
+  int newest_socket_ = -1;  // while it is open; the only one, if all calls go to one server
 };
 
 std::string url_escape(std::string_view text);

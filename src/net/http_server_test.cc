@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/hash.h"
 #include "net/http_client.h"
 #include "net/test_gzip.h"
 
@@ -72,6 +73,20 @@ class Http : public testing::Test {
                     kLimit};
   uint16_t port = 0;
 };
+
+TEST_F(Http, ABodyInPiecesArrivesWholeAndInOrder) {
+  std::vector<SharedBytes> pieces;
+  std::string whole;
+  for (const size_t size : {0, 1, 300'000, 0, 77, 600'000}) {
+    pieces.push_back(share(secure_random(size)));
+    whole += *pieces.back();
+  }
+  HttpClient client({.token = "w"});
+  for (int call = 0; call < 2; ++call) {
+    const auto echoed = client.fetch({.method = "POST", .url = url("/echo"), .pieces = pieces});
+    EXPECT_TRUE(echoed.value() == whole);
+  }
+}
 
 TEST_F(Http, TokenIsTakenInEachWayThatInfluxClientsSendIt) {
   for (const char* header : {"Token w", "Bearer w", "Token user:w", "Basic dXNlcjp3"}) {

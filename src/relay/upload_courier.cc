@@ -111,7 +111,7 @@ class UploadCourier final : public Courier {
     const Result<HttpResponse> response =
         client.call({.method = "PUT",
                      .url = url + "/files/" + url_escape(file.name),
-                     .body = *bytes,
+                     .pieces = {&bytes, 1},
                      .timeout = kUploadTimeout});
     lock.lock();
     WEIR_TRY(response.status());

@@ -2,9 +2,9 @@
 #include <curl/curl.h>
 
 #include <array>
-#include <span>
 
 #include "link/outbox/url_outbox.h"
+#include "net/curl_upload.h"
 
 namespace weir {
 namespace {
@@ -21,23 +21,6 @@ Result<std::string> url_part(const std::string& url, CURLUPart part) {
   }
   return std::string(std::unique_ptr<char, decltype(&curl_free)>(text, curl_free).get());
 }
-
-struct Upload {
-  std::span<const SharedBytes> pieces;
-  size_t offset = 0;
-
-  static size_t read(char* out, size_t /*one*/, size_t room, Upload* upload) {
-    size_t size = 0;
-    while (size < room && !upload->pieces.empty()) {
-      const std::string& piece = *upload->pieces.front();
-      const size_t copied = piece.copy(out + size, room - size, upload->offset);
-      size += copied;
-      upload->offset += copied;
-      if (upload->offset == piece.size()) *upload = {upload->pieces.subspan(1)};
-    }
-    return size;
-  }
-};
 
 size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
   listing->append(bytes, size);
@@ -93,11 +76,8 @@ class FileServerOutbox final : public Outbox {
   }
 
   Status upload(const std::vector<SharedBytes>& pieces, const std::vector<std::string>& then) {
-    Upload upload{pieces};
-    curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD, 1L);
+    CurlUpload upload(curl_.get(), pieces);
     curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD_BUFFERSIZE, 2L << 20);
-    curl_easy_setopt(curl_.get(), CURLOPT_READFUNCTION, Upload::read);
-    curl_easy_setopt(curl_.get(), CURLOPT_READDATA, &upload);
     return perform(staged_, then);
   }
 

@@ -14,10 +14,8 @@ class HttpOutbox final : public Outbox {
   Status prepare() override { return client_.call({.url = options_.url, .timeout = 5s}).status(); }
 
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
-    body_.clear();
-    for (const SharedBytes& piece : pieces) body_ += *piece;
-    const Result<HttpResponse> response =
-        client_.call({.method = "PUT", .url = options_.url + name, .body = body_, .timeout = 60s});
+    const Result<HttpResponse> response = client_.call(
+        {.method = "PUT", .url = options_.url + name, .pieces = pieces, .timeout = 60s});
     const Status status = response.ok() ? status_of(*response) : response.status();
     const bool busy = response.ok() ? absl::IsUnavailable(status) : prepare().ok();
     return busy ? refused("{}", message_of(status)) : status;
@@ -32,7 +30,6 @@ class HttpOutbox final : public Outbox {
  private:
   UrlOutboxOptions options_;
   HttpClient client_;
-  std::string body_;
 };
 
 }  // namespace

@@ -1,0 +1,38 @@
+#include "net/curl_upload.h"
+
+#include <curl/curl.h>
+
+namespace weir {
+
+CurlUpload::CurlUpload(void* curl, std::span<const SharedBytes> pieces,
+                       std::function<void(uint64_t)> on_read)
+    : pieces_(pieces), on_read_(std::move(on_read)) {
+  for (const SharedBytes& piece : pieces) size_bytes_ += piece->size();
+  curl_easy_setopt(curl, CURLOPT_UPLOAD, 1L);
+  curl_easy_setopt(curl, CURLOPT_READFUNCTION, read);
+  curl_easy_setopt(curl, CURLOPT_READDATA, this);
+  curl_easy_setopt(curl, CURLOPT_SEEKFUNCTION, seek);
+  curl_easy_setopt(curl, CURLOPT_SEEKDATA, this);
+}
+
+size_t CurlUpload::read(char* out, size_t /*one*/, size_t room, CurlUpload* upload) {
+  size_t size = 0;
+  uint64_t skip = upload->offset_;
+  for (const SharedBytes& piece : upload->pieces_) {
+    const uint64_t skipped = std::min<uint64_t>(skip, piece->size());
+    skip -= skipped;
+    size += piece->copy(out + size, room - size, skipped);
+    if (size == room) break;
+  }
+  upload->offset_ += size;
+  upload->on_read_(upload->size_bytes_ - upload->offset_);
+  return size;
+}
+
+// libcurl starts again if it finds that a kept connection has been closed.
+int CurlUpload::seek(CurlUpload* upload, curl_off_t offset, int /*origin*/) {
+  upload->offset_ = offset;
+  return CURL_SEEKFUNC_OK;
+}
+
+}  // namespace weir
