@@ -19,6 +19,11 @@ namespace http = boost::beast::http;
 constexpr size_t kHeadBytesMax = size_t{32} << 10;
 constexpr size_t kReadBytes = size_t{16} << 10;
 constexpr size_t kChunkedStepBytes = size_t{128} << 10;
+// A large body is read in steps, so that the thread wakes once for each and not for every packet,
+// and fills memory that is still in the cache. The last two are not awaited whole, since TLS may
+// have read part of them ahead.
+constexpr size_t kSizedStepBytes = size_t{256} << 10;
+constexpr Duration kGatherPatience = 5ms;
 // Shorter delays are not the node's for sure: TLS waits for the rest of a record of 16 KiB.
 constexpr Duration kStallMin = 500ms;
 
@@ -71,11 +76,17 @@ struct HttpConnection::State {
 
   // Straight from the socket into the body, since most bytes that a node receives come this way.
   Result<std::string> read_sized_body(size_t size) {
-    std::string body(size, '\0');
+    std::string body;
+    body.reserve(size);
+    body.resize(std::min(size, unparsed.size()));
     size_t done = boost::asio::buffer_copy(boost::asio::buffer(body), unparsed.data());
     unparsed.consume(done);
     while (done < size) {
-      WEIR_ASSIGN(const size_t got, read_some(body.data() + done, size - done));
+      if (done == body.size()) {
+        if (size - done >= 2 * kSizedStepBytes) socket.gather(kSizedStepBytes, kGatherPatience);
+        body.resize(std::min(size, done + kSizedStepBytes));
+      }
+      WEIR_ASSIGN(const size_t got, read_some(body.data() + done, body.size() - done));
       done += got;
     }
     return body;

@@ -133,6 +133,13 @@ Status Socket::await_input() {
   return got == 0 ? unavailable("the connection ended") : failure("read");
 }
 
+void Socket::gather(size_t size, Duration patience) {
+  set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
+  pollfd watch{.fd = descriptor_, .events = POLLIN};
+  ::poll(&watch, 1, static_cast<int>(patience / 1ms));
+  set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, 1);
+}
+
 Result<size_t> Socket::read_some(char* out, size_t size) {
   if (tls_ != nullptr) {
     size_t got = 0;

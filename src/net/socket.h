@@ -33,6 +33,8 @@ class Socket {
 
   // Returns once there is something to read, and takes nothing.
   Status await_input();
+  // Sleeps until `size` bytes have come, or for `patience`, and takes nothing.
+  void gather(size_t size, Duration patience);
   // At least one byte.
   Result<size_t> read_some(char* out, size_t size);
   // Takes in more than a small `size` if it can, so that a header and its body cost one call.
