@@ -32,6 +32,7 @@ struct HttpRequest {
   // When it reached this machine, on the monotonic clock, plus the time that its upload took.
   // A connection's first request is dated back by the time that the TLS handshake took.
   Duration arrived_at{};
+  Duration upload_took{};  // from its head to the end of its body
   // It is its connection's first, and the connection was made just before it was read.
   bool came_at_once = false;
 

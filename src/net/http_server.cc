@@ -74,7 +74,9 @@ Status read_body(HttpConnection& connection, const Route& route, Holding& holdin
     if (bytes <= route.body_bytes_max) return holding.grow_to(bytes);
     return too_large("the body is larger than the limit of {} bytes", route.body_bytes_max);
   };
+  const Duration began = monotonic_now();
   WEIR_ASSIGN(request.body, connection.read_body(may_grow_to));
+  request.upload_took = monotonic_now() - began;
   request.arrived_at = connection.arrival_of_body();
   const std::string encoding = absl::AsciiStrToLower(request.header("content-encoding"));
   if (encoding.empty() || encoding == "identity") return ok();

@@ -150,6 +150,7 @@ void Office::send_report() {
                     .files = intake_.files(),
                     .landing = intake_.landing_sources(),
                     .queued_bytes = intake_.forwarder().queued_bytes(),
+                    .room_for_a_peer = intake_.diodes().room_for_a_peer(environment_.runtime.now()),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :
@@ -192,8 +193,8 @@ void Office::take(Intake::Offer offer) {
   intake_.take(std::move(offer));
 }
 
-void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done) {
-  take({.file = std::move(bytes), .accepted = std::move(done)});
+void Office::take_file(SharedBytes bytes, Callback<Result<Receipt>> done, Duration upload_took) {
+  take({.file = std::move(bytes), .accepted = std::move(done), .upload_took = upload_took});
 }
 
 void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

@@ -19,11 +19,10 @@ constexpr const char* kBackupPath = "/admin/backup";
 
 // A damaged file is answered with 400, though its whole packets have been taken.
 HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
-  const auto receipt =
-      await<Result<Receipt>>(runtime, kUploadTimeout,
-                             [&office, bytes = share(std::move(request.body))](auto reply) mutable {
-                               office.take_file(std::move(bytes), std::move(reply));
-                             });
+  const auto receipt = await<Result<Receipt>>(
+      runtime, kUploadTimeout,
+      [&office, bytes = share(std::move(request.body)), took = request.upload_took](
+          auto reply) mutable { office.take_file(std::move(bytes), std::move(reply), took); });
   if (!receipt.ok()) return error_response(receipt.status());
   if (receipt->cut_off) {
     return error_response(

@@ -146,6 +146,7 @@ struct NodeReport {
   std::set<std::string> landing;          // the sources whose files come to this node
   // By source, then by the replica for which they have waited here.
   std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes;
+  std::optional<double> room_for_a_peer;  // bytes a second, while its diodes need the rest
   std::vector<Alarm> alarms;
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down

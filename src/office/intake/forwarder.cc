@@ -14,6 +14,7 @@ static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQue
 constexpr Duration kPatienceMin = 2s;
 constexpr Duration kPatienceMax = 2min;
 constexpr Duration kRetryAfter = 200ms;
+constexpr Duration kPauseMax = 1s;
 
 }  // namespace
 
@@ -144,11 +145,22 @@ bool Forwarder::make_room(const std::string& source, Chain& chain) {
 void Forwarder::pump(const NodeName& to) {
   Peer& peer = peers_[to];
   auto next = chains_.upper_bound(peer.last_served);
-  for (size_t idle = 0; idle < chains_.size() && peer.in_flight_bytes < kPeerWindowBytes; ++next) {
+  const Duration now = environment_.runtime.now();
+  const NodeReport* report = to == environment_.transport.self() ? nullptr : roster_.report_of(to);
+  const std::optional<double> room = report != nullptr ? report->room_for_a_peer : std::nullopt;
+  const auto has_room = [&] {
+    return peer.in_flight_bytes < kPeerWindowBytes && now >= peer.room_at;
+  };
+  for (size_t idle = 0; idle < chains_.size() && has_room(); ++next) {
     if (next == chains_.end()) next = chains_.begin();
+    const uint64_t before = peer.in_flight_bytes;
     if (!next->second.parcels.empty() && send_next(next->first, next->second, to)) {
       peer.last_served = next->first;
       idle = 0;
+      if (!room) continue;
+      const auto bytes = static_cast<double>(peer.in_flight_bytes - before);
+      peer.room_at = std::max(peer.room_at, now - Roster::kReportEvery) +
+                     std::min(from_seconds(bytes / std::max(*room, 1.0)), kPauseMax);
     } else {
       ++idle;
     }

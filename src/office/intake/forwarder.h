@@ -90,6 +90,7 @@ class Forwarder {
     uint64_t in_flight_bytes = 0;
     std::string last_served;
     Duration patience{};
+    Duration room_at{};  // when the next parcel keeps within the rate that it asks for
     Duration doubled_at = Duration::min();
   };
   struct Delivery {

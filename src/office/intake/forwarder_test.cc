@@ -23,6 +23,7 @@ class ForwarderTest : public testing::Test {
     Duration each = 1ms;
     Duration free_at{};
     bool up = true;
+    std::optional<double> room;
     std::vector<std::string> order;
     std::map<uint64_t, size_t> packets;  // how often each came, by its last position
   };
@@ -82,7 +83,7 @@ class ForwarderTest : public testing::Test {
       roster_.tick(scheduler_.now());
       ++reports_;
       if (a_.up) roster_.record("a", {.sequence = reports_});
-      if (b_.up) roster_.record("b", {.sequence = reports_});
+      if (b_.up) roster_.record("b", {.sequence = reports_, .room_for_a_peer = b_.room});
       forwarder_->tick();
       scheduler_.run_for(Roster::kReportEvery);
     }
@@ -107,6 +108,18 @@ TEST_F(ForwarderTest, ChainsTakeTurns) {
   run_for(2s);
   ASSERT_EQ(b_.order.size(), 63);
   EXPECT_EQ(std::count(b_.order.begin(), b_.order.begin() + 20, "modest"), 3);
+}
+
+TEST_F(ForwarderTest, APeerWhoseDiodesNeedItsNetworkGetsOnlyTheRest) {
+  b_.room = 10 * kPacketBytes;
+  run_for(1s);
+  send("greedy", 60);
+  run_for(2s);
+  EXPECT_EQ(a_.order.size(), 60);
+  EXPECT_NEAR(b_.order.size(), 20, 2);
+  b_.room.reset();
+  run_for(1s);
+  EXPECT_EQ(b_.order.size(), 60);
 }
 
 TEST_F(ForwarderTest, AChainAtItsBoundCostsAnotherNothing) {

@@ -15,6 +15,7 @@ constexpr uint64_t kUnqueuedBytesMax = 128 << 20;
 constexpr Duration kLandingFor = 2s;
 constexpr Duration kCutOffShownFor = 5s;
 constexpr Duration kStrangerShownFor = 1min;
+constexpr Duration kDiodeWaitMax = 3s;
 constexpr size_t kDetailBytesMax = 300;
 
 Result<FileHead> verify_head(const FileBytes& file, const Keyring& keyring) {
@@ -129,6 +130,7 @@ void Intake::route(const JobPtr& job) {
   if (job->size < job->head.file_bytes) job->damage = Rejection::truncated;
   if (job->head.manifest.standing == Standing::exported) job->offer.pace = Pace::patient;
   if (!job->patient()) landed_at_[source] = now;
+  if (!job->patient()) diodes_.note(source, job->head.manifest, job->offer.upload_took, now);
   job->destinations = Destinations::of(source, record, roster_);
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
@@ -213,6 +215,14 @@ std::set<std::string> Intake::landing_sources() const {
 std::vector<Alarm> Intake::alarms() const {
   const Duration now = environment_.runtime.now();
   std::vector<Alarm> alarms = forwarder_.alarms();
+  if (const Duration wait = diodes_.wait(now); wait > kDiodeWaitMax) {
+    alarms.push_back(
+        {"diode_held_up",
+         fmt::format("a diode's files wait {:.0f} s to be uploaded to {}, though peers give way",
+                     to_seconds(wait), environment_.transport.self()),
+         "The network into this node is too slow for its diodes, which may drop files. Give it "
+         "more, or move a diode to another node."});
+  }
   if (last_stranger_ && now - last_stranger_->first < kStrangerShownFor) {
     alarms.push_back(
         {"files_not_enrolled",
@@ -240,6 +250,9 @@ void Intake::report(Metrics& metrics) const {
                   static_cast<double>(received_bytes_));
   metrics.counter("weir_office_wanted_bytes_total", "Bytes of their packets that a replica lacked.",
                   static_cast<double>(forwarded_bytes_));
+  metrics.gauge("weir_office_diode_wait_seconds",
+                "How long a diode's files wait for this node's network.",
+                to_seconds(diodes_.wait(environment_.runtime.now())));
   forwarder_.report(metrics);
 }
 

@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "office/intake/diode_queues.h"
 #include "office/intake/forwarder.h"
 
 namespace weir::office {
@@ -46,6 +47,7 @@ class Intake {
     Done accepted = [](const Result<Receipt>&) {};
     // Runs after that, once the file is no longer needed.
     Done finished = [](const Result<Receipt>&) {};
+    Duration upload_took{};  // zero if it lay in a folder
   };
 
   Intake(Environment environment, const Roster& roster, Forwarder::Options options);
@@ -59,6 +61,7 @@ class Intake {
   const std::map<std::string, uint64_t>& files() const { return files_; }
   // The sources whose live files have come to this node in the last moments.
   std::set<std::string> landing_sources() const;
+  const DiodeQueues& diodes() const { return diodes_; }
   const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
@@ -77,6 +80,7 @@ class Intake {
   Environment environment_;
   const Roster& roster_;
   Forwarder forwarder_;
+  DiodeQueues diodes_;
   const Directory* directory_ = nullptr;
   std::shared_ptr<const Keyring> keyring_;
   uint64_t unqueued_bytes_ = 0;  // of accepted files
