@@ -59,6 +59,9 @@ in use, so one late pick-up on a sound link does not slow a catch-up.
 
 The price is a catch-up 12% longer on such a link, and up to two minutes to notice that it is mended.
 
+The rate by which the plant states its catch-up is a mean over 20 s, and at first it only drifted down to a new ceiling. The simulator found a plant
+that stated 5 s at 111 kB/s while it held itself to 9 kB/s. The mean now falls with the ceiling.
+
 ## A backlog on real processes
 
 An 8-hour backlog took 1.17 times its time at link rate in virtual time, but 129 s for 78 s of link on

@@ -174,6 +174,8 @@ void OutboxGauge::learn_ceiling(Duration now) {
   const bool climbing = !ceiling_ && allowance_ < kFall * plan_.budget.link_bytes_per_s();
   if (climbing && taken_bytes_per_s_ > allowance_ * 2 / 3) {
     ceiling_ = {kCeilingShare * taken_bytes_per_s_, now + kCeilingLife};
+    // The catch-up that the plant states must not rest on a rate that it will not try.
+    mean_allowance_ = std::min(mean_allowance_, ceiling_->bytes_per_s);
   }
 }
 

@@ -70,6 +70,15 @@ TEST(OutboxGauge, UploadsThatGrowSlowerShowTheLinksRate) {
   EXPECT_NEAR(link.allowed(), kLinkBytesPerS, 0.15 * kLinkBytesPerS);
 }
 
+TEST(OutboxGauge, ThePlannedRateFallsAtOnceToASlowLinksCeiling) {
+  constexpr double kLinkBytesPerS = 12.5e6;
+  Uploads link;
+  for (int file = 0; file < 200; ++file) {
+    link.upload([](double bytes) { return from_seconds(bytes / kLinkBytesPerS); });
+  }
+  EXPECT_NEAR(link.planned(), kLinkBytesPerS, 0.15 * kLinkBytesPerS);
+}
+
 // Echoes are planned from this rate. If it lagged, they would make each file longer than the last.
 TEST(OutboxGauge, ThePlannedRateFollowsInTimeHoweverFewTheFiles) {
   Uploads link;
