@@ -1,8 +1,8 @@
 #include "query/name_index.h"
 
 #include <algorithm>
+#include <functional>
 
-#include "base/hash.h"
 #include "span/series_key.h"
 
 namespace weir {
@@ -12,14 +12,6 @@ namespace {
 constexpr size_t kCandidatesPerMatch = 4;
 
 uint32_t hash_of(std::string_view text) { return std::hash<std::string_view>()(text); }
-
-// Four bits of 64. A measurement goes by the empty name, which no tag has.
-uint64_t sign_of(std::string_view name, std::string_view value) {
-  const uint64_t hash = checksum(value, hash_of(name));
-  uint64_t sign = 0;
-  for (const int shift : {0, 6, 12, 18}) sign |= uint64_t{1} << (hash >> shift) % 64;
-  return sign;
-}
 
 // Calls `visit` with the name and value of the measurement, then of each tag.
 template <class Visit>
@@ -81,35 +73,6 @@ bool NameIndex::Lists::gather(std::string_view text, size_t count_max,
   return false;
 }
 
-std::optional<std::vector<SeriesId>> NameIndex::by_signs(const Snapshot& snapshot,
-                                                         const NameMatch& match, size_t count_max) {
-  while (signs_.size() < snapshot.series_count()) {
-    uint64_t signs = 0;
-    visit_parts(
-        snapshot.catalog().name(signs_.size()).key,
-        [&](std::string_view name, std::string_view value) { signs |= sign_of(name, value); });
-    signs_.push_back(signs);
-  }
-  uint64_t required = 0;
-  std::vector<std::vector<uint64_t>> choices;
-  for (const NameMatch::KeyPart& part : match.key_parts) {
-    std::vector<uint64_t>& choice = choices.emplace_back();
-    for (const std::string& value : part.values) choice.push_back(sign_of(part.tag, value));
-    if (choice.size() == 1) required |= choice.front();
-  }
-  std::vector<SeriesId> series;
-  const auto has_required = [required](uint64_t signs) { return (signs & required) == required; };
-  for (auto signs = std::ranges::find_if(signs_, has_required); signs != signs_.end();
-       signs = std::find_if(signs + 1, signs_.end(), has_required)) {
-    const auto has = [&](uint64_t sign) { return (*signs & sign) == sign; };
-    const auto has_one = [&](const auto& choice) { return std::ranges::any_of(choice, has); };
-    if (!std::ranges::all_of(choices, has_one)) continue;
-    if (series.size() == count_max) return {};
-    series.push_back(signs - signs_.begin());
-  }
-  return series;
-}
-
 std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snapshot,
                                                            const NameMatch& match,
                                                            size_t count_max) {
@@ -118,10 +81,15 @@ std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snaps
   if (indexed_.lock().get() != &catalog) {
     indexed_ = snapshot.shared_catalog();
     by_key_ = by_db_ = {};
-    signs_.clear();
+    by_tag_ = {};
   }
   if (!match.keys && (!match.dbs || !match.key_parts.empty())) {
-    return by_signs(snapshot, match, count_max);
+    while (by_tag_.size() < snapshot.series_count()) {
+      by_tag_.add_series();
+      visit_parts(catalog.name(by_tag_.size() - 1).key,
+                  std::bind_front(&TagSignatures::add_tag, &by_tag_));
+    }
+    return by_tag_.find(match.key_parts, count_max);
   }
   Lists& index = match.keys ? by_key_ : by_db_;
   while (index.size() < snapshot.series_count()) {

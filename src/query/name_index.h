@@ -5,7 +5,7 @@
 
 #include <mutex>
 
-#include "query/protocol.h"
+#include "query/tag_signatures.h"
 #include "store/read/snapshot.h"
 
 namespace weir {
@@ -31,20 +31,16 @@ class NameIndex {
     std::vector<SeriesId> previous_;  // with the same hash; itself if there is none
   };
 
-  // These give every series that matches, and a few others.
+  // Every series that matches, and a few others.
   std::optional<std::vector<SeriesId>> candidates(const Snapshot& snapshot, const NameMatch& match,
                                                   size_t count_max);
-  std::optional<std::vector<SeriesId>> by_signs(const Snapshot& snapshot, const NameMatch& match,
-                                                size_t count_max);
 
   std::mutex mutex_;
   // Its lineage would not do: an outvoted replica gets other names under the same one.
   std::weak_ptr<const Catalog> indexed_;
   Lists by_key_;
   Lists by_db_;
-  // For each series, a Bloom filter of its measurement and tags. Lists would take five times the
-  // memory, and a million of these are read in a millisecond.
-  std::vector<uint64_t> signs_;
+  TagSignatures by_tag_;
 };
 
 }  // namespace weir
