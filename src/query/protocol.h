@@ -83,6 +83,7 @@ struct PinRequest {
   // The scan that the worker expects to ask for next. If it lists series, it runs unless the worker
   // lacks some names. If it lists none, it runs over the matches, if those are few.
   std::optional<ScanRequest> early_scan;
+  int64_t now_ns = 0;  // the statement's time, to fit that scan with (delivery.h)
   // The statement has no other scan. If that one runs early, or no series matches, the snapshot is
   // then not leased, and needs no release.
   bool is_only_scan = false;
@@ -100,6 +101,9 @@ struct PinReply {
   Names names;
   std::vector<SeriesId> scanned;  // by the early scan
 };
+
+// The scan whose pages follow that reply. An error if none does.
+Result<ScanRequest> early_scan_of(const PinRequest& request, const PinReply& reply);
 
 // Answered by a `head` with Names, and an empty `end`.
 struct NamesRequest {

@@ -58,13 +58,12 @@ Result<PinReply> RemoteSnapshot::pin_at(size_t replica, Duration patience) {
   if (frame.kind != FrameKind::head) return corrupt("a pin without a reply");
   WEIR_ASSIGN(PinReply reply, wire::decode<PinReply>(frame.body));
   WEIR_TRY(receive_names(call, reply.names));
-  if (reply.scanned.empty() || !request_.early_scan) {
+  const Result<ScanRequest> scan = early_scan_of(request_, reply);
+  if (!scan.ok()) {
     WEIR_TRY(call.next(frame));
     return reply;
   }
-  ScanRequest scan = *request_.early_scan;
-  scan.selection.series = reply.scanned;
-  early_.emplace(wire::encode(scan), Holder{replica, reply.lease, reply.catalog_id},
+  early_.emplace(wire::encode(*scan), Holder{replica, reply.lease, reply.catalog_id},
                  std::move(call));
   return reply;
 }

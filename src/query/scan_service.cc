@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/await.h"
+#include "query/delivery.h"
 #include "query/name_transfer.h"
 #include "query/numbering.h"
 #include "query/pinning.h"
@@ -26,6 +27,10 @@ std::vector<SeriesId> series_to_scan_early(const PinRequest& request, const PinR
   const bool knows_all =
       request.names->catalog_id == reply.catalog_id && request.names->known == reply.series_count;
   return knows_all ? listed : std::vector<SeriesId>();
+}
+
+bool needs_status_first(const PinRequest& request) {
+  return request.early_scan && depends_on_delivery(request.early_scan->kind);
 }
 
 bool needs_lease(const PinRequest& request, const PinReply& reply) {
@@ -154,6 +159,9 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
   }
   if (!snapshot.ok()) return snapshot.status();
   PinReply reply = describe(**snapshot, request);
+  if (needs_status_first(request)) reply.status = pinning.outcome()->status;
+  Result<ScanRequest> scan = early_scan_of(request, reply);
+  if (!scan.ok()) reply.scanned.clear();
   bool superseded = false;
   const auto send_reply = [&] {
     const Result<PinnedSource>& pinned = pinning.outcome();
@@ -169,11 +177,9 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
   };
   HeldSink sink(pinning, send_reply, writer);
   Status scanned;
-  if (!reply.scanned.empty()) {
-    ScanRequest scan = *request.early_scan;
-    scan.selection.series = reply.scanned;
-    writer.want_cells(scan.wanted_cells);
-    scanned = scan_into(sink, *snapshot, scan);
+  if (scan.ok()) {
+    writer.want_cells(scan->wanted_cells);
+    scanned = scan_into(sink, *snapshot, *scan);
   }
   const Status released = sink.release();
   if (superseded) return std::nullopt;
@@ -182,7 +188,9 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
 
 Result<std::string> ScanService::answer(const PinRequest& request, Connection& connection) {
   connection.deadline = runtime_.now() + std::clamp<Duration>(request.lease, 0s, 24h);
-  Pinning pinning(runtime_, sources_, request.source, request.early_scan && !request.as_of);
+  const bool scans_while_confirming =
+      request.early_scan && !request.as_of && !needs_status_first(request);
+  Pinning pinning(runtime_, sources_, request.source, scans_while_confirming);
   std::optional<Status> answered;
   if (const SnapshotPtr guess = pinning.guess()) {
     answered = answer_from(guess, pinning, request, connection);

@@ -4,6 +4,8 @@
 #include <boost/asio/post.hpp>
 #include <latch>
 
+#include "query/delivery.h"
+
 namespace weir {
 namespace {
 
@@ -24,10 +26,6 @@ void add_notices(const std::string& source, const PinReply& facts,
 }
 
 }  // namespace
-
-std::string describe_delivery(std::optional<int64_t> complete_through_ns) {
-  return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
-}
 
 SeriesId NamedView::series_count() const {
   const PinReply& facts = snapshot->facts();
@@ -133,8 +131,10 @@ std::vector<NamedView> Query::open(const std::vector<std::string>& sources, cons
     opened.push_back({view.snapshot.get(), view.all_names});
     if (view.all_names) continue;
     const std::shared_ptr<NameTable> known = world_.names.find(source);
-    PinRequest request{
-        .source = source, .names = NamesWanted{needs.match}, .is_only_scan = has_one_scan};
+    PinRequest request{.source = source,
+                       .names = NamesWanted{needs.match},
+                       .now_ns = needs.now_ns,
+                       .is_only_scan = has_one_scan};
     if (known) request.names = {needs.match, known->catalog_id(), known->size()};
     // Each early scan holds a connection until it is read.
     if (!view.snapshot && sources.size() <= kPinsAtOnce) {

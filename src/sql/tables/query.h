@@ -33,6 +33,7 @@ struct Needs {
   NameMatch match;
   // The scan that will probably follow, given the names that the worker has, if any.
   std::function<std::optional<ScanRequest>(NameTable*)> early_scan;
+  int64_t now_ns = 0;  // as in PinRequest
 };
 
 struct NamedView {
@@ -89,8 +90,5 @@ class Query final : public duckdb::ClientContextState {
   Status failure_;
   std::atomic<bool> lost_a_scan_ = false;
 };
-
-// "through TIME", or that nothing has arrived.
-std::string describe_delivery(std::optional<int64_t> complete_through_ns);
 
 }  // namespace weir

@@ -15,8 +15,6 @@ namespace {
 
 using namespace duckdb;
 
-// A sample stamped further ahead of the plant's clock than this is not the newest yet.
-constexpr Duration kClockLead = 5min;
 constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
 constexpr Duration kMeteringStep = 15min;
@@ -63,26 +61,14 @@ Status read_samples(const CallArguments& given, ScanUse& use) {
 
 Status read_latest(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const auto quality, quality_of(given));
-  use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
-    const int64_t through_ns = delivered.complete_through_ns.value_or(0);
-    kind = NewestScan{
-        .instant_ns = delivered.now_ns.value_or(through_ns), .present = true, .quality = quality};
-    selection.to_ns = add_saturating(through_ns, kClockLead.count());
-    return ok();
-  };
+  use.kind = NewestScan{.present = true, .quality = quality};
   return ok();
 }
 
 Status values_at(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const int64_t instant_ns, given.time_ns(0));
   WEIR_ASSIGN(const auto quality, quality_of(given));
-  use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection& selection) {
-    kind = NewestScan{.instant_ns = instant_ns,
-                      .delivered = delivered.complete_through_ns >= instant_ns,
-                      .quality = quality};
-    selection.to_ns = instant_ns;
-    return ok();
-  };
+  use.kind = NewestScan{.instant_ns = instant_ns, .quality = quality};
   return ok();
 }
 
@@ -94,10 +80,6 @@ Status trend(const CallArguments& given, ScanUse& use) {
   WEIR_ASSIGN(const auto hold, given.length("hold"));
   if (hold) scan.hold_ns = nanoseconds_in(*hold);
   if (scan.hold_ns.value_or(1) <= 0) return invalid("hold must be positive");
-  use.fit = [](const Delivered& delivered, ScanKind& kind, Selection&) {
-    std::get<TrendScan>(kind).horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
-    return ok();
-  };
   return ok();
 }
 
@@ -119,13 +101,6 @@ Status read_metering(const CallArguments& given, int64_t apart_ns, ScanUse& use)
   if (metering.tolerance_ns < 0 || metering.tolerance_ns > tolerance_max_ns) {
     return invalid("tolerance is 0 to 1 hour, and at most half the step or period");
   }
-  const int64_t needed_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
-  use.fit = [=](const Delivered& delivered, ScanKind& kind, Selection&) {
-    std::get<Scan>(kind).metering.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
-    if (delivered.complete_through_ns >= needed_ns) return ok();
-    return refused("this period needs readings through {}, and the source has delivered {}",
-                   format_wall(needed_ns), describe_delivery(delivered.complete_through_ns));
-  };
   return ok();
 }
 

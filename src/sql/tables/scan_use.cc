@@ -1,7 +1,6 @@
 // Runs a ScanUse: pins its sources, selects its series, and shares them out among DuckDB's threads.
 #include "sql/tables/scan_use.h"
 
-#include <cmath>
 #include <duckdb/common/types/decimal.hpp>
 #include <duckdb/execution/partition_info.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
@@ -55,21 +54,16 @@ uint32_t wanted_cells(const ScanUse& use, const std::vector<column_t>& column_id
   return wanted;
 }
 
-// The present is by this node's clock or by the plant's, whichever is later, so that neither a slow
-// clock nor a stalled chain makes old data look fresh.
-Delivered delivered_now(ClientContext& context, const SourceStatus& status) {
-  const int64_t here_ns = MetaTransaction::Get(context).start_timestamp.value * 1000;
-  const int64_t there_ns = add_saturating(status.complete_through_ns.value_or(0),
-                                          std::llround(status.lag_s.value_or(0) * 1e9));
-  return {.complete_through_ns = status.complete_through_ns, .now_ns = std::max(here_ns, there_ns)};
+int64_t statement_time_ns(ClientContext& context) {
+  return MetaTransaction::Get(context).start_timestamp.value * 1000;
 }
 
 // Every source is asked to fit, even one without a matching series: those may be yet to arrive.
 Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, const Filters& filters,
                                 const NamedView& view) {
   const PinReply& facts = view.snapshot->facts();
-  const Delivered delivered =
-      use.mark ? use.mark->at(view.snapshot->source()) : delivered_now(context, facts.status);
+  const Delivered delivered = use.mark ? use.mark->at(view.snapshot->source())
+                                       : delivered_now(facts.status, statement_time_ns(context));
   if (delivered.as_of > facts.position) {
     return refused("the mark is at position {}, and the chain only at {}", *delivered.as_of,
                    facts.position);
@@ -79,15 +73,16 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                       .kind = use.kind.value_or(SampleScan{}),
                       .registered = delivered.registered,
                       .erasure = delivered.erasure};
-  if (use.fit) WEIR_TRY(use.fit(delivered, request.kind, request.selection));
+  WEIR_TRY(fit_to_delivery(delivered, request.kind, request.selection));
   return request;
 }
 
-// What `plan_source` will probably give, if that is little and can be told before the pin.
+// What `plan_source` will probably give, apart from the fit, if that is little and can be told
+// before the pin.
 std::optional<ScanRequest> foresee(ClientContext& context, const ScanUse& use,
                                    const Filters& filters, NameTable* known) {
   const std::optional<Selection> range = filters.time_range();
-  if (!use.kind || use.fit || use.mark || !range) return {};
+  if (!use.kind || use.mark || !range) return {};
   ScanRequest request{.selection = *range, .kind = *use.kind};
   const NameMatch match = filters.name_match();
   if (match.is_indexed() && filters.match_is_exact()) return request;
@@ -151,7 +146,8 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
     if (request) request->wanted_cells = cells;
     return request;
   };
-  for (const NamedView& view : query.open(sources, {filters.name_match(), early_scan})) {
+  for (const NamedView& view :
+       query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)})) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
     if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
     request->wanted_cells = cells;

@@ -1,7 +1,7 @@
 // A bound use of a table whose rows belong to series.
 #pragma once
 
-#include "query/scans.h"
+#include "query/delivery.h"
 #include "sql/tables/tables.h"
 
 namespace weir {
@@ -31,19 +31,7 @@ struct ScanColumn {
 
 duckdb::LogicalType type_of(const ScanColumn& column);
 
-// Where one source stood, now or when a mark was taken.
-struct Delivered {
-  std::optional<Position> as_of;
-  std::optional<SeriesId> registered;  // with `as_of`
-  std::optional<int64_t> complete_through_ns;
-  std::optional<int64_t> now_ns;    // unless there is a mark
-  std::optional<uint64_t> erasure;  // with `as_of`
-};
-
 struct ScanUse final : TableUse {
-  // Adjusts the scan to what a source has delivered, or refuses it.
-  using Fit = std::function<Status(const Delivered&, ScanKind&, Selection&)>;
-
   // `timed` if conditions on time and time_ns may narrow the scan.
   explicit ScanUse(bool timed);
 
@@ -55,7 +43,6 @@ struct ScanUse final : TableUse {
 
   std::vector<ScanColumn> columns;
   std::optional<ScanKind> kind;  // absent for the series themselves
-  Fit fit;
   std::optional<std::map<std::string, Delivered>> mark;
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;

@@ -1,0 +1,73 @@
+#include "query/delivery.h"
+
+#include <cmath>
+
+#include "base/time.h"
+
+namespace weir {
+namespace {
+
+// A sample stamped further ahead of the plant's clock than this is not the newest yet.
+constexpr Duration kClockLead = 5min;
+
+Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
+  if (scan.present) {
+    const int64_t through_ns = delivered.complete_through_ns.value_or(0);
+    scan.instant_ns = delivered.now_ns.value_or(through_ns);
+    selection.to_ns = add_saturating(through_ns, kClockLead.count());
+  } else {
+    scan.delivered = delivered.complete_through_ns >= scan.instant_ns;
+    selection.to_ns = scan.instant_ns;
+  }
+  return ok();
+}
+
+Status fit(const Delivered& delivered, TrendScan& scan, Selection& /*selection*/) {
+  scan.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
+  return ok();
+}
+
+template <class Scan>
+  requires requires(Scan scan) { scan.metering; }
+Status fit(const Delivered& delivered, Scan& scan, Selection& /*selection*/) {
+  Metering& metering = scan.metering;
+  if (metering.edges_ns.empty()) return invalid("a period needs edges");
+  metering.horizon_ns = delivered.complete_through_ns.value_or(INT64_MIN);
+  const int64_t needed_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
+  if (delivered.complete_through_ns >= needed_ns) return ok();
+  return refused("this period needs readings through {}, and the source has delivered {}",
+                 format_wall(needed_ns), describe_delivery(delivered.complete_through_ns));
+}
+
+template <class Scan>
+concept Fitted = requires(Delivered delivered, Scan scan, Selection selection) {
+  fit(delivered, scan, selection);
+};
+
+}  // namespace
+
+// The present is by the worker's clock or by the plant's, whichever is later, so that neither a
+// slow clock nor a stalled chain makes old data look fresh.
+Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
+  const int64_t there_ns = add_saturating(status.complete_through_ns.value_or(0),
+                                          std::llround(status.lag_s.value_or(0) * 1e9));
+  return {.complete_through_ns = status.complete_through_ns, .now_ns = std::max(here_ns, there_ns)};
+}
+
+bool depends_on_delivery(const ScanKind& kind) {
+  return std::visit([]<class Scan>(const Scan&) { return Fitted<Scan>; }, kind);
+}
+
+Status fit_to_delivery(const Delivered& delivered, ScanKind& kind, Selection& selection) {
+  const auto fit_any = [&]<class Scan>(Scan& scan) {
+    if constexpr (Fitted<Scan>) return fit(delivered, scan, selection);
+    return ok();
+  };
+  return std::visit(fit_any, kind);
+}
+
+std::string describe_delivery(std::optional<int64_t> complete_through_ns) {
+  return complete_through_ns ? "through " + format_wall(*complete_through_ns) : "nothing";
+}
+
+}  // namespace weir

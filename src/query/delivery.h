@@ -1,0 +1,30 @@
+// How far a source has delivered, and what that means for a scan. For example, a trend carries no
+// value past that time. The worker fits its scans with this, and a replica fits an early scan.
+#pragma once
+
+#include "query/scans.h"
+#include "query/sources.h"
+
+namespace weir {
+
+// Where one source stood, now or when a mark was taken.
+struct Delivered {
+  std::optional<Position> as_of;
+  std::optional<SeriesId> registered;  // with `as_of`
+  std::optional<int64_t> complete_through_ns;
+  std::optional<int64_t> now_ns;    // unless there is a mark
+  std::optional<uint64_t> erasure;  // with `as_of`
+};
+
+// `here_ns` is the statement's time, by its worker's clock.
+Delivered delivered_now(const SourceStatus& status, int64_t here_ns);
+
+// Whether `fit_to_delivery` does anything to this kind.
+bool depends_on_delivery(const ScanKind& kind);
+// Refuses a billing period that has not arrived.
+Status fit_to_delivery(const Delivered& delivered, ScanKind& kind, Selection& selection);
+
+// "through TIME", or that nothing has arrived.
+std::string describe_delivery(std::optional<int64_t> complete_through_ns);
+
+}  // namespace weir
