@@ -8,6 +8,7 @@ chooses the program.
 
 import argparse
 import contextlib
+import itertools
 import json
 import random
 import statistics
@@ -19,7 +20,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from harness import BINARY, Cluster  # noqa: E402
+import psycopg  # noqa: E402
+
+from harness import BINARY, Cluster, Node  # noqa: E402
 from harness.process import children_of  # noqa: E402
 from racing import cluster_on_four_cores, send, settle  # noqa: E402
 
@@ -55,6 +58,13 @@ def statement_and_rows(kind: str, rng: random.Random) -> tuple[str, list[list[fl
     rows = [[(START_S + s) * 10**9, value_of(device, s)] for s in range(first, SECONDS)]
     if table == "max":
         return f"SELECT max(value) FROM samples WHERE {where}", [[max(v for _, v in rows)]]
+    if table == "means":
+        buckets = itertools.groupby(rows, lambda row: row[0] // 10**10)
+        return (
+            f"SELECT time_ns // 10000000000, avg(value) FROM samples WHERE {where}"
+            " GROUP BY 1 ORDER BY 1",
+            [[bucket, statistics.fmean(v for _, v in group)] for bucket, group in buckets],
+        )
     return f"SELECT time_ns, value FROM samples WHERE {where} ORDER BY time_ns", rows
 
 
@@ -72,22 +82,35 @@ def usage(cluster: Cluster) -> tuple[float, int]:
     return seconds, switches
 
 
+Client = Callable[[str], list[list[float]]]
+
+
+def http_client(node: Node) -> Client:
+    http = node.connect()
+    return lambda statement: json.loads(http.request("POST", "/sql", statement).ok().body)["rows"]
+
+
+def postgresql_client(node: Node) -> Client:
+    connection = psycopg.connect(str(node.pg), autocommit=True)
+    return lambda statement: list(map(list, connection.execute(statement.encode())))
+
+
 class Trial:
     """One program's office, and what it has cost."""
 
-    def __init__(self, cluster: Cluster, kind: str, rate: int):
+    def __init__(self, cluster: Cluster, kind: str, rate: int, connect: Callable[[Node], Client]):
         self.cluster, self.kind, self.rate = cluster, kind, rate
         self.rng = random.Random(1)
-        self.connections = [node.connect() for node in cluster.office]
+        self.clients = [connect(node) for node in cluster.office]
         self.waits_s: list[float] = []
         self.costs: list[tuple[float, float]] = []
 
     def ask(self, turn: int) -> None:
         statement, rows = statement_and_rows(self.kind, self.rng)
         began = time.monotonic()
-        answer = self.connections[turn % len(self.connections)].request("POST", "/sql", statement)
+        answer = self.clients[turn % len(self.clients)](statement)
         self.waits_s.append(time.monotonic() - began)
-        assert json.loads(answer.ok().body)["rows"] == rows, statement
+        assert answer == rows, statement
 
     def spend(self, seconds: float, act: Callable[[int], None]) -> tuple[float, float]:
         """CPU milliseconds and context switches for each turn."""
@@ -111,7 +134,9 @@ class Trial:
 
 
 def main() -> None:
-    kinds = [f"{table}-by-{pick}" for table in ("samples", "max", "latest") for pick in PICKS]
+    kinds = [
+        f"{table}-by-{pick}" for table in ("samples", "max", "means", "latest") for pick in PICKS
+    ]
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("kinds", nargs="*", default=kinds[:1], help=", ".join(kinds))
     parser.add_argument("--rate", type=int, default=200, help="queries a second")
@@ -119,7 +144,9 @@ def main() -> None:
     parser.add_argument(
         "--against", action="append", type=Path, default=[], help="a program to take turns with"
     )
+    parser.add_argument("--postgresql", action="store_true", help="instead of HTTP")
     options = parser.parse_args()
+    connect = postgresql_client if options.postgresql else http_client
     binaries = [*options.against, BINARY]
     with contextlib.ExitStack() as stack:
         clusters = []
@@ -129,7 +156,7 @@ def main() -> None:
             fill(clusters[-1])
         settle(clusters[-1], 5)
         for kind in options.kinds:
-            trials = [Trial(cluster, kind, options.rate) for cluster in clusters]
+            trials = [Trial(cluster, kind, options.rate, connect) for cluster in clusters]
             for trial in trials * (options.rounds + 1):
                 trial.run_round()
             for binary, trial in zip(binaries, trials):
