@@ -4,6 +4,7 @@
 
 #include "base/all_equal.h"
 #include "query/scans.h"
+#include "query/spread.h"
 #include "span/rows.h"
 #include "store/common/gallop.h"
 
@@ -61,6 +62,20 @@ struct NumberPartial {
   }
 };
 
+// Counting from the first value keeps small differences between large ones.
+Spread spread_of(ValueType type, std::span<const uint64_t> bits) {
+  const double first = value_as_double(type, bits.front());
+  double sum = 0;
+  for (const uint64_t value : bits) sum += value_as_double(type, value) - first;
+  const double offset = sum / static_cast<double>(bits.size());
+  double squares = 0;
+  for (const uint64_t value : bits) {
+    const double deviation = value_as_double(type, value) - first - offset;
+    squares += deviation * deviation;
+  }
+  return {bits.size(), first + offset, squares};
+}
+
 bool is_whole(ValueType type) { return type != ValueType::float64 && type != ValueType::string; }
 
 // Of integers and booleans.
@@ -113,7 +128,7 @@ class Summer {
   Summer(const PartialScan& kind, PageBuilder& out) : kind_(kind), out_(out) {}
 
   bool can_take(const RunSummary& run) const {
-    return run.last_ns <= grain_last(kind_, run.first_ns) &&
+    return !kind_.of_spread && run.last_ns <= grain_last(kind_, run.first_ns) &&
            (!kind_.of_integers || !is_whole(run.values.type) || IntegerPartial::can_take(run));
   }
 
@@ -145,6 +160,7 @@ class Summer {
     if (partial_.rows == 0) return ok();
     const NumberPartial numbers = std::exchange(numbers_, {});
     const IntegerPartial integers = std::exchange(integers_, {});
+    const Spread spread = std::exchange(spread_, {});
     const bool any = numbers.count > 0;
     const bool whole = integers.count > 0;
     return out_.add_row(
@@ -154,7 +170,8 @@ class Summer {
          Cell::when(any, numbers.newest), Cell::when(any, numbers.newest_ns),
          Cell::of(integers.count), Cell::when(whole, integers.min), Cell::when(whole, integers.max),
          Cell::when(whole, static_cast<uint64_t>(integers.sum)),
-         Cell::of(static_cast<int64_t>(integers.sum >> 64))});
+         Cell::of(static_cast<int64_t>(integers.sum >> 64)), Cell::when(true, spread.mean),
+         Cell::when(true, spread.squares)});
   }
 
  private:
@@ -168,6 +185,7 @@ class Summer {
       const auto bits = std::span(rows.bits).subspan(row, count);
       numbers_.add(type, bits, rows.time_ns[row + count - 1]);
       if (kind_.of_integers && is_whole(type)) integers_.add(type, bits);
+      if (kind_.of_spread) spread_.add(spread_of(type, bits));
     }
   }
 
@@ -185,6 +203,7 @@ class Summer {
   Partial partial_;
   NumberPartial numbers_;
   IntegerPartial integers_;
+  Spread spread_;
 };
 
 // The first row from `row` on that comes after `run`.

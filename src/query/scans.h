@@ -39,10 +39,13 @@ struct PartialScan {
     int_min,
     int_max,
     int_sum,
-    int_sum_high
+    int_sum_high,
+    mean,
+    squares
   };
   bool of_values = true;     // if not, only `rows` and `last_ns` mean anything
-  bool of_integers = false;  // fill in the cells from `integers` on
+  bool of_integers = false;  // fill in the cells from `integers` to `int_sum_high`
+  bool of_spread = false;    // fill in `mean` and `squares`, as in a Spread; no summary has them
   int64_t grain_ns = 0;      // zero: all time is one grain
   // Each sample outside this range has a row of its own.
   int64_t merge_from_ns = std::numeric_limits<int64_t>::min();

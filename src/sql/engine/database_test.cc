@@ -141,6 +141,42 @@ TEST_F(DatabaseTest, IntegersAreAggregatedExactlyAtTheReplicas) {
   expect_same_as_plain(statement);
 }
 
+// The reference is DuckDB's own aggregate of `-value`, which the replicas do not take.
+TEST_F(DatabaseTest, VariancesAtTheReplicasKeepTheirDigits) {
+  Chain chain = make_chain();
+  test_store::Tick runs{.closes_seal = true};
+  for (int64_t row = 0; row < 9000; ++row) {
+    runs.writes.push_back(real("register", row * 1'000'000'000, 1e9 + 0.25 * (row % 7)));
+    runs.writes.push_back(real("steady", row * 1'000'000'000, 0.1));
+  }
+  runs.writes.push_back(real("lone", 1, 5));
+  chain.add(std::move(runs));
+  const Holding held(chain);
+  const Replica other(held.snapshot());
+  addresses = {other.address()};
+  for (const char* name :
+       {"stddev", "stddev_samp", "stddev_pop", "variance", "var_samp", "var_pop"}) {
+    for (const char* group : {"source, key", "key, hour(time)", "source, tags['bay']"}) {
+      const auto select = [&](const char* value) {
+        return fmt::format(
+            "SELECT ({0})::TEXT AS g, {1}({2}) AS v FROM samples WHERE key IN ('register', "
+            "'steady', 'lone') OR tags['bay'] > '' GROUP BY {0}",
+            group, name, value);
+      };
+      EXPECT_THAT(run("EXPLAIN " + select("value")), HasSubstr("at replicas"));
+      EXPECT_EQ(
+          run(fmt::format("SELECT bool_and(coalesce(abs(a.v - b.v) <= 1e-6 * b.v, a.v IS NULL AND "
+                          "b.v IS NULL)) FROM ({}) a FULL JOIN ({}) b USING (g)",
+                          select("value"), select("-value"))),
+          "[true]")
+          << name << " by " << group;
+    }
+  }
+  EXPECT_EQ(run("SELECT stddev(value) FROM samples WHERE key = 'steady'"), "[0.0]");
+  EXPECT_EQ(run("SELECT stddev(value), var_pop(value) FROM samples WHERE key = 'x'"),
+            "[null,null]");
+}
+
 TEST_F(DatabaseTest, AZoneThatChangedItsClocksAtAnOddMinuteIsGroupedByIt) {
   Chain chain(3);
   for (const int64_t second : {1'664'640'030, 1'664'640'090}) {

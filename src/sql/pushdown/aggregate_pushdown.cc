@@ -7,6 +7,7 @@
 #include <duckdb/planner/operator/logical_projection.hpp>
 
 #include "sql/pushdown/grain.h"
+#include "sql/pushdown/partial_aggregates.h"
 #include "sql/pushdown/planning.h"
 
 namespace weir {
@@ -16,54 +17,6 @@ using namespace duckdb;
 
 constexpr size_t kValueColumn = kTimeNsColumn + 2;
 constexpr size_t kIntValueColumn = kValueColumn + 1;
-
-struct Totals {
-  double sum;
-  int64_t count;
-};
-
-struct AddTotals {
-  static bool IgnoreNull() { return true; }
-  template <class State>
-  static void Initialize(State& totals) {
-    totals = {};
-  }
-  template <class State, class Operation>
-  static void Combine(const State& from, State& to, AggregateInputData&) {
-    to.sum += from.sum;
-    to.count += from.count;
-  }
-};
-
-// Unlike sum(), gives a BIGINT, and zero for no rows.
-struct CountOfCounts : AddTotals {
-  template <class Input, class State, class Self>
-  static void Operation(State& totals, const Input& count, AggregateUnaryInput&) {
-    totals.count += count;
-  }
-  template <class Input, class State, class Self>
-  static void ConstantOperation(State& totals, const Input& count, AggregateUnaryInput&,
-                                idx_t rows) {
-    totals.count += count * static_cast<int64_t>(rows);
-  }
-  template <class Output, class State>
-  static void Finalize(State& totals, Output& out, AggregateFinalizeData&) {
-    out = totals.count;
-  }
-};
-
-struct MeanOfSums : AddTotals {
-  template <class Sum, class Count, class State, class Self>
-  static void Operation(State& totals, const Sum& sum, const Count& count, AggregateBinaryInput&) {
-    totals.sum += sum;
-    totals.count += count;
-  }
-  template <class Output, class State>
-  static void Finalize(State& totals, Output& out, AggregateFinalizeData& data) {
-    if (totals.count == 0) return data.ReturnNull();
-    out = totals.sum / static_cast<double>(totals.count);
-  }
-};
 
 // One attempt. It changes the plan only in `apply`.
 class Pushdown {
@@ -194,14 +147,19 @@ class Pushdown {
                                                                   {"max", PartialScan::max}};
     const std::string name = call.function.name;
     if (name == "count") return count(call, PartialScan::numbers);
+    if (std::optional<AggregateFunction> variance = variance_of_spreads(name)) {
+      scan_.of_spread = true;
+      call.children[0] = cell("numbers", Shape::bigint, PartialScan::numbers);
+      call.children.push_back(cell("mean", Shape::real, PartialScan::mean));
+      call.children.push_back(cell("squares", Shape::real, PartialScan::squares));
+      call.function = *std::move(variance);
+      return true;
+    }
     if (!kCells.contains(name)) return false;
     call.children[0] = cell(name.c_str(), Shape::real, kCells.at(name));
     if (name == "avg" || name == "mean") {
       call.children.push_back(cell("numbers", Shape::bigint, PartialScan::numbers));
-      call.function =
-          AggregateFunction::BinaryAggregate<Totals, double, int64_t, double, MeanOfSums>(
-              LogicalType::DOUBLE, LogicalType::BIGINT, LogicalType::DOUBLE);
-      call.function.name = "mean_of_sums";
+      call.function = mean_of_sums();
     }
     return true;
   }
@@ -219,9 +177,7 @@ class Pushdown {
   bool count(BoundAggregateExpression& call, PartialScan::Cells counts) {
     call.children.clear();
     call.children.push_back(cell("count", Shape::bigint, counts));
-    call.function = AggregateFunction::UnaryAggregate<Totals, int64_t, int64_t, CountOfCounts>(
-        LogicalType::BIGINT, LogicalType::BIGINT, FunctionNullHandling::SPECIAL_HANDLING);
-    call.function.name = "count_of_counts";
+    call.function = count_of_counts();
     return true;
   }
 
