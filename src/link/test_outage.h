@@ -24,11 +24,15 @@ struct Outage {
   // Whether the link is down again at a time.
   std::function<bool(Duration)> down = [](Duration) { return false; };
   Duration failover_every = Duration::max();
+  // If set, hears each packet that arrives.
+  std::function<void(Duration, const PacketLabel&)> listener;
 };
 
 struct Healing {
   std::optional<Duration> catch_up;  // empty if the chain halted
   Duration promised{};               // by the sender's steps, as the outage ended
+  Duration expected{};               // by its passes
+  Range gap;                         // the spans end at positions 1, 2, 3 and so on
   double link_share = 0;
   double terms_per_packet = 0;
   double unsolved_bytes_max = 0;
@@ -84,6 +88,8 @@ class OutageRun {
         const SpanLabel cut = cut_of(SpanKind::sealed, size, plan_.sealed_shard_bytes_max);
         solver_.add_span(cut.stripes(), cut.data_shards, plan_.parity_shards[cut.data_shards],
                          next_seal_ < -outage_.length);
+        if (next_seal_ < -outage_.length) healing_.gap.after = spans_.back().last;
+        if (next_seal_ <= Duration{}) healing_.gap.last = spans_.back().last;
         if (next_seal_ <= Duration{} || outage_.down(next_seal_)) sealed_in_outage_ = spans_.size();
       }
     }
@@ -102,10 +108,12 @@ class OutageRun {
                         plan_.budget.link_bytes_per_s() * plan_.budget.link_share);
     overlay_->set_pace(wavering(plan_, shares_.pace, now), now);
     if (now_ > Duration{} || now_ < -3s) return;
+    const auto age_of_youngest = [&](double share) { return overlay_->age_of_youngest(share); };
     const KeptBudget kept{
         .catch_up = plan_.catch_up(plan_.stretch(shares_.turn)),
-        .steps = catch_up_steps(plan_, shares_.turn, shares_.pace,
-                                [&](double share) { return overlay_->age_of_youngest(share); })};
+        .steps = catch_up_steps(plan_, shares_.turn, shares_.pace, age_of_youngest),
+        .passes = carousel_passes(plan_, shares_.turn, shares_.pace, now, age_of_youngest)};
+    healing_.expected = kept.pass_after(outage_.length).value();
     healing_.promised = kept.catch_up_after(outage_.length);
     healing_.link_share = shares_.total / plan_.budget.link_bytes_per_s();
   }
@@ -125,11 +133,24 @@ class OutageRun {
     for (overlay_->earn(plan_.tick); overlay_->owed_s() > 0; ++packets_) {
       const std::vector<ShardName> terms = overlay_->next();
       terms_ += static_cast<double>(terms.size());
-      if (heard) solver_.take(terms);
+      if (heard) hear(terms);
     }
     while (const std::optional<ShardName> shard = overlay_->next_last_chance()) {
-      if (heard) solver_.take({*shard});
+      if (heard) hear({*shard});
     }
+  }
+
+  void hear(const std::vector<ShardName>& terms) {
+    solver_.take(terms);
+    if (!outage_.listener) return;
+    PacketLabel label;
+    for (const auto& [last, stripe, shard] : terms) {
+      SpanLabel cut =
+          cut_of(SpanKind::sealed, spans_[last.value - 1].size_bytes, plan_.sealed_shard_bytes_max);
+      cut.range = {last - 1, last};
+      label.terms.push_back({cut, stripe, shard});
+    }
+    outage_.listener(now_, label);
   }
 
   const Outage outage_;

@@ -46,6 +46,7 @@ TEST(Golden, DiodeFileOfVersion2Opens) {
   ASSERT_FALSE(head.rejection) << head.detail;
   EXPECT_EQ(head.manifest.counter, 42);
   EXPECT_EQ(head.manifest.budget.steps, (std::vector<CatchUpStep>{{7min, 30s}}));
+  EXPECT_EQ(head.manifest.budget.passes, (std::vector<CatchUpStep>{{10min, 10s}}));
   EXPECT_EQ(head.manifest.outbox, (OutboxFacts{12345, 30s}));
 
   const Unpacked unpacked = unpack(head, file, [](const PacketLabel&) { return true; });

@@ -36,6 +36,13 @@ Duration KeptBudget::catch_up_after(Duration outage_length) const {
   return step == steps.end() ? catch_up : std::min(step->catch_up, catch_up);
 }
 
+std::optional<Duration> KeptBudget::pass_after(Duration outage_length) const {
+  if (passes.empty()) return std::nullopt;
+  // The largest has all that the plant still sends, however long the outage was.
+  const auto covers = [&](const CatchUpStep& pass) { return pass.outage >= outage_length; };
+  return std::find_if(passes.begin(), std::prev(passes.end()), covers)->catch_up;
+}
+
 bool Manifest::still_sends(Range gap) const {
   const Range older{gap.after, std::min(gap.last, sending_after)};
   return gap.after >= sending_after ||

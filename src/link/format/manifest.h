@@ -96,10 +96,14 @@ struct KeptBudget {
   uint64_t link_bytes_per_s = 0;
   uint64_t used_bytes_per_s = 0;
   std::vector<CatchUpStep> steps;  // shortest first
+  // The same with no reserve: how far back each carousel reaches now, and how long its pass takes.
+  std::vector<CatchUpStep> passes;
 
   // How long after a blind outage of this length the office should be current, if the link loses
   // no more than planned. Never more than `catch_up`, which also allows for a failover.
   Duration catch_up_after(Duration outage_length) const;
+  // What to expect, where that is a promise: the pass of the smallest carousel that has it all.
+  std::optional<Duration> pass_after(Duration outage_length) const;
   bool operator==(const KeptBudget&) const = default;
 };
 

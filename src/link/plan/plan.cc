@@ -15,9 +15,6 @@ constexpr double kFourEchoesLossMax = 0.005;
 
 // Of the catch-up time. The rest is for installing, for a failover and for a storm.
 constexpr double kTurnShare = 0.795;
-// With little loss, the last stripes are whole before their parity has come. Measured: 0.92 to
-// 0.95.
-constexpr double kUsualShareOfTurn = 0.94;
 // A young plant turns sooner, as if it had a full window of such data, but only down to this.
 constexpr Duration kYoungTurn = 30s;
 // A still smaller carousel would gain less than the wait for unsealed data.
@@ -227,11 +224,19 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const S
   return steps;
 }
 
-Duration usual_catch_up(const KeptBudget& kept, Duration outage) {
-  if (kept.steps.empty()) return kept.catch_up;
-  // One turn brings all that the plant still sends, however long the outage was.
-  const Duration stated = kept.catch_up_after(std::min(outage, kept.steps.back().outage));
-  return std::min(stated, scaled(kept.catch_up, kTurnShare * kUsualShareOfTurn));
+std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const SealedPace& pace,
+                                         Duration log_time,
+                                         const std::function<Duration(double)>& age_of_youngest) {
+  const double waver = 1 / wavering(plan, {.packets_per_s = 1}, log_time).packets_per_s;
+  std::vector<CatchUpStep> passes;
+  for (uint32_t level = pace.depth + 1; level-- > 0;) {
+    const Duration pass = scaled(turn, share_of_level(level) * waver);
+    // A span must not age out of the carousel before its pass is over. And the end of an outage is
+    // not sealed yet, so it waits for the hiccup carousel.
+    passes.push_back({std::max(age_of_youngest(share_of_level(level)) - pass, Duration{}),
+                      std::max(pass, plan.hiccup_turn)});
+  }
+  return passes;
 }
 
 }  // namespace weir

@@ -126,7 +126,9 @@ SealedPace wavering(const Plan& plan, SealedPace pace, Duration log_time);
 std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const SealedPace& pace,
                                         const std::function<Duration(double)>& age_of_youngest);
 
-// What an office should expect after `outage`: the stated time, less its reserve for bad luck.
-Duration usual_catch_up(const KeptBudget& kept, Duration outage);
+// KeptBudget::passes, from the same.
+std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const SealedPace& pace,
+                                         Duration log_time,
+                                         const std::function<Duration(double)>& age_of_youngest);
 
 }  // namespace weir

@@ -101,6 +101,7 @@ SpanReceiver::SpanReceiver(Environment environment, OfficeStore& store, Options 
 void SpanReceiver::start_solver() {
   worker_ = std::make_shared<Worker>(Worker{environment_.fs, options_});
   kept_.clear();
+  missing_shards_ = {};
   own_seals_through_ = {};
   run({});
 }
@@ -153,6 +154,7 @@ void SpanReceiver::take(PacketRun packets, Callback<Status> done) {
     }
     if (!wanted) continue;
     taken_bytes_ += bytes.size();
+    missing_shards_.note(label, [&](Range range) { return store_.wants(range, SpanKind::sealed); });
     sealed.emplace_back(std::move(label), bytes);
   }
   if (sealed.empty()) return settle(ok());

@@ -10,6 +10,7 @@
 
 #include "link/format/diode_file.h"
 #include "link/receive/live_assembler.h"
+#include "link/receive/missing_shards.h"
 #include "link/receive/solver.h"
 #include "store/office_store.h"
 #include "store/seal_files.h"
@@ -61,6 +62,7 @@ class SpanReceiver {
   // disk may yet give.
   std::optional<Position> filling_after() const;
   const SolverStats& stats() const { return stats_; }
+  const MissingShards& missing_shards() const { return missing_shards_; }
   // Running totals: of the wanted sealed packets, and of the spans that the store has taken.
   uint64_t taken_bytes() const { return taken_bytes_; }
   uint64_t installed_bytes() const { return installed_bytes_; }
@@ -102,6 +104,7 @@ class SpanReceiver {
   std::shared_ptr<Worker> worker_;
   std::map<Position, Kept> kept_;  // the solver's, as of its last answer
   SolverStats stats_;
+  MissingShards missing_shards_;
   Wants wants_;
   bool paused_ = false;
   bool solving_more_ = false;

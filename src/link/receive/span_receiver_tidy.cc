@@ -8,6 +8,7 @@ namespace weir {
 void SpanReceiver::tidy(const Manifest* newest) {
   tidied_at_ = environment_.runtime.now();
   live_.retain([&](Range range) { return store_.wants(range, SpanKind::live); });
+  missing_shards_.retain([&](Range range) { return store_.wants(range, SpanKind::sealed); });
   Position window_after = newest != nullptr ? newest->sending_after : Position{};
   // The window only makes a later catch-up shorter, so it gives way to the data itself.
   if (is_nearly_full(store_.stats().disk) && (!wants_.solving || newest == nullptr)) {

@@ -129,8 +129,9 @@ void Schedule::replan(double capacity_bytes_per_s) {
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   kept_turn_ = measured_turn(elapsed);
   slowest_turn_ = std::max(kept_turn_, slowest_turn_ - elapsed / 2);
-  steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace,
-                          [&](double share) { return overlay.age_of_youngest(share); });
+  const auto age_of_youngest = [&](double share) { return overlay.age_of_youngest(share); };
+  steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace, age_of_youngest);
+  passes_ = carousel_passes(plan_, kept_turn_, shares_.pace, now_, age_of_youngest);
   plan_resend(capacity_bytes_per_s);
 }
 

@@ -38,6 +38,7 @@ class Schedule {
   // How many times longer than the budget a catch-up would take, at the rate that packets leave.
   double stretch() const { return plan_.stretch(kept_turn_); }
   const std::vector<CatchUpStep>& steps() const { return steps_; }
+  const std::vector<CatchUpStep>& passes() const { return passes_; }
   Cursors cursors() const;
 
  private:
@@ -72,6 +73,7 @@ class Schedule {
   Duration kept_turn_{};
   Duration slowest_turn_;  // follows a longer `kept_turn_` at once, and a shorter one slowly
   std::vector<CatchUpStep> steps_;
+  std::vector<CatchUpStep> passes_;
 };
 
 }  // namespace weir

@@ -184,7 +184,8 @@ KeptBudget Sender::State::kept_budget() const {
           .pick_up = gauge.pick_up(),
           .link_bytes_per_s = static_cast<uint64_t>(gauge.mean_allowance_bytes_per_s()),
           .used_bytes_per_s = static_cast<uint64_t>(gauge.taken_bytes_per_s()),
-          .steps = loader ? loader->schedule().steps() : std::vector<CatchUpStep>{}};
+          .steps = loader ? loader->schedule().steps() : std::vector<CatchUpStep>{},
+          .passes = loader ? loader->schedule().passes() : std::vector<CatchUpStep>{}};
 }
 
 PlantHealth Sender::State::health() const {

@@ -5,30 +5,50 @@
 namespace weir::office {
 namespace {
 
-constexpr Duration kRateWindow = 30s;
+constexpr Duration kRemembered = 2min;
+// Packets come in parcels, and from a polled diode in batches.
+constexpr Duration kRateWindowMin = 2s;
+constexpr Duration kHeldBackAfter = 1s;
 // A queue of less than this is only the last file, or a poller's batch, on its way.
 constexpr Duration kLastingQueue = 2s;
+// From the last packet until its span has been solved, checked, synced and reported.
+constexpr Duration kInstalling = 1s;
+constexpr Duration kStalledAfterMin = 3s;
 
 Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); }
 
 }  // namespace
 
 void CatchUpMeter::observe(const Reading& reading) {
-  if (readings_.empty()) first_ = reading;
+  if (entries_.empty()) {
+    entries_.push_back(first_ = {reading});
+    taken_at_ = gained_at_ = reading.now;
+  }
+  const Entry last = entries_.back();
+  if (reading.taken_bytes != last.taken_bytes) taken_at_ = reading.now;
+  if (reading.missing < last.missing || reading.missing_bytes < last.missing_bytes) {
+    gained_at_ = reading.now;
+  }
   missing_max_ = std::max(missing_max_, reading.missing);
-  readings_.push_back(reading);
-  while (readings_.front().now < reading.now - kRateWindow) readings_.pop_front();
+  entries_.push_back({reading, last.fed_for});
+  if (!is_held_back()) entries_.back().fed_for += reading.now - last.now;
+  while (entries_.front().now < reading.now - kRemembered) entries_.pop_front();
 }
 
-CatchUp CatchUpMeter::estimate(std::optional<Duration> link_time) {
-  CatchUp result{.missing = readings_.back().missing};
-  if (link_time && *link_time > elapsed()) result.left = *link_time - elapsed();
-  const std::optional<Duration> office = office_time_left(link_time.value_or(0s));
-  if (office && *office > result.left.value_or(0s) + kLastingQueue) {
-    result.left = office;
-    result.office_is_slower = true;
+bool CatchUpMeter::is_held_back() const {
+  return entries_.back().copies_later && entries_.back().now - taken_at_ > kHeldBackAfter;
+}
+
+CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
+  const Reading& newest = entries_.back();
+  CatchUp result{.missing = newest.missing, .office_is_slower = newest.copies_later};
+  if (!is_held_back()) {
+    const std::optional<Duration> work = work_left();
+    result.left = std::max(link_time_left(pass), work);
+    result.office_is_slower |=
+        newest.has_queue && work && elapsed() + *work > pass.value_or(0s) + kLastingQueue;
   }
-  if (!result.left) result.left = extrapolated();
+  result.left = result.left ? *result.left + kInstalling : extrapolated();
 
   if (result.left && *result.left > 0s) {
     result.progress = to_seconds(elapsed()) / to_seconds(elapsed() + *result.left);
@@ -38,34 +58,40 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> link_time) {
   return result;
 }
 
-std::optional<Duration> CatchUpMeter::office_time_left(Duration link_time) {
-  const Reading& newest = readings_.back();
-  const auto taken = static_cast<double>(newest.taken_bytes - first_.taken_bytes);
-  const auto queued = static_cast<double>(newest.queued_bytes);
-  // What comes after the link's time repeats what is queued already.
-  if (elapsed() > 0s && elapsed() <= link_time) {
-    const auto at_first = static_cast<double>(first_.queued_bytes);
-    needed_bytes_ =
-        at_first + (taken + queued - at_first) * to_seconds(link_time) / to_seconds(elapsed());
-  }
-  if (newest.queued_bytes == 0) return std::nullopt;
-  // Until packets queued, the rate was the link's.
-  const Reading& oldest =
-      *std::ranges::find_if(readings_, [](const Reading& one) { return one.queued_bytes > 0; });
-  if (newest.taken_bytes <= oldest.taken_bytes) return std::nullopt;
-  const double bytes_per_s = static_cast<double>(newest.taken_bytes - oldest.taken_bytes) /
-                             to_seconds(newest.now - oldest.now);
-  return bounded((needed_bytes_ > taken ? needed_bytes_ - taken : queued) / bytes_per_s);
+std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pass) const {
+  const Reading& newest = entries_.back();
+  if (!pass || *pass <= 0s) return std::nullopt;
+  if (elapsed() <= *pass) return newest.missing_bytes == 0 ? 0s : *pass - elapsed();
+  // Too much of some stripe was lost. The next pass brings it, at its end at the latest.
+  const bool stalled = newest.now - gained_at_ > std::max(*pass / 10, kStalledAfterMin);
+  return stalled && !newest.has_queue ? *pass - elapsed() % *pass : 0s;
 }
 
+std::optional<Duration> CatchUpMeter::work_left() const {
+  const Entry& newest = entries_.back();
+  if (!newest.missing_bytes) return std::nullopt;
+  // With a queue the rate is the office's own, which changes as other chains come and go. Without,
+  // it is the link's, whose packets are wanted more in some stretches of a pass than in others.
+  const Duration since = newest.fed_for - std::max(newest.fed_for / 4, kRateWindowMin);
+  const Entry& oldest =
+      newest.has_queue ? *std::ranges::lower_bound(entries_, since, {}, &Entry::fed_for) : first_;
+  if (newest.taken_bytes <= oldest.taken_bytes || newest.fed_for <= oldest.fed_for) {
+    return std::nullopt;
+  }
+  const double bytes_per_s = static_cast<double>(newest.taken_bytes - oldest.taken_bytes) /
+                             to_seconds(newest.fed_for - oldest.fed_for);
+  return bounded(kCodedShare * static_cast<double>(*newest.missing_bytes) / bytes_per_s);
+}
+
+// For a replica that gets its spans from its peers.
 std::optional<Duration> CatchUpMeter::extrapolated() const {
-  const Reading& newest = readings_.back();
+  const Reading& newest = entries_.back();
   // From when it began to fall, not from the start of the wait before that.
-  const Duration most = std::ranges::max(readings_, {}, &Reading::missing).missing;
+  const Duration most = std::ranges::max(entries_, {}, &Reading::missing).missing;
   const auto near_most = [&](const Reading& reading) {
     return reading.missing >= most - most / 200;
   };
-  const Reading& peak = *std::find_if(readings_.rbegin(), readings_.rend(), near_most);
+  const Reading& peak = *std::find_if(entries_.rbegin(), entries_.rend(), near_most);
   const Duration gained = peak.missing - newest.missing;
   if (gained <= 0s) return std::nullopt;
   return bounded(to_seconds(newest.now - peak.now) * to_seconds(newest.missing) /

@@ -1,9 +1,8 @@
-// Estimates how long a chain's catch-up will still take.
+// Estimates how long a replica's catch-up will still take (journal/time-left.md).
 //
-// What has been installed is a poor guide: spans are solved unevenly, many of them near the end.
-// So the estimate starts from what the plant states for an outage of this length. If packets queue
-// inside the office, it is the time that the replica needs for all that the link brings in that
-// stated time.
+// It is the later of two times. The link needs one pass of the smallest carousel that holds the
+// whole gap, and the plant says how long that is. The replica needs to take the shards that it
+// still lacks, at the rate at which it has been taking packets.
 #pragma once
 
 #include <deque>
@@ -14,27 +13,39 @@ namespace weir::office {
 
 class CatchUpMeter {
  public:
+  // What a span costs on the link, with its parity and labels.
+  static constexpr double kCodedShare = 1.15;
+
   struct Reading {
     Duration now{};
-    Duration missing{};         // plant time in gaps
+    Duration missing{};                     // plant time in gaps
+    std::optional<uint64_t> missing_bytes;  // as MissingShards counts them
     uint64_t taken_bytes = 0;   // running total of the packets that the replica has worked through
-    uint64_t queued_bytes = 0;  // those that have crossed, and wait for it
+    bool has_queue = false;     // packets have crossed, and wait for it
+    bool copies_later = false;  // it is the third copy, so its packets may be held back
   };
 
   // Several times a second, from when files arrive again until no gap is left.
   void observe(const Reading& reading);
-  // `link_time` is how long the link needs from the first reading, if the plant says so.
-  CatchUp estimate(std::optional<Duration> link_time);
+  // `pass` is how long the link needs from the first reading, if the plant says so.
+  CatchUp estimate(std::optional<Duration> pass) const;
 
  private:
-  Duration elapsed() const { return readings_.back().now - first_.now; }
-  std::optional<Duration> office_time_left(Duration link_time);
+  struct Entry : Reading {
+    Duration fed_for{};  // since the first reading, less the time that it was held back
+  };
+
+  Duration elapsed() const { return entries_.back().now - first_.now; }
+  bool is_held_back() const;
+  std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
+  std::optional<Duration> work_left() const;
   std::optional<Duration> extrapolated() const;
 
-  Reading first_;
-  std::deque<Reading> readings_;  // of the last half minute
+  Entry first_;
+  std::deque<Entry> entries_;  // of the last two minutes
   Duration missing_max_{};
-  double needed_bytes_ = 0;
+  Duration taken_at_{};   // when it last took a packet
+  Duration gained_at_{};  // when less was last missing
 };
 
 }  // namespace weir::office

@@ -2,32 +2,101 @@
 
 #include <gtest/gtest.h>
 
+#include "link/receive/missing_shards.h"
+#include "link/test_outage.h"
+
 namespace weir::office {
 namespace {
 
-// The link brings 10 GB in 480 s, of a stated 500, and then repeats them. Nothing is solved before
-// the end.
+// The packets that the real overlay brings after an outage, until they give all that is missing.
+struct Stream {
+  Stream(Duration outage, uint64_t seed) {
+    const auto listener = [&](Duration at, const PacketLabel& label) {
+      packets.emplace_back(at, label);
+    };
+    healing = test_link::OutageRun({.length = outage, .listener = listener}, seed).heal();
+  }
+
+  std::deque<std::pair<Duration, PacketLabel>> packets;
+  test_link::Healing healing;
+};
+
+// The worst error from a tenth of the way on, as bench/fleet_catch_up.py has it, for a replica that
+// takes at most `bytes_per_s`. It wants a span until it has all of that span's shards.
+double worst_error(Stream stream, double bytes_per_s) {
+  const Range gap = stream.healing.gap;
+  const auto is_missing = [&](Range range) { return gap.covers(range); };
+  MissingShards shards;
+  CatchUpMeter meter;
+  CatchUpMeter::Reading reading{.missing = 1h};
+  std::map<Duration, Duration> forecasts;
+  double credit = 0;
+  for (auto& packets = stream.packets; !packets.empty(); reading.now += 100ms) {
+    const auto has_come = [&](Duration ago) {
+      return !packets.empty() && packets.front().first <= reading.now - ago;
+    };
+    for (credit = std::min(credit, 0.0) + bytes_per_s / 10; credit > 0 && has_come(0s);
+         packets.pop_front()) {
+      const PacketLabel& label = packets.front().second;
+      const auto is_wanted = [&](const Term& term) {
+        return is_missing(term.span.range) && shards.bytes_in({&term.span.range, 1}) != 0;
+      };
+      if (std::ranges::none_of(label.terms, is_wanted)) continue;
+      shards.note(label, is_missing);
+      reading.taken_bytes += label.size_bytes();
+      credit -= label.size_bytes();
+    }
+    reading.missing_bytes = shards.bytes_in({&gap, 1});
+    reading.has_queue = has_come(500ms);
+    meter.observe(reading);
+    forecasts[reading.now] = meter.estimate(stream.healing.expected).left.value();
+  }
+  const Duration took = reading.now + 1s;  // to install the last span
+  double worst = 0;
+  for (auto next = forecasts.lower_bound(took / 10); next != forecasts.end(); ++next) {
+    const auto [at, left] = *next;
+    worst = std::max(
+        worst, std::abs(to_seconds(at + left - took)) / to_seconds(std::max(took - at, took / 5)));
+  }
+  return worst;
+}
+
+// The link brings about 28 MB/s.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
-  constexpr double kNeededBytes = 10e9;
-  constexpr double kLinkBytesPerS = kNeededBytes / 480;
-  for (const double office_share : {3.0, 0.8, 0.5, 0.1}) {
-    const double bytes_per_s = kLinkBytesPerS * std::min(office_share, 1.0);
-    const double total_s = kNeededBytes / bytes_per_s;
-    CatchUpMeter meter;
-    for (int second = 0; second < 0.75 * total_s; ++second) {
-      meter.observe(
-          {.now = 1h + second * 1s,
-           .missing = 8h,
-           .taken_bytes = static_cast<uint64_t>(7e9 + bytes_per_s * second),
-           .queued_bytes = static_cast<uint64_t>((kLinkBytesPerS - bytes_per_s) * second)});
-      const CatchUp estimate = meter.estimate(500s);
-      if (second < total_s / 10) continue;
-      const double left_s = total_s - second;
-      ASSERT_NEAR(to_seconds(estimate.left.value()), left_s, 0.2 * left_s) << office_share;
-      ASSERT_NEAR(estimate.progress, second / total_s, 0.05);
-      ASSERT_EQ(estimate.office_is_slower, office_share < 1);
+  for (const Duration outage : {Duration(80min), Duration(8h)}) {
+    const Stream stream(outage, 1);
+    for (const double bytes_per_s : {1e9, 20e6, 8e6}) {
+      EXPECT_LT(worst_error(stream, bytes_per_s), 0.2) << format_duration(outage) << bytes_per_s;
     }
   }
+}
+
+TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {
+  CatchUpMeter meter;
+  for (uint64_t second = 0; second <= 120; ++second) {
+    const uint64_t taken_bytes = std::min<uint64_t>(second, 99) * 1'000'000;
+    meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes});
+    // Just after the stated time, the last packets are still coming.
+    if (second == 102) EXPECT_LT(meter.estimate(100s).left.value(), 3s);
+  }
+  EXPECT_EQ(meter.estimate(100s).left, 80s + 1s);
+}
+
+TEST(CatchUpMeter, TheTimeThatAThirdCopyWasHeldBackIsNoPartOfItsRate) {
+  CatchUpMeter meter;
+  CatchUpMeter::Reading reading{.missing = 1h, .missing_bytes = 100'000'000, .has_queue = true};
+  const auto run_for = [&](Duration length, uint64_t bytes_per_s) {
+    for (const Duration end = reading.now + length; reading.now < end; reading.now += 100ms) {
+      reading.taken_bytes += bytes_per_s / 10;
+      meter.observe(reading);
+    }
+  };
+  reading.copies_later = true;
+  run_for(60s, 0);
+  EXPECT_EQ(meter.estimate(20s).left, std::nullopt);
+  reading.copies_later = false;
+  run_for(3s, 1'150'000);
+  EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 101, 1);
 }
 
 TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {

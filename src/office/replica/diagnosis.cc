@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "link/format/resend_code.h"
-#include "link/plan/plan.h"
 #include "office/replica/link_alarms.h"
 
 namespace weir::office {
@@ -17,8 +16,6 @@ constexpr Duration kUnsentGrace = 1s;
 // The files that waited through a stall arrive late too, but all at once.
 constexpr Duration kBehindAlarmAfter = 5s;
 constexpr Duration kPickUpMax = 60s;
-// What a span costs on the link, with its parity and labels.
-constexpr double kCodedShare = 1.15;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
@@ -179,7 +176,8 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (bytes_per_s > 0 && manifest.health.unsent_bytes > bytes_per_s) {
     // Spans count as unsent until their last shard has left, so the figure falls late.
     progress_.backlog_bytes = std::max(progress_.backlog_bytes, manifest.health.unsent_bytes);
-    const double total_s = kCodedShare * static_cast<double>(progress_.backlog_bytes) /
+    const double total_s = CatchUpMeter::kCodedShare *
+                           static_cast<double>(progress_.backlog_bytes) /
                            static_cast<double>(bytes_per_s);
     progress_.backlog_time = from_seconds(std::min(total_s, 1e9));
   }
@@ -187,7 +185,7 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
   if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {
     return std::nullopt;
   }
-  return usual_catch_up(manifest.budget, *progress_.outage);
+  return manifest.budget.pass_after(*progress_.outage);
 }
 
 CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bool moving) {
@@ -196,12 +194,15 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
     progress_ = {};
     return {.missing = missing};
   }
-  progress_.meter.observe({facts.now, missing, facts.taken_bytes, facts.queued_bytes});
-  if (facts.copies_later) {
-    CatchUp copying = progress_.meter.estimate(std::nullopt);
-    copying.office_is_slower = true;
-    return copying;
-  }
+  std::vector<Range> ranges;
+  std::ranges::transform(gaps, std::back_inserter(ranges),
+                         [](const Gap& gap) { return range_of(gap); });
+  progress_.meter.observe({.now = facts.now,
+                           .missing = missing,
+                           .missing_bytes = facts.missing_shards.bytes_in(ranges),
+                           .taken_bytes = facts.taken_bytes,
+                           .has_queue = facts.queued_bytes > 0,
+                           .copies_later = facts.copies_later});
   return progress_.meter.estimate(link_time(gaps.front(), *facts.hearing.newest()));
 }
 

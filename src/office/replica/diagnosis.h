@@ -1,6 +1,7 @@
 // Turns what a replica has heard and what it lacks into a chain's state, progress and alarms.
 #pragma once
 
+#include "link/receive/missing_shards.h"
 #include "office/cluster/report.h"
 #include "office/lag/manifest_tracker.h"
 #include "office/replica/catch_up_meter.h"
@@ -14,6 +15,7 @@ class Diagnosis {
     const Store& store;
     const ManifestTracker& hearing;
     const std::optional<Fork>& fork;
+    const MissingShards& missing_shards;
     std::optional<Position> filling_after;  // as the installer says
     Duration now{};
     uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica

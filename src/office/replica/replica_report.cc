@@ -52,6 +52,7 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
   return {.store = *store_,
           .hearing = manifests_,
           .fork = forks_.fork(),
+          .missing_shards = installer_.receiver().missing_shards(),
           .filling_after = installer_.receiver().filling_after(),
           .now = now(),
           .queued_bytes = node_.roster.queued_bytes(source, self()),

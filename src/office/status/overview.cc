@@ -73,7 +73,9 @@ const ReplicaReport& deciding_of(std::vector<const ReplicaReport*> reports, size
                      report->copies_later);
   });
   const ReplicaReport& last = *reports[majority - 1];
-  return last.chain.catch_up.value_or(CatchUp{}).missing >= kLastingGap ? last : best;
+  // A back-fill may put gigabytes into a moment of plant time.
+  const CatchUp lack = last.chain.catch_up.value_or(CatchUp{});
+  return lack.missing >= kLastingGap || lack.office_is_slower ? last : best;
 }
 
 std::vector<NodeName> down_among(const std::vector<NodeName>& nodes, const Roster& roster) {
