@@ -71,6 +71,25 @@ def test_writes_that_waited_in_a_frozen_node_expire(shared_cluster, role):
     assert [value_of(frozen, key) for key in keys] == [2, 2, 2, 2]
 
 
+def test_a_write_that_waits_for_a_leader_is_dropped_once_its_client_has_gone(cluster):
+    nodes = cluster.substations[0].nodes
+    for node in nodes:
+        save(node, "gone rev=1i 1")
+    waiting = next(node for node in nodes if node.status()["role"] == "follower")
+    others = [node for node in nodes if node is not waiting]
+    with connect(waiting) as connection:
+        send(connection, waiting, "warm v=1i 1")
+        assert b" 204 " in connection.recv(1000)
+        for node in others:
+            node.kill()
+        send(connection, waiting, "gone rev=2i 1")
+        time.sleep(0.3)
+    for node in others:
+        node.start()
+    save(waiting, "warm v=2i 1")
+    assert value_of(waiting, "gone") == 1
+
+
 def test_a_handshake_that_waited_in_a_frozen_node_uses_up_the_first_writes_life(tmp_path):
     weir(
         *("init", "plant", "--dir", tmp_path / "site", "--source", "s01", "--hosts", free_hosts(1)),
@@ -128,3 +147,20 @@ def test_an_upload_that_a_frozen_node_holds_up_uses_up_the_writes_life(shared_cl
         connection.sendall(body[5:])
         assert b" 503 " in connection.recv(1000)
     assert value_of(node, "held") == 1
+
+
+def test_short_stalls_in_an_upload_add_up(shared_cluster):
+    node = shared_cluster.substations[0].nodes[0]
+    save(node, "stalls rev=1i 1")
+    pieces = [b"stalls rev=2i 1\n"] + [b"#\n"] * 15
+    with connect(node) as connection:
+        head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
+        connection.sendall(f"{head}Content-Length: {sum(map(len, pieces))}\r\n\r\n".encode())
+        for piece in pieces:
+            time.sleep(0.05)
+            freeze(node)
+            connection.sendall(piece)
+            time.sleep(0.35)
+            node.resume()
+        assert b" 503 " in connection.recv(1000)
+    assert value_of(node, "stalls") == 1

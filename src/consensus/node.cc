@@ -177,10 +177,11 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
 }
 
 void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done,
-                                  std::optional<Duration> asked_at) {
+                                  Asker asker) {
   WEIR_CHECK(payload && !payload->empty());
   const Duration now = environment_.runtime.now();
-  const Duration expires_at = std::min(now, asked_at.value_or(now)) + options_.proposal_timeout;
+  const Duration expires_at =
+      std::min(now, asker.asked_at.value_or(now)) + options_.proposal_timeout;
   const size_t waiting = proposals_.waiting_bytes();
   Status refusal;
   if (payload->size() > kPayloadBytesMax) {
@@ -198,7 +199,8 @@ void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>
     return environment_.runtime.post(
         lifetime_.guard([done = std::move(done), refusal]() mutable { done(refusal); }));
   }
-  proposals_.add(std::move(payload), expires_at, now + options_.proposal_timeout, std::move(done));
+  proposals_.add(std::move(payload), expires_at, now + options_.proposal_timeout,
+                 std::move(asker.has_left), std::move(done));
   wake();
 }
 

@@ -15,8 +15,7 @@ class ReplicatedLog::Node {
   Node(Environment environment, Options options, Application& application);
 
   void start(LogMark snapshot);
-  void propose(SharedBytes payload, Callback<Result<Position>> done,
-               std::optional<Duration> asked_at);
+  void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker);
   void trim(Position position);
   void pause_applying(bool paused);
   Status hand_over(const NodeName& successor);

@@ -10,9 +10,11 @@ constexpr unsigned kRepeatTicksMin = 4;
 
 }  // namespace
 
-void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline, Done done) {
+void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline,
+                    std::function<bool()> has_left, Done done) {
   waiting_bytes_ += sizeof(Waiting) + payload->size();
-  waiting_.push_back({++newest_, std::move(payload), expires_at, deadline, std::move(done)});
+  waiting_.push_back(
+      {++newest_, std::move(payload), expires_at, deadline, std::move(has_left), std::move(done)});
 }
 
 std::vector<Forward> Proposals::take_forwards(
@@ -21,6 +23,8 @@ std::vector<Forward> Proposals::take_forwards(
   const size_t unsent = std::min<size_t>(newest_ - resume_, waiting_.size());
   for (size_t i = waiting_.size() - unsent; i < waiting_.size(); ++i) {
     Waiting& next = waiting_[i];
+    // It still goes, since a leader takes the serials in order.
+    if (next.has_left && next.has_left()) next.expires_at_leader = Duration::min();
     if (!next.expires_at_leader) next.expires_at_leader = by_leaders_clock(next.expires_at);
     forwards.push_back({{proposer_, next.serial}, i == 0, next.payload, *next.expires_at_leader});
   }

@@ -23,8 +23,10 @@ class Proposals {
   explicit Proposals(uint64_t proposer) : proposer_(proposer) {}
 
   size_t waiting_bytes() const { return waiting_bytes_; }
-  // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`.
-  void add(SharedBytes payload, Duration expires_at, Duration deadline, Done done);
+  // Its outcome is awaited until `deadline`, which is no earlier than `expires_at`. It expires
+  // early if it is to be sent when `has_left`, which may be empty, says so.
+  void add(SharedBytes payload, Duration expires_at, Duration deadline,
+           std::function<bool()> has_left, Done done);
 
   bool has_unsent() const { return resume_ < newest_; }
   // What to send now to the leader whose opening was applied last.
@@ -42,6 +44,7 @@ class Proposals {
     SharedBytes payload;
     Duration expires_at{};
     Duration deadline{};
+    std::function<bool()> has_left;
     Done done;
     // Reckoned once for each leader, in case this node's clock later stands still.
     std::optional<Duration> expires_at_leader;

@@ -11,9 +11,8 @@ ReplicatedLog::~ReplicatedLog() = default;
 
 void ReplicatedLog::start(LogMark snapshot) { node_->start(snapshot); }
 
-void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done,
-                            std::optional<Duration> asked_at) {
-  node_->propose(std::move(payload), std::move(done), asked_at);
+void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker) {
+  node_->propose(std::move(payload), std::move(done), std::move(asker));
 }
 
 void ReplicatedLog::trim(Position position) { node_->trim(position); }

@@ -6,6 +6,7 @@
 
 #include "base/environment.h"
 #include "base/metrics.h"
+#include "consensus/asker.h"
 #include "consensus/model.h"
 
 namespace weir {
@@ -63,11 +64,10 @@ class ReplicatedLog {
   // once. That comes at once if too much is waiting or this node is unwell. A change of leader
   // only delays a proposal, and one node's proposals keep their order. `payload` is not empty.
   //
-  // An entry gets its place in the log within `proposal_timeout` of `asked_at` (by default, now)
-  // and before `done` runs, or never. It may be applied later, but not after one that is proposed
-  // later.
-  void propose(SharedBytes payload, Callback<Result<Position>> done,
-               std::optional<Duration> asked_at = std::nullopt);
+  // An entry gets its place in the log within `proposal_timeout` of being asked for and before
+  // `done` runs, or never. It may be applied later, but not after one that is proposed later. Once
+  // its asker has left, no leader is offered it again.
+  void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker = {});
 
   // The application's state up to `position` is durable, and peers can `catch_up` from it.
   void trim(Position position);

@@ -168,10 +168,11 @@ class Admin {
 
 }  // namespace
 
-Status save_act(Runtime& runtime, Plant& plant, const Act& act) {
+Status save_act(Runtime& runtime, Plant& plant, const Act& act, Asker asker) {
+  asker.asked_at = asker.asked_at.value_or(runtime.now());
   return await<Status>(runtime, kOutcomeTimeout,
-                       [&plant, entry = encode_entry(act), asked_at = runtime.now()](auto reply) {
-                         plant.write(entry, std::move(reply), asked_at);
+                       [&plant, entry = encode_entry(act), asker = std::move(asker)](auto reply) {
+                         plant.write(entry, std::move(reply), asker);
                        });
 }
 

@@ -1,6 +1,7 @@
 #include <charconv>
 
 #include "base/await.h"
+#include "plant/client_watch.h"
 #include "plant/deletion.h"
 #include "plant/line_protocol.h"
 #include "plant/routes.h"
@@ -50,9 +51,11 @@ Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequ
   WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
   const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {
+    const ClientWatch client(http);
     WEIR_TRY(http.check_still_wanted());
     WEIR_TRY(save_act(runtime, plant,
-                      {http.principal, "delete", describe(request, plan), plan.deletion}));
+                      {http.principal, "delete", describe(request, plan), plan.deletion},
+                      client.asker(runtime.now())));
   }
   json::array examples;
   for (const SeriesId id : plan.deletion.series) {

@@ -5,6 +5,7 @@
 #include "base/await.h"
 #include "base/version.h"
 #include "node/tokens.h"
+#include "plant/client_watch.h"
 #include "plant/influx_query.h"
 #include "plant/line_protocol.h"
 #include "plant/routes.h"
@@ -73,7 +74,6 @@ class WriteHandler {
     WEIR_ASSIGN(const Prepared prepared, prepare(request));
     WriteCounters& counters = plant_.counters();
     if (prepared.row_count > 0) {
-      WEIR_TRY(request.check_still_wanted());
       WEIR_TRY(save(prepared, request));
       ++counters.saved_writes;
       counters.saved_samples += prepared.row_count;
@@ -88,13 +88,16 @@ class WriteHandler {
   }
 
   Status save(const Prepared& prepared, const HttpRequest& request) {
+    const ClientWatch client(request);
+    WEIR_TRY(request.check_still_wanted());
     return await<Status, &Runtime::dispatch>(
         runtime_, kOutcomeTimeout,
         [this, entry = prepared.entry, is_back_fill = prepared.is_back_fill,
-         writer = request.principal, arrived_at = request.arrived_at](auto reply) {
+         writer = request.principal, asker = client.asker(request.arrived_at)](auto reply) {
           check_not_revoked(writer, [=, this, reply = std::move(reply)](Status admitted) mutable {
             if (admitted.ok() && is_back_fill) admitted = plant_.admit_back_fill(entry->size());
-            admitted.ok() ? plant_.write(entry, std::move(reply), arrived_at) : reply(admitted);
+            if (!admitted.ok()) return reply(admitted);
+            plant_.write(entry, std::move(reply), std::move(asker));
           });
         });
   }

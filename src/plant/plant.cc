@@ -51,8 +51,8 @@ Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
   return parse_write(body, options, catalog_, spellings_);
 }
 
-void Plant::write(SharedBytes entry, Callback<Status> done, std::optional<Duration> arrived_at) {
-  replica_->submit(std::move(entry), std::move(done), arrived_at);
+void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
+  replica_->submit(std::move(entry), std::move(done), std::move(asker));
 }
 
 // This node must have room, since only it knows what it has just let in. So must one peer, for a

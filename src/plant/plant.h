@@ -53,8 +53,7 @@ class Plant final : private SenderHost {
   const PlantOptions& options() const { return options_; }
 
   // As Replica::submit.
-  void write(SharedBytes entry, Callback<Status> done,
-             std::optional<Duration> arrived_at = std::nullopt);
+  void write(SharedBytes entry, Callback<Status> done, Asker asker = {});
   // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
   Status admit_back_fill(uint64_t entry_bytes);
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }

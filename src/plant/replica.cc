@@ -113,7 +113,7 @@ void Replica::restart_machine() {
 
 // ---- Proposing ----
 
-void Replica::submit(SharedBytes entry, Callback<Status> done, std::optional<Duration> asked_at) {
+void Replica::submit(SharedBytes entry, Callback<Status> done, Asker asker) {
   log_.propose(
       std::move(entry),
       [this, done = std::move(done)](const Result<Position>& position) mutable {
@@ -121,7 +121,7 @@ void Replica::submit(SharedBytes entry, Callback<Status> done, std::optional<Dur
         if (!failure().ok()) return done(unavailable("{}", message_of(failure())));
         done(last_outcome_.ok() ? ok() : unavailable("{}", message_of(last_outcome_)));
       },
-      asked_at);
+      std::move(asker));
 }
 
 void Replica::close_tick(Task done) {

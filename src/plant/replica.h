@@ -52,9 +52,8 @@ class Replica final : private ReplicatedLog::Application {
 
   // `done` gets ok once a quorum has synced `entry` and this node has applied it. After
   // `unavailable` it may still be saved, whole, but only ahead of all that is submitted later. It
-  // expires 4 s after `asked_at`: see ReplicatedLog::propose.
-  void submit(SharedBytes entry, Callback<Status> done,
-              std::optional<Duration> asked_at = std::nullopt);
+  // expires 4 s after it was asked for: see ReplicatedLog::propose.
+  void submit(SharedBytes entry, Callback<Status> done, Asker asker = {});
   // On the leader: proposes a boundary if anything waits for one. `done` runs, if at all, once the
   // store has all that was saved before this call.
   void close_tick(Task done);

@@ -25,6 +25,6 @@ void mount_retention_route(Host& host, Plant& plant);
 std::string peer_url(const Host& host, const Plant& plant, const NodeName& node);
 
 // Blocks until `act` is saved, or has expired.
-Status save_act(Runtime& runtime, Plant& plant, const Act& act);
+Status save_act(Runtime& runtime, Plant& plant, const Act& act, Asker asker = {});
 
 }  // namespace weir

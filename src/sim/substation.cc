@@ -178,7 +178,7 @@ void Substation::submit(Node& node, RequestId id, Effects effects, SharedBytes e
   node.machine.post([this, &node, entry = std::move(entry), answered = std::move(answered),
                      arrived_at = node.machine.now()]() mutable {
     if (node.machine.now() - arrived_at > kRequestLife) run_.mark("request expired in a socket");
-    node.plant->write(std::move(entry), std::move(answered), arrived_at);
+    node.plant->write(std::move(entry), std::move(answered), {arrived_at});
   });
 }
 
