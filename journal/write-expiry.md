@@ -26,9 +26,24 @@ body on a slow line could never be saved. Time for which [the node holds it up](
 Dropping every request whose client has hung up would silently lose all data of a device that connects, sends
 and leaves. So a connection's first request is served, if it is read within 0.5 s of connecting.
 
+## Short stalls add up
+
+At first the node counted its own stalls in an upload, and only those of 0.5 s or more, since a TLS read also waits for the rest of its
+record. Sixteen stalls of 0.35 s then passed for a slow client, and a write was saved over 6 s after it was sent. Now the sum is taken the other way round:
+the socket adds up the time in which it had nothing to read and the bytes had yet to arrive, below TLS. All other time is the node's.
+That needs no threshold. A read that finds its bytes there asks nothing, so a small request makes three system calls to be read, where it made six.
+
+## A client that has gone
+
+A node looked for a closed connection once, before it proposed the write. If it then had no leader, the write was saved by the next one,
+up to 4 s after its client had hung up. Now the log asks again each time that it offers the write to a leader, unless the handler looked in the last
+5 ms. A write whose client has gone is offered as expired, since a leader takes each node's serials in order. A thread that polls and
+cancels was rejected: after a freeze, it would race the loop.
+
 ## What stays open
 
-- After a broken connection, or a timeout under 5 s, the client knows nothing, and the write has the rest of its 4 s.
+- A write that has left for the leader cannot be recalled. If its client gives up in under 5 s, or its connection breaks without a word
+  reaching the node, it has the rest of its 4 s. A shorter life for each hop would fail large writes on a slow network.
 - A proxy, or TCP's retransmission after a partition, can deliver an old request as new. Only the close that
   follows gives it away, and that may come a round trip too late. The same goes for a virtual machine whose clock
   stood still. Closing these takes a deadline or a sequence number from the client, which line protocol lacks.

@@ -324,10 +324,9 @@ TEST_F(Group, AProposalExpiresByWhenItWasAskedForAndHoldsUpNoOther) {
   leader->machine.pause_for(300ms);
   std::vector<bool> saved;
   for (const Duration age : {5000ms, 3900ms, 3000ms}) {
-    third->log->propose(
-        share(format_duration(age)),
-        [&](const Result<Position>& position) { saved.push_back(position.ok()); },
-        third->machine.now() - age);
+    third->log->propose(share(format_duration(age)),
+                        [&](const Result<Position>& position) { saved.push_back(position.ok()); },
+                        {third->machine.now() - age});
   }
   wait(500ms);
   EXPECT_EQ(saved, (std::vector{false, false, true}));

@@ -24,8 +24,6 @@ constexpr size_t kChunkedStepBytes = size_t{128} << 10;
 // have read part of them ahead.
 constexpr size_t kSizedStepBytes = size_t{256} << 10;
 constexpr Duration kGatherPatience = 5ms;
-// Shorter delays are not the node's for sure: TLS waits for the rest of a record of 16 KiB.
-constexpr Duration kStallMin = 500ms;
 
 std::string head_of(const HttpResponse& response, std::string_view framing, bool keep_alive) {
   std::string reason = response.reason;
@@ -50,16 +48,6 @@ struct HttpConnection::State {
   boost::beast::flat_buffer unparsed;
   std::optional<http::request_parser<http::buffer_body>> parser;
 
-  // Reads, and notes a stall of this node's, which would otherwise pass for a slow upload.
-  Result<size_t> read_some(char* out, size_t size) {
-    WEIR_TRY(socket.await_input());
-    const Duration ready_at = std::max(read_at, socket.last_activity().received_at);
-    WEIR_ASSIGN(const size_t got, socket.read_some(out, size));
-    read_at = monotonic_now();
-    if (read_at - ready_at >= kStallMin) unread_for += read_at - ready_at;
-    return got;
-  }
-
   // Gives the parser what it will take, reading first if it needs more.
   Status advance() {
     while (true) {
@@ -69,7 +57,7 @@ struct HttpConnection::State {
       if (error != http::error::need_more) return invalid("bad HTTP: {}", error.message());
       if (unparsed.size() > kHeadBytesMax) return invalid("bad HTTP: a line is too long");
       char* space = static_cast<char*>(unparsed.prepare(kReadBytes).data());
-      WEIR_ASSIGN(const size_t got, read_some(space, kReadBytes));
+      WEIR_ASSIGN(const size_t got, socket.read_some(space, kReadBytes));
       unparsed.commit(got);
     }
   }
@@ -86,7 +74,7 @@ struct HttpConnection::State {
         if (size - done >= 2 * kSizedStepBytes) socket.gather(kSizedStepBytes, kGatherPatience);
         body.resize(std::min(size, done + kSizedStepBytes));
       }
-      WEIR_ASSIGN(const size_t got, read_some(body.data() + done, body.size() - done));
+      WEIR_ASSIGN(const size_t got, socket.read_some(body.data() + done, body.size() - done));
       done += got;
     }
     return body;
@@ -120,8 +108,7 @@ struct HttpConnection::State {
 
   bool body_consumed = false;
   bool answered_before = false;
-  Duration read_at{};         // when this node last attended to the socket
-  Duration unread_for{};      // how long the request has lain in the socket, waiting for this node
+  Duration head_arrived_at{};
   Duration handshake_took{};  // zero after the first request
 };
 
@@ -135,8 +122,7 @@ Result<HttpRequest> HttpConnection::read_head() {
   if (state_->unparsed.size() == 0) WEIR_TRY(state_->socket.await_input());
   const Socket::Activity activity = state_->socket.last_activity();
   const Duration now = monotonic_now();
-  state_->read_at = now;
-  state_->unread_for = now - activity.received_at;
+  state_->socket.time_peer();
   auto& parser = state_->parser.emplace();
   parser.header_limit(kHeadBytesMax);
   parser.body_limit(std::numeric_limits<uint64_t>::max());
@@ -154,14 +140,14 @@ Result<HttpRequest> HttpConnection::read_head() {
   request.abandoned = [&socket = state_->socket] { return socket.peer_hung_up(); };
   if (state_->answered_before) state_->handshake_took = {};
   request.arrived_at = activity.received_at - state_->handshake_took;
+  state_->head_arrived_at = request.arrived_at;
   request.came_at_once = !std::exchange(state_->answered_before, true) &&
                          now - activity.sent_at < HttpRequest::kAtOnce;
   return request;
 }
 
 Duration HttpConnection::arrival_of_body() const {
-  const Duration received_at = state_->socket.last_activity().received_at;
-  return std::min(state_->read_at - state_->unread_for, received_at) - state_->handshake_took;
+  return state_->head_arrived_at + state_->socket.take_peers_time();
 }
 
 Result<std::string> HttpConnection::read_body(const std::function<Status(size_t)>& may_grow_to) {

@@ -18,7 +18,7 @@ class HttpConnection {
   Result<HttpRequest> read_head();
   // The body as sent. `may_grow_to(size)` is asked before it takes more memory.
   Result<std::string> read_body(const std::function<Status(size_t)>& may_grow_to);
-  // Just after `read_body`: the request's `arrived_at`, now that its upload is over.
+  // Once, just after `read_body`: the request's `arrived_at`, now that its upload is over.
   Duration arrival_of_body() const;
   // Returns whether another request may follow.
   bool respond(HttpResponse response);

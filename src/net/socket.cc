@@ -72,6 +72,23 @@ Result<std::unique_ptr<Socket>> Socket::connect(const std::string& host, uint16_
   return last;
 }
 
+// TLS reads through `receive`, so that its waits for the rest of a record are timed too.
+BIO* Socket::make_reader() {
+  static const BIO_METHOD* const kMethod = [] {
+    BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "receive");
+    BIO_meth_set_read(method, [](BIO* reader, char* out, int size) {
+      const Result<size_t> got = static_cast<Socket*>(BIO_get_data(reader))->receive(out, size);
+      return got.ok() ? static_cast<int>(*got) : -1;
+    });
+    BIO_meth_set_ctrl(method, [](BIO*, int, long, void*) { return 0L; });
+    return method;
+  }();
+  BIO* reader = BIO_new(kMethod);
+  BIO_set_data(reader, this);
+  BIO_set_init(reader, 1);
+  return reader;
+}
+
 // Unbuffered, each record of 16 KiB costs the writer a system call and the reader two, and a
 // wake-up.
 void Socket::begin_tls(const TlsContext& tls) {
@@ -80,8 +97,7 @@ void Socket::begin_tls(const TlsContext& tls) {
   tls_ = SSL_new(tls.get());
   BIO* buffer = BIO_new(BIO_f_buffer());
   BIO_set_write_buffer_size(buffer, kBufferBytes);
-  SSL_set_bio(tls_, BIO_new_socket(descriptor_, BIO_NOCLOSE),
-              BIO_push(buffer, BIO_new_socket(descriptor_, BIO_NOCLOSE)));
+  SSL_set_bio(tls_, make_reader(), BIO_push(buffer, BIO_new_socket(descriptor_, BIO_NOCLOSE)));
   SSL_set_read_ahead(tls_, 1);
   SSL_set_default_read_buffer_len(tls_, kBufferBytes);
 }
@@ -125,8 +141,9 @@ bool Socket::has_buffered_input() const {
   return tls_ != nullptr ? SSL_has_pending(tls_) == 1 : !unread_.empty();
 }
 
-Status Socket::await_input() {
-  if (has_buffered_input()) return ok();
+Status Socket::await_input() { return has_buffered_input() ? ok() : peek(); }
+
+Status Socket::peek() const {
   char first = 0;
   const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, &first, 1, MSG_PEEK));
   if (got > 0) return ok();
@@ -136,7 +153,10 @@ Status Socket::await_input() {
 void Socket::gather(size_t size, Duration patience) {
   set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(size));
   pollfd watch{.fd = descriptor_, .events = POLLIN};
-  ::poll(&watch, 1, static_cast<int>(patience / 1ms));
+  const Duration began = monotonic_now();
+  const bool timed_out = ::poll(&watch, 1, static_cast<int>(patience / 1ms)) == 0;
+  if (waited_for_peer_ && timed_out) *waited_for_peer_ += patience;
+  if (waited_for_peer_ && !timed_out) note_wait_since(began);
   set_option(descriptor_, SOL_SOCKET, SO_RCVLOWAT, 1);
 }
 
@@ -152,7 +172,19 @@ Result<size_t> Socket::read_some(char* out, size_t size) {
   return got;
 }
 
-Result<size_t> Socket::receive(char* out, size_t size) const {
+// Ask before reading, which lets further bytes in and so makes the last ones look new.
+void Socket::note_wait_since(Duration began) {
+  waited_for_peer_ =
+      waited_for_peer_.value_or(0s) + std::max(last_activity().received_at - began, Duration{});
+}
+
+Result<size_t> Socket::receive(char* out, size_t size) {
+  if (waited_for_peer_) {
+    if (const ssize_t got = ::recv(descriptor_, out, size, MSG_DONTWAIT); got > 0) return got;
+    const Duration began = monotonic_now();
+    WEIR_TRY(peek());
+    note_wait_since(began);
+  }
   const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, out, size, 0));
   if (got > 0) return got;
   return got == 0 ? unavailable("the connection ended") : failure("read");

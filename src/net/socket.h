@@ -1,13 +1,16 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
+#include <utility>
 
 #include "base/status.h"
 #include "base/time.h"
 #include "net/tls.h"
 
+struct bio_st;
 struct ssl_st;
 
 namespace weir {
@@ -58,17 +61,27 @@ class Socket {
   };
   Activity last_activity() const;
 
+  // From now on, reads add up how long they wait for bytes that have yet to reach this machine.
+  // A stall of this process is left out of that sum, however short.
+  void time_peer() { waited_for_peer_ = Duration{}; }
+  // Ends that, and gives the sum.
+  Duration take_peers_time() { return std::exchange(waited_for_peer_, std::nullopt).value_or(0s); }
+
   bool peer_hung_up() const;
   // Wakes a thread that is blocked on this socket.
   void shut_down();
 
  private:
   void begin_tls(const TlsContext& tls);
-  Result<size_t> receive(char* out, size_t size) const;
+  Result<size_t> receive(char* out, size_t size);
+  bio_st* make_reader();
+  Status peek() const;
+  void note_wait_since(Duration began);
 
   int descriptor_;
   ssl_st* tls_ = nullptr;
   Duration timeout_{};
+  std::optional<Duration> waited_for_peer_;
   // Without TLS, which has its own buffer: what `read` has taken in, and the part not yet given.
   std::string buffer_;
   std::string_view unread_;
