@@ -47,7 +47,11 @@ void Leadership::tick(bool disk_well) {
     follower.caught_up = follower.fit && follower.synced >= committed_at_tick_;
     // Entries that it has just confirmed do a heartbeat's work.
     const bool in_touch = std::exchange(follower.fed, false) && follower.synced == follower.sent;
-    if (!in_touch || ++follower.heartbeats_skipped > kHeartbeatsSkippedMax) {
+    const bool idle = follower.caught_up && follower.synced == log_.last().position &&
+                      committed_at_tick_ == follower.synced &&
+                      follower.silent_ticks <= follower.heartbeats_skipped + 1;
+    const int idle_skips = idle ? tuning_.idle_heartbeat_ticks - 1 : 0;
+    if (++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
       follower.heartbeats_skipped = 0;
       send(name, Heartbeat{log_.committed(), taken_from(name), health, advanced_at_});
     }

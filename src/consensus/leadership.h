@@ -20,6 +20,7 @@ struct Tuning {
   Duration tick{};
   Duration vote_out_after{};
   size_t append_bytes_max = 0;
+  int idle_heartbeat_ticks = 1;
 };
 
 // One term as leader: takes proposals, appends, replicates, commits and steps the membership.

@@ -90,7 +90,8 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
     log::warning("dropped the log from its damage on: {}", message_of(opened->damage));
   }
   core_.emplace(group_,
-                raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max},
+                raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max,
+                             options_.idle_heartbeat_ticks},
                 opened->stored, environment_.runtime.random());
   wake();
 }

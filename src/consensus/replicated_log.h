@@ -23,6 +23,8 @@ class ReplicatedLog {
     std::string channel = "log";  // this, and this with "-data" added
     // The heartbeat. An election starts after 8 or 9 silent ticks.
     Duration tick = 50ms;
+    // While nothing is being written, a follower that answers gets a heartbeat only this often.
+    int idle_heartbeat_ticks = 1;
     Duration proposal_timeout = 4s;
     Duration vote_out_after = 60s;
     size_t proposed_bytes_max = size_t{64} << 20;  // awaiting their outcome on this node

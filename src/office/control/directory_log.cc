@@ -19,6 +19,7 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
   ReplicatedLog::Options options{.folder = office.data_folder + name,
                                  .channel = "office-log",
                                  .tick = 100ms,
+                                 .idle_heartbeat_ticks = 3,
                                  .segment_bytes = 1 << 20};
   for (const auto& [name, holder] : directory.seats) options.voters.push_back(name);
   return options;
