@@ -6,12 +6,24 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kCompareEvery = 1s;
+constexpr Duration kCompareWhileCalmEvery = 3s;
 constexpr Duration kForGoodAfter = 3 * kCompareEvery;
 
 }  // namespace
 
+bool Dissent::is_calm() const {
+  const auto is_sound = [&](const NodeName& node) {
+    const ReplicaReport* report = peers_.report_of(node);
+    return report != nullptr && report->state == ReplicaState::open && !report->fork &&
+           report->dissenters.empty() && report->chain.gaps.empty();
+  };
+  return reads_.failure().empty() && std::ranges::all_of(peers_.placement.replicas, is_sound);
+}
+
 void Dissent::tick(Duration now) {
-  if (now - compared_at_ >= kCompareEvery && peers_.placement.is_replica(peers_.self)) {
+  const Duration waited = now - compared_at_;
+  const bool due = waited >= kCompareWhileCalmEvery || (waited >= kCompareEvery && !is_calm());
+  if (due && peers_.placement.is_replica(peers_.self)) {
     compared_at_ = now;
     reads_.try_a_read();
   }

@@ -12,8 +12,8 @@ class Dissent {
   Dissent(const ChainPeers& peers, QuorumRead& reads, const PeerRepair& repair)
       : peers_(peers), reads_(reads), repair_(repair) {}
 
-  // Tries a read once a second, even when nobody else does. So a replica that went astray finds
-  // out, and reads that would fail raise their alarm.
+  // Tries a read every three seconds, even when nobody else does, and each second while anything is
+  // amiss. So a replica that went astray finds out, and reads that would fail raise their alarm.
   void tick(Duration now);
 
   std::set<NodeName> dissenters() const;
@@ -23,6 +23,8 @@ class Dissent {
   bool is_outvoted_for_good(Duration now) const;
 
  private:
+  bool is_calm() const;
+
   const ChainPeers& peers_;
   QuorumRead& reads_;
   const PeerRepair& repair_;
