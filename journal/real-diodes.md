@@ -32,7 +32,14 @@ With 450,000 incompressible samples a second into a cap of 100 Mbit/s, the longe
 
 The plant cannot learn from a listing, but a folder has access times. Each file is given one of zero, which the first read moves even under
 `relatime`. Comparing it with the modification time was rejected: a quick diode reads within the clock's granularity. Someone else may
-read a file, so reads count only while they keep coming. A real stall of that length then counts as an outage, as it did before.
+read a file, so reads count only while they keep coming. That at first made a real stall of `link.remove_after` into an outage: in a test
+with a stall of 6 s, the plant removed 34 files unread. Now reads that have gone on for that long are taken to be the diode's, and their end for a stall.
+
+Under `noatime` no read ever showed. So the plant also asks inotify, which reports every read through this machine's kernel, whatever the mount.
+
+FTP has no command that tells whether a file was read, and libcurl's SFTP cannot read an access time. There the choice is between removing by age and
+a full outbox, in which the diode gets nothing new. Refusing such a diode would help nobody. A file that is removed unread is no worse than one that the
+diode loses: the budget heals it, and beyond the budget the chain halts with an alarm. The same holds if a leader starts in mid-stall, since it has seen no reads.
 
 ## What only the office can see
 
