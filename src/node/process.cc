@@ -35,11 +35,12 @@ void prepare_process() {
   for (const int stop : {SIGINT, SIGTERM}) std::signal(stop, [](int) { std::_Exit(0); });
 }
 
-// Left alone, glibc gives each connection's thread a heap, and lets each keep up to 64 MiB.
+// Left alone, glibc gives each connection's thread a heap, and lets each keep up to 64 MiB. A
+// heap must keep what the ticks of a flood take, or faulting it in again costs a tenth of the time.
 void bound_free_memory() {
   mallopt(M_ARENA_MAX, 4);
   mallopt(M_MMAP_THRESHOLD, 4 << 20);
-  mallopt(M_TRIM_THRESHOLD, 8 << 20);
+  mallopt(M_TRIM_THRESHOLD, 32 << 20);
 }
 
 void release_free_memory() { malloc_trim(0); }

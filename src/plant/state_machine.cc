@@ -7,7 +7,9 @@ namespace {
 
 // Ticks resemble each other, and growing four columns by doubling copies each row again.
 void reserve_like(Rows& rows, const Rows& previous) {
-  const size_t size = std::min<size_t>(previous.size() * 5 / 4, 1 << 20);
+  // A tick that its size closed may be followed by a small one, so the room shrinks slowly.
+  const size_t size = std::min<size_t>(
+      std::max(previous.size() * 5 / 4, previous.series.capacity() * 7 / 8), 1 << 20);
   rows.series.reserve(size);
   rows.time_ns.reserve(size);
   rows.type.reserve(size);
