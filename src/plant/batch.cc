@@ -7,16 +7,12 @@
 namespace weir {
 namespace {
 
-constexpr int kTypeBits = 3;
-// In place of a type: a float that is exact in 4 bytes, as most devices' are.
-constexpr uint64_t kNarrowFloat = 5;
-constexpr size_t kRowBytesMax = 30;  // three varints
+using batch_format::kNarrowFloat;
+using batch_format::kTypeBits;
 
-char* put_varint(char* out, uint64_t value) {
-  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
-  *out++ = static_cast<char>(value);
-  return out;
-}
+// The first byte of a float whose series' id is one more than the last: a step of 2, zigzagged.
+constexpr char kNextWide = 4 << kTypeBits | static_cast<int>(ValueType::float64);
+constexpr char kNextNarrow = 4 << kTypeBits | kNarrowFloat;
 
 // Each element takes at least a byte, so a forged count cannot outgrow the input.
 uint64_t read_count(ByteReader& in) {
@@ -77,7 +73,28 @@ std::vector<size_t> read_rows(ByteReader& reader, Bounds bounds, Rows& rows) {
   std::vector<size_t> named_rows;
   uint64_t code = 0;
   uint64_t time_ns = 0;
+  // A store of a type could alias the vectors themselves, which would be read again for each row.
+  SeriesId* const series = rows.series.data();
+  int64_t* const times_ns = rows.time_ns.data();
+  ValueType* const types = rows.type.data();
+  uint64_t* const values = rows.bits.data();
   for (size_t row = first; row < end; ++row) {
+    // Most rows are a float of the next series, at the same time: the next field of a line.
+    if (const std::string_view rest = in.rest();
+        rest.size() >= 2 + sizeof(double) && (rest[0] == kNextNarrow || rest[0] == kNextWide) &&
+        rest[1] == 0 && code % 2 == 0 && code / 2 + 1 < bounds.series_count) {
+      const bool narrow = rest[0] == kNextNarrow;
+      ByteReader value(rest.substr(2));
+      const auto stored = value.fixed<uint64_t>();
+      const uint64_t widened = widened_bits(std::bit_cast<float>(static_cast<uint32_t>(stored)));
+      in.raw(2 + (narrow ? sizeof(float) : sizeof(double)));
+      code += 2;
+      series[row] = static_cast<SeriesId>(code / 2);
+      times_ns[row] = static_cast<int64_t>(time_ns);
+      values[row] = narrow ? widened : stored;
+      types[row] = ValueType::float64;
+      continue;
+    }
     const uint64_t head = in.varint();
     const uint64_t form = head & ((1 << kTypeBits) - 1);
     const auto type = form == kNarrowFloat ? ValueType::float64 : static_cast<ValueType>(form);
@@ -95,10 +112,10 @@ std::vector<size_t> read_rows(ByteReader& reader, Bounds bounds, Rows& rows) {
     const bool named = (code & 1) != 0;
     if (named) named_rows.push_back(row);
     if (code >> 1 >= (named ? bounds.name_count : bounds.series_count)) in.fail();
-    rows.series[row] = static_cast<SeriesId>(code >> 1);
-    rows.time_ns[row] = static_cast<int64_t>(time_ns);
-    rows.type[row] = type;
-    rows.bits[row] = bits;
+    series[row] = static_cast<SeriesId>(code >> 1);
+    times_ns[row] = static_cast<int64_t>(time_ns);
+    types[row] = type;
+    values[row] = bits;
   }
   reader = in;
   return named_rows;
@@ -122,25 +139,7 @@ bool BatchWriter::has_name(std::string_view key, std::string_view field) const {
   return name_indexes_.contains({std::string(key), std::string(field)});
 }
 
-void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits) {
-  if (rows_.size() - rows_size_ < kRowBytesMax) rows_.resize(rows_.size() * 2 + 16'384);
-  char* out = rows_.data() + rows_size_;
-  const uint64_t step = zigzag(static_cast<int64_t>(series.code - last_code_));
-  const bool narrow = type == ValueType::float64 && is_narrow(bits);
-  out = put_varint(out, step << kTypeBits | (narrow ? kNarrowFloat : static_cast<uint64_t>(type)));
-  out = put_varint(out, zigzag(static_cast<int64_t>(time_ns - last_time_ns_)));
-  if (type == ValueType::float64) {
-    const uint64_t stored = narrow ? std::bit_cast<uint32_t>(narrowed(bits)) : bits;
-    std::memcpy(out, &stored, sizeof stored);
-    out += narrow ? sizeof(float) : sizeof(double);
-  } else {
-    out = put_varint(out, type == ValueType::integer ? zigzag(static_cast<int64_t>(bits)) : bits);
-  }
-  rows_size_ = out - rows_.data();
-  last_code_ = series.code;
-  last_time_ns_ = time_ns;
-  ++row_count_;
-}
+void BatchWriter::grow() { rows_.resize(rows_.size() * 2 + 8192); }
 
 void BatchWriter::add_text(SeriesRef series, int64_t time_ns, std::string_view text) {
   const auto [entry, added] =

@@ -6,8 +6,11 @@
 #include <limits>
 #include <string>
 #include <string_view>
+#include <utility>
 
+#include "base/bytes.h"
 #include "base/status.h"
+#include "span/rows.h"
 #include "store/common/catalog.h"
 
 namespace weir {
@@ -27,6 +30,12 @@ struct SeriesRef {
   static SeriesRef by_id(SeriesId id) { return {uint64_t{id} << 1}; }
   uint64_t code = 0;
 };
+
+namespace batch_format {
+inline constexpr int kTypeBits = 3;
+// In place of a type: a float that is exact in 4 bytes, as most devices' are.
+inline constexpr uint64_t kNarrowFloat = 5;
+}  // namespace batch_format
 
 class BatchWriter {
  public:
@@ -51,6 +60,8 @@ class BatchWriter {
   void append_to(std::string& out) const;
 
  private:
+  void grow();
+
   std::string db_;
   NameLimits limits_;
   absl::flat_hash_map<std::pair<std::string, std::string>, uint64_t> name_indexes_;
@@ -64,6 +75,34 @@ class BatchWriter {
   uint64_t last_code_ = 0;
   uint64_t last_time_ns_ = 0;
 };
+
+inline void BatchWriter::add(SeriesRef series, int64_t time_ns, ValueType type, uint64_t bits) {
+  constexpr size_t kRowBytesMax = 30;  // three varints
+  if (rows_.size() - rows_size_ < kRowBytesMax) grow();
+  char* const begin = rows_.data();
+  char* out = begin + rows_size_;
+  const auto put_varint = [&out](uint64_t value) {
+    for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+    *out++ = static_cast<char>(value);
+  };
+  const uint64_t step =
+      zigzag(static_cast<int64_t>(series.code - std::exchange(last_code_, series.code)));
+  const uint64_t time_step =
+      zigzag(static_cast<int64_t>(time_ns - std::exchange(last_time_ns_, time_ns)));
+  ++row_count_;
+  const bool narrow = type == ValueType::float64 && is_narrow(bits);
+  put_varint(step << batch_format::kTypeBits |
+             (narrow ? batch_format::kNarrowFloat : static_cast<uint64_t>(type)));
+  put_varint(time_step);
+  if (type == ValueType::float64) {
+    const uint64_t stored = narrow ? std::bit_cast<uint32_t>(narrowed(bits)) : bits;
+    std::memcpy(out, &stored, sizeof stored);
+    out += narrow ? sizeof(float) : sizeof(double);
+  } else {
+    put_varint(type == ValueType::integer ? zigzag(static_cast<int64_t>(bits)) : bits);
+  }
+  rows_size_ = out - begin;
+}
 
 // `unavailable` if the batch's names do not fit beside the first `series_count` of `catalog`, which
 // have `name_bytes`. They fitted when it was parsed, so another write has taken the room since.

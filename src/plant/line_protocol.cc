@@ -9,6 +9,7 @@
 #include <cmath>
 #include <cstring>
 
+#include "plant/plain_fields.h"
 #include "span/series_key.h"
 
 namespace weir {
@@ -67,7 +68,8 @@ Result<int64_t> parse_precision(std::string_view text) {
 }
 
 LineReader::LineReader(std::string_view body, int64_t unit_ns, int64_t now_ns)
-    : at_(body.data()),
+    : body_(body),
+      at_(body.data()),
       end_(body.data() + body.size()),
       unit_ns_(unit_ns),
       default_time_ns_(now_ns - now_ns % unit_ns) {}
@@ -114,7 +116,9 @@ const char* LineReader::read_line(Line& line) {
   line.fields.clear();
   const char* start = at_;
   while (true) {
-    if (const char* fault = read_field(line.fields.emplace_back())) return fault;
+    if (!read_plain_fields(body_, at_, line.fields)) {
+      if (const char* fault = read_field(line.fields.emplace_back())) return fault;
+    }
     if (static_cast<size_t>(at_ - start) > kLineBytesMax) return "line longer than 1 MiB";
     if (at_line_end() || *at_ != ',') return read_time(line.time_ns);
     ++at_;
@@ -194,7 +198,9 @@ const char* LineReader::read_time(int64_t& time_ns) {
     return nullptr;
   }
   int64_t units = 0;
-  const auto [end, error] = std::from_chars(at_, line_end_, units);
+  const auto [end, error] = read_plain_integer(body_, text, units)
+                                ? std::from_chars_result{line_end_, std::errc()}
+                                : std::from_chars(at_, line_end_, units);
   if (error == std::errc::invalid_argument) return "bad timestamp";
   at_ = end;
   skip_blanks();
@@ -248,6 +254,9 @@ std::string unescape_string(std::string_view text) {
 }
 
 bool is_utf8(std::string_view text) {
+  uint8_t any_bits = 0;
+  for (const char c : text) any_bits |= static_cast<uint8_t>(c);
+  if (any_bits < 0x80) return true;
   namespace utf = boost::locale::utf;
   for (const char* at = text.begin(); at != text.end();) {
     const utf::code_point point = utf::utf_traits<char>::decode(at, text.end());

@@ -58,6 +58,7 @@ class LineReader {
   const char* read_time(int64_t& time_ns);
   void skip_remaining_strings();
 
+  std::string_view body_;
   const char* at_;
   const char* end_;
   const char* line_end_ = nullptr;  // the first newline at or after `at_`, or `end_`

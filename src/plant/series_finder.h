@@ -36,12 +36,35 @@ class SeriesFinder {
   // Not an optional, which g++ returns through memory in a way that stalls the processor.
   static constexpr SeriesId kUnknown = std::numeric_limits<SeriesId>::max();
   SeriesId find(const SeriesView& name);
+  // The same, for a name with the db and key of the one that the last call found.
+  SeriesId find_next_field(const SeriesView& name) {
+    if (last_was_spelling_) {
+      if (spellings_.names().is_next_field(next_spelling_, name.field)) {
+        return found_spelling(next_spelling_);
+      }
+    } else if (catalog_.is_next_field(next_series_, name.field)) {
+      return found_series(next_series_);
+    }
+    return find(name);
+  }
 
  private:
+  SeriesId found_series(SeriesId id) {
+    last_was_spelling_ = false;
+    next_series_ = id + 1;
+    return id;
+  }
+  SeriesId found_spelling(SeriesId spelling) {
+    last_was_spelling_ = true;
+    next_spelling_ = spelling + 1;
+    return spellings_.series_of(spelling);
+  }
+
   const Catalog& catalog_;
   const Spellings& spellings_;
   SeriesId next_series_ = 0;
   SeriesId next_spelling_ = 0;
+  bool last_was_spelling_ = false;
 };
 
 }  // namespace weir

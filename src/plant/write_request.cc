@@ -74,7 +74,8 @@ class RequestParser {
   bool find_as_spelled() {
     refs_.clear();
     for (const Line::Field& field : line_.fields) {
-      const SeriesId id = finder_.find({options_.db, line_.key, name_of(field)});
+      const SeriesView name{options_.db, line_.key, name_of(field)};
+      const SeriesId id = refs_.empty() ? finder_.find(name) : finder_.find_next_field(name);
       if (id == SeriesFinder::kUnknown) return false;
       refs_.push_back(SeriesRef::by_id(id));
     }

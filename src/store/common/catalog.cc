@@ -13,7 +13,8 @@ namespace {
 // Followed in memory by the db, the key and the field.
 struct Record {
   SeriesId id;
-  uint32_t db_size;
+  uint32_t db_size : 31;
+  uint32_t repeats_key : 1;  // the db and key are those of the id before
   uint32_t key_size;
   uint32_t field_size;
 
@@ -49,7 +50,7 @@ constexpr size_t kTableSlotsMin = 64;
 }  // namespace
 
 struct Catalog::State {
-  // SegmentFolder n holds the ids from 2^n - 1 on, so no pointer ever moves under a reader.
+  // Shelf n holds the ids from 2^n - 1 on, so no pointer ever moves under a reader.
   const Record*& place_of(SeriesId id) {
     const uint64_t number = uint64_t{id} + 1;
     return shelves[std::bit_width(number) - 1][number - std::bit_floor(number)];
@@ -64,8 +65,10 @@ struct Catalog::State {
     }
     Record* record = &arenas.back()[arena_used];
     arena_used += units;
-    *record = {id, static_cast<uint32_t>(name.db.size()), static_cast<uint32_t>(name.key.size()),
-               static_cast<uint32_t>(name.field.size())};
+    const SeriesView before = id > 0 ? place_of(id - 1)->view() : SeriesView();
+    const bool repeats_key = id > 0 && before.db == name.db && before.key == name.key;
+    *record = {id, static_cast<uint32_t>(name.db.size()), repeats_key,
+               static_cast<uint32_t>(name.key.size()), static_cast<uint32_t>(name.field.size())};
     char* text = reinterpret_cast<char*>(record + 1);
     for (const std::string_view part : {name.db, name.key, name.field}) {
       text += part.copy(text, part.size());
@@ -101,6 +104,16 @@ Catalog::~Catalog() = default;
 SeriesView Catalog::name(SeriesId id) const {
   WEIR_CHECK(id < size());
   return state_->place_of(id)->view();
+}
+
+bool Catalog::has_name(SeriesId id, const SeriesView& name) const {
+  return id < size() && state_->place_of(id)->view() == name;
+}
+
+bool Catalog::is_next_field(SeriesId id, std::string_view field) const {
+  if (id >= size()) return false;
+  const Record& record = *state_->place_of(id);
+  return record.repeats_key != 0 && record.view().field == field;
 }
 
 uint64_t Catalog::hash_key(std::string_view db, std::string_view key) {

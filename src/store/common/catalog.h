@@ -39,6 +39,11 @@ class Catalog {
   // Names lie in memory in order of id, so guessing the next id and comparing beats `find`.
   SeriesView name(SeriesId id) const;
 
+  // Both are false for an id that is not in use. The second also asks that the db and key be those
+  // of the id before, as for the fields of one line, which it knows without comparing them.
+  bool has_name(SeriesId id, const SeriesView& name) const;
+  bool is_next_field(SeriesId id, std::string_view field) const;
+
   std::optional<SeriesId> find(const SeriesView& name) const {
     return find(name, hash_key(name.db, name.key));
   }

@@ -21,6 +21,17 @@ TEST(Catalog, NamesThatJoinToTheSameTextStayApart) {
   EXPECT_EQ(catalog.size(), 3);
 }
 
+TEST(Catalog, AFieldIsNextOnlyUnderTheSameDbAndKey) {
+  Catalog catalog;
+  for (const SeriesView& name :
+       {SeriesView{"", "", "a"}, {"", "", "b"}, {"", "m", "b"}, {"db", "m", "b"}}) {
+    catalog.add(name);
+  }
+  EXPECT_FALSE(catalog.is_next_field(0, "a"));
+  EXPECT_FALSE(catalog.is_next_field(1, "a"));
+  for (SeriesId id = 1; id <= 4; ++id) EXPECT_EQ(catalog.is_next_field(id, "b"), id == 1);
+}
+
 TEST(Catalog, KeepsANameLongerThanItsArena) {
   Catalog catalog;
   const SeriesName name{"", std::string(200'000, 'k'), "f"};
