@@ -101,6 +101,7 @@ SpanReceiver::SpanReceiver(Environment environment, OfficeStore& store, Options 
 void SpanReceiver::start_solver() {
   worker_ = std::make_shared<Worker>(Worker{environment_.fs, options_});
   kept_.clear();
+  wants_.kept = {};
   missing_shards_ = {};
   own_seals_through_ = {};
   run({});
@@ -225,7 +226,9 @@ void SpanReceiver::note_kept(const KeptFiles::Files& files) {
     const auto file = files.find(entry.first);
     return file == files.end() || file->second.path != entry.second.file.path;
   });
+  wants_.kept = {};
   for (const auto& [last, file] : files) {
+    wants_.kept.append(file.range);
     kept_.try_emplace(
         last, Kept{file, file.from_plant ? Kept::State::fresh : Kept::State::done, file.recovered});
   }
@@ -233,6 +236,8 @@ void SpanReceiver::note_kept(const KeptFiles::Files& files) {
 }
 
 void SpanReceiver::offer_kept() {
+  const auto is_done = [](const auto& kept) { return kept.second.state == Kept::State::done; };
+  may_have_fresh_files_ = !std::ranges::all_of(kept_, is_done);
   for (auto& [last, kept] : kept_) {
     if (paused_ || file_offers_ >= kFileOffersMax) return;
     const bool waits =
@@ -283,14 +288,13 @@ void SpanReceiver::tick(const Manifest* newest) {
   }
   update_wants(newest);
   decide_sealing(newest);
-  offer_kept();
+  if (may_have_fresh_files_) offer_kept();
   const Duration now = environment_.runtime.now();
   if (now - tidied_at_ >= kTidyEvery && !tidying_) tidy(newest);
 }
 
 void SpanReceiver::update_wants(const Manifest* newest) {
-  wants_ = {};
-  for (const auto& [last, kept] : kept_) wants_.kept.append(kept.file.range);
+  wants_ = {.kept = std::move(wants_.kept)};
   const Holdings holdings = store_.holdings();
   // While an earlier lineage is incomplete, the holdings count in that one's positions.
   if (holdings.era != holdings.breaks) return;

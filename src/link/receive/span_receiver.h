@@ -107,6 +107,7 @@ class SpanReceiver {
   MissingShards missing_shards_;
   Wants wants_;
   bool paused_ = false;
+  bool may_have_fresh_files_ = false;  // among hundreds of kept ones, which a tick then skips
   bool solving_more_ = false;
   bool tidying_ = false;
   uint64_t offers_ = 0;

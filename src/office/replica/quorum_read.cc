@@ -201,7 +201,7 @@ void QuorumRead::note_opinion(const NodeName& peer, bool agrees, Position positi
 }
 
 void QuorumRead::advance() {
-  if (const Position position = reader_.pin_own().snapshot->position();
+  if (const Position position = reader_.position();
       std::exchange(position_, position) != position) {
     advanced_at_ = runtime_.now();
   }

@@ -27,6 +27,8 @@ class QuorumRead {
     virtual ~Reader() = default;
     virtual ChainRef chain() const = 0;
     virtual std::vector<NodeName> peers() const = 0;
+    // What `pin_own` would pin. That makes a snapshot, which takes time for each live span.
+    virtual Position position() const = 0;
     virtual PinnedSource pin_own() const = 0;
     // Whether it is through its gate, and may answer.
     virtual bool is_open() const = 0;

@@ -66,7 +66,7 @@ class Replica final : QuorumRead::Reader {
   void take(const Origin& origin, PacketRun packets, Callback<Status> done);
   void read(Callback<Result<PinnedSource>> done) { quorum_read_.read(std::move(done)); }
   void hurry_reads() { quorum_read_.hurry(); }
-  // Why the last read here failed, or empty. There is one each second at least.
+  // Why the last read here failed, or empty. There is one every few seconds at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
@@ -89,6 +89,7 @@ class Replica final : QuorumRead::Reader {
  private:
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
+  Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
