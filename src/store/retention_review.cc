@@ -16,7 +16,7 @@ constexpr size_t kAuditBytesMax = 1000;
 
 struct Standing {
   std::string source;
-  RetentionSetting in_force;
+  RetentionRecord in_force;
   std::optional<ErasurePreview> pending;
 };
 
@@ -27,7 +27,7 @@ Result<Standing> standing_of(Store& store) {
   if (!in_force || (!pending && !vote.followed())) {
     return unavailable("the nodes of {} have not agreed on a retention yet", store.source());
   }
-  Standing standing{store.source(), in_force->setting};
+  Standing standing{store.source(), *in_force};
   if (pending) standing.pending.emplace(store.history(), in_force->setting, *pending);
   return standing;
 }

@@ -33,6 +33,9 @@ struct RetentionRecord {
   RetentionSetting setting;
   // Those with rules that were in force before it, and so may have thinned files.
   std::vector<RetentionSetting> earlier;
+  // If the record was inferred from the files, and they could not bear out all of the node's
+  // settings: those settings.
+  std::optional<RetentionSetting> unproven;
 
   bool operator==(const RetentionRecord&) const = default;
 };

@@ -43,6 +43,11 @@ std::string describe(const RetentionSetting& setting) {
   return text + (text.empty() ? "" : "the rest ") + describe_keep(setting.keep);
 }
 
+std::string describe(const RetentionRecord& record) {
+  return describe(record.setting) +
+         (record.unproven ? " (assumed since an upgrade or restore)" : "");
+}
+
 // A series can go by one old rule and one new rule, unless either's pattern comes earlier in the
 // other's list.
 bool shortens(const RetentionSetting& before, const RetentionSetting& after) {

@@ -18,6 +18,7 @@ Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
 
 // As in "'pmu* *' 90d, the rest 10y" or "for ever".
 std::string describe(const RetentionSetting& setting);
+std::string describe(const RetentionRecord& record);
 
 // Whether `after` may keep some series for less time than `before`. Patterns are compared as text,
 // so a change that only rewrites one counts as shortening.

@@ -43,12 +43,15 @@ bool RetentionVote::confirm(const RetentionSetting& setting) {
   return true;
 }
 
-// Of two records with one version the longer counts, or else for ever. So the worst that a tie can
-// cost is another confirmation.
+// Of two records with one version, one that is known goes before one that is unproven. Otherwise
+// the longer counts, or else for ever. So the worst that a tie can cost is another confirmation.
 void RetentionVote::adopt(const RetentionRecord& theirs) {
-  if (!in_force_ || theirs.version > in_force_->version) {
+  const auto rank = [](const RetentionRecord& record) {
+    return std::pair(record.version, !record.unproven);
+  };
+  if (!in_force_ || rank(theirs) > rank(*in_force_)) {
     in_force_ = theirs;
-  } else if (theirs.version == in_force_->version && shortens(theirs.setting, in_force_->setting)) {
+  } else if (rank(theirs) == rank(*in_force_) && shortens(theirs.setting, in_force_->setting)) {
     put_in_force(shortens(in_force_->setting, theirs.setting) ? RetentionSetting{}
                                                               : theirs.setting);
   }
@@ -56,6 +59,7 @@ void RetentionVote::adopt(const RetentionRecord& theirs) {
 
 void RetentionVote::put_in_force(const RetentionSetting& setting) {
   if (!in_force_) in_force_ = RetentionRecord{.setting = setting};
+  in_force_->unproven.reset();
   if (in_force_->setting == setting) return;
   ++in_force_->version;
   RetentionSetting before = std::exchange(in_force_->setting, setting);
@@ -64,7 +68,20 @@ void RetentionVote::put_in_force(const RetentionSetting& setting) {
   }
 }
 
-std::vector<Alarm> RetentionVote::alarms(const std::string& source, const std::string& node) const {
+// An unproven setting differs from the one in force only by lengths that the other has as for ever,
+// or by all of its rules.
+bool RetentionVote::is_due(Duration oldest_age) const {
+  if (in_force_->unproven != agreed_) return true;
+  const auto has_passed = [&](Duration keep) { return keep > 0ns && keep <= oldest_age; };
+  const RetentionSetting& followed = in_force_->setting;
+  return (agreed_->keep != followed.keep && has_passed(agreed_->keep)) ||
+         std::ranges::any_of(agreed_->rules, [&](const RetentionRule& rule) {
+           return has_passed(rule.keep) && std::ranges::count(followed.rules, rule) == 0;
+         });
+}
+
+std::vector<Alarm> RetentionVote::alarms(const std::string& source, const std::string& node,
+                                         Duration oldest_age) const {
   std::vector<Alarm> alarms;
   if (differs_) {
     alarms.push_back(
@@ -73,12 +90,12 @@ std::vector<Alarm> RetentionVote::alarms(const std::string& source, const std::s
                      agreed_ ? "follows theirs" : "expires nothing"),
          "Give all nodes the same retention settings, and restart those that you changed."});
   }
-  if (in_force_ && agreed_ && pending()) {
+  if (in_force_ && agreed_ && pending() && is_due(oldest_age)) {
     alarms.push_back(
         {"retention_unconfirmed",
          fmt::format("the settings shorten the retention of {} from {} to {}. That erases nothing "
                      "until it is confirmed",
-                     source, describe(in_force_->setting), describe(*agreed_)),
+                     source, describe(*in_force_), describe(*agreed_)),
          fmt::format("Run `weir retention {}` to see what it would erase. Then add --confirm, or "
                      "put the settings back.",
                      source)});

@@ -35,9 +35,13 @@ class RetentionVote {
   // Puts `setting` in force, and returns true, if it is the pending one or is in force already.
   bool confirm(const RetentionSetting& setting);
 
-  std::vector<Alarm> alarms(const std::string& source, const std::string& node) const;
+  // Settings that are only unproven are probably the old ones. They raise no alarm until they
+  // would erase a row, which `oldest_age` tells.
+  std::vector<Alarm> alarms(const std::string& source, const std::string& node,
+                            Duration oldest_age) const;
 
  private:
+  bool is_due(Duration oldest_age) const;
   void adopt(const RetentionRecord& theirs);
   void put_in_force(const RetentionSetting& setting);
 

@@ -19,7 +19,7 @@ RetentionReport saying(const RetentionSetting& setting,
 
 std::vector<std::string> codes_of(const RetentionVote& vote) {
   std::vector<std::string> codes;
-  for (const Alarm& alarm : vote.alarms("s01", "a")) codes.push_back(alarm.code);
+  for (const Alarm& alarm : vote.alarms("s01", "a", 0ns)) codes.push_back(alarm.code);
   return codes;
 }
 

@@ -23,8 +23,10 @@ RetentionSetting setting_of(const StoreOptions& options) {
 
 bool has_rows(const History& history) { return history.context().catalog->size() > 0; }
 
-// Whether the store's options would have expired or thinned some file a while ago. Expiry itself
-// may be late by a 64th of the age, and by a tick or two.
+// Expiry may be late by a 64th of the age, and by a tick or two.
+Duration less_slack(Duration age) { return age - age / 32 - 3s; }
+
+// Whether the store's options would have expired or thinned some file a while ago.
 bool has_overdue_file(const History& history) {
   const Retention retention(history.context().options);
   for (size_t era = 0; era <= history.working_era(); ++era) {
@@ -32,7 +34,7 @@ bool has_overdue_file(const History& history) {
     for (const auto& [last, entry] : spans.entries()) {
       if (last > spans.sealed().position()) return false;
       const Duration age = history.age_of(era, entry.stored.header());
-      const uint64_t stage_before = retention.stage(age - age / 32 - 3s);
+      const uint64_t stage_before = retention.stage(less_slack(age));
       if (stage_before == 0) return false;
       const uint64_t thinned = entry.stored.file->name().thinned;
       if (thinned != stage_before && thinned != retention.stage(age)) return true;
@@ -41,10 +43,44 @@ bool has_overdue_file(const History& history) {
   return false;
 }
 
+struct OldestSpan {
+  Duration age{};
+  uint64_t thinned = 0;  // as in its file's name
+};
+
+OldestSpan oldest_span(const History& history) {
+  for (size_t era = 0; era <= history.working_era(); ++era) {
+    const Era::Entries& entries = history.ingesters()[era]->era().entries();
+    if (entries.empty()) continue;
+    const Stored& stored = entries.begin()->second.stored;
+    return {history.age_of(era, stored.header()), stored.file ? stored.file->name().thinned : 0};
+  }
+  return {};
+}
+
+// In a store with no overdue file, each length up to this has evidently been erasing.
+Duration longest_with_trace(const History& history) {
+  const OldestSpan oldest = oldest_span(history);
+  const bool up_to_date = oldest.thinned == Retention(history.context().options).stage(oldest.age);
+  const size_t era = history.first_kept_era();
+  const Era& spans = history.ingesters()[era]->era();
+  const bool has_expired = spans.floor().position() > spans.origin();
+  return std::max(has_expired ? history.age_of(era, {.last = spans.floor().boundary}) : 0ns,
+                  up_to_date ? oldest.age : less_slack(oldest.age));
+}
+
 std::optional<RetentionRecord> infer_record(const History& history) {
   if (!has_rows(history)) return std::nullopt;
-  if (has_overdue_file(history)) return RetentionRecord{};
-  return RetentionRecord{.setting = setting_of(history.context().options)};
+  const RetentionSetting own = setting_of(history.context().options);
+  if (has_overdue_file(history)) return RetentionRecord{.unproven = own};
+  RetentionRecord record{.setting = own};
+  const Duration longest = longest_with_trace(history);
+  if (own.keep > longest) record.setting.keep = 0ns;
+  for (RetentionRule& rule : record.setting.rules) {
+    if (rule.keep > longest) rule.keep = 0ns;
+  }
+  if (record.setting != own) record.unproven = own;
+  return record;
 }
 
 }  // namespace
@@ -86,7 +122,7 @@ Status RetentionControl::confirm(const RetentionSetting& setting) {
 }
 
 std::vector<Alarm> RetentionControl::alarms() const {
-  return vote_.alarms(history_.context().options.source, node_);
+  return vote_.alarms(history_.context().options.source, node_, oldest_span(history_).age);
 }
 
 void RetentionControl::follow() {

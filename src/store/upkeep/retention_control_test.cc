@@ -72,6 +72,38 @@ TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothing) {
   }
 }
 
+TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothingLaterEither) {
+  const std::vector<RetentionRule> rules{{"a *", 20s}};
+  fill_under({2000s, rules});
+  const RetentionSetting typo{200s, rules};
+  restart_with(typo);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+
+  chain.add_seals(100);
+  node.offer(chain.sealed);
+  restart_with(typo);
+  EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
+  const auto rows_of = [&](const char* key) {
+    return std::ranges::count(node.table(), key, [](const auto& row) { return row.first.first; });
+  };
+  EXPECT_EQ(rows_of("b"), 300);
+  EXPECT_LT(rows_of("a"), 30);
+
+  ASSERT_EQ(control().confirm(typo), ok());
+  world.scheduler.run_for(5s);
+  EXPECT_LT(rows_of("b"), 300);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, AStoreThatHasLostItsRecordTakesItsPeers) {
+  fill_under({2000s});
+  restart_with({2000s});
+  EXPECT_TRUE(control().vote().pending());
+  const RetentionReport peer{{2000s}, RetentionRecord{.setting = {2000s}}, true};
+  control().heed({control().report(), peer}, 3);
+  EXPECT_EQ(control().vote().in_force(), peer.in_force);
+}
+
 TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
   node.options.compact = false;
   fill_under({});
@@ -93,7 +125,8 @@ TEST_F(RetentionControlTest, ThePreviewCountsWhatIsThenErased) {
 TEST_F(RetentionControlTest, ReadsTheFirstVersionOfItsFile) {
   ASSERT_EQ(publish_file(node.machine.disk, "data/retention", golden("store-retention-1.bin")),
             ok());
-  const RetentionRecord record{1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}};
+  const RetentionRecord record{
+      1, {3ns, {{"a *", 2ns}}}, {{0ns, {{"b *", 1ns}}}}, RetentionSetting{1ns}};
   EXPECT_EQ(must(RetentionControl::load(node.machine.disk, "data")), record);
 }
 
