@@ -179,6 +179,63 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
     assert rows_in_backup() > 0
 
 
+def test_a_rare_backup_restores_no_value_that_was_corrected(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL_BUDGET)
+    plant, replicas, backup = cluster.substations[0], cluster.replicas(), tmp_path / "backup"
+
+    def write_until_filed(lines, is_done):
+        """Returns once each replica has the lines in a file whose last number `is_done` accepts."""
+        plant.write(lines)
+        cluster.wait_current(plant)
+        position = cluster.chain()["applied"]
+
+        def filed(node):
+            names = [list(map(int, path.stem.split("-"))) for path in span_files(node)]
+            return any(last >= position and is_done(thinned) for _, last, _, thinned in names)
+
+        wait_until(lambda: plant.write("clock v=1") or all(map(filed, replicas)), "files")
+
+    write_until_filed("old v=1 1\nmeter v=1 1", lambda thinned: True)
+    admin(replicas[0], "backup", backup)
+    plant.write("old v=2 1")
+    for node in replicas:
+        node.restart("--set", "office.retention=old *=2s")
+    wait_for_alarm(replicas[0], "retention_unconfirmed")
+    admin(replicas[0], "retention", "s01", "--confirm")
+    write_until_filed("meter v=2 1", lambda thinned: thinned != 0)
+    said = admin(replicas[0], "backup", backup)
+
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        weir("restore", backup, "--confirm", "--config", node.folder / "weir.toml")
+        node.start()
+    assert cluster.rows("SELECT key, value FROM samples WHERE time_ns = 1") == [["meter", 2]]
+    assert "earlier" in said
+
+
+@pytest.mark.parametrize("side", ["office", "plant"])
+def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_cluster, side):
+    cluster = start_cluster(settings=SMALL_BUDGET | {f"{side}.retention": "12d"}, binary=RELEASED)
+    plant = cluster.substations[0]
+    plant.write("\n".join(f"old v={time} {time}" for time in range(100)))
+    cluster.wait_current(plant)
+    nodes = cluster.replicas() if side == "office" else plant.nodes
+    for node in cluster.office if side == "office" else plant.nodes:
+        node.command += ["--set", f"{side}.retention=12s"]
+    upgrade(cluster.office)
+    upgrade(plant.nodes)
+
+    def all_would_go():
+        plant.write("clock v=1")
+        erased = re.search(r"would at once erase (\d+) of", admin(nodes[0], "retention"))
+        return erased and int(erased[1]) > 100
+
+    wait_until(all_would_go, "a preview of the rows that are past the new retention")
+    wait_for_alarm(nodes[0], "retention_unconfirmed")
+    assert [count_on(node) for node in nodes] == [100] * 3
+
+
 def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluster, tmp_path):
     rule = {"office.retention": "old *=3s"}
     cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=RELEASED)

@@ -1,11 +1,12 @@
 #include "store/backup/backup.h"
 
 #include <algorithm>
-#include <ranges>
 
 #include "store/backup/era_copy.h"
 #include "store/backup/files.h"
+#include "store/backup/present.h"
 #include "store/lineage/history.h"
+#include "store/write/merge_plan.h"
 
 namespace weir {
 
@@ -13,62 +14,35 @@ using namespace storage;
 
 namespace {
 
-// The backup of one era.
-struct Present {
-  Present(FileSystem& fs, const std::string& path)
-      : folder(fs, path), journal(fs, folder.journal_folder()) {}
-
-  Position floor() const {
-    return recovered.ledger ? recovered.ledger->floor.position() : Position{};
+// Sums up the rows that rules have taken out of those `spans` that end in `range`.
+uint64_t expired_checksum_in(const std::vector<Stored>& spans, Range range) {
+  const auto last_of = [](const Stored& stored) { return stored.range().last; };
+  uint64_t sum = 0;
+  for (auto next = std::ranges::upper_bound(spans, range.after, {}, last_of);
+       next != spans.end() && last_of(*next) <= range.last; ++next) {
+    sum += next->header().expired_checksum;
   }
-
-  // The end of the unbroken run of files from the floor, or else from `origin`.
-  Position reach(Position origin) const {
-    Position reach = std::max(floor(), origin);
-    for (auto next = files.begin(); next != files.end() && next->second.range().after <= reach;) {
-      reach = (next++)->first;
-    }
-    return reach;
-  }
-
-  const Stored* file_covering(Range range) const {
-    const auto file = files.lower_bound(range.last);
-    return file != files.end() && file->second.range().covers(range) ? &file->second : nullptr;
-  }
-
-  // The spans that a file of this range would replace, in order.
-  std::vector<Stored> inside(Range range) const {
-    std::map<Position, Stored> found(files.upper_bound(range.after), files.upper_bound(range.last));
-    for (auto next = live.upper_bound(range.after); next != live.upper_bound(range.last); ++next) {
-      if (!file_covering(next->second.range())) found.insert(*next);
-    }
-    const auto spans = std::views::values(found);
-    return {spans.begin(), spans.end()};
-  }
-
-  SegmentFolder folder;
-  Journal journal;
-  Recovered recovered;
-  std::vector<std::string> strays;  // see `compare`
-  std::map<Position, Stored> files;
-  std::map<Position, Stored> live;
-};
-
-bool files_fill(const std::vector<Stored>& spans, Range range) {
-  Position reach = range.after;
-  for (const Stored& stored : spans) {
-    if (!stored.file || stored.range().after != reach) return false;
-    reach = stored.range().last;
-  }
-  return reach == range.last;
+  return sum;
 }
 
-// Whether `stored` lacks rows that `parts`, which lie inside it, may have.
-bool is_thinner(const Stored& stored, const std::vector<Stored>& parts) {
-  uint64_t expired_checksum = stored.header().expired_checksum;
-  if (expired_checksum == 0 || parts.empty()) return false;
-  for (const Stored& part : parts) expired_checksum -= part.header().expired_checksum;
-  return expired_checksum != 0;
+// The first file that a rule is about to thin for the first time.
+std::optional<EraPosition> first_to_thin(const History& history) {
+  const StoreOptions& options = history.context().options;
+  if (options.retention_rules.empty() || options.retention_awaited) return std::nullopt;
+  const Retention retention(options);
+  for (size_t era = 0; era <= history.working_era(); ++era) {
+    for (const auto& [last, entry] : history.ingesters()[era]->era().entries()) {
+      const Stored& stored = entry.stored;
+      if (retention.stage(history.age_of(era, stored.header())) == 0) return std::nullopt;
+      const bool thinned = stored.file && stored.file->name().thinned != 0;
+      if (!thinned && stored.header().expired_checksum == 0) return EraPosition{era, last};
+    }
+  }
+  return std::nullopt;
+}
+
+bool is_before(const EraPosition& one, const EraPosition& other) {
+  return std::pair(one.era, one.position) < std::pair(other.era, other.position);
 }
 
 }  // namespace
@@ -121,6 +95,73 @@ struct Backup::State {
     return read_all();
   }
 
+  // The end of the last file from which a rule has taken rows that the backup never had.
+  std::optional<EraPosition> last_missed() const {
+    std::optional<EraPosition> missed;
+    for (size_t index = 0; index < eras.size(); ++index) {
+      const Present& present = *backed_up[index];
+      for (const Stored& stored : eras[index].spans) {
+        const Range range = stored.range();
+        if (stored.header().expired_checksum != 0 && range.last > present.floor() &&
+            !present.has_files_for(range)) {
+          missed = {index, range.last};
+        }
+      }
+    }
+    return missed;
+  }
+
+  bool forgets_at(size_t index, Position position) const {
+    return forget_through && !is_before(*forget_through, {index, position});
+  }
+
+  // The backup's spans that `stored` would take the place of, if a rule has erased rows of theirs.
+  std::vector<Stored> with_more_rows_than(size_t index, const Stored& stored) const {
+    if (stored.header().expired_checksum == 0) return {};
+    const Present& present = *backed_up[index];
+    const Stored* cover = present.file_covering(stored.range());
+    const Range range = cover ? cover->range() : stored.range();
+    if (range.last > eras[index].applied.position()) return {};
+    std::vector<Stored> own = present.inside(range);
+    if (expired_checksum_in(own, range) == expired_checksum_in(eras[index].spans, range)) return {};
+    return own;
+  }
+
+  // Copies what the backup is about to forget. Each unbroken run becomes a backup of its own.
+  Status set_erased_rows_aside(size_t index) {
+    const Present& present = *backed_up[index];
+    const EraCopy& era = eras[index];
+    std::vector<Stored> doomed = present.inside({present.floor(), era.floor.position()});
+    for (const Stored& stored : era.spans) {
+      if (!forgets_at(index, stored.range().last)) break;
+      std::ranges::move(with_more_rows_than(index, stored), std::back_inserter(doomed));
+    }
+    if (doomed.empty()) return ok();
+    std::vector<Stored> run;
+    for (Stored& stored :
+         present.inside({doomed.front().range().after, doomed.back().range().last})) {
+      if (!run.empty() && run.back().range().last != stored.range().after) {
+        WEIR_TRY(copy_aside(index, std::exchange(run, {})));
+      }
+      run.push_back(std::move(stored));
+    }
+    return copy_aside(index, run);
+  }
+
+  // Missed rows may have corrected any older row of their series, so no backup may hold both the
+  // older rows and what came after the missed ones.
+  Status choose_what_to_forget() {
+    const std::optional<EraPosition> missed = last_missed();
+    if (missed && unthinned && is_before(*unthinned, *missed)) {
+      return unavailable("retention is still erasing older rows on this node; try again shortly");
+    }
+    forget_through = aside ? missed : EraPosition{eras.size()};
+    for (size_t index = 0; aside && forgets_at(index, {}); ++index) {
+      WEIR_TRY(set_erased_rows_aside(index));
+    }
+    return ok();
+  }
+
   // As a store in which all before them has expired.
   Status copy_aside(size_t index, const std::vector<Stored>& spans) {
     WEIR_ASSIGN(const std::string path, aside());
@@ -144,19 +185,32 @@ struct Backup::State {
     return copy.journal.write(live);
   }
 
+  bool can_do_without(size_t index, const Stored& stored) const {
+    const Present& present = *backed_up[index];
+    const Range range = stored.range();
+    if (range.last <= present.floor()) return true;
+    if (!present.has_files_for(range)) return false;
+    if (!with_more_rows_than(index, stored).empty()) return !forgets_at(index, range.last);
+    // A file of the same range may since have been repaired.
+    if (const Stored* cover = present.file_covering(range)) {
+      if (cover->range() != range || cover->header() == stored.header()) return true;
+    }
+    // A replica that is late with thinning must not bring back rows whose corrections are gone.
+    return expired_checksum_in(present.inside(range), range) != stored.header().expired_checksum;
+  }
+
   Status write_file(size_t index, const Stored& stored) {
     Present& present = *backed_up[index];
-    const Range range = stored.range();
-    const Stored* cover = present.file_covering(range);
-    const std::vector<Stored> parts = present.inside(range);
-    const bool would_lose = aside && is_thinner(stored, parts);
-    // A file of the same range may since have been thinned or repaired.
-    if (range.last <= present.floor() || (would_lose && files_fill(parts, range)) ||
-        (cover && (cover->range() != range || cover->header() == stored.header()))) {
+    if (can_do_without(index, stored)) {
       ++report.files_kept;
       return ok();
     }
-    if (would_lose) WEIR_TRY(copy_aside(index, parts));
+    // Recovery would prefer a larger file.
+    const Stored* cover = present.file_covering(stored.range());
+    if (cover && cover->range() != stored.range()) {
+      WEIR_TRY(present.folder.remove({cover->file->path()}));
+      present.files.erase(cover->range().last);
+    }
     ++report.files_copied;
     report.bytes_copied += stored.span->size_bytes();
     return copy_span_file(stored, present.folder);
@@ -167,14 +221,17 @@ struct Backup::State {
     Present& present = *backed_up[index];
     // First, or recovery would prefer them to the files that they overlap.
     WEIR_TRY(present.folder.remove(present.strays));
-    const bool forgets = aside ? has_expired_past_the_backup(index)
-                               : era.floor.position() > std::max(present.floor(), era.read.after);
+    const bool cut_off = has_expired_past_the_backup(index);
+    const bool forgets =
+        cut_off ||
+        (forgets_at(index, {}) && era.floor.position() > std::max(present.floor(), era.read.after));
     const auto forget = [&] {
       return present.folder.write_ledger(encode_ledger(era.ledger_at(era.floor)));
     };
-    // A new backup is valid only from its floor on. An old one keeps its rows for as long as it
-    // can.
-    if (forgets && aside) WEIR_TRY(forget());
+    // The oldest rows go first, as in a store. But a backup that has nothing in common with the
+    // store keeps its rows until it has the new ones.
+    const bool forgets_last = cut_off && !aside;
+    if (forgets && !forgets_last) WEIR_TRY(forget());
     std::vector<SpanPtr> live;
     for (const Stored& stored : era.spans) {
       const Range range = stored.range();
@@ -187,7 +244,7 @@ struct Backup::State {
       }
     }
     WEIR_TRY(present.journal.write(live));
-    if (forgets && !aside) WEIR_TRY(forget());
+    if (forgets_last) WEIR_TRY(forget());
     return tidy(index);
   }
 
@@ -203,15 +260,14 @@ struct Backup::State {
 
   Status note_extent() const {
     const Result<EraPosition> noted = read_extent(*fs, folder);
-    const bool further = !noted.ok() || std::pair(extent.era, extent.position) >
-                                            std::pair(noted->era, noted->position);
-    return further ? write_extent(*fs, folder, extent) : ok();
+    return !noted.ok() || is_before(*noted, extent) ? write_extent(*fs, folder, extent) : ok();
   }
 
   Position position;
   EraPosition extent;
   std::vector<LineageBreak> breaks;
   std::vector<EraCopy> eras;
+  std::optional<EraPosition> unthinned;
 
   // Of the write in progress.
   FileSystem* fs = nullptr;
@@ -219,6 +275,8 @@ struct Backup::State {
   NewFolder aside;  // null to prune
   std::vector<LineageBreak> known_breaks;
   std::vector<std::unique_ptr<Present>> backed_up;  // by era
+  // Up to here, the backup is to have no row that the store has erased.
+  std::optional<EraPosition> forget_through;
   BackupReport report;
 };
 
@@ -240,6 +298,7 @@ Backup::Backup(OfficeStore& store)
     }
   }
   const size_t working = store.history().working_era();
+  state_->unthinned = first_to_thin(store.history());
   state_->extent = {working, state_->eras[working].applied.position()};
 }
 
@@ -255,6 +314,7 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
   state.report = {.position = state.position};
   WEIR_TRY(state.read_all());
   if (aside) WEIR_TRY(state.set_all_aside_if_cut_off());
+  WEIR_TRY(state.choose_what_to_forget());
   WEIR_TRY(state.write_era(0));
   if (state.known_breaks != state.breaks) {
     WEIR_TRY(publish_file(fs, folder + "/" + kBreaksFileName, encode_breaks(state.breaks)));

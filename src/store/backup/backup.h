@@ -2,8 +2,9 @@
 // copying it is a valid, if older, store.
 //
 // A backup keeps the rows that retention has since erased from the store. Sometimes those cannot
-// stay in one unbroken history with the newer ones, because the store erased what lay between
-// before any backup had it. They are then *set aside* in a folder that is a backup of its own.
+// stay in one history with the newer ones, because the store erased what lay between, corrections
+// included, before any backup had it. They are then *set aside* in a folder that is a backup of its
+// own.
 #pragma once
 
 #include "store/office_store.h"

@@ -4,7 +4,9 @@
 
 #include "base/test_golden.h"
 #include "store/backup/files.h"
+#include "store/lineage/history.h"
 #include "store/test_node.h"
+#include "store/upkeep/retention_control.h"
 
 namespace weir::test_store {
 namespace {
@@ -271,16 +273,101 @@ TEST_F(BackupTest, SetsAsideWhatAThinnedFileWouldReplace) {
   world.scheduler.run_for(3s);
   must(back_up());
   Table expected;
-  chain.play({end_of(chain.sealed[7]), end_of(chain.live[20])}, expected,
-             node.store->shown(Position{}).value);
+  chain.play({Position{}, end_of(chain.live[20])}, expected, node.store->shown(Position{}).value);
 
   node.offer(chain.sealed);
   world.scheduler.run_for(3s);
   keep_only({.rules = {{"a *", 20s}}});
   const std::vector<std::string> aside = must(back_up()).set_aside;
-  ASSERT_EQ(aside.size(), 1);
+  ASSERT_EQ(aside.size(), 2);
   restore(aside[0]);
+  EXPECT_EQ(node.table(), old.table_at(old.last().position));
+  restore(aside[1]);
   EXPECT_EQ(node.table(), expected);
+}
+
+// "a" is 1 at the first backup, and is then corrected. A rule erases both before the second.
+class RareBackupTest : public BackupTest {
+ protected:
+  RareBackupTest() {
+    chain.add({.writes = {{"a", 1, ValueType::integer, 1}}});
+    chain.add_seals(12);
+    node.offer(chain.sealed);
+    world.scheduler.run_for(3s);
+    first = must(back_up()).position;
+    chain.add_seals(9);
+    chain.add({.writes = {{"a", 1, ValueType::integer, 2}}});
+    chain.add_seals(12);
+  }
+
+  bool shows_the_corrected_value() {
+    const Table table = node.table();
+    const auto row = table.find({"a", 1});
+    return row != table.end() && row->second != chain.table_at(node.store->position()).at({"a", 1});
+  }
+
+  Position first;
+};
+
+TEST_F(RareBackupTest, NoRestoreShowsAValueWhoseCorrectionWasMissed) {
+  node.offer(chain.sealed);
+  for (const Duration keep : {0s, 55s}) {
+    const fake::Disk::Image before = node.machine.disk.image();
+    keep_only({keep, {{"a *", 10s}}});
+    const Table table = node.table();
+    const fake::Disk::Image image = node.machine.disk.image();
+    const std::vector<std::string> aside = must(back_up()).set_aside;
+    ASSERT_EQ(aside.size(), 1);
+    EXPECT_TRUE(must(back_up()).set_aside.empty());
+    restore();
+    EXPECT_EQ(node.table(), table);
+    restore(aside[0]);
+    EXPECT_EQ(node.table(), chain.table_at(first));
+
+    for (const bool prune : {false, true}) {
+      for (uint64_t step = 0, done = 0; done == 0; ++step) {
+        node.stop();
+        node.machine.disk.restore(image);
+        node.start();
+        node.machine.disk.faults.changes_until_frozen = step;
+        done = prune ? Backup(node.office()).write_and_prune(node.machine.disk, "backup").ok()
+                     : back_up().ok();
+        node.machine.disk.faults = {};
+        node.machine.lose_power();
+        restore();
+        ASSERT_GE(node.store->position(), first) << step;
+        ASSERT_FALSE(shows_the_corrected_value()) << step;
+      }
+    }
+    node.stop();
+    node.machine.disk.restore(before);
+  }
+}
+
+TEST_F(RareBackupTest, AReplicaThatHasYetToThinOlderFilesWritesNone) {
+  const RetentionSetting setting{.rules = {{"a *", 10s}}};
+  StoreOptions thinning = office_options();
+  thinning.retention_rules = setting.rules;
+  thinning.compact = false;
+  Node peer(world, "b", thinning);
+  peer.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  node.options.retention_rules = setting.rules;
+  node.options.retention_awaited = true;
+  node.options.compact = false;
+  node.start();
+  for (const auto& [last, entry] : peer.store->history().newest().era().entries()) {
+    if (last > first) node.offer(entry.stored.span);
+  }
+  RetentionControl& control = node.store->retention_control();
+  control.heed({control.report()}, 1);
+  ASSERT_EQ(control.confirm(setting), ok());
+  EXPECT_TRUE(absl::IsUnavailable(back_up().status()));
+
+  world.scheduler.run_for(5s);
+  must(back_up());
+  restore();
+  EXPECT_EQ(node.table(), peer.table());
 }
 
 TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing) {
