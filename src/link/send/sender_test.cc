@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "link/format/resend_code.h"
+#include "link/plan/plan.h"
 #include "link/send/export.h"
 #include "link/test_link.h"
 
@@ -65,6 +66,19 @@ TEST(Sender, BlindOutageHealsWithinTheCatchUpTime) {
   EXPECT_LT(link.time_to_current(5min), kSmall.catch_up);
   EXPECT_GT(link.office.spans.stats().rebuilt_shards, 0);
   EXPECT_EQ(link.office.newest.budget.catch_up, kSmall.catch_up);
+}
+
+TEST(Sender, ALinkThatFailsOnceATurnAfterTheLongestOutageLosesNoSpan) {
+  Link link(2, kSmall, kSmallBytesPerS);
+  link.share_history(5min);
+  link.plant.build_history(kSmall.outage);
+  link.plant.start_sender();
+  const Duration turn = Plan(kSmall).turn;
+  for (int turns = 0; turns < 12; ++turns) {
+    link.suffer(DiodeMode::blackhole, turn / 4);
+    link.scheduler.run_for(turn - turn / 4);
+  }
+  EXPECT_LT(link.time_to_current(5min), 2 * kSmall.catch_up);
 }
 
 TEST(Sender, FailoversInAnOutageAndItsCatchUpCostLittle) {
