@@ -74,7 +74,7 @@ def watch(options: argparse.Namespace, fleet: Cluster, plant: Substation) -> dic
         time.sleep(POLL_S)
         status, elapsed = status_of(fleet, plant.name), time.time() - options.at
         [chain] = status["chains"]
-        assert elapsed < options.patience, chain
+        assert elapsed < options.patience, (result, chain)
         states.add(chain["state"])
         alarms |= {alarm["code"] for alarm in status["alarms"] + chain["alarms"]}
         if "catch_up_s" in result:

@@ -150,7 +150,7 @@ void Office::send_report() {
                     .files = intake_.files(),
                     .landing = intake_.landing_sources(),
                     .queued_bytes = intake_.forwarder().queued_bytes(),
-                    .room_for_a_peer = intake_.diodes().room_for_a_peer(environment_.runtime.now()),
+                    .room = intake_.room(),
                     .replicas = replicas_.reports(),
                     .failing_reads = replicas_.failing_reads()};
   for (const std::vector<Alarm>& alarms :

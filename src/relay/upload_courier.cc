@@ -17,7 +17,8 @@ namespace {
 
 using Clock = std::chrono::steady_clock;
 
-constexpr size_t kConnectionsPerNode = 3;
+// One flow may get less than the link's rate, and several may share a path.
+constexpr size_t kConnectionsPerNode = 8;
 // Files go one by one, and so in order, unless this much waits.
 constexpr uint64_t kParallelFromBytes = 1'000'000;
 // A node that owes an answer is given this long, plus the time of its files at 1 Gbit/s.

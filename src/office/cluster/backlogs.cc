@@ -6,6 +6,8 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kSilenceMax = 1s;
+// About what one chain's link brings, in bytes a second. More room than this makes no difference.
+constexpr double kAmpleRoom = 100e6;
 
 }  // namespace
 
@@ -17,7 +19,11 @@ const NodeName& third_replica(const Placement& placement, const std::optional<No
 
 std::optional<NodeName> third_copy_of(const std::string& source, const Placement& placement,
                                       const Roster& roster) {
-  const auto queued = [&](const NodeName& node) { return roster.queued_bytes(source, node); };
+  // In seconds.
+  const auto queued = [&](const NodeName& node) {
+    const double room = std::min(roster.room_of(node).lately.value_or(kAmpleRoom), kAmpleRoom);
+    return static_cast<double>(roster.queued_bytes(source, node)) / room;
+  };
   if (placement.replicas.size() < kReplicasPerChain) return std::nullopt;
   NodeName last = std::ranges::max(placement.replicas, {}, queued);
   if (queued(last) == 0) return std::nullopt;
@@ -39,6 +45,7 @@ Backlogs::Backlogs(const Directory& directory, const Roster& roster) {
       const auto record = directory.sources.find(source);
       if (record == directory.sources.end()) continue;
       for (const auto& [taker, bytes] : takers) queues_.push_back({source, holder, taker});
+      if (report->room.lately) crowded_holders_[source] = holder;
       if (const auto third = third_copy_of(source, record->second.placement, roster)) {
         thirds_[source] = *third;
       }
@@ -53,9 +60,11 @@ bool Backlogs::is_third(const std::string& source, const NodeName& node) const {
 
 bool Backlogs::gives_way(const std::string& source, const NodeName& node) const {
   if (!is_third(source, node)) return false;
+  const auto crowded = crowded_holders_.find(source);
   return std::ranges::any_of(queues_, [&](const Queue& needed) {
     if (is_third(needed.source, needed.taker)) return false;
     if (needed.taker == node) return true;
+    if (crowded != crowded_holders_.end() && crowded->second == needed.holder) return true;
     // The chain's second replica is slow, though it keeps up with all other nodes. Then the fault
     // is that of the node that feeds both.
     return needed.source == source && std::ranges::none_of(queues_, [&](const Queue& other) {

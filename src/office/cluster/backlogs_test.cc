@@ -73,6 +73,22 @@ TEST_F(BacklogsTest, ItDoesNotWaitForAPeerThatIsSlowWithEveryChain) {
   EXPECT_EQ(giving_way(), "two@b ");
 }
 
+TEST_F(BacklogsTest, ANodeWhoseDiodesFillItsNetworkBecomesTheThirdCopy) {
+  queue("one", "b", 100);
+  queue("one", "c", 100);
+  ASSERT_EQ(giving_way(), "one@c ");
+  reports_["b"].room.lately = 10e6;
+  EXPECT_EQ(giving_way(), "one@b ");
+}
+
+TEST_F(BacklogsTest, ANodeWithLittleRoomSendsNoThirdCopyBeforeASecond) {
+  queue("one", "b", 100);
+  queue("one", "c", 90);
+  queue("two", "b", 100);
+  reports_["a"].room.lately = 10e6;
+  EXPECT_EQ(giving_way(), "one@c two@b ");
+}
+
 TEST(ThirdReplica, IsTheLastCountingRoundFromTheLandingNode) {
   const Placement placement{.replicas = {"a", "b", "c"}};
   EXPECT_EQ(third_replica(placement, "a"), "c");

@@ -129,6 +129,12 @@ struct ReplicaReport {
 // informed of theirs.
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
 
+// The bytes a second that a node's diodes leave for each peer, if they leave little.
+struct Room {
+  std::optional<double> now;
+  std::optional<double> lately;
+};
+
 struct NodeReport {
   uint64_t boot = 0;  // random
   uint64_t sequence = 0;
@@ -146,7 +152,7 @@ struct NodeReport {
   std::set<std::string> landing;          // the sources whose files come to this node
   // By source, then by the replica for which they have waited here.
   std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes;
-  std::optional<double> room_for_a_peer;  // bytes a second, while its diodes need the rest
+  Room room;
   std::vector<Alarm> alarms;
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down

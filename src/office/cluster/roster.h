@@ -31,6 +31,7 @@ class Roster {
   std::optional<NodeName> landing_of(const std::string& source) const;
   // Of the source's packets, on any node, that wait for the replica on `node`.
   uint64_t queued_bytes(const std::string& source, const NodeName& node) const;
+  Room room_of(const NodeName& node) const { return is_up(node) ? report_of(node)->room : Room{}; }
   bool is_open(const NodeName& node, const std::string& source) const;
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace weir::office {
 namespace {
@@ -22,6 +23,21 @@ constexpr Duration kHalvesEvery = 100ms;
 constexpr double kRoomMax = 256e6;
 // Replicas must move on even where the diodes alone are too much.
 constexpr double kRoomMin = 4e6;
+constexpr int kMeanOverTicks = 30;
+
+// From here on the peers are at kRoomMin.
+constexpr Duration kLongWait = 750ms;
+constexpr Duration kTrialLength = 2s;
+// More than the waver of a full buffer's wait.
+constexpr Duration kGainMin = 100ms;
+constexpr Duration kIgnoredMin = 5s;
+constexpr Duration kIgnoredMax = 5min;
+
+std::optional<double> room_at(Duration wait) {
+  if (wait <= kHarmlessWait) return std::nullopt;
+  const double halvings = to_seconds(wait - kHarmlessWait) / to_seconds(kHalvesEvery);
+  return std::max(kRoomMax * std::exp2(-halvings), kRoomMin);
+}
 
 }  // namespace
 
@@ -40,26 +56,44 @@ void DiodeQueues::note(const std::string& source, const Manifest& manifest, Dura
   while (now - diode.recent.front().ended_at > kBusyWindow) diode.recent.pop_front();
 }
 
-Duration DiodeQueues::wait(Duration now) const {
-  Duration longest{};
-  for (const auto& [source, diode] : diodes_) {
-    Duration busy{};
-    Duration least = Duration::max();
-    size_t compared = 0;
-    for (auto upload = diode.recent.rbegin(); upload != diode.recent.rend(); ++upload) {
-      if (now - upload->ended_at > kBusyWindow) break;
-      busy += upload->took;
-      if (++compared <= kUploadsCompared) least = std::min(least, upload->waited);
-    }
-    if (busy >= kBusyMin) longest = std::max(longest, least);
+Duration DiodeQueues::Diode::wait(Duration now) const {
+  Duration busy{};
+  Duration least = Duration::max();
+  size_t compared = 0;
+  for (const Upload& upload : recent | std::views::reverse) {
+    if (now - upload.ended_at > kBusyWindow) break;
+    busy += upload.took;
+    if (++compared <= kUploadsCompared) least = std::min(least, upload.waited);
   }
-  return longest;
+  return busy >= kBusyMin ? least : Duration{};
 }
 
-std::optional<double> DiodeQueues::room_for_a_peer(Duration now) const {
-  const Duration excess = wait(now) - kHarmlessWait;
-  if (excess <= 0s) return std::nullopt;
-  return std::max(kRoomMax * std::exp2(-to_seconds(excess) / to_seconds(kHalvesEvery)), kRoomMin);
+bool DiodeQueues::Diode::is_helped(Duration wait, Duration now) {
+  if (wait <= kHarmlessWait && now > ignored_until + ignored_for) ignored_for = {};
+  if (now < ignored_until) return false;
+  if (wait < kLongWait) {
+    trial.reset();
+  } else if (!trial || wait < trial->second - kGainMin) {
+    trial = {now, wait};
+  } else if (now - trial->first >= kTrialLength) {
+    trial.reset();
+    ignored_for = std::clamp(2 * ignored_for, kIgnoredMin, kIgnoredMax);
+    ignored_until = now + ignored_for;
+    return false;
+  }
+  return true;
 }
+
+void DiodeQueues::tick(Duration now) {
+  wait_ = helped_wait_ = {};
+  for (auto& [source, diode] : diodes_) {
+    const Duration wait = diode.wait(now);
+    wait_ = std::max(wait_, wait);
+    if (diode.is_helped(wait, now)) helped_wait_ = std::max(helped_wait_, wait);
+  }
+  mean_wait_ += (std::min(helped_wait_, kLongWait) - mean_wait_) / kMeanOverTicks;
+}
+
+Room DiodeQueues::room() const { return {room_at(helped_wait_), room_at(mean_wait_)}; }
 
 }  // namespace weir::office

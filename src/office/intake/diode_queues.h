@@ -5,13 +5,15 @@
 // the port equally between them. So once uploads fall behind, this node tells its peers to send
 // more slowly: the longer the wait, the less. The wait then settles where the diodes get all that
 // they need and the peers get the rest.
+//
+// A diode may also be slow for a reason of its own. If it gains nothing while the peers all but
+// stand still, it is left out of account for a while, and for longer each time.
 #pragma once
 
 #include <deque>
 #include <map>
-#include <optional>
 
-#include "link/format/manifest.h"
+#include "office/cluster/report.h"
 
 namespace weir::office {
 
@@ -21,10 +23,12 @@ class DiodeQueues {
   void note(const std::string& source, const Manifest& manifest, Duration upload_took,
             Duration now);
 
+  // Ten times a second.
+  void tick(Duration now);
+
   // The longest of any diode.
-  Duration wait(Duration now) const;
-  // The most bytes a second of queued packets that each peer should send here, if there is a limit.
-  std::optional<double> room_for_a_peer(Duration now) const;
+  Duration wait() const { return wait_; }
+  Room room() const;
 
  private:
   struct Upload {
@@ -37,9 +41,19 @@ class DiodeQueues {
     // The least time from the plant's log clock to the start of an upload, as of the last one.
     Duration least_delay{};
     std::deque<Upload> recent;
+    // When the peers began to stand still for it, and its wait then.
+    std::optional<std::pair<Duration, Duration>> trial;
+    Duration ignored_until{};
+    Duration ignored_for{};
+
+    Duration wait(Duration now) const;
+    bool is_helped(Duration wait, Duration now);
   };
 
   std::map<std::string, Diode> diodes_;
+  Duration wait_{};
+  Duration helped_wait_{};  // of the diodes that are not left out
+  Duration mean_wait_{};    // of that
 };
 
 }  // namespace weir::office

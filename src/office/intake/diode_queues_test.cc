@@ -13,6 +13,7 @@ struct Uploader {
     manifest.log_time += kTick;
     now = std::max(now, 1h + manifest.log_time + late_from_the_plant) + took;
     queues.note("s", manifest, took, now);
+    queues.tick(now);
   }
 
   DiodeQueues queues;
@@ -24,7 +25,7 @@ TEST(DiodeQueues, ADiodeThatKeepsUpLimitsNobody) {
   Uploader diode;
   for (int file = 0; file < 1000; ++file) {
     diode.upload(70ms);
-    ASSERT_EQ(diode.queues.room_for_a_peer(diode.now), std::nullopt);
+    ASSERT_EQ(diode.queues.room().now, std::nullopt);
   }
 }
 
@@ -32,7 +33,7 @@ TEST(DiodeQueues, FilesThatAreLateForAnotherReasonLimitNobody) {
   Uploader diode;
   diode.upload(10ms);
   for (int file = 0; file < 100; ++file) diode.upload(10ms, 5s);
-  EXPECT_EQ(diode.queues.wait(diode.now), 0s);
+  EXPECT_EQ(diode.queues.wait(), 0s);
 }
 
 TEST(DiodeQueues, ANewLeadersClockIsNoWait) {
@@ -40,15 +41,28 @@ TEST(DiodeQueues, ANewLeadersClockIsNoWait) {
   for (int file = 0; file < 100; ++file) diode.upload(70ms);
   diode.manifest.session = 2;
   for (int file = 0; file < 100; ++file) diode.upload(70ms, 5s);
-  EXPECT_EQ(diode.queues.wait(diode.now), 0s);
+  EXPECT_EQ(diode.queues.wait(), 0s);
 }
 
 TEST(DiodeQueues, TheLimitEndsWhenTheDiodeFallsSilent) {
   Uploader diode;
-  for (int file = 0; file < 100; ++file) diode.upload(100ms);
-  EXPECT_GT(diode.queues.wait(diode.now), 2s);
-  EXPECT_GT(diode.queues.room_for_a_peer(diode.now).value(), 0);
-  EXPECT_EQ(diode.queues.room_for_a_peer(diode.now + 2s), std::nullopt);
+  for (int file = 0; file < 40; ++file) diode.upload(100ms);
+  EXPECT_GT(diode.queues.wait(), 1s);
+  EXPECT_GT(diode.queues.room().now.value(), 0);
+  diode.queues.tick(diode.now + 2s);
+  EXPECT_EQ(diode.queues.room().now, std::nullopt);
+  EXPECT_TRUE(diode.queues.room().lately);
+}
+
+TEST(DiodeQueues, ADiodeThatIsSlowByItselfSeldomHoldsThePeersUp) {
+  Uploader diode;
+  int limited = 0;
+  for (int file = 0; file < 6000; ++file) {
+    diode.upload(100ms);
+    limited += diode.queues.room().now ? 1 : 0;
+  }
+  EXPECT_LT(limited, 200);
+  EXPECT_GT(diode.queues.wait(), 3s);
 }
 
 TEST(DiodeQueues, PeersSettleOnWhatTheDiodeLeavesOfThePort) {
@@ -64,8 +78,8 @@ TEST(DiodeQueues, PeersSettleOnWhatTheDiodeLeavesOfThePort) {
     peer_bytes += seconds * obeyed.front();
     diode.upload(from_seconds(seconds));
     obeyed.pop_front();
-    obeyed.push_back(std::min(diode.queues.room_for_a_peer(diode.now).value_or(kPort), kPort / 2));
-    ASSERT_LT(diode.queues.wait(diode.now), 500ms);
+    obeyed.push_back(std::min(diode.queues.room().now.value_or(kPort), kPort / 2));
+    ASSERT_LT(diode.queues.wait(), 500ms);
   }
   EXPECT_NEAR(peer_bytes / to_seconds(diode.now - began), kPort - kLink, 2e6);
 }

@@ -1,6 +1,7 @@
 #include "office/intake/forwarder.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace weir::office {
 namespace {
@@ -15,6 +16,9 @@ constexpr Duration kPatienceMin = 2s;
 constexpr Duration kPatienceMax = 2min;
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kPauseMax = 1s;
+// Sending also slows a node's diodes where one path or processor serves both ways. It gets this
+// many times the room of receiving, since no other node can do it instead.
+constexpr double kRoomToSend = 4;
 
 }  // namespace
 
@@ -142,12 +146,20 @@ bool Forwarder::make_room(const std::string& source, Chain& chain) {
   return false;
 }
 
+std::optional<double> Forwarder::room_towards(const NodeName& to) const {
+  const NodeName& self = environment_.transport.self();
+  if (to == self) return std::nullopt;
+  const std::optional<double> theirs = roster_.room_of(to).now;
+  const std::optional<double> ours = roster_.room_of(self).now;
+  if (!ours) return theirs;
+  return std::min(*ours * kRoomToSend, theirs.value_or(HUGE_VAL));
+}
+
 void Forwarder::pump(const NodeName& to) {
   Peer& peer = peers_[to];
   auto next = chains_.upper_bound(peer.last_served);
   const Duration now = environment_.runtime.now();
-  const NodeReport* report = to == environment_.transport.self() ? nullptr : roster_.report_of(to);
-  const std::optional<double> room = report != nullptr ? report->room_for_a_peer : std::nullopt;
+  const std::optional<double> room = room_towards(to);
   const auto has_room = [&] {
     return peer.in_flight_bytes < kPeerWindowBytes && now >= peer.room_at;
   };

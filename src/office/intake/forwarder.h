@@ -109,6 +109,7 @@ class Forwarder {
                  const std::shared_ptr<Outcome>& outcome);
   bool make_room(const std::string& source, Chain& chain);
   bool is_third(const std::string& source, const NodeName& node) const;
+  std::optional<double> room_towards(const NodeName& to) const;
   void pump(const NodeName& to);
   bool send_next(const std::string& source, Chain& chain, const NodeName& to);
   void finish(const BulkReceipt& receipt);

@@ -83,7 +83,7 @@ class ForwarderTest : public testing::Test {
       roster_.tick(scheduler_.now());
       ++reports_;
       if (a_.up) roster_.record("a", {.sequence = reports_});
-      if (b_.up) roster_.record("b", {.sequence = reports_, .room_for_a_peer = b_.room});
+      if (b_.up) roster_.record("b", {.sequence = reports_, .room = {b_.room}});
       forwarder_->tick();
       scheduler_.run_for(Roster::kReportEvery);
     }

@@ -98,6 +98,11 @@ void Intake::adopt(const Directory& directory) {
   keyring_ = std::make_shared<const Keyring>(std::move(keyring));
 }
 
+void Intake::tick() {
+  diodes_.tick(environment_.runtime.now());
+  forwarder_.tick();
+}
+
 void Intake::take(Offer offer) {
   auto job = std::make_shared<Job>(Job{std::move(offer)});
   environment_.runtime.offload(
@@ -215,13 +220,13 @@ std::set<std::string> Intake::landing_sources() const {
 std::vector<Alarm> Intake::alarms() const {
   const Duration now = environment_.runtime.now();
   std::vector<Alarm> alarms = forwarder_.alarms();
-  if (const Duration wait = diodes_.wait(now); wait > kDiodeWaitMax) {
-    alarms.push_back(
-        {"diode_held_up",
-         fmt::format("a diode's files wait {:.0f} s to be uploaded to {}, though peers give way",
-                     to_seconds(wait), environment_.transport.self()),
-         "The network into this node is too slow for its diodes, which may drop files. Give it "
-         "more, or move a diode to another node."});
+  if (const Duration wait = diodes_.wait(); wait > kDiodeWaitMax) {
+    alarms.push_back({"diode_held_up",
+                      fmt::format("a diode's files wait {:.0f} s to be uploaded to {}",
+                                  to_seconds(wait), environment_.transport.self()),
+                      "The network from the diode to this node is too slow, so the diode may drop "
+                      "files. Mend it, "
+                      "or move a diode to another node."});
   }
   if (last_stranger_ && now - last_stranger_->first < kStrangerShownFor) {
     alarms.push_back(
@@ -252,7 +257,7 @@ void Intake::report(Metrics& metrics) const {
                   static_cast<double>(forwarded_bytes_));
   metrics.gauge("weir_office_diode_wait_seconds",
                 "How long a diode's files wait for this node's network.",
-                to_seconds(diodes_.wait(environment_.runtime.now())));
+                to_seconds(diodes_.wait()));
   forwarder_.report(metrics);
 }
 

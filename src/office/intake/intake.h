@@ -54,14 +54,14 @@ class Intake {
 
   // `directory` must stay until the next call.
   void adopt(const Directory& directory);
-  void tick() { forwarder_.tick(); }
+  void tick();
   void take(Offer offer);
 
   // By outcome.
   const std::map<std::string, uint64_t>& files() const { return files_; }
   // The sources whose live files have come to this node in the last moments.
   std::set<std::string> landing_sources() const;
-  const DiodeQueues& diodes() const { return diodes_; }
+  Room room() const { return diodes_.room(); }
   const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
   void report(Metrics& metrics) const;
