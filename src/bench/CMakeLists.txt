@@ -7,11 +7,11 @@ target_link_libraries(store_bench weir_query weir_demo)
 add_executable(weir_log_bench log_main.cc)
 target_link_libraries(weir_log_bench weir_consensus weir_net)
 
-add_executable(link_catch_up catch_up_main.cc)
+add_executable(link_catch_up catch_up_main.cc plain_main.cc)
 target_link_libraries(link_catch_up weir_link weir_relay weir_fake)
 
 add_executable(exchange_bench exchange_main.cc)
 target_link_libraries(exchange_bench weir_store weir_net)
 
-add_executable(link_overlay overlay_main.cc)
+add_executable(link_overlay overlay_main.cc plain_main.cc)
 target_link_libraries(link_overlay weir_link)

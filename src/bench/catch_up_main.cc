@@ -5,6 +5,7 @@
 //     link_catch_up SHAPE BYTES_PER_SAMPLE SCALE FIRST_SEED RUNS [KEY=VALUE]...
 #include <map>
 
+#include "bench/plain_main.h"
 #include "link/test_link.h"
 
 namespace weir::test_link {
@@ -132,8 +133,6 @@ Status run(const std::vector<std::string>& arguments) {
 }  // namespace
 }  // namespace weir::test_link
 
-int main(int argc, char** argv) {
-  const weir::Status status = weir::test_link::run({argv + 1, argv + argc});
-  if (!status.ok()) fmt::print(stderr, "{}\n", weir::message_of(status));
-  return status.ok() ? 0 : 1;
+weir::Status weir::run_benchmark(const std::vector<std::string>& arguments) {
+  return test_link::run(arguments);
 }

@@ -225,4 +225,12 @@ inline Table table_of(const SnapshotPtr& snapshot) {
   return must(read_table(*snapshot, everything(*snapshot)));
 }
 
+// The break after `old`, when a copy that had its history through `shared` has come to `restored`.
+inline LineageBreak restored_from(const Chain& old, Position shared, const Chain& restored) {
+  return {.old_last = old.last().position,
+          .lineage = old.lineage(),
+          .shared_through = shared,
+          .doubted_through = restored.last().position};
+}
+
 }  // namespace weir::test_store

@@ -44,6 +44,18 @@ class BackupTest : public testing::Test {
     return report;
   }
 
+  // It does so once, and then holds what the store does.
+  void expect_a_backup_to_set_aside_through(Position last) {
+    const Table table = node.table();
+    const std::vector<std::string> aside = must(back_up()).set_aside;
+    ASSERT_EQ(aside.size(), 1);
+    EXPECT_TRUE(must(back_up()).set_aside.empty());
+    restore();
+    EXPECT_EQ(node.table(), table);
+    restore(aside[0]);
+    EXPECT_EQ(node.table(), chain.table_at(last));
+  }
+
   World world;
   Chain chain{1};
   Node node{world, "a"};
@@ -253,14 +265,7 @@ TEST_F(BackupTest, SetsAllAsideIfRowsExpiredBeforeItHadThem) {
   chain.add_seals(10);
   node.offer(chain.sealed);
   keep_only({5s});
-  const Table table = node.table();
-  const std::vector<std::string> aside = must(back_up()).set_aside;
-  ASSERT_EQ(aside.size(), 1);
-  EXPECT_TRUE(must(back_up()).set_aside.empty());
-  restore();
-  EXPECT_EQ(node.table(), table);
-  restore(aside[0]);
-  EXPECT_EQ(node.table(), chain.table_at(first));
+  expect_a_backup_to_set_aside_through(first);
 }
 
 TEST_F(BackupTest, SetsAsideWhatAThinnedFileWouldReplace) {
@@ -314,15 +319,8 @@ TEST_F(RareBackupTest, NoRestoreShowsAValueWhoseCorrectionWasMissed) {
   for (const Duration keep : {0s, 55s}) {
     const fake::Disk::Image before = node.machine.disk.image();
     keep_only({keep, {{"a *", 10s}}});
-    const Table table = node.table();
     const fake::Disk::Image image = node.machine.disk.image();
-    const std::vector<std::string> aside = must(back_up()).set_aside;
-    ASSERT_EQ(aside.size(), 1);
-    EXPECT_TRUE(must(back_up()).set_aside.empty());
-    restore();
-    EXPECT_EQ(node.table(), table);
-    restore(aside[0]);
-    EXPECT_EQ(node.table(), chain.table_at(first));
+    expect_a_backup_to_set_aside_through(first);
 
     for (const bool prune : {false, true}) {
       for (uint64_t step = 0, done = 0; done == 0; ++step) {

@@ -37,11 +37,7 @@ Values values_shown_while_ageing(const StoreOptions& options) {
            .closes_seal = true});
   copy.add({.writes = {{"brief", 1, ValueType::integer, 2}}, .erasure = Erasure{{"brief"}, 2, 2}});
   node.offer(old.live);
-  EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
-                                .lineage = old.lineage(),
-                                .shared_through = shared,
-                                .doubted_through = copy.last().position}),
-            ok());
+  EXPECT_EQ(node.start_lineage(restored_from(old, shared, copy)), ok());
   node.offer(copy.live);
   return values_over_two_minutes(world, node, copy);
 }
@@ -107,11 +103,7 @@ Values values_shown_if_ruled_after(size_t seals) {
   old.add_seals(seals);
   restored.add(open_tick);
   node.offer(old.live);
-  EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
-                                .lineage = old.lineage(),
-                                .shared_through = end_of(old.live[1]),
-                                .doubted_through = restored.last().position}),
-            ok());
+  EXPECT_EQ(node.start_lineage(restored_from(old, end_of(old.live[1]), restored)), ok());
   node.offer(restored.live);
   return values_over_two_minutes(world, node, restored);
 }
@@ -133,11 +125,7 @@ class ResolvedStretch : public testing::Test {
     old.add({.writes = {{"volts", 1, ValueType::integer, 2}}, .closes_seal = true});
     restored.add({.writes = {{"volts", 1, ValueType::integer, 1}, {"volts", 2}}});
     node.offer(old.live);
-    EXPECT_EQ(node.start_lineage({.old_last = old.last().position,
-                                  .lineage = old.lineage(),
-                                  .shared_through = end_of(old.live[1]),
-                                  .doubted_through = restored.last().position}),
-              ok());
+    EXPECT_EQ(node.start_lineage(restored_from(old, end_of(old.live[1]), restored)), ok());
     restored.add_seals(20);
     node.offer(restored.sealed);
     world.scheduler.run_for(5s);

@@ -230,11 +230,7 @@ TEST_F(LineageTest, ARangeThatBothHistoriesDeletedAndLoadedAgainIsThere) {
     chain->add({.writes = {{"meter", 1, ValueType::integer, 2}}});
   }
   a.offer(old.live);
-  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
-                             .lineage = old.lineage(),
-                             .shared_through = shared,
-                             .doubted_through = copy.last().position}),
-            ok());
+  ASSERT_EQ(a.start_lineage(restored_from(old, shared, copy)), ok());
   a.offer(copy.live);
   const Table table = a.table();
   ASSERT_TRUE(table.contains({"meter", 1}));
@@ -251,11 +247,7 @@ TEST_F(LineageTest, ALateSpanOfTheOldHistoryDoesNotTakeTheNewOnesPlace) {
   old.add({.writes = {{"corrected", 1, ValueType::integer, 2}}});
   copy.add({.writes = {{"saved", 1}}});
   a.offer(old.live);
-  ASSERT_EQ(a.start_lineage({.old_last = old.last().position,
-                             .lineage = old.lineage(),
-                             .shared_through = shared,
-                             .doubted_through = copy.last().position}),
-            ok());
+  ASSERT_EQ(a.start_lineage(restored_from(old, shared, copy)), ok());
   EXPECT_EQ(a.offer(old.sealed[0]), Verdict::apply);
   EXPECT_EQ(a.offer(old.sealed[1]), Verdict::fork);
   EXPECT_EQ(a.table().at({"corrected", 1}).bits, 2);
