@@ -72,6 +72,11 @@ of 1 to 9 s it was eight times slower than before, and it changed the answer, si
 period. A bit for each of the last 30 pairs of gaps, set if they are alike, costs constant time and left that answer as it
 was. A real flow meter with a period of 10 s, jitter and lost samples keeps coverage 1.
 
+Booleans were at first held for ever, so a breaker that had been polled every 2 s was closed for six weeks after its last sample. The type
+says nothing: repeats do. A state that reports only changes never repeats itself, however regular it is, and is still held. One that is polled
+lasts three periods. Its period is at least its median gap, or a trip and a reclosure would set one of 100 ms. A state that is polled unevenly
+and mostly repeats itself is treated like a deadband sensor. With under nine samples nothing tells the two kinds apart.
+
 ## Cost
 
 CPU of all six office nodes for one query, in ms, without the SQL workers: three rounds, old and new alternately, on a

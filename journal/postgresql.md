@@ -48,3 +48,12 @@ showed DuckDB taking `BST` for Bangladesh and `01/02/24` for the year 1, which e
 Npgsql's start-up statements were taken from its sources at 4.0.17, 4.1.14, 6.0.11, 8.0.7 and its main branch, and
 DBeaver's from its own, and run as they stand. Neither program was run. Npgsql orders enums by a bare `oid` that DuckDB finds
 ambiguous, so a query that names `pg_enum` is answered with no rows.
+
+JDBC's `getImportedKeys` failed before it asked about keys: it reads `max_index_keys` from `pg_settings`, which was DuckDB's. Calling every method of
+`DatabaseMetaData` in JDBC 42.5.5 found six more that failed, and two whose empty answer had one column instead of their own. All that the driver implements now work.
+
+## Nanoseconds in arguments
+
+`values_at($1::TIMESTAMPTZ)` gave the sample before the one asked for, since a cast rounds to the microsecond. Removing the cast, as was done for literals, mends
+only that spelling: a declared parameter type, a second cast and `- INTERVAL 1 HOUR` round too. So the odd nanoseconds are taken out of the text before DuckDB sees it,
+and added to the argument's result. That is right for casts, zones and intervals. Elsewhere, as in `least`, the argument is refused.
