@@ -155,9 +155,7 @@ bool SelectPlan::fits(const Outline& outline) const {
 
 bool SelectPlan::bind(ClientContext& context, const Outline& outline) {
   if (scan_ == nullptr) return lifting_.is_empty();
-  Filters& filters = scan_->bind_data->Cast<TableUse>().filters;
-  filters = *planned_filters_;
-  return lifting_.apply(context, outline, filters);
+  return lifting_.apply(context, outline, scan_->bind_data->Cast<TableUse>().filters);
 }
 
 bool SelectPlan::open(ClientContext& context) {
@@ -187,6 +185,7 @@ unique_ptr<PendingQueryResult> SelectPlan::start(ClientContext& context, const s
 
 void SelectPlan::rest() {
   if (serial_run_) serial_run_->rest();
+  if (scan_ != nullptr) scan_->bind_data->Cast<TableUse>().filters = *planned_filters_;
   for (PhysicalOperator* step : chain_) {
     step->sink_state.reset();
     step->op_state.reset();

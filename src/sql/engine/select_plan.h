@@ -30,7 +30,7 @@ class SelectPlan {
   const duckdb::PreparedStatementData& prepared() const { return *prepared_; }
   duckdb::unique_ptr<duckdb::PendingQueryResult> start(duckdb::ClientContext& context,
                                                        const std::string& text);
-  // Frees what the run has left in the operators.
+  // After each `bind`. Frees the literals, and what the run has left in the operators.
   void rest();
   // Also frees what would make the next run quicker.
   void cool_down() { serial_run_.reset(); }

@@ -27,7 +27,9 @@ std::optional<int64_t> whole_number(std::string_view token) {
 // Typed as DuckDB's parser would.
 std::optional<Value> value_of(std::string_view token) {
   if (token.size() >= 2 && token.front() == '\'' && token.back() == '\'') {
-    return Value(absl::StrReplaceAll({token.data() + 1, token.size() - 2}, {{"''", "'"}}));
+    std::string text(token.substr(1, token.size() - 2));
+    if (text.find('\'') != text.npos) absl::StrReplaceAll({{"''", "'"}}, &text);
+    return Value(std::move(text));
   }
   const std::optional<int64_t> number = whole_number(token);
   if (!number) return {};
@@ -38,7 +40,9 @@ std::optional<Value> value_of(std::string_view token) {
 // for the numbers that fit the same types.
 char kind_of(const Value& value) {
   if (value.type().id() == LogicalTypeId::VARCHAR) return 's';
-  const auto bits = std::bit_width(value.GetValue<uint64_t>());
+  const auto bits = std::bit_width(static_cast<uint64_t>(value.type().id() == LogicalTypeId::INTEGER
+                                                             ? IntegerValue::Get(value)
+                                                             : BigIntValue::Get(value)));
   return char('a' + std::ranges::count_if(std::array{7U, 8U, 15U, 16U, 31U, 32U},
                                           [&](unsigned limit) { return bits > limit; }));
 }
