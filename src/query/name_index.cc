@@ -52,7 +52,18 @@ bool matches(const NameMatch& match, const SeriesView& name) {
     return found;
   };
   return allows(match.dbs, name.db) && allows(match.fields, name.field) &&
-         allows(match.keys, name.key) && std::ranges::all_of(match.key_parts, has_part);
+         allows(match.keys, name.key) && name.key.starts_with(match.key_prefix) &&
+         std::ranges::all_of(match.key_parts, has_part);
+}
+
+std::optional<std::vector<SeriesId>> read_all_names(const Snapshot& snapshot,
+                                                    const NameMatch& match, size_t count_max) {
+  std::vector<SeriesId> series;
+  for (SeriesId id = 0; id < snapshot.series_count(); ++id) {
+    if (matches(match, snapshot.catalog().name(id))) series.push_back(id);
+    if (series.size() > count_max) return {};
+  }
+  return series;
 }
 
 }  // namespace
@@ -107,6 +118,10 @@ std::optional<std::vector<SeriesId>> NameIndex::candidates(const Snapshot& snaps
 
 std::optional<std::vector<SeriesId>> NameIndex::find(const Snapshot& snapshot,
                                                      const NameMatch& match, size_t count_max) {
+  // Reading all names is worth it only if the worker would otherwise get very many.
+  if (!match.is_indexed() && !match.key_prefix.empty() && count_max > NameMatch::kSeriesMax) {
+    return read_all_names(snapshot, match, count_max);
+  }
   if (!match.is_indexed() && !match.fields) return {};
   std::optional<std::vector<SeriesId>> series =
       candidates(snapshot, match, kCandidatesPerMatch * count_max);

@@ -51,6 +51,8 @@ struct NameMatch {
   Texts keys;
   Texts fields;
   std::vector<KeyPart> key_parts;
+  // A hint: a replica may leave out the keys that begin otherwise. The worker checks again.
+  std::string key_prefix;
 };
 
 // The names that match, if they are few, or far fewer than those that the worker lacks. Otherwise

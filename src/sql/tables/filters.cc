@@ -138,7 +138,10 @@ std::vector<std::string> Filters::select_sources(ClientContext& context,
 
 NameMatch Filters::name_match() const {
   NameMatch names;
-  for (const Condition& condition : on_series_) add_to_match(*condition, names);
+  for (const Condition& condition : on_series_) {
+    add_to_match(*condition, names);
+    if (names.key_prefix.empty()) names.key_prefix = key_prefix_in(*condition);
+  }
   return names;
 }
 

@@ -132,6 +132,18 @@ bool add_to_match(const Expression& condition, NameMatch& names) {
   return true;
 }
 
+// DuckDB's optimizer has turned such a pattern into a call of prefix().
+std::string key_prefix_in(const Expression& condition) {
+  if (condition.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return {};
+  const auto& call = condition.Cast<BoundFunctionExpression>();
+  if ((call.function.name != "prefix" && call.function.name != "starts_with") ||
+      column_of(*call.children[0]) != static_cast<size_t>(NameColumn::key)) {
+    return {};
+  }
+  const Value* text = constant_of(*call.children[1]);
+  return text != nullptr && is_plain_text(text->type()) ? StringValue::Get(*text) : "";
+}
+
 bool keep_listed_sources(const Expression& condition, std::vector<std::string>& sources) {
   const std::optional<TextMatch> match = text_match(condition);
   if (!match || column_of(*match->subject) != static_cast<size_t>(NameColumn::source)) return false;

@@ -10,6 +10,9 @@ namespace weir {
 // can apply by itself. False for any other, and for a second one on db, key or field.
 bool add_to_match(const duckdb::Expression& condition, NameMatch& names);
 
+// The text in `key LIKE 'text%'`. Empty for any other condition.
+std::string key_prefix_in(const duckdb::Expression& condition);
+
 // Applies a condition that lists sources. False, with nothing dropped, for any other.
 bool keep_listed_sources(const duckdb::Expression& condition, std::vector<std::string>& sources);
 
