@@ -36,12 +36,11 @@ Result<bool> lists(const Stored& stored, const Landmark& landmark) {
 }
 
 Position seal_at_or_before(const SnapshotParts& parts, size_t era, Position position) {
-  Position seal = parts.eras[era].floor.position;
-  for (const Piece& piece : parts.pieces) {
-    const Position last = piece.stored.range().last;
-    if (piece.era == era && last <= position && piece.stored.header().closes_seal()) seal = last;
+  auto piece = piece_at(parts, era, position + 1);
+  while (piece != parts.pieces.begin() && (--piece)->era == era) {
+    if (piece->stored.header().closes_seal()) return piece->stored.range().last;
   }
-  return seal;
+  return parts.eras[era].floor.position;
 }
 
 }  // namespace

@@ -11,6 +11,11 @@ constexpr Duration kCompactAfterCopying = 2s;
 constexpr Duration kCompactorPatience = 10min;
 constexpr Duration kRestAfterFailure = 1s;
 constexpr Duration kRestAfterTidyFailure = 1min;
+// Looking for files to thin or compact goes through all of them, and each year adds 8,000. After a
+// search that found nothing, a rest keeps that to a ten-thousandth of the loop's time.
+constexpr uint64_t kManyFiles = 200;
+constexpr Duration kRestPerFile = 5ms;
+constexpr Duration kRestAfterSearchMax = 1min;
 
 uint64_t size_of(const std::vector<Stored>& spans) {
   uint64_t bytes = 0;
@@ -34,8 +39,15 @@ void Merger::begin_urgent() {
 
 void Merger::begin_all() {
   begin_urgent();
+  const Duration now = context_.runtime.now();
+  const bool searches = is_free(tidying_);
   thin();
   compact();
+  if (!searches || tidying_.busy) return;
+  uint64_t files = 0;
+  for (const auto& ingester : history_.ingesters()) files += ingester->era().readable().files;
+  if (files < kManyFiles) return;
+  tidying_.rest_until = now + std::min<Duration>(files * kRestPerFile, kRestAfterSearchMax);
 }
 
 void Merger::hold_sealing(bool held) {

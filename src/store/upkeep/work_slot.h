@@ -9,7 +9,7 @@ struct WorkSlot {
   bool is_free(Duration now) const { return !busy && now >= rest_until; }
 
   bool busy = false;
-  Duration rest_until = Duration::min();  // after a failure
+  Duration rest_until = Duration::min();  // after a failure, or a long search in vain
 };
 
 }  // namespace weir::storage
