@@ -15,6 +15,18 @@ four to six cores of a machine whose load was 15 to 45. Trust the ratios more th
 
 The slower of the two runs had the load of 45. Its first row includes starting 16 workers.
 
+The case that showed the silent scan was later run at its full size, once, with a whole cluster on six cores of a machine whose load was about 40.
+`weir generate --rate 150000 --duration 800s` wrote the same past period three times, 120M samples each:
+
+| After | `count(*)` of `corrections` | Took | The office's CPU |
+|---|---|---|---|
+| one load, which corrects 6,375 of its own samples | 6,375 | 0.9 s | 3 s |
+| the same load again, which takes each of those back and forth | 19,125 | 2.2 s | 10 s |
+| a load with other values | 96,528,725 | 11.7 s | 55 s |
+
+The first two counts follow from the load; the third was not checked against another. No office node passed 547 MB. When a client left the last
+query after a second, the office was idle a second later.
+
 ## Very many series
 
 A worker kept all names of a source, up to a limit that 950,000 passed. So each statement fetched

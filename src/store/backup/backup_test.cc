@@ -4,63 +4,10 @@
 
 #include "base/test_golden.h"
 #include "store/backup/files.h"
-#include "store/lineage/history.h"
-#include "store/test_node.h"
-#include "store/upkeep/retention_control.h"
+#include "store/backup/test_backup.h"
 
 namespace weir::test_store {
 namespace {
-
-Result<BackupReport> write_backup(OfficeStore& store, fake::Disk& disk) {
-  return Backup(store).write(disk, "backup", [&]() -> Result<std::string> {
-    WEIR_TRY(disk.make_folder("aside"));
-    return fmt::format("aside/{}", must(disk.list("aside")).size());
-  });
-}
-
-class BackupTest : public testing::Test {
- protected:
-  Result<BackupReport> back_up() { return write_backup(node.office(), node.machine.disk); }
-
-  BackupCheck check(const std::string& backup = "backup") {
-    return must(verify_backup(node.machine.disk, backup, "scratch"));
-  }
-
-  void keep_only(const RetentionSetting& setting) {
-    node.options.retention = setting.keep;
-    node.options.retention_rules = setting.rules;
-    node.start();
-    world.scheduler.run_for(5s);
-  }
-
-  BackupReport restore(const std::string& backup = "backup") {
-    EXPECT_EQ(check(backup).faults.empty(), !damaged)
-        << testing::PrintToString(check(backup).faults);
-    node.options = office_options();
-    node.stop();
-    EXPECT_EQ(node.machine.disk.remove("data"), ok());
-    BackupReport report = must(restore_backup(node.machine.disk, backup, "data"));
-    node.power_cycle();
-    return report;
-  }
-
-  // It does so once, and then holds what the store does.
-  void expect_a_backup_to_set_aside_through(Position last) {
-    const Table table = node.table();
-    const std::vector<std::string> aside = must(back_up()).set_aside;
-    ASSERT_EQ(aside.size(), 1);
-    EXPECT_TRUE(must(back_up()).set_aside.empty());
-    restore();
-    EXPECT_EQ(node.table(), table);
-    restore(aside[0]);
-    EXPECT_EQ(node.table(), chain.table_at(last));
-  }
-
-  World world;
-  Chain chain{1};
-  Node node{world, "a"};
-  bool damaged = false;
-};
 
 TEST_F(BackupTest, ALaterBackupCopiesOnlyWhatIsNew) {
   chain.add_seals(4);
@@ -289,83 +236,6 @@ TEST_F(BackupTest, SetsAsideWhatAThinnedFileWouldReplace) {
   EXPECT_EQ(node.table(), old.table_at(old.last().position));
   restore(aside[1]);
   EXPECT_EQ(node.table(), expected);
-}
-
-// "a" is 1 at the first backup, and is then corrected. A rule erases both before the second.
-class RareBackupTest : public BackupTest {
- protected:
-  RareBackupTest() {
-    chain.add({.writes = {{"a", 1, ValueType::integer, 1}}});
-    chain.add_seals(12);
-    node.offer(chain.sealed);
-    world.scheduler.run_for(3s);
-    first = must(back_up()).position;
-    chain.add_seals(9);
-    chain.add({.writes = {{"a", 1, ValueType::integer, 2}}});
-    chain.add_seals(12);
-  }
-
-  bool shows_the_corrected_value() {
-    const Table table = node.table();
-    const auto row = table.find({"a", 1});
-    return row != table.end() && row->second != chain.table_at(node.store->position()).at({"a", 1});
-  }
-
-  Position first;
-};
-
-TEST_F(RareBackupTest, NoRestoreShowsAValueWhoseCorrectionWasMissed) {
-  node.offer(chain.sealed);
-  for (const Duration keep : {0s, 55s}) {
-    const fake::Disk::Image before = node.machine.disk.image();
-    keep_only({keep, {{"a *", 10s}}});
-    const fake::Disk::Image image = node.machine.disk.image();
-    expect_a_backup_to_set_aside_through(first);
-
-    for (const bool prune : {false, true}) {
-      for (uint64_t step = 0, done = 0; done == 0; ++step) {
-        node.stop();
-        node.machine.disk.restore(image);
-        node.start();
-        node.machine.disk.faults.changes_until_frozen = step;
-        done = prune ? Backup(node.office()).write_and_prune(node.machine.disk, "backup").ok()
-                     : back_up().ok();
-        node.machine.disk.faults = {};
-        node.machine.lose_power();
-        restore();
-        ASSERT_GE(node.store->position(), first) << step;
-        ASSERT_FALSE(shows_the_corrected_value()) << step;
-      }
-    }
-    node.stop();
-    node.machine.disk.restore(before);
-  }
-}
-
-TEST_F(RareBackupTest, AReplicaThatHasYetToThinOlderFilesWritesNone) {
-  const RetentionSetting setting{.rules = {{"a *", 10s}}};
-  StoreOptions thinning = office_options();
-  thinning.retention_rules = setting.rules;
-  thinning.compact = false;
-  Node peer(world, "b", thinning);
-  peer.offer(chain.sealed);
-  world.scheduler.run_for(5s);
-  node.options.retention_rules = setting.rules;
-  node.options.retention_awaited = true;
-  node.options.compact = false;
-  node.start();
-  for (const auto& [last, entry] : peer.store->history().newest().era().entries()) {
-    if (last > first) node.offer(entry.stored.span);
-  }
-  RetentionControl& control = node.store->retention_control();
-  control.heed({control.report()}, 1);
-  ASSERT_EQ(control.confirm(setting), ok());
-  EXPECT_TRUE(absl::IsUnavailable(back_up().status()));
-
-  world.scheduler.run_for(5s);
-  must(back_up());
-  restore();
-  EXPECT_EQ(node.table(), peer.table());
 }
 
 TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing) {
