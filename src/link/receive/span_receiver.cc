@@ -348,8 +348,8 @@ std::optional<Position> SpanReceiver::filling_after() const {
   for (const auto& [range, at] : filled_at_) {
     if (range.last > applied && environment_.runtime.now() - at < kFillingFor) note(range.after);
   }
-  for (const auto& [last, kept] : kept_) {
-    if (kept.state == Kept::State::offering && last > applied) note(kept.file.range.after);
+  for (auto kept = kept_.upper_bound(applied); kept != kept_.end(); ++kept) {
+    if (kept->second.state == Kept::State::offering) note(kept->second.file.range.after);
   }
   return nearest;
 }
