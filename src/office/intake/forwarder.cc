@@ -185,7 +185,9 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
   if (destination == chain.destinations.up.end() || !destination->takes_sealed) return false;
   Feed& feed = chain.feeds[to];
   const Duration now = environment_.runtime.now();
-  if (feed.in_flight_bytes >= kChainWindowBytes || now < feed.retry_at) return false;
+  // What went unanswered may still be on its way, so one parcel goes alone to find out.
+  if (feed.in_flight_bytes >= (feed.stalled ? 1 : kChainWindowBytes)) return false;
+  if (now < feed.retry_at) return false;
   // A majority cannot count on a replica that takes nothing, however sound its reports say it is.
   const auto is_stalled = [&](const Destination& other) {
     return other.node != to && chain.feeds[other.node].stalled;
@@ -225,7 +227,10 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
 void Forwarder::finish(const BulkReceipt& receipt) {
   const auto& [id, refusal, no_room] = receipt;
   const auto found = deliveries_.extract(id);
-  if (!found) return;
+  if (!found) {
+    if (const auto late = overdue_.extract(id); late && !refusal) note_taken(late.mapped());
+    return;
+  }
   const Delivery& delivery = found.mapped();
   const Duration now = environment_.runtime.now();
   Chain& chain = chains_.at(delivery.source);
@@ -237,23 +242,30 @@ void Forwarder::finish(const BulkReceipt& receipt) {
   if (refusal && !no_room) {
     feed.next = std::min(feed.next, delivery.number);
     feed.retry_at = now + kRetryAfter;
-  } else {
-    peer.patience = std::max(4 * (now - delivery.sent_at), peer.patience * 99 / 100);
   }
   if (const auto parcel = chain.parcels.find(delivery.number); parcel != chain.parcels.end()) {
     Waiting& waiting = parcel->second;
     waiting.in_flight.erase(delivery.to);
-    if (!refusal) {
-      waiting.settled.insert(delivery.to);
-      waiting.taken = true;
-      if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
-    } else if (no_room) {
+    if (refusal && no_room) {
       waiting.settled.insert(delivery.to);
       waiting.no_room[delivery.to] = *refusal;
     }
   }
+  if (!refusal) note_taken(delivery);
   pump(delivery.to);
   sweep(chain);
+}
+
+void Forwarder::note_taken(const Delivery& delivery) {
+  Duration& patience = peers_[delivery.to].patience;
+  patience = std::max(4 * (environment_.runtime.now() - delivery.sent_at), patience * 99 / 100);
+  Parcels& parcels = chains_.at(delivery.source).parcels;
+  const auto parcel = parcels.find(delivery.number);
+  if (parcel == parcels.end()) return;
+  Waiting& waiting = parcel->second;
+  waiting.settled.insert(delivery.to);
+  waiting.taken = true;
+  if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
 }
 
 // A parcel goes once each replica that takes packets has had its turn. Any other copies the span.
@@ -296,6 +308,7 @@ void Forwarder::count_dropped(uint64_t bytes, const Status& why) {
 
 void Forwarder::tick() {
   const Duration now = environment_.runtime.now();
+  std::erase_if(overdue_, [&](const auto& one) { return now - one.second.sent_at > kPatienceMax; });
   std::vector<uint64_t> lost;
   std::set<NodeName> slow;
   for (const auto& [id, delivery] : deliveries_) {
@@ -303,6 +316,7 @@ void Forwarder::tick() {
     const bool up = roster_.silent_for(delivery.to) < Roster::kDownAfter;
     if (up && now - delivery.sent_at < patience) continue;
     lost.push_back(id);
+    overdue_[id] = delivery;
     // Deliveries that were lost together time out one by one, and count as one sign.
     if (up && delivery.sent_at >= peers_[delivery.to].doubled_at) slow.insert(delivery.to);
   }

@@ -113,6 +113,7 @@ class Forwarder {
   void pump(const NodeName& to);
   bool send_next(const std::string& source, Chain& chain, const NodeName& to);
   void finish(const BulkReceipt& receipt);
+  void note_taken(const Delivery& delivery);
   void sweep(Chain& chain);
   void erase(Chain& chain, Parcels::iterator parcel, const Status& fate);
   Waiting take_out(Chain& chain, Parcels::iterator parcel);
@@ -134,6 +135,7 @@ class Forwarder {
   std::map<std::string, Chain> chains_;
   std::map<NodeName, Peer> peers_;
   std::map<uint64_t, Delivery> deliveries_;  // in flight, by id
+  std::map<uint64_t, Delivery> overdue_;     // given up, though a receipt may yet come
   uint64_t memory_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;

@@ -153,6 +153,14 @@ TEST_F(ForwarderTest, ASlowReplicaGetsEverythingFromTheDiskAndDelaysNoOther) {
   EXPECT_EQ(from_.disk.used_bytes(), 0);
 }
 
+TEST_F(ForwarderTest, ReceiptsThatComeLateDoNotFillTheNetworkWithRepeats) {
+  b_.each = 3s;
+  send("greedy", 30);
+  run_for(110s);
+  EXPECT_EQ(b_.packets.size(), 30);
+  EXPECT_LE(b_.order.size(), 30 + 3);
+}
+
 TEST_F(ForwarderTest, TheThirdCopyDoesNotGiveWayToAReplicaThatHangs) {
   directory_.nodes["from"];
   directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};

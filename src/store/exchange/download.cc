@@ -10,6 +10,7 @@ constexpr Duration kTick = 100ms;
 constexpr size_t kBegunMax = 8;
 // For a chunk that never comes although others do.
 constexpr size_t kTimesAskedMax = 20;
+constexpr Duration kLatencyMax = 15s;
 
 Status write_chunk(SegmentFolder& folder, const Item& item, uint64_t offset, std::string_view bytes,
                    Fetched& fetched) {
@@ -42,18 +43,22 @@ Download::~Download() {
   while (!begun_.empty()) drop_last_begun();
 }
 
-// A chunk may be late merely because it waits behind others. It counts as lost only if nothing is
-// coming, or one that was asked much later has overtaken it.
+// A chunk may be late merely because it waits behind others, and repeats would then fill a slow
+// network for good. So it counts as lost only if one that was asked much later has overtaken it. If
+// nothing is coming, a single chunk is asked again, to overtake the rest if they are lost.
 void Download::tick() {
   const Duration now = environment_.runtime.now();
+  const Duration patience = std::max(kRepeatAfter, 2 * flow_.latency);
   for (auto& [id, asked] : asked_) {
-    if (now >= std::max(asked.first_at, flow_.heard_at) + kSilenceMax ||
-        asked.times > kTimesAskedMax) {
+    const Duration silence = now - std::max(asked.first_at, flow_.heard_at);
+    if (silence >= std::max(kSilenceMax, 2 * patience) || asked.requests.size() > kTimesAskedMax) {
+      // The peer may only be slow. One that is down fails the next pull before it gets this far.
+      flow_.latency = std::min(silence, kLatencyMax);
       return finish(unavailable("{} does not answer", route_.peer));
     }
-    const bool lost = now >= flow_.heard_at + kRepeatAfter ||
-                      flow_.answered_through > asked.last_at + kRepeatAfter;
-    if (lost && now >= asked.last_at + kRepeatAfter) ask(id, asked);
+    const bool probes = now >= std::max({flow_.heard_at, asked.last_at, probed_at_}) + patience;
+    if (probes) probed_at_ = now;
+    if (probes || flow_.answered_through >= asked.last_at + patience) ask(asked);
   }
   environment_.runtime.after(kTick, lifetime_.guard([this] { tick(); }));
   advance();
@@ -66,8 +71,10 @@ void Download::advance() {
         begun_.empty() || begun_.back()->asked_bytes >= begun_.back()->item.size_bytes;
     if (all_asked && !begin_item()) break;
     const std::shared_ptr<Begun>& begun = begun_.back();
-    const uint64_t id = environment_.runtime.random();
-    ask(id, asked_[id] = {begun, begun->asked_bytes, environment_.runtime.now()});
+    Asked asked{begun, begun->asked_bytes, environment_.runtime.now()};
+    ask(asked);
+    const uint64_t id = asked.requests.front();
+    asked_[id] = std::move(asked);
     begun->asked_bytes += kChunkBytes;
   }
   if (handing_over_) return;
@@ -88,16 +95,25 @@ bool Download::begin_item() {
   return false;
 }
 
-void Download::ask(uint64_t id, Asked& asked) {
+void Download::ask(Asked& asked) {
+  const uint64_t id = asked.requests.emplace_back(environment_.runtime.random());
   asked.last_at = environment_.runtime.now();
-  ++asked.times;
+  requests_[id] = {asked.requests.front(), asked.last_at};
   const Request request{route_.source, id, route_.era, ChunkOf{asked.begun->item, asked.offset}};
   environment_.transport.send(route_.peer, kRequestChannel, wire::encode(request));
 }
 
+Download::Asked Download::forget(uint64_t first_id) {
+  Asked asked = std::move(asked_.extract(first_id).mapped());
+  for (const uint64_t id : asked.requests) requests_.erase(id);
+  return asked;
+}
+
 void Download::take_chunk(uint64_t id, std::string message) {
-  const Asked asked = asked_.extract(id).mapped();
-  flow_.answered_through = std::max(flow_.answered_through, asked.first_at);
+  const Sent sent = requests_.at(id);
+  const Asked asked = forget(sent.first_id);
+  flow_.answered_through = std::max(flow_.answered_through, sent.at);
+  flow_.latency = std::clamp(environment_.runtime.now() - sent.at, flow_.latency / 2, kLatencyMax);
   const Item& item = asked.begun->item;
   const size_t size = std::min<uint64_t>(kChunkBytes, item.size_bytes - asked.offset);
   if (message.size() != sizeof id + size) {
@@ -119,7 +135,7 @@ void Download::take_chunk(uint64_t id, std::string message) {
 }
 
 void Download::take_gone(uint64_t id) {
-  const std::shared_ptr<Begun> gone = asked_.at(id).begun;
+  const std::shared_ptr<Begun> gone = asked_.at(requests_.at(id).first_id).begun;
   listed_.clear();
   while (begun_.back() != gone) drop_last_begun();
   drop_last_begun();
@@ -138,7 +154,10 @@ void Download::hand_over() {
 }
 
 void Download::drop_last_begun() {
-  std::erase_if(asked_, [&](const auto& asked) { return asked.second.begun == begun_.back(); });
+  for (auto next = asked_.begin(); next != asked_.end();) {
+    const auto& [id, asked] = *next++;
+    if (asked.begun == begun_.back()) forget(id);
+  }
   environment_.runtime.on_lane(lane_, [folder = route_.folder, fetched = begun_.back()->fetched] {
     if (fetched->draft) folder->discard(*fetched->draft);
   });
@@ -148,6 +167,7 @@ void Download::drop_last_begun() {
 void Download::finish(const Status& status) {
   lifetime_.renew();
   asked_.clear();
+  requests_.clear();
   std::exchange(listener_.done, nullptr)(status);
 }
 

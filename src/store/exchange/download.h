@@ -18,6 +18,7 @@ struct PeerFlow {
   size_t downloads = 0;
   Duration heard_at = Duration::min();
   Duration answered_through = Duration::min();  // when the newest answered request was sent
+  Duration latency{};                           // of the slowest recent answers
 };
 
 // A whole item: a file is in a draft, which its taker must publish or discard.
@@ -50,7 +51,7 @@ class Download {
   ~Download();
 
   void start() { tick(); }
-  bool awaits(uint64_t id) const { return asked_.contains(id); }
+  bool awaits(uint64_t id) const { return requests_.contains(id); }
   // These are for an id that it awaits. `message` is as on kChunkChannel.
   void take_chunk(uint64_t id, std::string message);
   void take_gone(uint64_t id);
@@ -67,13 +68,19 @@ class Download {
     uint64_t offset = 0;
     Duration first_at{};
     Duration last_at{};
-    size_t times = 0;
+    std::vector<uint64_t> requests;  // the first is its key
+  };
+  // Each has its own id, so that an answer shows whether the repeat or the original came.
+  struct Sent {
+    uint64_t first_id = 0;
+    Duration at{};
   };
 
   void tick();
   void advance();
   bool begin_item();
-  void ask(uint64_t id, Asked& asked);
+  void ask(Asked& asked);
+  Asked forget(uint64_t first_id);
   void hand_over();
   void drop_last_begun();
   void finish(const Status& status);
@@ -85,8 +92,10 @@ class Download {
   Listener listener_;
   std::deque<Item> listed_;
   std::deque<std::shared_ptr<Begun>> begun_;
-  std::map<uint64_t, Asked> asked_;  // by id
-  size_t writing_ = 0;               // chunks
+  std::map<uint64_t, Asked> asked_;    // by the id of the first request
+  std::map<uint64_t, Sent> requests_;  // for those chunks, by id
+  Duration probed_at_ = Duration::min();
+  size_t writing_ = 0;  // chunks
   bool handing_over_ = false;
   Lifetime lifetime_;
 };

@@ -99,13 +99,19 @@ Tick large_tick(Chain& chain, int count, bool closes_seal) {
 
 // Passes messages on, and notes what was sent.
 struct Tap final : Transport {
-  explicit Tap(Transport& tapped) : real(tapped) {}
+  explicit Tap(Environment to) : real(to.transport), runtime(to.runtime) {}
 
   const NodeName& self() const override { return real.self(); }
   void send(const NodeName& to, std::string_view channel, std::string message) override {
     largest_bytes = std::max(largest_bytes, message.size());
     total_bytes += message.size();
-    real.send(to, channel, std::move(message));
+    if (bytes_per_s == 0) return real.send(to, channel, std::move(message));
+    Duration& free_at = channels_free_at[std::string(channel)];
+    free_at = std::max(free_at, runtime.now()) + from_seconds(message.size() / bytes_per_s);
+    runtime.after(free_at - runtime.now(),
+                  [this, to, channel = std::string(channel), message = std::move(message)] {
+                    real.send(to, channel, message);
+                  });
   }
   void listen(std::string_view channel, Handler handler) override {
     real.listen(channel, std::move(handler));
@@ -113,6 +119,9 @@ struct Tap final : Transport {
   void locate(const NodeName& peer, const std::string& url) override { real.locate(peer, url); }
 
   Transport& real;
+  Runtime& runtime;
+  double bytes_per_s = 0;  // of each channel, if set
+  std::map<std::string, Duration> channels_free_at;
   size_t largest_bytes = 0;
   size_t total_bytes = 0;
 };
@@ -125,7 +134,7 @@ class TappedExchangeTest : public ExchangeTest {
     a.exchange->attach(*a.store, {});
   }
 
-  Tap tap{a.machine.environment().transport};
+  Tap tap{a.machine.environment()};
 };
 
 TEST_F(TappedExchangeTest, NoMessageGrowsWithALedgerOrALiveSpan) {
@@ -158,6 +167,16 @@ TEST_F(TappedExchangeTest, ManyChunksShareARoundTripAndNoneIsSentTwice) {
   EXPECT_EQ(b.pull("a"), ok());
   EXPECT_LT(world.scheduler.now() - began, 5 * 200ms);
   EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes + 10'000);
+  EXPECT_TRUE(b.table() == a.table());
+}
+
+TEST_F(TappedExchangeTest, ASlowNetworkDoesNotFillWithRepeats) {
+  tap_a();
+  for (int i = 0; i < 6; ++i) chain.add(large_tick(chain, 4, true));
+  a.offer(chain.sealed);
+  tap.bytes_per_s = 1e6;
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_LT(tap.total_bytes, a.store->stats().file_bytes * 5 / 4);
   EXPECT_TRUE(b.table() == a.table());
 }
 
