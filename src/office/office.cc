@@ -47,7 +47,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       directory_(environment, options_, std::move(directory), roster_,
                  [this] { directory_changed(); }),
       roll_call_(environment, calls_, directory_, roster_),
-      replicas_({environment, calls_, exchange_, roster_}, options_, directory_.get()),
+      replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
       intake_(environment, roster_,
               {options_.data_folder + "/queue", options_.chain.spool_bytes_max,
                options_.queue_memory_bytes}),

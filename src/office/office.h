@@ -35,11 +35,13 @@ class Office final : public Sources {
 
   std::vector<SourceLocation> locate() const override { return *published(); }
   Locations published() const override { return published_; }
-  void confirm_sources(Callback<Status> done) override {
+  uint64_t confirm_sources(Callback<Status> done) override {
     client_seen_at_ = environment_.runtime.now();
-    roll_call_.confirm_for_statement(std::move(done));
+    return roll_call_.confirm_for_statement(std::move(done));
   }
-  void hurry_confirmation() override { roll_call_.ask_around(); }
+  void hurry_confirmation(uint64_t number, const DirectoryStates& heard) override {
+    roll_call_.hurry(number, heard);
+  }
   // Succeeds once the directory's listener has had each revocation that those voices know of.
   void confirm_tokens(RollCall::Voices voices, Callback<Status> done) {
     roll_call_.confirm(voices, std::move(done));

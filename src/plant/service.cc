@@ -39,13 +39,14 @@ std::vector<SourceLocation> PlantService::locate() const {
   return {location};
 }
 
-void PlantService::confirm_sources(Callback<Status> done) {
-  if (plant_->hears_leader()) return done(ok());
+uint64_t PlantService::confirm_sources(Callback<Status> done) {
+  if (plant_->hears_leader()) return Sources::confirm_sources(std::move(done));
   plant_->refresh_registers(
       [this, known = token_changes_, done = std::move(done)](const Status& refreshed) mutable {
         if (!refreshed.ok() || token_changes_ == known) return done(refreshed);
         done(unavailable("{} has just learned that a token was changed; try again", host_.name()));
       });
+  return 0;
 }
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {

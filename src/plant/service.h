@@ -15,7 +15,7 @@ class PlantService final : public Sources {
 
   std::vector<SourceLocation> locate() const override;
   // The one source is always known. This fails if the statement's token may have been revoked.
-  void confirm_sources(Callback<Status> done) override;
+  uint64_t confirm_sources(Callback<Status> done) override;
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
 
  private:

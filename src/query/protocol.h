@@ -102,6 +102,7 @@ struct PinReply {
   uint64_t catalog_id = 0;  // as in Names
   Names names;
   std::vector<SeriesId> scanned;  // by the early scan
+  DirectoryStates directories;    // as in PinnedSource
 };
 
 // The scan whose pages follow that reply. An error if none does.

@@ -169,6 +169,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     superseded = pinned->snapshot != expected;
     if (superseded) return unavailable("a later snapshot was pinned");
     reply.status = pinned->status;
+    reply.directories = pinned->directories;
     if (needs_lease(request, reply)) {
       WEIR_ASSIGN(reply.lease, grant(request.source, *snapshot, connection));
     }

@@ -1,6 +1,7 @@
 // What a plant or an office node offers to SQL.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -44,9 +45,18 @@ struct SourceStatus {
   std::optional<int64_t> complete_through_ns;
 };
 
+// What an office node said of its copy of the directory (office/cluster/roll_call.h).
+struct DirectoryState {
+  uint64_t version = 0;
+  uint64_t access_digest = 0;
+  bool vouched_for = false;
+};
+using DirectoryStates = std::map<NodeName, DirectoryState>;
+
 struct PinnedSource {
   SourceStatus status;
   std::shared_ptr<const Snapshot> snapshot;  // never null; a new store's if nothing has arrived
+  DirectoryStates directories;               // of the replicas that took part, since the pin began
 };
 
 // Every method but `published` runs on the loop.
@@ -65,7 +75,11 @@ class Sources {
   virtual Locations published() const { return {}; }
 
   // Succeeds once `locate` is known to list every source that had rows when this was called.
-  virtual void confirm_sources(Callback<Status> done) { done(ok()); }
+  // The office asks nobody until `hurry_confirmation`, which takes the number that this gives.
+  virtual uint64_t confirm_sources(Callback<Status> done) {
+    done(ok());
+    return 0;
+  }
 
   // Pins this node's copy of `source`, no shorter than any read that finished before this call:
   // at the office by a confirmed majority read, at a plant by waiting for a new boundary. Gives
@@ -74,7 +88,8 @@ class Sources {
 
   // Whoever waits for `confirm_sources` or `pin` calls these each kHurryEvery, at most kHurriesMax
   // times. The node then asks more peers, which it would otherwise do only at its next tick.
-  virtual void hurry_confirmation() {}
+  // The nodes in `heard`, which have spoken since the statement began, need not be asked.
+  virtual void hurry_confirmation(uint64_t /*number*/, const DirectoryStates& /*heard*/) {}
   virtual void hurry_pin(const std::string& /*source*/) {}
 
   // What `pin` would probably give, or null. It is not confirmed, and serves only to get ahead.

@@ -40,7 +40,7 @@ class DatabaseTest : public testing::Test {
     std::vector<ColumnInfo> columns;
     const auto send = [&](FrameKind kind, std::string_view body) {
       if (kind == FrameKind::head) {
-        format->begin(columns = must(wire::decode<std::vector<ColumnInfo>>(body)), json);
+        format->begin(columns = must(wire::decode<AnswerHead>(body)).columns, json);
         return ok();
       }
       Batch batch;

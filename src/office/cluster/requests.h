@@ -3,6 +3,7 @@
 
 #include "link/format/manifest.h"
 #include "office/cluster/calls.h"
+#include "query/sources.h"
 #include "store/office_store.h"
 
 namespace weir::office {
@@ -37,6 +38,7 @@ struct Confirm {
     std::optional<Position> open_at;
     // Its own position and hash, if it has waited in vain. Then only the reader can compare.
     std::optional<std::pair<Position, uint64_t>> stuck_at;
+    DirectoryState directory;  // spares the statement's roll call a question
   };
 
   ChainRef chain;
@@ -53,11 +55,7 @@ struct OpenGate {
 
 struct DirectoryVersion {
   static constexpr uint8_t kId = 6;
-  struct Reply {
-    uint64_t version = 0;
-    uint64_t access_digest = 0;
-    bool vouched_for = false;  // roll_call.h
-  };
+  using Reply = DirectoryState;
 };
 
 // An operator has overridden a gate on the receiver, and so takes its disk to be current.

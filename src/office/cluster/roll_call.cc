@@ -28,7 +28,7 @@ RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& c
       started_(environment.runtime.now()) {
   calls_.serve<DirectoryVersion>([this](const NodeName&, DirectoryVersion, auto respond) {
     if (directory_.version == 0) return respond(unavailable("it has only its settings"));
-    respond(DirectoryVersion::Reply{directory_.version, copy_.access_digest(), vouched_for_});
+    respond(state());
   });
   calls_.serve<VouchForDisk>([this](const NodeName&, VouchForDisk, auto respond) {
     vouch_for_self();
@@ -36,17 +36,28 @@ RollCall::RollCall(Environment environment, Calls& calls, const DirectoryCopy& c
   });
 }
 
+DirectoryState RollCall::state() const {
+  return {directory_.version, copy_.access_digest(), vouched_for_};
+}
+
 void RollCall::confirm(Voices voices, Callback<Status> done) {
-  begin(voices, true, std::move(done));
+  requests_.push_back({++serial_, voices, std::move(done), environment_.runtime.now()});
+  finish_decided();
+  ask_around();
 }
 
-void RollCall::confirm_for_statement(Callback<Status> done) {
-  begin(Voices::vouched_for, false, std::move(done));
+uint64_t RollCall::confirm_for_statement(Callback<Status> done) {
+  requests_.push_back({.serial = ++serial_,
+                       .done = std::move(done),
+                       .began = environment_.runtime.now(),
+                       .needs_timer = false});
+  return serial_;
 }
 
-void RollCall::begin(Voices voices, bool needs_timer, Callback<Status> done) {
-  requests_.push_back(
-      {++serial_, voices, std::move(done), environment_.runtime.now(), needs_timer});
+void RollCall::hurry(uint64_t serial, const DirectoryStates& heard) {
+  const auto request = std::ranges::find(requests_, serial, &Request::serial);
+  if (request == requests_.end()) return;
+  request->heard = heard;
   finish_decided();
   ask_around();
 }
@@ -59,11 +70,21 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
     return electorate_.members.size() == 1 ||
            (request.voices != Voices::others && counts(vouched_for_));
   }
+  // Version 0 is a node that has only its settings.
+  const auto is_no_newer = [&](const DirectoryState& state) {
+    return state.version > 0 && state.version <= directory_.version &&
+           state.access_digest == copy_.access_digest() && counts(state.vouched_for);
+  };
+  const auto heard = request.heard.find(node);
+  if (heard != request.heard.end() && is_no_newer(heard->second)) return true;
   const auto peer = peers_.find(node);
-  if (peer == peers_.end() || peer->second.answered_for < request.serial) return false;
-  const DirectoryVersion::Reply& answer = peer->second.answer;
-  return answer.version <= directory_.version && answer.access_digest == copy_.access_digest() &&
-         counts(answer.vouched_for);
+  return peer != peers_.end() && peer->second.answered_for >= request.serial &&
+         is_no_newer(peer->second.answer);
+}
+
+bool RollCall::is_needed(const NodeName& node) const {
+  return !std::ranges::all_of(requests_,
+                              [&](const Request& request) { return agrees(node, request); });
 }
 
 bool RollCall::is_confirmed(const Request& request) const {
@@ -109,14 +130,15 @@ void RollCall::finish_decided() {
   for (auto& [done, outcome] : decided) done(outcome);
 }
 
-// For the oldest request. The voters that were heard from last come first.
+// For the oldest request. The voters that agree already come first, then those heard from last.
 std::vector<NodeName> RollCall::nodes_to_ask() const {
   const Duration waited = environment_.runtime.now() - requests_.front().began;
   if (waited >= 2 * kAskMoreAfter) return electorate_.members;
   std::vector<NodeName> voters = electorate_.voters;
   if (waited >= kAskMoreAfter || !vouched_for_) return voters;
   std::ranges::sort(voters, {}, [&](const NodeName& node) {
-    return std::tuple(node != environment_.transport.self(), roster_.silent_for(node), node);
+    return std::tuple(node != environment_.transport.self(), !agrees(node, requests_.front()),
+                      roster_.silent_for(node), node);
   });
   voters.resize(voters.size() / 2 + 1);
   return voters;
@@ -124,7 +146,9 @@ std::vector<NodeName> RollCall::nodes_to_ask() const {
 
 void RollCall::ask_around() {
   if (requests_.empty()) return;
-  for (const NodeName& node : nodes_to_ask()) ask(node);
+  for (const NodeName& node : nodes_to_ask()) {
+    if (is_needed(node)) ask(node);
+  }
   // Once all have been asked, the ticks take over.
   const bool all_asked = environment_.runtime.now() - requests_.front().began >= 2 * kAskMoreAfter;
   if (all_asked || std::ranges::none_of(requests_, &Request::needs_timer)) return;

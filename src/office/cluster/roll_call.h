@@ -3,7 +3,8 @@
 // begun, that it has no newer directory. No clock is involved, so a pause cannot fool it.
 //
 // A starting node may be on an old disk, so its word counts only once a quorum of other nodes has
-// vouched for it. Statements that overlap share their questions.
+// vouched for it. Statements that overlap share their questions, and the replicas that a statement
+// reads from give their word along with the rows.
 #pragma once
 
 #include <deque>
@@ -27,10 +28,11 @@ class RollCall {
 
   // Gives `unavailable` after a few seconds.
   void confirm(Voices voices, Callback<Status> done);
-  // The same for the voices `vouched_for`, but it sets no timer: the caller does the next.
-  void confirm_for_statement(Callback<Status> done);
-  // Asks more nodes, if those asked so far are slow.
-  void ask_around();
+  // As Sources::confirm_sources and hurry_confirmation. Neither sets a timer.
+  uint64_t confirm_for_statement(Callback<Status> done);
+  void hurry(uint64_t serial, const DirectoryStates& heard);
+  // This node's own word.
+  DirectoryState state() const;
   // Call it when the directory has changed, and every tick.
   void advance();
 
@@ -46,20 +48,22 @@ class RollCall {
     Duration began{};
     bool needs_timer = true;
     bool token_revoked = false;
+    DirectoryStates heard;  // by its statement
   };
   struct PeerState {
     bool asking = false;
     uint64_t asked_for = 0;     // the newest request when it was last asked
     uint64_t answered_for = 0;  // the same, for `answer`
-    DirectoryVersion::Reply answer;
+    DirectoryState answer;
   };
 
   bool agrees(const NodeName& node, const Request& request) const;
+  bool is_needed(const NodeName& node) const;
   bool is_confirmed(const Request& request) const;
   Status why_unconfirmed(const Request& request) const;
   void finish_decided();
   std::vector<NodeName> nodes_to_ask() const;
-  void begin(Voices voices, bool needs_timer, Callback<Status> done);
+  void ask_around();
   void ask(const NodeName& node);
   void note_revocations();
 

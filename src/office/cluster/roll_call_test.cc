@@ -13,13 +13,14 @@ const std::pair<std::string, std::string> kAddedUrl{"peer_url", World::peer("o7"
 const std::pair<std::string, std::string> kAddedHttp{"http", World::peer("o7").http};
 
 // How many sources a statement on that node would read.
-Result<size_t> sources_on(World& world, const NodeName& node) {
+Result<size_t> sources_on(World& world, const NodeName& node, const DirectoryStates& heard = {}) {
   WEIR_TRY(world.outcome_of<Status>([&](const auto& done) {
-    world.machine(node).post([&world, node, done] {
-      world.office(node).confirm_sources(done);
-      for (int count = 1; count <= Sources::kHurriesMax; ++count) {
-        world.machine(node).after(count * Sources::kHurryEvery,
-                                  [&world, node] { world.office(node).hurry_confirmation(); });
+    world.machine(node).post([&world, node, heard, done] {
+      const uint64_t number = world.office(node).confirm_sources(done);
+      for (int count = 0; count <= Sources::kHurriesMax; ++count) {
+        world.machine(node).after(count * Sources::kHurryEvery, [=, &world] {
+          world.office(node).hurry_confirmation(number, heard);
+        });
       }
     });
   }));
@@ -93,6 +94,20 @@ TEST(RollCall, TwoVotersOrMostNodesAreEnoughAndTheDeadCostLittleTime) {
     EXPECT_EQ(sources_on(world, "o3").value(), 1);
     EXPECT_LT(world.scheduler.now() - began, 22ms);
   }
+}
+
+TEST(RollCall, TheReplicasThatAStatementReadCountUnlessTheyKnowMore) {
+  World world({});
+  world.run_for(3s);
+  world.network.isolate("o6");
+  const DirectoryStates voters = world.read_on("o1").value().directories;
+  ASSERT_EQ(voters.size(), 2);
+  EXPECT_EQ(sources_on(world, "o6", voters).value(), 1);
+  EXPECT_FALSE(sources_on(world, "o6", {*voters.begin()}).ok());
+  EXPECT_FALSE(sources_on(world, "o6").ok());
+
+  ASSERT_EQ(revoke_on(world, "o1"), ok());
+  EXPECT_FALSE(sources_on(world, "o6", world.read_on("o1").value().directories).ok());
 }
 
 // Every way to part six nodes in two.
@@ -192,9 +207,10 @@ TEST(RollCall, StatementsThatOverlapShareQuestionsButNoneThatWasAskedBeforeThem)
   const Duration began = world.scheduler.now();
   world.machine("o6").post([&] {
     for (int statement = 0; statement < 50; ++statement) {
-      world.office("o6").confirm_sources([&](const Status& confirmed) {
+      const uint64_t number = world.office("o6").confirm_sources([&](const Status& confirmed) {
         if (confirmed.ok()) took.push_back(world.scheduler.now() - began);
       });
+      world.office("o6").hurry_confirmation(number, {});
     }
   });
   world.run_for(1s);

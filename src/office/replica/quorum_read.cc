@@ -113,7 +113,9 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (!reply->open_at) return;
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply->open_at);
     quickest_ = peer;
-    finish(id, pinned);
+    PinnedSource confirmed = pinned;
+    confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
+    finish(id, std::move(confirmed));
   };
   calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
               lifetime_.guard(std::move(answered)));
@@ -177,7 +179,8 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
     const bool agrees =
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);
-    question.respond(Confirm::Reply{agrees, question.open_at});
+    question.respond(Confirm::Reply{
+        .agrees = agrees, .open_at = question.open_at, .directory = reader_.directory_state()});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});

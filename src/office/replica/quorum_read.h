@@ -30,6 +30,8 @@ class QuorumRead {
     // What `pin_own` would pin. That makes a snapshot, which takes time for each live span.
     virtual Position position() const = 0;
     virtual PinnedSource pin_own() const = 0;
+    virtual DirectoryState directory_state() const = 0;
+    virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
     virtual bool is_open() const = 0;
     // Whether it must hold still for a moment, while a lineage break is agreed.

@@ -4,6 +4,7 @@
 
 #include "office/cluster/directory.h"
 #include "office/cluster/options.h"
+#include "office/cluster/roll_call.h"
 #include "office/cluster/roster.h"
 #include "office/intake/deliveries.h"
 #include "office/lineage/fork_watch.h"
@@ -37,6 +38,7 @@ class Replica final : QuorumRead::Reader {
     Calls& calls;
     SpanExchange& exchange;
     const Roster& roster;
+    const RollCall& roll_call;
   };
 
   struct Disk {
@@ -93,8 +95,9 @@ class Replica final : QuorumRead::Reader {
   PinnedSource pin_own() const override;
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
+  DirectoryState directory_state() const override { return node_.roll_call.state(); }
+  const NodeName& self() const override { return node_.environment.transport.self(); }
 
-  const NodeName& self() const { return node_.environment.transport.self(); }
   Duration now() const { return node_.environment.runtime.now(); }
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;

@@ -150,7 +150,7 @@ Status Database::State::execute(const WorkerRequest& request, const Send& send, 
       runner->start(with_fractions_as_numbers(runner->context(), request));
   DataChunk* chunk = runner->fetch();
   sent = true;
-  WEIR_TRY(send(FrameKind::head, wire::encode(columns)));
+  WEIR_TRY(send(FrameKind::head, wire::encode(AnswerHead{columns, query->directories()})));
   for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
     WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
   }

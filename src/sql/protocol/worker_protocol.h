@@ -21,7 +21,7 @@ struct WorkerSetup {
 
 struct WorkerRequest {
   enum class Verb : uint8_t {
-    execute,     // a `head` with the columns, a `data` for each batch, an `end` with a QueryOutcome
+    execute,     // a `head` with an AnswerHead, `data` batches, an `end` with a QueryOutcome
     describe,    // an `end` with a Description
     check_zone,  // an empty `end` if the time zone exists
   };
@@ -32,6 +32,11 @@ struct WorkerRequest {
   std::string time_zone = "UTC";
   std::vector<SourceLocation> sources;
   bool same_sources = false;  // as in the last request, and so left out
+};
+
+struct AnswerHead {
+  std::vector<ColumnInfo> columns;
+  DirectoryStates directories;  // that the statement's pins have heard of
 };
 
 struct QueryOutcome {

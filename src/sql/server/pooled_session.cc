@@ -81,7 +81,7 @@ class WorkerCursor final : public Cursor {
   Status open(WorkerRequest request, const Locations& sources) {
     WEIR_TRY(exchange_.begin(std::move(request), sources));
     WEIR_TRY(exchange_.receive(frame_));
-    WEIR_ASSIGN(columns_, wire::decode<std::vector<ColumnInfo>>(frame_.body));
+    WEIR_ASSIGN(head_, wire::decode<AnswerHead>(frame_.body));
     return ok();
   }
 
@@ -91,20 +91,21 @@ class WorkerCursor final : public Cursor {
     return frame_.kind == FrameKind::end ? nullptr : &batch_;
   }
 
-  const std::vector<ColumnInfo>& columns() const override { return columns_; }
+  const std::vector<ColumnInfo>& columns() const override { return head_.columns; }
+  const DirectoryStates& directories() const { return head_.directories; }
   const std::map<std::string, SourceSeen>& sources() const override { return outcome_.sources; }
   const std::vector<std::string>& notices() const override { return outcome_.notices; }
 
  private:
   Status advance() {
     WEIR_TRY(exchange_.receive(frame_));
-    if (frame_.kind == FrameKind::data) return decode_batch(frame_.body, columns_, batch_);
+    if (frame_.kind == FrameKind::data) return decode_batch(frame_.body, head_.columns, batch_);
     WEIR_ASSIGN(outcome_, wire::decode<QueryOutcome>(frame_.body));
     return ok();
   }
 
   Exchange exchange_;
-  std::vector<ColumnInfo> columns_;
+  AnswerHead head_;
   Frame frame_;
   Batch batch_;
   QueryOutcome outcome_;
@@ -145,7 +146,7 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(const std::string& statem
   auto cursor = std::make_unique<WorkerCursor>(*this);
   Status opened = cursor->open(request, located.presumed);
   if (absl::IsCancelled(opened)) return opened;
-  WEIR_ASSIGN(const Locations sources, located.confirmed());
+  WEIR_ASSIGN(const Locations sources, located.confirmed(cursor->directories()));
   // Sources are only ever added.
   if (sources->size() != located.presumed->size()) {
     cursor = std::make_unique<WorkerCursor>(*this);

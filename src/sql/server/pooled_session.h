@@ -8,7 +8,8 @@ namespace weir {
 // The sources that a statement begins with, while the node has that list confirmed.
 struct Located {
   Locations presumed;
-  absl::AnyInvocable<Result<Locations>()> confirmed;  // waits; call it once
+  // Waits; call it once, with what the statement has heard meanwhile.
+  absl::AnyInvocable<Result<Locations>(const DirectoryStates&)> confirmed;
 };
 using LocateSources = std::function<Result<Located>()>;
 

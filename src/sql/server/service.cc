@@ -44,14 +44,19 @@ class Service final : public SqlEngine {
  private:
   Result<Located> begin_locating() {
     WEIR_ASSIGN(Locations presumed, locate());
-    std::future<Status> pending = begin_on_loop<Status, &Runtime::dispatch>(
-        runtime_, [this](Callback<Status> done) { sources_.confirm_sources(std::move(done)); });
-    return Located{
-        std::move(presumed), [this, pending = std::move(pending)]() mutable -> Result<Locations> {
-          WEIR_TRY(hurried_outcome_of(pending, std::chrono::steady_clock::now(), 5s, runtime_,
-                                      [this] { sources_.hurry_confirmation(); }));
-          return locate();
-        }};
+    const auto number = std::make_shared<uint64_t>();  // only the loop uses it
+    std::future<Status> pending =
+        begin_on_loop<Status, &Runtime::dispatch>(runtime_, [this, number](Callback<Status> done) {
+          *number = sources_.confirm_sources(std::move(done));
+        });
+    auto confirmed = [this, number, pending = std::move(pending)](
+                         const DirectoryStates& heard) mutable -> Result<Locations> {
+      const auto hurry = [this, number, heard] { sources_.hurry_confirmation(*number, heard); };
+      runtime_.dispatch(hurry);
+      WEIR_TRY(hurried_outcome_of(pending, std::chrono::steady_clock::now(), 5s, runtime_, hurry));
+      return locate();
+    };
+    return Located{std::move(presumed), std::move(confirmed)};
   }
 
   Result<Locations> locate() {

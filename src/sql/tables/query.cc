@@ -171,6 +171,17 @@ Status Query::failure() {
   return failure_;
 }
 
+DirectoryStates Query::directories() {
+  const std::scoped_lock lock(pin_mutex_);
+  DirectoryStates all;
+  for (const auto& [source, view] : views_) {
+    if (!view.snapshot) continue;
+    const DirectoryStates& own = view.snapshot->facts().directories;
+    all.insert(own.begin(), own.end());
+  }
+  return all;
+}
+
 QueryOutcome Query::outcome() {
   const std::scoped_lock lock(pin_mutex_);
   QueryOutcome outcome;

@@ -71,6 +71,8 @@ class Query final : public duckdb::ClientContextState {
   Status failure();
   bool lost_a_scan() const { return lost_a_scan_; }
   QueryOutcome outcome();
+  // From the pins so far.
+  DirectoryStates directories();
 
   bool has_one_scan = false;
   // A scan that was begun before DuckDB asked for it.
