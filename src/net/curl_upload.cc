@@ -4,9 +4,7 @@
 
 namespace weir {
 
-CurlUpload::CurlUpload(void* curl, std::span<const SharedBytes> pieces,
-                       std::function<void(uint64_t)> on_read)
-    : pieces_(pieces), on_read_(std::move(on_read)) {
+CurlUpload::CurlUpload(void* curl, std::span<const SharedBytes> pieces) : pieces_(pieces) {
   for (const SharedBytes& piece : pieces) size_bytes_ += piece->size();
   curl_easy_setopt(curl, CURLOPT_UPLOAD, 1L);
   curl_easy_setopt(curl, CURLOPT_READFUNCTION, read);
@@ -25,7 +23,6 @@ size_t CurlUpload::read(char* out, size_t /*one*/, size_t room, CurlUpload* uplo
     if (size == room) break;
   }
   upload->offset_ += size;
-  upload->on_read_(upload->size_bytes_ - upload->offset_);
   return size;
 }
 

@@ -1,7 +1,6 @@
 // The bytes of an upload, for libcurl to read from where they lie.
 #pragma once
 
-#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -10,11 +9,9 @@ namespace weir {
 
 class CurlUpload {
  public:
-  // Sets the options of `curl` that feed it `pieces` in order. Both must outlive the transfer, as
-  // must this. `on_read` hears how many bytes will be left once those just read have been sent.
-  CurlUpload(
-      void* curl, std::span<const SharedBytes> pieces,
-      std::function<void(uint64_t)> on_read = [](uint64_t) {});
+  // Sets the options of `curl` that feed it `pieces` in order. They and this must outlive the
+  // transfer.
+  CurlUpload(void* curl, std::span<const SharedBytes> pieces);
   CurlUpload(const CurlUpload&) = delete;
 
   uint64_t size_bytes() const { return size_bytes_; }
@@ -24,7 +21,6 @@ class CurlUpload {
   static int seek(CurlUpload* upload, int64_t offset, int origin);
 
   std::span<const SharedBytes> pieces_;
-  std::function<void(uint64_t)> on_read_;
   uint64_t size_bytes_ = 0;
   uint64_t offset_ = 0;
 };

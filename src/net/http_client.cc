@@ -2,9 +2,6 @@
 
 #include <absl/strings/ascii.h>
 #include <curl/curl.h>
-#include <netinet/in.h>
-#include <netinet/tcp.h>
-#include <unistd.h>
 
 #include <array>
 #include <memory>
@@ -75,23 +72,6 @@ void use_tls_files(CURL* curl, const TlsFiles& files) {
   }
 }
 
-int note_opened(int* newest, curl_socket_t socket, curlsocktype /*purpose*/) {
-  *newest = socket;
-  return CURL_SOCKOPT_OK;
-}
-
-int close_and_note(int* newest, curl_socket_t socket) {
-  if (*newest == socket) *newest = CURL_SOCKET_BAD;
-  return ::close(socket);
-}
-
-// libcurl writes each TLS record of 16 KiB by itself. A corked socket joins them into full
-// segments, and sends the rest once the cork is taken out.
-void set_cork(int socket, bool corked) {
-  const int value = corked ? 1 : 0;
-  if (socket != CURL_SOCKET_BAD) setsockopt(socket, IPPROTO_TCP, TCP_CORK, &value, sizeof value);
-}
-
 }  // namespace
 
 HttpClient::HttpClient(Credentials credentials) : credentials_(std::move(credentials)) {
@@ -122,16 +102,11 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   curl_easy_setopt(curl_, CURLOPT_HTTPHEADER, headers.get());
   curl_easy_setopt(curl_, CURLOPT_WRITEFUNCTION, Exchange::on_body);
   curl_easy_setopt(curl_, CURLOPT_WRITEDATA, &exchange);
-  curl_easy_setopt(curl_, CURLOPT_SOCKOPTFUNCTION, note_opened);
-  curl_easy_setopt(curl_, CURLOPT_SOCKOPTDATA, &newest_socket_);
-  curl_easy_setopt(curl_, CURLOPT_CLOSESOCKETFUNCTION, close_and_note);
-  curl_easy_setopt(curl_, CURLOPT_CLOSESOCKETDATA, &newest_socket_);
   use_tls_files(curl_, credentials_.tls);
   if (call.method != "GET") curl_easy_setopt(curl_, CURLOPT_CUSTOMREQUEST, call.method.c_str());
   std::optional<CurlUpload> upload;
   if (!call.pieces.empty()) {
-    upload.emplace(curl_, call.pieces,
-                   [this](uint64_t left) { set_cork(newest_socket_, left > 0); });
+    upload.emplace(curl_, call.pieces);
     curl_easy_setopt(curl_, CURLOPT_INFILESIZE_LARGE,
                      static_cast<curl_off_t>(upload->size_bytes()));
   } else if (call.method != "GET") {
@@ -145,7 +120,6 @@ Result<HttpResponse> HttpClient::call(const HttpCall& call) {
   }
 
   const CURLcode outcome = curl_easy_perform(curl_);
-  if (upload) set_cork(newest_socket_, false);  // an answer may have come before the end
   if (outcome == CURLE_OK) exchange.collect_head();
   curl_easy_reset(curl_);  // forgets this call's pointers, and keeps the connections
   WEIR_TRY(exchange.sink_error);

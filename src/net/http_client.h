@@ -45,7 +45,6 @@ class HttpClient {
  private:
   Credentials credentials_;
   void* curl_;
-  int newest_socket_ = -1;  // while it is open; the only one, if all calls go to one server
 };
 
 std::string url_escape(std::string_view text);
