@@ -1,0 +1,54 @@
+"""An office whose network is far too slow for a catch-up is only slower."""
+
+import contextlib
+import time
+import tomllib
+
+from harness import wait_until
+from harness.site import free_hosts
+from harness.throttle import Throttle
+
+# The backlog is about 40 MB, so the link brings it five times as fast as a peer port takes it.
+BACKLOG = {"rate": 20_000, "duration": "230s", "incompressible": True}
+BUDGET = {"budget.outage": "10m", "budget.catch_up": "5s"}
+PEER_BYTES_PER_S = 2e6
+DROPPED = ("weir_office_overflow_bytes_total", "weir_office_dropped_bytes_total")
+
+
+def slow_down(nodes, stack):
+    """Moves each node's peer port, and puts a throttle where the others still look for it."""
+    for node, hidden in zip(nodes, free_hosts(len(nodes)).split(",")):
+        known = tomllib.loads((node.folder / "weir.toml").read_text())["node"]["peer_listen"]
+        node.restart("--set", f"node.peer_listen={hidden}")
+        ports = (int(address.rpartition(":")[2]) for address in (known, hidden))
+        stack.enter_context(Throttle(*ports, PEER_BYTES_PER_S))
+
+
+def test_slow_peer_ports_delay_a_catch_up_and_lose_nothing(start_cluster, start_load):
+    cluster = start_cluster(settings=BUDGET)
+    [plant] = cluster.substations
+    with contextlib.ExitStack() as stack:
+        slow_down(cluster.office, stack)
+        cluster.wait_current(plant)
+        plant.faults(mode="blackhole")
+        load = start_load(plant, start="2026-01-01T00:00:00Z", batch="1s", **BACKLOG)
+        load.wait()
+        time.sleep(5)  # until the live spans' repeats are over, which do not queue
+        saved = plant.leader().status()["applied"]
+        plant.faults(mode="pass")
+        states, alarms, limits = set(), set(), set()
+
+        def two_replicas_have_it():
+            status = cluster.office[0].status()
+            [chain] = status["chains"]
+            states.add(chain["state"])
+            alarms.update(alarm["code"] for alarm in status["alarms"] + chain["alarms"])
+            limits.add((chain["catch_up"] or {}).get("limited_by"))
+            return sum(one["applied"] >= saved for one in chain["replica_details"]) >= 2
+
+        wait_until(two_replicas_have_it, "end of the catch-up", 240)
+        assert "halted" not in states and "office" in limits
+        assert "office_too_slow" in alarms and "packets_dropped" not in alarms
+        load.check(cluster)
+        for node in cluster.office:
+            assert not any(n for name, n in node.metrics().items() if name.startswith(DROPPED))
