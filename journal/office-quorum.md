@@ -73,7 +73,27 @@ A write with a revoked token was saved if it waited on a cut-off node that then 
 saves an empty entry, which brings it up to date, and checks the token again. SQL did so already. Doing it for every request would cost a log entry each, so the
 revocation instead waits out those 3 s before it returns.
 
+## Files under a revoked key
+
+A node that had missed a key's revocation took files under it, and on its return the other replicas copied them. It happened both to a node that was
+cut off, and to one that started with such files in its landing folder.
+
+| Option | Verdict |
+|---|---|
+| Take files only with a quorum | Three dead nodes would stop every chain |
+| Take them, and drop them on learning of the revocation | A store cannot be wound back, so the replica would copy its whole chain again, and its peers might copy from it first |
+| Let the revocation fail until every node has it | Honest, but the key goes on working |
+| **Take files with a quorum, or with two of the chain's replicas; a revocation must reach one of each** | Chosen |
+
+The price is paid by a node that reaches neither. It used to keep its own replica current for any length of time. Now its landing files wait where they
+are, and uploads are refused, so after `budget.outage` the chain may halt and need a resend. That is what happens if the same node is dead, it has an alarm
+throughout, and it loses nothing for good. Forged history would be for good.
+
+Here a lease is unavoidable, since asking a quorum about each file would cost lag. It is the 3 s after which a peer counts as down, and the command waits that
+out. A node that is frozen *and* cut off still has the rest of its 3 s when it wakes.
+
 ## Left open
 
-An office node that is cut off still takes files under a revoked key. Refusing all files without a quorum would close that, but three dead nodes would
-then stop every chain, and after the outage budget lose data. A plant that loses its `revoked` files too has no `--keep`.
+If every machine is reverted to a snapshot, no bit at the site is younger than the snapshot, so nothing there can know of a later revocation. A clock
+that has leapt looks like any long power cut, and voiding all tokens after each of those would lock out the collectors. Only a file outside the snapshots helps.
+A plant that loses its `revoked` files too has no `--keep`.

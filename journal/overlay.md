@@ -114,8 +114,40 @@ That costs 10 s, and moves each shard by a third of a turn. Chains that halted, 
 
 Three lanes put the oldest spans in three places of the turn, so they were hit more often than before. A third catch-up of margin
 mends that, for 2% of the link. With periods within a tenth of the turn, 4 hours still always healed, in up to 4 hours more. But 58% of
-chains halted after the full 8 hours, with the link down a quarter of the time. Fresh parity in each turn might cure that. It was not
-built, since the office would have to make that parity to cancel it.
+chains halted after the full 8 hours, with the link down a quarter of the time.
+
+### A last chance
+
+Only spans near the end of the window are in danger, since the drift frees all others in time. So only they need an order without rhythm, and they can have it
+outside the overlay, where no shard waits longer for it. In the 29 minutes of its stay that lie beyond the budget, each shard goes a few more times, plain,
+at moments that are a hash of its name. Plain packets matter: the rhythm also starves the young spans that an old one is XORed with.
+
+Chains that halted after 8 hours, of 112, by `link_overlay flapping 112`:
+
+| The link is down | a tenth, every 31 to 611 s | a tenth, near the turn | a quarter, every 31 to 611 s | a quarter, near the turn | Link |
+|---|---|---|---|---|---|
+| No last chance | 3.6% | 18% | 18% | 58% | 23.9% |
+| Two copies | 0 | 0 | 0.9% | 8.0% | 24.6% |
+| **Three copies** | **0** | **0** | **0** | **0** | **24.9%** |
+
+That agrees with the sum. Three copies at a quarter lose one shard in 64, and a stripe of 27+5 then fails once in 100,000. Such a chain is not healed quickly: it
+is dragged along 8 hours behind until the drift frees the rest, which took up to 4 hours 10 minutes.
+
+The table of catch-up times did not move: no worst case differs by a second over 112 chains, nor at 100 Mbit/s over 56. In virtual time, four runs each gave at worst 22, 40 and 464 s
+for 7 minutes, 25 minutes and 8 hours.
+
+The other ways were judged by their sums, and not built:
+
+| Option | Why not |
+|---|---|
+| Shuffle each turn | Some shard then waits two turns, which doubles the worst catch-up |
+| Turns of random length, down to three quarters | A seventh more of the overlay's share, three times what this costs |
+| A window long enough for the drift | Four hours more, so half as much again |
+| Fresh parity for the last chance | Perhaps a third less, but the sender must then make over 30 parity shards for each stripe |
+
+The copies take only what the overlay leaves of `link.share`, so **a link that is full gets none**, and can still halt in this way: 100 Mbit/s, or 40 GB on a gigabit. At 100 Mbit/s, with the link down a quarter of the time after 8 hours, 2 to 10 of 14 chains halted, and none after 4 hours. Taking the copies
+from the overlay would lengthen every turn, by 17% and 5%. A parity shard that is asked for out of turn is made and the rest of its stripe's are
+dropped, or most of the parity of half an hour would wait in memory. So the sender makes a stripe's parity 15 more times in its life, on top of 64.
 
 ## Live spans
 

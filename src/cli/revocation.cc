@@ -26,7 +26,7 @@ Status revoke_and_name_absent(const Target& target, const std::function<Status()
   for (const json::value& name : nodes_down(*status)) {
     fmt::print(stderr,
                "{} is down or cut off, and learns of this only when it returns. Until then it "
-               "answers no query, but if it is running it still takes files.\n",
+               "answers no query, and takes no file under a revoked key.\n",
                std::string_view(name.as_string()));
   }
   return ok();

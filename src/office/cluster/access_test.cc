@@ -53,6 +53,50 @@ TEST(Access, OneMachineThatRemembersKeepsRevocationsThroughARestoreOfTheWholeOff
   EXPECT_TRUE(world.catches_up());
 }
 
+TEST(Access, ANodeThatMissedAKeysRevocationTakesNoFileUnderIt) {
+  for (const bool was_down : {false, true}) {
+    World world({.office = {.landing = {.folder = "/landing"}}});
+    world.run_for(3s);
+    const NodeName apart = world.replicas().back();
+    world.link().loss = 1;
+    world.run_for(1s);
+    const Position before = world.read().value().snapshot->position();
+    was_down ? world.crash(apart) : world.network.isolate(apart);
+    world.run_for(2s);
+    const std::map<std::string, std::string> key{{"source", "s01"}, {"key", World::key_of("s01")}};
+    ASSERT_EQ(world.run("revoke-key", key).status(), ok());
+
+    FileSystem& disk = world.machine(apart).disk;
+    size_t files = 0;
+    for (const SharedBytes& file : world.link().sent) {
+      ASSERT_EQ(publish_file(disk, fmt::format("/landing/{}.weir", ++files), *file), ok());
+    }
+    world.run_for(5s);
+    was_down ? world.start(apart) : world.network.faults.cut.clear();
+    world.run_for(10s);
+    EXPECT_EQ(world.read().value().snapshot->position(), before) << was_down;
+    EXPECT_THAT(disk.list("/landing").value(), IsEmpty());
+  }
+}
+
+TEST(Access, AKeysRevocationFailsWhileMostOfItsReplicasHaveNotHeard) {
+  World world({.sources = {"s01", "s02", "s03", "s04"}});
+  world.run_for(3s);
+  const Directory directory = world.any().directory();
+  const auto far = std::ranges::max_element(directory.sources, {}, [&](const auto& source) {
+    return std::ranges::count_if(source.second.placement.replicas,
+                                 [&](const NodeName& node) { return !directory.seat_of(node); });
+  });
+  for (const NodeName& node : far->second.placement.replicas) {
+    if (!directory.seat_of(node)) world.crash(node);
+  }
+  world.run_for(4s);
+  const Status revoked =
+      world.run("revoke-key", {{"source", far->first}, {"key", World::key_of(far->first)}})
+          .status();
+  EXPECT_THAT(message_of(revoked), testing::HasSubstr("have not heard"));
+}
+
 TEST(Access, OnNewMachinesOnlyWhatIsKeptWorksUnlessANodeHasSurvived) {
   for (const bool whole_office : {true, false}) {
     World world({.nodes = 3, .sources = {"s01", "s02"}});

@@ -27,13 +27,16 @@ bool is_quorum(const Electorate& electorate, const std::function<bool(const Node
   return most_of(electorate.voters) || most_of(electorate.members);
 }
 
+bool has_directory(const NodeName& node, uint64_t version, const Roster& roster) {
+  return roster.keeps_directory(node) && roster.report_of(node)->directory_version >= version;
+}
+
 Status check_settled(uint64_t version, const Directory& directory, const Roster& roster) {
   const Electorate present = directory.electorate();
   // A drained node is left out: the operator has said that it will not run on its old disk.
   std::vector<NodeName> lacking = present.members;
-  std::erase_if(lacking, [&](const NodeName& node) {
-    return roster.keeps_directory(node) && roster.report_of(node)->directory_version >= version;
-  });
+  std::erase_if(lacking,
+                [&](const NodeName& node) { return has_directory(node, version, roster); });
   const auto could_answer = [&](const Electorate& electorate) {
     return is_quorum(electorate,
                      [&](const NodeName& node) { return std::ranges::count(lacking, node) > 0; });

@@ -17,6 +17,9 @@ namespace weir::office {
 
 bool is_quorum(const Electorate& electorate, const std::function<bool(const NodeName&)>& counts);
 
+// Whether the node is up, and has that version of the directory, or a later one, on its disk.
+bool has_directory(const NodeName& node, uint64_t version, const Roster& roster);
+
 // `unavailable` unless `version` is settled, with what would settle it. Version 0 asks only whether
 // enough nodes are up.
 Status check_settled(uint64_t version, const Directory& directory, const Roster& roster);

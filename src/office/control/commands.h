@@ -15,7 +15,8 @@ struct OfficeCommand {
   std::optional<TokenRecord> token;
   std::string actor;
 
-  bool revokes() const { return verb == "revoke-key" || (verb == "token" && !token); }
+  bool revokes_key() const { return verb == "revoke-key"; }
+  bool revokes() const { return revokes_key() || (verb == "token" && !token); }
 };
 
 // The change that carries `command` out, with its audit event, or why it cannot be done.

@@ -1,6 +1,7 @@
 #include "office/control/directory_log.h"
 
 #include "base/log.h"
+#include "office/cluster/key_witnesses.h"
 #include "office/cluster/quorum.h"
 #include "office/control/placement_planner.h"
 
@@ -121,9 +122,9 @@ bool DirectoryLog::answer_if_spread(Spreading& change) {
   };
   if (adopted_.version < change.version) return false;
   if (overdue < 0s && std::ranges::any_of(adopted_.nodes, lags)) return false;
-  const Status settled =
-      change.waiting.command.revokes() ? check_settled(change.version, adopted_, roster_) : ok();
+  const Status settled = change.settled_at ? ok() : check_in_force(change);
   if (settled.ok()) {
+    if (awaits_cut_off_nodes(change)) return false;
     change.waiting.done(change.detail);
   } else if (overdue >= kSettleWaitMax - kSpreadWaitMax) {
     change.waiting.done(
@@ -133,6 +134,26 @@ bool DirectoryLog::answer_if_spread(Spreading& change) {
     return false;
   }
   return true;
+}
+
+Status DirectoryLog::check_in_force(const Spreading& change) const {
+  const OfficeCommand& command = change.waiting.command;
+  if (!command.revokes()) return ok();
+  WEIR_TRY(check_settled(change.version, adopted_, roster_));
+  if (!command.revokes_key()) return ok();
+  const SourceRecord& source = adopted_.sources.at(command.arguments.at("source"));
+  return check_replicas_know(change.version, source, roster_);
+}
+
+// A node that has not heard of a key's revocation takes files until it notices that it is cut off.
+bool DirectoryLog::awaits_cut_off_nodes(Spreading& change) {
+  if (!change.waiting.command.revokes_key()) return false;
+  const Duration settled_at = change.settled_at.emplace(change.settled_at.value_or(runtime_.now()));
+  const auto knows = [&](const auto& node) {
+    return has_directory(node.first, change.version, roster_);
+  };
+  return runtime_.now() - settled_at < Roster::kDownAfter &&
+         !std::ranges::all_of(adopted_.nodes, knows);
 }
 
 // So that a source added to the settings is enrolled, as at the first start.

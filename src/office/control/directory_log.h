@@ -51,7 +51,7 @@ class DirectoryLog final : ReplicatedLog::Application {
 
   void tick();
   // Answers once the nodes that are up have the change. A revocation fails unless it is settled
-  // by then (quorum.h), though it stays in force.
+  // by then (quorum.h, key_witnesses.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   Status override_gate() { return log_.override_gate(); }
 
@@ -72,6 +72,7 @@ class DirectoryLog final : ReplicatedLog::Application {
     Waiting waiting;
     uint64_t version = 0;
     std::string detail;
+    std::optional<Duration> settled_at;
   };
 
   void apply(const CommittedEntry& entry) override;
@@ -81,6 +82,8 @@ class DirectoryLog final : ReplicatedLog::Application {
   void work();
   void carry_out(Waiting waiting);
   bool answer_if_spread(Spreading& change);
+  Status check_in_force(const Spreading& change) const;
+  bool awaits_cut_off_nodes(Spreading& change);
   bool hears_of_newer_copy() const;
   std::optional<Patch> enrolment_from_settings() const;
   void propose(const Entry& entry, Callback<Status> done);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "office/cluster/key_witnesses.h"
 #include "office/cluster/requests.h"
 
 namespace weir::office {
@@ -112,7 +113,8 @@ void Intake::take(Offer offer) {
         WEIR_ASSIGN(job->head, verify_head(job->offer.file, *keyring));
         return ok();
       },
-      [this, job](const Status& read) {
+      [this, job, keyring = keyring_](const Status& read) {
+        if (keyring != keyring_) return take(std::move(job->offer));
         job->unread = read;
         read.ok() ? route(job) : finish(*job, ok());
       });
@@ -140,6 +142,11 @@ void Intake::route(const JobPtr& job) {
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};
+  if (!knows_keys_of(record, environment_.transport.self(), *directory_, roster_)) {
+    return finish(*job, unavailable("this node is out of touch, and cannot tell whether a key of "
+                                    "{} has been revoked; try another",
+                                    source));
+  }
   if (job->destinations.up.empty()) {
     return finish(*job,
                   unavailable("no replica of {} is up, or can be reached from this node", source));

@@ -1,0 +1,22 @@
+// How a node knows that a key which signed a file has not been revoked behind its back.
+//
+// A key's revocation succeeds only once it is settled (quorum.h), and most of the source's replicas
+// have it. So a node may take that source's files while it is in step with a quorum, or with most
+// of those replicas: either would have told it. A node needs Roster::kDownAfter to notice that it
+// has lost touch, and the revocation waits that out.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+// Whether the node `self`, whose copy of the directory that is, may take the source's files.
+bool knows_keys_of(const SourceRecord& source, const NodeName& self, const Directory& directory,
+                   const Roster& roster);
+
+// `unavailable` unless most of the source's replicas have `version` of the directory on their
+// disks.
+Status check_replicas_know(uint64_t version, const SourceRecord& source, const Roster& roster);
+
+}  // namespace weir::office
