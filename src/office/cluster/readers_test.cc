@@ -25,5 +25,22 @@ TEST(Readers, EachNodeAnswersForItsShareOfTheChainsUntilItDies) {
   EXPECT_EQ(times_first(world.any()).size(), 5);
 }
 
+TEST(Readers, ANodeWithClientsTurnsFromAFrozenReplicaWithinHalfASecond) {
+  World world({});
+  world.run_for(5s);
+  const auto first_at = [&](const NodeName& node) {
+    return world.office(node).locate().front().replicas.front().node;
+  };
+  const NodeName first = first_at("o1");
+  std::vector<NodeName> others = world.up();
+  for (const NodeName& replica : world.replicas()) std::erase(others, replica);
+  const NodeName asked = others.back();
+
+  world.machine(asked).post([&] { world.office(asked).confirm_sources([](const Status&) {}); });
+  EXPECT_FALSE(world.eventually([&] { return first_at(asked) != first; }, 2s));
+  world.machine(first).pause_for(5s);
+  EXPECT_TRUE(world.eventually([&] { return first_at(asked) != first; }, 500ms));
+}
+
 }  // namespace
 }  // namespace weir::office

@@ -36,9 +36,10 @@ Result<bool> lists(const Stored& stored, const Landmark& landmark) {
 }
 
 Position seal_at_or_before(const SnapshotParts& parts, size_t era, Position position) {
-  auto piece = piece_at(parts, era, position + 1);
-  while (piece != parts.pieces.begin() && (--piece)->era == era) {
-    if (piece->stored.header().closes_seal()) return piece->stored.range().last;
+  for (size_t end = piece_at(parts, era, position + 1) - parts.pieces.begin(); end > 0; --end) {
+    const Piece& piece = parts.pieces[end - 1];
+    if (piece.era != era) break;
+    if (piece.stored.header().closes_seal()) return piece.stored.range().last;
   }
   return parts.eras[era].floor.position;
 }
