@@ -10,6 +10,9 @@ namespace {
 using Compressor = std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)>;
 using Expander = std::unique_ptr<ZSTD_DCtx, decltype(&ZSTD_freeDCtx)>;
 
+// A frame has 9 bytes of its own, and takes a microsecond to begin.
+constexpr size_t kFramedBytesMin = 24;
+
 Compressor make_compressor(Content content) {
   Compressor context(ZSTD_createCCtx(), ZSTD_freeCCtx);
   WEIR_CHECK(context != nullptr);
@@ -24,6 +27,7 @@ Compressor make_compressor(Content content) {
 }  // namespace
 
 std::string_view compress_frame(std::string_view bytes, Content content) {
+  if (bytes.size() < kFramedBytesMin) return bytes;
   thread_local const Compressor for_tokens = make_compressor(Content::tokens);
   thread_local const Compressor for_text = make_compressor(Content::text);
   thread_local std::string frame;

@@ -14,7 +14,8 @@ enum class Content {
   text,
 };
 
-// One zstd frame, valid until this thread's next call.
+// One zstd frame, valid until this thread's next call, or `bytes` themselves if they are too few to
+// shrink. So use the result only if it is smaller.
 std::string_view compress_frame(std::string_view bytes, Content content);
 
 // False unless the frame holds exactly as many bytes as `out`.

@@ -1,7 +1,7 @@
 #include "span/float_form.h"
 
 #include <cmath>
-#include <optional>
+#include <utility>
 
 #include "base/all_equal.h"
 #include "base/vectorized.h"
@@ -18,7 +18,7 @@ constexpr int kFloatDigits = 6;
 double as_double(uint64_t bits) { return std::bit_cast<double>(bits); }
 
 // Without a branch for each, so that the loop is vectorised.
-WEIR_VECTORIZED bool all_narrow(std::span<const uint64_t> bits) {
+bool all_narrow(std::span<const uint64_t> bits) {
   if (!is_narrow(bits[0])) return false;
   uint64_t lost = 0;
   for (const uint64_t one : bits) lost |= one ^ widened_bits(narrowed(one));
@@ -106,9 +106,11 @@ class FormChooser {
       count += static_cast<size_t>(places[count] <= FloatForm::kPlacesMax);
     }
     if (count == 0) return;
-    std::sort(places.begin(), places.begin() + count);
-    const unsigned most = places[count - 1];
-    const unsigned median = places[count / 2];
+    const auto known = std::span(places).first(count);
+    const unsigned most = std::ranges::max(known);
+    unsigned median = most;
+    const auto has_fewer = [&](uint8_t one) { return one < median; };
+    while (std::cmp_greater(std::ranges::count_if(known, has_fewer), count / 2)) --median;
     consider({.narrow = narrow, .decimal = true, .places = most});
     if (median != most) consider({.narrow = narrow, .decimal = true, .places = median});
   }
@@ -162,8 +164,8 @@ void with_constant_kind(FloatForm form, const Visit& visit) {
 }
 
 // Returns how many values are misfits.
-WEIR_VECTORIZED size_t map_run(std::span<const uint64_t> bits, FloatForm form,
-                               uint64_t* __restrict integers, uint64_t* __restrict corrections) {
+size_t map_run(std::span<const uint64_t> bits, FloatForm form, uint64_t* __restrict integers,
+               uint64_t* __restrict corrections) {
   size_t misfits = 0;
   with_constant_kind(form, [&](FloatForm known) {
     for (size_t i = 0; i < bits.size(); ++i) {
@@ -179,8 +181,9 @@ WEIR_VECTORIZED size_t map_run(std::span<const uint64_t> bits, FloatForm form,
 
 }  // namespace
 
-FloatForm floats_to_integers(std::span<const uint64_t> bits, std::span<uint64_t> integers,
-                             std::span<uint64_t> corrections) {
+WEIR_VECTORIZED FloatForm floats_to_integers(std::span<const uint64_t> bits,
+                                             std::span<uint64_t> integers,
+                                             std::span<uint64_t> corrections) {
   if (all_equal(bits)) {
     Mapped mapped;
     const FloatForm form = form_of_one(bits[0], mapped);

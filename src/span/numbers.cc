@@ -4,7 +4,9 @@
 
 #include "base/all_equal.h"
 #include "base/vectorized.h"
+#include "span/bits.h"
 #include "span/compress.h"
+#include "span/huffman.h"
 #include "span/repeats.h"
 
 namespace weir::codec {
@@ -13,7 +15,7 @@ namespace {
 // Room for 64 bits a number, and for a whole word to be loaded or stored at the end.
 constexpr size_t bit_bytes_for(size_t count) { return 8 * count + 16; }
 
-// A zstd frame's own 9 bytes and its Huffman table outweigh what it could save on fewer.
+// A code's table outweighs what it could save on fewer.
 constexpr size_t kCompressedTokensMin = 32;
 
 // A stream's heading is its count of numbers times 8, plus how its tokens are stored, plus
@@ -32,6 +34,13 @@ bool may_repeat(size_t count, size_t bit_bytes) {
   return count >= kCompressedTokensMin && (count < 512 || bit_bytes < count / 2);
 }
 
+std::string_view compress(std::string_view tokens) {
+  const std::string_view coded = encode_huffman(tokens);
+  if (!has_long_matches(tokens)) return coded;
+  const std::string_view frame = compress_frame(tokens, Content::tokens);
+  return frame.size() < coded.size() ? frame : coded;
+}
+
 void write_tokens(std::string_view tokens, size_t bit_bytes, ByteWriter& out) {
   const uint64_t heading = 8 * tokens.size() + (bit_bytes > 0 ? kHasBits : 0);
   if (all_equal<char>(tokens)) {
@@ -46,8 +55,7 @@ void write_tokens(std::string_view tokens, size_t bit_bytes, ByteWriter& out) {
     out.raw(repeats);
     return;
   }
-  const std::string_view frame =
-      tokens.size() < kCompressedTokensMin ? tokens : compress_frame(tokens, Content::tokens);
+  const std::string_view frame = tokens.size() < kCompressedTokensMin ? tokens : compress(tokens);
   if (frame.size() + 1 < tokens.size()) {
     out.varint(heading + kTokenFrame);
     out.sized(frame);
@@ -64,8 +72,10 @@ void read_tokens(ByteReader& in, uint64_t form, std::span<char> tokens) {
     std::ranges::copy(in.raw(tokens.size()), tokens.begin());
   } else if (form == kRepeatedTokens) {
     decode_repeats(in, tokens);
-  } else if (!expand_frame(in.sized(), tokens)) {
-    in.fail();
+  } else {
+    const std::string_view frame = in.sized();
+    if (!(is_huffman(frame) ? decode_huffman(frame, tokens) : expand_frame(frame, tokens)))
+      in.fail();
   }
 }
 
@@ -85,37 +95,11 @@ struct TokenTables {
 };
 constexpr TokenTables kTables;
 
-// The most bits that one load gives, or one store takes, at any offset within its first byte.
-constexpr unsigned kWordBitsMax = 56;
-
 // ---- Writing ----
 
 // Numbers are split this many at a time, so that no vector is partly filled.
 constexpr size_t kBatch = 64;
 static_assert(kBlockRowsMax % kBatch == 0);
-
-struct BitSink {
-  char* next = nullptr;
-  uint64_t pending = 0;
-  uint64_t pending_count = 0;  // below 8
-
-  void put_word(uint64_t bits, uint64_t count) {
-    pending |= bits << pending_count;
-    pending_count += count;
-    std::memcpy(next, &pending, sizeof pending);
-    next += pending_count / 8;
-    pending >>= pending_count & ~7U;
-    pending_count %= 8;
-  }
-  void put(uint64_t bits, uint64_t count) {
-    if (count > kWordBitsMax) [[unlikely]] {
-      put_word(low_bits(bits, 32), 32);
-      bits >>= 32;
-      count -= 32;
-    }
-    put_word(bits, count);
-  }
-};
 
 template <size_t Size>
 struct BitStrings {
@@ -144,7 +128,7 @@ void put_joined(const BitStrings<Size>& strings, size_t used, uint64_t count_max
 WEIR_VECTORIZED char* split_all(const uint64_t* __restrict numbers,
                                 const uint8_t* __restrict shifts, size_t size,
                                 char* __restrict tokens, char* __restrict bit_bytes) {
-  BitSink sink{.next = bit_bytes};
+  BitSink sink(bit_bytes);
   for (size_t begin = 0; begin < size; begin += kBatch) {
     uint64_t any_bits = 0;
     uint8_t any_shift = 0;
@@ -170,17 +154,10 @@ WEIR_VECTORIZED char* split_all(const uint64_t* __restrict numbers,
     for (size_t i = 0; i < kBatch; ++i) tokens[begin + i] = static_cast<char>(wide_tokens[i]);
     put_joined(strings, std::min(kBatch, size - begin), count_max, sink);
   }
-  sink.put_word(0, 7);
-  return sink.next;
+  return sink.finish();
 }
 
 // ---- Reading ----
-
-uint64_t word_at(const char* bytes, size_t bit_offset) {
-  uint64_t word = 0;
-  std::memcpy(&word, bytes + bit_offset / 8, sizeof word);
-  return word >> bit_offset % 8;
-}
 
 // For a number of any width.
 uint64_t join(uint8_t token, unsigned shift, const char* bytes, size_t& bit_offset) {

@@ -1,5 +1,5 @@
 // The codec's lowest layer: streams of unsigned numbers. Each number is split into a one-byte
-// token that gives its size, which zstd compresses, and its low bits, which are noise and are
+// token that gives its size, which is compressed, and its low bits, which are noise and are
 // stored as they are.
 #pragma once
 
@@ -22,9 +22,6 @@ inline constexpr size_t kBlockRowsMax = 8192;
 inline constexpr unsigned kDirectTokens = 16;
 
 inline unsigned width_of(uint64_t number) { return std::bit_width(number); }
-inline uint64_t low_bits(uint64_t number, unsigned count) {
-  return number & ((uint64_t{1} << count) - 1);
-}
 
 // The same as `width_of` for a number that is not zero, in operations that vectors have: a double
 // that holds the number has its width in the exponent.

@@ -9,6 +9,8 @@ namespace {
 // A copy takes about three bytes. The encoder looks for one by the word that begins it.
 constexpr size_t kCopyBytesMin = sizeof(uint64_t);
 
+constexpr uint64_t kSpreader = 0x9e3779b97f4a7c15;  // a product with it is a word's hash
+
 uint64_t word_at(std::string_view bytes, size_t offset) {
   uint64_t word = 0;
   std::memcpy(&word, &bytes[offset], sizeof word);
@@ -35,7 +37,7 @@ class Places {
   };
 
   Copy longest_copy(std::string_view bytes, size_t offset) {
-    uint64_t& places = places_[word_at(bytes, offset) * 0x9e3779b97f4a7c15 >> 57];
+    uint64_t& places = places_[word_at(bytes, offset) * kSpreader >> 57];
     Copy best;
     for (uint64_t rest = places; rest != 0; rest >>= 16) {
       const size_t distance = offset + 1 - rest % (1 << 16);
@@ -73,6 +75,25 @@ bool encode_repeats(std::string_view bytes, size_t size_max, std::string& out) {
   }
   if (stored < bytes.size()) writer.sized(bytes.substr(stored));
   return out.size() <= size_max;
+}
+
+// Notes every n-th word, and looks up every (n - 1)-th. Whatever a match's distance, the two meet
+// once in each n * (n - 1) of its bytes.
+bool has_long_matches(std::string_view bytes) {
+  const size_t stride = bytes.size() < 1024 ? 4 : 8;
+  std::array<uint16_t, 1024> noted{};  // by a word's hash: its offset
+  const auto slot = [&](size_t offset) -> uint16_t& {
+    return noted[word_at(bytes, offset) * kSpreader >> 54];
+  };
+  size_t matched = 0;
+  for (size_t round = 0, period = stride * (stride - 1); round + period + 8 <= bytes.size();
+       round += period) {
+    for (size_t offset = round; round > 0 && offset < round + period; offset += stride - 1) {
+      matched += word_at(bytes, slot(offset)) == word_at(bytes, offset) ? period : 0;
+    }
+    for (size_t offset = round; offset < round + period; offset += stride) slot(offset) = offset;
+  }
+  return matched > bytes.size() / 32;
 }
 
 void decode_repeats(ByteReader& in, std::span<char> out) {

@@ -17,4 +17,8 @@ bool encode_repeats(std::string_view bytes, size_t size_max, std::string& out);
 // Reads until `out` is full. Fails `in` on anything else.
 void decode_repeats(ByteReader& in, std::span<char> out);
 
+// Judging by a sample of up to 64 KiB, whether enough of them repeat earlier ones for zstd to be
+// worth a try.
+bool has_long_matches(std::string_view bytes);
+
 }  // namespace weir::codec

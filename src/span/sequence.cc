@@ -174,10 +174,10 @@ void measure_offsets(std::span<const uint64_t> numbers, uint64_t unit_size,
 
 bool steps_are_equal(std::span<const uint64_t> numbers) {
   const uint64_t step = numbers[1] - numbers[0];
-  for (size_t i = 2; i < numbers.size(); ++i) {
-    if (numbers[i] - numbers[i - 1] != step) return false;
-  }
-  return true;
+  if (numbers.back() - numbers[0] != step * (numbers.size() - 1)) return false;
+  uint64_t unequal = 0;
+  for (size_t i = 2; i < numbers.size(); ++i) unequal |= (numbers[i] - numbers[i - 1]) ^ step;
+  return unequal == 0;
 }
 
 void put_unit(SequenceStreams<NumberWriter>& out, uint64_t unit) {
