@@ -75,7 +75,7 @@ class Sources {
   virtual Locations published() const { return {}; }
 
   // Succeeds once `locate` is known to list every source that had rows when this was called.
-  // The office asks nobody until `hurry_confirmation`, which takes the number that this gives.
+  // Gives a number for `hurry_confirmation`, which must follow once the statement has pinned.
   virtual uint64_t confirm_sources(Callback<Status> done) {
     done(ok());
     return 0;

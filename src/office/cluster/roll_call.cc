@@ -50,14 +50,18 @@ uint64_t RollCall::confirm_for_statement(Callback<Status> done) {
   requests_.push_back({.serial = ++serial_,
                        .done = std::move(done),
                        .began = environment_.runtime.now(),
-                       .needs_timer = false});
+                       .needs_timer = false,
+                       .awaits_replicas = true});
+  ask_around();
   return serial_;
 }
 
 void RollCall::hurry(uint64_t serial, const DirectoryStates& heard) {
+  if (!heard.empty()) last_heard_ = heard;
   const auto request = std::ranges::find(requests_, serial, &Request::serial);
   if (request == requests_.end()) return;
   request->heard = heard;
+  request->awaits_replicas = false;
   finish_decided();
   ask_around();
 }
@@ -80,11 +84,6 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
   const auto peer = peers_.find(node);
   return peer != peers_.end() && peer->second.answered_for >= request.serial &&
          is_no_newer(peer->second.answer);
-}
-
-bool RollCall::is_needed(const NodeName& node) const {
-  return !std::ranges::all_of(requests_,
-                              [&](const Request& request) { return agrees(node, request); });
 }
 
 bool RollCall::is_confirmed(const Request& request) const {
@@ -130,24 +129,39 @@ void RollCall::finish_decided() {
   for (auto& [done, outcome] : decided) done(outcome);
 }
 
-// For the oldest request. The voters that agree already come first, then those heard from last.
-std::vector<NodeName> RollCall::nodes_to_ask() const {
-  const Duration waited = environment_.runtime.now() - requests_.front().began;
-  if (waited >= 2 * kAskMoreAfter) return electorate_.members;
+// The fewest voters that would complete a quorum. Those that have the question already come first,
+// then those that were heard from last.
+std::vector<NodeName> RollCall::voters_to_ask(const Request& request) const {
   std::vector<NodeName> voters = electorate_.voters;
-  if (waited >= kAskMoreAfter || !vouched_for_) return voters;
   std::ranges::sort(voters, {}, [&](const NodeName& node) {
-    return std::tuple(node != environment_.transport.self(), !agrees(node, requests_.front()),
-                      roster_.silent_for(node), node);
+    const auto peer = peers_.find(node);
+    const bool is_asked = peer != peers_.end() && peer->second.asked_for >= request.serial;
+    return std::tuple(!is_asked, roster_.silent_for(node), node);
   });
-  voters.resize(voters.size() / 2 + 1);
-  return voters;
+  std::vector<NodeName> chosen;
+  const auto counts = [&](const NodeName& node) {
+    return agrees(node, request) || std::ranges::count(chosen, node) > 0 ||
+           (request.awaits_replicas && last_heard_.contains(node));
+  };
+  for (const NodeName& voter : voters) {
+    if (is_quorum(electorate_, counts)) break;
+    if (!counts(voter) && voter != environment_.transport.self()) chosen.push_back(voter);
+  }
+  return chosen;
+}
+
+std::vector<NodeName> RollCall::nodes_to_ask(const Request& request) const {
+  const Duration waited = environment_.runtime.now() - request.began;
+  if (waited >= 2 * kAskMoreAfter) return electorate_.members;
+  return waited >= kAskMoreAfter || !vouched_for_ ? electorate_.voters : voters_to_ask(request);
 }
 
 void RollCall::ask_around() {
   if (requests_.empty()) return;
-  for (const NodeName& node : nodes_to_ask()) {
-    if (is_needed(node)) ask(node);
+  for (const Request& request : requests_) {
+    for (const NodeName& node : nodes_to_ask(request)) {
+      if (!agrees(node, request)) ask(node);
+    }
   }
   // Once all have been asked, the ticks take over.
   const bool all_asked = environment_.runtime.now() - requests_.front().began >= 2 * kAskMoreAfter;

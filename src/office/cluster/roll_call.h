@@ -47,6 +47,7 @@ class RollCall {
     Callback<Status> done;
     Duration began{};
     bool needs_timer = true;
+    bool awaits_replicas = false;  // its statement has yet to say whom it has heard
     bool token_revoked = false;
     DirectoryStates heard;  // by its statement
   };
@@ -58,11 +59,11 @@ class RollCall {
   };
 
   bool agrees(const NodeName& node, const Request& request) const;
-  bool is_needed(const NodeName& node) const;
   bool is_confirmed(const Request& request) const;
   Status why_unconfirmed(const Request& request) const;
   void finish_decided();
-  std::vector<NodeName> nodes_to_ask() const;
+  std::vector<NodeName> voters_to_ask(const Request& request) const;
+  std::vector<NodeName> nodes_to_ask(const Request& request) const;
   void ask_around();
   void ask(const NodeName& node);
   void note_revocations();
@@ -77,6 +78,8 @@ class RollCall {
   uint64_t serial_ = 0;
   std::deque<Request> requests_;  // oldest first
   std::map<NodeName, PeerState> peers_;
+  // By the last statement. The next will probably hear the same nodes, so they are asked last.
+  DirectoryStates last_heard_;
   bool timer_set_ = false;
   bool vouched_for_ = false;
   bool seeking_voucher_ = false;
