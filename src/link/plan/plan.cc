@@ -228,13 +228,18 @@ std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const 
                                          Duration log_time,
                                          const std::function<Duration(double)>& age_of_youngest) {
   const double waver = 1 / wavering(plan, {.packets_per_s = 1}, log_time).packets_per_s;
+  // The stripes that are in flight when an office begins to listen are whole before their last
+  // shards come round again. Measured, that saves half of what their spare shards take.
+  const double parity = plan.parity_shards[kDataShardsMax];
+  const double spare_share = (parity - 1) / 2 / (kDataShardsMax + parity);
   std::vector<CatchUpStep> passes;
   for (uint32_t level = pace.depth + 1; level-- > 0;) {
     const Duration pass = scaled(turn, share_of_level(level) * waver);
+    const Duration needed = pass - scaled(std::min(plan.spread, pass), spare_share);
     // A span must not age out of the carousel before its pass is over. And the end of an outage is
     // not sealed yet, so it waits for the hiccup carousel.
     passes.push_back({std::max(age_of_youngest(share_of_level(level)) - pass, Duration{}),
-                      std::max(pass, plan.hiccup_turn)});
+                      std::max(needed, plan.hiccup_turn)});
   }
   return passes;
 }

@@ -6,8 +6,8 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kRemembered = 2min;
-// Packets come in parcels, and from a polled diode in batches.
-constexpr Duration kRateWindowMin = 2s;
+// On a slow network, several parcels arrive together about once a second.
+constexpr Duration kRateWindowMin = 3s;
 constexpr Duration kHeldBackAfter = 1s;
 // A queue of less than this is only the last file, or a poller's batch, on its way.
 constexpr Duration kLastingQueue = 2s;
@@ -44,11 +44,13 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   CatchUp result{.missing = newest.missing, .office_is_slower = newest.copies_later};
   if (!is_held_back()) {
     const std::optional<Duration> work = work_left();
-    result.left = std::max(link_time_left(pass), work);
+    std::optional<Duration> link = link_time_left(pass);
+    if (link) *link += kInstalling;
+    result.left = std::max(link, work);
     result.office_is_slower |=
         newest.has_queue && work && elapsed() + *work > pass.value_or(0s) + kLastingQueue;
   }
-  result.left = result.left ? *result.left + kInstalling : extrapolated();
+  if (!result.left) result.left = extrapolated();
 
   if (result.left && *result.left > 0s) {
     result.progress = to_seconds(elapsed()) / to_seconds(elapsed() + *result.left);
@@ -63,7 +65,8 @@ std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pas
   if (!pass || *pass <= 0s) return std::nullopt;
   if (elapsed() <= *pass) return newest.missing_bytes == 0 ? 0s : *pass - elapsed();
   // Too much of some stripe was lost. The next pass brings it, at its end at the latest.
-  const bool stalled = newest.now - gained_at_ > std::max(*pass / 10, kStalledAfterMin);
+  const Duration waited = std::min(newest.now - gained_at_, elapsed() - *pass);
+  const bool stalled = waited > std::max(*pass / 5, kStalledAfterMin);
   return stalled && !newest.has_queue ? *pass - elapsed() % *pass : 0s;
 }
 

@@ -63,23 +63,29 @@ double worst_error(Stream stream, double bytes_per_s) {
 
 // The link brings about 28 MB/s.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
-  for (const Duration outage : {Duration(80min), Duration(8h)}) {
-    const Stream stream(outage, 1);
-    for (const double bytes_per_s : {1e9, 20e6, 8e6}) {
-      EXPECT_LT(worst_error(stream, bytes_per_s), 0.2) << format_duration(outage) << bytes_per_s;
-    }
+  const Stream stream(8h, 1);
+  for (const double bytes_per_s : {1e9, 20e6, 8e6}) {
+    EXPECT_LT(worst_error(stream, bytes_per_s), 0.2) << bytes_per_s;
+  }
+}
+
+TEST(CatchUpMeter, AShorterOutageTakesThePassOfItsOwnCarousel) {
+  for (const Duration outage : {15min, 35min, 80min, 140min}) {
+    const test_link::Healing healing = test_link::OutageRun({outage}, 1).heal();
+    const double took_s = to_seconds(healing.catch_up.value());
+    EXPECT_NEAR(to_seconds(healing.expected), took_s, took_s / 5) << format_duration(outage);
   }
 }
 
 TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {
   CatchUpMeter meter;
-  for (uint64_t second = 0; second <= 120; ++second) {
+  for (uint64_t second = 0; second <= 130; ++second) {
     const uint64_t taken_bytes = std::min<uint64_t>(second, 99) * 1'000'000;
     meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes});
     // Just after the stated time, the last packets are still coming.
     if (second == 102) EXPECT_LT(meter.estimate(100s).left.value(), 3s);
   }
-  EXPECT_EQ(meter.estimate(100s).left, 80s + 1s);
+  EXPECT_EQ(meter.estimate(100s).left, 70s + 1s);
 }
 
 TEST(CatchUpMeter, TheTimeThatAThirdCopyWasHeldBackIsNoPartOfItsRate) {
@@ -95,8 +101,8 @@ TEST(CatchUpMeter, TheTimeThatAThirdCopyWasHeldBackIsNoPartOfItsRate) {
   run_for(60s, 0);
   EXPECT_EQ(meter.estimate(20s).left, std::nullopt);
   reading.copies_later = false;
-  run_for(3s, 1'150'000);
-  EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 101, 1);
+  run_for(8s, 1'150'000);
+  EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 100, 1);
 }
 
 TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {
