@@ -4,6 +4,7 @@
 #include <duckdb/planner/expression_iterator.hpp>
 
 #include "sql/tables/time_literals.h"
+#include "sql/tables/volatility.h"
 
 namespace weir {
 
@@ -15,7 +16,9 @@ ConditionPattern::Prepared::Prepared(ClientContext& context, const Expression& e
 }
 
 ConditionPattern::ConditionPattern(ExpressionPtr condition, std::vector<Blank> blanks)
-    : condition_(std::move(condition)), blanks_(std::move(blanks)) {
+    : condition_(std::move(condition)),
+      blanks_(std::move(blanks)),
+      repeatable_(is_repeatable(*condition_)) {
   take_parts_from(condition_);
 }
 
@@ -52,18 +55,28 @@ bool ConditionPattern::evaluate(ClientContext& context, Part& part) {
   }
 }
 
-ExpressionPtr ConditionPattern::fill_in(ClientContext& context, const Outline& outline,
-                                        size_t& prepared_left) {
-  for (const Blank& blank : blanks_) blank.constant->value = outline.literals[blank.slot].value;
+bool ConditionPattern::has_literals_of(const Outline& outline) const {
+  return std::ranges::all_of(blanks_, [&](const Blank& blank) {
+    return blank.slot != outline.slot_of_now() && blank.text == outline.literals[blank.slot].text;
+  });
+}
+
+Condition ConditionPattern::fill_in(ClientContext& context, const Outline& outline,
+                                    size_t& prepared_left) {
+  const bool stays_prepared = parts_.size() <= prepared_left;
+  if (stays_prepared) prepared_left -= parts_.size();
+  if (filled_ && repeatable_ && has_literals_of(outline)) return filled_;
+  filled_.reset();
+  for (Blank& blank : blanks_) {
+    blank.constant->value = outline.literals[blank.slot].value;
+    blank.text = outline.literals[blank.slot].text;
+  }
   for (Part& part : parts_) {
     if (!evaluate(context, part)) return nullptr;
-    if (prepared_left == 0) {
-      part.prepared.reset();
-    } else {
-      --prepared_left;
-    }
+    if (!stays_prepared) part.prepared.reset();
   }
-  return check_time_literals(*condition_).ok() ? condition_->Copy() : nullptr;
+  if (check_time_literals(*condition_).ok()) filled_ = condition_->Copy();
+  return filled_;
 }
 
 }  // namespace weir

@@ -6,6 +6,7 @@
 
 #include "sql/pushdown/outline.h"
 #include "sql/tables/expressions.h"
+#include "sql/tables/name_table.h"
 
 namespace weir {
 
@@ -17,6 +18,7 @@ class ConditionPattern {
   struct Blank {
     duckdb::BoundConstantExpression* constant = nullptr;
     size_t slot = 0;
+    std::string text;  // of the literal that it has
   };
 
   ConditionPattern(ExpressionPtr condition, std::vector<Blank> blanks);
@@ -24,8 +26,7 @@ class ConditionPattern {
   // The condition with these literals, and with values for the parts that need no row. Null if one
   // of those fails. The context must always be the same, and outlive this. Each part that stays
   // prepared takes some 50 kB, and one from `prepared_left`.
-  ExpressionPtr fill_in(duckdb::ClientContext& context, const Outline& outline,
-                        size_t& prepared_left);
+  Condition fill_in(duckdb::ClientContext& context, const Outline& outline, size_t& prepared_left);
 
  private:
   struct Prepared {
@@ -41,11 +42,14 @@ class ConditionPattern {
   };
 
   void take_parts_from(ExpressionPtr& expression);
+  bool has_literals_of(const Outline& outline) const;
   static bool evaluate(duckdb::ClientContext& context, Part& part);
 
   ExpressionPtr condition_;
   std::vector<Blank> blanks_;
   std::vector<Part> parts_;
+  bool repeatable_;
+  Condition filled_;  // the last result, which serves again for the same literals
 };
 
 }  // namespace weir

@@ -150,7 +150,7 @@ void Lifting::lift_filter(ClientContext& context, LogicalOperator& filter, const
     turn_round(*condition);
     ConditionPattern pattern = pattern_of(*condition);
     size_t prepared_left = 0;
-    ExpressionPtr filled = pattern.fill_in(context, outline, prepared_left);
+    Condition filled = pattern.fill_in(context, outline, prepared_left);
     if (!filled || !trial.add(std::move(filled))) return false;
     note_lifted(*condition);
     conditions_.push_back(std::move(pattern));
@@ -211,7 +211,7 @@ ConditionPattern Lifting::pattern_of(const Expression& condition) const {
 bool Lifting::apply(ClientContext& context, const Outline& outline, Filters& filters) {
   size_t prepared_left = kPreparedPartsMax;
   return std::ranges::all_of(conditions_, [&](ConditionPattern& pattern) {
-    ExpressionPtr filled = pattern.fill_in(context, outline, prepared_left);
+    Condition filled = pattern.fill_in(context, outline, prepared_left);
     return filled && filters.add(std::move(filled));
   });
 }

@@ -51,12 +51,12 @@ void Filters::add_hint(const TableFilter& filter, const Expression& column) {
   }
 }
 
-bool Filters::add(ExpressionPtr condition) {
+bool Filters::add(Condition condition) {
   const std::set<size_t> columns = columns_in(*condition);
   if (columns.empty()) return false;
   const size_t last = *columns.rbegin();
   if (last >= name_columns_) return timed_ && add_time_condition(*condition);
-  (last == 0 ? on_source_ : on_series_).emplace_back(condition.release());
+  (last == 0 ? on_source_ : on_series_).push_back(std::move(condition));
   return true;
 }
 

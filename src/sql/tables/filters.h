@@ -42,7 +42,7 @@ class Filters {
   Selection select(duckdb::ClientContext& context, NameTable& names, SeriesId count) const;
 
   // Whether the scan will apply this condition, which is over the table, exactly.
-  bool add(ExpressionPtr condition);
+  bool add(Condition condition);
 
  private:
   std::vector<SeriesId> search(duckdb::ClientContext& context, NameTable& names,
