@@ -171,7 +171,7 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
     leader_clock_.hear(message->term, message->sent_at, environment_.runtime.now());
   }
   if (const auto* forward = std::get_if<raft::Forward>(&body); forward && core_->leads()) {
-    application_.proposal_came(*forward->payload);
+    application_.proposal_came(from, *forward->payload);
   }
   core_->receive(from, *std::move(message));
   if (core_->diverged()) stop_diverged();
@@ -242,7 +242,7 @@ void ReplicatedLog::Node::forward_proposals() {
   while (proposals_.has_unsent()) {
     for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
       if (leads) {
-        application_.proposal_came(*forward.payload);
+        application_.proposal_came(group_.self, *forward.payload);
         core_->receive(group_.self, {core_->term(), std::move(forward)});
       } else {
         transmit({core_->leader(), {core_->term(), std::move(forward)}});

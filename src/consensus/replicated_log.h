@@ -50,7 +50,7 @@ class ReplicatedLog {
 
     // On the leader: any node's proposal has come, and is yet to be appended. What is proposed
     // during this call shares its messages and syncs.
-    virtual void proposal_came(std::string_view /*payload*/) {}
+    virtual void proposal_came(const NodeName& /*from*/, std::string_view /*payload*/) {}
 
     virtual void role_changed(LogRole /*role*/) {}
   };

@@ -2,7 +2,6 @@
 
 #include "base/hash.h"
 #include "base/log.h"
-#include "base/wire.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir {
@@ -15,8 +14,6 @@ constexpr uint64_t kUnmergedBytesMin = uint64_t{40} << 20;
 constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
-// Each message is a SpanMaker::Offer, from the leader.
-constexpr std::string_view kOfferChannel = "live";
 
 // Without a good one, the node replays its log or catches up from a peer.
 Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path) {
@@ -66,6 +63,7 @@ Replica::Replica(Environment environment, ReplicaOptions options, std::unique_pt
               .disagreed = std::bind_front(&Replica::note_disagreement, this)}),
       reports_(environment, others(options_.log.voters, environment.transport.self()),
                std::bind_front(&Replica::hear, this)),
+      offers_(environment, reports_),
       seals_(environment.runtime, *store_, exchange_, reports_, options_.seal_interval,
              std::bind_front(&Replica::note_disagreement, this)),
       agreement_(environment.runtime, *store_, exchange_, reports_,
@@ -94,10 +92,9 @@ void Replica::start(Listener listener) {
   }
   store_->start();
   exchange_.attach(*store_, reports_.peers());
-  environment_.transport.listen(
-      kOfferChannel, lifetime_.guard([this](const NodeName& /*from*/, const std::string& message) {
-        take_offer(message);
-      }));
+  offers_.listen([this](SpanMaker::Offer offer) {
+    if (log_.role() == LogRole::follower) spans_.offer(std::move(offer));
+  });
   log_.start(checkpointed_);
   log_.trim(checkpointed_.position);
   checkpoint_if_due();
@@ -134,8 +131,12 @@ void Replica::close_tick(Task done) {
   });
 }
 
-void Replica::proposal_came(std::string_view payload) {
-  if (holds_samples(payload)) listener_.write_came();
+void Replica::proposal_came(const NodeName& from, std::string_view payload) {
+  if (holds_samples(payload)) {
+    listener_.write_came();
+  } else if (from != environment_.transport.self()) {
+    offers_.flush();  // a read there waits for every span so far
+  }
 }
 
 bool Replica::seal_is_due() const {
@@ -276,18 +277,9 @@ void Replica::role_changed(LogRole role) {
   listener_.role_changed(role);
 }
 
-void Replica::span_appended(const Span& span, const SpanMaker::Offer& offer) {
+void Replica::span_appended(const Span& span, SpanMaker::Offer offer) {
   if (span.header().closes_seal()) seals_.seal_closed(span.header().last.position);
-  if (log_.role() != LogRole::leader) return;
-  for (const NodeName& peer : reports_.peers()) {
-    if (reports_.fresh(peer)) environment_.transport.send(peer, kOfferChannel, wire::encode(offer));
-  }
-}
-
-void Replica::take_offer(std::string_view message) {
-  if (log_.role() != LogRole::follower) return;
-  Result<SpanMaker::Offer> offer = wire::decode<SpanMaker::Offer>(message);
-  if (offer.ok()) spans_.offer(*std::move(offer));
+  if (log_.role() == LogRole::leader && !reports_.peers().empty()) offers_.send(std::move(offer));
 }
 
 void Replica::note_disagreement(const Status& difference) {

@@ -12,6 +12,7 @@
 #include <memory>
 
 #include "consensus/replicated_log.h"
+#include "plant/offer_channel.h"
 #include "plant/peer_reports.h"
 #include "plant/seal_agreement.h"
 #include "plant/seal_copier.h"
@@ -87,11 +88,10 @@ class Replica final : private ReplicatedLog::Application {
   void apply(const CommittedEntry& entry) override;
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
-  void proposal_came(std::string_view payload) override;
+  void proposal_came(const NodeName& from, std::string_view payload) override;
   void role_changed(LogRole role) override;
 
-  void span_appended(const Span& span, const SpanMaker::Offer& offer);
-  void take_offer(std::string_view message);
+  void span_appended(const Span& span, SpanMaker::Offer offer);
   void note_disagreement(const Status& difference);
 
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
@@ -116,6 +116,7 @@ class Replica final : private ReplicatedLog::Application {
   SpanExchange exchange_;
   SpanMaker spans_;
   PeerReports reports_;
+  OfferChannel offers_;
   SealCopier seals_;
   SealAgreement agreement_;
   ReplicatedLog log_;

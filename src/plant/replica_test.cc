@@ -173,7 +173,7 @@ TEST_F(Substation, AFollowerKeepsItsOwnRowsIfTheLeadersSpanIsWrong) {
   rows.bits.at(0) ^= 1;
   network.faults.cut.clear();
   const SpanMaker::Offer forgery{.span = *encode_span({right->header()}, rows).value()->bytes()};
-  leader().machine.send(node.machine.self(), "live", wire::encode(forgery));
+  leader().machine.send(node.machine.self(), "live", wire::encode(std::vector{forgery}));
   scheduler.run_for(5s);
   EXPECT_EQ(read(node), saved);
   EXPECT_THAT(leader().plant->health().alarms,

@@ -3,8 +3,6 @@
 namespace weir {
 namespace {
 
-// The largest usual tick takes the leader about 30 ms.
-constexpr Duration kOfferPatience = 500ms;
 constexpr uint64_t kOfferBytesMax = uint64_t{16} << 20;
 // Checking an offer of 25,000 rows takes 0.1 ms, no more than waking a lane does.
 constexpr uint64_t kCheckedOnLoopBytesMax = uint64_t{512} << 10;

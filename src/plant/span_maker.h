@@ -15,6 +15,9 @@ namespace weir {
 
 class SpanMaker {
  public:
+  // The largest usual tick takes the leader about 30 ms, and it may hold the span back for 250.
+  static constexpr Duration kOfferPatience = 500ms;
+
   struct Options {
     size_t lanes = 1;
     bool has_peers = false;  // without them, the office does the proofreading
@@ -27,7 +30,7 @@ class SpanMaker {
   };
 
   struct Listener {
-    std::function<void(const Span&, const Offer&)> appended;
+    std::function<void(const Span&, Offer)> appended;
     std::function<void()> progressed;
     // A span was wrong: an offered one by this node's rows, or its own by the proofreading.
     std::function<void(const Status&)> disagreed;
