@@ -124,7 +124,8 @@ Effects Core::advance(Clocks clocks) {
   if (std::exchange(ack_due_, false) && !leads() && !leader_.empty()) acknowledge();
   if (gate_.is_open() && !leader_.empty()) overridden_ = false;
   return {std::exchange(outbox_, {}), next_write(),
-          leads() ? leadership_->lingers_until() : std::nullopt};
+          leads() ? leadership_->lingers_until() : std::nullopt,
+          leads() ? leadership_->hedges_at() : std::nullopt};
 }
 
 std::optional<Write> Core::next_write() {

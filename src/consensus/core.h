@@ -33,6 +33,8 @@ struct Effects {
   std::optional<Write> write;
   // Call `stop_lingering` then, unless the time has changed since.
   std::optional<Duration> lingers_until;
+  // Call `advance` then.
+  std::optional<Duration> hedges_at;
 };
 
 class Core {
@@ -66,8 +68,8 @@ class Core {
   Term term() const { return term_; }
   const NodeName& leader() const { return leader_; }
   bool leads() const { return leadership_.has_value(); }
-  // Whether this node follows a leader that it heard within the last two ticks.
-  bool hears_leader() const { return !leads() && !leader_.empty() && leader_silent_ticks_ <= 2; }
+  // How many ticks may pass before the next of them must be on time. At least 1.
+  int quiet_ticks() const;
   bool led_since(Duration time) const { return leads() && leadership_->confirmed_since(time); }
   bool stands() const { return campaign_.has_value(); }
   bool disk_well() const;

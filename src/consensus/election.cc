@@ -13,6 +13,7 @@ constexpr int kLoyaltyTicks = 6;
 constexpr int kTrialTicksMin = 2;
 constexpr int kTrialTicksSpread = 3;
 constexpr int kBackOffMax = 8;
+constexpr int kQuietTicksMax = 4;
 
 }  // namespace
 
@@ -24,6 +25,11 @@ void Core::tick_election() {
   forget_leader();
   election_ticks_left_ = kTrialTicksMin + static_cast<int>(random_() % kTrialTicksSpread);
   if (may_stand()) stand(true);
+}
+
+int Core::quiet_ticks() const {
+  const bool hears_leader = !leads() && !leader_.empty() && leader_silent_ticks_ <= kQuietTicksMax;
+  return hears_leader ? std::clamp(election_ticks_left_, 1, kQuietTicksMax) : 1;
 }
 
 void Core::reset_election_timer() {

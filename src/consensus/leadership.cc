@@ -19,6 +19,11 @@ constexpr size_t kWindowBytes = size_t{8} << 20;
 constexpr size_t kGatheredBytesMax = size_t{256} << 10;
 // A round waits for company no longer than the last one took, and no longer than this.
 constexpr Duration kLingerMax = 2ms;
+// Two disks commit an entry, so one follower gets routine entries in batches, this many ticks
+// apart.
+constexpr int kHeldBackTicksMax = 4;
+// It gets them at once if the other two have taken this long, which is about three usual commits.
+constexpr Duration kHedgeAfter = 3ms;
 // Appended, and not yet both committed and on this disk.
 constexpr size_t kUnsettledBytesMax = 2 * kWindowBytes;
 // Taken and not yet appended. Beyond it forwards are dropped, and their proposers repeat them.
@@ -44,9 +49,13 @@ void Leadership::tick(bool disk_well) {
   for (auto& [name, follower] : followers_) {
     ++follower.silent_ticks;
     follower.fit = follower.fit && follower.reachable();
-    follower.caught_up = follower.fit && follower.synced >= committed_at_tick_;
-    // Entries that it has just confirmed do a heartbeat's work.
-    const bool in_touch = std::exchange(follower.fed, false) && follower.synced == follower.sent;
+    const bool has_all_sent = follower.synced == follower.sent;
+    const bool held_back = holds_back(name, follower);
+    follower.caught_up =
+        follower.fit && (follower.synced >= committed_at_tick_ || (held_back && has_all_sent));
+    if (++follower.held_back_ticks >= kHeldBackTicksMax) follower.due = log_.last().position;
+    // Entries that it has just confirmed, or will soon be sent, do a heartbeat's work.
+    const bool in_touch = (std::exchange(follower.fed, false) || held_back) && has_all_sent;
     const bool idle = follower.caught_up && follower.synced == log_.last().position &&
                       committed_at_tick_ == follower.synced &&
                       follower.silent_ticks <= follower.heartbeats_skipped + 1;
@@ -127,6 +136,9 @@ void Leadership::advance(Clocks clocks) {
   advanced_at_ = clocks.now;
   advance_commit();
   append_pending(clocks);
+  if (log_.committed() < log_.last().position && clocks.now >= round_.began + kHedgeAfter) {
+    make_all_due();
+  }
   for (auto& [name, follower] : followers_) replicate(name, follower);
   advance_hand_over();
 }
@@ -143,6 +155,7 @@ void Leadership::append_pending(Clocks clocks) {
     // New writes wait, or a busy log would never be wholly committed.
     if (log_.committed() < log_.last().position) return;
     append(clocks, {.point = {.membership = *step}}, share(""));
+    make_all_due();
     if (wanted_step()) return;
   }
   if (awaits_company(clocks.now) || pending_.empty()) return;
@@ -156,7 +169,11 @@ void Leadership::append_pending(Clocks clocks) {
     if (clocks.now < forward.expires_at) {
       append(clocks, {.point = {.membership = membership()}, .proposal = forward.id},
              std::move(forward.payload));
-      if (followers_.contains(proposer)) followers_[proposer].awaited = log_.last().position;
+      if (followers_.contains(proposer)) {
+        followers_[proposer].awaited = log_.last().position;
+        partner_ = proposer;
+      }
+      if (!forward.routine) make_all_due();
     }
     pending_.pop_front();
   }
@@ -217,6 +234,11 @@ void Leadership::advance_commit() {
   const Position held = synced.at(group_.quorum() - 1);
   // An earlier term's entry can still be overwritten, however many nodes hold it.
   if (held > log_.committed() && log_.point(held).term == opening_.term) log_.commit(held);
+  if (log_.committed() < log_.last().position) return;
+  if (followers_.contains(partner_) && followers_[partner_].synced >= log_.committed()) return;
+  for (const auto& [name, follower] : followers_) {
+    if (follower.synced >= log_.committed()) partner_ = name;
+  }
 }
 
 void Leadership::advance_hand_over() {
@@ -231,15 +253,36 @@ Position Leadership::sendable_to(const NodeName& name) const {
   return group_.decides(name, membership()) ? log_.last().position : log_.committed();
 }
 
+bool Leadership::holds_back(const NodeName& name, const Follower& follower) const {
+  const Position last = log_.last().position;
+  return !partner_.empty() && name != partner_ && membership().stage == Stage::all && !hand_over_ &&
+         follower.streaming && std::max(follower.due, follower.awaited) <= follower.sent &&
+         follower.sent < last && gathers(log_.bytes_between(follower.sent, last));
+}
+
+void Leadership::make_all_due() {
+  for (auto& [name, follower] : followers_) follower.due = log_.last().position;
+}
+
+std::optional<Duration> Leadership::hedges_at() const {
+  const auto held_back = [this](const auto& one) { return holds_back(one.first, one.second); };
+  if (log_.committed() == log_.last().position || std::ranges::none_of(followers_, held_back)) {
+    return std::nullopt;
+  }
+  return round_.began + kHedgeAfter;
+}
+
 void Leadership::replicate(const NodeName& name, Follower& follower) {
   if (follower.sent < log_.base().position) follower.streaming = false;
   const Position limit = sendable_to(name);
   const bool waits =
-      follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit));
+      holds_back(name, follower) ||
+      (follower.synced < follower.sent && gathers(log_.bytes_between(follower.sent, limit)));
   while (follower.streaming && !waits && follower.sent < limit &&
          log_.bytes_between(follower.synced, follower.sent) < kWindowBytes) {
     send_append(name, follower, log_.slice(follower.sent, limit, tuning_.append_bytes_max));
     follower.fed = true;
+    follower.held_back_ticks = 0;
     follower.told = log_.committed();
   }
   // Other commits ride on the next append or heartbeat, which saves a third of the messages.

@@ -46,6 +46,9 @@ class Leadership {
   std::optional<Duration> lingers_until() const;
   void stop_lingering() { round_.expected = 0; }
 
+  // If one follower has not been sent what is still uncommitted: when `advance` will send it.
+  std::optional<Duration> hedges_at() const;
+
   // False once too few voters answer, or have disks that work.
   bool has_quorum() const;
   // Whether a quorum has answered a heartbeat or entries that were sent after `time`.
@@ -62,10 +65,12 @@ class Leadership {
     Position synced;         // falls when the follower comes back with less
     Position told;           // the newest commit that it was told of
     Position awaited;        // the newest entry whose commit it should hear of at once
+    Position due;            // the newest entry that may not be held back from it
     bool streaming = false;  // it was known to hold `sent`, before what is in flight
     uint64_t round = 0;
     int64_t silent_ticks = 0;
     int heartbeats_skipped = 0;
+    int held_back_ticks = 0;
     bool fed = false;                     // it was sent entries since the last tick
     std::optional<Duration> loyal_after;  // it was this leader's follower at some later time
     bool fit = false;
@@ -99,6 +104,8 @@ class Leadership {
   void advance_commit();
   void advance_hand_over();
   Position sendable_to(const NodeName& name) const;
+  bool holds_back(const NodeName& name, const Follower& follower) const;
+  void make_all_due();
   void replicate(const NodeName& name, Follower& follower);
   void send_append(const NodeName& name, Follower& follower, std::vector<Entry> entries);
   void send(const NodeName& to, decltype(Message::body) body);
@@ -114,6 +121,7 @@ class Leadership {
   Position committed_at_tick_;
   int stuck_ticks_ = 0;  // with no commit, and too few fit voters for one
   std::map<NodeName, Follower> followers_;
+  NodeName partner_;  // the follower that gets every entry at once
   std::optional<HandOver> hand_over_;
 
   std::deque<std::pair<NodeName, Forward>> pending_;

@@ -68,6 +68,7 @@ struct Forward {
   bool oldest = false;  // its proposer waits for no earlier serial
   SharedBytes payload;
   Duration expires_at = Duration::max();  // on the leader's monotonic clock
+  bool routine = false;                   // see Application::is_routine
 };
 
 // A leader's hand-over: stand at once.

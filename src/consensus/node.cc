@@ -10,8 +10,6 @@ namespace {
 static_assert(2 * ReplicatedLog::kPayloadBytesMax <= Transport::kMessageBytesMax);
 
 constexpr int kReopenTicks = 10;
-// With the two that may have been silent before, fewer than an election waits for.
-constexpr int kQuietTicks = 5;
 // Lets a leader pass its intact entries on before it cuts its log.
 constexpr int kRepairDelayTicks = 40;
 
@@ -129,7 +127,7 @@ void ReplicatedLog::Node::set_timer(int ticks) {
   runtime.after(timer_at_ - runtime.now(), timer_.guard([this] {
     count_ticks();
     next_tick_at_ = environment_.runtime.now() + options_.tick;
-    set_timer(core_ && core_->hears_leader() ? kQuietTicks : 1);
+    set_timer(core_ ? core_->quiet_ticks() : 1);
     advance();
   }));
 }
@@ -241,6 +239,7 @@ void ReplicatedLog::Node::forward_proposals() {
   // The application may answer a proposal with another.
   while (proposals_.has_unsent()) {
     for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
+      forward.routine = application_.is_routine(*forward.payload);
       if (leads) {
         application_.proposal_came(group_.self, *forward.payload);
         core_->receive(group_.self, {core_->term(), std::move(forward)});
@@ -253,7 +252,7 @@ void ReplicatedLog::Node::forward_proposals() {
 
 void ReplicatedLog::Node::advance() {
   count_ticks();
-  if (next_tick_at_ < timer_at_ && core_ && core_->leads()) set_timer(1);
+  if (next_tick_at_ < timer_at_ && core_ && core_->quiet_ticks() == 1) set_timer(1);
   if (core_ && in_leaders_epoch()) forward_proposals();
   if (core_) {
     if (applied_point_) core_->trim(trim_wanted_);
@@ -263,6 +262,9 @@ void ReplicatedLog::Node::advance() {
     send(std::move(effects.messages));
     if (effects.write) write(*std::move(effects.write));
     linger(effects.lingers_until);
+    if (std::exchange(hedges_at_, effects.hedges_at) != effects.hedges_at && hedges_at_) {
+      runtime.after(*hedges_at_ - runtime.now(), core_lifetime_.guard([this] { advance(); }));
+    }
     feed_application();
   }
   if (const LogRole now = role(); std::exchange(announced_role_, now) != now) {

@@ -78,6 +78,7 @@ class ReplicatedLog::Node {
   Duration timer_at_{};
   bool awake_ = false;
   std::optional<Duration> lingers_until_;
+  std::optional<Duration> hedges_at_;
   std::map<NodeName, std::deque<raft::Outgoing>> queued_appends_;
   LogRole announced_role_ = LogRole::gated;
 

@@ -52,6 +52,9 @@ class ReplicatedLog {
     // during this call shares its messages and syncs.
     virtual void proposal_came(const NodeName& /*from*/, std::string_view /*payload*/) {}
 
+    // Whether the node that is not needed to commit this entry may get it up to 4 ticks late.
+    virtual bool is_routine(std::string_view /*payload*/) const { return false; }
+
     virtual void role_changed(LogRole /*role*/) {}
   };
 

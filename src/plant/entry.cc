@@ -47,6 +47,10 @@ bool holds_samples(std::string_view payload) {
          payload.starts_with(static_cast<char>(Kind::samples_with_limit));
 }
 
+bool holds_tick(std::string_view payload) {
+  return payload.starts_with(static_cast<char>(Kind::tick));
+}
+
 Result<PlantEntry> decode_entry(std::string_view payload) {
   if (payload.empty()) return corrupt("an empty entry");
   const auto kind = static_cast<Kind>(payload.front());

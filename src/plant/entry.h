@@ -51,6 +51,7 @@ SharedBytes encode_entry(const Act& act);
 SharedBytes encode_entry(const Sealed& sealed);
 
 bool holds_samples(std::string_view payload);
+bool holds_tick(std::string_view payload);
 // `too_new` for a kind that a later release has added. The result points into `payload`.
 Result<PlantEntry> decode_entry(std::string_view payload);
 

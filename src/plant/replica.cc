@@ -139,6 +139,10 @@ void Replica::proposal_came(const NodeName& from, std::string_view payload) {
   }
 }
 
+bool Replica::is_routine(std::string_view payload) const {
+  return holds_samples(payload) || holds_tick(payload);
+}
+
 bool Replica::seal_is_due() const {
   const std::optional<Duration> began = machine_->seal_began();
   if (!began) return applied_ - machine_->last_boundary().position > kIdleEntriesMax;

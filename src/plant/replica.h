@@ -89,6 +89,7 @@ class Replica final : private ReplicatedLog::Application {
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
   void proposal_came(const NodeName& from, std::string_view payload) override;
+  bool is_routine(std::string_view payload) const override;
   void role_changed(LogRole role) override;
 
   void span_appended(const Span& span, SpanMaker::Offer offer);
