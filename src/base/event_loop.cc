@@ -19,17 +19,14 @@ void EventLoop::start() {
 void EventLoop::stop() {
   Lock lock(mutex_);
   stopped_ = true;
-  lock.unlock();
-  wake_.notify_one();
+  wake(lock);
   if (thread_.joinable()) thread_.join();
 }
 
 void EventLoop::post(Task task) {
   Lock lock(mutex_);
   ready_.push_back(std::move(task));
-  if (occupied_) return;
-  lock.unlock();
-  wake_.notify_one();
+  if (!occupied_) wake(lock);
 }
 
 void EventLoop::dispatch(Task task) {
@@ -43,34 +40,60 @@ void EventLoop::dispatch(Task task) {
     run_next(lock);
   } while (!ready_.empty() && !stopped_ && monotonic_now() < leave_at);
   occupied_ = false;
-  if (!ready_.empty() || stopped_) wake_.notify_one();
+  if (ready_.empty() && !stopped_) return set_alarm();
+  // With the lock held, since whoever has stopped the loop destroys it as soon as its thread ends.
+  if (std::exchange(asleep_, false)) alarm_.ring();
 }
 
-void EventLoop::at(Duration time, Task task) {
+void EventLoop::add_timer(Duration time, Timed task) {
   const std::lock_guard lock(mutex_);
-  const auto timer = timers_.emplace(time, std::move(task));
-  if (timer == timers_.begin()) wake_.notify_one();
+  timers_.emplace(time, std::move(task));
+  if (!occupied_) set_alarm();
+}
+
+void EventLoop::set_alarm() {
+  const auto is_cancelled = [](const Timed& timed) {
+    const auto* task = std::get_if<std::weak_ptr<Task>>(&timed);
+    return task != nullptr && task->expired();
+  };
+  while (!timers_.empty() && is_cancelled(timers_.begin()->second)) timers_.erase(timers_.begin());
+  if (timers_.empty() || alarm_at_ == timers_.begin()->first) return;
+  alarm_at_ = timers_.begin()->first;
+  alarm_.ring_after(std::min<Duration>(*alarm_at_ - monotonic_now(), 1h));
+}
+
+// Releases the lock.
+void EventLoop::wake(Lock& lock) {
+  const bool was_asleep = std::exchange(asleep_, false);
+  lock.unlock();
+  if (was_asleep) alarm_.ring();
 }
 
 void EventLoop::serve() {
   pthread_setname_np(pthread_self(), "loop");
   Lock lock(mutex_);
-  while (!stopped_) {
+  while (!stopped_ || occupied_) {
     const Duration now = monotonic_now();
     while (!timers_.empty() && timers_.begin()->first <= now) {
-      ready_.push_back(std::move(timers_.extract(timers_.begin()).mapped()));
+      Timed due = std::move(timers_.extract(timers_.begin()).mapped());
+      Task* task = std::get_if<Task>(&due);
+      ready_.push_back(task != nullptr ? std::move(*task)
+                                       : run_if_alive(std::get<std::weak_ptr<Task>>(due)));
     }
     if (!ready_.empty() && !occupied_) {
       occupied_ = true;
       run_next(lock);
       occupied_ = false;
-    } else if (timers_.empty()) {
-      wake_.wait(lock);
-    } else {
-      wake_.wait_for(lock, std::min<Duration>(timers_.begin()->first - now, 1h));
+      continue;
     }
+    set_alarm();
+    asleep_ = true;
+    lock.unlock();
+    alarm_.sleep();
+    lock.lock();
+    asleep_ = false;
+    alarm_at_.reset();  // it may have rung
   }
-  wake_.wait(lock, [this] { return !occupied_; });
 }
 
 // An exception must end the process, and not reach a guest's handlers.

@@ -5,12 +5,13 @@
 // an idle loop may run it there and then, as a guest. No two threads ever run tasks at once.
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <map>
 #include <mutex>
 #include <thread>
+#include <variant>
 
+#include "base/alarm_clock.h"
 #include "base/runtime.h"
 
 namespace weir {
@@ -26,21 +27,29 @@ class EventLoop {
   void post(Task task);
   // As Runtime::dispatch.
   void dispatch(Task task);
-  void at(Duration time, Task task);
+  void at(Duration time, Task task) { add_timer(time, std::move(task)); }
+  // As Runtime::after_if_alive.
+  void at_if_alive(Duration time, std::weak_ptr<Task> task) { add_timer(time, std::move(task)); }
 
  private:
   using Lock = std::unique_lock<std::mutex>;
+  using Timed = std::variant<Task, std::weak_ptr<Task>>;
 
+  void add_timer(Duration time, Timed task);
+  void set_alarm();
+  void wake(Lock& lock);
   void serve();
   void run_next(Lock& lock) noexcept;
 
   std::mutex mutex_;
-  std::condition_variable wake_;
+  AlarmClock alarm_;
+  std::optional<Duration> alarm_at_;
   std::deque<Task> ready_;
-  std::multimap<Duration, Task> timers_;
+  std::multimap<Duration, Timed> timers_;
   bool started_ = false;
   bool stopped_ = false;
-  bool occupied_ = false;  // some thread is running tasks, and will look at `ready_` afterwards
+  bool asleep_ = false;    // the loop's own thread, and nobody has rung for it
+  bool occupied_ = false;  // some thread is running tasks, and will look for more afterwards
   std::thread thread_;
 };
 

@@ -39,6 +39,26 @@ TEST(EventLoop, GuestsAndTimersRunOneAtATimeAndEachThreadsTasksInOrder) {
   loop.stop();
 }
 
+TEST(EventLoop, ACancelledTimerHoldsUpNoOther) {
+  EventLoop loop;
+  loop.start();
+  for (int turn = 0; turn < 200; ++turn) {
+    auto cancelled = std::make_shared<Task>([] { ADD_FAILURE(); });
+    std::promise<void> ran;
+    const auto kept = std::make_shared<Task>([&] { ran.set_value(); });
+    std::promise<void> settled;
+    loop.dispatch([&] {
+      loop.at_if_alive(monotonic_now() + 24h, kept);
+      loop.at_if_alive(monotonic_now() + turn * 1us, cancelled);
+      loop.at_if_alive(monotonic_now() + 100us, kept);
+      cancelled.reset();
+    });
+    ran.get_future().wait();
+    loop.post([&] { settled.set_value(); });
+    settled.get_future().wait();
+  }
+}
+
 TEST(EventLoop, AThreadOfLowPriorityIsNoGuest) {
   EventLoop loop;
   loop.start();

@@ -26,6 +26,12 @@ using Task = absl::AnyInvocable<void()>;
 template <class... Args>
 using Callback = absl::AnyInvocable<void(Args...)>;
 
+inline Task run_if_alive(std::weak_ptr<Task> task) {
+  return [task = std::move(task)] {
+    if (const std::shared_ptr<Task> alive = task.lock()) (*alive)();
+  };
+}
+
 // One thread's queue of work. A bare name converts to a lane that yields to nobody.
 struct Lane {
   template <std::convertible_to<std::string_view> Name>
@@ -51,6 +57,10 @@ class Runtime {
   // another. So the caller must hold no lock that any task takes.
   virtual void dispatch(Task task) { post(std::move(task)); }
   virtual void after(Duration delay, Task task) = 0;
+  // The same, if `task` still exists by then. See Timer.
+  virtual void after_if_alive(Duration delay, std::weak_ptr<Task> task) {
+    after(delay, run_if_alive(std::move(task)));
+  }
 
   // Runs `work` off the loop. Work on one lane runs in order, one at a time.
   virtual void on_lane(const Lane& lane, Task work) = 0;

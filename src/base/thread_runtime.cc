@@ -40,6 +40,11 @@ class Worker {
   std::thread thread_;
 };
 
+Duration time_after(Duration delay) {
+  const Duration from = monotonic_now();
+  return from + std::min(delay, Duration::max() - from);
+}
+
 }  // namespace
 
 struct ThreadRuntime::State {
@@ -82,8 +87,11 @@ void ThreadRuntime::post(Task task) { state_->loop.post(std::move(task)); }
 void ThreadRuntime::dispatch(Task task) { state_->loop.dispatch(std::move(task)); }
 
 void ThreadRuntime::after(Duration delay, Task task) {
-  const Duration from = now();
-  state_->loop.at(from + std::min(delay, Duration::max() - from), std::move(task));
+  state_->loop.at(time_after(delay), std::move(task));
+}
+
+void ThreadRuntime::after_if_alive(Duration delay, std::weak_ptr<Task> task) {
+  state_->loop.at_if_alive(time_after(delay), std::move(task));
 }
 
 void ThreadRuntime::on_lane(const Lane& lane, Task work) {

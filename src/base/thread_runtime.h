@@ -23,6 +23,7 @@ class ThreadRuntime final : public Runtime {
   void post(Task task) override;
   void dispatch(Task task) override;
   void after(Duration delay, Task task) override;
+  void after_if_alive(Duration delay, std::weak_ptr<Task> task) override;
   void on_lane(const Lane& lane, Task work) override;
 
  private:

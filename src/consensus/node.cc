@@ -123,13 +123,12 @@ void ReplicatedLog::Node::stop(Alarm alarm) {
 void ReplicatedLog::Node::set_timer(int ticks) {
   Runtime& runtime = environment_.runtime;
   timer_at_ = next_tick_at_ + (ticks - 1) * options_.tick;
-  timer_.renew();
-  runtime.after(timer_at_ - runtime.now(), timer_.guard([this] {
+  tick_timer_.set(timer_at_ - runtime.now(), [this] {
     count_ticks();
     next_tick_at_ = environment_.runtime.now() + options_.tick;
     set_timer(core_ ? core_->quiet_ticks() : 1);
     advance();
-  }));
+  });
 }
 
 void ReplicatedLog::Node::count_ticks() {
@@ -262,9 +261,7 @@ void ReplicatedLog::Node::advance() {
     send(std::move(effects.messages));
     if (effects.write) write(*std::move(effects.write));
     linger(effects.lingers_until);
-    if (std::exchange(hedges_at_, effects.hedges_at) != effects.hedges_at && hedges_at_) {
-      runtime.after(*hedges_at_ - runtime.now(), core_lifetime_.guard([this] { advance(); }));
-    }
+    hedge(effects.hedges_at);
     feed_application();
   }
   if (const LogRole now = role(); std::exchange(announced_role_, now) != now) {
@@ -274,13 +271,18 @@ void ReplicatedLog::Node::advance() {
 }
 
 void ReplicatedLog::Node::linger(std::optional<Duration> until) {
-  if (std::exchange(lingers_until_, until) == until || !until) return;
-  Runtime& runtime = environment_.runtime;
-  runtime.after(*until - runtime.now(), core_lifetime_.guard([this, until] {
-    if (lingers_until_ != until) return;
+  if (std::exchange(lingers_until_, until) == until) return;
+  if (!until) return linger_timer_.cancel();
+  linger_timer_.set(*until - environment_.runtime.now(), core_lifetime_.guard([this] {
     core_->stop_lingering();
     advance();
   }));
+}
+
+void ReplicatedLog::Node::hedge(std::optional<Duration> at) {
+  if (std::exchange(hedges_at_, at) == at) return;
+  if (!at) return hedge_timer_.cancel();
+  hedge_timer_.set(*at - environment_.runtime.now(), [this] { advance(); });
 }
 
 void ReplicatedLog::Node::write(raft::Write write) {

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/timer.h"
 #include "consensus/leader_clock.h"
 #include "consensus/proposals.h"
 #include "consensus/replicated_log.h"
@@ -44,6 +45,7 @@ class ReplicatedLog::Node {
   void advance();
   void forward_proposals();
   void linger(std::optional<Duration> until);
+  void hedge(std::optional<Duration> at);
   void write(raft::Write write);
   void send(raft::Outbox messages);
   void send_loaded_appends();
@@ -102,7 +104,9 @@ class ReplicatedLog::Node {
   uint64_t catch_ups_ = 0;
   uint64_t bad_messages_ = 0;
 
-  Lifetime timer_;
+  Timer tick_timer_{environment_.runtime};
+  Timer linger_timer_{environment_.runtime};
+  Timer hedge_timer_{environment_.runtime};
   Lifetime core_lifetime_;
   Lifetime lifetime_;
 };

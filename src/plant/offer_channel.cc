@@ -26,15 +26,14 @@ void OfferChannel::send(Offer offer) {
   gathered_bytes_ += offer.span->size();
   gathered_.push_back(std::move(offer));
   if (gathered_bytes_ >= kGatheredBytesMax) return flush();
-  if (gathered_.size() > 1) return;
-  environment_.runtime.after(kGatherFor, gathering_.guard([this] { flush(); }));
+  if (gathered_.size() == 1) gathering_.set(kGatherFor, [this] { flush(); });
 }
 
 void OfferChannel::flush() {
   if (gathered_.empty()) return;
   const std::string message = wire::encode(std::exchange(gathered_, {}));
   gathered_bytes_ = 0;
-  gathering_.renew();
+  gathering_.cancel();
   for (const NodeName& peer : reports_.peers()) {
     if (reports_.fresh(peer)) environment_.transport.send(peer, kChannel, message);
   }

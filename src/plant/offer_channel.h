@@ -4,6 +4,7 @@
 // they gather for a moment. Any may be lost.
 #pragma once
 
+#include "base/timer.h"
 #include "plant/peer_reports.h"
 #include "plant/span_maker.h"
 
@@ -26,7 +27,7 @@ class OfferChannel {
   const PeerReports& reports_;
   std::vector<Offer> gathered_;
   size_t gathered_bytes_ = 0;
-  Lifetime gathering_;
+  Timer gathering_{environment_.runtime};
   Lifetime lifetime_;
 };
 

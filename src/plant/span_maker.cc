@@ -33,19 +33,6 @@ void SpanMaker::add(ClosedTick tick) {
   waiting_bytes_ += memory_bytes_of(tick);
   awaiting_.emplace(last, Awaiting{std::move(tick), runtime_.now()});
   begin_all_that_can();
-  watch_for_late_offers();
-}
-
-// One timer for all ticks, since each that runs out wakes a thread.
-void SpanMaker::watch_for_late_offers() {
-  if (awaiting_.empty() || watching_) return;
-  const Duration left = awaiting_.begin()->second.since + kOfferPatience - runtime_.now();
-  if (left <= 0s) return expect_no_offers();
-  watching_ = true;
-  runtime_.after(left, lifetime_.guard([this] {
-    watching_ = false;
-    watch_for_late_offers();
-  }));
 }
 
 void SpanMaker::offer(Offer offer) {
@@ -69,11 +56,15 @@ void SpanMaker::expect_no_offers() {
 void SpanMaker::begin_all_that_can() {
   const Position wanted = waiters_.empty() ? Position{} : waiters_.rbegin()->first;
   while (!awaiting_.empty()) {
-    const Position last = awaiting_.begin()->first;
+    const auto& [last, oldest] = *awaiting_.begin();
     Encoded offered = take_offer(last);
-    if (!offered.span && last_offer_ && last > *last_offer_ && last > wanted) return;
-    begin(std::move(awaiting_.extract(last).mapped().tick), std::move(offered));
+    if (!offered.span && last_offer_ && last > *last_offer_ && last > wanted) {
+      return patience_.set(oldest.since + kOfferPatience - runtime_.now(),
+                           [this] { expect_no_offers(); });
+    }
+    begin(std::move(awaiting_.extract(awaiting_.begin()).mapped().tick), std::move(offered));
   }
+  patience_.cancel();
 }
 
 SpanMaker::Encoded SpanMaker::take_offer(Position last) {
@@ -152,7 +143,7 @@ void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {
 
 void SpanMaker::abandon() {
   lifetime_.renew();
-  watching_ = false;
+  patience_.cancel();
   awaiting_.clear();
   in_progress_.clear();
   offers_.clear();

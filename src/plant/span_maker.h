@@ -7,6 +7,7 @@
 
 #include <map>
 
+#include "base/timer.h"
 #include "plant/state_machine.h"
 #include "span/copy_check.h"
 #include "store/plant_store.h"
@@ -72,7 +73,6 @@ class SpanMaker {
 
   static Result<Encoded> encode(const ClosedTick& tick, bool proofreads);
   static Made make(const ClosedTick& tick, Encoded offered, bool proofreads);
-  void watch_for_late_offers();
   void begin_all_that_can();
   Encoded take_offer(Position last);
   void begin(ClosedTick tick, Encoded offered);
@@ -87,7 +87,7 @@ class SpanMaker {
   std::map<Position, Encoded> in_progress_;  // with no span until made
   std::multimap<Position, Task> waiters_;
   std::optional<Position> last_offer_;  // unless none is expected
-  bool watching_ = false;
+  Timer patience_{runtime_};
   Position last_begun_;
   uint64_t offer_bytes_ = 0;
   uint64_t ticks_begun_ = 0;
