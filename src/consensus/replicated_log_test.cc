@@ -80,6 +80,62 @@ TEST(Failover, AWriteInFlightIsSavedWithinASecondOfLosingTheLeader) {
   }
 }
 
+// The leader and `second` have been committing a write every 50 ms.
+class RoutineGroup : public Group {
+ protected:
+  void SetUp() override {
+    Group::SetUp();
+    cluster.entries_are_routine = true;
+    for (int turn = 0; turn < 10; ++turn) {
+      wait(50ms);
+      write_many(*second, 1);
+    }
+  }
+
+  Duration time_of_a_write(Member& member) {
+    const Duration began = cluster.scheduler.now();
+    write_many(member, 1);
+    return cluster.scheduler.now() - began;
+  }
+};
+
+TEST_F(RoutineGroup, TheThirdNodeGetsEntriesInBatchesAndIsNeverFarBehind) {
+  const uint64_t term = leader->log->status().term;
+  std::set<Position> batch_ends;
+  for (int turn = 0; turn < 100; ++turn) {
+    write_many(*second, 1);
+    wait(50ms);
+    batch_ends.insert(third->applied.position);
+    ASSERT_LE(second->applied.position - third->applied.position, 5);
+    ASSERT_TRUE(leader->log->holds_lease());
+  }
+  EXPECT_LT(batch_ends.size(), 40);
+  EXPECT_TRUE(cluster.converges(300ms));
+  EXPECT_EQ(leader->log->status().term, term);
+}
+
+TEST_F(RoutineGroup, TheThirdNodeStepsInWithinMillisecondsAndThenStays) {
+  second->kill();
+  EXPECT_LT(time_of_a_write(*leader), 6ms);
+  wait(50ms);
+  EXPECT_LT(time_of_a_write(*leader), 3ms);
+}
+
+TEST_F(RoutineGroup, TheThirdNodeWaitsForNothingOfItsOwn) {
+  EXPECT_LT(time_of_a_write(*third), 4ms);
+}
+
+TEST_F(RoutineGroup, TheThirdNodeCanBeHandedTheLeadership) {
+  ASSERT_EQ(leader->log->hand_over(third->machine.self()), ok());
+  wait(20ms);
+  EXPECT_TRUE(third->is(LogRole::leader));
+}
+
+TEST_F(RoutineGroup, AFailoverTakesNoLongerForTheThirdNodesShorterLog) {
+  leader->kill();
+  EXPECT_LT(time_of_a_write(*third), 500ms);
+}
+
 TEST_F(Group, ProposalsKeepTheirOrderAndApplyOnceOverABadNetwork) {
   cluster.network.faults = {.loss = 0.05, .duplication = 0.2, .reordering = 0.05};
   std::vector<Position> positions;

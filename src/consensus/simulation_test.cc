@@ -16,7 +16,8 @@ struct Coverage {
 
 class Storm {
  public:
-  Storm(uint64_t seed, Coverage& coverage) : cluster_(seed), coverage_(coverage) {
+  Storm(uint64_t seed, bool routine, Coverage& coverage) : cluster_(seed), coverage_(coverage) {
+    cluster_.entries_are_routine = routine;
     cluster_.options.vote_out_after = dice_.chance(0.7) ? 1200ms : 60s;
     cluster_.options.cache_bytes_max = dice_.chance(0.5) ? 300 : 1 << 20;
     cluster_.options.append_bytes_max = dice_.chance(0.5) ? 1 : 1 << 20;
@@ -262,10 +263,12 @@ TEST(Simulation, OneHistorySurvivesEveryFaultAndTheGroupRecovers) {
   }
   Coverage coverage;
   for (uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) {
-    SCOPED_TRACE(fmt::format("seed {}", seed));
-    Storm storm(seed, coverage);
-    storm.rage();
-    if (!HasFailure()) storm.heal();
+    for (const bool routine : {false, true}) {
+      SCOPED_TRACE(fmt::format("seed {}{}", seed, routine ? ", routine entries" : ""));
+      Storm storm(seed, routine, coverage);
+      storm.rage();
+      if (!HasFailure()) storm.heal();
+    }
   }
   fmt::print("{} entries, {} lost disks, {} of them beside a dead node, {} snapshots fetched\n",
              coverage.entries, coverage.lost_disks, coverage.boots_as_a_pair, coverage.catch_ups);

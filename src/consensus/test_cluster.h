@@ -77,6 +77,7 @@ class Member final : public ReplicatedLog::Application {
   void apply(const CommittedEntry& entry) override;
   void catch_up(LogMark target, const std::vector<NodeName>& peers,
                 Callback<Result<LogMark>> done) override;
+  bool is_routine(std::string_view payload) const override;
 
   fake::Machine machine;
   std::unique_ptr<ReplicatedLog> log;
@@ -158,6 +159,7 @@ class Cluster {
   ReplicatedLog::Options options{.folder = "/data/log", .segment_bytes = 2000};
   std::deque<Member> members;
   History history;
+  bool entries_are_routine = false;
 
  private:
   uint64_t proposed_ = 0;
@@ -182,6 +184,10 @@ inline void Member::apply(const CommittedEntry& entry) {
   EXPECT_EQ(entry.position, applied.position + 1);
   applied = {entry.position, entry.hash};
   cluster_.history.applied(entry);
+}
+
+inline bool Member::is_routine(std::string_view /*payload*/) const {
+  return cluster_.entries_are_routine;
 }
 
 inline void Member::catch_up(LogMark target, const std::vector<NodeName>& peers,
