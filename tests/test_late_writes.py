@@ -1,6 +1,8 @@
 """A write that its client has given up on never undoes a later one."""
 
+import contextlib
 import socket
+import ssl
 import threading
 import time
 import urllib.parse
@@ -90,23 +92,75 @@ def test_a_write_that_waits_for_a_leader_is_dropped_once_its_client_has_gone(clu
     assert value_of(waiting, "gone") == 1
 
 
-def test_a_handshake_that_waited_in_a_frozen_node_uses_up_the_first_writes_life(tmp_path):
+@pytest.fixture
+def tls_node(tmp_path):
     weir(
         *("init", "plant", "--dir", tmp_path / "site", "--source", "s01", "--hosts", free_hosts(1)),
         *("--outbox", tmp_path / "outbox", "--data", tmp_path / "data"),
     )
     [node] = site_nodes(tmp_path / "site", "plant")
-    connection = node.connect()
     node.start()
-    try:
-        save(node, "greeted rev=1i 1")
-        freeze(node)
-        threading.Timer(6, node.resume).start()
-        assert connection.request("POST", "/write?db=late", "greeted rev=2i 1").status == 503
-        assert value_of(node, "greeted") == 1
-        assert connection.request("POST", "/write?db=late", "greeted rev=3i 1").status == 204
-    finally:
-        node.kill()
+    yield node
+    node.kill()
+
+
+def test_a_handshake_that_waited_in_a_frozen_node_uses_up_the_first_writes_life(tls_node):
+    node, connection = tls_node, tls_node.connect()
+    save(node, "greeted rev=1i 1")
+    freeze(node)
+    threading.Timer(6, node.resume).start()
+    assert connection.request("POST", "/write?db=late", "greeted rev=2i 1").status == 503
+    assert value_of(node, "greeted") == 1
+    assert connection.request("POST", "/write?db=late", "greeted rev=3i 1").status == 204
+
+
+def trickle_one_tls_record(node, line, pause):
+    """Sends a write's record in 16 pieces, each of them inside `pause`. Gives the answer."""
+    incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+    context = ssl.create_default_context(cafile=node.authority)
+    tls = context.wrap_bio(incoming, outgoing, server_hostname="127.0.0.1")
+    with connect(node) as connection:
+
+        def complete(step):
+            while True:
+                try:
+                    return step()
+                except ssl.SSLWantReadError:
+                    connection.sendall(outgoing.read())
+                    incoming.write(connection.recv(65536))
+
+        complete(tls.do_handshake)
+        head = f"POST /write?db=late HTTP/1.1\r\nAuthorization: Token {node.token}\r\n"
+        tls.write(f"{head}Content-Length: {len(line)}\r\n\r\n".encode())
+        connection.sendall(outgoing.read())
+        tls.write(line.encode())
+        record = outgoing.read()
+        for piece in range(16):
+            with pause():
+                connection.sendall(
+                    record[piece * len(record) // 16 : (piece + 1) * len(record) // 16]
+                )
+        return complete(tls.read)
+
+
+def test_inside_a_tls_record_the_nodes_stalls_count_and_the_clients_do_not(tls_node):
+    @contextlib.contextmanager
+    def slow_client():
+        yield
+        time.sleep(0.35)
+
+    @contextlib.contextmanager
+    def stalled_node():
+        time.sleep(0.05)
+        freeze(tls_node)
+        with slow_client():
+            yield
+        tls_node.resume()
+
+    save(tls_node, "record rev=1i 1")
+    assert b" 204 " in trickle_one_tls_record(tls_node, "record rev=2i 1", slow_client)
+    assert b" 503 " in trickle_one_tls_record(tls_node, "record rev=3i 1", stalled_node)
+    assert value_of(tls_node, "record") == 2
 
 
 def test_a_client_that_sends_and_leaves_at_once_is_served(shared_cluster):
