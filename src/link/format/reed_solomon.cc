@@ -32,16 +32,6 @@ void multiply(uint8_t* rows, std::vector<uint8_t*>& inputs, std::vector<uint8_t*
                  outputs.data());
 }
 
-// ISA-L's own XOR needs aligned buffers.
-[[gnu::target_clones("avx2", "default")]] void xor_bytes(char* sum, std::string_view term) {
-  using Block = uint64_t __attribute__((vector_size(32), aligned(1), may_alias));
-  size_t done = 0;
-  for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
-    *reinterpret_cast<Block*>(sum + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
-  }
-  for (; done < term.size(); ++done) sum[done] ^= term[done];
-}
-
 }  // namespace
 
 std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shards,
@@ -58,8 +48,15 @@ std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shar
 }
 
 void xor_into(std::string& sum, std::string_view term) {
+  // ISA-L's own XOR needs aligned buffers. A block that is wider than a register is slower.
+  using Block = uint64_t __attribute__((vector_size(16), aligned(1), may_alias));
   if (sum.size() < term.size()) sum.resize(term.size());
-  xor_bytes(sum.data(), term);
+  char* const out = sum.data();
+  size_t done = 0;
+  for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
+    *reinterpret_cast<Block*>(out + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
+  }
+  for (; done < term.size(); ++done) out[done] ^= term[done];
 }
 
 void rebuild_stripe(std::span<char> stripe, uint32_t data_shards,
