@@ -82,7 +82,7 @@ def usage(cluster: Cluster) -> tuple[float, int]:
     return seconds, switches
 
 
-Client = Callable[[str], list[list[float]]]
+Client = Callable[[str], object]  # gives the rows
 
 
 def http_client(node: Node) -> Client:

@@ -44,6 +44,11 @@ void AnswerWriter::begin() {
   if (std::exchange(asleep_, false)) changed_.notify_one();
 }
 
+void AnswerWriter::expect_long() {
+  began_ -= 2 * kShortAnswerMax;
+  yield_if_long();
+}
+
 Status AnswerWriter::head(std::string_view body) {
   const std::scoped_lock lock(mutex_);
   return writer_.write(FrameKind::head, body);

@@ -28,6 +28,8 @@ class AnswerWriter final : public PageSink {
   bool is_worth_replacing() const;
 
   void begin();
+  // Yields at once, before work that may go on for a while without a pulse.
+  void expect_long();
   void want_cells(uint32_t wanted) { wanted_cells_ = wanted; }
   Status head(std::string_view body);
   Status data(std::string_view body);

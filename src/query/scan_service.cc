@@ -158,6 +158,7 @@ std::optional<Status> ScanService::answer_from(const SnapshotPtr& expected, Pinn
     snapshot = expected->as_of(*request.as_of);
   }
   if (!snapshot.ok()) return snapshot.status();
+  if (request.names && !request.names->match.key_prefix.empty()) writer.expect_long();
   PinReply reply = describe(**snapshot, request);
   if (needs_status_first(request)) reply.status = pinning.outcome()->status;
   Result<ScanRequest> scan = early_scan_of(request, reply);
@@ -206,6 +207,8 @@ Result<std::string> ScanService::answer(const PinRequest& request, Connection& c
 
 Result<std::string> ScanService::answer(ScanRequest& request, Connection& connection) {
   WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  if (request.selection.series.size() > PinRequest::kEarlySeriesMax)
+    connection.writer.expect_long();
   connection.writer.want_cells(request.wanted_cells);
   WEIR_TRY(scan_into(connection.writer, lease.snapshot, request));
   return "";
@@ -213,6 +216,7 @@ Result<std::string> ScanService::answer(ScanRequest& request, Connection& connec
 
 Result<std::string> ScanService::answer(const NamesRequest& request, Connection& connection) {
   WEIR_ASSIGN(const Lease lease, leased(request.lease, connection));
+  connection.writer.expect_long();
   Names names = names_of(lease.source, *lease.snapshot, request.wanted);
   WEIR_TRY(
       send_names(*lease.snapshot, names, [&] { return wire::encode(names); }, connection.writer));
