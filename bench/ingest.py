@@ -202,7 +202,10 @@ def compare(folder: Path, send: Send) -> Iterator[tuple[str, Figures]]:
         report = measure_plant(plant, send, True)
         distinct = plant.leader().sql("SELECT count(*) FROM samples")["rows"][0][0]
     yield "Weir x 3", report["figures"]
-    yield "VictoriaMetrics", run_victoria(folder, send, report["stored"])
+    peer = run_victoria(folder, send, report["stored"])
+    yield "VictoriaMetrics", peer
+    ratio = report["figures"]["M samples/CPU-s"] / peer["M samples/CPU-s"]
+    yield "Weir x 3", {"times VictoriaMetrics' samples/CPU-s": ratio}
     if not ARGUMENTS.no_influx:
         yield "InfluxDB", run_influx(folder, send, report["stored"], distinct)
 
@@ -246,7 +249,7 @@ if __name__ == "__main__":
     parser.add_argument("--cases", default="mixed,narrow,gzip,peak,steady,single,wide")
     parser.add_argument("--no-influx", action="store_true", help="leave out the slowest system")
     parser.add_argument("--request-kb", type=int, nargs="+", default=[30, 300])
-    parser.add_argument("--connections", type=int, nargs="+", default=[8])
+    parser.add_argument("--connections", type=int, nargs="+", default=[2, 8, 32])
     parser.add_argument(
         "--recorded", type=int, default=240, help="seconds of samples to compare on"
     )

@@ -2,6 +2,7 @@
 
 #include <isa-l/igzip_lib.h>
 
+#include <algorithm>
 #include <memory>
 
 #include "base/bytes.h"
@@ -29,10 +30,13 @@ Result<std::string> gunzip(std::string_view compressed,
   std::string plain;
   // Large bodies that grew side by side would all run out of room halfway. So each first asks for
   // the size in its trailer, which is no more than a hint.
-  if (const uint32_t hint_bytes = size_in_trailer(compressed); hint_bytes > kStepBytes) {
+  const size_t hint_bytes = size_in_trailer(compressed);
+  if (hint_bytes > kStepBytes) {
     Status room = may_grow_to(hint_bytes);
     if (absl::IsUnavailable(room)) return room;
   }
+  // A collector's small body would otherwise pay for zeroing a whole step.
+  plain.resize(std::min(hint_bytes + 1, kStepBytes));
   size_t filled = 0;
   for (bool whole = compressed.empty(); !whole || stream->avail_in > 0;) {
     if (filled == plain.size()) plain.resize(filled + kStepBytes);

@@ -84,9 +84,9 @@ struct HttpConnection::State {
     std::string body;
     http::buffer_body::value_type& window = parser->get().body();
     while (!parser->is_done()) {
-      body.resize(body.size() + kChunkedStepBytes);
-      window.data = body.data() + body.size() - kChunkedStepBytes;
-      window.size = kChunkedStepBytes;
+      window.size = std::clamp(body.size(), kReadBytes, kChunkedStepBytes);
+      body.resize(body.size() + window.size);
+      window.data = body.data() + body.size() - window.size;
       while (window.size > 0 && !parser->is_done()) WEIR_TRY(advance());
       body.resize(body.size() - window.size);
       WEIR_TRY(may_grow_to(body.size()));
