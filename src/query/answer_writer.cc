@@ -1,5 +1,6 @@
 #include "query/answer_writer.h"
 
+#include <ctime>
 #include <thread>
 
 #include "base/priority.h"
@@ -12,6 +13,12 @@ constexpr int kPulsesWithoutProgressMax = 20s / kPulseInterval;
 constexpr Duration kShortAnswerMax = 2ms;
 // A new thread costs about as much as it saves on a few pins.
 constexpr int kShortAnswersToRise = 4;
+
+Duration thread_cpu_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return time.tv_sec * 1s + time.tv_nsec * 1ns;
+}
 
 }  // namespace
 
@@ -30,7 +37,11 @@ bool AnswerWriter::is_worth_replacing() const {
   return short_answers_ >= kShortAnswersToRise && is_own_thread_lowered();
 }
 
-bool AnswerWriter::is_long() const { return monotonic_now() - began_ > kShortAnswerMax; }
+// The thread's own clock costs a system call, so the cheap one is asked first.
+bool AnswerWriter::is_long() const {
+  return expects_long_ || (monotonic_now() - began_ > kShortAnswerMax &&
+                           thread_cpu_time() - cpu_time_before_ > kShortAnswerMax);
+}
 
 void AnswerWriter::yield_if_long() const {
   if (!is_own_thread_lowered() && is_long()) lower_own_thread_to(Priority::query);
@@ -38,6 +49,8 @@ void AnswerWriter::yield_if_long() const {
 
 void AnswerWriter::begin() {
   began_ = monotonic_now();
+  cpu_time_before_ = thread_cpu_time();
+  expects_long_ = false;
   const std::scoped_lock lock(mutex_);
   answering_ = true;
   pulses_without_progress_ = 0;
@@ -45,7 +58,7 @@ void AnswerWriter::begin() {
 }
 
 void AnswerWriter::expect_long() {
-  began_ -= 2 * kShortAnswerMax;
+  expects_long_ = true;
   yield_if_long();
 }
 

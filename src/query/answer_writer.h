@@ -17,8 +17,8 @@ namespace weir {
 // work from a paused node. They stop if the work makes no progress for long, as on a hung disk.
 //
 // The thread that answers has the node's priority at first, which lets it run the loop for a pin.
-// Once an answer has taken 2 ms, it yields to replication. A thread cannot rise again, so it is
-// replaced when the answers have become short.
+// Once an answer has taken 2 ms of CPU, it yields to replication. A thread cannot rise again, so it
+// is replaced when the answers have become short.
 class AnswerWriter final : public PageSink {
  public:
   explicit AnswerWriter(Socket& socket) : writer_(socket) {}
@@ -43,6 +43,8 @@ class AnswerWriter final : public PageSink {
   void yield_if_long() const;
 
   Duration began_{};
+  Duration cpu_time_before_{};
+  bool expects_long_ = false;
   int short_answers_ = 0;  // in a row
   uint32_t wanted_cells_ = 0;
   std::string page_bytes_;

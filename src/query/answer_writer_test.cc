@@ -4,7 +4,6 @@
 #include <sys/socket.h>
 
 #include <array>
-#include <thread>
 
 #include "base/priority.h"
 #include "net/socket.h"
@@ -25,10 +24,14 @@ TEST(AnswerWriter, ALongAnswerYieldsAndShortOnesGetANewThread) {
     EXPECT_EQ(writer.finish(""), ok());
     for (Frame frame; frame.kind != FrameKind::end;) ASSERT_EQ(read_frame(worker, frame), ok());
   };
+  const auto work_until_lowered = [&] {
+    const Duration end = monotonic_now() + 30s;
+    while (!is_own_thread_lowered() && monotonic_now() < end) ASSERT_EQ(writer.pulse(), ok());
+  };
   for (const bool foreseen : {false, true}) {
     writer.run([&] {
       EXPECT_FALSE(is_own_thread_lowered());
-      answer([&] { foreseen ? writer.expect_long() : std::this_thread::sleep_for(3ms); });
+      answer([&] { foreseen ? writer.expect_long() : work_until_lowered(); });
       EXPECT_TRUE(is_own_thread_lowered());
       EXPECT_FALSE(writer.is_worth_replacing());
       for (int count = 0; count < 10'000 && !writer.is_worth_replacing(); ++count) answer([] {});
