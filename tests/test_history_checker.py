@@ -102,6 +102,10 @@ def shut_out(how, since, by):
     return {"shut_out": [["plant1", how, since, by]]}
 
 
+def drops(overflow=0, dropped=0):
+    return {"figures": {"overflow": overflow, "dropped": dropped}}
+
+
 def write(session, number, cells, start, end, status=204):
     keys = dict(session=session, number=number, cells=cells, start=start, end=end, status=status)
     return dict(kind="write", source="s01", node="plant1", **keys)
@@ -139,6 +143,8 @@ BOOK = {
     "delete": entry(3, 9, 10, deletes=[[0, 1, 2]]),
     "points": lookup("office", 3.1, 10, "points", [[0, FIRST], [1, FIRST]]),
     "sum": lookup("office", 7.1, 20, "sum", [[2, FIRST + SECOND]]),
+    "trend": lookup("office", 7.1, 20, "trend", [[2, FIRST, SECOND]]),
+    "value at": lookup("office", 7.1, 20, "value at", [[1, SECOND]]),
     "corrections": lookup("office", 9.2, 21, "corrections", [[1, FIRST, SECOND]]),
     "deletions": lookup("office", 9.4, 22, "deletions", [[1, 2]]),
     "latest": lookup("plant", 11, 23, "latest", [[0, FIRST]]),
@@ -168,7 +174,8 @@ def sound_history():
         "settled": dict(kind="mark", name="settled", at=40),
         "stopped": dict(kind="mark", name="stopped", at=70),
         "status": dict(kind="status", node="office", start=9, end=9.1, chains=[chain], alarms=[]),
-        "drops": dict(kind="drops", node="office", start=9, end=9.1, bytes=0),
+        "drops": dict(kind="intake", node="office", start=9, end=9.1, **drops()),
+        "hasty": write("6", 1, ["x"], 50, 50.01, status=None) | {"hasty": True},
         "built": dict(kind="history", source="s01", acknowledged=[[5, 7]], found=[[[], [[5, 7]]]]),
         "clock": dict(kind="clock", source="s01", node="plant1", ahead_s=100),
         "load": dict(kind="load", source="s01", acknowledged=series, found=[[["o1"], series]]),
@@ -218,6 +225,8 @@ DOCTORED = {
     "a connection closed before a fault": ("blocked", "write 5", shut_out("closed", 0.1, 0.2)),
     "a connection refused in calm": ("blocked", "write 5", shut_out("refused", 40, 41)),
     "a write that fails after a restart": ("blocked", "write 5", {"status": None}),
+    "a hasty write refused in calm": ("blocked", "hasty", {"status": 503}),
+    "a patient write unanswered in calm": ("blocked", "hasty", {"hasty": False}),
     "a good request refused": ("refused", "write 4", {"status": 500}),
     "a fork in an answer": ("forked", "late", {"state": "forked"}),
     "a fork in the status": ("forked", "status", chain_with(state="forked")),
@@ -229,7 +238,8 @@ DOCTORED = {
     "a chain left out": ("invisible", "status", {"chains": []}),
     "one wrong bit": ("load", "load", {"found": [[["o1"], [["volts", "value", "float", 5, 76]]]]}),
     "a built history cut short": ("load", "built", {"found": [[["o1"], [[4, 6]]]]}),
-    "bytes dropped": ("dropped", "drops", {"bytes": 1}),
+    "bytes that a replica dropped": ("dropped", "drops", drops(dropped=1)),
+    "bytes that a queue dropped": ("dropped", "drops", drops(overflow=1)),
     "an alarm of dropped packets": ("dropped", "status", {"alarms": ["packets_dropped"]}),
     "complete too soon": ("incomplete", "early", {"complete_through": 104.02}),
     "a span that a follower rejects": ("harm", "status", {"alarms": ["replicas_differ"]}),
@@ -237,6 +247,8 @@ DOCTORED = {
     "another statement's series": ("lookup", "points", {"page": 1}),
     "a lookup behind its position": ("lookup", "sum", {"rows": [[2, 2 * FIRST]]}),
     "a lookup ahead of its position": ("lookup", "points", {"rows": [[0, FIRST], [1, SECOND]]}),
+    "a trend without a correction": ("lookup", "trend", {"rows": [[2, FIRST, FIRST]]}),
+    "a value from after its instant": ("lookup", "value at", {"rows": [[2, FIRST]]}),
     "a correction left out": ("lookup", "corrections", {"rows": []}),
     "two answers at one position": (
         "lookup",
@@ -301,7 +313,7 @@ def eventful_history():
             kind="use", where="office", token="eve", node="o1", start=14.9, end=16, status=200
         ),
         "fill": dict(kind="fault", where="office", what=["fill o1"], start=17, end=18),
-        "drops": sound["drops"] | {"start": 19, "end": 20, "bytes": 1},
+        "drops": sound["drops"] | {"start": 19, "end": 20} | drops(dropped=1),
         "rot": dict(kind="fault", where="office", what=["rot o1 x.span"], start=10, end=12),
         "mending": status(11) | {"alarms": ["span_damaged"]},
         "outage": dict(kind="outage", source="s01", start=20, end=43, alarm_within_s=12),

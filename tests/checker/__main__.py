@@ -21,7 +21,7 @@ from checker.history import Recorder, read_history  # noqa: E402
 from checker.machines import Machines, isolate  # noqa: E402
 from checker.promises import check  # noqa: E402
 from checker.run import CALM_S, Plan, record_run  # noqa: E402
-from checker.summary import summary  # noqa: E402
+from checker.summary import outside_faults, summary  # noqa: E402
 from fleet_site import read_fleet  # noqa: E402
 from harness import Cluster  # noqa: E402
 
@@ -54,10 +54,19 @@ def parse_arguments() -> argparse.Namespace:
         )
     record.add_argument("--substations", type=int, default=1)
     record.add_argument("--history", metavar="5m", help="that each plant has sent in vain before")
+    record.add_argument("--incompressible", action="store_true", help="that history is")
     record.add_argument("--fill", action="store_true", help="disks are in memory, and get full")
     record.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     for step in (watch, checking):
         step.add_argument("history", type=Path)
+    checking.add_argument(
+        "--struck",
+        nargs="+",
+        action="append",
+        default=[],
+        metavar=("SITE", "UNIX_TIME"),
+        help="when you broke a watched site's machines, for the summary to count",
+    )
     options = parser.parse_args()
     if {"replace", "restore"} <= set(getattr(options, "also", [])):
         parser.error("a backup does not know of later replacements: choose replace or restore")
@@ -69,8 +78,8 @@ def parse_arguments() -> argparse.Namespace:
             parser.error("one-landing needs uploads to a node that stays: not moves or folders")
         if "retention" in also and {"enrol", "catch-ups"} & also:
             parser.error("a chain with no rows takes any retention: not with enrol or catch-ups")
-        if options.history and (options.fill or "catch-ups" not in also):
-            parser.error("--history needs --also catch-ups, and real disks")
+        if options.history and "catch-ups" not in also:
+            parser.error("--history needs --also catch-ups")
     return options
 
 
@@ -95,7 +104,9 @@ def run(
 def record(options: argparse.Namespace) -> None:
     isolated, plan = isolate(), plan_of(options)
     if not isolated:
-        print("This system allows no namespaces, so the run has no partitions or full disks.")
+        print(
+            "This system allows no namespaces, so the run has no partitions, slow ports or full disks."
+        )
     options.dir.mkdir(parents=True)
     late, settings = int("enrol" in options.also), extras.settings_for(options.also) + options.set
     machines = Machines(options.dir, options.substations + late, late, settings, isolated)
@@ -105,7 +116,9 @@ def record(options: argparse.Namespace) -> None:
     if "one-landing" in options.also:
         machines.use_one_landing_node()
     if options.history:
-        catch_ups.build_histories(machines.cluster, options.history, options.rate)
+        catch_ups.build_histories(
+            machines.cluster, options.history, options.rate, options.incompressible
+        )
     if options.fill and isolated:
         machines.use_volumes()
     with contextlib.closing(Recorder(options.dir / "history.jsonl")) as recorder, machines:
@@ -121,8 +134,7 @@ def record(options: argparse.Namespace) -> None:
             for node in cluster.crashed():
                 log = f"{node.log_tail()}\nexit code {node.exit_code()}"
                 recorder.add("crash", node=repr(node), log=log)
-    if not machines.volumes:
-        shutil.rmtree(options.dir / "data")
+    shutil.rmtree(options.dir / "data", ignore_errors=bool(machines.volumes))
     for copy in list(options.dir.glob("**/*-disk")):
         shutil.rmtree(copy)
 
@@ -130,6 +142,7 @@ def record(options: argparse.Namespace) -> None:
 def watch(options: argparse.Namespace) -> None:
     cluster, start = read_fleet(options.dir), time.monotonic()
     with contextlib.closing(Recorder(options.history)) as recorder:
+        recorder.add("mark", name="unix epoch", at=start - time.time())
         for where in {"office", *(plant.name for plant in cluster.substations)} - {*options.spare}:
             end = start + CALM_S + options.seconds
             recorder.add("fault", where=where, what=[], start=start, end=end)
@@ -138,7 +151,7 @@ def watch(options: argparse.Namespace) -> None:
 
 def report(options: argparse.Namespace) -> None:
     events = read_history(options.history)
-    print(summary(events))
+    print(summary(events + outside_faults(events, options.struck)))
     by_rule = collections.defaultdict(list)
     for rule, evidence in check(events):
         by_rule[rule].append(evidence)

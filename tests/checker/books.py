@@ -27,6 +27,9 @@ QUESTIONS = {
     "points by tags": _POINTS.format("samples", f"{_BY_TAGS} AND {_RANGE}"),
     "points as of": _POINTS.format("read_samples(as_of := '{mark}')", f"{_PAGE} AND {_RANGE}"),
     "latest": _POINTS.format("latest", _PAGE),
+    "value at": _POINTS.format("values_at({last})", f"{_PAGE} AND int_value IS NOT NULL"),
+    "trend": "SELECT samples, min::BIGINT, max::BIGINT FROM trend({first}, {last} + 1, '1 second') "
+    f"WHERE source = '{{source}}' AND {_PAGE} AND samples > 0",
     "sum": "SELECT count(*), sum(int_value) FROM samples "
     f"WHERE source = '{{source}}' AND {_PAGE} AND {_RANGE}",
     "corrections": "SELECT time_ns, old_int_value, new_int_value FROM corrections "
@@ -59,6 +62,12 @@ class Page:
         match lookup["question"]:
             case "latest":
                 return [list(pair) for pair in sorted(self.shown.items())[-1:]]
+            case "value at":
+                until = [[at, v] for at, v in sorted(self.shown.items()) if at <= lookup["last"]]
+                return until[-1:]
+            case "trend":
+                values = [self.shown[at] for at in times if at in self.shown]
+                return [[len(values), min(values), max(values)]] if values else []
             case "sum":
                 return [[len(points), sum(self.shown.get(at, 0) for at in times) or None]]
             case "corrections":

@@ -14,7 +14,15 @@ from harness import Node, Response, Substation
 HOT_KEYS, HOT_TIMES = 3, 2
 TIMEOUT_S = 6
 SHUN_S = 1
-DROPS = ("weir_office_overflow_bytes_total", "weir_office_dropped_bytes_total")
+HASTY_TIMEOUTS_S = (0.003, 0.01, 0.03, 0.1, 0.3, 1)
+INTAKE_METRICS = {
+    "overflow": "weir_office_overflow_bytes_total",
+    "dropped": "weir_office_dropped_bytes_total",
+    "spilled": "weir_office_spilled_bytes_total",
+    "sent solved": "weir_office_sent_solved_bytes_total",
+    "set aside": "weir_office_set_aside_bytes_total",
+    "diode wait": "weir_office_diode_wait_seconds",
+}
 
 QUERY = """
 SELECT 'receipt', key, count(*), max(time_ns), sum(int_value), NULL::DOUBLE FROM samples
@@ -35,7 +43,7 @@ class Roamer:
         self._shunned_until = dict.fromkeys(nodes, 0.0)
         self._seen_open = 0.0
         self._pids: dict[Node, int | None] = {}  # of the process that each was last asked
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._chance = chance
 
     def ask(self, method: str, path: str, body: str | None = None) -> tuple[Event, Response | None]:
@@ -54,7 +62,7 @@ class Roamer:
                     shut_out.append([repr(peer), how, self._seen_open, time.monotonic()])
             response, refused, self._seen_open = None, False, start
             try:
-                self._connections[node].connect_within(self._timeout_s)
+                self._connections[node].connect_within(self.timeout_s)
                 self._pids[node] = node.pid
                 response = self._connections[node].request(method, path, body)
             except OSError as error:
@@ -83,16 +91,21 @@ def request_lines(session: str, number: int, cells: list[str], chance: random.Ra
     return "\n".join(body)
 
 
-def write(plant: Substation, record: Recorder, stop: Flag, chance: random.Random) -> None:
-    """As Telegraf, it gives up after 5 s, and sends what was not saved to another node."""
+def write(
+    plant: Substation, record: Recorder, stop: Flag, chance: random.Random, hasty: bool = False
+) -> None:
+    """As Telegraf, it gives up after 5 s, and sends what was not saved to another node. A `hasty`
+    one hangs up much sooner, often while its write is on its way to the leader."""
     roamer = Roamer(plant.nodes, chance, PATIENCE_S)
     hot = [f"{key}@{at}" for key in range(HOT_KEYS) for at in range(HOT_TIMES)]
     session, number = str(next(_sessions)), 1
     unsaved: list[str] = []
-    while not stop.wait(chance.expovariate(20)):
+    while not stop.wait(chance.expovariate(3 if hasty else 20)):
+        roamer.timeout_s = chance.choice(HASTY_TIMEOUTS_S) if hasty else PATIENCE_S
         cells = unsaved or chance.sample(hot, chance.randint(1, 3))
         lines = request_lines(session, number, cells, chance)
         event, saved = roamer.ask("POST", "/write?db=check", lines)
+        event |= {"hasty": True} if hasty else {}
         record.add("write", source=plant.name, session=session, number=number, cells=cells, **event)
         session, number = (session, number + 1) if saved else (str(next(_sessions)), 1)
         unsaved = [] if saved else cells
@@ -151,13 +164,18 @@ def read_status(roamer: Roamer, record: Recorder) -> list[Event]:
     return event.get("chains", [])
 
 
-def watch_drops(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:
-    roamer = Roamer(nodes, chance)
-    while not stop.wait(0.2):
+def watch_intake(node: Node, record: Recorder, stop: Flag, chance: random.Random) -> None:
+    """Counters start again with the node, so they are polled."""
+    roamer = Roamer([node], chance)
+    while not stop.wait(0.5):
         event, response = roamer.ask("GET", "/metrics")
         if response:
-            lines = [line for line in response.text.splitlines() if line.startswith(DROPS)]
-            record.add("drops", bytes=sum(float(line.split()[-1]) for line in lines), **event)
+            lines = response.text.splitlines()
+            figures = {
+                name: sum(float(line.split()[-1]) for line in lines if line.startswith(metric))
+                for name, metric in INTAKE_METRICS.items()
+            }
+            record.add("intake", figures=figures, **event)
 
 
 def watch_status(nodes: list[Node], record: Recorder, stop: Flag, chance: random.Random) -> None:

@@ -12,6 +12,7 @@ from harness import Cluster
 
 ENROL_WITHIN_S = 3  # any later, and a slow carousel must bring the start of its history
 BLIND_MAX_S = 30
+CRAMPED_SPOOL = "48MB"  # two minutes of a substation
 ANYWHERE = {
     "catch-ups": "all links lose everything at once, again and again, within the budget",
     "tokens": "tokens are given and revoked, and their holders go on asking each node",
@@ -28,12 +29,15 @@ ON_ONE_MACHINE = {
     "folders": "the diode takes files from a folder, and puts them in one",
     "one-landing": "each diode delivers to one office node, and knows no other",
     "retention": "all nodes of a site get a retention of 1 s, which nobody confirms",
+    "slow-ports": "some office nodes have a slow network, in turns, throughout the storm",
+    "cramped": "office.spool_max is far too small for a catch-up",
 }
 
 
 def settings_for(also: list[str]) -> list[str]:
     sides = ("plant", "office") if "rot" in also else ()
-    return [f"{side}.scrub_period={SCRUB_PERIOD_S}s" for side in sides]
+    settings = [f"{side}.scrub_period={SCRUB_PERIOD_S}s" for side in sides]
+    return settings + [f"office.spool_max={CRAMPED_SPOOL}"] * ("cramped" in also)
 
 
 def write_script(
@@ -66,6 +70,12 @@ def write_script(
         links = [storms[f"{plant.name} link"] for plant in script.blind]
         blind = partial(catch_ups.blind_all_links, links, office, BLIND_MAX_S, plan.chance("blind"))
         script.in_storm.append(blind)
+    if "slow-ports" in also and storms["office"].machines.isolated:
+        ports = catch_ups.PortStorm(storms["office"].machines, plan.chance("ports"))
+        script.in_storm.append(ports.run)
+    if "cramped" in also:
+        with storms["office"].own_turn(record) as what:
+            what.append("cramped")
     for desk in [office, *desks] if "tokens" in also else []:
         tokens = Tokens(desk)
         script.in_storm.append(partial(tokens.give_and_revoke, chance=plan.chance(desk.where * 2)))

@@ -2,7 +2,8 @@
 
 | kind   | keys                                                                               |
 |--------|------------------------------------------------------------------------------------|
-| write  | source, node, start, end, status (null: no answer), session, number, cells         |
+| write  | source, node, start, end, status (null: no answer), session, number, cells;        |
+|        | hasty, if its client would not wait 5 s                                            |
 | read   | source, node, start, end, status, side, and for a 200: position, receipts, cells,  |
 |        | state, lag_s, complete_through (by the plant's wall clock). receipts is            |
 |        | {session: [count, highest, sum]}; cells, [[cell, value]]                           |
@@ -14,7 +15,7 @@
 | load   | source, acknowledged (a count and a checksum for each series), found: each         |
 |        | distinct answer, as [nodes, series]                                                |
 | history| as a load, with one count and checksum for all that `weir history` built          |
-| drops  | node, start, end, bytes: that this office node has dropped, by its metrics         |
+| intake | node, start, end, figures: that office node's metrics of queued and dropped packets|
 | use    | where, token, node, start, end, status: of a query with a token that was given     |
 | clock  | source, node, ahead_s: its wall clock less this record's clock, at most            |
 | order  | where, verb (as audited), words, start, end, tries [[node, exit code, output]]     |

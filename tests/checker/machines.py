@@ -1,5 +1,6 @@
 """A machine for each node, on this one: an address, a network that can be cut, and a clock."""
 
+import contextlib
 import itertools
 import os
 import random
@@ -8,6 +9,7 @@ import struct
 import subprocess
 import sys
 import tomllib
+from collections.abc import Iterator
 from pathlib import Path
 
 from fleet_site import host_of, read_fleet, write_sites
@@ -19,6 +21,7 @@ ISOLATED = "WEIR_CHECKER_ISOLATED"
 OFFICE_NODES = 6
 SPARES = 4
 VOLUME_BYTES = 4 << 30
+SWITCH_BUFFER_S = 0.1
 
 
 def isolate() -> bool:
@@ -33,8 +36,12 @@ def isolate() -> bool:
     os.execvpe(ISOLATE[0], [*ISOLATE, sys.executable, *sys.argv], {**os.environ, ISOLATED: "1"})
 
 
+def _batch(program: list[str], commands: list[str]) -> None:
+    subprocess.run([*program, "-batch", "-"], input="\n".join(commands), text=True, check=True)
+
+
 def _ip(commands: list[str], prefix: tuple[str, ...] = ()) -> None:
-    subprocess.run([*prefix, "ip", "-batch", "-"], input="\n".join(commands), text=True, check=True)
+    _batch([*prefix, "ip"], commands)
 
 
 class Machines:
@@ -48,6 +55,7 @@ class Machines:
         self.isolated = isolated
         self.spares: list[Node] = []  # switched off, until an operator needs them
         self.volumes: dict[Node, Path] = {}
+        self._ports: dict[Node, str] = {}  # the router's, to each
         self._holders: list[subprocess.Popen[bytes]] = []
         network = "10.9" if isolated else f"127.{random.SystemRandom().randint(1, 254)}"
         self._hosts = (f"{network}.{n}.2" for n in itertools.count(1))
@@ -121,6 +129,8 @@ class Machines:
             volume.mkdir()
             subprocess.run(["mount", "-t", "tmpfs", "tmpfs", volume], check=True)
             self.leave_free(node, VOLUME_BYTES)
+            if node.data.exists():  # with a built history
+                shutil.move(node.data, volume / "data")
             node.data = volume / "data"
             node.command += ["--set", f"node.data={node.data}"]
 
@@ -159,6 +169,7 @@ class Machines:
             wait_until(lambda: os.readlink(space) != os.readlink("/proc/self/ns/net"))
             enter = (str(shutil.which("nsenter")), f"--net={space}")
             host, router, port = host_of(node), host_of(node)[:-1] + "1", f"port{index}"
+            self._ports[node] = port
             _ip([f"link add {port} type veth peer name wire netns {holder.pid}"])
             _ip([f"address add {router}/24 dev {port}", f"link set {port} up"])
             inside = ["link set lo up", f"address add {host}/24 dev wire", "link set wire up"]
@@ -172,6 +183,23 @@ class Machines:
         """Adds or deletes the silent loss of every packet in one direction."""
         pairs = [(host_of(a), host_of(b)) for a in senders for b in receivers]
         _ip([f"rule {verb} from {a} to {b} blackhole" for a, b in pairs])
+
+    @contextlib.contextmanager
+    def narrowed(self, node: Node, senders: list[Node], mbit: int) -> Iterator[None]:
+        """Caps what flows from those senders into that node, all together."""
+        port = f"dev {self._ports[node]}"
+        commands = [
+            f"qdisc add {port} root handle 1: htb",
+            f"class add {port} parent 1: classid 1:1 htb rate {mbit}mbit quantum 65536",
+            f"qdisc add {port} parent 1:1 bfifo limit {int(mbit * 1e6 / 8 * SWITCH_BUFFER_S)}",
+        ]
+        commands += [
+            f"filter add {port} parent 1: protocol ip u32 match ip src {host_of(sender)} flowid 1:1"
+            for sender in senders
+        ]
+        _batch(["tc"], commands)
+        yield
+        _batch(["tc"], [f"qdisc delete {port} root"])
 
     def start(self, node: Node, *arguments: str) -> None:
         clock = {"LD_PRELOAD": str(self._clock_library), "WRONG_CLOCK": str(node.folder / "clock")}

@@ -202,7 +202,8 @@ def check_answers(record: Record) -> Iterator[Violation]:
             yield "refused", evidence
         elif event["kind"] in ("write", "entry"):
             place = (event["source"],)
-            if saved_at(event) == math.inf:
+            hung_up = event.get("hasty") and event["status"] is None
+            if saved_at(event) == math.inf and not hung_up:
                 if not record.disturbed(place, event["start"], event["end"], PLANT_RECOVERY_S):
                     yield "blocked", f"{evidence}, with no fault at the plant"
             for node, how, since, by in event.get("shut_out", []):
@@ -239,13 +240,19 @@ def check_status(record: Record) -> Iterator[Violation]:
 
 
 def check_drops(record: Record) -> Iterator[Violation]:
-    """However busy the office is, only a full disk may make it drop what it still needs."""
-    fills = [f for f in record.of["fault"] if f["where"] == "office" and "fill" in str(f["what"])]
-    first_full = min((fault["start"] for fault in fills), default=math.inf)
-    signs = [status for status in record.of["status"] if "packets_dropped" in status["alarms"]]
-    for sign in signs + [drops for drops in record.of["drops"] if drops["bytes"]]:
-        if sign["end"] < first_full:
-            what = f"{sign['bytes']:.0f} bytes" if "bytes" in sign else "packets"
+    """However busy the office is, only a lack of room may make it drop what it still needs."""
+    squeezes = [
+        fault["start"]
+        for fault in record.of["fault"]
+        if fault["where"] == "office"
+        and any(what.startswith(("fill", "cramp")) for what in fault["what"])
+    ]
+    signs = [(s, "packets") for s in record.of["status"] if "packets_dropped" in s["alarms"]]
+    for poll in record.of["intake"]:
+        if dropped := poll["figures"]["overflow"] + poll["figures"]["dropped"]:
+            signs.append((poll, f"{dropped:.0f} bytes"))
+    for sign, what in signs:
+        if sign["end"] < min(squeezes, default=math.inf):
             yield "dropped", f"{sign['node']} tells of dropped {what} at {sign['start']:.3f}"
 
 

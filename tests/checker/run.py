@@ -77,9 +77,11 @@ def client_jobs(
     plan: Plan,
     restored: Substation | None = None,
 ) -> list[Job]:
-    jobs = [partial(watch, cluster.office) for watch in (clients.watch_status, clients.watch_drops)]
+    jobs = [partial(clients.watch_status, cluster.office)]
+    jobs += [partial(clients.watch_intake, node) for node in cluster.office]
     for plant, shelf in zip(cluster.substations, shelves):
         jobs += [partial(clients.write, plant)] * plan.writers
+        jobs += [partial(clients.write, plant, hasty=True)]
         jobs += [partial(clients.reader(cluster.office, "office"), plant)] * plan.readers
         jobs += [shelf.keep, partial(clients.watch_status, plant.nodes)]
         jobs += [partial(shelf.look_up, node, "office") for node in cluster.office]
