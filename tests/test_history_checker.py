@@ -249,6 +249,8 @@ DOCTORED = {
     "a lookup ahead of its position": ("lookup", "points", {"rows": [[0, FIRST], [1, SECOND]]}),
     "a trend without a correction": ("lookup", "trend", {"rows": [[2, FIRST, FIRST]]}),
     "a value from after its instant": ("lookup", "value at", {"rows": [[2, FIRST]]}),
+    "a value withheld with no notice": ("lookup", "value at", {"rows": []}),
+    "a value that was not delivered": ("lookup", "value at", {"undelivered": True}),
     "a correction left out": ("lookup", "corrections", {"rows": []}),
     "two answers at one position": (
         "lookup",

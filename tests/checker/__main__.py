@@ -104,9 +104,7 @@ def run(
 def record(options: argparse.Namespace) -> None:
     isolated, plan = isolate(), plan_of(options)
     if not isolated:
-        print(
-            "This system allows no namespaces, so the run has no partitions, slow ports or full disks."
-        )
+        print("Without namespaces, the run has no partitions, slow ports or full disks.")
     options.dir.mkdir(parents=True)
     late, settings = int("enrol" in options.also), extras.settings_for(options.also) + options.set
     machines = Machines(options.dir, options.substations + late, late, settings, isolated)

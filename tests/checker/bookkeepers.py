@@ -89,6 +89,8 @@ class Shelf:
             if response:
                 answer = response.json()
                 event |= {"rows": answer["rows"], "position": position_in(answer, source)}
+                if "it has delivered nothing" in str(answer.get("notices")):
+                    event["undelivered"] = True
             record.add("lookup", source=source, side=side, **event | asked)
 
     def _take_mark(self, roamer: Roamer, book: str) -> list[Event]:

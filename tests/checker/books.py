@@ -62,6 +62,8 @@ class Page:
         match lookup["question"]:
             case "latest":
                 return [list(pair) for pair in sorted(self.shown.items())[-1:]]
+            case "value at" if lookup.get("undelivered"):
+                return []
             case "value at":
                 until = [[at, v] for at, v in sorted(self.shown.items()) if at <= lookup["last"]]
                 return until[-1:]

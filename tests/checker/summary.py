@@ -69,14 +69,16 @@ def summary(events: list[Event]) -> str:
     postgresql = sum("protocol" in read and read["status"] == 200 for read in of["read"])
     built = sum(history["acknowledged"][0][0] for history in of["history"])
     uses = collections.Counter(use["status"] for use in of["use"])
+    joint = faults_meeting(of["fault"], joint_catch_ups(of["status"]))
     return (
         f"{saved} writes saved, {len(of['write']) - saved} unknown ({hasty} given up early); "
-        f"{answered['office']} office reads ({postgresql} by PostgreSQL), {answered['plant']} plant reads, "
+        f"{answered['office']} office reads ({postgresql} by PostgreSQL), "
+        f"{answered['plant']} plant reads, "
         f"{len(of['read']) - answered.total()} failed; "
         f"{deletes} deletes; {lookups} lookups, {len(of['lookup']) - lookups} failed; "
         f"{samples} load samples, {built} of built history; uses of tokens {dict(uses)}; "
         f"{faults.total()} faults {dict(sorted(faults.items()))}, "
-        f"{faults_meeting(of['fault'], joint_catch_ups(of['status']))} on nodes in joint catch-ups; "
+        f"{joint} on nodes in joint catch-ups; "
         f"{deep_paths(of['intake'], of['fault'])}; "
         f"{orders.total()} commands {dict(sorted(orders.items()))}"
     )
