@@ -4,6 +4,7 @@
 #include <duckdb/main/stream_query_result.hpp>
 #include <duckdb/parallel/task_scheduler.hpp>
 #include <duckdb/parser/statement/select_statement.hpp>
+#include <duckdb/transaction/meta_transaction.hpp>
 #include <thread>
 
 #include "sql/engine/containment.h"
@@ -97,6 +98,7 @@ std::vector<ColumnInfo> Runner::start(const WorkerRequest& request) {
   started_at_ = monotonic_now();
   // One transaction for planning and running, so that they agree on now().
   context().transaction.SetAutoCommit(false);
+  MetaTransaction::Get(context()).start_timestamp = Timestamp::GetCurrentTimestamp();
   bool planned = false;
   try {
     planned = choose_plan(request);
@@ -146,12 +148,18 @@ DataChunk* Runner::fetch() {
   return complete_ ? nullptr : chunk;
 }
 
-void Runner::finish() {
-  serial_run_ = nullptr;
+void Runner::end_transaction() {
   fetched_.reset();
   result_.reset();
   context().CancelTransaction();  // which ends only the running query
   if (context().transaction.HasActiveTransaction()) context().transaction.Rollback(nullptr);
+  // Nothing else that a SELECT can do outlasts it; setseed() would.
+  RandomEngine::Get(context()).SetSeed(seeds_());
+}
+
+void Runner::finish() {
+  // A serial run leaves nothing in its transaction, so the next statement goes on with that.
+  if (std::exchange(serial_run_, nullptr) == nullptr || !complete_) end_transaction();
   if (std::exchange(has_plan_, false)) {
     plans_.front().rest();
     if (monotonic_now() - started_at_ > kWarmRunMax) plans_.front().cool_down();
@@ -160,8 +168,6 @@ void Runner::finish() {
     if (plans_.size() > kPlansMax) plans_.pop_back();
   }
   complete_ = false;
-  // Nothing else that a SELECT can do outlasts it; setseed() would.
-  RandomEngine::Get(context()).SetSeed(seeds_());
 }
 
 }  // namespace weir

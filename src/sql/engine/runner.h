@@ -27,6 +27,7 @@ class Runner {
   // Puts a plan for the request at the front. False leaves it to DuckDB, and so its errors too.
   bool choose_plan(const WorkerRequest& request);
   void use_threads(bool all);
+  void end_transaction();
   duckdb::DataChunk* fetch_result();
 
   duckdb::Connection connection_;

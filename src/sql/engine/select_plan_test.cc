@@ -132,6 +132,15 @@ TEST_F(PlanTest, NeitherClockNorChanceIsKept) {
   }
 }
 
+TEST_F(PlanTest, TheClockMovesOnFromOneSerialRunToTheNext) {
+  std::set<std::string> answers;
+  for (int turn = 0; turn < 3; ++turn) {
+    std::this_thread::sleep_for(2ms);
+    answers.insert(run("SELECT now() FROM samples WHERE source = 's01' AND key = 'm1' LIMIT 1"));
+  }
+  EXPECT_EQ(answers.size(), 3);
+}
+
 // A search by name is kept only if the clock has no part in it.
 TEST_F(PlanTest, ASearchThatReadsTheClockIsMadeAgain) {
   for (const char* clock : {"now()", "localtimestamp", "list_transform([key], k -> now())"}) {
