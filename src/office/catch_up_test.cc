@@ -10,7 +10,8 @@ const std::vector<std::string> kSources = {"s01", "s02", "s03"};
 // Three chains on three nodes, each landing on another. All have just come out of an outage.
 class OfficeWideOutage : public testing::TestWithParam<uint64_t> {
  protected:
-  OfficeWideOutage() {
+  explicit OfficeWideOutage(const OfficeOptions& office = {})
+      : world_({.seed = GetParam(), .nodes = 3, .sources = kSources, .office = office}) {
     for (size_t chain = 0; chain < kSources.size(); ++chain) {
       world_.link(kSources[chain]).divert = [this, chain](const SharedBytes& file) {
         if (blind_) return;
@@ -44,7 +45,7 @@ class OfficeWideOutage : public testing::TestWithParam<uint64_t> {
     for (const std::string& source : kSources) EXPECT_TRUE(world_.catches_up(source));
   }
 
-  World world_{{.seed = GetParam(), .nodes = 3, .sources = kSources}};
+  World world_;
   bool blind_ = false;
 };
 
@@ -61,6 +62,36 @@ TEST_P(OfficeWideOutage, LosingANodeMeanwhileCostsLittle) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, OfficeWideOutage, testing::Range<uint64_t>(1, 4));
+
+// With no memory for a queue, every peer counts as lagging.
+class LaggingReplicas : public OfficeWideOutage {
+ protected:
+  LaggingReplicas() : OfficeWideOutage({.queue_memory_bytes = 0}) {}
+
+  uint64_t taken_bytes(const NodeName& node) {
+    return world_.office(node).replica("s01")->receiver().taken_bytes();
+  }
+};
+
+TEST_P(LaggingReplicas, HealAsSoonFromSolvedShardsAndTakeFewerBytes) {
+  const uint64_t own = taken_bytes("o1");
+  const uint64_t peers = taken_bytes("o2");
+  expect_all_whole_within(kSmallBudget.catch_up + 1s);
+  EXPECT_LT(taken_bytes("o2") - peers, taken_bytes("o1") - own);
+  Metrics metrics;
+  world_.office("o1").report(metrics);
+  EXPECT_THAT(metrics.prometheus_text(), testing::ContainsRegex("sent_solved_bytes_total [1-9]"));
+  world_.run_for(2s);
+  EXPECT_THAT(world_.alarm_codes(), IsEmpty());
+}
+
+TEST_P(LaggingReplicas, NeedOneMoreTurnAtMostIfTheSolvingNodeIsLost) {
+  world_.run_for(1s);
+  world_.crash("o1");
+  expect_all_whole_within(kSmallBudget.catch_up + 2s);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, LaggingReplicas, testing::Range<uint64_t>(1, 4));
 
 }  // namespace
 }  // namespace weir::office

@@ -50,7 +50,7 @@ Office::Office(Environment environment, OfficeOptions options, Directory directo
       replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
       intake_(environment, roster_,
               {options_.data_folder + "/queue", options_.chain.spool_bytes_max,
-               options_.queue_memory_bytes}),
+               options_.queue_memory_bytes, &replicas_}),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
       boot_(environment.runtime.random()) {

@@ -88,6 +88,7 @@ Status Solver::learn(const Term& term, std::string_view bytes, std::span<const T
   while (absl::IsResourceExhausted(gain.status()) && make_room()) {
     gain = known_.learn(term, bytes, cancelled);
   }
+  if (gain.ok()) learnt_.push_back(term);
   const Position last = term.span.range.last;
   if (!gain.ok()) {
     count_dropped(bytes.size(), bytes.size());
@@ -168,6 +169,13 @@ void Solver::solve(uint64_t bytes_max) {
     }
     release(number);
   }
+}
+
+bool Solver::append_shard(const Term& term, std::string& out) {
+  sum_.assign(term.span.shard_bytes, '\0');
+  if (!known_.knows(term) || !known_.cancel(term, sum_).ok()) return false;
+  out += sum_;
+  return true;
 }
 
 void Solver::tidy(const Wants& wants, Position window_after) {

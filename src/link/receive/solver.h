@@ -48,6 +48,11 @@ class Solver {
   void solve(uint64_t bytes_max);
   bool has_work() const { return !solvable_.empty(); }
 
+  // The shards that have become known since the last call. A stripe gives as many as it has data.
+  std::vector<Term> take_learnt() { return std::exchange(learnt_, {}); }
+  // Adds that shard to `out`, if it is known and can be read.
+  bool append_shard(const Term& term, std::string& out);
+
   // Drops what is of no more use. The plant's carousels no longer bring anything up to
   // `window_after`.
   void tidy(const Wants& wants, Position window_after);
@@ -79,6 +84,7 @@ class Solver {
   std::set<Listing> listings_;
   std::set<uint64_t> solvable_;  // perhaps; the oldest go first, which frees whole segments
   uint64_t packets_held_ = 0;
+  std::vector<Term> learnt_;
   std::string sum_;
   SolverStats stats_;
 };

@@ -46,6 +46,7 @@ struct SpanReceiver::Worker {
   struct News {
     SolverStats stats;
     bool has_work = false;
+    std::vector<Term> learnt;
     std::optional<KeptFiles::Files> kept;  // if they have changed
   };
 
@@ -68,7 +69,7 @@ struct SpanReceiver::Worker {
     if (!solver && !start().ok()) return {};
     if (work) work(*solver);
     solver->solve(kSolveStepBytes);
-    News news{solver->stats(), solver->has_work()};
+    News news{solver->stats(), solver->has_work(), solver->take_learnt()};
     if (std::exchange(told_version, solver->kept().version()) != solver->kept().version()) {
       news.kept = solver->kept().files();
     }
@@ -119,6 +120,7 @@ void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
         if (done) done();
         if (generation != options_.generation) return;
         stats_ = news.stats;
+        if (solved_) solved_->insert(solved_->end(), news.learnt.begin(), news.learnt.end());
         if (news.kept) note_kept(*news.kept);
         if (news.has_work && !std::exchange(solving_more_, true)) {
           run({}, [this] { solving_more_ = false; });
@@ -185,6 +187,26 @@ void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer,
           short_of_disk_[term.span.range] = term.span.size_bytes;
         }
         done(outcome->kept);
+      });
+}
+
+std::vector<Term> SpanReceiver::take_solved(bool more) {
+  std::vector<Term> solved = std::exchange(solved_, std::nullopt).value_or(std::vector<Term>{});
+  if (more) solved_.emplace();
+  return solved;
+}
+
+void SpanReceiver::read_solved(std::vector<PacketLabel> packets,
+                               absl::AnyInvocable<void(PacketRun)> use) {
+  environment_.runtime.on_lane(
+      lane_, [worker = worker_, packets = std::move(packets), use = std::move(use)]() mutable {
+        std::string bytes;
+        if (!packets.empty()) bytes.reserve(packets.size() * packets.front().size_bytes());
+        std::erase_if(packets, [&](const PacketLabel& packet) {
+          return !worker->solver || !worker->solver->append_shard(packet.terms.front(), bytes);
+        });
+        const SharedBytes buffer = share(std::move(bytes));
+        use({std::move(packets), buffer, *buffer});
       });
 }
 

@@ -48,6 +48,11 @@ class SpanReceiver {
   // Ten times a second. `newest` is the plant's last manifest, if any has been heard.
   void tick(const Manifest* newest);
 
+  // The shards that have been solved since the last call, if that one asked for `more`.
+  std::vector<Term> take_solved(bool more);
+  // `use` runs on the lane, with those of the plain packets whose shards are known.
+  void read_solved(std::vector<PacketLabel> packets, absl::AnyInvocable<void(PacketRun)> use);
+
   // While paused, nothing more goes to the store.
   void pause(bool paused) { paused_ = paused; }
   void set_generation(uint64_t generation);
@@ -103,6 +108,7 @@ class SpanReceiver {
   LiveAssembler live_;
   std::shared_ptr<Worker> worker_;
   std::map<Position, Kept> kept_;  // the solver's, as of its last answer
+  std::optional<std::vector<Term>> solved_;
   SolverStats stats_;
   MissingShards missing_shards_;
   Wants wants_;

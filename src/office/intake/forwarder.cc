@@ -6,11 +6,9 @@
 namespace weir::office {
 namespace {
 
-constexpr uint64_t kParcelBytes = 2 << 20;
 // Unanswered bytes. A chain whose disk is slow holds no more than its share of a peer's.
 constexpr uint64_t kPeerWindowBytes = 32 << 20;
 constexpr uint64_t kChainWindowBytes = 12 << 20;
-static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQueueBytesMax);
 // The wait for a receipt follows how long they take, or a slow network would fill with repeats.
 constexpr Duration kPatienceMin = 2s;
 constexpr Duration kPatienceMax = 2min;
@@ -46,7 +44,8 @@ void Forwarder::recovered(const std::string& source, PacketQueue::Recovered parc
   uint64_t total = 0;
   for (auto& [number, parcel] : parcels) {
     const uint64_t bytes = parcel.size_bytes();
-    chain.parcels[number] = {std::move(parcel), bytes, total, environment_.runtime.now(), true};
+    chain.parcels[number] = {std::move(parcel),         Place::disk, bytes, total, 0,
+                             environment_.runtime.now()};
     total += bytes;
   }
   for (auto newer = chain.parcels.lower_bound(PacketQueue::kFirstNumber);
@@ -65,6 +64,15 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
                            : Destinations::of(source, record->second, roster_);
 }
 
+Forwarder::Waiting& Forwarder::begin_parcel(Chain& chain, Parcel parcel, Place place) const {
+  static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQueueBytesMax);
+  return chain.parcels[chain.numbered++] = {.parcel = std::move(parcel),
+                                            .place = place,
+                                            .bytes_before = chain.queued_total,
+                                            .solved_before = chain.solved_total,
+                                            .since = environment_.runtime.now()};
+}
+
 void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task queued,
                      Callback<Status> taken) {
   const auto outcome =
@@ -72,11 +80,14 @@ void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task que
   Chain& chain = chains_.at(origin.source);
   if (!packets.empty()) locate(origin.source, chain);
   for (auto next = packets.begin(); next != packets.end();) {
-    const uint64_t number = chain.numbered++;
-    Waiting& waiting = chain.parcels[number] = {.parcel = {origin},
-                                                .bytes_before = chain.queued_total,
-                                                .since = environment_.runtime.now(),
-                                                .outcome = outcome};
+    const uint64_t number = chain.numbered;
+    Waiting& waiting = begin_parcel(chain, {origin}, Place::memory);
+    waiting.outcome = outcome;
+    for (const auto& [node, feed] : chain.feeds) {
+      if (!feed.solved_from || outcome->sender_waits) continue;
+      waiting.settled.insert(node);
+      waiting.no_room[node] = "it is too far behind";
+    }
     std::vector<SharedBytes> bytes;
     for (; next != packets.end() && waiting.bytes < kParcelBytes; ++next) {
       waiting.bytes += next->bytes->size();
@@ -89,7 +100,9 @@ void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task que
     chain.queue->add(number, std::move(bytes));
     // A replica that keeps up gets it from memory first.
     for (const Destination& destination : chain.destinations.up) pump(destination.node);
-    if (memory_bytes_ > options_.memory_bytes_max) spill(origin.source, number, outcome);
+    if (memory_bytes_ <= options_.memory_bytes_max) continue;
+    spill(origin.source, number, outcome);
+    switch_laggards();
   }
   sweep(chain);
   outcome->note_queued();
@@ -100,7 +113,7 @@ void Forwarder::spill(const std::string& source, uint64_t number,
                       const std::shared_ptr<Outcome>& outcome) {
   Chain& chain = chains_.at(source);
   Waiting& waiting = chain.parcels.at(number);
-  waiting.on_disk = true;
+  waiting.place = Place::disk;
   ++chain.parcels_on_disk;
   memory_bytes_ -= waiting.bytes;
   spilled_bytes_ += waiting.bytes;
@@ -138,6 +151,7 @@ bool Forwarder::make_room(const std::string& source, Chain& chain) {
       const auto is_served = [&](const Destination& to) {
         return !only_third || one->second.settled.contains(to.node) || is_third(source, to.node);
       };
+      if (one->second.place == Place::own_replica) continue;
       if (one->second.taken && std::ranges::all_of(chain.destinations.up, is_served))
         erase(chain, one, ok());
     }
@@ -218,7 +232,12 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
     feed.in_flight_bytes += bytes;
     peers_[to].in_flight_bytes += bytes;
     deliveries_[delivery.id] = {source, number, to, bytes, now};
-    chain.queue->send(number, std::move(indices), to, std::move(delivery));
+    if (waiting.place == Place::own_replica) {
+      solved_bytes_ += bytes;
+      options_.own_replicas->send_solved(to, std::move(delivery));
+    } else {
+      chain.queue->send(number, std::move(indices), to, std::move(delivery));
+    }
     return true;
   }
   return false;
@@ -272,14 +291,24 @@ void Forwarder::note_taken(const Delivery& delivery) {
 void Forwarder::sweep(Chain& chain) {
   const std::vector<Destination>& up = chain.destinations.up;
   if (std::ranges::none_of(up, &Destination::takes_sealed)) return;
-  while (!chain.parcels.empty()) {
-    const Waiting& oldest = chain.parcels.begin()->second;
+  // Whether it went.
+  const auto release = [&](Parcels::iterator parcel) {
     const auto is_served = [&](const Destination& destination) {
-      return !destination.takes_sealed || oldest.settled.contains(destination.node);
+      return !destination.takes_sealed || parcel->second.settled.contains(destination.node);
     };
-    if (!std::ranges::all_of(up, is_served)) return;
-    found_no_room(chain, oldest) ? set_aside(chain, chain.parcels.begin())
-                                 : erase(chain, chain.parcels.begin(), ok());
+    if (!std::ranges::all_of(up, is_served)) return false;
+    found_no_room(chain, parcel->second) ? set_aside(chain, parcel) : erase(chain, parcel, ok());
+    return true;
+  };
+  while (!chain.parcels.empty() && release(chain.parcels.begin())) {
+  }
+  // Memory does not wait for what a lagging replica has yet to take.
+  while (true) {
+    const auto next = chain.parcels.lower_bound(chain.first_in_memory);
+    if (next == chain.parcels.end()) return;
+    const uint64_t number = next->first;
+    if (next->second.place == Place::memory && !release(next)) return;
+    chain.first_in_memory = std::max(chain.first_in_memory, number + 1);
   }
 }
 
@@ -293,11 +322,8 @@ void Forwarder::erase(Chain& chain, Parcels::iterator parcel, const Status& fate
 Forwarder::Waiting Forwarder::take_out(Chain& chain, Parcels::iterator parcel) {
   Waiting waiting = std::move(parcel->second);
   chain.parcels.erase(parcel);
-  if (waiting.on_disk) {
-    --chain.parcels_on_disk;
-  } else {
-    memory_bytes_ -= waiting.bytes;
-  }
+  if (waiting.place == Place::disk) --chain.parcels_on_disk;
+  if (waiting.place == Place::memory) memory_bytes_ -= waiting.bytes;
   return waiting;
 }
 
@@ -327,6 +353,7 @@ void Forwarder::tick() {
   std::set<NodeName> fed;
   for (auto& [source, chain] : chains_) {
     bring_back(chain);
+    follow_own_replica(source, chain);
     if (chain.parcels.empty()) continue;
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);

@@ -7,6 +7,7 @@
 #include "base/metrics.h"
 #include "office/cluster/backlogs.h"
 #include "office/intake/destinations.h"
+#include "office/intake/own_replicas.h"
 #include "office/intake/packet_queue.h"
 
 namespace weir::office {
@@ -17,6 +18,7 @@ class Forwarder {
     std::string folder;
     uint64_t disk_bytes_max = 0;  // for each chain
     uint64_t memory_bytes_max = 256 << 20;
+    OwnReplicas* own_replicas = nullptr;
   };
 
   Forwarder(Environment environment, const Roster& roster, Options options);
@@ -30,7 +32,7 @@ class Forwarder {
   // given, says whether a replica has had them all. Either may run before this returns.
   void send(const Origin& origin, std::vector<Packet> packets, Task queued, Callback<Status> taken);
 
-  // Whether some of the chain's packets wait on the disk.
+  // Whether some replica of the chain is too far behind to be fed from memory.
   bool is_backlogged(const std::string& source) const;
   // By source, then by the replica that has yet to take them. Only where that has lasted.
   std::map<std::string, std::map<NodeName, uint64_t>> queued_bytes() const;
@@ -55,12 +57,16 @@ class Forwarder {
       if ((--untaken == 0 || !fate.ok()) && taken) std::exchange(taken, nullptr)(fate);
     }
   };
+  static constexpr uint64_t kParcelBytes = 2 << 20;
+
+  enum class Place : uint8_t { memory, disk, own_replica };
   struct Waiting {
     Parcel parcel;
+    Place place = Place::memory;
     uint64_t bytes = 0;
-    uint64_t bytes_before = 0;  // of all the chain's earlier parcels
+    uint64_t bytes_before = 0;   // of all the chain's earlier packets
+    uint64_t solved_before = 0;  // and of its earlier solved shards
     Duration since{};
-    bool on_disk = false;
     bool taken = false;  // by any replica
     bool was_set_aside = false;
     std::set<NodeName> settled;               // have taken it, want none of it, or had no room
@@ -74,17 +80,23 @@ class Forwarder {
     uint64_t in_flight_bytes = 0;
     Duration retry_at{};
     bool stalled = false;  // its last delivery to end was refused, or got no answer
+    // The chain's totals of packets and solved shards, when it began to get the second instead.
+    std::optional<std::pair<uint64_t, uint64_t>> solved_from;
   };
   struct Chain {
     std::unique_ptr<PacketQueue> queue;
     std::map<uint64_t, Waiting> parcels;  // by number
     uint64_t numbered = PacketQueue::kFirstNumber;
     uint64_t queued_total = 0;
+    uint64_t solved_total = 0;
     uint64_t parcels_on_disk = 0;
+    uint64_t first_in_memory = 0;  // no earlier parcel is
     Destinations destinations;
     std::map<NodeName, Feed> feeds;
     std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
     Duration bring_back_at{};
+
+    bool feeds_solved() const;
   };
   struct Peer {
     uint64_t in_flight_bytes = 0;
@@ -104,6 +116,7 @@ class Forwarder {
 
   void recovered(const std::string& source, PacketQueue::Recovered parcels);
   void locate(const std::string& source, Chain& chain);
+  Waiting& begin_parcel(Chain& chain, Parcel parcel, Place place) const;
   void spill(const std::string& source, uint64_t number, const std::shared_ptr<Outcome>& outcome);
   void write_out(const std::string& source, uint64_t number,
                  const std::shared_ptr<Outcome>& outcome);
@@ -125,6 +138,14 @@ class Forwarder {
   void bring_back(Chain& chain);
   bool drop_set_aside(Chain& chain, const Status& why);
 
+  // In forwarder_solved.cc.
+  const Destination* own_replica(const Chain& chain) const;
+  void switch_laggards();
+  void queue_solved(const std::string& source, Chain& chain, bool more);
+  void follow_own_replica(const std::string& source, Chain& chain);
+
+  // In forwarder_report.cc.
+  uint64_t queued_for(const Chain& chain, const Destination& destination) const;
   const Waiting* oldest_for(const Chain& chain, const Destination& destination) const;
 
   Environment environment_;
@@ -138,6 +159,7 @@ class Forwarder {
   std::map<uint64_t, Delivery> overdue_;     // given up, though a receipt may yet come
   uint64_t memory_bytes_ = 0;
   uint64_t spilled_bytes_ = 0;
+  uint64_t solved_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;
   std::optional<std::pair<Duration, Status>> last_drop_;
 };

@@ -31,7 +31,7 @@ void Forwarder::set_aside(Chain& chain, Parcels::iterator parcel) {
   const uint64_t number = parcel->first;
   const Waiting waiting = take_out(chain, parcel);
   if (waiting.was_set_aside) chain.bring_back_at = environment_.runtime.now() + kBringBackAfter;
-  if (!waiting.on_disk) spilled_bytes_ += waiting.bytes;
+  if (waiting.place == Place::memory) spilled_bytes_ += waiting.bytes;
   chain.queue->spill(number, waiting.parcel,
                      [this, &chain, number, kept = waiting.parcel](const Status& spilled) {
                        if (spilled.ok()) {
@@ -48,16 +48,11 @@ void Forwarder::bring_back(Chain& chain) {
   if (now < chain.bring_back_at) return;
   while (!chain.set_aside.empty() && chain.parcels.size() < kBroughtBackMax) {
     auto oldest = chain.set_aside.extract(chain.set_aside.begin());
-    const uint64_t number = chain.numbered++;
-    const uint64_t bytes = oldest.mapped().size_bytes();
-    chain.queue->renumber(oldest.key(), number);
-    chain.parcels[number] = {.parcel = std::move(oldest.mapped()),
-                             .bytes = bytes,
-                             .bytes_before = chain.queued_total,
-                             .since = now,
-                             .on_disk = true,
-                             .was_set_aside = true};
-    chain.queued_total += bytes;
+    chain.queue->renumber(oldest.key(), chain.numbered);
+    Waiting& waiting = begin_parcel(chain, std::move(oldest.mapped()), Place::disk);
+    waiting.bytes = waiting.parcel.size_bytes();
+    waiting.was_set_aside = true;
+    chain.queued_total += waiting.bytes;
     ++chain.parcels_on_disk;
   }
 }

@@ -18,7 +18,8 @@ void Forwarder::check_invariants() const {
   for (const auto& [source, chain] : chains_) {
     uint64_t on_disk = 0;
     for (const auto& [number, waiting] : chain.parcels) {
-      waiting.on_disk ? ++on_disk : in_memory += waiting.bytes;
+      on_disk += waiting.place == Place::disk ? 1 : 0;
+      in_memory += waiting.place == Place::memory ? waiting.bytes : 0;
     }
     WEIR_CHECK(on_disk == chain.parcels_on_disk);
     for (const auto& [node, feed] : chain.feeds) feeding += feed.in_flight_bytes;
@@ -30,7 +31,8 @@ void Forwarder::check_invariants() const {
 
 bool Forwarder::is_backlogged(const std::string& source) const {
   const auto chain = chains_.find(source);
-  return chain != chains_.end() && chain->second.parcels_on_disk > 0;
+  return chain != chains_.end() &&
+         (chain->second.parcels_on_disk > 0 || chain->second.feeds_solved());
 }
 
 // The oldest parcel that has yet to leave for that replica.
@@ -42,13 +44,26 @@ const Forwarder::Waiting* Forwarder::oldest_for(const Chain& chain,
   return oldest == chain.parcels.end() ? nullptr : &oldest->second;
 }
 
+uint64_t Forwarder::queued_for(const Chain& chain, const Destination& destination) const {
+  const Waiting* oldest = oldest_for(chain, destination);
+  if (oldest == nullptr) return 0;
+  const auto feed = chain.feeds.find(destination.node);
+  if (feed == chain.feeds.end() || !feed->second.solved_from) {
+    return chain.queued_total - oldest->bytes_before;
+  }
+  const auto [packets, solved] = *feed->second.solved_from;
+  return packets - std::min(packets, oldest->bytes_before) + chain.solved_total -
+         std::max(solved, oldest->solved_before);
+}
+
 std::map<std::string, std::map<NodeName, uint64_t>> Forwarder::queued_bytes() const {
   std::map<std::string, std::map<NodeName, uint64_t>> queued;
   for (const auto& [source, chain] : chains_) {
     for (const Destination& destination : chain.destinations.up) {
       const Waiting* oldest = oldest_for(chain, destination);
       if (oldest == nullptr || environment_.runtime.now() - oldest->since < kQueuedAfter) continue;
-      queued[source][destination.node] = chain.queued_total - oldest->bytes_before;
+      if (const uint64_t bytes = queued_for(chain, destination))
+        queued[source][destination.node] = bytes;
     }
   }
   return queued;
@@ -64,9 +79,9 @@ std::vector<Alarm> Forwarder::alarms() const {
     for (const Destination& destination : chain.destinations.up) {
       const Waiting* oldest = oldest_for(chain, destination);
       if (oldest == nullptr || now - oldest->since < kTooSlowAfter) continue;
-      if (is_third(source, destination.node)) continue;
+      if (is_third(source, destination.node) || queued_for(chain, destination) == 0) continue;
       slow.insert(destination.node);
-      bytes += chain.queued_total - oldest->bytes_before;
+      bytes += queued_for(chain, destination);
       waited = std::max(waited, now - oldest->since);
     }
   }
@@ -94,13 +109,15 @@ void Forwarder::report(Metrics& metrics) const {
   uint64_t waiting_bytes = 0;
   for (const auto& [source, chain] : chains_) {
     for (const auto& [number, parcel] : chain.set_aside) waiting_bytes += parcel.size_bytes();
-    if (chain.parcels.empty()) continue;
-    waiting_bytes += chain.queued_total - chain.parcels.begin()->second.bytes_before;
+    for (const auto& [number, waiting] : chain.parcels) waiting_bytes += waiting.bytes;
   }
   metrics.gauge("weir_office_queued_bytes", "Wanted packets that wait here for a replica.",
                 static_cast<double>(waiting_bytes));
   metrics.counter("weir_office_spilled_bytes_total", "Bytes of those that went to the disk.",
                   static_cast<double>(spilled_bytes_));
+  metrics.counter("weir_office_sent_solved_bytes_total",
+                  "Bytes of solved shards that went to lagging replicas in place of packets.",
+                  static_cast<double>(solved_bytes_));
   metrics.counter("weir_office_overflow_bytes_total",
                   "Wanted bytes that no replica took, and that the disk had no room for.",
                   static_cast<double>(dropped_bytes_));

@@ -215,13 +215,14 @@ void Replica::take(LiveDelivery delivery) {
 
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
   replays_.check(origin.epoch, origin.head,
-                 [this, epoch = origin.epoch, packets = std::move(packets),
+                 [this, origin, packets = std::move(packets),
                   done = std::move(done)](const Result<bool>& replay) mutable {
                    if (!replay.ok()) return done(replay.status());
-                   if (*replay || record_.retired_epochs.contains(epoch)) return done(ok());
+                   if (*replay || record_.retired_epochs.contains(origin.epoch)) return done(ok());
                    if (installer_.receiver().paused()) {
                      return done(refused("{} is stopped, and takes no spans", store_->source()));
                    }
+                   last_origin_ = origin;
                    installer_.receiver().take(std::move(packets), std::move(done));
                  });
 }

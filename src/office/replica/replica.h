@@ -87,6 +87,9 @@ class Replica final : QuorumRead::Reader {
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
   OfficeStore& store() { return *store_; }
+  SpanReceiver& receiver() { return installer_.receiver(); }
+  // Of the last sealed packets that it took as its own history's.
+  const Origin& last_origin() const { return last_origin_; }
 
  private:
   ChainRef chain() const override { return {store_->source(), record_.placement.version}; }
@@ -133,6 +136,7 @@ class Replica final : QuorumRead::Reader {
   Diagnosis diagnosis_;
   ChainReport chain_report_;
 
+  Origin last_origin_;
   Position position_;
   Duration gated_since_;
   bool starting_lineage_ = false;

@@ -69,6 +69,24 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
   replica->take(delivery.origin, std::move(packets), std::move(answer));
 }
 
+SolvedShards ReplicaSet::take_solved(const std::string& source, bool more) {
+  Replica* replica = find(source);
+  if (replica == nullptr) return {};
+  return {replica->last_origin(), replica->receiver().take_solved(more)};
+}
+
+void ReplicaSet::send_solved(const NodeName& to, BulkDelivery delivery) {
+  Replica* replica = find(delivery.origin.source);
+  std::vector<PacketLabel> labels = std::exchange(delivery.labels, {});
+  auto send = [&transport = node_.environment.transport, to,
+               delivery = std::move(delivery)](PacketRun packets) mutable {
+    delivery.labels = std::move(packets.labels);
+    transport.send_bulk(to, kBulkChannel, wire::encode(delivery).append(packets.bytes));
+  };
+  if (replica == nullptr) return send({});
+  replica->receiver().read_solved(std::move(labels), std::move(send));
+}
+
 Replica* ReplicaSet::find(const std::string& source) const {
   const auto slot = slots_.find(source);
   return slot == slots_.end() ? nullptr : slot->second.replica.get();

@@ -1,11 +1,12 @@
 // The replicas on this node: opens and closes them as the placement says, and routes requests.
 #pragma once
 
+#include "office/intake/own_replicas.h"
 #include "office/replica/replica.h"
 
 namespace weir::office {
 
-class ReplicaSet {
+class ReplicaSet final : public OwnReplicas {
  public:
   static std::string chains_folder(const std::string& data_folder) {
     return data_folder + "/chains";
@@ -17,6 +18,9 @@ class ReplicaSet {
   // Call it as soon as the directory has changed.
   void adopt();
   void tick(bool directory_is_current);
+
+  SolvedShards take_solved(const std::string& source, bool more) override;
+  void send_solved(const NodeName& to, BulkDelivery delivery) override;
 
   // Null unless this node holds the chain and has opened its store.
   Replica* find(const std::string& source) const;
