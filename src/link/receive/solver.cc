@@ -36,7 +36,7 @@ size_t Solver::count_unknown(const std::vector<Term>& terms) const {
   return std::ranges::count_if(terms, [&](const Term& term) { return !known_.knows(term); });
 }
 
-Status Solver::add(const PacketLabel& label, std::string_view bytes) {
+Status Solver::add(const PacketLabel& label, std::string_view bytes, uint64_t tags) {
   for (const Term& term : label.terms) {
     const KeptFile* kept = known_.kept().overlapping(term.span.range);
     if (kept == nullptr) continue;
@@ -49,26 +49,29 @@ Status Solver::add(const PacketLabel& label, std::string_view bytes) {
   }
   const size_t unknown = count_unknown(label.terms);
   if (unknown == 0) return ok();
-  if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {});
+  if (label.terms.size() == 1) return learn(label.terms.front(), bytes, {}, tags);
   if (unknown == 1) {
-    if (auto learnt = solve_packet(label.terms, sum_.assign(bytes))) return *std::move(learnt);
+    if (auto learnt = solve_packet(label.terms, sum_.assign(bytes), tags))
+      return *std::move(learnt);
   }
-  return hold(label.terms, bytes);
+  return hold(label.terms, bytes, tags);
 }
 
 // Just one term must be unknown. Says whether its shard was kept, or nothing if another term could
 // not be read, and so is unknown as well.
-std::optional<Status> Solver::solve_packet(std::vector<Term> terms, std::string& sum) {
+std::optional<Status> Solver::solve_packet(std::vector<Term> terms, std::string& sum,
+                                           uint64_t tags) {
   std::ranges::partition(terms, [&](const Term& term) { return !known_.knows(term); });
   const std::span<const Term> known = std::span(terms).subspan(1);
   for (const Term& term : known) {
     if (!known_.cancel(term, sum).ok()) return std::nullopt;
   }
   return learn(terms.front(), std::string_view(sum).substr(0, terms.front().span.shard_bytes),
-               known);
+               known, tags);
 }
 
-Status Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled) {
+Status Solver::learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled,
+                     uint64_t tags) {
   const auto is_full = [&] {
     // Unsolved packets have a bound of their own, and solving them frees it.
     return known_.partial_bytes() + bytes.size() >
@@ -88,7 +91,7 @@ Status Solver::learn(const Term& term, std::string_view bytes, std::span<const T
   while (absl::IsResourceExhausted(gain.status()) && make_room()) {
     gain = known_.learn(term, bytes, cancelled);
   }
-  if (gain.ok()) learnt_.push_back(term);
+  if (gain.ok() && tags != 0) learnt_.push_back({term, tags});
   const Position last = term.span.range.last;
   if (!gain.ok()) {
     count_dropped(bytes.size(), bytes.size());
@@ -100,7 +103,7 @@ Status Solver::learn(const Term& term, std::string_view bytes, std::span<const T
   return gain.status();
 }
 
-Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes) {
+Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes, uint64_t tags) {
   // It comes again if another packet of its parcel found no room.
   const Term& first = terms.front();
   const Position last = first.span.range.last;
@@ -112,7 +115,7 @@ Status Solver::hold(const std::vector<Term>& terms, std::string_view bytes) {
       spool_.bytes() + bytes.size() <= bytes_max_ / 2 && unsolved_.size() < kUnsolvedPacketsMax;
   const Result<Spool::Place> place =
       fits ? spool_.append(wire::encode(terms), bytes) : spool_is_full();
-  place.ok() ? list({terms, *place}) : count_dropped(bytes.size(), bytes.size());
+  place.ok() ? list({terms, *place, tags}) : count_dropped(bytes.size(), bytes.size());
   return place.status();
 }
 
@@ -161,7 +164,7 @@ void Solver::solve(uint64_t bytes_max) {
       sum_.clear();
       if (!spool_.read(packet.place, sum_).ok()) {
         count_dropped(packet.place.size, packet.place.size);
-      } else if (solve_packet(packet.terms, sum_)) {
+      } else if (solve_packet(packet.terms, sum_, packet.tags)) {
         ++stats_.solved_late;
       } else {
         continue;

@@ -28,6 +28,12 @@ struct SolverStats {
   std::optional<Position> unsolved_after;
 };
 
+// A shard, and the tags of the packet that gave it.
+struct SolvedShard {
+  Term term;
+  uint64_t tags = 0;
+};
+
 class Solver {
  public:
   // Unsolved packets and the shards of unfinished spans take at most `bytes_max` of the disk. At
@@ -39,7 +45,7 @@ class Solver {
 
   // `label` is well formed, and vouches for `bytes`. An error says why the packet was not kept:
   // `too_large` at the bound, or the disk's own.
-  Status add(const PacketLabel& label, std::string_view bytes);
+  Status add(const PacketLabel& label, std::string_view bytes, uint64_t tags = 0);
   // A file that the store has from elsewhere.
   void adopt(const KeptFile& file);
   void forget(Position last) { known_.kept().remove(last); }
@@ -48,8 +54,8 @@ class Solver {
   void solve(uint64_t bytes_max);
   bool has_work() const { return !solvable_.empty(); }
 
-  // The shards that have become known since the last call. A stripe gives as many as it has data.
-  std::vector<Term> take_learnt() { return std::exchange(learnt_, {}); }
+  // The shards that packets with tags have given since the last call. Tags end with the process.
+  std::vector<SolvedShard> take_learnt() { return std::exchange(learnt_, {}); }
   // Adds that shard to `out`, if it is known and can be read.
   bool append_shard(const Term& term, std::string& out);
 
@@ -64,14 +70,16 @@ class Solver {
   struct Unsolved {
     std::vector<Term> terms;
     Spool::Place place;
+    uint64_t tags = 0;
   };
   // An unsolved packet is listed under each of its terms: last position, stripe, shard, its number.
   using Listing = std::tuple<Position, uint32_t, uint32_t, uint64_t>;
 
   size_t count_unknown(const std::vector<Term>& terms) const;
-  std::optional<Status> solve_packet(std::vector<Term> terms, std::string& sum);
-  Status learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled);
-  Status hold(const std::vector<Term>& terms, std::string_view bytes);
+  std::optional<Status> solve_packet(std::vector<Term> terms, std::string& sum, uint64_t tags);
+  Status learn(const Term& term, std::string_view bytes, std::span<const Term> cancelled,
+               uint64_t tags);
+  Status hold(const std::vector<Term>& terms, std::string_view bytes, uint64_t tags);
   void list(Unsolved packet);
   void wake(const Listing& from, const Listing& to);
   void release(uint64_t number);
@@ -84,7 +92,7 @@ class Solver {
   std::set<Listing> listings_;
   std::set<uint64_t> solvable_;  // perhaps; the oldest go first, which frees whole segments
   uint64_t packets_held_ = 0;
-  std::vector<Term> learnt_;
+  std::vector<SolvedShard> learnt_;
   std::string sum_;
   SolverStats stats_;
 };

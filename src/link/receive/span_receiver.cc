@@ -9,7 +9,7 @@ constexpr uint64_t kLiveOfferedBytesMax = 128 << 20;
 // Their syncs should overlap.
 constexpr uint64_t kFileOffersMax = 4;
 // One shard may set off gigabytes of solving. Finished spans and new packets get a turn after this.
-constexpr uint64_t kSolveStepBytes = 16 << 20;
+constexpr uint64_t kSolveStepBytes = 4 << 20;
 constexpr Duration kFillingFor = 2s;
 constexpr Duration kLastingGap = 1s;
 constexpr Duration kTidyEvery = 1s;
@@ -46,7 +46,7 @@ struct SpanReceiver::Worker {
   struct News {
     SolverStats stats;
     bool has_work = false;
-    std::vector<Term> learnt;
+    std::vector<SolvedShard> learnt;
     std::optional<KeptFiles::Files> kept;  // if they have changed
   };
 
@@ -120,7 +120,7 @@ void SpanReceiver::run(absl::AnyInvocable<void(Solver&)> work, Task done) {
         if (done) done();
         if (generation != options_.generation) return;
         stats_ = news.stats;
-        if (solved_) solved_->insert(solved_->end(), news.learnt.begin(), news.learnt.end());
+        solved_.insert(solved_.end(), news.learnt.begin(), news.learnt.end());
         if (news.kept) note_kept(*news.kept);
         if (news.has_work && !std::exchange(solving_more_, true)) {
           run({}, [this] { solving_more_ = false; });
@@ -161,10 +161,10 @@ void SpanReceiver::take(PacketRun packets, Callback<Status> done) {
     sealed.emplace_back(std::move(label), bytes);
   }
   if (sealed.empty()) return settle(ok());
-  solve(std::move(sealed), std::move(packets.buffer), settle);
+  solve(std::move(sealed), std::move(packets.buffer), packets.tags, settle);
 }
 
-void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer,
+void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer, uint64_t tags,
                          Callback<Status> done) {
   struct Outcome {
     Status kept = io_error("its spool folder cannot be opened");  // unless the work runs
@@ -172,10 +172,10 @@ void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer,
   };
   const auto outcome = std::make_shared<Outcome>();
   run(
-      [outcome, packets = std::move(packets), buffer = std::move(buffer)](Solver& solver) {
+      [outcome, tags, packets = std::move(packets), buffer = std::move(buffer)](Solver& solver) {
         outcome->kept = ok();
         for (const auto& [label, bytes] : packets) {
-          const Status added = solver.add(label, bytes);
+          const Status added = solver.add(label, bytes, tags);
           outcome->kept.Update(added);
           if (!absl::IsResourceExhausted(added)) continue;
           std::ranges::copy(label.terms, std::back_inserter(outcome->met_a_full_disk));
@@ -188,12 +188,6 @@ void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer,
         }
         done(outcome->kept);
       });
-}
-
-std::vector<Term> SpanReceiver::take_solved(bool more) {
-  std::vector<Term> solved = std::exchange(solved_, std::nullopt).value_or(std::vector<Term>{});
-  if (more) solved_.emplace();
-  return solved;
 }
 
 void SpanReceiver::read_solved(std::vector<PacketLabel> packets,

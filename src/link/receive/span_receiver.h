@@ -22,6 +22,7 @@ struct PacketRun {
   std::vector<PacketLabel> labels;
   SharedBytes buffer;
   std::string_view bytes;
+  uint64_t tags = 0;  // see `take_solved`
 
   static PacketRun of(const std::vector<Packet>& packets);
 };
@@ -48,8 +49,8 @@ class SpanReceiver {
   // Ten times a second. `newest` is the plant's last manifest, if any has been heard.
   void tick(const Manifest* newest);
 
-  // The shards that have been solved since the last call, if that one asked for `more`.
-  std::vector<Term> take_solved(bool more);
+  // The shards that packets with tags have given since the last call.
+  std::vector<SolvedShard> take_solved() { return std::exchange(solved_, {}); }
   // `use` runs on the lane, with those of the plain packets whose shards are known.
   void read_solved(std::vector<PacketLabel> packets, absl::AnyInvocable<void(PacketRun)> use);
 
@@ -92,7 +93,8 @@ class SpanReceiver {
   void offered(const KeptFile& file, const Result<Verdict>& verdict);
   void offer_live(const Term& piece, std::string_view bytes, SharedBytes whole,
                   Callback<Status> done);
-  void solve(std::vector<SealedPacket> packets, SharedBytes buffer, Callback<Status> done);
+  void solve(std::vector<SealedPacket> packets, SharedBytes buffer, uint64_t tags,
+             Callback<Status> done);
   void update_wants(const Manifest* newest);
   bool has_lasting_gap(const Manifest& newest) const;
   void decide_sealing(const Manifest* newest);
@@ -108,7 +110,7 @@ class SpanReceiver {
   LiveAssembler live_;
   std::shared_ptr<Worker> worker_;
   std::map<Position, Kept> kept_;  // the solver's, as of its last answer
-  std::optional<std::vector<Term>> solved_;
+  std::vector<SolvedShard> solved_;
   SolverStats stats_;
   MissingShards missing_shards_;
   Wants wants_;

@@ -19,17 +19,21 @@ const NodeName& third_replica(const Placement& placement, const std::optional<No
 
 std::optional<NodeName> third_copy_of(const std::string& source, const Placement& placement,
                                       const Roster& roster) {
+  const std::optional<NodeName> landing = roster.landing_of(source);
   // In seconds.
   const auto queued = [&](const NodeName& node) {
     const double room = std::min(roster.room_of(node).lately.value_or(kAmpleRoom), kAmpleRoom);
-    return static_cast<double>(roster.queued_bytes(source, node)) / room;
+    return static_cast<double>(roster.queued_bytes(source, node)) /
+           (node == landing ? kAmpleRoom : room);
   };
   if (placement.replicas.size() < kReplicasPerChain) return std::nullopt;
   NodeName last = std::ranges::max(placement.replicas, {}, queued);
   if (queued(last) == 0) return std::nullopt;
   // Where all are equally slow, the plan keeps the nodes' loads even.
-  const NodeName& planned = third_replica(placement, roster.landing_of(source));
+  const NodeName& planned = third_replica(placement, landing);
   if (2 * queued(planned) >= queued(last)) last = planned;
+  // Its packets need no network, and the others may depend on what it solves.
+  if (last == landing) return std::nullopt;
   const auto is_sound = [&](const NodeName& node) {
     return node == last || (roster.is_open(node, source) && roster.silent_for(node) < kSilenceMax);
   };

@@ -89,6 +89,13 @@ TEST_F(BacklogsTest, ANodeWithLittleRoomSendsNoThirdCopyBeforeASecond) {
   EXPECT_EQ(giving_way(), "one@c two@b ");
 }
 
+TEST_F(BacklogsTest, TheReplicaOnTheLandingNodeNeverGivesWay) {
+  queue("one", "a", 900);
+  queue("one", "b", 100);
+  reports_["a"].room.lately = 10e6;
+  EXPECT_EQ(giving_way(), "");
+}
+
 TEST(ThirdReplica, IsTheLastCountingRoundFromTheLandingNode) {
   const Placement placement{.replicas = {"a", "b", "c"}};
   EXPECT_EQ(third_replica(placement, "a"), "c");

@@ -35,6 +35,8 @@ struct BulkDelivery {
   uint64_t id = 0;  // random
   Origin origin;
   std::vector<PacketLabel> labels;
+  // Only to the sender's own replica, which hands them back with each shard that the packets give.
+  uint64_t tags = 0;
 };
 
 // With no refusal, the packets are on the replica's disk, or of no use to it.

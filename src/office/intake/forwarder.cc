@@ -41,18 +41,10 @@ void Forwarder::adopt(const Directory& directory) {
 
 void Forwarder::recovered(const std::string& source, PacketQueue::Recovered parcels) {
   Chain& chain = chains_.at(source);
-  uint64_t total = 0;
   for (auto& [number, parcel] : parcels) {
     const uint64_t bytes = parcel.size_bytes();
-    chain.parcels[number] = {std::move(parcel),         Place::disk, bytes, total, 0,
-                             environment_.runtime.now()};
-    total += bytes;
+    chain.parcels[number] = {std::move(parcel), Place::disk, bytes, 0, environment_.runtime.now()};
   }
-  for (auto newer = chain.parcels.lower_bound(PacketQueue::kFirstNumber);
-       newer != chain.parcels.end(); ++newer) {
-    newer->second.bytes_before += total;
-  }
-  chain.queued_total += total;
   chain.parcels_on_disk += parcels.size();
   for (auto& [node, feed] : chain.feeds) feed.next = 0;
 }
@@ -66,11 +58,8 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
 
 Forwarder::Waiting& Forwarder::begin_parcel(Chain& chain, Parcel parcel, Place place) const {
   static_assert(kPeerWindowBytes + kParcelBytes + kShardBytesMax < Transport::kQueueBytesMax);
-  return chain.parcels[chain.numbered++] = {.parcel = std::move(parcel),
-                                            .place = place,
-                                            .bytes_before = chain.queued_total,
-                                            .solved_before = chain.solved_total,
-                                            .since = environment_.runtime.now()};
+  return chain.parcels[chain.numbered++] = {
+             .parcel = std::move(parcel), .place = place, .since = environment_.runtime.now()};
 }
 
 void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task queued,
@@ -83,11 +72,7 @@ void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task que
     const uint64_t number = chain.numbered;
     Waiting& waiting = begin_parcel(chain, {origin}, Place::memory);
     waiting.outcome = outcome;
-    for (const auto& [node, feed] : chain.feeds) {
-      if (!feed.solved_from || outcome->sender_waits) continue;
-      waiting.settled.insert(node);
-      waiting.no_room[node] = "it is too far behind";
-    }
+    if (!outcome->sender_waits) withhold_from_laggards(chain, number, waiting);
     std::vector<SharedBytes> bytes;
     for (; next != packets.end() && waiting.bytes < kParcelBytes; ++next) {
       waiting.bytes += next->bytes->size();
@@ -95,16 +80,13 @@ void Forwarder::send(const Origin& origin, std::vector<Packet> packets, Task que
       bytes.push_back(std::move(next->bytes));
     }
     ++outcome->untaken;
-    chain.queued_total += waiting.bytes;
     memory_bytes_ += waiting.bytes;
     chain.queue->add(number, std::move(bytes));
     // A replica that keeps up gets it from memory first.
     for (const Destination& destination : chain.destinations.up) pump(destination.node);
-    if (memory_bytes_ <= options_.memory_bytes_max) continue;
-    spill(origin.source, number, outcome);
-    switch_laggards();
+    if (release(chain, chain.parcels.find(number))) continue;
+    if (memory_bytes_ > options_.memory_bytes_max) spill(origin.source, number, outcome);
   }
-  sweep(chain);
   outcome->note_queued();
   outcome->note_fate(ok());
 }
@@ -215,6 +197,7 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
     feed.next = number + 1;
     if (waiting.settled.contains(to) || waiting.in_flight.contains(to)) continue;
     BulkDelivery delivery{environment_.runtime.random(), waiting.parcel.origin};
+    if (to == environment_.transport.self()) delivery.tags = waiting.tags;
     std::vector<size_t> indices;
     uint64_t bytes = 0;
     for (size_t index = 0; index < waiting.parcel.labels.size(); ++index) {
@@ -272,7 +255,9 @@ void Forwarder::finish(const BulkReceipt& receipt) {
   }
   if (!refusal) note_taken(delivery);
   pump(delivery.to);
-  sweep(chain);
+  if (const auto parcel = chain.parcels.find(delivery.number); parcel != chain.parcels.end()) {
+    release(chain, parcel);
+  }
 }
 
 void Forwarder::note_taken(const Delivery& delivery) {
@@ -288,27 +273,22 @@ void Forwarder::note_taken(const Delivery& delivery) {
 }
 
 // A parcel goes once each replica that takes packets has had its turn. Any other copies the span.
-void Forwarder::sweep(Chain& chain) {
+bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
   const std::vector<Destination>& up = chain.destinations.up;
-  if (std::ranges::none_of(up, &Destination::takes_sealed)) return;
-  // Whether it went.
-  const auto release = [&](Parcels::iterator parcel) {
-    const auto is_served = [&](const Destination& destination) {
-      return !destination.takes_sealed || parcel->second.settled.contains(destination.node);
-    };
-    if (!std::ranges::all_of(up, is_served)) return false;
-    found_no_room(chain, parcel->second) ? set_aside(chain, parcel) : erase(chain, parcel, ok());
-    return true;
+  const auto is_served = [&](const Destination& destination) {
+    return !destination.takes_sealed || parcel->second.settled.contains(destination.node);
   };
-  while (!chain.parcels.empty() && release(chain.parcels.begin())) {
+  if (!std::ranges::all_of(up, is_served) || std::ranges::none_of(up, &Destination::takes_sealed)) {
+    return false;
   }
-  // Memory does not wait for what a lagging replica has yet to take.
-  while (true) {
-    const auto next = chain.parcels.lower_bound(chain.first_in_memory);
-    if (next == chain.parcels.end()) return;
+  found_no_room(chain, parcel->second) ? set_aside(chain, parcel) : erase(chain, parcel, ok());
+  return true;
+}
+
+void Forwarder::sweep(Chain& chain) {
+  for (auto next = chain.parcels.begin(); next != chain.parcels.end();) {
     const uint64_t number = next->first;
-    if (next->second.place == Place::memory && !release(next)) return;
-    chain.first_in_memory = std::max(chain.first_in_memory, number + 1);
+    next = release(chain, next) ? chain.parcels.upper_bound(number) : std::next(next);
   }
 }
 
@@ -353,7 +333,7 @@ void Forwarder::tick() {
   std::set<NodeName> fed;
   for (auto& [source, chain] : chains_) {
     bring_back(chain);
-    follow_own_replica(source, chain);
+    queue_solved(source, chain);
     if (chain.parcels.empty()) continue;
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
@@ -363,6 +343,7 @@ void Forwarder::tick() {
   for (const uint64_t id : lost) finish({id, "no answer"});
   for (const NodeName& node : fed) pump(node);
   for (auto& [source, chain] : chains_) sweep(chain);
+  measure_queues();
 }
 
 }  // namespace weir::office

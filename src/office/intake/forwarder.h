@@ -64,8 +64,7 @@ class Forwarder {
     Parcel parcel;
     Place place = Place::memory;
     uint64_t bytes = 0;
-    uint64_t bytes_before = 0;   // of all the chain's earlier packets
-    uint64_t solved_before = 0;  // and of its earlier solved shards
+    uint64_t tags = 0;  // of the feeds that it is withheld from
     Duration since{};
     bool taken = false;  // by any replica
     bool was_set_aside = false;
@@ -80,23 +79,22 @@ class Forwarder {
     uint64_t in_flight_bytes = 0;
     Duration retry_at{};
     bool stalled = false;  // its last delivery to end was refused, or got no answer
-    // The chain's totals of packets and solved shards, when it began to get the second instead.
-    std::optional<std::pair<uint64_t, uint64_t>> solved_from;
+    // What has yet to leave, and since when. Measured at each tick.
+    uint64_t queued_bytes = 0;
+    Duration queued_since{};
+    uint64_t tag = 0;  // a bit of its own, once a parcel has been withheld from it
+    uint64_t withheld_through = 0;
   };
   struct Chain {
     std::unique_ptr<PacketQueue> queue;
     std::map<uint64_t, Waiting> parcels;  // by number
     uint64_t numbered = PacketQueue::kFirstNumber;
-    uint64_t queued_total = 0;
-    uint64_t solved_total = 0;
+    uint64_t tags_given = 0;
     uint64_t parcels_on_disk = 0;
-    uint64_t first_in_memory = 0;  // no earlier parcel is
     Destinations destinations;
     std::map<NodeName, Feed> feeds;
     std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
     Duration bring_back_at{};
-
-    bool feeds_solved() const;
   };
   struct Peer {
     uint64_t in_flight_bytes = 0;
@@ -127,6 +125,7 @@ class Forwarder {
   bool send_next(const std::string& source, Chain& chain, const NodeName& to);
   void finish(const BulkReceipt& receipt);
   void note_taken(const Delivery& delivery);
+  bool release(Chain& chain, Parcels::iterator parcel);
   void sweep(Chain& chain);
   void erase(Chain& chain, Parcels::iterator parcel, const Status& fate);
   Waiting take_out(Chain& chain, Parcels::iterator parcel);
@@ -139,14 +138,13 @@ class Forwarder {
   bool drop_set_aside(Chain& chain, const Status& why);
 
   // In forwarder_solved.cc.
-  const Destination* own_replica(const Chain& chain) const;
-  void switch_laggards();
-  void queue_solved(const std::string& source, Chain& chain, bool more);
-  void follow_own_replica(const std::string& source, Chain& chain);
+  void measure_queues();
+  void withhold_from_laggards(Chain& chain, uint64_t number, Waiting& waiting) const;
+  void queue_solved(const std::string& source, Chain& chain);
 
   // In forwarder_report.cc.
-  uint64_t queued_for(const Chain& chain, const Destination& destination) const;
-  const Waiting* oldest_for(const Chain& chain, const Destination& destination) const;
+  template <class Visit>
+  void for_each_queue(Duration length, Visit visit) const;
 
   Environment environment_;
   const Roster& roster_;
@@ -158,6 +156,7 @@ class Forwarder {
   std::map<uint64_t, Delivery> deliveries_;  // in flight, by id
   std::map<uint64_t, Delivery> overdue_;     // given up, though a receipt may yet come
   uint64_t memory_bytes_ = 0;
+  uint64_t lagging_bytes_ = options_.memory_bytes_max / 2;  // a longer queue makes a peer a laggard
   uint64_t spilled_bytes_ = 0;
   uint64_t solved_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;

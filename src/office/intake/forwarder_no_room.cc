@@ -52,7 +52,6 @@ void Forwarder::bring_back(Chain& chain) {
     Waiting& waiting = begin_parcel(chain, std::move(oldest.mapped()), Place::disk);
     waiting.bytes = waiting.parcel.size_bytes();
     waiting.was_set_aside = true;
-    chain.queued_total += waiting.bytes;
     ++chain.parcels_on_disk;
   }
 }

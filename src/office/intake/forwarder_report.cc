@@ -1,5 +1,6 @@
 // What the forwarder tells the other nodes, its operator and the simulator of itself.
 #include <algorithm>
+#include <ranges>
 
 #include "office/intake/forwarder.h"
 
@@ -31,41 +32,39 @@ void Forwarder::check_invariants() const {
 
 bool Forwarder::is_backlogged(const std::string& source) const {
   const auto chain = chains_.find(source);
-  return chain != chains_.end() &&
-         (chain->second.parcels_on_disk > 0 || chain->second.feeds_solved());
+  if (chain == chains_.end()) return false;
+  return chain->second.parcels_on_disk > 0 ||
+         std::ranges::any_of(chain->second.feeds | std::views::values, [&](const Feed& feed) {
+           return feed.tag != 0 && feed.queued_bytes > lagging_bytes_;
+         });
 }
 
-// The oldest parcel that has yet to leave for that replica.
-const Forwarder::Waiting* Forwarder::oldest_for(const Chain& chain,
-                                                const Destination& destination) const {
-  if (!destination.takes_sealed) return nullptr;
-  const auto feed = chain.feeds.find(destination.node);
-  const auto oldest = chain.parcels.lower_bound(feed == chain.feeds.end() ? 0 : feed->second.next);
-  return oldest == chain.parcels.end() ? nullptr : &oldest->second;
-}
-
-uint64_t Forwarder::queued_for(const Chain& chain, const Destination& destination) const {
-  const Waiting* oldest = oldest_for(chain, destination);
-  if (oldest == nullptr) return 0;
-  const auto feed = chain.feeds.find(destination.node);
-  if (feed == chain.feeds.end() || !feed->second.solved_from) {
-    return chain.queued_total - oldest->bytes_before;
+// Calls `visit` with each feed whose queue has stood for `length`.
+template <class Visit>
+void Forwarder::for_each_queue(Duration length, Visit visit) const {
+  for (const auto& [source, chain] : chains_) {
+    for (const Destination& destination : chain.destinations.up) {
+      const auto feed = chain.feeds.find(destination.node);
+      if (destination.takes_sealed && feed != chain.feeds.end() && feed->second.queued_bytes > 0 &&
+          environment_.runtime.now() - feed->second.queued_since >= length) {
+        visit(source, destination.node, feed->second);
+      }
+    }
   }
-  const auto [packets, solved] = *feed->second.solved_from;
-  return packets - std::min(packets, oldest->bytes_before) + chain.solved_total -
-         std::max(solved, oldest->solved_before);
 }
 
 std::map<std::string, std::map<NodeName, uint64_t>> Forwarder::queued_bytes() const {
   std::map<std::string, std::map<NodeName, uint64_t>> queued;
-  for (const auto& [source, chain] : chains_) {
-    for (const Destination& destination : chain.destinations.up) {
-      const Waiting* oldest = oldest_for(chain, destination);
-      if (oldest == nullptr || environment_.runtime.now() - oldest->since < kQueuedAfter) continue;
-      if (const uint64_t bytes = queued_for(chain, destination))
-        queued[source][destination.node] = bytes;
-    }
-  }
+  for_each_queue(kQueuedAfter,
+                 [&](const std::string& source, const NodeName& to, const Feed& feed) {
+                   queued[source][to] += feed.queued_bytes;
+                   if (to != environment_.transport.self()) return;
+                   // A peer also waits for what the own replica has yet to solve for it.
+                   for (const auto& [peer, theirs] : chains_.at(source).feeds) {
+                     if (theirs.withheld_through >= feed.next && theirs.tag != 0)
+                       queued[source][peer] += feed.queued_bytes;
+                   }
+                 });
   return queued;
 }
 
@@ -75,16 +74,13 @@ std::vector<Alarm> Forwarder::alarms() const {
   std::set<NodeName> slow;
   uint64_t bytes = 0;
   Duration waited{};
-  for (const auto& [source, chain] : chains_) {
-    for (const Destination& destination : chain.destinations.up) {
-      const Waiting* oldest = oldest_for(chain, destination);
-      if (oldest == nullptr || now - oldest->since < kTooSlowAfter) continue;
-      if (is_third(source, destination.node) || queued_for(chain, destination) == 0) continue;
-      slow.insert(destination.node);
-      bytes += queued_for(chain, destination);
-      waited = std::max(waited, now - oldest->since);
-    }
-  }
+  for_each_queue(kTooSlowAfter,
+                 [&](const std::string& source, const NodeName& to, const Feed& feed) {
+                   if (is_third(source, to)) return;
+                   slow.insert(to);
+                   bytes += feed.queued_bytes;
+                   waited = std::max(waited, now - feed.queued_since);
+                 });
   std::vector<Alarm> alarms;
   if (!slow.empty()) {
     alarms.push_back(

@@ -57,6 +57,7 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
   if (!in.ok()) return;
   packets.labels = std::move(delivery.labels);
   packets.bytes = in.rest();
+  if (from == node_.environment.transport.self()) packets.tags = delivery.tags;
   auto answer = [&transport = node_.environment.transport, from,
                  id = delivery.id](const Status& taken) {
     BulkReceipt receipt{id};
@@ -69,10 +70,10 @@ void ReplicaSet::take_bulk(const NodeName& from, std::string message) {
   replica->take(delivery.origin, std::move(packets), std::move(answer));
 }
 
-SolvedShards ReplicaSet::take_solved(const std::string& source, bool more) {
+SolvedShards ReplicaSet::take_solved(const std::string& source) {
   Replica* replica = find(source);
   if (replica == nullptr) return {};
-  return {replica->last_origin(), replica->receiver().take_solved(more)};
+  return {replica->last_origin(), replica->receiver().take_solved()};
 }
 
 void ReplicaSet::send_solved(const NodeName& to, BulkDelivery delivery) {

@@ -19,7 +19,7 @@ class ReplicaSet final : public OwnReplicas {
   void adopt();
   void tick(bool directory_is_current);
 
-  SolvedShards take_solved(const std::string& source, bool more) override;
+  SolvedShards take_solved(const std::string& source) override;
   void send_solved(const NodeName& to, BulkDelivery delivery) override;
 
   // Null unless this node holds the chain and has opened its store.
