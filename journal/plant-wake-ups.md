@@ -60,4 +60,4 @@ the leader is killed (0.45 before), and 0.53 s after it is paused (0.48). The hi
 ## What is left
 
 Two syncs commit an entry, so the third could wait, at a price in the slowest answers. A tick could ride in the
-next write's round, which would save two syncs in five, but needs files to leave at uneven times.
+next write's round, which would save two syncs in five, but needs files to leave at uneven times. Both were [built later](plant-rounds.md), the second without that.
