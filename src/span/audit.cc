@@ -35,20 +35,18 @@ Status audit_notes(const SpanHeader& header, const SpanNotes& notes) {
   return ok();
 }
 
-Status audit_names(const SpanHeader& header, const std::vector<NamedSeries>& names,
+Status audit_names(const SpanHeader& header, std::span<const SeriesId> names,
                    std::span<const SeriesId> used) {
-  if (std::ranges::adjacent_find(names, std::greater_equal(), &NamedSeries::id) != names.end() ||
-      (!names.empty() && names.back().id >= header.series_after)) {
+  if (std::ranges::adjacent_find(names, std::greater_equal()) != names.end() ||
+      (!names.empty() && names.back() >= header.series_after)) {
     return invalid("names must be sorted by id, and below {}", header.series_after);
   }
-  const auto registered =
-      std::ranges::lower_bound(names, header.series_before, {}, &NamedSeries::id);
+  const auto registered = std::ranges::lower_bound(names, header.series_before);
   if (names.end() - registered != header.series_after - header.series_before) {
     return invalid("the span does not name all of series [{}, {}), which it registers",
                    header.series_before, header.series_after);
   }
-  if (header.kind == SpanKind::sealed &&
-      !std::ranges::includes(names, used, {}, &NamedSeries::id)) {
+  if (header.kind == SpanKind::sealed && !std::ranges::includes(names, used)) {
     return invalid("a sealed span must name every series that it uses");
   }
   return ok();
@@ -92,14 +90,14 @@ Status audit_header(const SpanHeader& header) {
   return ok();
 }
 
-Status audit_sections(const SpanHeader& header, const Sections& sections,
-                      std::span<const SeriesId> used) {
+Status audit_sections(const SpanHeader& header, const SpanNotes& notes,
+                      std::span<const SeriesId> named, std::span<const SeriesId> used) {
   if (!used.empty() && used.back() >= header.series_after) {
     return invalid("a row has series {}, but only {} are registered", used.back(),
                    header.series_after);
   }
-  WEIR_TRY(audit_notes(header, sections.notes));
-  return audit_names(header, sections.names, used);
+  WEIR_TRY(audit_notes(header, notes));
+  return audit_names(header, named, used);
 }
 
 // Tight passes are faster than one that does it all, whose state outgrows the registers.

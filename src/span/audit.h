@@ -13,9 +13,9 @@ Status as_corrupt(const Status& status);
 
 Status audit_header(const SpanHeader& header);
 
-// `used` are the series of the span's rows, sorted.
-Status audit_sections(const SpanHeader& header, const Sections& sections,
-                      std::span<const SeriesId> used);
+// `named` are the series of the span's names, and `used` those of its rows, sorted.
+Status audit_sections(const SpanHeader& header, const SpanNotes& notes,
+                      std::span<const SeriesId> named, std::span<const SeriesId> used);
 
 // Hears of each row that has the series, time and tick of the one before.
 using RewriteListener = std::function<void(SeriesId series, int64_t time_ns)>;

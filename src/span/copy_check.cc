@@ -104,8 +104,14 @@ Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
   WEIR_TRY(check_place(copy.header(), own.header));
   WEIR_TRY(verify(copy));
   WEIR_TRY(check_against(copy, own));
-  WEIR_ASSIGN(const std::vector<NamedSeries> names, copy.names());
-  return std::ranges::all_of(names, knows) ? ok() : refused("its names differ");
+  return check_names(copy, knows);
+}
+
+Status check_names(const Span& copy, absl::FunctionRef<bool(const NamedSeries&)> knows) {
+  bool all_known = true;
+  WEIR_TRY(
+      copy.for_each_name([&](const NamedSeries& one) { all_known = all_known && knows(one); }));
+  return all_known ? ok() : refused("its names differ");
 }
 
 Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts) {

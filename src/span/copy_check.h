@@ -39,4 +39,7 @@ Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts);
 // spans are decoded here.
 Status verify_proofread(const Span& span);
 
+// `refused` unless `knows` each of the span's names.
+Status check_names(const Span& copy, absl::FunctionRef<bool(const NamedSeries&)> knows);
+
 }  // namespace weir

@@ -41,10 +41,9 @@ std::string encode_section(const T& value, bool compress = true) {
   return bytes;
 }
 
-template <class T>
-Result<T> read_section(const Span& span, Extent extent,
-                       Result<T> (*decode)(std::string_view) = wire::decode<T>) {
-  if (extent.size == 0) return T{};
+// Gives `decode` the plain bytes of a section that is present.
+template <class Decode>
+auto decode_section(const Span& span, Extent extent, const Decode& decode) -> decltype(decode("")) {
   std::string buffer;
   WEIR_ASSIGN(const std::string_view bytes, read_extent(span, extent, buffer));
   ByteReader in(bytes);
@@ -56,6 +55,13 @@ Result<T> read_section(const Span& span, Extent extent,
     if (expand_frame(stored, plain)) return decode(plain);
   }
   return corrupt("the section at offset {} is malformed", extent.offset);
+}
+
+template <class T>
+Result<T> read_section(const Span& span, Extent extent,
+                       Result<T> (*decode)(std::string_view) = wire::decode<T>) {
+  if (extent.size == 0) return T{};
+  return decode_section(span, extent, decode);
 }
 
 uint64_t clock_offset_ns(const Boundary& boundary) {
@@ -247,17 +253,24 @@ std::string encode_name_section(const std::vector<NamedSeries>& names) {
   return encode_section(stored);
 }
 
-Result<std::vector<NamedSeries>> read_name_section(const Span& span) {
-  WEIR_ASSIGN(auto names, read_section<std::vector<NamedSeries>>(span, span.layout().names));
-  uint64_t id = 0;
-  for (NamedSeries& series : names) {
-    id += series.id;
-    if ((series.id == 0 && &series != names.data()) || id >= span.header().series_after) {
-      return corrupt("the span's names are out of order");
+Status read_name_section(const Span& span, NameVisitor visit) {
+  if (span.layout().names.size == 0) return ok();
+  return decode_section(span, span.layout().names, [&](std::string_view plain) {
+    ByteReader in(plain);
+    NamedSeries series;
+    uint64_t id = 0;
+    for (uint64_t count = in.varint(), i = 0; i < count; ++i) {
+      wire::read(in, series);
+      if (!in.ok()) break;
+      id += series.id;
+      if ((series.id == 0 && i > 0) || id >= span.header().series_after) {
+        return corrupt("the span's names are out of order");
+      }
+      series.id = static_cast<SeriesId>(id);
+      visit(series);
     }
-    series.id = static_cast<SeriesId>(id);
-  }
-  return names;
+    return in.finished() ? ok() : corrupt("the span's names are malformed");
+  });
 }
 
 }  // namespace weir::codec

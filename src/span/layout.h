@@ -74,7 +74,7 @@ Result<std::vector<BlockInfo>> read_page(const Span& span, const PageInfo& page)
 Result<std::vector<Tick>> read_tick_section(const Span& span);
 Result<std::vector<Boundary>> read_boundary_section(const Span& span);
 Result<NoteSection> read_note_section(const Span& span);
-Result<std::vector<NamedSeries>> read_name_section(const Span& span);
+Status read_name_section(const Span& span, NameVisitor visit);
 
 inline Extent extent_of(const BlockInfo& block) {
   return {block.offset, block.size, block.checksum};

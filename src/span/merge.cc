@@ -73,8 +73,11 @@ class Merger {
   Status add_input(const SpanPtr& input, std::vector<codec::Tick>& ticks) {
     WEIR_TRY(check_cancelled());
     WEIR_TRY(add_erased_ahead(sections_.erased_ahead, *input));
-    WEIR_ASSIGN(auto names, input->names());
-    for (NamedSeries& series : names) known_names_.try_emplace(series.id, std::move(series.name));
+    // Each input mostly names the same series, so the next name is the likeliest place.
+    auto next = known_names_.begin();
+    WEIR_TRY(input->for_each_name([&](const NamedSeries& series) {
+      next = std::next(known_names_.try_emplace(next, series.id, series.name));
+    }));
 
     SpanReader reader(input);
     WEIR_ASSIGN(const codec::TickTable* table, reader.tick_table());

@@ -70,7 +70,15 @@ Result<std::vector<Boundary>> Span::inner_boundaries() const {
   return codec::read_boundary_section(*this);
 }
 
-Result<std::vector<NamedSeries>> Span::names() const { return codec::read_name_section(*this); }
+Result<std::vector<NamedSeries>> Span::names() const {
+  std::vector<NamedSeries> all;
+  WEIR_TRY(for_each_name([&](const NamedSeries& series) { all.push_back(series); }));
+  return all;
+}
+
+Status Span::for_each_name(NameVisitor visit) const {
+  return codec::read_name_section(*this, visit);
+}
 
 Result<std::string_view> Span::view(uint64_t offset, size_t size, std::string& buffer) const {
   if (offset > size_bytes_ || size > size_bytes_ - offset) {

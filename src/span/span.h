@@ -2,6 +2,8 @@
 // merge.h for making one, and reader.h for its rows.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <memory>
 #include <string>
 #include <vector>
@@ -13,6 +15,8 @@
 namespace weir {
 
 struct SpanLayout;
+
+using NameVisitor = absl::FunctionRef<void(const NamedSeries&)>;
 class Span;
 using SpanPtr = std::shared_ptr<const Span>;
 
@@ -35,6 +39,9 @@ class Span {
   // Sorted by id. A live span names the series that it registers; a sealed span also those that
   // its rows use and, if a merge made it, those that its deletions list.
   Result<std::vector<NamedSeries>> names() const;
+  // The same, one at a time and without allocating for each. It may fail after some have been
+  // visited.
+  Status for_each_name(NameVisitor visit) const;
 
   // The encoded form, for shipping. Its fingerprint is the checksum that vouches for every byte, so
   // two spans with the same one have the same bytes.

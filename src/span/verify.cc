@@ -14,19 +14,18 @@ class Verifier {
   Status run() {
     for (const PageInfo& page : span_.layout().pages) WEIR_TRY(check_page(page));
     if (before_.continues_time) return corrupt("the span's last block claims a successor");
-    codec::Sections sections;
-    WEIR_ASSIGN(sections.inner_boundaries, span_.inner_boundaries());
-    WEIR_ASSIGN(sections.notes, span_.notes());
-    WEIR_ASSIGN(sections.names, span_.names());
+    WEIR_TRY(span_.inner_boundaries().status());
+    WEIR_ASSIGN(const SpanNotes notes, span_.notes());
+    std::vector<SeriesId> named;
+    WEIR_TRY(span_.for_each_name([&](const NamedSeries& series) { named.push_back(series.id); }));
     const SpanHeader& header = span_.header();
-    WEIR_TRY(codec::audit_sections(header, sections, audit_.used_series()));
+    WEIR_TRY(codec::audit_sections(header, notes, named, audit_.used_series()));
     if (audit_.row_checksum() + header.expired_checksum != header.row_checksum) {
       return corrupt("the span's rows fail their checksum");
     }
     if (audit_.row_count() != header.row_count || min_time_ns_ != header.min_time_ns ||
-        max_time_ns_ != header.max_time_ns ||
-        sections.notes.deletions.size() != header.deletion_count ||
-        sections.notes.audit.size() != header.audit_count) {
+        max_time_ns_ != header.max_time_ns || notes.deletions.size() != header.deletion_count ||
+        notes.audit.size() != header.audit_count) {
       return corrupt("the span's header misstates its contents");
     }
     return ok();

@@ -162,7 +162,9 @@ Status SpanWriter::drain() {
 Result<SpanHeader> SpanWriter::finish(const Sections& sections, uint64_t expired_checksum) {
   SpanHeader& header = layout_.header;
   WEIR_TRY(audit_header(header));
-  WEIR_TRY(audit_sections(header, sections, audit_.used_series()));
+  std::vector<SeriesId> named(sections.names.size());
+  std::ranges::transform(sections.names, named.begin(), &NamedSeries::id);
+  WEIR_TRY(audit_sections(header, sections.notes, named, audit_.used_series()));
   if (!page_.empty()) write_page();
   header.row_count = audit_.row_count();
   header.row_checksum = audit_.row_checksum() + expired_checksum;

@@ -13,19 +13,17 @@ constexpr SeriesId kSeriesMax = SeriesId{1} << 27;
 Result<std::vector<NamedSeries>> read_new_names(const Span& span, const IdMap* known) {
   const SpanHeader& header = span.header();
   if (!known && header.series_after == header.series_before) return std::vector<NamedSeries>();
-  WEIR_ASSIGN(std::vector<NamedSeries> names, span.names());
-  const auto registered = [&](const NamedSeries& named) {
-    return named.id >= header.series_before && named.id < header.series_after;
-  };
-  const size_t count = std::ranges::count_if(names, registered);
+  std::vector<NamedSeries> names;
+  size_t count = 0;  // of those that it registers
+  WEIR_TRY(span.for_each_name([&](const NamedSeries& named) {
+    const bool registered = named.id >= header.series_before;
+    count += static_cast<size_t>(registered);
+    if (known ? !known->to_store(named.id).has_value() : registered) names.push_back(named);
+  }));
   if (count != header.series_after - header.series_before || header.series_after > kSeriesMax) {
     return corrupt("a span names {} of the series from {} to {}", count, header.series_before,
                    header.series_after);
   }
-  std::erase_if(names, [&](const NamedSeries& named) {
-    if (named.id >= header.series_after) return true;
-    return known ? known->to_store(named.id).has_value() : !registered(named);
-  });
   names.shrink_to_fit();
   return names;
 }

@@ -63,9 +63,7 @@ Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
                            const Catalog& catalog, const IdMap& ids, bool all_names) {
   WEIR_TRY(check_copied_seal(merged, parts));
   if (!all_names && merged.header().series_after == merged.header().series_before) return ok();
-  WEIR_ASSIGN(const std::vector<NamedSeries> names, merged.names());
-  const auto knows = std::bind_front(is_known, std::cref(catalog), std::cref(ids));
-  return std::ranges::all_of(names, knows) ? ok() : refused("its names differ");
+  return check_names(merged, std::bind_front(is_known, std::cref(catalog), std::cref(ids)));
 }
 
 }  // namespace weir::storage
