@@ -17,5 +17,7 @@ times dearer than at the default budget: trust the ratio. CPU-ns a sample, all o
 | Each alone (`45ca261`, or `share_compaction = false`) | 864, 729, 815 | 2,402, 2,026, 2,409 |
 | One merges | 410, 404, 436 | 1,877, 1,934, 2,082 |
 
+The copiers have [since stopped decoding](office-cost.md#decoding).
+
 That is half, as predicted. It costs the network two more copies of a chain for each level: 1.2 MB/s a chain at two
 levels and 2 bytes a sample, in bursts. It has a pull of its own, so a gap never waits behind a large file.
