@@ -6,8 +6,17 @@ namespace weir::office {
 namespace {
 
 constexpr Duration kSilenceMax = 1s;
-// About what one chain's link brings, in bytes a second. More room than this makes no difference.
-constexpr double kAmpleRoom = 100e6;
+
+// A node with more diodes has more to send, and less of its network left.
+const NodeName& planned_third(const Placement& placement, const std::optional<NodeName>& landing,
+                              const Roster& roster) {
+  const auto diodes = [&](const NodeName& node) {
+    return node != landing && roster.is_up(node) ? roster.report_of(node)->landing.size() : 0;
+  };
+  const NodeName& last = third_replica(placement, landing);
+  const NodeName& busiest = *std::ranges::max_element(placement.replicas, {}, diodes);
+  return diodes(busiest) > diodes(last) ? busiest : last;
+}
 
 }  // namespace
 
@@ -20,17 +29,12 @@ const NodeName& third_replica(const Placement& placement, const std::optional<No
 std::optional<NodeName> third_copy_of(const std::string& source, const Placement& placement,
                                       const Roster& roster) {
   const std::optional<NodeName> landing = roster.landing_of(source);
-  // In seconds.
-  const auto queued = [&](const NodeName& node) {
-    const double room = std::min(roster.room_of(node).lately.value_or(kAmpleRoom), kAmpleRoom);
-    return static_cast<double>(roster.queued_bytes(source, node)) /
-           (node == landing ? kAmpleRoom : room);
-  };
+  const auto queued = [&](const NodeName& node) { return roster.queued_bytes(source, node); };
   if (placement.replicas.size() < kReplicasPerChain) return std::nullopt;
   NodeName last = std::ranges::max(placement.replicas, {}, queued);
   if (queued(last) == 0) return std::nullopt;
   // Where all are equally slow, the plan keeps the nodes' loads even.
-  const NodeName& planned = third_replica(placement, landing);
+  const NodeName& planned = planned_third(placement, landing, roster);
   if (2 * queued(planned) >= queued(last)) last = planned;
   // Its packets need no network, and the others may depend on what it solves.
   if (last == landing) return std::nullopt;
@@ -45,11 +49,11 @@ Backlogs::Backlogs(const Directory& directory, const Roster& roster) {
   for (const auto& [holder, facts] : directory.nodes) {
     const NodeReport* report = roster.report_of(holder);
     if (report == nullptr) continue;
+    if (report->room.was_short) crowded_.insert(holder);
     for (const auto& [source, takers] : report->queued_bytes) {
       const auto record = directory.sources.find(source);
       if (record == directory.sources.end()) continue;
       for (const auto& [taker, bytes] : takers) queues_.push_back({source, holder, taker});
-      if (report->room.lately) crowded_holders_[source] = holder;
       if (const auto third = third_copy_of(source, record->second.placement, roster)) {
         thirds_[source] = *third;
       }
@@ -64,11 +68,17 @@ bool Backlogs::is_third(const std::string& source, const NodeName& node) const {
 
 bool Backlogs::gives_way(const std::string& source, const NodeName& node) const {
   if (!is_third(source, node)) return false;
-  const auto crowded = crowded_holders_.find(source);
+  const auto holds_it = [&](const NodeName& holder) {
+    return std::ranges::any_of(queues_, [&](const Queue& queue) {
+      return queue.source == source && queue.holder == holder;
+    });
+  };
   return std::ranges::any_of(queues_, [&](const Queue& needed) {
     if (is_third(needed.source, needed.taker)) return false;
     if (needed.taker == node) return true;
-    if (crowded != crowded_holders_.end() && crowded->second == needed.holder) return true;
+    // What the diodes leave of a node's network is for its own chains' second replicas.
+    if (crowded_.contains(needed.holder) && (needed.holder == node || holds_it(needed.holder)))
+      return true;
     // The chain's second replica is slow, though it keeps up with all other nodes. Then the fault
     // is that of the node that feeds both.
     return needed.source == source && std::ranges::none_of(queues_, [&](const Queue& other) {

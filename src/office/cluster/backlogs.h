@@ -1,7 +1,7 @@
 // Which replicas are behind with the packets that wait for them, and what follows from that.
 //
 // All three replicas get a chain's packets for as long as the office has room. But two make a
-// majority. So when packets queue up, the replica that would need longest is the chain's **third
+// majority. So when packets queue up, the replica that is furthest behind is the chain's **third
 // copy**, and gives way to those that a majority is waiting for. Its packets stay in the queue.
 //
 // Any node works this out afresh from the reports. Nodes that disagree for a moment only shift a
@@ -33,8 +33,7 @@ class Backlogs {
   };
 
   std::map<std::string, NodeName> thirds_;  // by source
-  // By source: the node that has its packets, if its diodes leave it little room to send them.
-  std::map<std::string, NodeName> crowded_holders_;
+  std::set<NodeName> crowded_;              // whose diodes leave them little room
   std::vector<Queue> queues_;
 };
 

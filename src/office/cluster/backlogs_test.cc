@@ -73,11 +73,11 @@ TEST_F(BacklogsTest, ItDoesNotWaitForAPeerThatIsSlowWithEveryChain) {
   EXPECT_EQ(giving_way(), "two@b ");
 }
 
-TEST_F(BacklogsTest, ANodeWhoseDiodesFillItsNetworkBecomesTheThirdCopy) {
+TEST_F(BacklogsTest, ANodeWithMoreDiodesBecomesTheThirdCopy) {
   queue("one", "b", 100);
   queue("one", "c", 100);
   ASSERT_EQ(giving_way(), "one@c ");
-  reports_["b"].room.lately = 10e6;
+  reports_["b"].landing.insert("another");
   EXPECT_EQ(giving_way(), "one@b ");
 }
 
@@ -85,14 +85,13 @@ TEST_F(BacklogsTest, ANodeWithLittleRoomSendsNoThirdCopyBeforeASecond) {
   queue("one", "b", 100);
   queue("one", "c", 90);
   queue("two", "b", 100);
-  reports_["a"].room.lately = 10e6;
+  reports_["a"].room.was_short = true;
   EXPECT_EQ(giving_way(), "one@c two@b ");
 }
 
 TEST_F(BacklogsTest, TheReplicaOnTheLandingNodeNeverGivesWay) {
   queue("one", "a", 900);
   queue("one", "b", 100);
-  reports_["a"].room.lately = 10e6;
   EXPECT_EQ(giving_way(), "");
 }
 

@@ -129,10 +129,10 @@ struct ReplicaReport {
 // informed of theirs.
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports);
 
-// The bytes a second that a node's diodes leave for each peer, if they leave little.
+// What a node's diodes leave of its network.
 struct Room {
-  std::optional<double> now;
-  std::optional<double> lately;
+  std::optional<double> now;  // in bytes a second for each peer, if that is little
+  bool was_short = false;     // in the last seconds
 };
 
 struct NodeReport {

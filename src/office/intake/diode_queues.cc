@@ -23,7 +23,7 @@ constexpr Duration kHalvesEvery = 100ms;
 constexpr double kRoomMax = 256e6;
 // Replicas must move on even where the diodes alone are too much.
 constexpr double kRoomMin = 4e6;
-constexpr int kMeanOverTicks = 30;
+constexpr Duration kShortFor = 5s;
 
 // From here on the peers are at kRoomMin.
 constexpr Duration kLongWait = 750ms;
@@ -85,15 +85,16 @@ bool DiodeQueues::Diode::is_helped(Duration wait, Duration now) {
 }
 
 void DiodeQueues::tick(Duration now) {
-  wait_ = helped_wait_ = {};
+  wait_ = {};
+  Duration helped{};
   for (auto& [source, diode] : diodes_) {
     const Duration wait = diode.wait(now);
     wait_ = std::max(wait_, wait);
-    if (diode.is_helped(wait, now)) helped_wait_ = std::max(helped_wait_, wait);
+    if (diode.is_helped(wait, now)) helped = std::max(helped, wait);
   }
-  mean_wait_ += (std::min(helped_wait_, kLongWait) - mean_wait_) / kMeanOverTicks;
+  room_.now = room_at(helped);
+  if (room_.now) short_until_ = now + kShortFor;
+  room_.was_short = now < short_until_;
 }
-
-Room DiodeQueues::room() const { return {room_at(helped_wait_), room_at(mean_wait_)}; }
 
 }  // namespace weir::office

@@ -28,7 +28,7 @@ class DiodeQueues {
 
   // The longest of any diode.
   Duration wait() const { return wait_; }
-  Room room() const;
+  Room room() const { return room_; }
 
  private:
   struct Upload {
@@ -52,8 +52,8 @@ class DiodeQueues {
 
   std::map<std::string, Diode> diodes_;
   Duration wait_{};
-  Duration helped_wait_{};  // of the diodes that are not left out
-  Duration mean_wait_{};    // of that
+  Room room_;
+  Duration short_until_{};
 };
 
 }  // namespace weir::office

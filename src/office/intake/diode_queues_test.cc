@@ -51,7 +51,7 @@ TEST(DiodeQueues, TheLimitEndsWhenTheDiodeFallsSilent) {
   EXPECT_GT(diode.queues.room().now.value(), 0);
   diode.queues.tick(diode.now + 2s);
   EXPECT_EQ(diode.queues.room().now, std::nullopt);
-  EXPECT_TRUE(diode.queues.room().lately);
+  EXPECT_TRUE(diode.queues.room().was_short);
 }
 
 TEST(DiodeQueues, ADiodeThatIsSlowByItselfSeldomHoldsThePeersUp) {
