@@ -89,6 +89,9 @@ The price is paid by a node that reaches neither. It used to keep its own replic
 are, and uploads are refused, so after `budget.outage` the chain may halt and need a resend. That is what happens if the same node is dead, it has an alarm
 throughout, and it loses nothing for good. Forged history would be for good.
 
+A first version also refused uploads in the moment after a start, before any peer had been heard. The simulator caught that as a lost packet, in one
+seed of 2,000. Such a file now waits for up to 3 s.
+
 Here a lease is unavoidable, since asking a quorum about each file would cost lag. It is the 3 s after which a peer counts as down, and the command waits that
 out. A node that is frozen *and* cut off still has the rest of its 3 s when it wakes.
 

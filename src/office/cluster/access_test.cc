@@ -79,6 +79,21 @@ TEST(Access, ANodeThatMissedAKeysRevocationTakesNoFileUnderIt) {
   }
 }
 
+TEST(Access, AnUploadToANodeThatHasJustStartedWaitsUntilItHearsItsPeers) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  world.network.isolate("o1");
+  world.restart("o1");
+  world.run_for(200ms);
+  std::optional<Result<Receipt>> receipt;
+  world.office("o1").take_file(world.link().sent.back(),
+                               [&](const Result<Receipt>& outcome) { receipt = outcome; });
+  world.run_for(500ms);
+  world.network.faults.cut.clear();
+  world.run_for(1s);
+  EXPECT_EQ(receipt.value().status(), ok());
+}
+
 TEST(Access, AKeysRevocationFailsWhileMostOfItsReplicasHaveNotHeard) {
   World world({.sources = {"s01", "s02", "s03", "s04"}});
   world.run_for(3s);

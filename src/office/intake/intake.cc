@@ -40,6 +40,7 @@ Lane bulk_lane(uint64_t number) {
 
 struct Intake::Job {
   Offer offer;
+  Duration offered_at{};
   uint64_t size = 0;
   FileHead head;
   Destinations destinations;
@@ -105,7 +106,10 @@ void Intake::tick() {
 }
 
 void Intake::take(Offer offer) {
-  auto job = std::make_shared<Job>(Job{std::move(offer)});
+  verify(std::make_shared<Job>(Job{std::move(offer), environment_.runtime.now()}));
+}
+
+void Intake::verify(const JobPtr& job) {
   environment_.runtime.offload(
       job->patient() ? bulk_lane(0) : kLiveLane,
       [job, keyring = keyring_] {
@@ -114,7 +118,7 @@ void Intake::take(Offer offer) {
         return ok();
       },
       [this, job, keyring = keyring_](const Status& read) {
-        if (keyring != keyring_) return take(std::move(job->offer));
+        if (keyring != keyring_) return verify(job);
         job->unread = read;
         read.ok() ? route(job) : finish(*job, ok());
       });
@@ -134,6 +138,12 @@ void Intake::route(const JobPtr& job) {
   if (job->head.rejection) return finish(*job, ok());
   const auto& [source, record] = *found;
   const Duration now = environment_.runtime.now();
+  const bool knows_keys =
+      knows_keys_of(record, environment_.transport.self(), *directory_, roster_);
+  // A node that has just started, or is fetching a newer directory, will know in a moment.
+  if (!knows_keys && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
+    return environment_.runtime.after(Roster::kReportEvery, [this, job] { verify(job); });
+  }
   if (job->size < job->head.file_bytes) job->damage = Rejection::truncated;
   if (job->head.manifest.standing == Standing::exported) job->offer.pace = Pace::patient;
   if (!job->patient()) landed_at_[source] = now;
@@ -142,7 +152,7 @@ void Intake::route(const JobPtr& job) {
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};
-  if (!knows_keys_of(record, environment_.transport.self(), *directory_, roster_)) {
+  if (!knows_keys) {
     return finish(*job, unavailable("this node is out of touch, and cannot tell whether a key of "
                                     "{} has been revoked; try another",
                                     source));

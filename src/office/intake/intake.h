@@ -71,6 +71,7 @@ class Intake {
   using JobPtr = std::shared_ptr<Job>;
 
   bool is_cut_off_from(const std::string& source) const;
+  void verify(const JobPtr& job);
   void route(const JobPtr& job);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
