@@ -60,7 +60,7 @@ encoding is undone by its own decoding; the followers would have caught that.
 The earlier entry feared for the slowest answers, since a commit now waits for two named disks and not the quicker two of three. So the third
 is sent everything once a commit has taken 3 ms, which bounds the harm. Acknowledgement p99 was 24.9, 18.4 and 16.9 ms with batches, and 25.6, 21.6 and 17.9 without.
 On so busy a disk that limit is often reached, which costs the loop 9 ns. With writers on all three nodes nothing is held back: 0.83 and 0.93M samples a CPU-second
-against 0.83 and 0.92. The price is that the third copy of a write is up to 0.2 s late. To go back, make `Replica::is_routine` false.
+against 0.83 and 0.92. The price is that the third copy of a write is up to 0.2 s late. The build without them is 8e08158; to go back, make `Replica::is_routine` false.
 
 That limit needs a timer for each commit, and a condition variable's deadline cannot be moved without waking its thread. Hence the timerfd.
 
@@ -76,6 +76,7 @@ The reported regression, 0.53 s against 0.48 from two rounds, was noise. Over 24
 | The same with the third node's batches; fe9868f beside it had 0.445 and 0.580 | 0.399 | 0.468 |
 
 The shortest timeout is unchanged. The wide spread was there to prevent split votes, which the trial vote already settles.
+`bench/failover.py`, three rounds: writes resume after a median of 0.40 s when the leader is killed, and 0.37 s when it is paused. The highest lag was 0.48 and 0.42 s.
 
 ## What failed
 
@@ -89,7 +90,8 @@ The shortest timeout is unchanged. The wide spread was there to prevent split vo
 ## Still missed
 
 **Acknowledgement p99 under 10 ms** could not be shown on this disk: 18.1, 16.2 and 23.3 ms, beside fe9868f's 25.3, 16.7 and 29.0. A plant alone, at a load of
-about 25, had 9.2 ms in memory and 16.7 ms on the disk. The first write, in which every series is new, takes 16 to 22 ms.
+about 25, had 9.2 ms in memory and 16.7 ms on the disk. `bench/cost.py --outage 240` in memory had 12.4 ms at a load of 40 or more, so the disk is not the only cause.
+The slowest write of the first 2 s, in which every series is new, takes 16 to 22 ms.
 
 **Small requests** made 0.87, 1.17 and 0.97M samples a CPU-second, which is 1.3 to 1.6 times VictoriaMetrics. Eight writers share a round about five at a time, and its three syncs
 and nine messages are two fifths of the cost. The third node could put off its sync there too, for perhaps 8%.
