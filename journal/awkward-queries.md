@@ -81,5 +81,5 @@ or ties, and two replicas need not agree on it. For the latest samples it counts
 The files' own times would be simpler, but one device with a wrong clock spoils them. The first window was
 a second, which cost a slow series several scans; it is now ten minutes for one series, and was not timed again.
 
-Left: `stddev` and other aggregates without partial results still send every row (330 ms for all), and
-`latest` takes two exchanges.
+Left then: `stddev` and other aggregates without partial results sent every row (330 ms for all), and
+`latest` took two exchanges. [Both were mended later](small-query-cost.md#other-kinds-of-query), though not `median` and its kin.
