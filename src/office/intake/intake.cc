@@ -161,6 +161,9 @@ void Intake::route(const JobPtr& job) {
     return finish(*job,
                   unavailable("no replica of {} is up, or can be reached from this node", source));
   }
+  if (job->destinations.forked && job->head.manifest.standing == Standing::exported) {
+    return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
+  }
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);

@@ -45,6 +45,15 @@ TEST(NoRoom, AnImportThatNoReplicaCanKeepFailsAndSaysWhy) {
   EXPECT_THAT(message_of(imported), testing::HasSubstr("office.spool_max"));
 }
 
+TEST(NoRoom, AnImportIntoAForkedChainFails) {
+  World world({});
+  const SharedBytes gap = halt_and_export(world);
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  EXPECT_THAT(message_of(import_file(world, gap)), testing::HasSubstr("fork"));
+}
+
 TEST(NoRoom, OneReplicaWithRoomIsEnoughForAnImport) {
   World world({.adjust = [](const NodeName& node, OfficeOptions& options) {
     if (node != "o3") options.chain.spool_bytes_max = 1000;
