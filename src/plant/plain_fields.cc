@@ -1,7 +1,5 @@
 #include "plant/plain_fields.h"
 
-#ifdef __x86_64__
-
 #include <immintrin.h>
 
 #include <algorithm>
@@ -182,12 +180,3 @@ bool read_plain_integer(std::string_view body, std::string_view text, int64_t& v
 }
 
 }  // namespace weir
-
-#else
-
-bool weir::read_plain_fields(std::string_view, const char*&, std::vector<Line::Field>&) {
-  return false;
-}
-bool weir::read_plain_integer(std::string_view, std::string_view, int64_t&) { return false; }
-
-#endif
