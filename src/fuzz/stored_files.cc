@@ -63,7 +63,7 @@ void load_retention(FileSystem& fs) {
   if (!record.ok()) return;
   storage::RetentionVote vote({.keep = 1h}, *record);
   vote.count({{vote.own(), RetentionRecord{.version = 1}, true}}, 1);
-  static_cast<void>(vote.alarms("s", "a"));
+  static_cast<void>(vote.alarms("s", "a", 2h));
 }
 
 void load_directory(FileSystem& fs) {
