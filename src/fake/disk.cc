@@ -55,7 +55,9 @@ class Disk::OpenFile final : public File {
   Status write(uint64_t offset, std::string_view bytes) override {
     WEIR_TRY(disk_.begin_change());
     const uint64_t size = contents_->visible.size();
-    const uint64_t end_max = size + disk_.space("")->free_bytes;
+    const std::optional<std::string>& full = disk_.faults.full_under;
+    const bool over_quota = full && path_.find(*full) != std::string::npos;
+    const uint64_t end_max = size + (over_quota ? 0 : disk_.space("")->free_bytes);
     const size_t fitting = std::min<uint64_t>(bytes.size(), end_max - std::min(end_max, offset));
     if (fitting > 0) contents_->change({offset, std::string(bytes.substr(0, fitting)), false});
     return fitting == bytes.size() ? ok() : no_space("the disk is full");

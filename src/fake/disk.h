@@ -14,6 +14,8 @@ class Disk final : public FileSystem {
  public:
   struct Faults {
     uint64_t capacity_bytes = uint64_t{1} << 40;
+    // Files with this in their path cannot grow, as under a quota of their own.
+    std::optional<std::string> full_under;
     double sync_failure = 0;  // share of syncs that fail
     // Asked at each read, and at each opening for reads, which has no offset. True fails it.
     std::function<bool(const std::string& path, std::optional<uint64_t> offset)> read_fails;

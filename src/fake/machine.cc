@@ -9,12 +9,13 @@ void Network::isolate(const NodeName& node) {
 }
 
 void Network::carry(const NodeName& from, const NodeName& to, const std::string& channel,
-                    std::string message) {
+                    std::string message, Duration spread) {
   if (faults.cut.contains({from, to}) || scheduler_.chance(faults.loss)) return;
-  if (scheduler_.chance(faults.duplication)) carry(from, to, channel, message);
+  if (scheduler_.chance(faults.duplication)) carry(from, to, channel, message, spread);
   Duration& last = last_arrival_[{from, to, channel}];
   last = std::max(last, scheduler_.now() + scheduler_.between(faults.delay_min, faults.delay_max));
-  const Duration held = scheduler_.chance(faults.reordering) ? scheduler_.between(0ns, 200ms) : 0ns;
+  Duration held = scheduler_.chance(faults.reordering) ? scheduler_.between(0ns, 200ms) : 0ns;
+  if (spread > 0ns) held += scheduler_.between(0ns, spread);
   scheduler_.at(last + held, [=, this, message = std::move(message)]() mutable {
     if (const auto target = machines_.find(to); target != machines_.end()) {
       target->second->deliver(from, channel, std::move(message));
@@ -74,8 +75,18 @@ void Machine::on_lane(const Lane& lane, Task work) {
 }
 
 void Machine::send(const NodeName& to, std::string_view channel, std::string message) {
+  transmit(to, channel, std::move(message), {});
+}
+
+void Machine::send_bulk(const NodeName& to, std::string_view channel, std::string message) {
+  transmit(to, channel, std::move(message), network_.faults.bulk_spread);
+}
+
+void Machine::transmit(const NodeName& to, std::string_view channel, std::string message,
+                       Duration spread) {
+  if (network_.tap) network_.tap(channel, message);
   if (to == name_) return deliver(name_, std::string(channel), std::move(message));
-  network_.carry(name_, to, std::string(channel), std::move(message));
+  network_.carry(name_, to, std::string(channel), std::move(message), spread);
 }
 
 void Machine::listen(std::string_view channel, Handler handler) {

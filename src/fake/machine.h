@@ -32,7 +32,11 @@ class Network {
     double duplication = 0;
     double reordering = 0;                        // share of messages held for up to 200 ms
     std::set<std::pair<NodeName, NodeName>> cut;  // from, to
+    // Each bulk message takes up to this much longer, whatever those before it took.
+    Duration bulk_spread{};
   };
+  // Sees each message as it is sent, also one to the sender itself, and may change it.
+  using Tap = std::function<void(std::string_view channel, std::string& message)>;
 
   explicit Network(Scheduler& scheduler) : scheduler_(scheduler) {}
 
@@ -40,12 +44,13 @@ class Network {
   void isolate(const NodeName& node);
 
   Faults faults;
+  Tap tap;
 
  private:
   friend class Machine;
 
   void carry(const NodeName& from, const NodeName& to, const std::string& channel,
-             std::string message);
+             std::string message, Duration spread);
 
   Scheduler& scheduler_;
   std::map<NodeName, Machine*> machines_;
@@ -79,6 +84,7 @@ class Machine final : public Runtime, public Transport {
 
   const NodeName& self() const override { return name_; }
   void send(const NodeName& to, std::string_view channel, std::string message) override;
+  void send_bulk(const NodeName& to, std::string_view channel, std::string message) override;
   void listen(std::string_view channel, Handler handler) override;
   void locate(const NodeName& /*peer*/, const std::string& /*url*/) override {}
 
@@ -90,6 +96,7 @@ class Machine final : public Runtime, public Transport {
   friend class Network;
 
   void run_due_tasks();
+  void transmit(const NodeName& to, std::string_view channel, std::string message, Duration spread);
   void deliver(const NodeName& from, const std::string& channel, std::string message);
 
   Network& network_;

@@ -1,5 +1,7 @@
 #include "sim/crossing.h"
 
+#include "sim/wiretap.h"
+
 namespace weir::sim {
 namespace {
 
@@ -77,7 +79,9 @@ void Crossing::pump() {
     for (const std::string& name : names) {
       if (name.starts_with('.') || !diode_.takes() || !names_taken_.insert(name).second) continue;
       const std::string path = fmt::format("{}/{}", kFolder, name);
-      diode_.take(DiodeFile::of(name, read_file(volume_, path).value()), run_.now());
+      std::string bytes = read_file(volume_, path).value();
+      inspect_file(run_, bytes);
+      diode_.take(DiodeFile::of(name, std::move(bytes)), run_.now());
       if (!never_deletes_) WEIR_CHECK(volume_.remove(path).ok());
     }
   }

@@ -2,6 +2,7 @@
 
 #include "link/format/keys.h"
 #include "link/test_key.h"
+#include "sim/wiretap.h"
 #include "sim/workload.h"
 #include "store/upkeep/retention_control.h"
 
@@ -10,6 +11,8 @@ namespace {
 
 // Longer than a node takes to pass on a file, or to finish one in its landing folder.
 constexpr Duration kFilesTakenWithin = 800ms;
+// What a diode's buffer holds.
+constexpr Duration kUploadWaitMax = 2s;
 
 std::string url_of(const NodeName& node) { return "http://" + node; }
 
@@ -17,6 +20,7 @@ std::string url_of(const NodeName& node) { return "http://" + node; }
 
 Headquarters::Headquarters(Run& run, const std::vector<std::string>& sources, bool moving)
     : run_(run), site_(run), by_folder_(run.chance(0.3)), to_fixed_nodes_(run.chance(0.5)) {
+  site_.network().tap = office_wiretap(run, site_);
   std::vector<Peer> peers(moving || run.chance(0.2) ? 4 : 3);
   for (size_t i = 0; i < peers.size(); ++i) {
     peers[i].name = fmt::format("o{}", i + 1);
@@ -65,27 +69,44 @@ OfficeNode* Headquarters::any_running() {
 
 void Headquarters::deliver(const std::string& source, const std::string& name,
                            const SharedBytes& bytes) {
+  if (run_.now() >= uploads_slow_until_) return hand_over({source, name, bytes});
+  // One upload follows another, and each takes a little longer than the gap between two files.
+  Duration& free_at = uploads_end_at_[source];
+  const Duration begins = std::max(free_at, run_.now());
+  const Duration took = begins - run_.now() < kUploadWaitMax ? run_.between(150ms, 400ms) : 0s;
+  free_at = begins + took;
+  run_.at(free_at, [=, this] { hand_over({source, name, bytes, took}); });
+}
+
+void Headquarters::slow_uploads_for(Duration length) {
+  if (by_folder_) return;
+  run_.note("the diodes' uploads are slow");
+  uploads_slow_until_ = run_.now() + length;
+}
+
+void Headquarters::hand_over(const Arrival& file) {
   if (run_.now() < files_wait_until_) {
-    return run_.at(files_wait_until_, [=, this] { deliver(source, name, bytes); });
+    return run_.at(files_wait_until_, [=, this] { hand_over(file); });
   }
   run_.mark("file delivered");
-  if (to_fixed_nodes_) return deliver_from(targets_.at(source), nodes_.size(), source, name, bytes);
-  if (OfficeNode* node = any_running()) {
-    by_folder_ ? node->land(name, bytes) : node->upload(bytes, [] {});
-  }
+  if (to_fixed_nodes_) return hand_over_from(targets_.at(file.source), nodes_.size(), file);
+  if (OfficeNode* node = any_running()) hand_to(*node, file, [] {});
+}
+
+void Headquarters::hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const {
+  by_folder_ ? node.land(file.name, file.bytes)
+             : node.upload(file.bytes, file.upload_took, std::move(elsewhere));
 }
 
 // The diode stays with a node until that is down, or sends it elsewhere.
-void Headquarters::deliver_from(size_t first, size_t tries, const std::string& source,
-                                const std::string& name, const SharedBytes& bytes) {
+void Headquarters::hand_over_from(size_t first, size_t tries, const Arrival& file) {
   if (tries == 0) return;
-  if (std::exchange(targets_.at(source), first) != first) run_.mark("diode failed over");
+  if (std::exchange(targets_.at(file.source), first) != first) run_.mark("diode failed over");
   const auto elsewhere = [=, this] {
-    deliver_from((first + 1) % nodes_.size(), tries - 1, source, name, bytes);
+    hand_over_from((first + 1) % nodes_.size(), tries - 1, file);
   };
   OfficeNode& node = *nodes_[first];
-  if (!node.running()) return elsewhere();
-  by_folder_ ? node.land(name, bytes) : node.upload(bytes, elsewhere);
+  node.running() ? hand_to(node, file, elsewhere) : elsewhere();
 }
 
 void Headquarters::read(const std::string& source,
@@ -160,6 +181,7 @@ void Headquarters::drain_or_restore_a_node() {
 void Headquarters::spoil_kept_files() {
   kept_files_spoilt_ = true;
   const bool rot = run_.chance(0.6);
+  if (rot) site_.note_damaged_files();
   // On all nodes at once, no peer can make up for it.
   if (run_.chance(0.5)) return run_.pick(nodes_)->spoil_kept_files(0.5, rot);
   for (const auto& node : nodes_) node->spoil_kept_files(1, rot);
@@ -203,8 +225,18 @@ void Headquarters::struggle_for(Duration length) {
   }
   const bool lossy = run_.chance(0.3);
   if (lossy) site_.network().faults.loss = 0.25;
+  const bool full = run_.chance(0.2);
+  if (full) {
+    run_.note("no replica has room for packets");
+    for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/spool/";
+  }
+  const bool held_back = run_.chance(0.25);
+  if (held_back) slow_uploads_for(length);
+  const bool overtaking = run_.chance(0.25);
+  if (overtaking) site_.network().faults.bulk_spread = run_.between(0s, 3s);
   // What waits in a node's memory is lost with it.
-  if (run_.chance(0.8) && (!(slow || lossy) || nodes_.front()->options.queue_memory_bytes == 0)) {
+  const bool packets_wait = slow || lossy || held_back || overtaking;
+  if (run_.chance(0.8) && (!packets_wait || nodes_.front()->options.queue_memory_bytes == 0)) {
     watch_for(run_.between(0s, length - kFilesTakenWithin));
     files_wait_until_ = run_.now() + kFilesTakenWithin + 1ms;
     watch_for(kFilesTakenWithin);

@@ -17,6 +17,8 @@ class Headquarters {
 
   // By upload or through a landing folder: to any node that runs, or to the diode's own.
   void deliver(const std::string& source, const std::string& name, const SharedBytes& bytes);
+  // Uploads then queue up, so that their node asks its peers to hold back.
+  void slow_uploads_for(Duration length);
   // As a query does: asks any node where `source` is, and pins it on any of those. `done` runs only
   // if that succeeds.
   void read(const std::string& source, Callback<const Server&, const PinnedSource&> done);
@@ -55,9 +57,17 @@ class Headquarters {
   std::optional<office::ChainView> chain(const std::string& source);
 
  private:
+  struct Arrival {
+    std::string source;
+    std::string name;
+    SharedBytes bytes;
+    Duration upload_took{};
+  };
+
   OfficeNode* any_running();
-  void deliver_from(size_t first, size_t tries, const std::string& source, const std::string& name,
-                    const SharedBytes& bytes);
+  void hand_over(const Arrival& file);
+  void hand_over_from(size_t first, size_t tries, const Arrival& file);
+  void hand_to(OfficeNode& node, const Arrival& file, Task elsewhere) const;
   // Those that run.
   void restart_all(bool without_kept_files);
   void watch_for(Duration length);
@@ -69,6 +79,8 @@ class Headquarters {
   bool to_fixed_nodes_;
   std::map<std::string, size_t> targets_;  // the node that each source's diode delivers to
   Duration files_wait_until_{};
+  Duration uploads_slow_until_{};
+  std::map<std::string, Duration> uploads_end_at_;  // by source
   bool kept_files_spoilt_ = false;
   std::set<std::string> confirmed_;
 };

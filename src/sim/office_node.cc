@@ -5,6 +5,7 @@
 namespace weir::sim {
 namespace {
 
+constexpr std::string_view kSpilled = "weir_office_spilled_bytes_total";
 // Each counter that has left zero shows that a rare path ran.
 constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounters{{
     {"weir_office_solved_late_total", "XORed packet solved late"},
@@ -12,7 +13,7 @@ constexpr std::array<std::pair<std::string_view, const char*>, 6> kMarkedCounter
     {"weir_office_rebuilt_shards_total", "shard rebuilt from parity"},
     {"weir_office_failed_spans_total", "shards gave no sound span"},
     {"weir_office_dropped_bytes_total", "packet dropped by a replica"},
-    {"weir_office_spilled_bytes_total", "queue spilled"},
+    {kSpilled, "queue spilled"},
 }};
 
 }  // namespace
@@ -40,7 +41,11 @@ void OfficeNode::mark_metrics() {
   for (const auto& line : absl::StrSplit(text, '\n')) {
     for (const auto& [counter, mark] : kMarkedCounters) {
       const std::string_view sample(line.data(), line.size());
-      if (sample.starts_with(counter) && !sample.ends_with(" 0")) run_.mark(mark);
+      if (!sample.starts_with(counter) || sample.ends_with(" 0")) continue;
+      run_.mark(mark);
+      // With ample memory, nothing else goes to the disk.
+      if (counter == kSpilled && options.queue_memory_bytes > 1 << 20)
+        run_.mark("parcel set aside");
     }
   }
 }
@@ -70,12 +75,14 @@ std::string OfficeNode::describe() const {
   return text;
 }
 
-void OfficeNode::upload(const SharedBytes& bytes, Task elsewhere) {
-  machine.post([this, bytes, elsewhere = std::move(elsewhere)]() mutable {
+void OfficeNode::upload(const SharedBytes& bytes, Duration took, Task elsewhere) {
+  machine.post([this, bytes, took, elsewhere = std::move(elsewhere)]() mutable {
     process->take_file(
-        bytes, [elsewhere = std::move(elsewhere)](const Result<office::Receipt>& receipt) mutable {
+        bytes,
+        [elsewhere = std::move(elsewhere)](const Result<office::Receipt>& receipt) mutable {
           if (!receipt.ok() || receipt->cut_off) elsewhere();
-        });
+        },
+        took);
   });
 }
 

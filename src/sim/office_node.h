@@ -22,7 +22,7 @@ class OfficeNode final : public Server {
   std::string describe() const override;
 
   // `elsewhere` runs if the answer is that another node should get the file.
-  void upload(const SharedBytes& bytes, Task elsewhere);
+  void upload(const SharedBytes& bytes, Duration took, Task elsewhere);
   // Into the landing folder: at once, growing, or with its full size before its bytes.
   void land(const std::string& name, const SharedBytes& bytes);
 

@@ -6,6 +6,7 @@
 #include "base/hash.h"
 #include "base/log.h"
 #include "fake/scheduler.h"
+#include "link/format/manifest.h"
 
 namespace weir::sim {
 
@@ -68,6 +69,8 @@ class Run : public fake::Scheduler {
   const Scale scale = chance(0.4)   ? Scale::wide_link
                       : chance(0.8) ? Scale::narrow_link
                                     : Scale::cramped;
+  // Of each shard that any plant has sent plain.
+  std::map<Term, Digest> shard_hashes;
 
  private:
   Outcome outcome_;

@@ -40,11 +40,15 @@ void Site::choose_weather(bool losing_disks) {
   for (const Fault& fault : kFaults) {
     if (run_.chance(0.4)) faults_.push_back(fault);
   }
+  // The longest outlasts a forwarder's patience.
+  static constexpr std::array<Duration, 4> kBulkSpreads{0s, 20ms, 500ms, 3s};
   const auto sometimes = [&](double share) { return run_.chance(0.25) ? share : 0; };
   network_.faults = {.delay_max = run_.chance(0.25) ? 20ms : 1ms,
                      .loss = sometimes(0.03),
                      .duplication = sometimes(0.05),
-                     .reordering = sometimes(0.05)};
+                     .reordering = sometimes(0.05),
+                     .bulk_spread = run_.pick(kBulkSpreads)};
+  if (network_.faults.bulk_spread > 0s) run_.mark("bulk messages overtake each other");
   for (Server* server : servers_) server->machine.lane_delay_max = run_.chance(0.25) ? 30ms : 1ms;
 }
 
@@ -112,6 +116,7 @@ void Site::crash(Server& server, bool power_cut) {
   server.machine.kill();
   server.machine.disk.thaw();
   if (power_cut) server.machine.disk.lose_power();
+  files_damaged_ |= power_cut;
 }
 
 Site::Images Site::images() const {

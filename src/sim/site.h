@@ -63,6 +63,10 @@ class Site {
   bool has_lost_disk() const { return amnesiac_ != nullptr; }
   bool has_wrong_clock() const { return clock_stepped_; }
   bool has_filled_disk() const { return disk_filled_; }
+  bool has_had_rot() const { return rotten_; }
+  // By rot, by a power cut that tore unsynced writes, or as `note_damaged_files` was told.
+  bool may_have_damaged_files() const { return rotten_ || files_damaged_; }
+  void note_damaged_files() { files_damaged_ = true; }
   bool has_rot(const Server& server) const { return rotten_ && amnesiac_ == &server; }
   std::string describe() const;
 
@@ -103,6 +107,7 @@ class Site {
   bool raging_ = false;
   bool clock_stepped_ = false;
   bool disk_filled_ = false;
+  bool files_damaged_ = false;
   bool losing_disks_ = false;
   Server* amnesiac_ = nullptr;
   bool rotten_ = false;  // the amnesiac may have damage that nobody has met yet

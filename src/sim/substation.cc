@@ -1,6 +1,7 @@
 #include "sim/substation.h"
 
 #include "link/test_key.h"
+#include "sim/wiretap.h"
 #include "sim/workload.h"
 
 namespace weir::sim {
@@ -65,10 +66,12 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
                        const Budget& budget, Crossing& crossing, const Backup& backup)
     : run_(run),
       eviction_age_(budget.outage + 2 * budget.catch_up),
+      offers_go_wrong_(run.chance(0.15)),
       site_(run),
       ledger_(backup.ledger),
       views_{{Position{}, backup.views}} {
   ledger_.doubt_since(backup.taken_at);
+  site_.network().tap = plant_wiretap(run, offers_go_wrong_ ? 0.2 : 0);
   const std::vector<NodeName> names{name + "a", name + "b", name + "c"};
   const PlantOptions options{
       .replica = {.source = source,
@@ -111,13 +114,25 @@ bool Substation::keeps_its_budget() const {
   });
 }
 
+void Substation::check(const Node& node) {
+  node.plant->check_invariants();
+  const Replica& replica = node.plant->replica();
+  if (replica.copied_spans() > 0) run_.mark("span copied without decoding");
+  for (const Alarm& alarm : replica.alarms()) {
+    if (alarm.code != "replicas_differ") continue;
+    run_.mark("wrong span refused");
+    if (offers_go_wrong_ || site_.has_had_rot()) continue;
+    run_.require(violation("{}: a false alarm: {}", node.name(), alarm.message));
+  }
+}
+
 void Substation::make_request() {
   const auto sends = [](const auto& node) {
     return node->running() && node->plant->role() == LogRole::leader;
   };
   if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
   for (const auto& node : nodes_) {
-    if (node->running()) node->plant->check_invariants();
+    if (node->running()) check(*node);
   }
   Node& node = *run_.pick(nodes_);
   if (!node.running()) return;

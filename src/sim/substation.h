@@ -48,6 +48,7 @@ class Substation {
  private:
   class Node;
 
+  void check(const Node& node);
   void write_or_retry(Node& node, RequestId id, const Effects& effects);
   void write(Node& node, RequestId id, Effects effects, Callback<> saved);
   void erase(Node& node);
@@ -56,6 +57,7 @@ class Substation {
 
   Run& run_;
   Duration eviction_age_;
+  bool offers_go_wrong_;
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;
   Ledger ledger_;

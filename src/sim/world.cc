@@ -116,6 +116,7 @@ class World {
     const double plant_share = run_.pick(kFaultShares);
     const double office_share = catching_up ? kFaultShares.back() : run_.pick(kFaultShares);
     const bool spoiling = run_.chance(catching_up ? 0.3 : 0.05);
+    if (run_.chance(catching_up ? 0.4 : 0.1)) office_.slow_uploads_for(run_.between(2s, 7s));
     for (int step = 0; step < kStormSteps / 2 && !run_.failed(); ++step) {
       for (Chain& chain : chains_) chain.step(plant_share);
       if (run_.chance(office_share)) office_.site().strike();

@@ -19,10 +19,13 @@ TEST_P(Worlds, KeepEveryPromiseAndConverge) {
     EXPECT_EQ(outcome.violation, "") << "seed " << seed;
     for (const auto& [name, count] : outcome.marks) marks[name] += count;
   }
-  for (const char* name : {"request saved", "request of unknown outcome", "request retried",
-                           "request expired in a socket", "deletion saved", "office read, live",
-                           "office read, repairing", "deposed sender", "recovery from a lost disk",
-                           "crash in mid-file", "replay", "office read after a fork"}) {
+  for (const char* name :
+       {"request saved", "request of unknown outcome", "request retried",
+        "request expired in a socket", "deletion saved", "office read, live",
+        "office read, repairing", "deposed sender", "recovery from a lost disk",
+        "crash in mid-file", "replay", "office read after a fork", "tick closed with a write",
+        "entries sent after their commit", "several spans in one offer",
+        "span copied without decoding", "bulk messages overtake each other"}) {
     EXPECT_GT(marks[name], 0) << name;
   }
 }
@@ -45,7 +48,13 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "plant's file in place of live spans",
                                "file with its full size first",
                                "office read after expiry",
-                               "office restarted within a turn"};
+                               "office restarted within a turn",
+                               "parcel withheld from a laggard",
+                               "solved shard sent",
+                               "parcel set aside",
+                               "peers held back for a diode",
+                               "plain repeat of the window's oldest span",
+                               "wrong span refused"};
   for (uint64_t seed = 2000; seed < 2500 && !unseen.empty(); ++seed) {
     const Outcome outcome = simulate(seed);
     EXPECT_EQ(outcome.violation, "") << "seed " << seed;

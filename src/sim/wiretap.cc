@@ -1,0 +1,115 @@
+#include "sim/wiretap.h"
+
+#include "consensus/messages.h"
+#include "link/format/packet_hash.h"
+#include "office/cluster/report.h"
+#include "office/intake/deliveries.h"
+#include "plant/entry.h"
+#include "plant/span_maker.h"
+#include "span/reader.h"
+
+namespace weir::sim {
+namespace {
+
+// The least rate that a node asks for becomes 4 kB a second, or about two parcels.
+constexpr double kRoomScale = 1e-3;
+
+// Empty if the span has no number to change.
+SharedBytes with_a_wrong_value(const SharedBytes& bytes) {
+  const SpanPtr span = Span::open(bytes).value();
+  Rows rows = read_all_rows(span).value();
+  const auto number = std::ranges::find(rows.type, ValueType::integer);
+  if (number == rows.type.end()) return nullptr;
+  rows.bits[number - rows.type.begin()] ^= 1;
+  const SpanContents contents{span->header(), span->notes().value(), {}, span->names().value()};
+  return encode_span(contents, rows).value()->bytes().value();
+}
+
+void tap_offers(Run& run, double wrong_share, std::string& message) {
+  auto offers = wire::decode<std::vector<SpanMaker::Offer>>(message).value();
+  if (offers.size() > 1) run.mark("several spans in one offer");
+  if (!run.chance(wrong_share)) return;
+  SpanMaker::Offer& offer = run.pick(offers);
+  if (SharedBytes wrong = with_a_wrong_value(offer.span)) {
+    run.mark("wrong span offered");
+    offer.span = std::move(wrong);
+    message = wire::encode(offers);
+  }
+}
+
+void tap_log(Run& run, std::string_view message) {
+  const raft::Message decoded = wire::decode<raft::Message>(message).value();
+  const auto* append = std::get_if<raft::Append>(&decoded.body);
+  if (append == nullptr || append->entries.size() < 2) return;
+  const auto& last = append->entries.back();
+  const auto& before = append->entries.end()[-2];
+  if (holds_samples(*before.payload) && holds_tick(*last.payload) &&
+      before.head.point.log_time == last.head.point.log_time) {
+    run.mark("tick closed with a write");
+    if (last.head.point.position <= append->committed) run.mark("entries sent after their commit");
+  }
+}
+
+void tap_report(Run& run, std::string& message) {
+  auto report = wire::decode<office::NodeReport>(std::string_view(message).substr(1)).value();
+  if (!report.room.now) return;
+  run.mark("peers held back for a diode");
+  *report.room.now *= kRoomScale;
+  message = message.front() + wire::encode(report);
+}
+
+void tap_delivery(Run& run, const Site& site, std::string_view message) {
+  ByteReader in(message);
+  office::BulkDelivery delivery;
+  wire::read(in, delivery);
+  if (delivery.tags != 0) run.mark("parcel withheld from a laggard");
+  for (const PacketLabel& label : delivery.labels) {
+    const std::string_view bytes = in.raw(label.size_bytes());
+    if (label.hash != Digest{}) continue;  // one of the plant's own packets
+    run.mark("solved shard sent");
+    const auto sent = run.shard_hashes.find(label.terms.front());
+    if (sent == run.shard_hashes.end() || sent->second == packet_hash(bytes)) continue;
+    // Shards carry no checksum on the disk. The span's own finds the damage, at the cost of a turn.
+    if (site.may_have_damaged_files()) continue;
+    run.require(violation("P6: a replica passes on a shard that the plant never sent"));
+  }
+}
+
+}  // namespace
+
+fake::Network::Tap plant_wiretap(Run& run, double wrong_share) {
+  return [&run, wrong_share](std::string_view channel, std::string& message) {
+    if (channel == "live") tap_offers(run, wrong_share, message);
+    if (channel == "log-data") tap_log(run, message);
+  };
+}
+
+fake::Network::Tap office_wiretap(Run& run, const Site& site) {
+  return [&run, &site](std::string_view channel, std::string& message) {
+    if (channel == "office-reports") tap_report(run, message);
+    if (channel == office::kBulkChannel) tap_delivery(run, site, message);
+    if (channel == office::kBulkReceiptChannel &&
+        wire::decode<office::BulkReceipt>(message)->no_room) {
+      run.mark("replica had no room for a parcel");
+    }
+  };
+}
+
+void inspect_file(Run& run, std::string_view file) {
+  const Manifest manifest = read_head_unverified(file).manifest;
+  for (const PacketLabel& packet : manifest.packets) {
+    if (packet.terms.size() != 1 || packet.kind() != SpanKind::sealed) continue;
+    const Term& term = packet.terms.front();
+    const auto [sent, is_first] = run.shard_hashes.emplace(term, packet.hash);
+    if (sent->second != packet.hash) {
+      run.require(violation("P7: shard {} of the span that ends at {} has changed", term.shard,
+                            term.span.range.last));
+    }
+    if (!is_first && manifest.sending_after > Position{} &&
+        term.span.range.after == manifest.sending_after) {
+      run.mark("plain repeat of the window's oldest span");
+    }
+  }
+}
+
+}  // namespace weir::sim
