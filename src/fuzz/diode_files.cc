@@ -69,5 +69,36 @@ const Target kDiodeFile("diode_file", files, [](std::string_view file) {
   solve(unpack(head, file, all).packets);
 });
 
+// The hash as the format's page defines it, one part after another.
+Digest plain_packet_hash(std::string_view bytes) {
+  const size_t part_bytes = std::min<size_t>((bytes.size() + 1023) / 1024 * 64, 32 << 10);
+  std::string digests;
+  for (size_t offset = 0; offset < bytes.size(); offset += part_bytes) {
+    const Digest digest = sha256(bytes.substr(offset, part_bytes));
+    digests.append(digest.begin(), digest.end());
+  }
+  return sha256(digests);
+}
+
+// An input is a packet's size in three bytes, then what it repeats.
+std::vector<std::string> packet_scripts() {
+  std::vector<std::string> made;
+  for (const uint32_t size : {0, 1, 1024, 1025, 40'000, 512 << 10, (512 << 10) + 1}) {
+    made.push_back(std::string(reinterpret_cast<const char*>(&size), 3) + "abcdefg");
+  }
+  return made;
+}
+
+const Target kPacketHash("packet_hash", packet_scripts, [](std::string_view input) {
+  if (input.size() < 4) return;
+  uint32_t size = 0;
+  std::memcpy(&size, input.data(), 3);
+  std::string packet(input.substr(3));
+  size %= kShardBytesMax + 1;
+  while (packet.size() < size) packet += packet + static_cast<char>(packet.size() % 251);
+  packet.resize(size);
+  WEIR_CHECK(packet_hash(packet) == plain_packet_hash(packet));
+});
+
 }  // namespace
 }  // namespace weir::fuzz

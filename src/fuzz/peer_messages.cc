@@ -26,6 +26,20 @@ constexpr std::array kChannels = {"log",
                                   "span-chunks",
                                   "live"};
 
+// The same input with the fields set that only a hard-pressed office sends.
+std::string under_strain(const std::string& input) {
+  const std::string_view channel = kChannels[input[0]];
+  if (channel == "office-reports") {
+    auto report = wire::decode<office::NodeReport>(input.substr(2)).value();
+    report.room = {.now = 4e6, .was_short = true};
+    report.queued_bytes["s"]["a"] = 1 << 30;
+    return input.substr(0, 2) + wire::encode(report);
+  }
+  if (channel != office::kBulkReceiptChannel) return input;
+  auto receipt = wire::decode<office::BulkReceipt>(input.substr(1)).value();
+  return input[0] + wire::encode(office::BulkReceipt{receipt.id, "full", true});
+}
+
 class Clusters {
  public:
   Clusters() {
@@ -67,6 +81,7 @@ class Clusters {
     work_for(2s);
     // And what they answer to the same.
     for (const std::string& message : std::set(heard)) inject(message);
+    for (const std::string& message : std::set(heard)) heard.insert(under_strain(message));
     return {heard.begin(), heard.end()};
   }
 
@@ -78,7 +93,6 @@ class Clusters {
     scheduler_.run_for(5ms);
   }
 
- private:
   // Writes at the plant, and carries its files to the office.
   void work_for(Duration length) {
     for (const Duration end = scheduler_.now() + length; scheduler_.now() < end;) {
@@ -93,6 +107,7 @@ class Clusters {
     }
   }
 
+ private:
   std::array<fake::Machine*, 2> impostors() {
     return {&plant_machines_.back(), &office_machines_.back()};
   }
@@ -112,11 +127,14 @@ const Target kPeerMessage(
     [](std::string_view input) {
       // Starting takes far longer than a message, so the clusters serve for many.
       constexpr int kMessagesPerLife = 200;
+      constexpr int kMessagesPerWrite = 20;
       static std::optional<Clusters> clusters;
       static int messages = 0;
       if (input.empty()) return;
       if (messages++ % kMessagesPerLife == 0) clusters.emplace();
       clusters->inject(input);
+      // What a message has changed may matter only once files and writes come.
+      if (messages % kMessagesPerWrite == 0) clusters->work_for(200ms);
     });
 
 }  // namespace

@@ -1,4 +1,5 @@
 #include "fuzz/target.h"
+#include "span/huffman.h"
 #include "span/test_spans.h"
 
 namespace weir::fuzz {
@@ -39,6 +40,31 @@ const Target kSpan("span", spans, [](std::string_view bytes) {
   const Result<SpanPtr> merged = merge_spans({&*span, 1}, test_spans::sealing());
   // What the office accepts, it must be able to read and to seal.
   if (verify(**span).ok()) WEIR_CHECK(readable && merged.ok() && verify(**merged).ok());
+});
+
+// An input is a count of tokens in two bytes, then their code.
+std::vector<std::string> coded_tokens() {
+  std::mt19937_64 random(1);
+  std::vector<std::string> made;
+  for (const uint16_t count : {9, 300, 4000}) {
+    std::string tokens(count, '\0');
+    for (char& token : tokens) token = static_cast<char>(std::countr_zero(random()));
+    made.emplace_back(reinterpret_cast<const char*>(&count), sizeof count)
+        .append(codec::encode_huffman(tokens));
+  }
+  return made;
+}
+
+const Target kHuffman("huffman", coded_tokens, [](std::string_view input) {
+  ByteReader in(input);
+  std::vector<char> tokens(in.fixed<uint16_t>() % (codec::kBlockRowsMax + 1));
+  codec::decode_huffman(in.rest(), tokens);
+  // The input also serves as tokens.
+  input = input.substr(0, codec::kBlockRowsMax);
+  if (input.empty() || input.find_first_not_of(input.front()) == std::string_view::npos) return;
+  tokens = std::vector<char>(input.size());
+  WEIR_CHECK(codec::decode_huffman(std::string(codec::encode_huffman(input)), tokens));
+  WEIR_CHECK(std::ranges::equal(tokens, input));
 });
 
 }  // namespace

@@ -12,6 +12,7 @@
 #include "office/replica/replica.h"
 #include "span/test_spans.h"
 #include "store/backup/files.h"
+#include "store/disk/ledger.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir::fuzz {
@@ -105,6 +106,27 @@ const Target kRecord("stored_record", records, [](std::string_view input) {
   const std::string bytes(input.substr(1));
   disk.restore({{"/data/retention", bytes}, {"/data/extent", bytes}, {"/data/state", bytes}});
   kRecords[static_cast<uint8_t>(input[0]) % kRecords.size()].load(disk);
+});
+
+// ---- The store's ledger and breaks, which end in their checksum ----
+
+std::vector<std::string> ledgers() {
+  std::vector<std::string> made;
+  for (const char* name : {"store-ledger-1.bin", "store-ledger-2.bin", "store-breaks-1.bin"}) {
+    std::string& bytes = made.emplace_back(golden(name));
+    const uint64_t sum = checksum({});
+    std::memcpy(&bytes[bytes.size() - sizeof sum], &sum, sizeof sum);
+    WEIR_CHECK(storage::decode_ledger(bytes).ok() || storage::decode_breaks(bytes).ok());
+  }
+  return made;
+}
+
+const Target kLedger("store_ledger", ledgers, [](std::string_view bytes) {
+  storage::decode_breaks(bytes).IgnoreError();
+  const Result<storage::Ledger> ledger = storage::decode_ledger(bytes);
+  if (!ledger.ok()) return;
+  const std::string newest = storage::encode_ledger(*ledger);
+  WEIR_CHECK(storage::encode_ledger(storage::decode_ledger(newest).value()) == newest);
 });
 
 // ---- Packets that wait on a disk: the folder's byte, a name, a line feed, and the contents ----
