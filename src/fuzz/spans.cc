@@ -1,5 +1,6 @@
 #include "fuzz/target.h"
 #include "span/huffman.h"
+#include "span/numbers.h"
 #include "span/test_spans.h"
 
 namespace weir::fuzz {
