@@ -12,15 +12,14 @@ namespace weir::test_link {
 
 class Receiver {
  public:
-  explicit Receiver(fake::Network& network)
+  Receiver(fake::Network& network, const SpanReceiver::Options& options)
       : machine_(network, "office"),
         store(OfficeStore::open(machine_.environment(),
                                 {.source = kSource, .folder = "/office", .journal = true})
                   .value()),
-        spans(machine_.environment(), *store, {.folder = "/spool"},
-              [](Range, const Result<Verdict>& verdict) {
-                WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
-              }) {
+        spans(machine_.environment(), *store, options, [](Range, const Result<Verdict>& verdict) {
+          WEIR_CHECK(verdict.ok() && *verdict != Verdict::fork);
+        }) {
     store->start();
     tick();
   }
@@ -61,8 +60,12 @@ class Receiver {
 
 class Link {
  public:
-  Link(uint64_t seed, const Budget& budget, double bytes_per_s)
-      : scheduler(seed), network_(scheduler), plant(scheduler, network_, budget), office(network_) {
+  Link(uint64_t seed, const Budget& budget, double bytes_per_s,
+       const SpanReceiver::Options& receiving = {.folder = "/spool"})
+      : scheduler(seed),
+        network_(scheduler),
+        plant(scheduler, network_, budget),
+        office(network_, receiving) {
     plant.bytes_per_s = bytes_per_s;
     faults = {.seed = seed, .drop = budget.loss, .burst = budget.burst, .mbit = budget.link_mbit};
     carry();

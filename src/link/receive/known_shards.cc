@@ -179,8 +179,12 @@ void KnownShards::retain(absl::FunctionRef<bool(Range)> wanted) {
 }
 
 bool KnownShards::make_room_for(const SpanLabel& label) {
-  if (partials_.empty() || partials_.rbegin()->first <= label) return false;
-  drop(std::prev(partials_.end()));
+  const auto place = partials_.lower_bound(label);
+  const size_t nearer = std::distance(partials_.begin(), place);
+  const bool is_new = !has_begun(label);
+  const size_t middle = (partials_.size() + (is_new ? 1 : 0)) / 2;
+  if (middle == nearer) return false;
+  drop(std::next(partials_.begin(), is_new && middle > nearer ? middle - 1 : middle));
   return true;
 }
 

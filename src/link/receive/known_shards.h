@@ -38,7 +38,9 @@ class KnownShards {
 
   // Of the spans that are not whole yet.
   void retain(absl::FunctionRef<bool(Range)> wanted);
-  // Drops the furthest, if it lies beyond `label`.
+  // Drops the middle one of them and `label`, unless that is `label`. Both ends must be able to
+  // finish: the nearest span fills the gap, but in the overlay only the furthest is sure to be
+  // solvable, and the others are solved with it.
   bool make_room_for(const SpanLabel& label);
   bool has_begun(const SpanLabel& label) const { return partials_.contains(label); }
   size_t partial_spans() const { return partials_.size(); }

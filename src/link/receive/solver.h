@@ -37,7 +37,7 @@ struct SolvedShard {
 class Solver {
  public:
   // Unsolved packets and the shards of unfinished spans take at most `bytes_max` of the disk. At
-  // the bound the furthest span makes room, so that a gap's filler always lands.
+  // the bound the spans in the middle make room, so that a gap's filler always lands.
   Solver(FileSystem& fs, const std::string& folder, uint64_t bytes_max);
 
   // Call it first, and until it succeeds.
