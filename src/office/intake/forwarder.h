@@ -158,6 +158,7 @@ class Forwarder {
   uint64_t memory_bytes_ = 0;
   uint64_t lagging_bytes_ = options_.memory_bytes_max / 2;  // a longer queue makes a peer a laggard
   uint64_t spilled_bytes_ = 0;
+  uint64_t set_aside_bytes_ = 0;
   uint64_t solved_bytes_ = 0;
   uint64_t dropped_bytes_ = 0;
   std::optional<std::pair<Duration, Status>> last_drop_;

@@ -32,6 +32,7 @@ void Forwarder::set_aside(Chain& chain, Parcels::iterator parcel) {
   const Waiting waiting = take_out(chain, parcel);
   if (waiting.was_set_aside) chain.bring_back_at = environment_.runtime.now() + kBringBackAfter;
   if (waiting.place == Place::memory) spilled_bytes_ += waiting.bytes;
+  if (!waiting.was_set_aside) set_aside_bytes_ += waiting.bytes;
   chain.queue->spill(number, waiting.parcel,
                      [this, &chain, number, kept = waiting.parcel](const Status& spilled) {
                        if (spilled.ok()) {

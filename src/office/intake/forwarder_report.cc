@@ -111,6 +111,9 @@ void Forwarder::report(Metrics& metrics) const {
                 static_cast<double>(waiting_bytes));
   metrics.counter("weir_office_spilled_bytes_total", "Bytes of those that went to the disk.",
                   static_cast<double>(spilled_bytes_));
+  metrics.counter("weir_office_set_aside_bytes_total",
+                  "Bytes of those that no replica had room for at first.",
+                  static_cast<double>(set_aside_bytes_));
   metrics.counter("weir_office_sent_solved_bytes_total",
                   "Bytes of solved shards that went to lagging replicas in place of packets.",
                   static_cast<double>(solved_bytes_));
