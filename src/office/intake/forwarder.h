@@ -1,6 +1,7 @@
 // Keeps the sealed packets that have crossed the diode until the replicas that want them have taken
 // them, each at its own pace. What does not fit in memory waits on this node's disk, through
-// restarts. Chains take turns, so one chain's catch-up cannot crowd out another's.
+// restarts, or in its own replica (forwarder_solved.cc). Chains take turns, so one chain's catch-up
+// cannot crowd out another's.
 #pragma once
 
 #include "base/alarm.h"
