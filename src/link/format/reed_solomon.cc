@@ -3,6 +3,7 @@
 #include <isa-l/erasure_code.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "base/status.h"
 
@@ -49,12 +50,17 @@ std::vector<std::string> make_parity(std::string_view stripe, uint32_t data_shar
 
 void xor_into(std::string& sum, std::string_view term) {
   // ISA-L's own XOR needs aligned buffers. A block that is wider than a register is slower.
-  using Block = uint64_t __attribute__((vector_size(16), aligned(1), may_alias));
+  using Block = uint64_t __attribute__((vector_size(16)));
   if (sum.size() < term.size()) sum.resize(term.size());
   char* const out = sum.data();
   size_t done = 0;
   for (; done + sizeof(Block) <= term.size(); done += sizeof(Block)) {
-    *reinterpret_cast<Block*>(out + done) ^= *reinterpret_cast<const Block*>(term.data() + done);
+    Block left;
+    Block right;
+    std::memcpy(&left, out + done, sizeof left);
+    std::memcpy(&right, term.data() + done, sizeof right);
+    left ^= right;
+    std::memcpy(out + done, &left, sizeof left);
   }
   for (; done < term.size(); ++done) out[done] ^= term[done];
 }
