@@ -113,12 +113,7 @@ This was one run, and 140 chains were not run.
 
 **The time left** is within 5% while the link is the limit, until the last second or two: once the stated time has passed, it jumps to about 15 s. It is far off for
 a chain that waits for a slow node, and worst when the third copy changes. The worst error of the median chain was 12 to 29% in the plain runs, and 34 to 79% in most with a node lost.
-
-## Left open
-
-- A chain that is paused, as during a ruling, can hold all eight places for a landing folder's backlog. Other chains' backlogs then wait for it.
-- A replica acknowledges packets that it drops at its bound, so `weir import` can succeed while `packets_dropped` is raised.
-- On a disk that is full of spans beyond a gap, the receiver cannot evict them to make room for the gap's own shards.
+[It has since been rebuilt](time-left.md), and [three faults at the bounds](no-room.md) have been mended.
 
 ## What went wrong on the way
 

@@ -1,26 +1,85 @@
 # The time left of a catch-up
 
-The status extrapolated the plant time still missing, and showed 23 s with 317 s to go. With the overlay that measure is worse still:
-in an 8-hour catch-up it had fallen by 2% at four tenths of the way, and by 24% at eight tenths.
+The aim is 20%, once a tenth of the catch-up has passed. The error below is that of `bench/fleet_catch_up.py`: the worst from a tenth of the way on, as a share
+of the true time left, where the last fifth counts as a fifth. So in the last fifth, the end must be right to 4% of the whole.
 
-So the estimate starts from the plant's stated time. If packets queue in the office, the bytes that the link brings in that time are the
-work, and the replica's recent rate is the pace. The status shows the second quickest replica, since a read needs two.
+## What came before
 
-All runs are of real processes on one busy machine, once each. The error is that of `bench/fleet_local.py`: the worst from a tenth of the way
-on, as a share of the true time left, where the last fifth counts as a fifth.
+Release 0.1 extrapolated the plant time still missing, and showed 23 s with 317 s to go. With the overlay that measure is worse still: in an 8-hour catch-up it had fallen by 2% at
+four tenths of the way, and by 24% at eight tenths.
 
-| Case | Estimate | End expected, and true | Error |
-|---|---|---|---|
-| 8 h, default budget | the budget, since the outage was just over its last step | 600, 446 s | |
-| 2 h, budget of 150 s | one turn | 119, 110 s | 0.41 |
-| | **0.94 of a turn**: the last stripes are whole before their parity comes | 112, 111 s | 0.07 |
-| A stall of 4 h, 50 Mbit/s | from the bytes unsent now; they fall late | 90 at half way, 60 s | |
-| | **from the most that were unsent** | 59 to 60, 60 s | |
-| Peer ports of 20 Mbit/s | leaving out a third copy, which overtook the second | 123, 55 s | 5.8 |
-| | **counting it**; another load | 110 to 143, 137 s | 0.23 |
+The second estimate (4dd3edd) took the plant's promise times a fitted 0.94, and for a slow office the bytes that the link brings in that time. We recorded each replica's packets and state in real
+runs, and found two faults. The 540% of slow ports was no error of rate: the estimate was within 2 s until it ran out a little early, and then fell back on extrapolating. And a short outage was shown
+its promise, which has reserves and few steps: 33 s for one that takes 9.
 
-The factor 0.94 was fitted to the first two rows, so the third is no independent check of it.
+## What is missing
 
-Two cases miss 20%. A slow office's rate wavers, and before the last two changes the error in catch-ups of 40 to 70 s was 0.5 to 1.8. And a short outage
-heals anywhere between its own bytes' time and its step's, as the phase falls: 7 minutes took 8 s where 32 were shown. Counting bytes
-against the missing plant time was considered for that and not built, since a wanted packet need not be a useful one.
+| Measure | On a trace with 434 MB missing |
+|---|---|
+| Installed spans | a quarter, at eight tenths of the way |
+| Shards solved, plus packets unsolved | passes 480 MB, since unsolved parity counts as news |
+| **Each packet counts for its oldest missing shard, up to a stripe's data shards** | falls almost evenly, and reaches zero with the last packet needed |
+
+The last needs only labels. The sizes of spans not yet named come from the named ones' bytes for each position, which gave the total to 1% within the first tenth. The neighbours' density and the median did no better.
+
+## What the link needs
+
+Missing bytes over their rate is no good for the link. After a 4-hour outage, half of the shards come in the first fifth of the time, and the rest wait for the outermost carousel. In the model, a catch-up nearly
+always took 0.9 to 1.0 of one pass of the smallest carousel that holds the gap. So the plant now states each carousel's reach and pass, with the present waver.
+
+We tried to refine that with the measured rate, on some 70 traces of the model. Median and worst error:
+
+| Link's time | 8 h | 4 h | 1 h | 90 min, budget of 112 s |
+|---|---|---|---|---|
+| the promise times 0.94 | 0.27, 0.47 | 0.23, 0.47 | 1.52, 1.98 | 0.09, 0.30 |
+| missing bytes over their rate, held within 4% of the pass | 0.19, 0.29 | 0.30, 0.34 | 0.30, 0.49 | 0.14, 0.24 |
+| the same within 15% | 0.24, 0.31 | 0.70, 0.90 | 0.39, 0.40 | 0.43, 0.51 |
+| the pass alone | 0.13, 0.18 | 0.15, 0.19 | 0.36, 0.71 | 0.17, 0.45 |
+| **0.97 of the pass** | 0.11, 0.22 | 0.08, 0.32 | 0.20, 0.54 | 0.09, 0.29 |
+
+The rate only adds noise. These rivals were scripts over the traces, and were never built into the product.
+
+A pass is needed a little less than whole, because the stripes in flight at the start have parity to spare. Taking off all of that share was too much (0.2 to 0.5 for an hour), so the plan takes off half.
+That half is the one fitted number. The others are the 1.15 that parity and labels cost, and a second for installing.
+
+## What the office needs
+
+That is the missing bytes times 1.15, over the rate at which the replica took packets in the last quarter of the time, or 3 s. The rate of *useful* bytes was worse (0.37 against 0.11), since parity comes late
+in a stripe. A window of 6 s was smoother, but at a tenth of the way it still held the start, when the third copy shares the port (0.6 against 0.2). The time that a third copy is held back does not count.
+
+## Results
+
+On phases that nothing was tuned to, 12 of each, with the real overlay and meter in virtual time and the default budget:
+
+| Outage | Link-limited: median | worst | within 20% | Office of 8 MB/s: median | worst | within 20% |
+|---|---|---|---|---|---|---|
+| 7m | 1.37 | 1.77 | 0 | 0.26 | 0.40 | 0 |
+| 15m | 0.06 | 0.77 | 9 | 0.36 | 0.62 | 3 |
+| 25m | 0.13 | 1.19 | 10 | 0.80 | 0.88 | 2 |
+| 35m | 0.12 | 0.31 | 11 | 0.30 | 0.38 | 3 |
+| 1h | 0.11 | 0.38 | 8 | 0.67 | 0.73 | 2 |
+| 1h20m | 0.17 | 0.28 | 9 | 0.14 | 0.20 | 12 |
+| 1h40m | 0.19 | 1.06 | 7 | 0.85 | 0.90 | 3 |
+| 2h20m | 0.15 | 0.37 | 9 | 0.28 | 0.39 | 5 |
+| 4h | 0.05 | 0.10 | 12 | 0.25 | 0.31 | 5 |
+| 8h | 0.03 | 0.08 | 12 | 0.06 | 0.11 | 12 |
+
+Seven minutes are shown as 13 s and take 10 in this model, which has no live spans. The worst cases of the shorter outages are lucky phases, which end up to a quarter early. Foreseeing those needs each
+lane's place in its sweep, which only the plant knows. An outage within a few minutes of a carousel's reach may take the next one's pass, which is twice as long. A slow office after a short outage is a plain miss.
+
+On real processes with `bench/fleet_local.py`, one run each, on a shared machine of 32 cores. All runs of the final estimate are here, and none was tuned to. The error is each chain's:
+
+| Case | Machine's load | Took | Error | With 4dd3edd's estimate |
+|---|---|---|---|---|
+| 90 min, the link limits | 55 | 82 s | 0.09, 0.11 | |
+| 4 chains, ports of 112 Mbit/s | 55 | 40 to 44 s | 0.15, 0.18, 0.20, 0.27 | 0.84 to 6.0 |
+| the same, once lagging replicas were fed solved shards | 65 | 36 s, and one 50 s | 0.14, 0.16, 0.18, 1.28 | |
+| the same | up to 400 | 36 s, and one 50 s | 0.14, 0.16, 0.18, 1.19 | |
+| the same | 140 to 220 | 61 to 67 s | 0.96 to 1.0 | |
+| 2 chains, ports of 56 Mbit/s | 140 to 220 | 80 s | 0.37, 0.39 | |
+| 2 h, the link limits | 140 to 220 | 110, 125 s | 0.14, 0.28 | |
+
+Seven minutes under the default budget (`bench/outage.py`, 3,000 samples/s) took 9 s, and 13 s were shown where it had been 32.
+
+The 1.28 and 1.19 are the same chain, whose second replica gets half the rate until half way. No measured rate foresees that. In the overloaded run of four chains the plants even lost their quorum. All chains there showed 1 s
+for their last 25 s, and we did not find what they waited for. A stall now shows the next pass even while packets are queued, which has not been run on real processes.

@@ -67,7 +67,7 @@ std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pas
   // Too much of some stripe was lost. The next pass brings it, at its end at the latest.
   const Duration waited = std::min(newest.now - gained_at_, elapsed() - *pass);
   const bool stalled = waited > std::max(*pass / 5, kStalledAfterMin);
-  return stalled && !newest.has_queue ? *pass - elapsed() % *pass : 0s;
+  return stalled ? *pass - elapsed() % *pass : 0s;
 }
 
 std::optional<Duration> CatchUpMeter::work_left() const {
