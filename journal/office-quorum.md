@@ -86,8 +86,19 @@ cut off, and to one that started with such files in its landing folder.
 | **Take files with a quorum, or with two of the chain's replicas; a revocation must reach one of each** | Chosen |
 
 The price is paid by a node that reaches neither. It used to keep its own replica current for any length of time. Now its landing files wait where they
-are, and uploads are refused, so after `budget.outage` the chain may halt and need a resend. That is what happens if the same node is dead, it has an alarm
-throughout, and it loses nothing for good. Forged history would be for good.
+are. At first its uploads were simply refused, as if it were dead. But a real diode knows one host and cannot be asked again, so after `budget.outage` the
+chain halted, though every byte had reached a healthy disk. The same had always been so for a node whose chain had no replica up.
+
+So such uploads are now deferred: kept on the disk, and verified again when the node is back in touch. They still get 503, for a diode that has a second address.
+
+| What to keep | Verdict |
+|---|---|
+| Whole files | A quarter of a gigabit link fills `office.spool_max` in 35 minutes, far less than the budget that it should outlast |
+| Verified packets, in the forwarder's spool | The signature is gone, and a file under a key that was added meanwhile cannot be verified at all |
+| **The signed head, and each packet that is new, with holes for the rest** | Chosen. It is still a diode file, so the ordinary intake reads it |
+
+A packet is a repeat if the replicas had all its shards when last heard, or can solve them from packets kept earlier. That is worked out from the labels alone,
+and for each key by itself, so that a forged file cannot stand in for a genuine one. Whoever has both a stolen key and a write token can still fill the folder.
 
 A first version also refused uploads in the moment after a start, before any peer had been heard. The simulator caught that as a lost packet, in one
 seed of 2,000. Such a file now waits for up to 3 s.

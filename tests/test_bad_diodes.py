@@ -4,6 +4,7 @@ import ctypes
 import random
 import re
 import struct
+import time
 
 import pytest
 
@@ -219,3 +220,30 @@ def test_a_stalled_diode_that_never_deletes_loses_no_file(start_cluster, start_l
     plant.faults(mode="pass")
     load.check(cluster)
     assert cluster.chain()["link"]["files_lost"] == 0
+
+
+def test_a_cut_off_node_keeps_the_uploads_of_a_diode_that_knows_no_other(start_cluster):
+    cluster = start_cluster(settings={"budget.outage": "3s", "budget.catch_up": "2s"})
+    plant = cluster.substations[0]
+    host, others = cluster.office[0], cluster.office[1:]
+    file = capture(plant)
+    plant.relay.restart("--set", f"relay.deliver={host.http}")
+    cluster.wait_current(plant)
+    for node in others:
+        node.kill()
+    wait_until(lambda: host.request("PUT", "/files/a.weir", file).status == 503, "a refusal")
+
+    def deferred():
+        return host.metrics()["weir_office_deferred_bytes"]
+
+    for second in range(10):
+        plant.write(f"kept value={second} {second}")
+        time.sleep(1)
+    plant.relay.kill()
+    host.restart()
+    wait_until(deferred, "the kept files")
+    for node in others:
+        node.start()
+    query = "SELECT value FROM samples WHERE measurement = 'kept' AND time_ns < 7 ORDER BY time_ns"
+    cluster.wait_for_rows(query, [[second] for second in range(7)])
+    wait_until(lambda: deferred() == 0, "an empty folder")

@@ -13,6 +13,8 @@ constexpr uint64_t kBulkLanes = 4;
 // Of files that have been accepted, and whose sealed packets are still being checked or queued.
 // Beyond it, a file is accepted only after that.
 constexpr uint64_t kUnqueuedBytesMax = 128 << 20;
+// Of one chain. Each is answered only once it is on the disk, so only a hung disk gathers so many.
+constexpr size_t kDeferringMax = 256;
 constexpr Duration kLandingFor = 2s;
 constexpr Duration kCutOffShownFor = 5s;
 constexpr Duration kStrangerShownFor = 1min;
@@ -85,6 +87,7 @@ Result<std::string> read_start(const File& file) {
 Intake::Intake(Environment environment, const Roster& roster, Forwarder::Options options)
     : environment_(environment),
       roster_(roster),
+      deferral_{folder_of(options.folder) + "/deferred", options.disk_bytes_max, kDeferringMax},
       forwarder_(environment, roster, std::move(options)) {}
 
 void Intake::adopt(const Directory& directory) {
@@ -92,6 +95,9 @@ void Intake::adopt(const Directory& directory) {
   forwarder_.adopt(directory);
   Keyring keyring;
   for (const auto& [source, record] : directory.sources) {
+    KeptFiles::Options own = deferral_;
+    own.folder += "/" + source;
+    deferred_.try_emplace(source, environment_, own, std::bind_front(&Intake::take_deferred, this));
     std::vector<PublicKey>& keys = keyring[source];
     for (const std::string& hex : record.keys) {
       if (const Result<PublicKey> key = PublicKey::parse(hex); key.ok()) keys.push_back(*key);
@@ -103,6 +109,22 @@ void Intake::adopt(const Directory& directory) {
 void Intake::tick() {
   diodes_.tick(environment_.runtime.now());
   forwarder_.tick();
+  for (auto& [source, deferred] : deferred_) {
+    const auto record = directory_->sources.find(source);
+    deferred.set_offering(deferred.files().files() > 0 && record != directory_->sources.end() &&
+                          knows_keys(record->second) &&
+                          !Destinations::of(source, record->second, roster_).up.empty());
+  }
+}
+
+// Its holes are no damage to count.
+void Intake::take_deferred(std::shared_ptr<const File> file, Callback<Result<bool>> done) {
+  take({.file = std::move(file),
+        .pace = Pace::patient,
+        .may_be_unfinished = true,
+        .finished = [done = std::move(done)](const Result<Receipt>& receipt) mutable {
+          receipt.ok() ? done(true) : done(receipt.status());
+        }});
 }
 
 void Intake::take(Offer offer) {
@@ -130,40 +152,59 @@ bool Intake::is_cut_off_from(const std::string& source) const {
          is_cut_off(environment_.transport.self(), found->second, *directory_, roster_);
 }
 
+bool Intake::knows_keys(const SourceRecord& record) const {
+  return knows_keys_of(record, environment_.transport.self(), *directory_, roster_);
+}
+
+// A file in a folder stays there, and `weir import` says that it failed.
+void Intake::turn_away(const JobPtr& job, const Status& why) {
+  const auto* upload = std::get_if<SharedBytes>(&job->offer.file);
+  if (upload == nullptr || job->patient()) return finish(*job, why);
+  deferred_.at(job->head.source).keep(*upload, job->head.key_id, [this, job, why] {
+    finish(*job, why);
+  });
+}
+
 void Intake::route(const JobPtr& job) {
   const auto found = directory_->sources.find(job->head.source);
-  if (!job->head.rejection && found == directory_->sources.end()) {
-    job->head.rejection = Rejection::misdelivered;
+  if (found == directory_->sources.end()) {
+    job->head.rejection = job->head.rejection.value_or(Rejection::misdelivered);
+    return finish(*job, ok());
   }
-  if (job->head.rejection) return finish(*job, ok());
   const auto& [source, record] = *found;
   const Duration now = environment_.runtime.now();
-  const bool knows_keys =
-      knows_keys_of(record, environment_.transport.self(), *directory_, roster_);
+  const bool in_touch = knows_keys(record);
+  // A node that is out of touch may have missed a key's enrolment too.
+  if (job->head.rejection && (in_touch || job->head.rejection != Rejection::unknown_key)) {
+    return finish(*job, ok());
+  }
   // A node that has just started, or is fetching a newer directory, will know in a moment.
-  if (!knows_keys && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
+  if (!in_touch && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
     return environment_.runtime.after(Roster::kReportEvery, [this, job] { verify(job); });
   }
   if (job->size < job->head.file_bytes) job->damage = Rejection::truncated;
   if (job->head.manifest.standing == Standing::exported) job->offer.pace = Pace::patient;
-  if (!job->patient()) landed_at_[source] = now;
-  if (!job->patient()) diodes_.note(source, job->head.manifest, job->offer.upload_took, now);
+  if (!job->patient() && !job->head.rejection) {
+    landed_at_[source] = now;
+    diodes_.note(source, job->head.manifest, job->offer.upload_took, now);
+  }
   job->destinations = Destinations::of(source, record, roster_);
   job->backlogged = forwarder_.is_backlogged(source);
   job->cut_off = is_cut_off_from(source);
   if (job->cut_off) last_cut_off_ = {now, source};
-  if (!knows_keys) {
-    return finish(*job, unavailable("this node is out of touch, and cannot tell whether a key of "
-                                    "{} has been revoked; try another",
-                                    source));
+  if (!in_touch) {
+    return turn_away(job, unavailable("this node is out of touch, and cannot tell whether a key of "
+                                      "{} has been revoked; try another",
+                                      source));
   }
   if (job->destinations.up.empty()) {
-    return finish(*job,
-                  unavailable("no replica of {} is up, or can be reached from this node", source));
+    return turn_away(
+        job, unavailable("no replica of {} is up, or can be reached from this node", source));
   }
   if (job->destinations.forked && job->head.manifest.standing == Standing::exported) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
+  deferred_.at(source).note(job->destinations);
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);
@@ -248,6 +289,15 @@ std::vector<Alarm> Intake::alarms() const {
                       "files. Mend it, "
                       "or move a diode to another node."});
   }
+  for (const auto& [source, deferred] : deferred_) {
+    if (!deferred.is_dropping()) continue;
+    alarms.push_back(
+        {"packets_dropped",
+         fmt::format("{} has no room in {} for uploads that it cannot pass on",
+                     environment_.transport.self(), deferred.files().folder()),
+         "Mend this node's network, start the chain's replicas, or have the diode deliver to "
+         "another node. Until then, raise office.spool_max or free some disk."});
+  }
   if (last_stranger_ && now - last_stranger_->first < kStrangerShownFor) {
     alarms.push_back(
         {"files_not_enrolled",
@@ -278,6 +328,11 @@ void Intake::report(Metrics& metrics) const {
   metrics.gauge("weir_office_diode_wait_seconds",
                 "How long a diode's files wait for this node's network.",
                 to_seconds(diodes_.wait()));
+  uint64_t deferred_bytes = 0;
+  for (const auto& [source, deferred] : deferred_) deferred_bytes += deferred.files().bytes();
+  metrics.gauge("weir_office_deferred_bytes",
+                "Uploads that wait on this node's disk until it can pass them on.",
+                static_cast<double>(deferred_bytes));
   forwarder_.report(metrics);
 }
 

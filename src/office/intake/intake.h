@@ -4,6 +4,7 @@
 
 #include <variant>
 
+#include "office/intake/deferred_uploads.h"
 #include "office/intake/diode_queues.h"
 #include "office/intake/forwarder.h"
 
@@ -36,8 +37,9 @@ class Intake {
     // file is always taken this way.
     patient,
   };
-  // An error is `io_error` for a file that could not be read, and `unavailable` if no replica was
-  // up or had room. The caller may try again.
+  // An error is `io_error` for a file that could not be read, and `unavailable` if this node is out
+  // of touch, or no replica was up or had room. The caller may try again. A diode cannot, so its
+  // upload has then been deferred.
   using Done = Callback<Result<Receipt>>;
   struct Offer {
     FileBytes file;
@@ -71,6 +73,9 @@ class Intake {
   using JobPtr = std::shared_ptr<Job>;
 
   bool is_cut_off_from(const std::string& source) const;
+  bool knows_keys(const SourceRecord& record) const;
+  void take_deferred(std::shared_ptr<const File> file, Callback<Result<bool>> done);
+  void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
@@ -80,6 +85,8 @@ class Intake {
 
   Environment environment_;
   const Roster& roster_;
+  KeptFiles::Options deferral_;                      // with the folder of all chains
+  std::map<std::string, DeferredUploads> deferred_;  // by source
   Forwarder forwarder_;
   DiodeQueues diodes_;
   const Directory* directory_ = nullptr;

@@ -2,38 +2,25 @@
 // upgrade ends. Once it is full, newer ones are dropped: a carousel or a resend brings those.
 #pragma once
 
-#include <deque>
-
 #include "office/intake/intake.h"
+#include "office/intake/kept_files.h"
 
 namespace weir::office {
 
 class TooNewFiles {
  public:
-  TooNewFiles(Environment environment, std::string folder, uint64_t bytes_max, Intake& intake)
-      : environment_(environment),
-        folder_(std::move(folder)),
-        bytes_max_(bytes_max),
-        intake_(intake) {}
+  TooNewFiles(Environment environment, std::string folder, uint64_t bytes_max, Intake& intake);
 
-  void start();
+  void start() { files_.set_offering(true); }
   void keep(FileBytes file, const Receipt& receipt);
   std::vector<Alarm> alarms() const;
 
  private:
-  void offer_next();
-  void settle(uint64_t size, const Result<Receipt>& receipt);
+  void offer(std::shared_ptr<const File> file, Callback<Result<bool>> done);
 
-  Environment environment_;
-  std::string folder_;
-  uint64_t bytes_max_;
   Intake& intake_;
-  std::deque<std::string> to_offer_;
-  uint64_t kept_files_ = 0;
-  uint64_t kept_bytes_ = 0;
-  uint64_t dropped_files_ = 0;
-  size_t writing_ = 0;
-  std::string detail_;
+  KeptFiles files_;
+  std::string detail_;  // empty until a file has proved too new for this release
 };
 
 }  // namespace weir::office

@@ -1,0 +1,155 @@
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+using testing::IsEmpty;
+
+const std::string kFolder = "/data/deferred/s01";
+const std::map<std::string, std::string> kKey{{"source", "s01"}, {"key", World::key_of("s01")}};
+
+// As a real diode does, which knows one host. From then on it is cut off.
+void deliver_to_cut_off(World& world, const NodeName& node) {
+  world.link().divert = [&world, node](const SharedBytes& file) { world.deliver(file, node); };
+  world.run_for(5s);
+  world.network.isolate(node);
+}
+
+// Nothing more crosses, so whatever the office gets from now on, it had kept.
+void end_link_and_mend_network(World& world) {
+  world.link().loss = 1;
+  world.run_for(1s);
+  world.network.faults.cut.clear();
+}
+
+Position position(World& world) { return world.read().value().snapshot->position(); }
+
+std::vector<std::string> deferred(World& world, const NodeName& node) {
+  return world.machine(node).disk.list(kFolder).value_or(std::vector<std::string>{});
+}
+
+uint64_t deferred_bytes(World& world, const NodeName& node) {
+  uint64_t bytes = 0;
+  for (const std::string& name : deferred(world, node)) {
+    bytes += std::stoull(name.substr(name.find('+') + 1));
+  }
+  return bytes;
+}
+
+TEST(DeferredUploads, ACutLongerThanTheBudgetLosesNothing) {
+  for (const NodeName node : {"o1", "o4", "o6"}) {
+    World world({});
+    world.link().loss = 0.02;
+    deliver_to_cut_off(world, node);
+    world.run_for(kSmallBudget.outage);
+    world.restart(node);
+    world.run_for(2 * kSmallBudget.outage);
+    const Position written = world.plant().store().applied().position;
+    world.run_for(5s);
+    end_link_and_mend_network(world);
+    world.run_for(10s);
+    EXPECT_GE(position(world), written) << node;
+    EXPECT_THAT(deferred(world, node), IsEmpty());
+  }
+}
+
+TEST(DeferredUploads, AnOutageOfTheLinkDuringTheCutHealsFromWhatWasKept) {
+  World world({});
+  deliver_to_cut_off(world, "o6");
+  world.run_for(5s);
+  world.link().loss = 1;
+  world.run_for(kSmallBudget.outage * 3 / 4);
+  world.link().loss = 0;
+  const Position written = world.plant().store().applied().position;
+  world.run_for(2 * kSmallBudget.outage);
+  end_link_and_mend_network(world);
+  world.run_for(10s);
+  EXPECT_GE(position(world), written);
+}
+
+TEST(DeferredUploads, AreKeptWhileNoReplicaIsUp) {
+  World world({});
+  world.run_for(3s);
+  const std::vector<NodeName> replicas = world.replicas();
+  for (const NodeName& node : replicas) world.crash(node);
+  world.run_for(2 * kSmallBudget.outage);
+  const Position written = world.plant().store().applied().position;
+  world.run_for(5s);
+  world.link().loss = 1;
+  for (const NodeName& node : replicas) world.start(node);
+  world.run_for(20s);
+  EXPECT_GE(position(world), written);
+}
+
+TEST(DeferredUploads, RepeatsTakeNoRoom) {
+  World world({});
+  deliver_to_cut_off(world, "o6");
+  world.run_for(4s);
+  const size_t first = world.link().sent.size();
+  world.run_for(kSmallBudget.outage);
+  world.link().loss = 1;
+  world.run_for(1s);
+  const uint64_t kept = deferred_bytes(world, "o6");
+  ASSERT_GT(kept, 0);
+  const std::vector<SharedBytes> sent = world.link().sent;
+  uint64_t sent_bytes = 0;
+  for (size_t file = first; file + 100 < sent.size(); ++file) {
+    sent_bytes += sent[file]->size();
+    world.deliver(sent[file], "o6");
+    world.run_for(5ms);
+  }
+  EXPECT_EQ(deferred_bytes(world, "o6"), kept);
+  EXPECT_LT(kept, sent_bytes / 2);
+}
+
+TEST(DeferredUploads, UnderAKeyRevokedMeanwhileChangeNothing) {
+  World world({});
+  world.run_for(3s);
+  const NodeName apart = world.replicas().back();
+  deliver_to_cut_off(world, apart);
+  world.link().loss = 1;
+  world.run_for(1s);
+  const Position before = position(world);
+  ASSERT_EQ(world.run("revoke-key", kKey).status(), ok());
+  world.link().loss = 0;
+  world.run_for(5s);
+  ASSERT_THAT(deferred(world, apart), testing::Not(IsEmpty()));
+  end_link_and_mend_network(world);
+  world.run_for(10s);
+  EXPECT_EQ(position(world), before);
+  EXPECT_THAT(deferred(world, apart), IsEmpty());
+}
+
+TEST(DeferredUploads, UnderAKeyAddedMeanwhileAreTakenIn) {
+  World world({});
+  world.run_for(3s);
+  ASSERT_EQ(world.run("revoke-key", kKey).status(), ok());
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o5"); };
+  world.network.isolate("o5");
+  world.run_for(4s);
+  ASSERT_EQ(world.run("add-key", kKey).status(), ok());
+  world.run_for(2 * kSmallBudget.outage);
+  const Position written = world.plant().store().applied().position;
+  world.run_for(5s);
+  end_link_and_mend_network(world);
+  world.run_for(10s);
+  EXPECT_GE(position(world), written);
+}
+
+TEST(DeferredUploads, StopAtTheirBoundWithAnAlarm) {
+  constexpr uint64_t kBound = 20'000;
+  World world({.office = {.chain = {.spool_bytes_max = kBound}}});
+  deliver_to_cut_off(world, "o6");
+  world.run_for(kSmallBudget.outage);
+  const uint64_t kept = deferred_bytes(world, "o6");
+  EXPECT_GE(kept, kBound);
+  world.run_for(5s);
+  EXPECT_EQ(deferred_bytes(world, "o6"), kept);
+  const auto has_alarm = Contains(Field(&Alarm::code, "packets_dropped"));
+  EXPECT_THAT(world.office("o6").overview().alarms, has_alarm);
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,149 @@
+#include "office/intake/kept_files.h"
+
+#include <charconv>
+
+#include "base/hash.h"
+#include "link/receive/spool.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kLanes = 4;
+constexpr size_t kTakingMax = 8;
+constexpr Duration kRetryAfter = 1s;
+// A file's length includes its holes, so its name ends in this and the bytes that it really holds.
+constexpr char kSizeMark = '+';
+
+using Sizes = std::map<std::string, uint64_t>;
+
+uint64_t size_of(FileSystem& fs, const std::string& folder, const std::string& name) {
+  uint64_t size = 0;
+  if (const size_t mark = name.rfind(kSizeMark); mark != std::string::npos) {
+    std::from_chars(name.data() + mark + 1, name.data() + name.size(), size);
+  } else if (const auto file = fs.open(folder + "/" + name, OpenMode::read); file.ok()) {
+    size = (*file)->size().value_or(0);
+  }
+  return size;
+}
+
+Result<Sizes> list(FileSystem& fs, const std::string& folder) {
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
+  Sizes sizes;
+  for (const std::string& name : names) sizes[name] = size_of(fs, folder, name);
+  return sizes;
+}
+
+// Gives the file, if it has added one.
+Result<Sizes> write(FileSystem& fs, const std::string& folder,
+                    const KeptFiles::Contents& contents) {
+  if (contents.pieces.empty()) return Sizes{};
+  uint64_t size = 0;
+  for (const auto& [offset, bytes] : contents.pieces) size += bytes->size();
+  const std::string name = fmt::format("{}{}{}.weir", contents.name, kSizeMark, size);
+  const std::string path = folder + "/" + name;
+  if (fs.open(path, OpenMode::read).ok()) return Sizes{};
+  WEIR_TRY(fs.make_folder(folder));
+  WEIR_ASSIGN(const DiskSpace disk, fs.space(folder));
+  if (is_nearly_full(disk)) return no_space("its disk is nearly full");
+
+  const std::string temporary_path = path + std::string(kTemporarySuffix);
+  WEIR_ASSIGN(const auto file, fs.open(temporary_path, OpenMode::replace));
+  Status status;
+  for (const auto& [offset, bytes] : contents.pieces) status.Update(file->write(offset, *bytes));
+  if (status.ok()) status = publish_written(fs, *file, temporary_path, path);
+  if (status.ok()) return Sizes{{name, size}};
+  fs.remove(temporary_path).IgnoreError();
+  return status;
+}
+
+}  // namespace
+
+KeptFiles::KeptFiles(Environment environment, Options options, Take take)
+    : environment_(environment),
+      options_(std::move(options)),
+      take_(std::move(take)),
+      lane_(fmt::format("kept-files-{}", checksum(options_.folder) % kLanes), Priority::bulk) {
+  environment_.runtime.offload(
+      lane_, [&fs = environment_.fs, folder = options_.folder] { return list(fs, folder); },
+      [this](Result<Sizes> found) { add(std::move(found).value_or(Sizes{})); });
+}
+
+void KeptFiles::add(Sizes files) {
+  for (const auto& [name, size] : files) bytes_ += size;
+  waiting_.merge(files);
+  offer_more();
+}
+
+void KeptFiles::keep(std::function<Result<Contents>()> make, Callback<Status> done) {
+  if (bytes_ >= options_.bytes_max || writing_ >= options_.writing_max) {
+    ++dropped_files_;
+    return done(no_space("{} takes no more", options_.folder));
+  }
+  ++writing_;
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs, folder = options_.folder, make = std::move(make)]() -> Result<Sizes> {
+        WEIR_ASSIGN(const Contents contents, make());
+        return write(fs, folder, contents);
+      },
+      [this, done = std::move(done)](const Result<Sizes>& added) mutable {
+        --writing_;
+        dropped_files_ += added.ok() ? 0 : 1;
+        add(added.value_or(Sizes{}));
+        done(added.status());
+      });
+}
+
+void KeptFiles::set_offering(bool offering) {
+  if (std::exchange(offering_, offering) == offering) return;
+  last_offered_.clear();
+  offer_more();
+}
+
+// A file that has failed waits for the next round, since a later one may be what makes room for it.
+void KeptFiles::offer_more() {
+  while (offering_ && !waiting_.empty() && taking_ + resting_ < kTakingMax) {
+    const auto next = waiting_.upper_bound(last_offered_);
+    const auto file = waiting_.extract(next == waiting_.end() ? waiting_.begin() : next);
+    last_offered_ = file.key();
+    ++taking_;
+    offer(file.key(), file.mapped());
+  }
+}
+
+void KeptFiles::offer(const std::string& name, uint64_t size) {
+  environment_.runtime.offload(
+      lane_,
+      [&fs = environment_.fs, path = options_.folder + "/" + name] {
+        return fs.open(path, OpenMode::read);
+      },
+      [this, name, size](const Result<std::shared_ptr<File>>& file) {
+        if (absl::IsNotFound(file.status())) return settle(name, size, true);
+        if (!file.ok()) return settle(name, size, file.status());
+        take_(*file, std::bind_front(&KeptFiles::settle, this, name, size));
+      });
+}
+
+void KeptFiles::settle(const std::string& name, uint64_t size, const Result<bool>& used) {
+  --taking_;
+  if (!used.ok()) {
+    waiting_[name] = size;
+    ++resting_;
+    return environment_.runtime.after(kRetryAfter, [this] {
+      --resting_;
+      offer_more();
+    });
+  }
+  if (*used) {
+    bytes_ -= size;
+    environment_.runtime.on_lane(lane_,
+                                 [&fs = environment_.fs, path = options_.folder + "/" + name] {
+                                   fs.remove(path).IgnoreError();
+                                 });
+  } else {
+    ++declined_;
+  }
+  offer_more();
+}
+
+}  // namespace weir::office
