@@ -10,7 +10,7 @@ auto handicap(const Roster& roster, const NodeName& node, const std::string& sou
               Duration late) {
   const ReplicaReport* report = roster.replica_on(node, source);
   return std::tuple(report == nullptr || report->state != ReplicaState::open,
-                    roster.silent_for(node) > late,
+                    roster.silent_for(node) >= late,
                     report == nullptr || report->chain.state != ChainState::live,
                     report == nullptr || report->copies_later);
 }

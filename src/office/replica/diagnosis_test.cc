@@ -197,33 +197,40 @@ TEST(Diagnosis, ACutOffNodeIsSuspectedAndDoesNotCallItsChainLive) {
   EXPECT_THAT(alarm.action, HasSubstr("delivering to " + cut_off));
 }
 
+// Stops all replicas but the first for longer than the budget, and gives those.
+std::vector<NodeName> leave_one_replica_running(World& world) {
+  world.run_for(3s);
+  const std::vector<NodeName> replicas = world.replicas();
+  const std::vector<NodeName> stopped(replicas.begin() + 1, replicas.end());
+  for (const NodeName& node : stopped) world.crash(node);
+  world.run_for(60s);
+  EXPECT_GT(world.office(replicas.front()).peek("s01")->position() + 100,
+            world.plant().store().applied().position);
+  return stopped;
+}
+
 TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
   World world({});
-  world.run_for(3s);
-  world.network.isolate("o1");
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
-  world.run_for(60s);
+  const std::vector<NodeName> stopped = leave_one_replica_running(world);
   // Its reports reach o6, but no replica can fetch from it.
-  world.network.faults.cut.erase({"o1", "o6"});
-  world.link().divert = [&](const SharedBytes& file) {
-    for (const char* node : {"o1", "o2"}) world.deliver(file, node);
-  };
+  const NodeName ahead = world.replicas().front();
+  for (const NodeName& node : stopped) {
+    world.network.faults.cut.insert({{ahead, node}, {node, ahead}});
+    world.start(node);
+  }
   ASSERT_TRUE(world.reaches(ChainState::halted));
   EXPECT_NE(world.chain().report.alarms.at(0).resend_code, "");
 }
 
 TEST(Diagnosis, AChainIsHaltedIfTheOnlyReplicaPastTheGapHasDamageThere) {
-  World world({.nodes = 3, .office = {.chain = {.store = {.scrub_period = 4s}}}});
-  world.run_for(3s);
-  world.network.isolate("o1");
-  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
-  world.run_for(60s);
-  fake::Disk& disk = world.machine("o1").disk;
+  World world({.office = {.chain = {.store = {.scrub_period = 4s}}}});
+  const std::vector<NodeName> stopped = leave_one_replica_running(world);
+  fake::Disk& disk = world.machine(world.replicas().front()).disk;
   for (const auto& [path, bytes] : disk.image()) {
     if (path.ends_with(".span")) disk.flip_bit(path, 4 * bytes.size());
   }
   world.run_for(10s);
-  world.network.faults.cut.clear();
+  for (const NodeName& node : stopped) world.start(node);
   ASSERT_TRUE(world.reaches(ChainState::halted));
   ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
   EXPECT_TRUE(world.catches_up());
