@@ -21,15 +21,15 @@ struct Stream {
   test_link::Healing healing;
 };
 
-// The worst error from a tenth of the way on, as bench/fleet_catch_up.py has it, for a replica that
-// takes at most `bytes_per_s`. It wants a span until it has all of that span's shards.
-double worst_error(Stream stream, double bytes_per_s) {
+// The estimate at each moment, for a replica that takes at most `bytes_per_s`. It wants a span
+// until it has all of that span's shards.
+std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
   const Range gap = stream.healing.gap;
   const auto is_missing = [&](Range range) { return gap.covers(range); };
   MissingShards shards;
   CatchUpMeter meter;
   CatchUpMeter::Reading reading{.missing = 1h};
-  std::map<Duration, Duration> forecasts;
+  std::map<Duration, CatchUp> forecasts;
   double credit = 0;
   for (auto& packets = stream.packets; !packets.empty(); reading.now += 100ms) {
     const auto has_come = [&](Duration ago) {
@@ -49,23 +49,27 @@ double worst_error(Stream stream, double bytes_per_s) {
     reading.missing_bytes = shards.bytes_in({&gap, 1});
     reading.has_queue = has_come(500ms);
     meter.observe(reading);
-    forecasts[reading.now] = meter.estimate(stream.healing.expected).left.value();
+    forecasts[reading.now] = meter.estimate(stream.healing.expected);
   }
-  const Duration took = reading.now + 1s;  // to install the last span
-  double worst = 0;
-  for (auto next = forecasts.lower_bound(took / 10); next != forecasts.end(); ++next) {
-    const auto [at, left] = *next;
-    worst = std::max(
-        worst, std::abs(to_seconds(at + left - took)) / to_seconds(std::max(took - at, took / 5)));
-  }
-  return worst;
+  return forecasts;
 }
 
-// The link brings about 28 MB/s.
+// The link brings about 28 MB/s. The error is as bench/fleet_catch_up.py has it.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
   const Stream stream(8h, 1);
-  for (const double bytes_per_s : {1e9, 20e6, 8e6}) {
-    EXPECT_LT(worst_error(stream, bytes_per_s), 0.2) << bytes_per_s;
+  for (const double bytes_per_s : {1e9, 20e6, 8e6, 3e6}) {
+    const std::map<Duration, CatchUp> forecasts = forecast(stream, bytes_per_s);
+    const Duration took = forecasts.rbegin()->first + 1100ms;  // to install the last span
+    for (auto next = forecasts.lower_bound(took / 10); next != forecasts.end(); ++next) {
+      const auto& [at, estimate] = *next;
+      SCOPED_TRACE(fmt::format("{} B/s, after {}", bytes_per_s, format_duration(at)));
+      const double error_s = std::abs(to_seconds(at + estimate.left.value() - took));
+      ASSERT_LT(error_s, 0.2 * to_seconds(std::max(took - at, took / 5)));
+      ASSERT_NEAR(estimate.progress, to_seconds(at) / to_seconds(took), 0.05);
+      if (at < took * 9 / 10) {
+        ASSERT_EQ(estimate.office_is_slower, bytes_per_s < 28e6);
+      }
+    }
   }
 }
 
@@ -83,7 +87,9 @@ TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {
     const uint64_t taken_bytes = std::min<uint64_t>(second, 99) * 1'000'000;
     meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes});
     // Just after the stated time, the last packets are still coming.
-    if (second == 102) EXPECT_LT(meter.estimate(100s).left.value(), 3s);
+    if (second == 102) {
+      EXPECT_LT(meter.estimate(100s).left.value(), 3s);
+    }
   }
   EXPECT_EQ(meter.estimate(100s).left, 70s + 1s);
 }
