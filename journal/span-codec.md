@@ -250,3 +250,5 @@ Tried and left:
 - A fixed Huffman code of our own would save perhaps a tenth more. It would be a second entropy coder to keep for ever.
 
 Both fuzzers ran for nine minutes under ASan and UBSan: 884,000 forged spans and 6,300 scripts, with no failure.
+
+Vectors and a Huffman code of our own came later, and did pay: see [faster ingest](ingest-speed.md).
