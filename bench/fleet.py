@@ -67,8 +67,11 @@ def parse_arguments() -> argparse.Namespace:
         step.add_argument("--spare", type=int, default=0, help="the last chains have no outage")
     catch_up.add_argument("--at", type=float, required=True)
     catch_up.add_argument("--mbit", type=float, default=1000, help="the links' real rate")
+    catch_up.add_argument("--batch", default="50ms", help="the time in one write")
     catch_up.add_argument("--viewers", type=int, default=0, help="of each spared chain's dashboard")
-    catch_up.add_argument("--victim", help="an office machine that will be lost; no client asks it")
+    catch_up.add_argument("--victim", help="an office machine or node that will be lost")
+    catch_up.add_argument("--seconds", type=int, default=0, help="of a steady state, for its cost")
+    catch_up.add_argument("--after", type=int, default=0, help="seconds from --at until that")
     catch_up.add_argument("--patience", type=float, default=PATIENCE_S, help="seconds")
     start.add_argument("--history", help="how much each plant has sent in vain before it starts")
     drive.add_argument("--at", type=float, required=True)
@@ -209,20 +212,23 @@ def drive(options: argparse.Namespace, fleet: Cluster) -> None:
             print(json.dumps(result), flush=True)
 
 
+def is_victim(options: argparse.Namespace, node: Node) -> bool:
+    """No client asks it, and it is not measured."""
+    return options.victim in (host_of(node), node.name)
+
+
 def catch_up_one(options: argparse.Namespace, index: int) -> dict[str, Any]:
     fleet = fleet_from(options, index)
-    fleet.office = [node for node in fleet.office if host_of(node) != options.victim]
+    fleet.office = [node for node in fleet.office if not is_victim(options, node)]
     return drive_chain(options, fleet, index)
 
 
 def catch_up(options: argparse.Namespace, fleet: Cluster) -> None:
     here = driven_here(options, fleet)
+    fleet.office = [node for node in fleet.office if not is_victim(options, node)]
     office = [node for node in fleet.office if host_of(node) == options.host]
     for node in office:
         node.pid = int(file_of(node, options.logs, "pid").read_text())
-    fleet.office = [
-        node for node in fleet.office if host_of(node) != options.victim or node in office
-    ]
     with concurrent.futures.ProcessPoolExecutor(len(here) or 1) as pool:
         chains = pool.map(catch_up_one, [options] * len(here), here)
         for result in itertools.chain(measure_office(options, fleet, office), chains):

@@ -2,8 +2,10 @@
 
 import argparse
 import contextlib
+import functools
 import itertools
 import math
+import random
 import threading
 import time
 from pathlib import Path
@@ -12,6 +14,7 @@ from typing import Any
 from dashboard import Dashboard
 from fleet_report import spread
 from harness import Cluster, Load, Node, Probe, Substation, wait_until
+from harness.node import Connection
 from harness.probe import ProbeResult
 from trial import Meter
 
@@ -37,12 +40,19 @@ def forget_the_dead(fleet: Cluster) -> None:
     fleet.office = [node for node in fleet.office if answers(node)]
 
 
+@functools.cache
+def connection_to(node: Node) -> Connection:
+    """A new one for each poll would cost the office more than the answer does."""
+    return node.connect(timeout=2)
+
+
 def status_of(fleet: Cluster, source: str) -> Any:
     """From the first office node that answers, which then stays the first."""
+    path = f"/status?source={source}"
 
     def ask() -> Any:
         try:
-            return fleet.office[0].get(f"/status?source={source}", timeout=2).ok().json()
+            return connection_to(fleet.office[0]).request("GET", path).ok().json()
         except OSError:
             fleet.office.append(fleet.office.pop(0))
             raise
@@ -122,20 +132,30 @@ def use_meanwhile(options: argparse.Namespace, fleet: Cluster, plant: Substation
 
 
 def wait_for_all(options: argparse.Namespace, fleet: Cluster, done: Any, each: Any = None) -> None:
+    """Every chain's client does this, so it watches one late chain rather than poll them all."""
+    late: list[str] = []
     while time.time() < options.at + options.patience:
         time.sleep(1)
         each() if each else None
-        with contextlib.suppress(OSError, AssertionError):
-            if time.time() > options.at + 5 and all(map(done, fleet.office[0].status()["chains"])):
-                return
+        if time.time() < options.at + 5:
             continue
-        fleet.office.append(fleet.office.pop(0))
+        if late and not done(status_of(fleet, late[0])["chains"][0]):
+            continue
+        late = [chain["source"] for chain in status_of(fleet, "")["chains"] if not done(chain)]
+        if not late:
+            return
+        random.shuffle(late)
+
+
+def wait_for_steady_end(options: argparse.Namespace) -> None:
+    time.sleep(max(options.at + options.after + options.seconds - time.time(), 0))
 
 
 def drive_chain(options: argparse.Namespace, fleet: Cluster, index: int) -> dict[str, Any]:
     plant = fleet.substations[index]
     spared = index >= len(fleet.substations) - options.spare
     shape: dict[str, Any] = {"incompressible": True} if options.incompressible else {}
+    shape["batch"] = options.batch
     link = {
         "mode": "pass",
         "drop": 0.002,
@@ -151,8 +171,10 @@ def drive_chain(options: argparse.Namespace, fleet: Cluster, index: int) -> dict
         result = (use_meanwhile if spared else watch)(options, fleet, plant)
         # The checks would slow the other chains.
         wait_for_all(options, fleet, is_whole)
+        wait_for_steady_end(options)
         result["checked"] = load.stop()["samples"]
-        forget_the_dead(fleet)
+        if not options.victim:
+            forget_the_dead(fleet)
         load.check(fleet, options.patience)
     return result
 
@@ -181,6 +203,15 @@ def measure_office(options: argparse.Namespace, fleet: Cluster, nodes: list[Node
         for name, counters in COUNTERS.items():
             result[name] = sum(value for key, value in metrics if key.startswith(counters))
         result["own_bytes"] = meter.own_peak_bytes[node]
+        result["threads"] = len(list(Path(f"/proc/{node.pid}/task").iterdir()))
+    if options.seconds:
+        time.sleep(max(options.at + options.after - time.time(), 0))
+        meter, began = Meter(nodes), time.time()
+        wait_for_steady_end(options)
+        meter.look()
+        samples = options.rate * len(fleet.substations) * (time.time() - began)
+        for node, result in zip(nodes, results):
+            result["steady_ns"] = meter.used_s(node) / samples * 1e9
     return results
 
 
@@ -195,6 +226,7 @@ def print_catch_up(lines: list[dict[str, Any]]) -> None:
     spread("link, Mbit/s", [c["link_bytes"] * 8e-6 / c["catch_up_s"] for c in chains])
     spread("office node, cores", [node["cores"] for node in offices])
     spread("office node, MB", [node["own_bytes"] / 1e6 for node in offices])
+    spread("office node, threads", [node["threads"] for node in offices])
     spread("into an office machine, MB/s", [node["received_per_s"] / 1e6 for node in offices])
     for line in (line for line in lines if "spared" in line):
         lag, scans = ProbeResult(line["lags_s"]), line["scans_s"]
@@ -203,6 +235,8 @@ def print_catch_up(lines: list[dict[str, Any]]) -> None:
             f"p99 {lag.quantile_s(0.99):.2f} s, {line['failed']} reads failed; "
             f"{len(scans)} billing scans, {scans.count(math.inf)} failed"
         )
+    if steady_ns := sum(node.get("steady_ns", 0) for node in offices):
+        print(f"the office afterward, with no clients: {steady_ns:.0f} CPU ns a sample")
     totals = {name: sum(node[name] for node in offices) for name in COUNTERS}
     print(", ".join(f"{name} {total:,.0f}" for name, total in totals.items()))
     print("alarms:", sorted({code for chain in chains for code in chain["alarms"]}))

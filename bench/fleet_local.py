@@ -5,8 +5,9 @@ The budget heals the --outage in a 48th of its length, as the default one does w
 links carry what they would then. The defaults need 16 cores and 35 GB of disk. Further options go
 to `fleet.py drive`.
 
-With --peer-mbit, the office's nodes get that much into each peer port, in a network namespace,
-which needs root. Only the catch-up is then run, and further options go to `fleet.py catch-up`.
+With --catch-up only that is run, and further options go to `fleet.py catch-up`. These imply it:
+--peer-mbit gives the office's nodes that much into each peer port, in a network namespace, which
+needs root. --victim kills an office node a third of the way through the budget.
 """
 
 import argparse
@@ -16,6 +17,7 @@ import signal
 import subprocess
 import sys
 import tempfile
+import threading
 import time
 from pathlib import Path
 
@@ -37,11 +39,22 @@ def parse_arguments() -> tuple[argparse.Namespace, list[str]]:
     parser.add_argument("--office-cores", type=int, default=0, help="each; 0 shares all cores")
     parser.add_argument("--rate", default="150000")
     parser.add_argument("--outage", type=int, default=1200, help="seconds")
+    parser.add_argument("--catch-up", action="store_true")
+    parser.add_argument("--spare", type=int, default=0, help="the last chains have no outage")
+    parser.add_argument("--victim", help="such as office2")
     parser.add_argument("--peer-mbit", type=float)
     parser.add_argument("--own-network", action="store_true", help=argparse.SUPPRESS)
     parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE")
     parser.add_argument("--dir", help="where to make the run's folder, which is then removed")
     return parser.parse_known_args()
+
+
+def kill(pid_file: Path) -> None:
+    pid = int(pid_file.read_text())
+    # A node that has ended may have left its id to a stranger.
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        if os.fsencode(pid_file.parent) in Path(f"/proc/{pid}/cmdline").read_bytes():
+            os.kill(pid, signal.SIGKILL)
 
 
 def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> None:
@@ -52,20 +65,29 @@ def run(options: argparse.Namespace, drive_options: list[str], folder: Path) -> 
     cores = sorted(os.sched_getaffinity(0))
     each = options.office_cores
     os.sched_setaffinity(0, cores[options.office * each :])
-    budget = [f"budget.outage={options.outage}s", f"budget.catch_up={options.outage // 48}s"]
+    catch_up_s = options.outage // 48
+    budget = [f"budget.outage={options.outage}s", f"budget.catch_up={catch_up_s}s"]
     fleet(
         *("init", "--data", folder / "data", "--office", ",".join([HOST] * options.office)),
         *[f"--plant={','.join([HOST] * options.plant_nodes)}@{HOST}"] * options.chains,
         *(f"--set={assignment}" for assignment in budget + options.set),
     )
-    common = (HOST, "--rate", options.rate, "--logs", folder)
+    common: tuple[object, ...] = (HOST, "--rate", options.rate, "--logs", folder)
+    common += ("--spare", options.spare) if options.spare else ()
     fleet("start", *common, "--history", f"{options.outage - RUNNING_S}s")
     for i, pid_file in enumerate(folder.glob("office-*.pid") if each else ()):
         pid, own = pid_file.read_text(), ",".join(map(str, cores[i * each : (i + 1) * each]))
         for process in [pid, *map(str, children_of(int(pid)))]:
             subprocess.check_output(["taskset", "--all-tasks", "--pid", "--cpu-list", own, process])
     results = folder / "results"
-    step = "catch-up" if options.peer_mbit else "drive"
+    if options.victim:
+        drive_options += ["--victim", options.victim]
+        loss = threading.Timer(
+            RUNNING_S + catch_up_s / 3, kill, [folder / f"office-{options.victim}.pid"]
+        )
+        loss.daemon = True
+        loss.start()
+    step = "catch-up" if options.catch_up or options.peer_mbit or options.victim else "drive"
     driven = fleet(step, *common, "--at", time.time() + RUNNING_S, *drive_options)
     results.write_text(driven + fleet("check", HOST))
     print(fleet("report", results), end="")
@@ -83,11 +105,7 @@ def main() -> None:
             run(options, drive_options, folder)
         finally:
             for pid_file in folder.glob("*.pid"):
-                pid = int(pid_file.read_text())
-                # A node that has ended may have left its id to a stranger.
-                with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-                    if os.fsencode(folder) in Path(f"/proc/{pid}/cmdline").read_bytes():
-                        os.kill(pid, signal.SIGKILL)
+                kill(pid_file)
 
 
 if __name__ == "__main__":

@@ -36,6 +36,8 @@ def write_sites(
         (folder / site / "addresses").write_text(" ".join(addresses))
 
     office_addresses, sources = with_ports(office), []
+    # A running office learns this by itself. Release 0.1 has no such setting.
+    has_lands_on = "lands_on" in weir("settings").stdout
     for number, plant in enumerate(plants, 1):
         name, (hosts, relay_host) = f"s{number:02}", plant.split("@")
         [relay] = with_ports(relay_host)
@@ -65,8 +67,7 @@ def write_sites(
         )
         if number <= len(plants) - late:
             sources += ["--source", str(folder / name / f"{name}.pub")]
-            # A running office learns this by itself. Release 0.1 has no such setting.
-            if "lands_on" in weir("settings").stdout:
+            if has_lands_on:
                 landing = f"office{number % len(office_addresses) + 1}"
                 sources += ["--set", f"sources.{name}.lands_on={landing}"]
     init("office", "office", office_addresses, *sources)
