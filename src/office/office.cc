@@ -307,8 +307,8 @@ void Office::check_invariants() const {
   intake_.forwarder().check_invariants();
 }
 
-Overview Office::overview() const {
-  Overview overview = survey(directory(), nodes_, roster_);
+Overview Office::overview(std::string_view only_source) const {
+  Overview overview = survey(directory(), nodes_, roster_, only_source);
   overview.node = self();
   overview.wall_ns = environment_.runtime.wall_ns();
   return overview;

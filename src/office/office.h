@@ -61,7 +61,7 @@ class Office final : public Sources {
 
   // For the simulator. Each replica's, and the forwarder's, stand with their classes.
   void check_invariants() const;
-  Overview overview() const;
+  Overview overview(std::string_view only_source = {}) const;
   const LagHistory& lag_history() const { return lag_history_; }
   // Those that this node is the one to raise, by source, or by "" for the rest.
   std::vector<std::pair<std::string, Alarm>> own_alarms() const;

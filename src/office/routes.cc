@@ -40,12 +40,7 @@ HttpResponse take_file(Runtime& runtime, Office& office, HttpRequest& request) {
 HttpResponse status(Runtime& runtime, const Office& office, const HttpRequest& request) {
   const auto state = ask(runtime, [&office, source = request.parameter("source"),
                                    with_history = request.parameter("history") == "1"] {
-    Overview overview = office.overview();
-    if (!source.empty()) {
-      std::erase_if(overview.chains,
-                    [&](const ChainView& chain) { return chain.source != source; });
-    }
-    return std::pair(std::move(overview),
+    return std::pair(office.overview(source),
                      with_history ? office.lag_history().steps() : LagHistory::Steps{});
   });
   if (!state.ok()) return error_response(state.status());

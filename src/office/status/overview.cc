@@ -1,6 +1,7 @@
 #include "office/status/overview.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "office/cluster/quorum.h"
 
@@ -92,11 +93,7 @@ bool lacks_majority(const Placement& placement, const Roster& roster) {
 }
 
 // A real diode delivers to one host, and is as silent as that host is.
-void suspect_down_nodes(const std::vector<NodeView>& nodes, ChainReport& report) {
-  std::vector<NodeName> down;
-  for (const NodeView& node : nodes) {
-    if (node.down_alarm) down.push_back(node.name);
-  }
+void suspect_down_nodes(const std::vector<NodeName>& down, ChainReport& report) {
   for (ChainAlarm& alarm : report.alarms) {
     if (alarm.alarm.code != "silent" || down.empty()) continue;
     alarm.alarm.action = fmt::format(
@@ -173,19 +170,16 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   return chain;
 }
 
-void add_node(const NodeName& name, const NodeRecord& record, const Directory& directory,
-              const Roster& roster, Overview& overview) {
+void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
+              const Directory& directory, const Roster& roster, Overview& overview) {
   const NodeReport* report = roster.report_of(name);
   const bool retired = directory.is_retired(name);
   if (retired && report == nullptr) return;
-  NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active"});
+  NodeView& node = overview.nodes.emplace_back(NodeView{name, record.http, "active", chains});
   if (record.draining) node.state = retired ? "drained" : "draining";
-  node.chains = std::ranges::count_if(directory.sources, [&](const auto& source) {
-    return source.second.placement.is_replica(name);
-  });
   if (report != nullptr) {
-    node.report = *report;
-    node.report->replicas.clear();
+    node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,
+                   report->landing_files, report->files, report->alarms};
     if (report->leads) overview.leader = name;
     for (const Alarm& alarm : report->alarms) {
       overview.alarms.push_back({alarm.code, name + ": " + alarm.message, alarm.action});
@@ -252,12 +246,23 @@ void report_chain(const ChainView& chain, Metrics& metrics) {
 }  // namespace
 
 Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
-                const Roster& roster) {
+                const Roster& roster, std::string_view only_source) {
   Overview overview{.directory_version = directory.version};
-  for (const auto& [name, record] : nodes) add_node(name, record, directory, roster, overview);
+  std::unordered_map<std::string_view, size_t> chains_on;
   for (const auto& [source, record] : directory.sources) {
+    for (const NodeName& node : record.placement.replicas) ++chains_on[node];
+  }
+  for (const auto& [name, record] : nodes) {
+    add_node(name, record, chains_on[name], directory, roster, overview);
+  }
+  std::vector<NodeName> down;
+  for (const NodeView& node : overview.nodes) {
+    if (node.down_alarm) down.push_back(node.name);
+  }
+  for (const auto& [source, record] : directory.sources) {
+    if (!only_source.empty() && source != only_source) continue;
     ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
-    suspect_down_nodes(overview.nodes, chain.report);
+    suspect_down_nodes(down, chain.report);
     const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
     if (enough.ok()) continue;
     chain.report.alarms.push_back(

@@ -33,12 +33,23 @@ struct ChainView {
   std::vector<std::string> keys;
 };
 
+// The part of a node's report that is shown.
+struct NodeHealth {
+  std::string version;
+  bool votes = false;
+  DiskSpace disk;
+  std::optional<double> disk_days_left;
+  uint64_t landing_files = 0;
+  std::map<std::string, uint64_t> files;  // by outcome
+  std::vector<Alarm> alarms;
+};
+
 struct NodeView {
   NodeName name;
   std::string http;
   std::string state;
   size_t chains = 0;
-  std::optional<NodeReport> report;  // without its replicas; empty if down
+  std::optional<NodeHealth> report;  // empty if down
   std::optional<Alarm> down_alarm;
 };
 
@@ -52,9 +63,10 @@ struct Overview {
   std::vector<ChainView> chains;
 };
 
-// `nodes` are the directory's, with this node's own addresses for them.
+// `nodes` are the directory's, with this node's own addresses for them. With `only_source`, the
+// other chains are left out.
 Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>& nodes,
-                const Roster& roster);
+                const Roster& roster, std::string_view only_source = {});
 
 void report(const Overview& overview, Metrics& metrics);
 

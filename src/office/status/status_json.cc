@@ -155,7 +155,7 @@ object chain_json(const ChainView& chain) {
 }
 
 object node_json(const NodeView& node) {
-  const NodeReport report = node.report.value_or(NodeReport{});
+  const NodeHealth report = node.report.value_or(NodeHealth{});
   const auto if_up = [&](uint64_t number) { return node.report ? value(number) : value(); };
   object files;
   for (const auto& [outcome, count] : report.files) files[outcome] = count;
