@@ -49,13 +49,19 @@ Backlogs::Backlogs(const Directory& directory, const Roster& roster) {
   for (const auto& [holder, facts] : directory.nodes) {
     const NodeReport* report = roster.report_of(holder);
     if (report == nullptr) continue;
-    if (report->room.was_short) crowded_.insert(holder);
     for (const auto& [source, takers] : report->queued_bytes) {
       const auto record = directory.sources.find(source);
       if (record == directory.sources.end()) continue;
-      for (const auto& [taker, bytes] : takers) queues_.push_back({source, holder, taker});
+      std::vector<Queue>& queues = queues_[source];
       if (const auto third = third_copy_of(source, record->second.placement, roster)) {
         thirds_[source] = *third;
+      }
+      for (const auto& [taker, bytes] : takers) {
+        queues.push_back({holder, taker});
+        holders_for_[taker].insert(holder);
+        if (is_third(source, taker)) continue;
+        needed_.insert(taker);
+        if (report->room.was_short) crowded_.insert(holder);
       }
     }
   }
@@ -68,22 +74,13 @@ bool Backlogs::is_third(const std::string& source, const NodeName& node) const {
 
 bool Backlogs::gives_way(const std::string& source, const NodeName& node) const {
   if (!is_third(source, node)) return false;
-  const auto holds_it = [&](const NodeName& holder) {
-    return std::ranges::any_of(queues_, [&](const Queue& queue) {
-      return queue.source == source && queue.holder == holder;
-    });
-  };
-  return std::ranges::any_of(queues_, [&](const Queue& needed) {
-    if (is_third(needed.source, needed.taker)) return false;
-    if (needed.taker == node) return true;
+  if (needed_.contains(node) || crowded_.contains(node)) return true;
+  return std::ranges::any_of(queues_.at(source), [&](const Queue& queue) {
     // What the diodes leave of a node's network is for its own chains' second replicas.
-    if (crowded_.contains(needed.holder) && (needed.holder == node || holds_it(needed.holder)))
-      return true;
+    if (crowded_.contains(queue.holder)) return true;
     // The chain's second replica is slow, though it keeps up with all other nodes. Then the fault
     // is that of the node that feeds both.
-    return needed.source == source && std::ranges::none_of(queues_, [&](const Queue& other) {
-             return other.taker == needed.taker && other.holder != needed.holder;
-           });
+    return queue.taker != node && holders_for_.at(queue.taker).size() == 1;
   });
 }
 

@@ -27,14 +27,15 @@ class Backlogs {
 
  private:
   struct Queue {
-    std::string source;
     NodeName holder;
     NodeName taker;
   };
 
-  std::map<std::string, NodeName> thirds_;  // by source
-  std::set<NodeName> crowded_;              // whose diodes leave them little room
-  std::vector<Queue> queues_;
+  std::map<std::string, NodeName> thirds_;              // by source
+  std::map<std::string, std::vector<Queue>> queues_;    // by source
+  std::map<NodeName, std::set<NodeName>> holders_for_;  // by taker
+  std::set<NodeName> needed_;                           // the takers that a majority is waiting for
+  std::set<NodeName> crowded_;  // the holders of such queues, if their diodes leave little room
 };
 
 // The replica of one chain that `Backlogs::is_third` would name.

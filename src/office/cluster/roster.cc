@@ -13,6 +13,8 @@ void Roster::tick(Duration now) {
 void Roster::record(const NodeName& node, NodeReport report) {
   Entry& entry = entries_[node];
   if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
+  for (const std::string& source : report.landing) intakes_[source].insert(node);
+  for (const auto& [source, takers] : report.queued_bytes) intakes_[source].insert(node);
   entry = {std::move(report), now_};
 }
 
@@ -34,18 +36,27 @@ bool Roster::is_open(const NodeName& node, const std::string& source) const {
   return replica != nullptr && replica->state == ReplicaState::open;
 }
 
+const std::set<NodeName>& Roster::intakes_of(const std::string& source) const {
+  static const std::set<NodeName> kNone;
+  const auto nodes = intakes_.find(source);
+  return nodes == intakes_.end() ? kNone : nodes->second;
+}
+
 std::optional<NodeName> Roster::landing_of(const std::string& source) const {
-  for (const auto& [node, entry] : entries_) {
-    if (entry.report.landing.contains(source) && is_up(node)) return node;
+  for (const NodeName& node : intakes_of(source)) {
+    const NodeReport* report = report_of(node);
+    if (report != nullptr && report->landing.contains(source)) return node;
   }
   return std::nullopt;
 }
 
 uint64_t Roster::queued_bytes(const std::string& source, const NodeName& node) const {
   uint64_t bytes = 0;
-  for (const auto& [holder, entry] : entries_) {
-    const auto chain = entry.report.queued_bytes.find(source);
-    if (chain == entry.report.queued_bytes.end() || !is_up(holder)) continue;
+  for (const NodeName& holder : intakes_of(source)) {
+    const NodeReport* report = report_of(holder);
+    if (report == nullptr) continue;
+    const auto chain = report->queued_bytes.find(source);
+    if (chain == report->queued_bytes.end()) continue;
     if (const auto own = chain->second.find(node); own != chain->second.end()) bytes += own->second;
   }
   return bytes;

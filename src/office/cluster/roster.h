@@ -42,9 +42,13 @@ class Roster {
     Duration heard{};
   };
 
+  const std::set<NodeName>& intakes_of(const std::string& source) const;
+
   Duration started_;
   Duration now_;
   std::map<NodeName, Entry> entries_;
+  // By source, the few nodes that have ever had its files. A large office is not searched for them.
+  std::map<std::string, std::set<NodeName>> intakes_;
 };
 
 }  // namespace weir::office
