@@ -3,6 +3,7 @@
 // office discards duplicates. Nodes earlier in the list get a copy now and then, and one that takes
 // it has the files back.
 #include <algorithm>
+#include <array>
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -31,13 +32,14 @@ constexpr uint64_t kParcelOverheadBytes = 256;
 
 class UploadCourier final : public Courier {
  public:
-  UploadCourier(const std::vector<std::string>& urls, const Credentials& credentials) {
-    for (const std::string& url : urls) {
-      nodes_.push_back({.url = url.substr(0, url.find_last_not_of('/') + 1)});
+  UploadCourier(const std::vector<std::string>& urls, const Credentials& credentials)
+      : nodes_(urls.size()) {
+    for (size_t i = 0; i < urls.size(); ++i) {
+      nodes_[i].url = urls[i].substr(0, urls[i].find_last_not_of('/') + 1);
     }
     for (size_t i = 0; i < nodes_.size() * kConnectionsPerNode; ++i) {
       threads_.emplace_back([=, this](const std::stop_token& stop) {
-        work(i / kConnectionsPerNode, credentials, stop);
+        work(i / kConnectionsPerNode, i % kConnectionsPerNode, credentials, stop);
       });
     }
     if (nodes_.size() > 1) {
@@ -52,7 +54,7 @@ class UploadCourier final : public Courier {
     if (waiting_.empty() && in_flight_.empty()) answered_at_ = Clock::now();
     waiting_bytes_ += file.size + kParcelOverheadBytes;
     waiting_.push_back({.file = std::move(file), .number = ++parcels_, .arrived = Clock::now()});
-    changed_.notify_all();
+    nodes_[current_].wake();
   }
 
  private:
@@ -63,28 +65,52 @@ class UploadCourier final : public Courier {
     size_t failures = 0;
   };
 
+  struct Connection {
+    bool busy = false;
+    std::condition_variable_any has_work;
+  };
+
   struct Node {
+    // The first idle connection takes each file, so that no more are opened than are needed.
+    Connection* first_idle() {
+      const auto idle = std::ranges::find(connections, false, &Connection::busy);
+      return idle == connections.end() ? nullptr : &*idle;
+    }
+    void wake() {
+      if (Connection* idle = first_idle()) idle->has_work.notify_one();
+    }
+
     std::string url;
+    std::array<Connection, kConnectionsPerNode> connections;
     bool failing = false;
     Clock::time_point tried_at;
     std::optional<DiodeFile> trial;  // a copy that will show whether it is back
   };
 
-  void work(size_t index, const Credentials& credentials, const std::stop_token& stop) {
+  void work(size_t index, size_t slot, const Credentials& credentials,
+            const std::stop_token& stop) {
     HttpClient client(credentials);
     Node& node = nodes_[index];
+    Connection& connection = node.connections[slot];
+    const auto is_called = [&] {
+      return node.first_idle() == &connection && (node.trial || may_start(index));
+    };
     std::unique_lock lock(mutex_);
-    while (changed_.wait(lock, stop, [&] { return node.trial || may_start(index); })) {
+    while (connection.has_work.wait(lock, stop, is_called)) {
+      connection.busy = true;
+      if (waiting_bytes_ >= kParallelFromBytes || node.trial) node.wake();
       if (const std::optional<DiodeFile> trial = std::exchange(node.trial, std::nullopt)) {
         const Clock::time_point deadline = Clock::now() + patience(trial->size);
         const bool taken = upload(client, node.url, *trial, lock).ok();
         if (taken && Clock::now() < deadline && index < current_) turn_to(index);
-        continue;
+      } else {
+        const Parcel parcel = start_next();
+        const uint64_t turn = turns_;
+        const Status status = upload(client, node.url, parcel.file, lock);
+        if (turn == turns_) finish(parcel, status);
       }
-      const Parcel parcel = start_next();
-      const uint64_t turn = turns_;
-      const Status status = upload(client, node.url, parcel.file, lock);
-      if (turn == turns_) finish(parcel, status);
+      connection.busy = false;
+      node.wake();
     }
   }
 
@@ -122,7 +148,9 @@ class UploadCourier final : public Courier {
 
   bool may_start(size_t index) const {
     if (index != current_ || waiting_.empty()) return false;
-    return in_flight_.empty() || waiting_bytes_ >= kParallelFromBytes;
+    // A node that is slow to answer would only be slowed further by a crowd of new connections.
+    return in_flight_.empty() ||
+           (waiting_bytes_ >= kParallelFromBytes && in_flight_.size() <= answers_this_turn_);
   }
 
   Parcel start_next() {
@@ -131,7 +159,7 @@ class UploadCourier final : public Courier {
       if (Clock::now() < preferred.tried_at + kTrialInterval) continue;
       preferred.tried_at = Clock::now();
       preferred.trial = parcel.file;
-      changed_.notify_all();
+      preferred.wake();
     }
     return parcel;
   }
@@ -139,6 +167,7 @@ class UploadCourier final : public Courier {
   void finish(const Parcel& parcel, const Status& status) {
     if (!status.ok()) return give_up_node(message_of(status));
     nodes_[current_].failing = false;
+    ++answers_this_turn_;
     answered_at_ = Clock::now();
     std::erase_if(in_flight_, [&](const Parcel& other) { return other.number == parcel.number; });
   }
@@ -160,8 +189,9 @@ class UploadCourier final : public Courier {
     }
     current_ = index;
     ++turns_;
+    answers_this_turn_ = 0;
     answered_at_ = Clock::now();
-    changed_.notify_all();
+    nodes_[current_].wake();
   }
 
   Parcel pop_waiting() {
@@ -177,10 +207,10 @@ class UploadCourier final : public Courier {
   }
 
   std::mutex mutex_;
-  std::condition_variable_any changed_;
   std::vector<Node> nodes_;
   size_t current_ = 0;
   uint64_t turns_ = 0;
+  uint64_t answers_this_turn_ = 0;
   Clock::time_point answered_at_;  // or when the current node began to owe an answer
   std::deque<Parcel> waiting_;
   uint64_t waiting_bytes_ = 0;
