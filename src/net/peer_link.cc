@@ -92,6 +92,7 @@ void PeerLink::run() {
     const Status sent = write_all(messages);
     messages.clear();
     if (!sent.ok()) socket_.reset();
+    connected_ = sent.ok();
     lock.lock();
     if (std::exchange(last_outcome_, sent).code() != sent.code() && !sent.ok()) {
       log::info("cannot reach {}: {}", options_.url, message_of(sent));

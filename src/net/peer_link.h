@@ -29,6 +29,8 @@ class PeerLink {
   // Never blocks; drops the message if too much is waiting, or it is over the limit.
   void send(std::string message);
   size_t unsent_bytes() const { return unsent_bytes_; }
+  // False until its first message has gone, and after one has failed.
+  bool is_connected() const { return connected_; }
   // An error if the peer has just been found to run another release.
   Status refusal() const;
 
@@ -44,6 +46,7 @@ class PeerLink {
   std::atomic<size_t> unsent_bytes_ = 0;  // changed under the lock
   Status last_outcome_;                   // of the thread's last try, at `tried_at_`
   Duration tried_at_{};
+  std::atomic<bool> connected_ = false;
   bool stopping_ = false;
   std::thread thread_;
 };

@@ -51,7 +51,12 @@ void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_v
   if (found == channels.end()) found = channels.try_emplace(std::string(channel)).first;
   auto& links = found->second;
   auto link = std::ranges::min_element(links, {}, &PeerLink::unsent_bytes);
-  if (links.size() < links_max && (links.empty() || (*link)->unsent_bytes() > 0)) {
+  const auto are_all_busy = [&] {
+    // Bytes that only wait for a handshake are no reason for five more handshakes.
+    const size_t bytes_min = links.back()->is_connected() ? 1 : kQueueBytesMax / links_max / 2;
+    return (*link)->unsent_bytes() >= bytes_min;
+  };
+  if (links.empty() || (links.size() < links_max && are_all_busy())) {
     const std::string target = fmt::format("/messages?from={}&to={}&channel={}", url_escape(self_),
                                            url_escape(to), url_escape(channel));
     link = links.insert(links.end(), std::make_unique<PeerLink>(PeerLink::Options{
