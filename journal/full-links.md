@@ -1,0 +1,63 @@
+# Catching up when the links nearly fill the office's network
+
+## The problem
+
+With 14 links at 95% of 1 Gbit/s, the [first intake](intake.md) did not finish, and one chain of 13.5 GB filled a disk with its queue.
+We had guessed at the single connection to each peer. That was one cause of four.
+
+All runs are `bench/fleet.py catch-up` on six office VMs of 8 cores and 14 one-node plants: 90 minutes of outage, 1.92 GB a chain, a turn of 23 s.
+
+## The limit
+
+Bare TCP (`bench/machine_limits.py`), in MB/s. The network is a tunnel, and a path's rate can change threefold within a minute.
+
+| | |
+|---|---|
+| One flow between two machines | 65 to 90 |
+| Four or more flows between them | 140 to 185. The tunnel has two paths, and picks one by a hash |
+| Into an office machine that sends nothing | 250 to 570 |
+| Into one while all six send to each other | 280 to 410, and as much out |
+| 14 diodes that want 119 each, alone | 11 to 13 of them get it |
+| The same while the peers send all they can | about 55 each |
+
+Sending and receiving share one limit, of about 490 in both directions together under the real load. The diodes take 1,666 of the six machines' 2,940 whether
+or not their files are wanted. What is left moves 640 MB/s, since each byte leaves one machine and enters another. The second copies are 27 GB, so **the hardware
+allows about 42 s**. Direct writes of 1.1 GB/s did not slow the network, which we had suspected.
+
+## Each change
+
+One run each, on two fleets, so the noise is as large as some of the steps. Rows were not checked in these runs. The times are until two replicas had no gap.
+
+| Build | Fleet | Chains took | Worst loss of files | What we saw |
+|---|---|---|---|---|
+| 4dd3edd | 1 | 34 to 88 s | 48% | ten chains lost over 4%; lag stayed at up to 5 s; 12 GB spilled on one node |
+| Six flows (014c8f9), and diodes first (9f0fe63) | 1 | 32 to 98 s | 27% | two chains lost over 4% |
+| and a crowded node also sends less | 1 | 50 s to over 170 | 36% | two slow paths kept their nodes at the least rate for good |
+| and such a diode is given up on (10f4b02) | 1 | 26 to 104 s | 34% | each further turn went whole into the queue: 13 GB |
+| A laggard gets solved shards from then on (3abfb4e) | 2 | 38 s to over 100 | 7% | the network idled for half a turn; two false halts |
+| Single parcels are withheld instead (58637a5) | 2 | 32 s to over 90 | 11% | at most 1.9 GB spilled; the third copy changed again and again |
+| The third copy is chosen by diodes (d638115) | | [see the results](#results) | | |
+
+**Several flows** spread only when one has a queue, so a quiet office still uses one. By itself this made the one large backlog finish.
+
+**Diodes first.** TCP gives a diode and a peer equal shares, though only the peer can wait. The signal is the files' own delay: how much later than usual, by
+the plant's log clock, an upload begins. We considered round-trip time as in LEDBAT, but here each pair of machines has its own queue, so a peer does not see
+the harm that it does. Delay alone would also blame the peers for a slow plant or a polling diode, so uploads must also follow each other with hardly a pause.
+The allowed rate halves with each 100 ms of wait. That needs no state, and the diode's own queue does the integrating. We rejected
+halving and adding as TCP does: the queue takes seconds to drain, so the rate would fall to its floor each time.
+
+We foresaw that a diode could be slow by itself, and thought that a floor of 4 MB/s would do. It made the worst run of all. Now 2 s at the floor without gain end the attempt.
+
+**Solved shards.** A replica wants packets by span, so one lost file makes it want much of the next turn, and a peer with a queue got all of that too. Loss
+made traffic, and traffic made loss. The landing replica knows which packets were any use. The first form switched a peer over for good, and lost:
+four tenths into a turn, 80 to 100% of the packets are still unsolved, so there was nothing to send. The second form decides for each parcel. Each packet carries the
+peers that it was withheld from through the solver, and its shard goes to just those. The network is then busy from the start, and no shard is sent twice.
+
+The false halts had another cause. We had weighted each queue by its node's room, which made a crowded landing node's *own* replica the third copy. It gave way, its peers
+waited for it, and they had no queue to excuse their gap.
+
+**The third copy.** Weighting by room also swung, so both peers got half a chain, and neither made a majority. The count of a node's diodes says nearly the same and stands still.
+
+## Results
+
+RESULTS
