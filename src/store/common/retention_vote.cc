@@ -30,9 +30,10 @@ void RetentionVote::count(const std::vector<RetentionReport>& heard, size_t repl
   });
   if (winner != heard.end()) {
     agreed_ = winner->setting;
-    if (!pending() || std::ranges::none_of(heard, &RetentionReport::has_rows)) {
-      put_in_force(*agreed_);
-    }
+    // A replica that was not heard may be the only one that has rows, or a record.
+    const bool is_new = heard.size() >= replica_count &&
+                        (!in_force_ || std::ranges::none_of(heard, &RetentionReport::has_rows));
+    if (is_new || (in_force_ && !pending())) put_in_force(*agreed_);
   }
   differs_ = agreed_ ? agreed_ != own_ : votes_for(own_) < heard.size();
 }

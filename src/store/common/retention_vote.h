@@ -1,8 +1,8 @@
 // Decides which retention a replicated chain follows. No I/O.
 //
 // A setting is *agreed* once a majority of the replicas has it in their settings. It comes *in
-// force* at once if it keeps everything at least as long as the one in force does, or if the chain
-// has no rows yet. Otherwise it is *pending* until an operator confirms it.
+// force* at once if it keeps everything at least as long as the one in force does, or if all
+// replicas say that they have no rows yet. Otherwise it is *pending* until an operator confirms it.
 //
 // Say 10y is in force. One node restarts with 2h: it is outvoted. A second does: 2h is agreed and
 // pending, and all three go on following 10y. An operator confirms on one replica: 2h is in force

@@ -74,8 +74,20 @@ TEST(RetentionVote, AnEmptyDiskTakesWhatIsInForceFromItsPeers) {
 
 TEST(RetentionVote, AChainWithoutRowsHasNothingToConfirm) {
   RetentionVote vote(kMistyped, kInForce);
-  vote.count({{kMistyped, kInForce}, {kMistyped, kInForce}}, 3);
+  vote.count({{kMistyped, kInForce}, {kMistyped, kInForce}, {kMistyped, kInForce}}, 3);
   EXPECT_EQ(vote.followed(), kMistyped);
+}
+
+TEST(RetentionVote, TwoEmptyReplicasCannotShortenItForAThirdThatHasRows) {
+  for (const std::optional<RetentionRecord>& record : {std::optional(kInForce), {}}) {
+    RetentionVote vote(kMistyped, record);
+    const RetentionReport empty{kMistyped, record};
+    vote.count({empty, empty}, 3);
+    EXPECT_NE(vote.followed(), kMistyped);
+    vote.count({empty, empty, saying(kMistyped)}, 3);
+    EXPECT_EQ(vote.followed(), kMeant);
+    EXPECT_EQ(vote.pending(), kMistyped);
+  }
 }
 
 TEST(RetentionVote, WhileAMixedChangeWaitsNothingExpires) {
