@@ -77,6 +77,7 @@ TEST(Intake, ATooNewFileIsKeptUnderItsOwnAlarm) {
     EXPECT_EQ(upload(world, signed_head("s01", "s01", kDiodeFileVersion + 1)), Rejection::too_new);
   }
   world.run_for(1s);
+  EXPECT_EQ(files_on(world, "o6").at("too_new"), 2);
   // As if this release had been too old for it when it came.
   world.link().loss = 1;
   world.run_for(80ms);

@@ -65,11 +65,15 @@ KeptFiles::KeptFiles(Environment environment, Options options, Take take)
       lane_(fmt::format("kept-files-{}", checksum(options_.folder) % kLanes), Priority::bulk) {
   environment_.runtime.offload(
       lane_, [&fs = environment_.fs, folder = options_.folder] { return list(fs, folder); },
-      [this](Result<Sizes> found) { add(std::move(found).value_or(Sizes{})); });
+      [this](Result<Sizes> found) { add(std::move(found).value_or(Sizes{}), true); });
 }
 
-void KeptFiles::add(Sizes files) {
+void KeptFiles::add(Sizes files, bool to_offer) {
   for (const auto& [name, size] : files) bytes_ += size;
+  if (!to_offer) {
+    declined_ += files.size();
+    return;
+  }
   waiting_.merge(files);
   offer_more();
 }
@@ -89,7 +93,7 @@ void KeptFiles::keep(std::function<Result<Contents>()> make, Callback<Status> do
       [this, done = std::move(done)](const Result<Sizes>& added) mutable {
         --writing_;
         dropped_files_ += added.ok() ? 0 : 1;
-        add(added.value_or(Sizes{}));
+        add(added.value_or(Sizes{}), options_.offers_own);
         done(added.status());
       });
 }

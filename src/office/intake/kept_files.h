@@ -22,6 +22,7 @@ class KeptFiles {
     std::string folder;
     uint64_t bytes_max = 0;
     size_t writing_max = 16;  // files that wait in memory for the disk
+    bool offers_own = true;   // or only those that an earlier process has kept
   };
 
   // Begins to list the folder. No file is offered yet.
@@ -41,7 +42,7 @@ class KeptFiles {
  private:
   using Sizes = std::map<std::string, uint64_t>;  // by name
 
-  void add(Sizes files);
+  void add(Sizes files, bool to_offer);
   void offer_more();
   void offer(const std::string& name, uint64_t size);
   void settle(const std::string& name, uint64_t size, const Result<bool>& used);

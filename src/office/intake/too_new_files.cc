@@ -19,7 +19,8 @@ Result<SharedBytes> whole(const FileBytes& file) {
 TooNewFiles::TooNewFiles(Environment environment, std::string folder, uint64_t bytes_max,
                          Intake& intake)
     : intake_(intake),
-      files_(environment, {std::move(folder), bytes_max},
+      files_(environment,
+             {.folder = std::move(folder), .bytes_max = bytes_max, .offers_own = false},
              std::bind_front(&TooNewFiles::offer, this)) {}
 
 void TooNewFiles::offer(std::shared_ptr<const File> file, Callback<Result<bool>> done) {
