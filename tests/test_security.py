@@ -5,6 +5,7 @@ import contextlib
 import gzip
 import json
 import resource
+import select
 import socket
 import ssl
 import subprocess
@@ -63,6 +64,37 @@ def test_token_works_on_every_node_until_revoked_and_both_acts_are_audited(clust
     cluster.wait_for_rows("SELECT count(*) FROM audit WHERE action LIKE '%token%'", [[4]])
     logs = "".join(node.log.read_text() for node in cluster.nodes())
     assert not any(secret in logs for secret in (writer, reader, cluster.token))
+
+
+@pytest.mark.parametrize("role", ["read", "write"])
+def test_a_request_whose_body_comes_after_the_revocation_is_refused(cluster, role):
+    node, path, body = {
+        "read": (cluster.office[0], "/sql", "SELECT 1"),
+        "write": (cluster.substations[0].leader(), "/write", "m value=1 1"),
+    }[role]
+    secret = admin(node, "token", "add", "eve", "--role", role).stdout.strip()
+    address = urllib.parse.urlsplit(node.http)
+    with socket.create_connection((address.hostname, address.port), timeout=30) as client:
+        client.sendall(
+            f"POST {path} HTTP/1.1\r\nHost: weir\r\nAuthorization: Token {secret}\r\n"
+            f"Expect: 100-continue\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+        )
+        assert client.recv(1000).startswith(b"HTTP/1.1 100")
+        admin(node, "token", "revoke", "eve")
+        client.sendall(body.encode())
+        assert client.recv(1000).startswith(b"HTTP/1.1 401")
+
+
+def test_a_revocation_stops_a_postgresql_script_at_its_next_statement(cluster):
+    node = cluster.office[0]
+    secret = admin(node, "token", "add", "eve", "--role", "read").stdout.strip()
+    with contextlib.closing(psycopg.connect(node.pg, user="eve", password=secret)) as session:
+        # The first answer is more than the sockets hold, so the second statement waits for us.
+        session.pgconn.send_query(b"SELECT repeat('x', 1000) FROM range(50000); SELECT 42")
+        assert select.select([session.pgconn.socket], [], [], 30)[0]
+        admin(node, "token", "revoke", "eve")
+        assert session.pgconn.get_result().ntuples == 50000
+        assert b"revoked" in session.pgconn.get_result().error_message
 
 
 def test_under_tls_peers_need_a_certificate_and_clients_cannot_go_plain(tmp_path):

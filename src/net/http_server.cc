@@ -135,15 +135,26 @@ struct HttpServer::State {
     if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
       return refuse(request, read);
     }
-    if ((*route)->role == Role::admin && confirm_admin) {
-      const Status confirmed = confirm_admin(request);
-      if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
-      if (!confirmed.ok()) return refuse(request, confirmed);
-      const Status wanted = request.method == "GET" ? ok() : request.check_still_wanted();
+    const bool confirms = (*route)->role == Role::admin && confirm_admin;
+    const Status confirmed = confirms ? confirm_admin(request) : ok();
+    // The token may have been revoked while the body came, or while the node asked its peers.
+    if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
+    if (!confirmed.ok()) return refuse(request, confirmed);
+    if (confirms && request.method != "GET") {
+      const Status wanted = request.check_still_wanted();
       if (!wanted.ok()) return refuse(request, wanted);
     }
+    HttpResponse response = handle(**route, request);
+    // A query asks the peers in its handler, so only now does the node know of every revocation.
+    if ((*route)->role == Role::read) {
+      if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
+    }
+    return response;
+  }
+
+  static HttpResponse handle(const Route& route, HttpRequest& request) {
     try {
-      return (*route)->handler(request);
+      return route.handler(request);
     } catch (const std::invalid_argument& error) {
       // Boost.JSON throws these two for a value of the wrong kind and a missing key.
       return error_response(invalid("a value has the wrong type: {}", error.what()));

@@ -32,8 +32,11 @@ Result<Value*> look_up(std::map<std::string, Value>& kept, std::string_view kind
 }  // namespace
 
 Executor::Executor(Channel& channel, Session& session, Variables& variables,
-                   std::function<bool()> abandoned)
-    : channel_(channel), session_(session), variables_(variables) {
+                   std::function<bool()> abandoned, std::function<Status()> still_allowed)
+    : channel_(channel),
+      session_(session),
+      variables_(variables),
+      still_allowed_(std::move(still_allowed)) {
   restart_timeout();
   session_.watch([this, abandoned = std::move(abandoned)] {
     return abandoned() || std::chrono::steady_clock::now() > deadline_;
@@ -124,6 +127,7 @@ Status Executor::start(Portal& portal, const std::string& sql) {
   }
   restart_timeout();
   WEIR_ASSIGN(auto cursor, session_.execute(translate(sql, variables_), portal.parameters));
+  WEIR_TRY(still_allowed_());
   const auto& promised = portal.prepared.described_columns;
   if (promised &&
       !std::ranges::equal(*promised, cursor->columns(), {}, &ColumnInfo::type, &ColumnInfo::type)) {

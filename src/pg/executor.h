@@ -28,8 +28,9 @@ struct Portal {
 // One connection's statements, portals and transaction, and what each statement does to them.
 class Executor {
  public:
+  // A query gives no rows unless `still_allowed` succeeds once it has begun.
   Executor(Channel& channel, Session& session, Variables& variables,
-           std::function<bool()> abandoned);
+           std::function<bool()> abandoned, std::function<Status()> still_allowed);
 
   // The empty name may be used again. Others must be closed first.
   Status prepare(const std::string& name, Prepared prepared);
@@ -71,6 +72,7 @@ class Executor {
   Channel& channel_;
   Session& session_;
   Variables& variables_;
+  std::function<Status()> still_allowed_;
   std::map<std::string, Prepared> prepared_;
   std::map<std::string, Portal> portals_;
   bool in_transaction_ = false;

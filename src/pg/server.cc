@@ -54,10 +54,12 @@ class Server {
       sessions_.erase(key);
     };
     channel.compose('K', [&](std::string& out) { put(out, key); });
-    Executor executor(channel, *session, variables, [&] { return socket.peer_hung_up(); });
-    return converse(channel, executor, variables, [&] {
+    const auto still_allowed = [&] {
       return tokens_.find(token.name) == token ? ok() : forbidden("this token was revoked");
-    });
+    };
+    Executor executor(
+        channel, *session, variables, [&] { return socket.peer_hung_up(); }, still_allowed);
+    return converse(channel, executor, variables, still_allowed);
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.
