@@ -188,7 +188,8 @@ bool Forwarder::send_next(const std::string& source, Chain& chain, const NodeNam
   const auto is_stalled = [&](const Destination& other) {
     return other.node != to && chain.feeds[other.node].stalled;
   };
-  if (backlogs_ && backlogs_->gives_way(source, to) &&
+  // This node's own replica needs no network, and the others may be waiting for what it solves.
+  if (to != environment_.transport.self() && backlogs_ && backlogs_->gives_way(source, to) &&
       std::ranges::none_of(chain.destinations.up, is_stalled)) {
     return false;
   }

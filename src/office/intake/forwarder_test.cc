@@ -184,6 +184,25 @@ TEST_F(ForwarderTest, TheThirdCopyDoesNotGiveWayToAReplicaThatHangs) {
   EXPECT_EQ(b_.packets.size(), 60);
 }
 
+// The diode has gone silent or elsewhere, and a peer waits for what the own replica is to solve.
+TEST_F(ForwarderTest, TheOwnReplicaNeverGivesWay) {
+  directory_.nodes["from"];
+  directory_.sources["greedy"].placement.replicas = {"from", "a", "b"};
+  size_t own_deliveries = 0;
+  from_.listen(kBulkChannel, [&](const NodeName&, const std::string&) { ++own_deliveries; });
+  NodeReport report{.sequence = 1, .replicas = {{"greedy", {.state = ReplicaState::open}}}};
+  for (const char* node : {"a", "b"}) roster_.record(node, report);
+  report.queued_bytes["greedy"] = {{"from", 2 * kPacketBytes}, {"a", kPacketBytes}};
+  roster_.record("from", report);
+  ASSERT_TRUE(Backlogs(directory_, roster_).gives_way("greedy", "from"));
+
+  send("greedy", 1);
+  forwarder_->tick();
+  send("greedy", 1);
+  scheduler_.run_for(Roster::kReportEvery);
+  EXPECT_EQ(own_deliveries, 2);
+}
+
 TEST_F(ForwarderTest, LostMessagesAreSentAgain) {
   network_.faults.loss = 0.2;
   send("greedy", 30);
