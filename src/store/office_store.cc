@@ -12,19 +12,12 @@ namespace {
 
 constexpr size_t kHeldRunsMax = 64;
 
-std::vector<Range> held_runs(const Era& era, bool files_only) {
-  std::vector<Range> runs;
-  const Era::Entries& entries = era.entries();
-  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
-    if (files_only && !next->second.stored.file) continue;
-    const Range range = next->second.stored.range();
-    if (!runs.empty() && runs.back().last == range.after) {
-      runs.back().last = range.last;
-    } else if (runs.size() < kHeldRunsMax) {
-      runs.push_back(range);
-    }
+void add_to_runs(Range range, std::vector<Range>& runs) {
+  if (!runs.empty() && runs.back().last == range.after) {
+    runs.back().last = range.last;
+  } else if (runs.size() < kHeldRunsMax) {
+    runs.push_back(range);
   }
-  return runs;
 }
 
 }  // namespace
@@ -100,8 +93,19 @@ Holdings OfficeStore::holdings() const {
   const Era& era = history().ingesters()[working]->era();
   std::vector<Range> damaged = era.damage();
   damaged.resize(std::min(damaged.size(), kHeldRunsMax));
-  return {breaks().size(),      working,           era.applied().position(), held_runs(era, false),
-          held_runs(era, true), std::move(damaged)};
+  Holdings holdings{breaks().size(), working, era.applied().position(), {}, {}, std::move(damaged)};
+  const Era::Entries& entries = era.entries();
+  for (auto next = entries.upper_bound(holdings.applied); next != entries.end(); ++next) {
+    const Range range = next->second.stored.range();
+    add_to_runs(range, holdings.held);
+    if (next->second.stored.file) add_to_runs(range, holdings.held_files);
+  }
+  return holdings;
+}
+
+EraPosition OfficeStore::complete_through() const {
+  const size_t working = history().working_era();
+  return {working, history().ingesters()[working]->era().applied().position()};
 }
 
 bool OfficeStore::lacks(const Holdings& peer) const {

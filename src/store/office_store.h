@@ -49,7 +49,10 @@ class OfficeStore final : public Store {
   // Oldest first; one more than there are breaks.
   std::vector<LineageExtent> lineages() const;
 
+  // Walks all held spans, of which a catch-up has thousands.
   Holdings holdings() const;
+  // Their `era` and `applied`, without that walk.
+  EraPosition complete_through() const;
   // Whether a peer with these holdings has something that this store lacks.
   bool lacks(const Holdings& peer) const;
 

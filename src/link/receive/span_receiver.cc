@@ -359,13 +359,17 @@ void SpanReceiver::decide_sealing(const Manifest* newest) {
 
 std::optional<Position> SpanReceiver::filling_after() const {
   std::optional<Position> nearest = stats_.unsolved_after;
-  const auto note = [&](Position after) { nearest = std::min(after, nearest.value_or(after)); };
+  const auto is_nearer = [&](Range range) { return !nearest || range.after < *nearest; };
   const Position applied = store_.applied().position;
+  const Duration now = environment_.runtime.now();
   for (const auto& [range, at] : filled_at_) {
-    if (range.last > applied && environment_.runtime.now() - at < kFillingFor) note(range.after);
+    if (!is_nearer(range)) break;
+    if (range.last > applied && now - at < kFillingFor) nearest = range.after;
   }
-  for (auto kept = kept_.upper_bound(applied); kept != kept_.end(); ++kept) {
-    if (kept->second.state == Kept::State::offering) note(kept->second.file.range.after);
+  for (auto next = kept_.upper_bound(applied); next != kept_.end(); ++next) {
+    const Kept& kept = next->second;
+    if (!is_nearer(kept.file.range)) break;
+    if (kept.state == Kept::State::offering) nearest = kept.file.range.after;
   }
   return nearest;
 }

@@ -65,7 +65,7 @@ ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
 void ForkWatch::tick() {
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) furthest_ = {};
-  if (store_.holdings().era != store_.breaks().size()) return;
+  if (store_.complete_through().era != store_.breaks().size()) return;
   if (rival_) rival_search_.look(*rival_, {});
   if (!own_) return;
   own_search_.look(*own_, [this] {

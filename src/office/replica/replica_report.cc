@@ -44,7 +44,7 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
   const auto is_ahead = [&](const NodeName& peer) {
     if (!node_.roster.is_open(peer, source)) return false;
     const ReplicaReport& report = *node_.roster.replica_on(peer, source);
-    const Position applied = store_->holdings().applied;
+    const Position applied = store_->complete_through().position;
     const auto blocks = [&](Range range) { return range.covers({applied, applied + 1}); };
     return report.position > store_->position() &&
            std::ranges::none_of(report.holdings.damaged, blocks);
