@@ -84,11 +84,12 @@ def watch(options: argparse.Namespace, fleet: Cluster, plant: Substation) -> dic
         time.sleep(POLL_S)
         status, elapsed = status_of(fleet, plant.name), time.time() - options.at
         [chain] = status["chains"]
-        assert elapsed < options.patience, (result, chain)
+        assert elapsed < options.patience or "catch_up_s" in result, chain
         states.add(chain["state"])
         alarms |= {alarm["code"] for alarm in status["alarms"] + chain["alarms"]}
         if "catch_up_s" in result:
-            result |= {"third_copy_s": elapsed} if is_whole(chain) else {}
+            if is_whole(chain) or elapsed > options.patience:
+                result["third_copy_s"] = elapsed if is_whole(chain) else math.inf
         elif chain["state"] == "live" and chain["lag_s"] is not None and chain["lag_s"] < 2:
             fleet.wait_current(plant)
             result["catch_up_s"] = time.time() - options.at
