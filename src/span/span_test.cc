@@ -2,6 +2,7 @@
 
 #include "base/hash.h"
 #include "base/test_golden.h"
+#include "span/ahead.h"
 #include "span/copy_check.h"
 #include "span/layout.h"
 #include "span/test_spans.h"
@@ -156,6 +157,17 @@ TEST(Span, LiveAndSealedSpansOfVersion2Open) {
   EXPECT_TRUE(
       same_rows(must(read_all_rows(golden_span("span-2-live.bin"))), stably_sorted(live.rows)));
   EXPECT_EQ(golden_span("span-2-sealed.bin")->header().row_count, 15851);
+}
+
+// It holds Huffman codes, and the times of two forecasts that a retention rule has taken out.
+TEST(Span, AThinnedSpanOfVersion2Opens) {
+  const SpanPtr span = golden_span("span-2-thinned.bin");
+  EXPECT_EQ(span->header().row_count, 3614);
+  std::vector<StampedAhead> erased;
+  ASSERT_EQ(add_erased_ahead(erased, *span), ok());
+  const std::vector<StampedAhead> forecasts = {
+      {0, 4'000'000'000'000'000'000, 4'000'000'000'000'000'005}};
+  EXPECT_EQ(erased, forecasts);
 }
 
 }  // namespace
