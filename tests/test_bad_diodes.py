@@ -118,7 +118,9 @@ def test_a_seal_that_differs_from_the_plants_alarms_and_is_replaced(start_cluste
     outbox = plant.leader().folder / "outbox"
     path = wait_until(lambda: sorted(outbox.glob("*.weir"))[2:], "waiting files")[0]
     file = path.read_bytes()
-    checksum = int(re.search(r"seal .*row checksum (\w+)", weir("inspect", path).stdout)[1], 16)
+    # An empty seal has the checksum 0, which is found elsewhere in the file too.
+    listed = re.findall(r"seal .*row checksum (\w+)", weir("inspect", path).stdout)
+    checksum = next(filter(None, (int(text, 16) for text in listed)))
     plant.faults(mode="pass")
 
     # Every replica then differs from the plant, so that none can mend another.
