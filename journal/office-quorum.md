@@ -100,6 +100,9 @@ So such uploads are now deferred: kept on the disk, and verified again when the 
 A packet is a repeat if the replicas had all its shards when last heard, or can solve them from packets kept earlier. That is worked out from the labels alone,
 and for each key by itself, so that a forged file cannot stand in for a genuine one. Whoever has both a stolen key and a write token can still fill the folder.
 
+In one run of `weir demo` at 30,000 samples/s, with five office nodes killed, a minute brought 52 MB, of which 10.6 MB were kept. The plant's window was
+then two minutes long; a full window has more repeats. The chain was current 3.5 s after the nodes had been started. A cut of hours has not been run.
+
 A first version also refused uploads in the moment after a start, before any peer had been heard. The simulator caught that as a lost packet, in one
 seed of 2,000. Such a file now waits for up to 3 s.
 
