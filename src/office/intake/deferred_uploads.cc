@@ -14,7 +14,7 @@ class DeferredUploads::Sieve {
  public:
   explicit Sieve(std::vector<Runs> at_replicas) : at_replicas_(std::move(at_replicas)) {}
 
-  KeptFiles::Contents sift(std::string_view file, KeyId key) {
+  ParkedFiles::Contents sift(std::string_view file, KeyId key) {
     const FileHead head = read_head_unverified(file);
     if (head.rejection) return {};
     if (stripes_.size() > kStripesKnownMax) stripes_.clear();
@@ -22,8 +22,8 @@ class DeferredUploads::Sieve {
     const std::vector<Packet> sound = unpack(head, file, is_new).packets;
 
     const Manifest& manifest = head.manifest;
-    KeptFiles::Contents contents{fmt::format("{:020}-{:016x}", manifest.log_time.count(),
-                                             checksum(file.substr(0, head.head_bytes)))};
+    ParkedFiles::Contents contents{fmt::format("{:020}-{:016x}", manifest.log_time.count(),
+                                               checksum(file.substr(0, head.head_bytes)))};
     uint64_t offset = head.head_bytes;
     auto next = sound.begin();
     for (const PacketLabel& label : manifest.packets) {
@@ -67,8 +67,8 @@ class DeferredUploads::Sieve {
   std::map<std::tuple<KeyId, SpanLabel, uint32_t>, std::bitset<kShardsMax>> stripes_;
 };
 
-DeferredUploads::DeferredUploads(Environment environment, KeptFiles::Options options,
-                                 KeptFiles::Take take)
+DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,
+                                 ParkedFiles::Take take)
     : files_(environment, std::move(options), std::move(take)) {}
 
 void DeferredUploads::note(const Destinations& destinations) {

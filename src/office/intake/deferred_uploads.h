@@ -8,13 +8,13 @@
 
 #include "link/format/keys.h"
 #include "office/intake/destinations.h"
-#include "office/intake/kept_files.h"
+#include "office/intake/parked_files.h"
 
 namespace weir::office {
 
 class DeferredUploads {
  public:
-  DeferredUploads(Environment environment, KeptFiles::Options options, KeptFiles::Take take);
+  DeferredUploads(Environment environment, ParkedFiles::Options options, ParkedFiles::Take take);
 
   // What these replicas have now need not be kept later.
   void note(const Destinations& destinations);
@@ -22,14 +22,14 @@ class DeferredUploads {
   void keep(SharedBytes file, KeyId key, Task done);
   void set_offering(bool offering) { files_.set_offering(offering); }
 
-  const KeptFiles& files() const { return files_; }
+  const ParkedFiles& files() const { return files_; }
   // Whether the last upload found no room.
   bool is_dropping() const { return dropping_; }
 
  private:
   class Sieve;
 
-  KeptFiles files_;
+  ParkedFiles files_;
   std::vector<Runs> at_replicas_;  // the plant's files that each had, when last heard
   std::shared_ptr<Sieve> sieve_;   // used on the files' lane alone
   bool dropping_ = false;

@@ -95,7 +95,7 @@ void Intake::adopt(const Directory& directory) {
   forwarder_.adopt(directory);
   Keyring keyring;
   for (const auto& [source, record] : directory.sources) {
-    KeptFiles::Options own = deferral_;
+    ParkedFiles::Options own = deferral_;
     own.folder += "/" + source;
     deferred_.try_emplace(source, environment_, own, std::bind_front(&Intake::take_deferred, this));
     std::vector<PublicKey>& keys = keyring[source];

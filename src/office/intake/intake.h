@@ -85,7 +85,7 @@ class Intake {
 
   Environment environment_;
   const Roster& roster_;
-  KeptFiles::Options deferral_;                      // with the folder of all chains
+  ParkedFiles::Options deferral_;                    // with the folder of all chains
   std::map<std::string, DeferredUploads> deferred_;  // by source
   Forwarder forwarder_;
   DiodeQueues diodes_;

@@ -37,9 +37,9 @@ void TooNewFiles::offer(std::shared_ptr<const File> file, Callback<Result<bool>>
 void TooNewFiles::keep(FileBytes file, const Receipt& receipt) {
   detail_ = receipt.detail;
   files_.keep(
-      [file = std::move(file)]() -> Result<KeptFiles::Contents> {
+      [file = std::move(file)]() -> Result<ParkedFiles::Contents> {
         WEIR_ASSIGN(const SharedBytes bytes, whole(file));
-        return KeptFiles::Contents{fmt::format("{:016x}", checksum(*bytes)), {{0, bytes}}};
+        return ParkedFiles::Contents{fmt::format("{:016x}", checksum(*bytes)), {{0, bytes}}};
       },
       [](const Status& /*kept*/) {});
 }

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "office/intake/intake.h"
-#include "office/intake/kept_files.h"
+#include "office/intake/parked_files.h"
 
 namespace weir::office {
 
@@ -19,7 +19,7 @@ class TooNewFiles {
   void offer(std::shared_ptr<const File> file, Callback<Result<bool>> done);
 
   Intake& intake_;
-  KeptFiles files_;
+  ParkedFiles files_;
   std::string detail_;  // empty until a file has proved too new for this release
 };
 

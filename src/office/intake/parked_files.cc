@@ -1,4 +1,4 @@
-#include "office/intake/kept_files.h"
+#include "office/intake/parked_files.h"
 
 #include <charconv>
 
@@ -35,7 +35,7 @@ Result<Sizes> list(FileSystem& fs, const std::string& folder) {
 
 // Gives the file, if it has added one.
 Result<Sizes> write(FileSystem& fs, const std::string& folder,
-                    const KeptFiles::Contents& contents) {
+                    const ParkedFiles::Contents& contents) {
   if (contents.pieces.empty()) return Sizes{};
   uint64_t size = 0;
   for (const auto& [offset, bytes] : contents.pieces) size += bytes->size();
@@ -58,17 +58,17 @@ Result<Sizes> write(FileSystem& fs, const std::string& folder,
 
 }  // namespace
 
-KeptFiles::KeptFiles(Environment environment, Options options, Take take)
+ParkedFiles::ParkedFiles(Environment environment, Options options, Take take)
     : environment_(environment),
       options_(std::move(options)),
       take_(std::move(take)),
-      lane_(fmt::format("kept-files-{}", checksum(options_.folder) % kLanes), Priority::bulk) {
+      lane_(fmt::format("parked-files-{}", checksum(options_.folder) % kLanes), Priority::bulk) {
   environment_.runtime.offload(
       lane_, [&fs = environment_.fs, folder = options_.folder] { return list(fs, folder); },
       [this](Result<Sizes> found) { add(std::move(found).value_or(Sizes{}), true); });
 }
 
-void KeptFiles::add(Sizes files, bool to_offer) {
+void ParkedFiles::add(Sizes files, bool to_offer) {
   for (const auto& [name, size] : files) bytes_ += size;
   if (!to_offer) {
     declined_ += files.size();
@@ -78,7 +78,7 @@ void KeptFiles::add(Sizes files, bool to_offer) {
   offer_more();
 }
 
-void KeptFiles::keep(std::function<Result<Contents>()> make, Callback<Status> done) {
+void ParkedFiles::keep(std::function<Result<Contents>()> make, Callback<Status> done) {
   if (bytes_ >= options_.bytes_max || writing_ >= options_.writing_max) {
     ++dropped_files_;
     return done(no_space("{} takes no more", options_.folder));
@@ -98,14 +98,14 @@ void KeptFiles::keep(std::function<Result<Contents>()> make, Callback<Status> do
       });
 }
 
-void KeptFiles::set_offering(bool offering) {
+void ParkedFiles::set_offering(bool offering) {
   if (std::exchange(offering_, offering) == offering) return;
   last_offered_.clear();
   offer_more();
 }
 
 // A file that has failed waits for the next round, since a later one may be what makes room for it.
-void KeptFiles::offer_more() {
+void ParkedFiles::offer_more() {
   while (offering_ && !waiting_.empty() && taking_ + resting_ < kTakingMax) {
     const auto next = waiting_.upper_bound(last_offered_);
     const auto file = waiting_.extract(next == waiting_.end() ? waiting_.begin() : next);
@@ -115,7 +115,7 @@ void KeptFiles::offer_more() {
   }
 }
 
-void KeptFiles::offer(const std::string& name, uint64_t size) {
+void ParkedFiles::offer(const std::string& name, uint64_t size) {
   environment_.runtime.offload(
       lane_,
       [&fs = environment_.fs, path = options_.folder + "/" + name] {
@@ -124,11 +124,11 @@ void KeptFiles::offer(const std::string& name, uint64_t size) {
       [this, name, size](const Result<std::shared_ptr<File>>& file) {
         if (absl::IsNotFound(file.status())) return settle(name, size, true);
         if (!file.ok()) return settle(name, size, file.status());
-        take_(*file, std::bind_front(&KeptFiles::settle, this, name, size));
+        take_(*file, std::bind_front(&ParkedFiles::settle, this, name, size));
       });
 }
 
-void KeptFiles::settle(const std::string& name, uint64_t size, const Result<bool>& used) {
+void ParkedFiles::settle(const std::string& name, uint64_t size, const Result<bool>& used) {
   --taking_;
   if (!used.ok()) {
     waiting_[name] = size;

@@ -10,7 +10,7 @@
 
 namespace weir::office {
 
-class KeptFiles {
+class ParkedFiles {
  public:
   struct Contents {
     std::string name;                        // without a suffix
@@ -26,7 +26,7 @@ class KeptFiles {
   };
 
   // Begins to list the folder. No file is offered yet.
-  KeptFiles(Environment environment, Options options, Take take);
+  ParkedFiles(Environment environment, Options options, Take take);
 
   // `make` runs on lane(). No pieces, or a file that is there already, add nothing.
   void keep(std::function<Result<Contents>()> make, Callback<Status> done);
