@@ -32,6 +32,23 @@ syncs twice for each of some 200 spans. A run of 70 with its data in memory woul
 **The last column does not show that cost is linear.** Its window began as the last chains finished, so it holds their compaction, and reports at the pace for clients.
 At a fiftieth, what a node spends whatever its load also counts fifty times. The difference is about 0.07 cores a node, which would be 200 ns a sample at the full rate.
 
+## On 201 machines: in time, but the lag is missed
+
+`bench/fleet.py catch-up` at 90c00cb, once: 140 one-node plants at the full rate on VMs of 2 cores, 60 office VMs of 6 cores, 90 minutes of outage and a budget of 112 s.
+A node with three diodes was destroyed after 29 s. A 141st chain had no outage, and served 14 dashboards and billing scans.
+
+| | |
+|---|---|
+| Current after | 79 to 105 s; 132 chains within 88 s |
+| Rows | all equal, 116 billion; nothing dropped or halted |
+| The median node meanwhile | 1.9 cores and 1.4 GB |
+| The 141st chain's lag | p50 0.17 s, **p99 2.0 s** |
+| Time left within 20% throughout | 102 chains of 140 |
+
+The 141st chain was still sending its own first 25 minutes for 3 s after the start. That accounts for its 9 failed reads and 3 failed scans, but its p99 is 1.02 s even without those seconds.
+The two chains that took 105 s set the pace; one of them had lost its landing node. Two of that node's chains raised `chain_unreadable` while they had a single current replica.
+The window for the steady cost fell into compaction and the row checks, so it gave no figure. The benchmark's clients left 1,477 connections on one node, each with a thread.
+
 ## What broke, in order
 
 **1. Handshakes.** When all links came back, 40% of the processor went to the TLS library, mostly for handshakes. A relay had eight threads for each node, and woke them all for each file, so it soon
@@ -57,6 +74,8 @@ connection, and watches one late chain.
 **4. Queues, found by reading.** `Backlogs` searched all nodes about nine times for each chain with a queue, at every tick, and could compare all queues with each other for one parcel. Both are
 now indexed, with the same verdicts (65fbef5). These runs queued too little to time that.
 
+**5. The time left while installing.** With every shard in, the status said that the link was the limit, with 1 s left, though minutes of data waited for the disk. It now goes by how fast the gap closes.
+
 ## Wrong guesses
 
 - We expected the limit of 1,024 connections to bite. That is the client port's; the peer port takes 8,192.
@@ -64,7 +83,6 @@ now indexed, with the same verdicts (65fbef5). These runs queued too little to t
 
 ## Left open
 
-- While installing is the limit, the status says that the link is, with 1 s left. It said so for chains that still lacked minutes of data.
 - A replica installs each span with its own two syncs. A disk that syncs slowly would gain from sharing them.
 - Reports still go from all to all, and a roll call that waits for 20 ms asks every node. Both grow with the square of the office.
 - Each connection between nodes reads its certificate and key afresh, and keeps its two threads for good.

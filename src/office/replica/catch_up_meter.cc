@@ -22,13 +22,14 @@ Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); 
 void CatchUpMeter::observe(const Reading& reading) {
   if (entries_.empty()) {
     entries_.push_back(first_ = {reading});
-    taken_at_ = gained_at_ = reading.now;
+    taken_at_ = gained_at_ = lacked_at_ = reading.now;
   }
   const Entry last = entries_.back();
   if (reading.taken_bytes != last.taken_bytes) taken_at_ = reading.now;
   if (reading.missing < last.missing || reading.missing_bytes < last.missing_bytes) {
     gained_at_ = reading.now;
   }
+  if (reading.missing_bytes != 0) lacked_at_ = reading.now;
   missing_max_ = std::max(missing_max_, reading.missing);
   entries_.push_back({reading, last.fed_for});
   if (!is_held_back()) entries_.back().fed_for += reading.now - last.now;
@@ -39,10 +40,18 @@ bool CatchUpMeter::is_held_back() const {
   return entries_.back().copies_later && entries_.back().now - taken_at_ > kHeldBackAfter;
 }
 
+// Every shard came a while ago, and the gap is still closing.
+bool CatchUpMeter::is_installing() const {
+  const Duration now = entries_.back().now;
+  return now - lacked_at_ > kLastingQueue && now - gained_at_ <= kLastingQueue;
+}
+
 CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   const Reading& newest = entries_.back();
   CatchUp result{.missing = newest.missing, .office_is_slower = newest.copies_later};
-  if (!is_held_back()) {
+  if (is_installing()) {
+    result.office_is_slower = true;
+  } else if (!is_held_back()) {
     const std::optional<Duration> work = work_left();
     std::optional<Duration> link = link_time_left(pass);
     if (link) *link += kInstalling;
@@ -86,7 +95,7 @@ std::optional<Duration> CatchUpMeter::work_left() const {
   return bounded(kCodedShare * static_cast<double>(*newest.missing_bytes) / bytes_per_s);
 }
 
-// For a replica that gets its spans from its peers.
+// For a replica that gets its spans from its peers, or is slow to install them.
 std::optional<Duration> CatchUpMeter::extrapolated() const {
   const Reading& newest = entries_.back();
   // From when it began to fall, not from the start of the wait before that.

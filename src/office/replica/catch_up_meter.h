@@ -37,6 +37,7 @@ class CatchUpMeter {
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
   bool is_held_back() const;
+  bool is_installing() const;
   std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
   std::optional<Duration> work_left() const;
   std::optional<Duration> extrapolated() const;
@@ -45,6 +46,7 @@ class CatchUpMeter {
   std::deque<Entry> entries_;  // of the last two minutes
   Duration missing_max_{};
   Duration taken_at_{};   // when it last took a packet
+  Duration lacked_at_{};  // when it last lacked a shard
   Duration gained_at_{};  // when less was last missing
 };
 

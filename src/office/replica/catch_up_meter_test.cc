@@ -54,6 +54,19 @@ std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
   return forecasts;
 }
 
+TEST(CatchUpMeter, ASlowDiskIsTheOfficesLimitOnceEveryShardHasCome) {
+  CatchUpMeter meter;
+  for (int second = 0; second <= 30; ++second) {
+    meter.observe({.now = second * 1s,
+                   .missing = 1h - std::max(second - 10, 0) * 1min,
+                   .missing_bytes = std::max(10 - second, 0) * 1000,
+                   .taken_bytes = std::min(second, 10) * uint64_t{1000}});
+  }
+  const CatchUp estimate = meter.estimate(10s);
+  EXPECT_TRUE(estimate.office_is_slower);
+  EXPECT_NEAR(to_seconds(estimate.left.value()), 40, 1);
+}
+
 // The link brings about 28 MB/s. The error is as bench/fleet_catch_up.py has it.
 TEST(CatchUpMeter, TimeLeftIsWithinAFifthWhicheverIsTheSlower) {
   const Stream stream(8h, 1);
