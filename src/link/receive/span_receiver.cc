@@ -182,6 +182,8 @@ void SpanReceiver::solve(std::vector<SealedPacket> packets, SharedBytes buffer, 
         }
       },
       [this, outcome, done = std::move(done)]() mutable {
+        // There is room again, so no finished span need give way.
+        if (outcome->kept.ok()) short_of_disk_.clear();
         for (const Term& term : outcome->met_a_full_disk) {
           if (!store_.wants(term.span.range, SpanKind::sealed)) continue;
           short_of_disk_[term.span.range] = term.span.size_bytes;

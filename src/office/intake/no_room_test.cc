@@ -96,5 +96,20 @@ TEST(NoRoom, SpansBeyondAGapGiveAFullDiskToTheGap) {
   }));
 }
 
+TEST(NoRoom, SpansBeyondAGapStayIfTheDiskHasRoomAgain) {
+  World world({});
+  const SharedBytes gap = halt_and_export(world);
+  world.link().loss = 1;
+  world.run_for(3s);
+  const auto held = [&] { return world.office("o1").replica("s01")->report().holdings.held_files; };
+  const Position held_through = held().back().last;
+  fill_disks(world);
+  EXPECT_FALSE(import_file(world, gap).ok());
+  for (const NodeName& node : kReplicas) world.machine(node).disk.faults = {};
+  EXPECT_EQ(import_file(world, share(gap->substr(0, gap->size() / 2))), ok());
+  world.run_for(3s);
+  EXPECT_GE(held().back().last, held_through);
+}
+
 }  // namespace
 }  // namespace weir::office
