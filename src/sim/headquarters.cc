@@ -205,6 +205,11 @@ void Headquarters::restart_all(bool without_kept_files) {
 
 void Headquarters::prepare_for_one_turn() {
   if (run_.chance(0.25)) restart_all(true);
+  // Before any file comes. A split in mid-turn leaves each replica other packets, and costs a turn.
+  if (run_.chance(0.15)) {
+    run_.note("the office's nodes cannot reach each other");
+    for (const auto& node : nodes_) site_.network().isolate(node->name());
+  }
   if (!run_.chance(0.25)) return;
   OfficeNode& node = *run_.pick(nodes_);
   run_.note("{}: misses the turn", node.name());
@@ -234,6 +239,8 @@ void Headquarters::struggle_for(Duration length) {
   if (held_back) slow_uploads_for(length);
   const bool overtaking = run_.chance(0.25);
   if (overtaking) site_.network().faults.bulk_spread = run_.between(0s, 3s);
+  // A diode would repeat an upload that a restart left unanswered, and this one does not.
+  if (!site_.network().faults.cut.empty()) return watch_for(length);
   // What waits in a node's memory is lost with it.
   const bool packets_wait = slow || lossy || held_back || overtaking;
   if (run_.chance(0.8) && (!packets_wait || nodes_.front()->options.queue_memory_bytes == 0)) {

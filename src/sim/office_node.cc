@@ -23,6 +23,9 @@ Status OfficeNode::launch() {
   WEIR_ASSIGN(process, office::Office::open(machine.environment(), options));
   if (!spool_files("unsolved").empty()) run_.mark("start with unsolved packets");
   if (!spool_files("partial").empty()) run_.mark("start with a partial span");
+  for (const std::string& folder : paths_in(options.data_folder + "/deferred")) {
+    if (!paths_in(folder).empty()) run_.mark("start with deferred uploads");
+  }
   for (const std::string& queue : paths_in(options.data_folder + "/queue")) {
     if (!paths_in(queue).empty()) run_.mark("start with a queue on the disk");
   }

@@ -117,6 +117,12 @@ bool Substation::keeps_its_budget() const {
 void Substation::check(const Node& node) {
   node.plant->check_invariants();
   const Replica& replica = node.plant->replica();
+  const auto succeeds = [&](const auto& other) {
+    return other->leading_term() > node.leading_term();
+  };
+  if (replica.log().holds_lease() && std::ranges::any_of(nodes_, succeeds)) {
+    run_.require(violation("{}: P8: holds a lease, and a later leader is elected", node.name()));
+  }
   if (replica.copied_spans() > 0) run_.mark("span copied without decoding");
   for (const Alarm& alarm : replica.alarms()) {
     if (alarm.code != "replicas_differ") continue;

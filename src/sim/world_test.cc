@@ -52,6 +52,7 @@ TEST(CatchUps, EachRarePathIsTaken) {
                                "parcel withheld from a laggard",
                                "solved shard sent",
                                "parcel set aside",
+                               "start with deferred uploads",
                                "peers held back for a diode",
                                "plain repeat of the window's oldest span",
                                "wrong span refused"};
