@@ -91,6 +91,7 @@ void Replica::start(Listener listener) {
     store_->approve_seals_with(std::bind_front(&SealAgreement::approve, &agreement_));
   }
   store_->start();
+  found_later_files_ = store_->stats().held_bytes > 0;
   exchange_.attach(*store_, reports_.peers());
   offers_.listen([this](SpanMaker::Offer offer) {
     if (log_.role() == LogRole::follower) spans_.offer(std::move(offer));
@@ -296,7 +297,12 @@ void Replica::note_disagreement(const Status& difference) {
 void Replica::check_invariants() const {
   const Position closed = machine_->last_boundary().position;
   WEIR_CHECK(applied_ >= closed);
-  WEIR_CHECK(closed >= store_->applied().position || catching_up_);
+  if (closed < store_->applied().position && !catching_up_) {
+    WEIR_CHECK(found_later_files_);
+    for (const SpanPtr& span : store_->spans_after(closed)) {
+      WEIR_CHECK(span->header().kind == SpanKind::sealed);
+    }
+  }
   WEIR_CHECK(store_->applied().position >= store_->sealed().position);
   WEIR_CHECK(store_->sealed().position >= checkpointed_.position);
   WEIR_CHECK(store_->sealed().position >= store_->floor().position);

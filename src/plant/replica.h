@@ -5,8 +5,9 @@
 //
 //     applied from the log >= last closed tick >= in the store >= in files >= in the checkpoint
 //
-// The one exception is a catch-up, in which a peer's files put the store ahead of the log. The log
-// is trimmed only up to the checkpoint, and the registers are complete at least that far.
+// Only files put the store ahead of the log: a peer's in a catch-up, or this node's own that lay
+// behind a gap when it started. Those apply as soon as the log has filled the gap. The log is
+// trimmed only up to the checkpoint, and the registers are complete at least that far.
 #pragma once
 
 #include <memory>
@@ -133,7 +134,8 @@ class Replica final : private ReplicatedLog::Application {
   Status disagreement_;  // the latest span that differed from this node's rows
   bool checkpointing_ = false;
   bool paused_ = false;
-  bool catching_up_ = false;  // from its first try until the state machine restarts
+  bool catching_up_ = false;        // from its first try until the state machine restarts
+  bool found_later_files_ = false;  // behind a gap, at the start
   uint64_t pulls_ = 0;
   Lifetime lifetime_;
 };
