@@ -80,6 +80,9 @@ class Core {
   std::vector<VoterHealth> voters() const { return leads() ? leadership_->voters() : voters_; }
 
  private:
+  // Below the election timeout, since two followers' ticks are out of phase.
+  static constexpr int kLoyaltyTicks = 6;
+
   struct Campaign {
     uint64_t id = 0;
     bool trial = false;
@@ -99,7 +102,7 @@ class Core {
   void reset_election_timer();
   bool may_stand() const;
   Membership electorate() const;
-  void stand(bool trial);
+  void stand(bool trial, bool handed_over = false);
   void count_votes();
   void on(const NodeName& from, Term term, const VoteRequest& request);
   void on(const NodeName& from, const VoteReply& reply);
@@ -129,7 +132,7 @@ class Core {
   NodeName leader_;
   std::optional<Campaign> campaign_;
   std::optional<Leadership> leadership_;
-  int leader_silent_ticks_ = 0;
+  int leader_silent_ticks_ = kLoyaltyTicks;
   int election_ticks_left_ = 0;
   int failed_elections_ = 0;
 

@@ -8,8 +8,6 @@ namespace {
 constexpr int kElectionTicksMin = 8;
 // Narrow, since two that try at once settle it between them.
 constexpr int kElectionTicksSpread = 2;
-// Below the election timeout, since two followers' ticks are out of phase.
-constexpr int kLoyaltyTicks = 6;
 constexpr int kTrialTicksMin = 2;
 constexpr int kTrialTicksSpread = 3;
 constexpr int kBackOffMax = 8;
@@ -42,7 +40,7 @@ bool Core::may_stand() const {
 
 Membership Core::electorate() const { return overridden_ ? Membership() : log_.last().membership; }
 
-void Core::stand(bool trial) {
+void Core::stand(bool trial, bool handed_over) {
   if (!trial) {
     enter_term(term_ + 1);
     vote_ = group_.self;
@@ -52,7 +50,7 @@ void Core::stand(bool trial) {
   }
   campaign_ = {.id = random_(), .trial = trial, .supporters = {group_.self}};
   for (const NodeName& peer : group_.other_voters()) {
-    send(peer, VoteRequest{campaign_->id, trial, log_.last()});
+    send(peer, VoteRequest{campaign_->id, trial, log_.last(), handed_over});
   }
   count_votes();
 }
@@ -65,6 +63,7 @@ void Core::count_votes() {
   failed_elections_ = 0;
   wanted_base_.reset();
   leader_ = group_.self;
+  leader_silent_ticks_ = kLoyaltyTicks;
   const uint64_t epoch = std::max<uint64_t>(random_(), 1);
   leadership_.emplace(group_, tuning_, Leadership::Opening{term_, epoch, electorate()}, log_,
                       outbox_);
@@ -73,8 +72,9 @@ void Core::count_votes() {
 void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
   const bool worthy = term == term_ && request.last.rank() >= log_.last().rank() &&
                       (gate_.is_open() || request.last.rank() >= gate_.floor().rank());
+  // The last leader's lease rests on this, whatever later term this node has heard of since.
+  const bool loyal = leads() || leader_silent_ticks_ < kLoyaltyTicks;
   if (request.trial) {
-    const bool loyal = leads() || (!leader_.empty() && leader_silent_ticks_ < kLoyaltyTicks);
     const bool granted = worthy && !loyal && !write_failed_;
     // Of two that try at once, one gives way, or they would split the vote.
     const bool outranked = request.last.rank() > log_.last().rank() || from < group_.self;
@@ -83,7 +83,7 @@ void Core::on(const NodeName& from, Term term, const VoteRequest& request) {
     if (!worthy && !loyal && !campaign_) election_ticks_left_ = 1;
     return send(from, VoteReply{request.campaign, granted});
   }
-  if (!worthy || (!vote_.empty() && vote_ != from)) {
+  if (!worthy || (loyal && !request.handed_over) || (!vote_.empty() && vote_ != from)) {
     return send(from, VoteReply{request.campaign, false});
   }
   vote_ = from;

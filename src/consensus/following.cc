@@ -73,7 +73,7 @@ void Core::on(const NodeName& from, const Commit& commit) {
 }
 
 void Core::on(const NodeName& /*from*/, const TakeOver& /*take_over*/) {
-  if (may_stand()) stand(false);
+  if (may_stand()) stand(false, true);
 }
 
 void Core::acknowledge() {

@@ -8,7 +8,7 @@ namespace {
 
 // An election or a restart is over well before this.
 constexpr Duration kAlarmAfter = 10s;
-// A follower refuses trial votes for six of its ticks, the first of which may come at once.
+// A follower refuses votes for six of its ticks, the first of which may come at once.
 constexpr int kLeaseTicks = 5;
 
 Alarm waiting_alarm(const raft::Core& core) {

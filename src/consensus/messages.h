@@ -22,6 +22,7 @@ struct VoteRequest {
   uint64_t campaign = 0;  // random, since a node with an old disk may stand twice in one term
   bool trial = false;     // a pre-vote: would you vote for me in the next term?
   Point last;
+  bool handed_over = false;  // by the leader, which has thereby given up its lease
 };
 
 struct VoteReply {

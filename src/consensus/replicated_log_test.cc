@@ -1,3 +1,5 @@
+#include "base/wire.h"
+#include "consensus/messages.h"
 #include "consensus/test_cluster.h"
 
 namespace weir::testing {
@@ -198,6 +200,27 @@ TEST_F(Group, ALeaderThatWasPausedHasNoLeaseThoughItStillThinksThatItLeads) {
   wait(2100ms);
   EXPECT_TRUE(leader->is(LogRole::leader));
   EXPECT_FALSE(leader->log->holds_lease());
+}
+
+TEST_F(Group, AFollowerVotesForNobodyWhileItsLeadersLeaseMayLast) {
+  wait(200ms);
+  third->kill();
+  std::vector<bool> votes;
+  third->machine.listen("log", [&](const NodeName&, const std::string& bytes) {
+    const raft::Message message = wire::decode<raft::Message>(bytes).value();
+    if (const auto* reply = std::get_if<raft::VoteReply>(&message.body)) {
+      votes.push_back(reply->granted);
+    }
+  });
+  cluster.network.faults.cut = {{second->machine.self(), leader->machine.self()}};
+  const raft::Point far_ahead{.position = {1000}, .term = {1000}};
+  for (const bool trial : {true, false}) {
+    const raft::Message request{{1000}, raft::VoteRequest{1, trial, far_ahead}};
+    third->machine.send(second->machine.self(), "log", wire::encode(request));
+  }
+  wait(50ms);
+  ASSERT_TRUE(leader->log->holds_lease());
+  EXPECT_EQ(votes, std::vector({false, false}));
 }
 
 TEST_F(Group, HandsOverWithoutFailingAWrite) {
