@@ -230,9 +230,7 @@ void Headquarters::struggle_for(Duration length) {
   }
   const bool lossy = run_.chance(0.3);
   if (lossy) site_.network().faults.loss = 0.25;
-  // A node that came back would take the waiting parcels alone, and may lack the files to solve
-  // them.
-  const bool full = run_.chance(0.2) && std::ranges::all_of(nodes_, &OfficeNode::running);
+  const bool full = run_.chance(0.2);
   if (full) {
     run_.note("no replica has room for packets");
     for (const auto& node : nodes_) node->machine.disk.faults.full_under = "/spool/";

@@ -264,12 +264,13 @@ void Forwarder::finish(const BulkReceipt& receipt) {
 void Forwarder::note_taken(const Delivery& delivery) {
   Duration& patience = peers_[delivery.to].patience;
   patience = std::max(4 * (environment_.runtime.now() - delivery.sent_at), patience * 99 / 100);
-  Parcels& parcels = chains_.at(delivery.source).parcels;
+  Chain& chain = chains_.at(delivery.source);
+  Parcels& parcels = chain.parcels;
   const auto parcel = parcels.find(delivery.number);
   if (parcel == parcels.end()) return;
   Waiting& waiting = parcel->second;
+  if (!std::exchange(waiting.taken, true)) offer_again(chain, delivery.number, waiting);
   waiting.settled.insert(delivery.to);
-  waiting.taken = true;
   if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
 }
 

@@ -134,6 +134,7 @@ class Forwarder {
 
   // In forwarder_no_room.cc.
   static bool found_no_room(const Chain& chain, const Waiting& waiting);
+  static void offer_again(Chain& chain, uint64_t number, Waiting& waiting);
   void set_aside(Chain& chain, Parcels::iterator parcel);
   void bring_back(Chain& chain);
   bool drop_set_aside(Chain& chain, const Status& why);

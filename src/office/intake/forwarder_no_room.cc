@@ -23,6 +23,17 @@ bool Forwarder::found_no_room(const Chain& chain, const Waiting& waiting) {
   });
 }
 
+// Those that were full may have room by now too. Otherwise each replica could be left with other
+// packets, and none with enough to solve them.
+void Forwarder::offer_again(Chain& chain, uint64_t number, Waiting& waiting) {
+  for (const auto& [node, why] : waiting.no_room) {
+    Feed& feed = chain.feeds[node];
+    if ((feed.tag & waiting.tags) != 0) continue;  // withheld, not refused
+    waiting.settled.erase(node);
+    feed.next = std::min(feed.next, number);
+  }
+}
+
 void Forwarder::set_aside(Chain& chain, Parcels::iterator parcel) {
   if (const Waiting& waiting = parcel->second; waiting.outcome && waiting.outcome->sender_waits) {
     const auto& [node, why] = *waiting.no_room.begin();

@@ -23,6 +23,7 @@ class ForwarderTest : public testing::Test {
     Duration each = 1ms;
     Duration free_at{};
     bool up = true;
+    Duration full_until{};
     std::optional<double> room;
     std::vector<std::string> order;
     std::map<uint64_t, size_t> packets;  // how often each came, by its last position
@@ -51,6 +52,10 @@ class ForwarderTest : public testing::Test {
     ByteReader in(message);
     BulkDelivery delivery;
     wire::read(in, delivery);
+    if (scheduler_.now() < taker.full_until) {
+      return taker.machine.send("from", kBulkReceiptChannel,
+                                wire::encode(BulkReceipt{delivery.id, "it is full", true}));
+    }
     taker.order.push_back(delivery.origin.source);
     for (const PacketLabel& label : delivery.labels) {
       const uint64_t last = label.terms[0].span.range.last.value;
@@ -201,6 +206,15 @@ TEST_F(ForwarderTest, TheOwnReplicaNeverGivesWay) {
   send("greedy", 1);
   scheduler_.run_for(Roster::kReportEvery);
   EXPECT_EQ(own_deliveries, 2);
+}
+
+TEST_F(ForwarderTest, AReplicaThatWasFullIsAskedAgainOnceAnotherHasTakenTheParcel) {
+  a_.full_until = 100ms;
+  b_.each = 500ms;
+  send("greedy", 1);
+  run_for(1s);
+  EXPECT_THAT(a_.packets, ElementsAre(Pair(1, 1)));
+  EXPECT_THAT(b_.packets, ElementsAre(Pair(1, 1)));
 }
 
 TEST_F(ForwarderTest, LostMessagesAreSentAgain) {
