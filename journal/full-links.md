@@ -20,9 +20,9 @@ Bare TCP (`bench/machine_limits.py`), in MB/s. The network is a tunnel, and a pa
 | 14 diodes that want 119 each, alone | 11 to 13 of them get it |
 | The same while the peers send all they can | about 55 each |
 
-Sending and receiving share one limit, of about 490 in both directions together under the real load. The diodes take 1,666 of the six machines' 2,940 whether
-or not their files are wanted. What is left moves 640 MB/s, since each byte leaves one machine and enters another. The second copies are 27 GB, so **the hardware
-allows about 42 s**. Direct writes of 1.1 GB/s did not slow the network, which we had suspected.
+Sending and receiving share one limit. On the first two fleets, a node under the real load moved about 490 in both directions together. The diodes take 1,666 of the six
+machines' 2,940, whether or not their files are wanted. What is left forwards 640 MB/s, since each byte leaves one machine and enters another. The second copies are 27 GB, so
+those machines allow about 42 s. Direct writes of 1.1 GB/s did not slow the network, though we had suspected them.
 
 ## Each change
 
@@ -60,4 +60,35 @@ waited for it, and they had no queue to excuse their gap.
 
 ## Results
 
-RESULTS
+At 857c596 or just before, on three new fleets at once. **Their network could not carry the diodes alone**: by bare TCP, 24 of 42 paths gave under 115 MB/s, and the fleets took 1,417, 1,556 and 1,335
+of 1,666. So no office could have kept these chains current, and the runs show only how it fails.
+
+| | Fleet 1 | Fleet 2 | Fleet 3 |
+|---|---|---|---|
+| Two replicas had each backlog after | 52 to 146 s | 34 to 158 s | 68 to 124 s |
+| Chains that were current within 160 s | 8 | 7 | 8 |
+| the same with 8.5 B a sample | 8 | 10 | 5 |
+| Worst loss of files | 32% | 25% | 43% |
+| Spilled, GB; none was dropped | 4 | 6 | 11 |
+
+We have no run of 4dd3edd on these fleets, so **the changes' gain in time on full links is not shown**. What is shown is that nothing runs away any more: the queue held at most
+one backlog, and no disk filled.
+
+They do show at the default's ratio, where a slow machine used to decide the outcome:
+
+| Seconds | Before ([intake](intake.md#results)) | Now |
+|---|---|---|
+| All 14 chains | 87, 87, 88 | **126**, 88, 87 |
+| Losing a node | 110, 87, 119 | 88, 92, 88 |
+| Spilled without losing one | up to 7 GB | nothing |
+| One backlog of 13.5 GB, 108 s on the link | over 264, with packets dropped | 162 into six nodes at 58637a5; 187, 182 and 177 into three |
+
+HALF
+
+## Left open
+
+- **The 126 s.** One path gave a second replica 21 MB/s, while two other peers kept up with the same sender. The third copy gave way all the same, since the rule blames the sender whenever the
+  second keeps up with everyone else. That other peers keep up should acquit the sender. We did not change it, since we could not stage that path again to measure the change.
+- **The large backlog** waits for the plant's turn of 151 s: a sixth for parity, and a twelfth for live copies of data that does not compress. The rest was one pair's path, at 30 to 130 MB/s.
+- **Heavy loss costs whole turns.** A stripe needs 27 of its 32 shards, and each turn sends the same ones. Fresh parity in each turn would need only as many packets as were lost.
+- A lagging replica's time left swings, since its share of the network does.

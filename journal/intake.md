@@ -104,8 +104,8 @@ Nearer the link's limit, one run each:
 | one chain, 95% of 1 Gbit/s, 13.5 GB | 108 s | over 264 s | stopped, rows not checked |
 
 The last row is the office's own miss. The landing replica kept up, but the second took packets far more slowly than they came. The queue then filled the landing
-node's disk and was given up, and the second fell back on copying spans. We suspect the single connection to each peer: under load, `ss` showed 20 to 60 MB/s for
-one on this network. Several connections to a peer are the next thing to try.
+node's disk and was given up, and the second fell back on copying spans. We suspected the single connection to each peer: under load, `ss` showed 20 to 60 MB/s for
+one on this network. [Full links](full-links.md) takes it from there.
 
 **Three times the size.** 42 chains into 18 nodes, with one destroyed half way, were current after 81 to 110 s, and 39 of them within 88 s. Nothing was dropped, and
 35.4 billion samples were equal. The median node used 1.8 cores, as with six. The current chain's lag p99 was 0.23 s. What gives first is again the slowest machine's network.
