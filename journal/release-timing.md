@@ -5,32 +5,59 @@ used the newer build's scripts, with `WEIR_BINARY`. The figures are in [performa
 
 | Builds | Cores | Script |
 |---|---|---|
-| fe9868f and a1f6a1c | 0 to 13 | `fleet_local.py --chains 4 --plant-nodes 1 --peer-mbit 112 --patience 300` |
-| | 14 to 21 | `cost.py` |
-| | 22 to 31 | `small_query.py samples-by-key samples-by-tag --rounds 7`, then `main_job.py --substations 3 --marks 20 --seconds 35` |
-| `baseline` (c6a43c8) and f6599f7 | 0 to 23 | `main_job.py --marks 20 --seconds 45` |
-| | 24 to 31 | the first part of `ingest.py`, which wrote 27M samples at full speed |
+| fe9868f and 90c00cb | 0 to 9 | `fleet_local.py --chains 4 --plant-nodes 1 --peer-mbit 112 --patience 300`, stopped after 250 s |
+| | 10 to 17 | `cost.py`, then `ingest.py --cases mixed --no-influx --repeats 1 --request-kb 300 --connections 8` |
+| | 18 to 25 | the same `ingest.py` with `--request-kb 30 --connections 2 8` |
+| | 26 to 31 | `small_query.py samples-by-key samples-by-tag --rounds 7`, then `failover.py --rounds 3` |
+| | all, afterward and alone | `main_job.py --substations 3 --marks 20 --seconds 25` |
+| `baseline` (c6a43c8) and 328a9e3 | all, alone | `main_job.py --marks 20 --seconds 45` |
 
-The scripts of a pair ran side by side and shared one disk, so acknowledgements may be slower than on their own. The simulator's fixes
-came after a1f6a1c, and only the second pair includes them.
+`ingest.py` needs Debian's `victoria-metrics`, and over a minute for each case, since it waits for the plant's seal. Stored sizes are Weir's
+column of `size.py`, and `span_bench`, at 5f7fbcf.
 
-The short main job, of which the manual has only the p99:
+## Neighbours change the figures
 
-| | fe9868f | a1f6a1c |
+The first four rows ran side by side on one disk. Separate cores did not keep them apart, and the neighbours' load differs with the build:
+
+- VictoriaMetrics is the same program in both runs of a pair, yet it was 7 to 24% worse beside the newer build, in all nine pairs. The manual gives the ratios both ways.
+- A small query by key cost fe9868f 2.44 to 2.52 CPU-ms here, and 1.84 to 1.96 in an earlier timing with fewer neighbours. Pair by pair, the ratios
+  are 0.47, 0.55 and 0.44 by key, and 0.51, 0.49 and 0.43 by tag. [A busy machine](small-query-cost.md) gave 0.52 to 0.58. So the half is met with no margin.
+- Acknowledgement p99 in `cost.py` was 17.7, 14.5 and 19.7 ms, against fe9868f's 11.6, 15.1 and 18.4. That is mostly the neighbours' disk, so the manual has
+  only the main job's, which ran alone.
+
+| M samples a CPU-second | 90c00cb | VictoriaMetrics in those runs | fe9868f | VictoriaMetrics in those runs |
+|---|---|---|---|---|
+| 2,000 lines, 8 connections | 2.15, 2.36, 2.75 | 0.55, 0.63, 0.70 | 1.80, 2.03, 2.04 | 0.68, 0.77, 0.86 |
+| 200 lines, 8 connections | 1.18, 1.16, 1.15 | 0.69, 0.65, 0.77 | 0.78, 0.87, 0.86 | 0.77, 0.81, 0.85 |
+| 200 lines, 2 connections | 0.80, 0.84, 0.91 | 0.47, 0.53, 0.63 | 0.53, 0.51, 0.50 | 0.59, 0.70, 0.68 |
+
+[A busy machine](ingest-speed.md) had given twice VictoriaMetrics at 200 lines on 8 connections. That did not hold here.
+
+## What got worse
+
+| The short main job | fe9868f | 90c00cb |
 |---|---|---|
-| Lag p50, ms | 52, 51, 50 | 48, 48, 49 |
-| Lag p99, ms | 90, 88, 90 | 89, 87, 86 |
-| Slowest of 2,000 marks, ms | 144, 152, 140 | 158, 146, 160 |
-| Acknowledgement p99, ms | 9.5, 10.3, 10.6 | 9.0, 11.2, 10.9 |
-| Plant, CPU-ns a sample | 1,212, 1,237, 1,301 | 1,118, 1,112, 1,098 |
-| Office with the queries, CPU-ns a sample | 1,569, 1,584, 1,741 | 1,150, 1,179, 1,121 |
-| Largest plant node, MB | 117, 112, 111 | 136, 139, 127 |
+| Acknowledgement p50, ms | 3.6, 3.7, 3.4 | 3.1, 3.7, 2.9 |
+| Acknowledgement p99, ms | 10.9, 9.6, 8.9 | 10.4, 12.3, 11.4 |
+| Lag p99, ms | 86, 88, 88 | 86, 90, 87 |
+| Slowest of 1,500 marks, ms | 128, 118, 125 | 123, 155, 133 |
+| Plant, CPU-ns a sample | 1,249, 1,291, 1,235 | 845, 967, 814 |
+| Office with the queries, CPU-ns a sample | 1,569, 1,663, 1,576 | 1,022, 1,138, 970 |
+| Largest plant node, MB | 87, 90, 86 | 102, 102, 98 |
 
-A small query took 38 to 39 context switches at fe9868f, and 19 to 20 at a1f6a1c.
+At 200 lines on 8 connections, the median acknowledgement rose from 2.9 to 3.4 ms to between 3.9 and 4.5, and the rate fell with it. One guess for both is
+[the third node's batches](plant-rounds.md): a commit now waits for one given follower, where it took the faster of two. That was not tested.
 
-## What gave no figure
+After 45 s of the main job, one copy at the office took 4.4 bytes a sample with its log, and 3.1 in the baseline. The cause was not looked into.
 
-- **The slow catch-up at fe9868f.** The script failed twice after 159 s, and was stopped once at 185 s. Only the end of its output was kept, so the
-  cause is unknown, and may lie in the script. An earlier run on another machine took 93 s; a1f6a1c took 43.8, 44.4 and 43.9 s.
-- **`ingest.py` on the quiet machine.** VictoriaMetrics was not installed at the first try. The second allowed a run 38 s, which ended it
-  around the plant's first seal. The manual therefore has the busy machine's figures from [plant wake-ups](plant-wake-ups.md).
+## The slow catch-up at fe9868f
+
+It gave no figure. Two runs were still waiting for their chains after 250 s. The third failed after 168 s, because a row written to s01 had not reached the
+office in 60 s. Two earlier runs had failed after 159 s, with their error not kept. One run on another machine had taken 93 s. With one small chain,
+which the ports can carry, the same script passes at fe9868f.
+
+## Earlier timings
+
+The same method at a1f6a1c, before the work on [bytes](byte-cost.md), [rounds](plant-rounds.md) and [the office](office-cost.md), gave medians of 1,785 CPU-ns a sample
+at the plant and 1,248 at the office, against fe9868f's 2,064 and 1,592. With slow ports, the last chain then took 44 s and the last third copy 87 s. Feeding
+lagging replicas solved shards made three chains faster, and [one slower](time-left.md).
