@@ -60,7 +60,7 @@ waited for it, and they had no queue to excuse their gap.
 
 ## Results
 
-At 857c596 or just before, on three new fleets at once. **Their network could not carry the diodes alone**: by bare TCP, 24 of 42 paths gave under 115 MB/s, and the fleets took 1,417, 1,556 and 1,335
+At 21a06f8, on three new fleets at once. **Their network could not carry the diodes alone**: by bare TCP, 24 of 42 paths gave under 115 MB/s, and the fleets took 1,417, 1,556 and 1,335
 of 1,666. So no office could have kept these chains current, and the runs show only how it fails.
 
 | | Fleet 1 | Fleet 2 | Fleet 3 |
@@ -72,7 +72,7 @@ of 1,666. So no office could have kept these chains current, and the runs show o
 | Spilled, GB; none was dropped | 4 | 6 | 11 |
 
 We have no run of 4dd3edd on these fleets, so **the changes' gain in time on full links is not shown**. What is shown is that nothing runs away any more: the queue held at most
-one backlog, and no disk filled.
+one backlog a chain, and no disk filled.
 
 They do show at the default's ratio, where a slow machine used to decide the outcome:
 
@@ -81,7 +81,7 @@ They do show at the default's ratio, where a slow machine used to decide the out
 | All 14 chains | 87, 87, 88 | **126**, 88, 87 |
 | Losing a node | 110, 87, 119 | 88, 92, 88 |
 | Spilled without losing one | up to 7 GB | nothing |
-| One backlog of 13.5 GB, 108 s on the link | over 264, with packets dropped | 162 into six nodes at 58637a5; 187, 182 and 177 into three |
+| One backlog of 13.5 GB, 108 s on the link | over 264, with packets dropped | 162 into six nodes at d638115; 187, 182 and 177 into three |
 
 HALF
 
