@@ -154,10 +154,14 @@ def record_clocks(cluster: Cluster, record: Recorder) -> None:
 
 def distinct_answers(query: str, nodes: list[Node]) -> list[list[Any]]:
     """Each as [nodes, rows]."""
+
+    def rows_on(node: Node) -> Any:
+        return wait_until(lambda: node.sql(query, timeout=300), f"load on {node}", 300)["rows"]
+
     askers = collections.defaultdict(list)
-    for node in nodes:
-        answer = wait_until(lambda: node.sql(query, timeout=300), f"load on {node}", 300)
-        askers[tuple(sorted(map(tuple, answer["rows"])))].append(repr(node))
+    with ThreadPoolExecutor(3) as pool:
+        for node, rows in zip(nodes, pool.map(rows_on, nodes)):
+            askers[tuple(sorted(map(tuple, rows)))].append(repr(node))
     return [[names, rows] for rows, names in askers.items()]
 
 
