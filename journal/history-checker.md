@@ -404,15 +404,77 @@ on the links, 18 struck the machines: ten power losses (of a whole site five tim
 | 2afe3a8 | 320001 | 24,719 | 195 | 15,824 | 61,453 | none |
 | 8b11292, after the last fix | 320002 | 26,952 | 223 | 15,964 | 61,218 | none |
 
+## Deep queues
+
+The second check of 0.2.0 followed more speed work, and three paths that start only under pressure: solved shards for a lagging replica, peers held back
+for a diode, and packets set aside for lack of room. No storm had a backlog or a port that would start them.
+
+| Promise | Added |
+|---|---|
+| A slow or busy office is only slower | `--also slow-ports`, `--incompressible`, and `--history` with `--fill` |
+| At `office.spool_max` a catch-up takes further turns | `--also cramped` |
+| A write whose client has gone undoes no later one | a hasty writer at each plant |
+| `values_at` and `trend` are right, now in one exchange | two more questions of the books |
+
+The summary takes from the nodes' metrics how far each path ran. It counts a fault as meeting a path, or a joint catch-up, if that was seen during the fault
+or in the 2 s before. Earlier counts lack those 2 s, and so missed faults that silenced the nodes that were asked.
+
+**A full spool halted its chain** (seed 401004, the first `cramped` run). In 300 s of calm neither chain applied anything, while the replicas turned down 41 GB.
+At the bound the furthest span made room for a nearer one, which was right for plain carousels. But the overlay gives an old span only a part of its shards until
+the younger spans are known. So old spans that could never finish held all the room, and evicted the young ones that would have solved them.
+Dropping the nearest would not do, since a gap's own span must always land. The middle one now goes, so both ends move on (acda690).
+
+| Spool, as a share of the backlog | A half | A quarter | An eighth |
+|---|---|---|---|
+| The furthest makes room (virtual time, `small_spool_test.cc`) | 454 s | over 19 min | over 19 min |
+| The middle one does | 54 s | 93 s | 176 s |
+
+The new question about `values_at` failed once, and the checker was wrong. After a ruling on a fork, a source has delivered nothing until its new history
+arrives, and the manual says that the value is then withheld. The model now expects that, exactly when the answer has that notice.
+
+**Changed tests.** Every changed or removed expectation since 4dd3edd was read by someone who had not changed it. One test had become weaker: that of the time left no longer
+checked `progress`, `office_is_slower`, or a very slow office. All three are back, and pass. The default budget's share of the link may now be 0.25, not 0.24, which is the price of the last chance.
+A plant's invariant now lets sealed files that lay behind a gap at the start run ahead of the log (b668fea). That is looser, but those rows are committed.
+
+### The runs
+
+Nine early storms (seeds 401001 to 401010 but 401003, up to 90c00cb, some at a lower rate) broke no rule, except 401004 above. Its options passed after the fix, as 401005.
+The whole check is eight storms of 100 to 130 s, at 150,000 samples/s for each substation. The first four have `--also catch-ups slow-ports`, `budget.outage=30m`
+and `budget.catch_up=37s`, which is 48 repeats as by default.
+
+| Seed ends in | Options |
+|---|---|
+| 1 | two substations with their nodes spared, `--history 12m --incompressible --also one-landing tokens` |
+| 2 | three substations, `--history 10m --also moves rot`, `office.replace_after=3s` |
+| 3 | two substations, `--history 10m --also cramped` |
+| 4 | two substations, `--history 10m --fill --also rot folders` |
+| 5 | two substations, `--also postgresql`; s01, its link and the office spared |
+| 6, 7, 8 | as 206001, 311010 and 311008 |
+
+In the first round, run 1 had three substations and spared none, and run 2 was incompressible. The machine's load average was 75 to 370 on 32 cores, which thinned the reads.
+The last four columns count the faults that met each.
+
+| Commit | Seeds | Rules broken | Writes saved | Not saved or unknown | Reads and lookups | Faults | Joint catch-ups | Solved shards | Set aside | A waiting diode |
+|---|---|---|---|---|---|---|---|---|---|---|
+| a16b39b | 402001 to 402008 | none | 114,836 | 6,519 | 105,955 | 886 | 246 | 11 | 12 | 17 |
+| 328a9e3 | 403001 to 403008 | none | 137,905 | 5,262 | 96,135 | 851 | 207 | 12 | 13 | 14 |
+| a7ea733 | 404001 to 404008 | none | 129,568 | 5,191 | 105,508 | 841 | 216 | 28 | 21 | 15 |
+
+**On ten real machines** (dd31ca0, seed 420001), three plants began 620 MB behind, and each office node's traffic to its peers was capped at 60 Mbit/s for 170 s. Fifteen
+faults struck the machines: eight power losses (two onto an empty disk, two of a whole site), four pauses and three partitions. By their planned times, all met a joint
+catch-up, and six met solved shards. No rule was broken, in 50,965 saved writes and 45,703 reads and lookups.
+
+The cap did cost time. Connections between living nodes kept timing out, and after the whole office lost power, chains were unreadable on and off for about 25 s, until the cap was lifted.
+Probably its queue held more than the 2 s that a peer is given.
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a
   retention erases anything, or that a dead node's chains move by themselves.
 - No clone, resumed snapshot, `dismiss-fork` or office backup.
-- No `trend`, `values_at` or `energy`, and no retention that is confirmed. Other tests have them, but under no storm.
+- No `energy` or means of `trend`, and no retention that is confirmed. Other tests have them, but under no storm.
 - No rule reads `lag_basis` or an answer's notices, or bounds how long lag stays null before the clocks are right.
 - No rule holds a write's answer to its 4 s, or judges the answer to an upload. Nothing runs a node outside its certificate's validity.
-- The largest backlog under faults is ten minutes on each of three chains. No run mixes two releases.
+- The largest backlog under faults is about 1 GB on each of three chains. No rule judges the time left. No run mixes two releases.
 - The checker captures no packets. On one machine P10 rests on the missing route.
 - `incomplete` stops at a plant's first clock step.
 - `late` says something only where a chain's whole way is spared, as in seed 175104.
