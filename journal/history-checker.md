@@ -432,8 +432,9 @@ Dropping the nearest would not do, since a gap's own span must always land. The 
 The new question about `values_at` failed once, and the checker was wrong. After a ruling on a fork, a source has delivered nothing until its new history
 arrives, and the manual says that the value is then withheld. The model now expects that, exactly when the answer has that notice.
 
-**Changed tests.** Every changed or removed expectation since 4dd3edd was read by someone who had not changed it. One test had become weaker: that of the time left no longer
-checked `progress`, `office_is_slower`, or a very slow office. All three are back, and pass. The default budget's share of the link may now be 0.25, not 0.24, which is the price of the last chance.
+**Changed tests.** Every changed or removed expectation since 4dd3edd was read by someone who had not changed it. Two tests had become weaker. That of the time left no longer
+checked `progress`, `office_is_slower`, or a very slow office. All three are back, and pass. That of an override no longer tried the revoked token
+as soon as the node started, and now does so again. The default budget's share of the link may now be 0.25, not 0.24, which is the price of the last chance.
 A plant's invariant now lets sealed files that lay behind a gap at the start run ahead of the log (b668fea). That is looser, but those rows are committed.
 
 ### The runs
@@ -460,12 +461,17 @@ The last four columns count the faults that met each.
 | 328a9e3 | 403001 to 403008 | none | 137,905 | 5,262 | 96,135 | 851 | 207 | 12 | 13 | 14 |
 | a7ea733 | 404001 to 404008 | none | 129,568 | 5,191 | 105,508 | 841 | 216 | 28 | 21 | 15 |
 
-**On ten real machines** (dd31ca0, seed 420001), three plants began 620 MB behind, and each office node's traffic to its peers was capped at 60 Mbit/s for 170 s. Fifteen
-faults struck the machines: eight power losses (two onto an empty disk, two of a whole site), four pauses and three partitions. By their planned times, all met a joint
-catch-up, and six met solved shards. No rule was broken, in 50,965 saved writes and 45,703 reads and lookups.
+**On ten real machines**, three plants began 620 MB behind, and each office node's traffic to its peers was capped at 60 Mbit/s for 170 s. Fifteen
+faults struck the machines: eight power losses (two onto an empty disk, two of a whole site), four pauses and three partitions. They are counted by their planned times.
 
-The cap did cost time. Connections between living nodes kept timing out, and after the whole office lost power, chains were unreadable on and off for about 25 s, until the cap was lifted.
-Probably its queue held more than the 2 s that a peer is given.
+| Commit | Seed | Rules broken | Writes saved | Reads and lookups | Faults in joint catch-ups | With solved shards |
+|---|---|---|---|---|---|---|
+| dd31ca0 | 420001 | none | 50,965 | 45,703 | 15 | 6 |
+| a7ea733 | 420002 | none | 45,351 | 46,134 | 13 | 6 |
+
+The cap did cost time. In both runs, after the whole office lost power, some chain was unreadable on and off for about 30 s, until after the cap was lifted.
+The first run's logs show connections between living nodes timing out. Probably the cap's queue held more than the 2 s that a peer is given.
+
 ## Not yet covered
 
 - Runs last minutes: no 8-hour window, and no expiry or eviction at a plant. No rule requires that a

@@ -177,6 +177,7 @@ def test_a_revoked_admin_overrides_no_gate_after_a_blackout(tmp_path):
         for stopped in plant.nodes:
             stopped.kill()
         node.start()
+        assert node.post("/admin/override").status in (401, 503)
         wait_until(lambda: node.get("/status", token=heir).ok().json()["waiting_for"], "the gate")
         assert node.post("/admin/override").status == 401
         assert node.post("/admin/override", token=heir).status == 200
