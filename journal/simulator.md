@@ -220,3 +220,55 @@ libFuzzer ran for 3,617 processor-seconds, two thirds of them at 8162633.
 
 Its one finding was an undefined conversion of a count near 2^64 in a sender's note. Notes come from the plant's own log, and no sender
 writes such a count, so the target now leaves large counts out.
+
+## Laggards, full replicas and slow uploads
+
+The office learned to withhold packets from a laggard, to set parcels aside and to hold peers back, and plant nodes stopped decoding each
+other's spans. No upload took any time, no bulk message overtook another and no offer was ever wrong, so the simulator had to learn those.
+A wiretap on the simulated network marks such paths, which spares the product counters that only tests would read. Three checks are new:
+no shard ever changes, no span is called wrong without cause, and no lease outlasts a later election.
+
+| Effect | Cause | Fix |
+|---|---|---|
+| **Packets that had crossed stayed in a queue for good** | With the diode silent, its node's own replica counted as the third copy, and gave way to peers that waited for its solved shards | An own replica never gives way |
+| **An old leader held its lease beside a new one**, so it could overstate `complete_through` by up to 250 ms | A follower that heard of a later term forgot its leader, and voted at once | It votes for nobody until the lease is over, except at a hand-over |
+| No replica could solve a span whose packets had all been taken | All were full, and regained room while parcels were on their way. Each took other ones | Once one takes a parcel, the full ones are asked again |
+| Solved spans were evicted from a disk with room | A shortage was remembered for a second after it had ended | A parcel that fits ends it |
+| The plant's own invariant failed | A file behind a gap applied during the replay, ahead of the log. Its rows are committed, so the invariant was wrong | It allows just that case |
+
+Each of the first four has a test that fails without its fix. The first turned up by luck: a planted bug in the lease was "found" by a
+failure that had nothing to do with leases. Read how a planted bug fails, not only whether. That bug had in truth gone unnoticed, and the
+check that was added for it found the second row.
+
+One new fault asked for more than the office does. If its nodes are cut off from each other in mid-turn while files land on several, each
+replica is left with other packets, and the catch-up takes a further turn (seed 4011340, before the fault was changed). That is not mended.
+The simulator now splits the office before the turn begins, so that every upload is deferred. Nor does a follower remember its loyalty
+through a restart; no seed has shown that.
+
+### The runs at a7ea733
+
+Seeds 5,200,000 to 5,219,999 saved 2.5 million requests and judged 1.5 million office reads. In them were 40,000 withheld parcels, 229,000
+solved shards sent, 1,035 processes that set a parcel aside, 914 starts with deferred uploads, and 13,700 wrong offers.
+
+**One failed, and is not fixed.** In 5208551 a write took about 9.7 s to show in the calm; the check looks every 0.4 s, and gave up at 10.
+The diode lost seven files in a row, where the budget allows two, so the rows had to wait for their seal's first flight. That began 9 s after
+the seal. The sender had just met a stalled diode, and stated a catch-up of up to 14 s. Probably the seal waited behind earlier ones at
+that low rate, but this is not proved. The check was left as it is.
+
+All 47 planted bugs are found, 45 of them within 1,000 seeds. The rarest, a receipt that is taken to cover earlier parcels, needs 2,133.
+
+libFuzzer ran for 3,823 processor-seconds. The first three rows ended at a7ea733; the other parsers have not changed since their runs.
+
+| Target | Seconds |
+|---|---|
+| peer messages | 828 |
+| diode files | 636 |
+| spool and queue files | 542 |
+| spans, their encoder and the Huffman code | 757 |
+| line protocol, and its fast lane against `std::from_chars` | 655 |
+| the store's ledger, and other records | 170 |
+| the packet hash, against its plain definition | 85 |
+| PostgreSQL, pages, notes and log entries | 144 |
+
+Its one finding: Clang ignored the low alignment of the XOR's vector type, and loaded misaligned vectors. GCC's code was right, and is the
+same after the fix. HTTP, the scan protocol's requests and the loader have no target.
