@@ -11,6 +11,8 @@ used the newer build's scripts, with `WEIR_BINARY`. The figures are in [performa
 | | 26 to 31 | `small_query.py samples-by-key samples-by-tag --rounds 7`, then `failover.py --rounds 3` |
 | | all, afterward and alone | `main_job.py --substations 3 --marks 20 --seconds 25` |
 | `baseline` (c6a43c8) and 328a9e3 | all, alone | `main_job.py --marks 20 --seconds 45` |
+| fe9868f and bf7ec50 | 16 to 31 | `ingest.py --cases peak --repeats 1` |
+| | 0 to 7 | `cost.py --seconds 20`, which warmed up beside that, and was measured alone |
 
 `ingest.py` needs Debian's `victoria-metrics`, and over a minute for each case, since it waits for the plant's seal. Stored sizes are Weir's
 column of `size.py`, and `span_bench`, at 5f7fbcf.
@@ -22,8 +24,9 @@ The first four rows ran side by side on one disk. Separate cores did not keep th
 - VictoriaMetrics is the same program in both runs of a pair, yet it was 7 to 24% worse beside the newer build, in all nine pairs. The manual gives the ratios both ways.
 - A small query by key cost fe9868f 2.44 to 2.52 CPU-ms here, and 1.84 to 1.96 in an earlier timing with fewer neighbours. Pair by pair, the ratios
   are 0.47, 0.55 and 0.44 by key, and 0.51, 0.49 and 0.43 by tag. [A busy machine](small-query-cost.md) gave 0.52 to 0.58. So the half is met with no margin.
-- Acknowledgement p99 in `cost.py` was 17.7, 14.5 and 19.7 ms, against fe9868f's 11.6, 15.1 and 18.4. That is mostly the neighbours' disk, so the manual has
-  only the main job's, which ran alone.
+- `cost.py` changed least. Beside the others, the plant cost 1,618, 1,474 and 1,408 ns against 2,026, 2,091 and 2,236, and the office 765, 696 and 667 against
+  1,606, 1,684 and 1,753. The manual has the runs alone. The plant's ratio is 0.70 and 0.67, where [a busy machine](plant-rounds.md) gave 0.56 to 0.61.
+- Acknowledgement p99 in `cost.py` was 17.7, 14.5 and 19.7 ms, against fe9868f's 11.6, 15.1 and 18.4. Alone it was 13.0, 17.9 and 13.6, against 12.6, 14.0 and 13.3.
 
 | M samples a CPU-second | 90c00cb | VictoriaMetrics in those runs | fe9868f | VictoriaMetrics in those runs |
 |---|---|---|---|---|
@@ -32,6 +35,8 @@ The first four rows ran side by side on one disk. Separate cores did not keep th
 | 200 lines, 2 connections | 0.80, 0.84, 0.91 | 0.47, 0.53, 0.63 | 0.53, 0.51, 0.50 | 0.59, 0.70, 0.68 |
 
 [A busy machine](ingest-speed.md) had given twice VictoriaMetrics at 200 lines on 8 connections. That did not hold here.
+
+The peak was 13.7, 12.6 and 13.2M samples/s, against fe9868f's 11.5, 10.6 and 9.9.
 
 ## What got worse
 
