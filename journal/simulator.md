@@ -242,8 +242,8 @@ check that was added for it found the second row.
 
 One new fault asked for more than the office does. If its nodes are cut off from each other in mid-turn while files land on several, each
 replica is left with other packets, and the catch-up takes a further turn (seed 4011340, before the fault was changed). That is not mended.
-The simulator now splits the office before the turn begins, so that every upload is deferred. Nor does a follower remember its loyalty
-through a restart; no seed has shown that.
+The simulator now splits the office before the turn begins, so that every upload is deferred. A follower also forgot its loyalty
+in a restart, which no seed showed. It now starts loyal.
 
 ### The runs at a7ea733
 

@@ -202,25 +202,42 @@ TEST_F(Group, ALeaderThatWasPausedHasNoLeaseThoughItStillThinksThatItLeads) {
   EXPECT_FALSE(leader->log->holds_lease());
 }
 
-TEST_F(Group, AFollowerVotesForNobodyWhileItsLeadersLeaseMayLast) {
-  wait(200ms);
-  third->kill();
-  std::vector<bool> votes;
-  third->machine.listen("log", [&](const NodeName&, const std::string& bytes) {
-    const raft::Message message = wire::decode<raft::Message>(bytes).value();
-    if (const auto* reply = std::get_if<raft::VoteReply>(&message.body)) {
-      votes.push_back(reply->granted);
+// Whether `second` grants `third` a trial vote, and a real one, while the leader holds its lease.
+class Loyalty : public Group {
+ protected:
+  std::vector<bool> votes_of_second() {
+    third->kill();
+    std::vector<bool> votes;
+    third->machine.listen("log", [&](const NodeName&, const std::string& bytes) {
+      const raft::Message message = wire::decode<raft::Message>(bytes).value();
+      if (const auto* reply = std::get_if<raft::VoteReply>(&message.body)) {
+        votes.push_back(reply->granted);
+      }
+    });
+    cluster.network.faults.cut.emplace(second->machine.self(), leader->machine.self());
+    const raft::Point far_ahead{.position = {1000}, .term = {1000}};
+    for (const bool trial : {true, false}) {
+      const raft::Message request{{1000}, raft::VoteRequest{1, trial, far_ahead}};
+      third->machine.send(second->machine.self(), "log", wire::encode(request));
     }
-  });
-  cluster.network.faults.cut = {{second->machine.self(), leader->machine.self()}};
-  const raft::Point far_ahead{.position = {1000}, .term = {1000}};
-  for (const bool trial : {true, false}) {
-    const raft::Message request{{1000}, raft::VoteRequest{1, trial, far_ahead}};
-    third->machine.send(second->machine.self(), "log", wire::encode(request));
+    wait(50ms);
+    EXPECT_TRUE(leader->log->holds_lease());
+    return votes;
   }
-  wait(50ms);
-  ASSERT_TRUE(leader->log->holds_lease());
-  EXPECT_EQ(votes, std::vector({false, false}));
+};
+
+TEST_F(Loyalty, AFollowerVotesForNobodyWhileItsLeadersLeaseMayLast) {
+  wait(200ms);
+  EXPECT_EQ(votes_of_second(), std::vector({false, false}));
+}
+
+TEST_F(Loyalty, ARestartDoesNotEndIt) {
+  wait(200ms);
+  second->kill();
+  second->start();
+  wait(5ms);  // for the answers to its probes, but not for the next heartbeat
+  cluster.network.faults.cut = {{leader->machine.self(), second->machine.self()}};
+  EXPECT_EQ(votes_of_second(), std::vector({false, false}));
 }
 
 TEST_F(Group, HandsOverWithoutFailingAWrite) {
