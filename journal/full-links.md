@@ -83,7 +83,16 @@ They do show at the default's ratio, where a slow machine used to decide the out
 | Spilled without losing one | up to 7 GB | nothing |
 | One backlog of 13.5 GB, 108 s on the link | over 264, with packets dropped | 162 into six nodes at d638115; 187, 182 and 177 into three |
 
-HALF
+**On links that the machines can carry.** At a7ea733, one further fleet ran three times with 95% of 500 Mbit/s, which is easier than the target's set-up. A backlog is then 31 s on the link, so 1.5 times is 46 s.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| The median chain | 42 s | 41 s | 41 s |
+| Chains within 46 s | 9 | 11 | 11 |
+| The slowest | 62 s | 88 s | over 95 s: its diode's own path fell behind |
+| Histories compared before time ran out, all equal | 9 | 9 | 12 |
+
+So the median is 1.3 times the link's time, and the slowest still misses. We did not trace the slowest of the first two runs.
 
 ## Left open
 
@@ -91,4 +100,4 @@ HALF
   second keeps up with everyone else. That other peers keep up should acquit the sender. We did not change it, since we could not stage that path again to measure the change.
 - **The large backlog** waits for the plant's turn of 151 s: a sixth for parity, and a twelfth for live copies of data that does not compress. The rest was one pair's path, at 30 to 130 MB/s.
 - **Heavy loss costs whole turns.** A stripe needs 27 of its 32 shards, and each turn sends the same ones. Fresh parity in each turn would need only as many packets as were lost.
-- A lagging replica's time left swings, since its share of the network does.
+- **A lagging replica's time left** is two to five times too long early on. It goes by the rate at which shards come, and most of what was withheld is still unsolved then. It should go by the network's rate.

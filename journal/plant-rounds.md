@@ -62,6 +62,8 @@ is sent everything once a commit has taken 3 ms, which bounds the harm. Acknowle
 On so busy a disk that limit is often reached, which costs the loop 9 ns. With writers on all three nodes nothing is held back: 0.83 and 0.93M samples a CPU-second
 against 0.83 and 0.92. The price is that the third copy of a write is up to 0.2 s late. The build without them is 8e08158; to go back, make `Replica::is_routine` false.
 
+Small requests on 8 connections turned out a quarter slower than at fe9868f, and we suspected the batches. In one pair of runs they gave 1.89M samples/s, and 1.66M without them. So the cause is still unknown.
+
 That limit needs a timer for each commit, and a condition variable's deadline cannot be moved without waking its thread. Hence the timerfd.
 
 ## Failover
