@@ -243,7 +243,7 @@ check that was added for it found the second row.
 One new fault asked for more than the office does. If its nodes are cut off from each other in mid-turn while files land on several, each
 replica is left with other packets, and the catch-up takes a further turn (seed 4011340, before the fault was changed). That is not mended.
 The simulator now splits the office before the turn begins, so that every upload is deferred. A follower also forgot its loyalty
-in a restart, which no seed showed. It now starts loyal.
+in a restart, which no seed showed. It is now loyal as soon as a peer's answer to its probe says that it leads. Starting loyal in every case (48b253a) also changed each site's first election, and a unit test failed.
 
 ### The runs at a7ea733
 

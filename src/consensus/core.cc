@@ -49,9 +49,11 @@ void Core::probe() {
 void Core::receive(const NodeName& from, Message message) {
   if (!group_.is_voter(from)) return;
   if (const auto* probe = std::get_if<Probe>(&message.body)) {
-    return send(from, ProbeReply{probe->nonce, log_.last()});
+    return send(from, ProbeReply{probe->nonce, log_.last(), leads()});
   }
   if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
+    // Its lease may rest on an answer that this node gave just before it restarted.
+    if (reply->leads) leader_silent_ticks_ = 0;
     gate_.hear(from, reply->nonce, message.term, reply->last);
     return judge_gate();
   }

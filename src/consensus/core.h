@@ -132,7 +132,7 @@ class Core {
   NodeName leader_;
   std::optional<Campaign> campaign_;
   std::optional<Leadership> leadership_;
-  int leader_silent_ticks_ = 0;  // it may have answered a leader just before a restart
+  int leader_silent_ticks_ = kLoyaltyTicks;
   int election_ticks_left_ = 0;
   int failed_elections_ = 0;
 

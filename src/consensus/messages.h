@@ -16,6 +16,7 @@ struct Probe {
 struct ProbeReply {
   uint64_t nonce = 0;
   Point last;
+  bool leads = false;
 };
 
 struct VoteRequest {
