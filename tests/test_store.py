@@ -63,6 +63,9 @@ def test_a_retention_rule_in_a_config_file_may_name_tags(start_cluster):
         rule = 'retention = ["meter,bay=7 * = 3s", "3650d"]'
         config.write_text(config.read_text().replace("[sources.s01]", f"[sources.s01]\n{rule}"))
         node.restart()
+    # Once there are rows, the rule would wait for a confirmation.
+    for node in cluster.replicas():
+        wait_until(lambda: "3650d. No change is waiting" in admin(node, "retention", "s01"))
     plant = cluster.substations[0]
     plant.write("meter,bay=7 v=7 1\nmeter,bay=8 v=8 1")
     cluster.wait_current(plant)
@@ -256,7 +259,9 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     ruling = ("source", "new-lineage", "s01", "--reason", "restored", *office.target)
     wait_until(lambda: released(*ruling), "a ruling")
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
-    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
+    # Each replica erases in its own time.
+    for node in cluster.replicas():
+        wait_until(lambda: plant.write("clock v=1") or node.sql(query)["rows"] == [[110], [2]])
 
     upgrade(cluster.office)
     assert cluster.rows(query) == [[110], [2]]
