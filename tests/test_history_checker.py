@@ -250,7 +250,7 @@ DOCTORED = {
     "a trend without a correction": ("lookup", "trend", {"rows": [[2, FIRST, FIRST]]}),
     "a value from after its instant": ("lookup", "value at", {"rows": [[2, FIRST]]}),
     "a value withheld with no notice": ("lookup", "value at", {"rows": []}),
-    "a value that was not delivered": ("lookup", "value at", {"undelivered": True}),
+    "a value that was not delivered": ("lookup", "value at", {"delivered": 0}),
     "a correction left out": ("lookup", "corrections", {"rows": []}),
     "two answers at one position": (
         "lookup",
@@ -295,6 +295,7 @@ LOST_IN_ELECTION = write("4", 1, ["x"], 3, 4, status=503)
 ANEW = write("5", 1, ["y"], 82, 83)
 NODES = dict.fromkeys(["o1", "o2", "o4"], "active")
 AUDIT = [["", verb, 1] for verb in ("enrol", "replace-node", "revoke-key")] + [["s01", "resend", 1]]
+ECHO = {"code": "span_damaged", "message": "at the plant s01: 1 files are damaged"}
 HALT = dict(state="halted", gaps=[[1, 2]], alarms=[{"code": "gap_unsent", "resend_code": "1"}])
 
 
@@ -318,6 +319,10 @@ def eventful_history():
         "drops": sound["drops"] | {"start": 19, "end": 20} | drops(dropped=1),
         "rot": dict(kind="fault", where="office", what=["rot o1 x.span"], start=10, end=12),
         "mending": status(11) | {"alarms": ["span_damaged"]},
+        "plant rot": dict(
+            kind="fault", where="s01", what=["rot plant1 x.span"], start=-30, end=-29
+        ),
+        "echo": status(35, alarms=[ECHO]),
         "outage": dict(kind="outage", source="s01", start=20, end=43, alarm_within_s=12),
         "halt": status(44, **HALT),
         "resend": order("resend", "resend 1", 50, "s01"),
@@ -354,6 +359,8 @@ EVENTFUL = {
     "an enrolled chain read as empty": ("backward", "late", read("office", 60, 0, [])),
     "damage long after the rot": ("harm", "mending", {"start": 30, "end": 31}),
     "damage at another site": ("harm", "mending", {"node": "s01/plant1", "chains": None}),
+    "a plant's damage with no rot there": ("harm", "plant rot", {"where": "s02"}),
+    "the office's own damage": ("harm", "echo", status(35, alarms=[ECHO | {"message": "1 files"}])),
     "worse than damage": ("harm", "mending", {"alarms": ["span_damaged", "seal_mismatch"]}),
     "a halt with no code": ("unalarmed", "halt", status(44, **HALT | {"alarms": [{"code": "x"}]})),
     "a late alarm": ("unalarmed", "halt", {"start": 56, "end": 57}),

@@ -62,7 +62,7 @@ class Page:
         match lookup["question"]:
             case "latest":
                 return [list(pair) for pair in sorted(self.shown.items())[-1:]]
-            case "value at" if lookup.get("undelivered"):
+            case "value at" if lookup.get("delivered", math.inf) < lookup["last"]:
                 return []
             case "value at":
                 until = [[at, v] for at, v in sorted(self.shown.items()) if at <= lookup["last"]]

@@ -66,6 +66,19 @@ class Record:
             if any(what.startswith("rot ") for what in fault["what"])
         )
 
+    def echoes_rot(self, status: Event) -> bool:
+        """Whether an office only repeats a plant's alarm of an earlier rot. It shows what it last
+        heard, however long ago. The plant's own statuses must still be clear in time."""
+        rots = [f for f in self.of["fault"] if any(what.startswith("rot ") for what in f["what"])]
+        plants = {fault["where"] for fault in rots if fault["start"] < status["end"]}
+        echoes = [
+            chain["source"] in plants and alarm["message"].startswith("at the plant")
+            for chain in status.get("chains", [])
+            for alarm in chain["alarms"]
+            if alarm["code"] == "span_damaged"
+        ]
+        return bool(echoes) and all(echoes)
+
     def answered(self, kind: str, source: str) -> list[Event]:
         return [e for e in self.of[kind] if e["source"] == source and e["status"] == 200]
 
@@ -219,7 +232,9 @@ def check_status(record: Record) -> Iterator[Violation]:
     for status in record.of["status"]:
         where = f"status on {status['node']} at {status['start']:.3f}"
         harm = HARM & set(status["alarms"])
-        if harm and not (harm == {"span_damaged"} and record.rotted(status)):
+        if harm == {"span_damaged"} and (record.rotted(status) or record.echoes_rot(status)):
+            harm = set()
+        if harm:
             yield "harm", f"{where} raises {harm}"
         if "chains" not in status:
             continue
