@@ -477,6 +477,7 @@ faults struck the machines: eight power losses (two onto an empty disk, two of a
 |---|---|---|---|---|---|---|
 | dd31ca0 | 420001 | none | 50,965 | 45,703 | 15 | 6 |
 | a7ea733 | 420002 | none | 45,351 | 46,134 | 13 | 6 |
+| 900109f, the last fix | 420004 | none | 49,005 | 53,808 | not counted | not counted |
 
 The cap did cost time. In both runs, after the whole office lost power, some chain was unreadable on and off for about 30 s, until after the cap was lifted.
 The first run's logs show connections between living nodes timing out. Probably the cap's queue held more than the 2 s that a peer is given.
