@@ -259,9 +259,16 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     ruling = ("source", "new-lineage", "s01", "--reason", "restored", *office.target)
     wait_until(lambda: released(*ruling), "a ruling")
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
-    # Each replica erases in its own time.
+    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
+
+    # 0.1.0 may hide the row a moment before it erases it, and only an erasure shows the rule.
+    def has_erased(node):
+        plant.write("clock v=1")
+        files = span_files(node)
+        return files and not any(path.name.endswith("-0.span") for path in files)
+
     for node in cluster.replicas():
-        wait_until(lambda: plant.write("clock v=1") or node.sql(query)["rows"] == [[110], [2]])
+        wait_until(lambda: has_erased(node), f"thinned files on {node}")
 
     upgrade(cluster.office)
     assert cluster.rows(query) == [[110], [2]]
