@@ -7,7 +7,7 @@ import pytest
 
 from harness import BINARY, ROOT, free_hosts, site_nodes, wait_until, weir
 
-RELEASED = ROOT / "build/released/weir"
+RELEASED = ROOT / "build/released/0.1.0/weir"
 BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
 BY_HAND = "FROM samples WHERE db = '' ORDER BY key, field, time_ns"
 TABLES = [
