@@ -53,7 +53,8 @@ class DatabaseTest : public testing::Test {
                 database->answer({.statement = statement,
                                   .parameters = std::move(parameters),
                                   .time_zone = time_zone,
-                                  .sources = {{"s01", addresses}, {"s02", addresses}}},
+                                  .sources = {{"s01", addresses},
+                                              {"s02", addresses_of_s02.value_or(addresses)}}},
                                  send));
     seen = must(wire::decode<QueryOutcome>(outcome));
     return json.substr(json.find(R"("rows":[)") + 8);
@@ -88,6 +89,7 @@ class DatabaseTest : public testing::Test {
   Holding holding{make_chain()};
   Replica replica{holding.snapshot()};
   std::vector<ReplicaAddress> addresses{replica.address()};
+  std::optional<std::vector<ReplicaAddress>> addresses_of_s02;
   std::function<void()> after_batch = [] {};
   std::unique_ptr<Database> database =
       must(Database::open({.credentials = {.token = Replica::kSecret},

@@ -5,6 +5,7 @@
 #include <duckdb/main/valid_checker.hpp>
 #include <duckdb/planner/planner.hpp>
 
+#include "sql/engine/calendar.h"
 #include "sql/engine/containment.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/patterns.h"
@@ -194,6 +195,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
                                        "'gregorian'; SET GLOBAL dynamic_or_filter_threshold = {}",
                                        kJoinKeysMax));
     declare_volatility(loader);
+    mend_calendar_functions(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
     register_pattern_functions(loader);

@@ -1,7 +1,10 @@
 #include "sql/pushdown/planning.h"
 
 #include <duckdb/optimizer/join_filter_pushdown_optimizer.hpp>
+#include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/optimizer/rule/date_trunc_simplification.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
 
 #include "sql/pushdown/scan_views.h"
@@ -28,6 +31,32 @@ void open_to_join_filters(LogicalOperator& plan, bool below_join) {
   for (auto& child : plan.children) open_to_join_filters(*child, below_join);
 }
 
+// A WHERE clause with `= ANY(list)` or `IN (SELECT ...)` becomes a join, which passes on the rows
+// of its first side in the order in which threads bring them. With one thread, that is the scan's.
+void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
+  if (ScanUse* use = scan_use_of(plan)) {
+    use->on_one_thread = below_join;
+    return;
+  }
+  if (plan.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
+    const JoinType type = plan.Cast<LogicalComparisonJoin>().join_type;
+    if (type == JoinType::SEMI || type == JoinType::ANTI || type == JoinType::MARK) {
+      keep_scan_in_order(*plan.children[0], true);
+    }
+  } else if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION ||
+             plan.type == LogicalOperatorType::LOGICAL_FILTER ||
+             plan.type == LogicalOperatorType::LOGICAL_LIMIT) {
+    keep_scan_in_order(*plan.children[0], below_join);
+  }
+}
+
+// It turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next midnight.
+void drop_faulty_rules(Optimizer& optimizer) {
+  std::erase_if(optimizer.rewriter.rules, [](const unique_ptr<Rule>& rule) {
+    return dynamic_cast<const DateTruncSimplificationRule*>(rule.get()) != nullptr;
+  });
+}
+
 void push_down_work(ClientContext& context, LogicalOperator& plan) {
   for (auto& child : plan.children) push_down_work(context, *child);
   if (plan.type == LogicalOperatorType::LOGICAL_AGGREGATE_AND_GROUP_BY) {
@@ -39,16 +68,22 @@ void push_down_work(ClientContext& context, LogicalOperator& plan) {
 }  // namespace
 
 void add_planning(DBConfig& config) {
-  config.options.disabled_optimizers = {OptimizerType::JOIN_FILTER_PUSHDOWN,
-                                        OptimizerType::COMPRESSED_MATERIALIZATION};
+  config.options.disabled_optimizers = {
+      OptimizerType::JOIN_FILTER_PUSHDOWN,  // it runs last, below
+      OptimizerType::COMPRESSED_MATERIALIZATION,
+      OptimizerType::IN_CLAUSE,            // a long list would become a join, and lose the order
+      OptimizerType::EMPTY_RESULT_PULLUP,  // it takes an ASOF LEFT JOIN for an inner one
+  };
   OptimizerExtension extension;
-  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+  extension.pre_optimize_function = [](OptimizerExtensionInput& input,
                                        unique_ptr<LogicalOperator>& plan) {
+    drop_faulty_rules(input.optimizer);
     fold_views_into_scans(*plan);
   };
   extension.optimize_function = [](OptimizerExtensionInput& input,
                                    unique_ptr<LogicalOperator>& plan) {
     push_down_work(input.context, *plan);
+    keep_scan_in_order(*plan, false);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
   };

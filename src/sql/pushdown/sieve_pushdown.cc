@@ -91,6 +91,14 @@ Ranges giving(const Expression& condition, bool outcome) {
     const Ranges upper = compared(*between.input, between.UpperComparisonType(), *between.upper);
     return outcome ? in_both(lower, upper) : in_either(lower, upper);
   }
+  if (type == ExpressionType::COMPARE_IN && outcome) {
+    const auto& operands = condition.Cast<BoundOperatorExpression>().children;
+    Ranges listed;
+    for (const ExpressionPtr& each : std::span(operands).subspan(1)) {
+      listed = in_either(listed, passing(*operands[0], ExpressionType::COMPARE_EQUAL, *each));
+    }
+    return listed;
+  }
   if (condition.GetExpressionClass() != ExpressionClass::BOUND_CONJUNCTION) return {{}};
   const bool needs_all = (type == ExpressionType::CONJUNCTION_AND) == outcome;
   Ranges ranges(needs_all ? 1 : 0);

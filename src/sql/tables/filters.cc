@@ -1,5 +1,6 @@
 #include "sql/tables/filters.h"
 
+#include <duckdb/common/enums/date_part_specifier.hpp>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
@@ -13,6 +14,27 @@
 namespace weir {
 
 using namespace duckdb;
+
+namespace {
+
+// How far before `time` this expression lies at most, if it is the start of the time's period.
+std::optional<Duration> reach_of_truncation(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return {};
+  const auto& call = expression.Cast<BoundFunctionExpression>();
+  if (call.function.name != "date_trunc" || column_of(*call.children[1]) != kTimeColumn) return {};
+  using Part = DatePartSpecifier;
+  static const std::map<Part, Duration> kLengths{
+      {Part::SECOND, 1s},        {Part::MINUTE, 1min},   {Part::HOUR, 1h},
+      {Part::DAY, 24h},          {Part::WEEK, 7 * 24h},  {Part::MONTH, 31 * 24h},
+      {Part::QUARTER, 92 * 24h}, {Part::YEAR, 366 * 24h}};
+  const Value* name = constant_of(*call.children[0]);
+  Part part{};
+  if (name == nullptr || !TryGetDatePartSpecifier(name->ToString(), part)) return {};
+  const auto length = kLengths.find(part);
+  return length != kLengths.end() ? std::optional(length->second) : std::nullopt;
+}
+
+}  // namespace
 
 std::string time_zone_of(const ClientContext& context) {
   return StringValue::Get(context.config.set_variables.at("TimeZone"));
@@ -83,7 +105,12 @@ bool Filters::add_time_bound(const Expression& column, ExpressionType comparison
                              const Expression& bound) {
   const std::optional<size_t> index = column_of(column);
   const Value* value = constant_of(bound);
-  if ((index != kTimeColumn && index != kTimeNsColumn) || value == nullptr) return false;
+  if (value == nullptr) return false;
+  if (const std::optional<Duration> reach = reach_of_truncation(column)) {
+    narrow_to_periods(comparison, __int128{value->GetValueUnsafe<int64_t>()} * 1000, *reach);
+    return false;
+  }
+  if (index != kTimeColumn && index != kTimeNsColumn) return false;
   // A microsecond of `time` stands for a thousand values of `time_ns`.
   const int unit_ns = index == kTimeColumn ? 1000 : 1;
   const __int128 first_ns = __int128{value->GetValueUnsafe<int64_t>()} * unit_ns;
@@ -106,6 +133,20 @@ bool Filters::add_time_bound(const Expression& column, ExpressionType comparison
       return true;
     default:
       return false;
+  }
+}
+
+void Filters::narrow_to_periods(ExpressionType comparison, __int128 bound_ns, Duration length) {
+  // No zone has ever moved its clocks by more.
+  const int64_t slack_ns = length <= 1h ? 0 : Duration(25h).count();
+  const bool equal = comparison == ExpressionType::COMPARE_EQUAL;
+  if (equal || comparison == ExpressionType::COMPARE_GREATERTHAN ||
+      comparison == ExpressionType::COMPARE_GREATERTHANOREQUALTO) {
+    from_ns_ = std::max(from_ns_, bound_ns - slack_ns);
+  }
+  if (equal || comparison == ExpressionType::COMPARE_LESSTHAN ||
+      comparison == ExpressionType::COMPARE_LESSTHANOREQUALTO) {
+    to_ns_ = std::min(to_ns_, bound_ns + length.count() + slack_ns);
   }
 }
 

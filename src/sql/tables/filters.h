@@ -52,6 +52,8 @@ class Filters {
   bool add_time_condition(const duckdb::Expression& condition);
   bool add_time_bound(const duckdb::Expression& column, duckdb::ExpressionType comparison,
                       const duckdb::Expression& bound);
+  // For a comparison of the start of a time's period. It leaves more times than will pass.
+  void narrow_to_periods(duckdb::ExpressionType comparison, __int128 bound_ns, Duration length);
 
   size_t name_columns_;
   bool timed_;

@@ -23,8 +23,11 @@ struct Part {
 };
 
 struct SharedScan final : GlobalTableFunctionState {
-  idx_t MaxThreads() const override { return ahead.empty() ? std::max<idx_t>(parts.size(), 1) : 1; }
+  idx_t MaxThreads() const override {
+    return ahead.empty() && !on_one_thread ? std::max<idx_t>(parts.size(), 1) : 1;
+  }
 
+  bool on_one_thread = false;
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
   std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
@@ -126,6 +129,13 @@ std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& 
   return marked;
 }
 
+// A mark and a bill can be refused for what a source has not delivered. A join must not spare a
+// source that check: its other side may lack the source for the very same reason.
+bool checks_each_source(const ScanUse& use) {
+  return use.mark || (use.kind && (std::holds_alternative<EnergyScan>(*use.kind) ||
+                                   std::holds_alternative<EnergyTotalScan>(*use.kind)));
+}
+
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
   const auto& use = input.bind_data->Cast<ScanUse>();
@@ -136,9 +146,11 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
   std::vector<LogicalType> types;
   std::ranges::transform(use.columns, std::back_inserter(types), type_of);
   filters.absorb_hints(input, types);
-  const std::vector<std::string> sources = sources_to_read(context, use, filters);
+  const std::vector<std::string> sources =
+      sources_to_read(context, use, checks_each_source(use) ? use.filters : filters);
 
   auto shared = make_uniq<SharedScan>();
+  shared->on_one_thread = use.on_one_thread;
   shared->column_ids = input.column_ids;
   const uint32_t cells = wanted_cells(use, shared->column_ids);
   const auto early_scan = [&](NameTable* known) {
@@ -150,6 +162,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
        query.open(sources, {filters.name_match(), early_scan, statement_time_ns(context)})) {
     Result<ScanRequest> request = plan_source(context, use, filters, view);
     if (!request.ok()) query.fail(at(view.snapshot->source(), request.status()));
+    if (filters.select_sources(context, {view.snapshot->source()}).empty()) continue;
     request->wanted_cells = cells;
     if (view.snapshot->has_begun(*request, view.names->catalog_id())) {
       shared->parts.push_back({view, *std::move(request)});

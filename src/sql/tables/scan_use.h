@@ -46,6 +46,7 @@ struct ScanUse final : TableUse {
   std::optional<std::map<std::string, Delivered>> mark;
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
+  bool on_one_thread = false;
 };
 
 struct ScanSize {

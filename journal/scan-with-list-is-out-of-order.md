@@ -1,0 +1,12 @@
+# A scan with an `IN` list of five values was out of order
+
+Found by an independent test of SQL. Paging such a scan with `LIMIT` and `OFFSET` lost a fifth of the rows, and repeated others.
+
+**Cause.** DuckDB turns a list of five or more constants into a join, and a plan with a join takes rows as threads bring them.
+`= ANY(list)`, which is how drivers pass lists, `<> ALL(list)` and `IN (SELECT ...)` are joins from the start, and did the same.
+
+**Fix.** DuckDB's `IN_CLAUSE` pass is off. A scan that reaches the client through only such joins is read by one thread.
+
+**Cost.** A long list of values is searched from its start for each row. An export that filters by `ANY` or a subquery has one thread.
+
+**Test.** `PlanningTest.AScanWithAListKeepsItsOrder`.

@@ -1,0 +1,98 @@
+#include "sql/engine/calendar.h"
+
+#include <duckdb/common/enums/date_part_specifier.hpp>
+#include <optional>
+
+#include "sql/engine/overloads.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr int64_t kHourMicros = Interval::MICROS_PER_HOUR;
+
+// The rows that have a result, and whose first argument is the unit 'hour'.
+std::vector<idx_t> rows_in_hours(DataChunk& arguments, Vector& result) {
+  UnifiedVectorFormat units;
+  arguments.data[0].ToUnifiedFormat(arguments.size(), units);
+  result.Flatten(arguments.size());
+  std::vector<idx_t> rows;
+  std::optional<idx_t> last;
+  bool is_hour = false;
+  for (idx_t row = 0; row < arguments.size(); ++row) {
+    if (FlatVector::IsNull(result, row)) continue;
+    if (const idx_t index = units.sel->get_index(row); std::exchange(last, index) != index) {
+      DatePartSpecifier part{};
+      const string_t name = UnifiedVectorFormat::GetData<string_t>(units)[index];
+      is_hour = TryGetDatePartSpecifier(name.GetString(), part) && part == DatePartSpecifier::HOUR;
+    }
+    if (is_hour) rows.push_back(row);
+  }
+  return rows;
+}
+
+// Each instant less what the local clock shows past the hour.
+std::vector<int64_t> starts_of_hours(ClientContext& context, Vector& instants, idx_t count) {
+  std::vector<int64_t> starts(count);
+  Vector clocks(LogicalType::TIMESTAMP, count);
+  VectorOperations::Cast(context, instants, clocks, count);
+  clocks.Flatten(count);
+  UnifiedVectorFormat given;
+  instants.ToUnifiedFormat(count, given);
+  for (idx_t row = 0; row < count; ++row) {
+    if (FlatVector::IsNull(clocks, row)) continue;
+    const timestamp_t clock = FlatVector::GetData<timestamp_t>(clocks)[row];
+    starts[row] = UnifiedVectorFormat::GetData<int64_t>(given)[given.sel->get_index(row)];
+    if (Timestamp::IsFinite(clock)) starts[row] -= Timestamp::GetTime(clock).micros % kHourMicros;
+  }
+  return starts;
+}
+
+// `hours` gives the result in each row, were its unit the hour.
+template <class Hours>
+void mend_hours(ScalarFunction& overload, Hours hours) {
+  overload.function = [hours, other_units = overload.function](
+                          DataChunk& arguments, ExpressionState& state, Vector& result) {
+    other_units(arguments, state, result);
+    const std::vector<idx_t> rows = rows_in_hours(arguments, result);
+    if (!rows.empty()) {
+      const std::vector<int64_t> right = hours(state.GetContext(), arguments);
+      for (const idx_t row : rows) FlatVector::GetData<int64_t>(result)[row] = right[row];
+    }
+    if (arguments.AllConstant()) result.SetVectorType(VectorType::CONSTANT_VECTOR);
+  };
+}
+
+std::vector<int64_t> truncate_to_hours(ClientContext& context, DataChunk& arguments) {
+  return starts_of_hours(context, arguments.data[1], arguments.size());
+}
+
+std::vector<int64_t> count_hours(ClientContext& context, DataChunk& arguments) {
+  const std::vector<int64_t> first = starts_of_hours(context, arguments.data[1], arguments.size());
+  std::vector<int64_t> counts = starts_of_hours(context, arguments.data[2], arguments.size());
+  for (size_t row = 0; row < counts.size(); ++row) {
+    counts[row] = static_cast<int64_t>((__int128{counts[row]} - first[row]) / kHourMicros);
+  }
+  return counts;
+}
+
+}  // namespace
+
+void mend_calendar_functions(ExtensionLoader& loader) {
+  const LogicalType instant = LogicalType::TIMESTAMP_TZ;
+  const LogicalType unit = LogicalType::VARCHAR;
+  for (const char* name : {"date_trunc", "datetrunc"}) {
+    mend_hours(overload_of(loader, name, {unit, instant}), truncate_to_hours);
+  }
+  for (const char* name : {"date_diff", "datediff"}) {
+    mend_hours(overload_of(loader, name, {unit, instant, instant}), count_hours);
+  }
+  overload_of(loader, "-", {instant, instant}).function = [](DataChunk& arguments, ExpressionState&,
+                                                             Vector& result) {
+    BinaryExecutor::Execute<timestamp_t, timestamp_t, interval_t>(
+        arguments.data[0], arguments.data[1], result, arguments.size(), Interval::GetDifference);
+  };
+}
+
+}  // namespace weir

@@ -1,0 +1,126 @@
+#include <gmock/gmock.h>
+
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+using testing::HasSubstr;
+
+class PlanningTest : public DatabaseTest {
+ protected:
+  // Replaces the samples of both sources.
+  void hold(std::vector<Write> writes) {
+    Chain chain(1);
+    chain.add({.writes = std::move(writes)});
+    addresses = {other_.emplace(held_.emplace(chain).snapshot()).address()};
+  }
+
+  // From 26 October 2024, across the end of summer time and of the month.
+  void hold_quarter_hours() {
+    std::vector<Write> writes;
+    writes.reserve(8 * 96);
+    for (int64_t quarter = 0; quarter < 8 * 96; ++quarter) {
+      writes.push_back(whole("meter", (1'729'900'800 + quarter * 900) * 1'000'000'000, 1));
+    }
+    hold(std::move(writes));
+  }
+
+ private:
+  std::optional<Holding> held_;
+  std::optional<Replica> other_;
+};
+
+TEST_F(PlanningTest, AJoinSparesNoSourceTheCheckOfItsDelivery) {
+  Chain chain = make_chain();
+  const Holding begun(chain, 1);
+  const Replica behind(begun.snapshot());
+  addresses_of_s02 = {behind.address()};
+  const int64_t stop_ns = begun.snapshot()->last().wall_ns + 1;
+  for (const char* function : {"energy_total", "energy"}) {
+    const std::string bill =
+        fmt::format("{}({}, {}, tolerance := '0 seconds')", function, stop_ns - 5, stop_ns);
+    EXPECT_TRUE(try_run(fmt::format("FROM {} WHERE source = 's01'", bill)).ok());
+    // Only s01 has this series so far, and no source has the last.
+    for (const char* key : {"long,bay=1", "nothing"}) {
+      for (const char* shape :
+           {"FROM {0} JOIN {1} USING (source, key)", "FROM {1} LEFT JOIN {0} USING (source, key)",
+            "FROM {0} WHERE source IN (SELECT source FROM {1})",
+            "SELECT (SELECT count(*) FROM {0} b WHERE b.source = m.source) FROM {1}"}) {
+        const std::string statement = fmt::format(
+            fmt::runtime(shape), bill, fmt::format("(FROM series WHERE key = '{}') m", key));
+        EXPECT_THAT(message_of(try_run(statement).status()), HasSubstr("s02: this period needs"))
+            << statement;
+      }
+    }
+  }
+}
+
+TEST_F(PlanningTest, AJoinSparesNoSourceTheCheckOfAMark) {
+  const std::string row = run("SELECT mark()");
+  const Holding begun(make_chain(), 1);
+  const Replica behind(begun.snapshot());
+  addresses_of_s02 = {behind.address()};
+  const Status joined = try_run(
+                            "FROM read_samples(as_of := $1) JOIN (FROM series WHERE key = "
+                            "'long,bay=1') USING (source, key)",
+                            {{row.substr(2, row.size() - 4)}})
+                            .status();
+  EXPECT_THAT(message_of(joined), HasSubstr("s02: the mark is at position"));
+}
+
+TEST_F(PlanningTest, AConditionOnATruncatedTimeStopsBeforeTheNextPeriod) {
+  hold_quarter_hours();
+  const auto count = [&](const std::string& condition) {
+    return run("SELECT count(*) FROM samples WHERE source = 's01' AND " + condition);
+  };
+  EXPECT_EQ(count("date_trunc('month', time) <= '2024-10-01'"), "[576]");
+  EXPECT_EQ(count("date_trunc('day', time) BETWEEN '2024-10-27' AND '2024-10-27'"), "[96]");
+  time_zone = "Europe/Stockholm";
+  EXPECT_EQ(count("date_trunc('day', time) BETWEEN '2024-10-27' AND '2024-10-27'"), "[100]");
+  EXPECT_EQ(count("date_trunc('hour', time) = '2024-10-27 00:00:00Z'"), "[4]");
+  EXPECT_THAT(run("EXPLAIN FROM samples WHERE date_trunc('day', time) = '2024-10-27'"),
+              HasSubstr("time_ns <="));
+}
+
+TEST_F(PlanningTest, TheTwoHoursAtTheEndOfSummerTimeStayApart) {
+  hold_quarter_hours();
+  for (const char* zone : {"Europe/Stockholm", "Atlantic/Azores", "Asia/Kathmandu"}) {
+    time_zone = zone;
+    EXPECT_EQ(run("SELECT max(n) FROM (SELECT count(*) AS n FROM samples GROUP BY source, "
+                  "date_trunc('hour', time))"),
+              "[4]");
+  }
+  time_zone = "Europe/Stockholm";
+  EXPECT_EQ(run("SELECT epoch(b - a), date_diff('hour', a + INTERVAL 150 MINUTE, b) FROM (SELECT "
+                "TIMESTAMPTZ '2024-10-27' AS a, TIMESTAMPTZ '2024-10-28' AS b)"),
+            "[90000.0,23]");
+  EXPECT_EQ(run("SELECT date_trunc(unit, TIMESTAMPTZ '2024-10-27 00:30:00Z') FROM (VALUES ('h'), "
+                "('day'), (NULL)) t(unit)"),
+            R"(["2024-10-27T00:00:00Z"],["2024-10-26T22:00:00Z"],[null])");
+}
+
+TEST_F(PlanningTest, AScanWithAListKeepsItsOrder) {
+  std::vector<Write> writes;
+  writes.reserve(200'000);
+  for (int64_t row = 0; row < 200'000; ++row) {
+    writes.push_back(whole(fmt::format("rtu,id={:02}", row / 2500), row, row % 8));
+  }
+  hold(std::move(writes));
+  const std::string scan = "SELECT source, key, time_ns FROM samples WHERE int_value ";
+  const std::string sorted = run(scan + "BETWEEN 1 AND 5 ORDER BY ALL");
+  for (const char* rest : {"IN (1, 2, 3, 4, 5)", "NOT IN (0, 6, 7, 8, 9)", "= ANY([1, 2, 3, 4, 5])",
+                           "<> ALL([0, 6, 7])", "IN (FROM range(1, 6))"}) {
+    EXPECT_TRUE(run(scan + rest) == sorted) << rest;
+  }
+}
+
+TEST_F(PlanningTest, AnAsofLeftJoinKeepsItsRowsIfNothingCanMatch) {
+  hold_quarter_hours();
+  EXPECT_EQ(run("SELECT count(*), count(b.value) FROM samples a ASOF LEFT JOIN (FROM samples WHERE "
+                "value BETWEEN 2 AND 1) b USING (source, time)"),
+            "[1536,0]");
+}
+
+}  // namespace
+}  // namespace weir::test_query
