@@ -6,6 +6,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/transport.h"
@@ -52,6 +53,8 @@ struct BreakRecord {
   LineageBreak facts;
   Position ended_at;                // `facts.old_last` as a shown position
   std::optional<Descent> followed;  // if it is another history, and not the same one past a gap
+  // Set if it gives up a gap in this earlier era, and so takes that number among the breaks.
+  std::optional<uint64_t> splits_era;
 };
 
 struct SourceRecord {
@@ -64,8 +67,9 @@ struct SourceRecord {
   std::vector<BreakRecord> breaks;
   // Replicas neither apply nor answer until they agree on where the old lineage ends.
   std::optional<BreakRecord> pending_break;
-  bool awaited = false;  // it takes no file until its enrolment is settled (quorum.h)
-  NodeName lands_on;     // where its diode delivers; empty if that is not known
+  bool awaited = false;          // it takes no file until its enrolment is settled (quorum.h)
+  NodeName lands_on;             // where its diode delivers; empty if that is not known
+  uint64_t held_dropped_by = 0;  // the last ruling that gave up the spans held behind a gap
 };
 
 // The nodes among which a quorum is counted (quorum.h).
@@ -113,6 +117,9 @@ struct Patch {
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
 };
+
+// An entry of the directory's log.
+using DirectoryEntry = std::variant<Patch, Directory>;
 
 // Does nothing, and says so, if the patch is for another version.
 bool apply(const Patch& patch, Directory& directory);

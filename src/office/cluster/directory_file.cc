@@ -5,6 +5,12 @@
 namespace weir::office {
 namespace version_1 {
 
+struct BreakRecord {
+  UnhashedBreak facts;
+  Position ended_at;
+  std::optional<Descent> followed;
+};
+
 struct NodeRecord {
   std::string url;
   std::string http;
@@ -35,12 +41,92 @@ struct Directory {
 };
 
 }  // namespace version_1
+namespace version_2 {
+
+struct SourceRecord {
+  version_1::SourceRecord first_fields;
+  NodeName lands_on;
+};
+
+struct Directory {
+  uint64_t version = 0;
+  std::map<NodeName, NodeRecord> nodes;
+  std::map<NodeName, NodeName> seats;
+  std::map<NodeName, uint64_t> seated_at;
+  std::map<std::string, SourceRecord> sources;
+  TokenChanges tokens;
+  std::vector<AuditEvent> audit;
+  Access access;
+  std::vector<Electorate> earlier;
+};
+
+struct Patch {
+  uint64_t based_on = 0;
+  std::map<NodeName, NodeRecord> nodes;
+  std::map<NodeName, NodeName> seats;
+  std::map<std::string, SourceRecord> sources;
+  Access access;
+  bool settles_electorate = false;
+  std::optional<AuditEvent> event;
+};
+
+}  // namespace version_2
 namespace {
 
 constexpr std::string_view kMagic = "WEIRODIR";
-constexpr uint32_t kVersion = 2;
+constexpr uint32_t kVersion = 3;
 // All nodes and backups of an upgraded office must arrive at the same one.
 constexpr uint64_t kOriginOfVersion1 = 1;
+
+// The log's entries have no version, so each format adds its kinds to those of the last.
+using StoredEntry = std::variant<version_2::Patch, version_2::Directory, Patch, Directory>;
+
+BreakRecord upgrade(const version_1::BreakRecord& old) {
+  return {old.facts.upgraded(), old.ended_at, old.followed};
+}
+
+SourceRecord upgrade(const version_1::SourceRecord& old) {
+  SourceRecord source{.keys = old.keys,
+                      .placement = old.placement,
+                      .pinned = old.pinned,
+                      .rulings = old.rulings,
+                      .retired_epochs = old.retired_epochs,
+                      .awaited = old.awaited};
+  for (const version_1::BreakRecord& record : old.breaks) source.breaks.push_back(upgrade(record));
+  if (old.pending_break) source.pending_break = upgrade(*old.pending_break);
+  return source;
+}
+
+std::map<std::string, SourceRecord> upgrade(
+    const std::map<std::string, version_2::SourceRecord>& old) {
+  std::map<std::string, SourceRecord> sources;
+  for (const auto& [name, source] : old) {
+    (sources[name] = upgrade(source.first_fields)).lands_on = source.lands_on;
+  }
+  return sources;
+}
+
+Directory upgrade(const version_2::Directory& old) {
+  return {.version = old.version,
+          .nodes = old.nodes,
+          .seats = old.seats,
+          .seated_at = old.seated_at,
+          .sources = upgrade(old.sources),
+          .tokens = old.tokens,
+          .audit = old.audit,
+          .access = old.access,
+          .earlier = old.earlier};
+}
+
+Patch upgrade(const version_2::Patch& old) {
+  return {.based_on = old.based_on,
+          .nodes = old.nodes,
+          .seats = old.seats,
+          .sources = upgrade(old.sources),
+          .access = old.access,
+          .settles_electorate = old.settles_electorate,
+          .event = old.event};
+}
 
 // The directory's version stands in for each count of changes, so the later of two copies wins.
 Directory upgrade(const version_1::Directory& old) {
@@ -54,27 +140,55 @@ Directory upgrade(const version_1::Directory& old) {
     directory.nodes[name] = {node.url, node.http, node.draining, node.founder};
   }
   for (const auto& [name, source] : old.sources) {
-    directory.sources[name] = {source.keys,          source.placement,      source.pinned,
-                               source.rulings,       source.retired_epochs, source.breaks,
-                               source.pending_break, source.awaited};
+    directory.sources[name] = upgrade(source);
     directory.access.keys[name] = {old.version, source.keys};
   }
   for (const auto& [name, token] : old.tokens) directory.access.tokens[name] = {old.version, token};
   return directory;
 }
 
+// Fails with `too_new` if the file has another version.
+template <class Stored>
+Result<Directory> load_as(FileSystem& fs, const std::string& path, uint32_t version,
+                          const Directory& fallback) {
+  WEIR_ASSIGN(const auto body, read_state(fs, path, kMagic, version));
+  if (!body) return fallback;
+  WEIR_ASSIGN(Stored stored, wire::decode<Stored>(*body));
+  if constexpr (std::is_same_v<Stored, Directory>) {
+    return stored;
+  } else {
+    return upgrade(stored);
+  }
+}
+
 }  // namespace
 
 Result<Directory> load_directory(FileSystem& fs, const std::string& path, Directory fallback) {
-  if (const auto old = read_state(fs, path, kMagic, 1); !absl::IsUnimplemented(old.status())) {
-    WEIR_TRY(old.status());
-    if (!*old) return fallback;
-    WEIR_ASSIGN(const auto decoded, wire::decode<version_1::Directory>(**old));
-    return upgrade(decoded);
+  Result<Directory> loaded = load_as<Directory>(fs, path, kVersion, fallback);
+  if (absl::IsUnimplemented(loaded.status())) {
+    loaded = load_as<version_2::Directory>(fs, path, 2, fallback);
   }
-  WEIR_ASSIGN(const auto body, read_state(fs, path, kMagic, kVersion));
-  if (!body) return fallback;
-  return wire::decode<Directory>(*body);
+  if (absl::IsUnimplemented(loaded.status())) {
+    loaded = load_as<version_1::Directory>(fs, path, 1, fallback);
+  }
+  return loaded;
+}
+
+std::string encode_entry(const DirectoryEntry& entry) {
+  return wire::encode(std::visit([](const auto& held) { return StoredEntry(held); }, entry));
+}
+
+Result<DirectoryEntry> decode_entry(std::string_view bytes) {
+  WEIR_ASSIGN(StoredEntry stored, wire::decode<StoredEntry>(bytes));
+  return std::visit(
+      []<class Held>(Held& held) -> DirectoryEntry {
+        if constexpr (std::is_same_v<Held, Patch> || std::is_same_v<Held, Directory>) {
+          return std::move(held);
+        } else {
+          return upgrade(held);
+        }
+      },
+      stored);
 }
 
 Status save_directory(FileSystem& fs, const std::string& path, const Directory& directory) {

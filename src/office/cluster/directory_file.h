@@ -10,4 +10,8 @@ namespace weir::office {
 Result<Directory> load_directory(FileSystem& fs, const std::string& path, Directory fallback);
 Status save_directory(FileSystem& fs, const std::string& path, const Directory& directory);
 
+// Entries that release 0.2.0 wrote to the log are upgraded as they are read.
+std::string encode_entry(const DirectoryEntry& entry);
+Result<DirectoryEntry> decode_entry(std::string_view bytes);
+
 }  // namespace weir::office

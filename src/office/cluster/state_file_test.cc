@@ -40,6 +40,20 @@ TEST(StateFile, ADirectoryOfVersion2AndItsAccessFileOpen) {
   EXPECT_EQ(access.tokens.at("ada").value->role, Role::read);
 }
 
+TEST(StateFile, LogEntriesOfVersion2AndOfThisOneAreToldApart) {
+  constexpr size_t kFrameBytes = 20;
+  const std::string old = "\x01" + golden("office-directory-2.bin").substr(kFrameBytes);
+  Directory directory = std::get<Directory>(decode_entry(old).value());
+  EXPECT_EQ(directory.sources.at("s01").lands_on, "o2");
+  LineageBreak& facts = directory.sources.at("s01").breaks.at(0).facts;
+  EXPECT_EQ(facts.reason, "rebuilt");
+  EXPECT_EQ(facts.old_hash, 0);
+
+  facts.old_hash = 6;
+  const DirectoryEntry patch = Patch{.based_on = 9, .sources = directory.sources};
+  EXPECT_EQ(wire::encode(decode_entry(encode_entry(patch)).value()), wire::encode(patch));
+}
+
 TEST(StateFile, AReplicasMemoryOfVersion1Opens) {
   const auto memory =
       load_state<ReplicaMemory>(posix_file_system(), golden_path("office-replica-1.bin")).value();

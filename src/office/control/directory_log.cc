@@ -1,6 +1,7 @@
 #include "office/control/directory_log.h"
 
 #include "base/log.h"
+#include "office/cluster/directory_file.h"
 #include "office/cluster/key_witnesses.h"
 #include "office/cluster/quorum.h"
 #include "office/control/placement_planner.h"
@@ -59,7 +60,7 @@ DirectoryLog::DirectoryLog(Environment environment, const OfficeOptions& options
 
 void DirectoryLog::apply(const CommittedEntry& entry) {
   if (entry.payload->empty()) return;
-  Result<Entry> change = wire::decode<Entry>(*entry.payload);
+  Result<Entry> change = decode_entry(*entry.payload);
   if (!change.ok()) return log::error("directory entry {} is unreadable", entry.position);
   if (auto* whole = std::get_if<Directory>(&*change)) {
     if (whole->version <= agreed_.version) return;
@@ -80,7 +81,7 @@ void DirectoryLog::catch_up(LogMark /*target*/, const std::vector<NodeName>& /*p
 
 void DirectoryLog::propose(const Entry& entry, Callback<Status> done) {
   proposing_ = true;
-  log_.propose(share(wire::encode(entry)), [this, done = std::move(done)](
+  log_.propose(share(encode_entry(entry)), [this, done = std::move(done)](
                                                const Result<Position>& position) mutable {
     proposing_ = false;
     if (!position.ok()) return done(position.status());

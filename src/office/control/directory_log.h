@@ -62,7 +62,7 @@ class DirectoryLog final : ReplicatedLog::Application {
 
  private:
   // A whole directory starts the log, or restarts one that was lost.
-  using Entry = std::variant<Patch, Directory>;
+  using Entry = DirectoryEntry;
   struct Waiting {
     OfficeCommand command;
     Calls::Respond<OfficeCommand> done;

@@ -67,9 +67,33 @@ struct LineageBreak {
   // Unless at 0: an earlier lineage had this election in the stretch. It may have dropped what the
   // new one has from there on, so that overrules nothing written since.
   EraPosition election;
+  // The earlier lineage's hash at `old_last`. 0 if it is empty, or if the break is from a release
+  // that did not record it.
+  uint64_t old_hash = 0;
+  // How far the new history had come at the ruling. 0 past a gap, and from those releases.
+  Duration log_time{};
 
   bool skips_a_gap() const { return new_after > old_last && doubted_through == Position{}; }
   bool operator==(const LineageBreak&) const = default;
+};
+
+// A break as releases 0.1.0 and 0.2.0 stored it.
+struct UnhashedBreak {
+  Position old_last;
+  uint64_t lineage = 0;
+  Position new_after;
+  int64_t wall_ns = 0;
+  std::string actor;
+  std::string reason;
+  Position shared_through;
+  uint64_t shared_era = 0;
+  Position doubted_through;
+  EraPosition election;
+
+  LineageBreak upgraded() const {
+    return {old_last, lineage,        new_after,  wall_ns,         actor,
+            reason,   shared_through, shared_era, doubted_through, election};
+  }
 };
 
 // What a history's landmarks say of where it parted from a store's.

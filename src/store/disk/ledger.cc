@@ -9,7 +9,7 @@ namespace {
 constexpr std::string_view kLedgerMagic = "WLDG";
 constexpr std::string_view kBreaksMagic = "WBRK";
 constexpr uint32_t kLedgerVersion = 2;
-constexpr uint32_t kBreaksVersion = 1;
+constexpr uint32_t kBreaksVersion = 2;
 
 template <class T>
 std::string frame(std::string_view magic, uint32_t version, const T& value) {
@@ -60,7 +60,11 @@ std::string encode_breaks(const std::vector<LineageBreak>& breaks) {
 
 Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes) {
   WEIR_ASSIGN(const Framed framed, unframe(kBreaksMagic, kBreaksVersion, bytes));
-  return wire::decode<std::vector<LineageBreak>>(framed.body);
+  if (framed.version == kBreaksVersion) return wire::decode<std::vector<LineageBreak>>(framed.body);
+  WEIR_ASSIGN(const auto unhashed, wire::decode<std::vector<UnhashedBreak>>(framed.body));
+  std::vector<LineageBreak> breaks;
+  for (const UnhashedBreak& facts : unhashed) breaks.push_back(facts.upgraded());
+  return breaks;
 }
 
 }  // namespace weir::storage

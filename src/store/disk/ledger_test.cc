@@ -28,17 +28,22 @@ TEST(StoreFormat, TheDocumentedLedgerIsWrittenAndRead) {
 }
 
 TEST(StoreFormat, TheDocumentedBreakIsWrittenAndRead) {
-  const std::vector<LineageBreak> breaks{{Position{9},
-                                          8,
-                                          Position{0},
-                                          4,
-                                          "ann",
-                                          "new",
-                                          Position{3},
-                                          0,
-                                          Position{7},
-                                          {0, Position{5}}}};
-  EXPECT_EQ(to_hex(encode_breaks(breaks)), to_hex(golden("store-breaks-1.bin")));
+  std::vector<LineageBreak> breaks{{Position{9},
+                                    8,
+                                    Position{0},
+                                    4,
+                                    "ann",
+                                    "new",
+                                    Position{3},
+                                    0,
+                                    Position{7},
+                                    {0, Position{5}},
+                                    6,
+                                    1ns}};
+  EXPECT_EQ(to_hex(encode_breaks(breaks)), to_hex(golden("store-breaks-2.bin")));
+  EXPECT_EQ(decode_breaks(golden("store-breaks-2.bin")).value(), breaks);
+  breaks[0].old_hash = 0;
+  breaks[0].log_time = 0ns;
   EXPECT_EQ(decode_breaks(golden("store-breaks-1.bin")).value(), breaks);
 }
 
@@ -48,7 +53,7 @@ TEST(StoreFormat, DamageAndLaterVersionsAreToldApart) {
     EXPECT_TRUE(absl::IsDataLoss(decode_breaks(bytes.substr(0, size)).status()));
   }
   EXPECT_TRUE(absl::IsDataLoss(decode_ledger(bytes).status()));
-  bytes[4] = 2;
+  bytes[4] = 3;
   EXPECT_TRUE(absl::IsDataLoss(decode_breaks(bytes).status()));
   bytes.resize(bytes.size() - sizeof(uint64_t));
   ByteWriter(bytes).fixed(checksum(bytes));
