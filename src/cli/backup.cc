@@ -1,5 +1,3 @@
-#include "office/backup.h"
-
 #include <absl/strings/str_split.h>
 
 #include <filesystem>
@@ -9,6 +7,8 @@
 #include "cli/command.h"
 #include "cli/owner.h"
 #include "node/host.h"
+#include "office/backup_reading.h"
+#include "office/cluster/options.h"
 #include "office/restored_access.h"
 
 namespace weir {
@@ -19,24 +19,31 @@ namespace json = boost::json;
 Status back_up(const Target& target, const std::string& relative_folder, bool prune) {
   WEIR_ASSIGN(json::object status, target.fetch_json({.path = "/status"}));
   if (!status["chains"].is_array()) return invalid("{} is no office node", target.url);
+  WEIR_ASSIGN(status, target.fetch_json({.path = "/admin/backup"}));
 
   const std::string folder = std::filesystem::absolute(relative_folder).string();
   std::string word;
-  WEIR_TRY(as_owner_of(folder, [&]() -> Status {
-    WEIR_ASSIGN(word, office::mark_backup_folder(posix_file_system(), folder));
-    return ok();
-  }));
+  const auto mark = [&] {
+    return as_owner_of(folder, [&]() -> Status {
+      WEIR_ASSIGN(word, office::BackupFolder(posix_file_system(), folder).mark());
+      return ok();
+    });
+  };
+  WEIR_TRY(mark());
   size_t failed = 0;
   for (const json::value& chain : status["chains"].get_array()) {
     const std::string source(chain.at("source").as_string());
-    const Status saved = ask_a_replica(target.credentials, chain,
-                                       {.method = "POST",
-                                        .path = "/admin/backup",
-                                        .parameters = {{"source", source},
-                                                       {"folder", folder},
-                                                       {"word", word},
-                                                       {"prune", fmt::to_string(prune)}},
-                                        .timeout = 0s});
+    const Status saved = ask_a_replica(target.credentials, chain, [&]() -> Result<Target::Call> {
+      // A new word stops a node that was given up on. Another's word means that a later run began.
+      WEIR_TRY(office::BackupFolder(posix_file_system(), folder).check_mark(word));
+      WEIR_TRY(mark());
+      return Target::Call{.method = "POST",
+                          .path = "/admin/backup",
+                          .parameters = {{"source", source},
+                                         {"folder", folder},
+                                         {"word", word},
+                                         {"prune", fmt::to_string(prune)}}};
+    });
     if (saved.ok()) continue;
     ++failed;
     fmt::print(stderr, "{}: {}\n", source, message_of(saved));

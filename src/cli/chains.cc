@@ -1,20 +1,61 @@
 #include "cli/chains.h"
 
+#include <algorithm>
+
 namespace weir {
+namespace {
+
+constexpr Duration kPingEvery = 2s;
+constexpr Duration kPingTimeout = 15s;
+
+// Those that the status shows as open come first.
+std::vector<std::string> replicas_of(const boost::json::value& chain) {
+  const boost::json::value* details = chain.as_object().if_contains("replica_details");
+  std::vector<std::string> open;
+  std::vector<std::string> others;
+  for (const boost::json::value& url : chain.at("replicas").as_array()) {
+    const size_t index = open.size() + others.size();
+    const bool is_open = details == nullptr || details->at(index).at("state") == "open";
+    (is_open ? open : others).emplace_back(url.as_string());
+  }
+  std::ranges::move(others, std::back_inserter(open));
+  return open;
+}
+
+Result<boost::json::object> call_while_alive(const Target& replica, Target::Call call) {
+  bool silent = false;
+  call.timeout = 0s;
+  call.cancelled = [&, pinged = std::chrono::steady_clock::now()]() mutable {
+    if (silent || std::chrono::steady_clock::now() - pinged < kPingEvery) return silent;
+    silent = !HttpClient(replica.credentials)
+                  .call({.url = replica.url + "/ping", .timeout = kPingTimeout})
+                  .ok();
+    pinged = std::chrono::steady_clock::now();
+    return silent;
+  };
+  Result<boost::json::object> said = replica.fetch_json(call);
+  if (silent && !said.ok()) return unavailable("{} has stopped answering", replica.url);
+  return said;
+}
+
+}  // namespace
 
 Status ask_a_replica(const Credentials& credentials, const boost::json::value& chain,
-                     const Target::Call& call) {
-  Status outcome = unavailable("it has no replicas");
-  for (const boost::json::value& url : chain.at("replicas").as_array()) {
-    const Target replica{std::string(url.as_string()), credentials};
-    const Result<boost::json::object> said = replica.fetch_json(call);
-    outcome = said.status();
-    if (absl::IsUnavailable(outcome)) continue;
-    WEIR_TRY(outcome);
-    fmt::print("{}\n", std::string_view(said->at("done").as_string()));
-    break;
+                     const std::function<Result<Target::Call>()>& make_call) {
+  std::vector<std::string> causes;
+  for (const std::string& url : replicas_of(chain)) {
+    WEIR_ASSIGN(const Target::Call call, make_call());
+    const Result<boost::json::object> said = call_while_alive({url, credentials}, call);
+    if (said.ok()) {
+      fmt::print("{}\n", std::string_view(said->at("done").as_string()));
+      return ok();
+    }
+    if (!absl::IsUnavailable(said.status())) return said.status();
+    std::string cause = message_of(said.status());
+    if (std::ranges::count(causes, cause) == 0) causes.push_back(std::move(cause));
   }
-  return outcome;
+  if (causes.empty()) return unavailable("it has no replicas");
+  return unavailable("{}", fmt::join(causes, "; "));
 }
 
 }  // namespace weir

@@ -5,9 +5,10 @@
 
 namespace weir {
 
-// Makes `call` to the replicas of `chain`, an entry of an office's status, until one is available.
-// Prints what that one says that it has done.
+// Calls the replicas of `chain`, an entry of an office's status, until one is available.
+// Prints what that one says that it has done. A call may take any time, but is given up
+// if its node stops answering. `make_call` runs before each.
 Status ask_a_replica(const Credentials& credentials, const boost::json::value& chain,
-                     const Target::Call& call);
+                     const std::function<Result<Target::Call>()>& make_call);
 
 }  // namespace weir

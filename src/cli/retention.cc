@@ -38,9 +38,8 @@ Status review(const Target& target, const std::vector<std::string>& sources, boo
     const Target::Call call{
         .method = "POST",
         .path = "/admin/retention",
-        .parameters = {{"source", source}, {"confirm", fmt::to_string(confirm)}},
-        .timeout = 0s};
-    outcome.Update(at(source, ask_a_replica(target.credentials, chain, call)));
+        .parameters = {{"source", source}, {"confirm", fmt::to_string(confirm)}}};
+    outcome.Update(at(source, ask_a_replica(target.credentials, chain, [&] { return call; })));
   }
   return outcome;
 }

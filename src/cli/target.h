@@ -14,6 +14,7 @@ struct Target {
     std::vector<std::pair<std::string, std::string>> parameters;  // values not yet escaped
     Duration timeout = 30s;                                       // zero for none
     BodySink sink;                                                // as in HttpCall
+    std::function<bool()> cancelled;                              // the same
   };
 
   // The body of a 2xx response; any other status is an error.

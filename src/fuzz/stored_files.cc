@@ -78,9 +78,11 @@ void load_state(FileSystem& fs) {
   office::load_state<State>(fs, "/data/state").IgnoreError();
 }
 
-constexpr std::array<Record, 6> kRecords{{
+constexpr std::array<Record, 7> kRecords{{
     {"store-retention-1.bin", 2, load_retention},
     {"backup-extent-1.bin", 2,
+     [](FileSystem& fs) { storage::read_extent(fs, "/data").IgnoreError(); }},
+    {"backup-extent-2.bin", 2,
      [](FileSystem& fs) { storage::read_extent(fs, "/data").IgnoreError(); }},
     {"office-directory-1.bin", 4, load_directory},
     {"office-directory-2.bin", 4, load_directory},

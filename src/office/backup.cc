@@ -1,163 +1,145 @@
 #include "office/backup.h"
 
-#include <algorithm>
-#include <boost/asio/post.hpp>
-#include <boost/asio/thread_pool.hpp>
-#include <thread>
-
-#include "base/hash.h"
+#include "office/cluster/kinship.h"
 
 namespace weir::office {
 namespace {
 
-constexpr size_t kWordBytes = 16;
+// A node that was frozen in mid-backup may wake after another has taken over. So each change to the
+// folder first looks whether this run is still the newest.
+class FencedFileSystem final : public FileSystem {
+ public:
+  FencedFileSystem(FileSystem& fs, const std::string& folder, std::string word)
+      : fs_(fs), folder_(fs, folder), word_(std::move(word)) {}
 
-std::string mark_path(const std::string& folder) { return folder + "/weir-backup"; }
+  Status check() const { return folder_.check_mark(word_); }
 
-std::string chain_folder(const std::string& folder, const std::string& source) {
-  return ReplicaSet::chains_folder(folder) + "/" + source;
-}
-
-Status save_if_newer(FileSystem& fs, const std::string& folder, const Directory& directory) {
-  WEIR_ASSIGN(const Directory present, DirectoryCopy::load(fs, folder, {}));
-  return present.version > directory.version ? ok() : DirectoryCopy::save(fs, folder, directory);
-}
-
-std::string aside_folder(const std::string& folder, const std::string& source) {
-  return folder + "/earlier/" + source;
-}
-
-std::vector<std::string> folders_in(FileSystem& fs, const std::string& folder) {
-  std::vector<std::string> paths = fs.list(folder).value_or(std::vector<std::string>());
-  for (std::string& path : paths) path.insert(0, folder + "/");
-  return paths;
-}
-
-Result<std::string> begin_aside(FileSystem& fs, const std::string& folder,
-                                const Directory& directory) {
-  const std::vector<std::string> taken = folders_in(fs, folder);
-  for (size_t number = taken.size() + 1;; ++number) {
-    std::string path = fmt::format("{}/{}", folder, number);
-    if (std::ranges::count(taken, path) > 0) continue;
-    WEIR_TRY(mark_backup_folder(fs, path).status());
-    WEIR_TRY(save_if_newer(fs, path, directory));
-    WEIR_TRY(fs.make_folder(ReplicaSet::chains_folder(path)));
-    return path;
+  Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
+    if (mode != OpenMode::read) WEIR_TRY(check());
+    return fs_.open(path, mode);
   }
-}
+  Result<std::vector<std::string>> list(const std::string& folder) override {
+    return fs_.list(folder);
+  }
+  Status rename(const std::string& from, const std::string& to) override {
+    WEIR_TRY(check());
+    return fs_.rename(from, to);
+  }
+  Status link(const std::string& from, const std::string& to) override {
+    WEIR_TRY(check());
+    return fs_.link(from, to);
+  }
+  Status remove(const std::string& path) override {
+    WEIR_TRY(check());
+    return fs_.remove(path);
+  }
+  Status make_folder(const std::string& folder) override {
+    WEIR_TRY(check());
+    return fs_.make_folder(folder);
+  }
+  Status sync_folder(const std::string& folder) override { return fs_.sync_folder(folder); }
+  Result<DiskSpace> space(const std::string& folder) override { return fs_.space(folder); }
 
-Result<Directory> read_directory(FileSystem& fs, const std::string& folder) {
-  if (!fs.open(mark_path(folder), OpenMode::read).ok()) return not_found("{} is no backup", folder);
-  WEIR_ASSIGN(Directory directory, DirectoryCopy::load(fs, folder, {}));
-  if (directory.nodes.empty()) return corrupt("{} has no readable directory", folder);
-  return directory;
-}
+ private:
+  FileSystem& fs_;
+  BackupFolder folder_;
+  std::string word_;
+};
 
 }  // namespace
 
-Result<std::string> mark_backup_folder(FileSystem& fs, const std::string& folder) {
-  WEIR_TRY(fs.make_folder(folder));
-  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(folder));
-  const auto is_foreign = [](const std::string& name) {
-    return name != "lost+found" && !name.ends_with(kTemporarySuffix);
-  };
-  if (std::ranges::any_of(names, is_foreign) && !fs.open(mark_path(folder), OpenMode::read).ok()) {
-    return refused("{} is neither empty nor an earlier backup", folder);
-  }
-  std::string word = to_hex(secure_random(kWordBytes));
-  WEIR_TRY(publish_file(fs, mark_path(folder), word));
-  return word;
+void ChainBackup::prepare(Office& office, const std::string& source,
+                          Callback<Result<ChainBackup>> done) {
+  office.read_through_quorum(
+      source, [&office, done = std::move(done)](const Result<OfficeStore*>& store) mutable {
+        if (!store.ok()) return done(store.status());
+        done(ChainBackup(**store, office.directory()));
+      });
 }
 
-Status check_backup_folder(FileSystem& fs, const std::string& folder, const std::string& word) {
-  if (const auto file = fs.open(mark_path(folder), OpenMode::read); file.ok()) {
-    const Result<std::string> found = (*file)->read(0, 2 * kWordBytes);
-    if (found.ok() && *found == word) return ok();
+// One directory serves all chains, so it must suit those that this node does not write.
+Status ChainBackup::check_directory(FileSystem& fs, const BackupFolder& folder,
+                                    const Directory& saved) const {
+  const std::set<std::string> sources = folder.sources();
+  if (!sources.empty() && !are_of_one_office(directory_, saved)) {
+    return refused("{} holds the backup of another office; back up to an empty folder",
+                   folder.path());
   }
-  return refused("this node does not see your {}; mount it at that path on every office node",
-                 folder);
+  for (const std::string& source : sources) {
+    WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
+    const auto fits = [&](const Directory& directory) {
+      const auto record = directory.sources.find(source);
+      return record != directory.sources.end() && knows_breaks_of(record->second, chain);
+    };
+    if (fits(directory_) || !fits(saved)) continue;
+    return refused(
+        "{} holds {} of {} that this office lacks, as after a restore from an older backup. Keep "
+        "that folder, and back up to an empty one",
+        folder.path(), directory_.sources.contains(source) ? "a lineage" : "the chain", source);
+  }
+  return ok();
 }
 
-Result<ChainBackup> ChainBackup::prepare(const Office& office, const std::string& source) {
-  Replica* replica = office.replica(source);
-  if (replica == nullptr || replica->report().state != ReplicaState::open) {
-    return unavailable("this node has no open copy of {}", source);
+// It goes before the chain, and after all that could refuse the run. A restore leaves out the
+// breaks that a chain has yet to get.
+Status ChainBackup::save_directory(FileSystem& fs, const BackupFolder& folder) {
+  const Result<Directory> saved = folder.directory();
+  if (!absl::IsDataLoss(saved.status())) {
+    WEIR_TRY(saved.status());
+    WEIR_TRY(check_directory(fs, folder, *saved));
   }
-  return ChainBackup(replica->store(), office.directory());
+  WEIR_TRY(store_.check_history(fs, folder.chain(source_)));
+  return folder.save(directory_);
 }
 
-Result<std::string> ChainBackup::write(FileSystem& fs, const std::string& folder, bool prune) {
-  // The directory goes first, so that it knows every lineage break that the chain has.
-  WEIR_TRY(save_if_newer(fs, folder, directory_));
+// Once a damaged file has been moved out of one, what follows that file needs a folder of its own.
+Status ChainBackup::split_asides(FileSystem& fs, const BackupFolder& folder,
+                                 const Backup::NewFolder& aside) const {
+  Status outcome;
+  for (const BackupFolder& earlier : folder.asides(source_)) {
+    const Result<Split> split = split_at_holes(fs, earlier.chain(source_), aside);
+    outcome.Update(split.status());
+    if (!split.ok() || !split->had_lost_spans) continue;
+    outcome.Update(
+        refused("the chain is backed up, but files are missing from {}, and their rows are lost. "
+                "The others can be restored, and no later run will report this",
+                earlier.path()));
+  }
+  return outcome;
+}
+
+Result<std::string> ChainBackup::write(FileSystem& unfenced, const std::string& path,
+                                       const std::string& word, bool prune) {
+  FencedFileSystem fs(unfenced, path, word);
+  const BackupFolder folder(fs, path);
   std::string notes;
-  const auto aside = [&]() -> Result<std::string> {
-    WEIR_ASSIGN(const std::string path, begin_aside(fs, aside_folder(folder, source_), directory_));
-    notes += fmt::format(
-        "\n  Retention has erased rows that no backup had. Those before them are kept in {}", path);
-    return chain_folder(path, source_);
+  const Backup::NewFolder aside = [&]() -> Result<std::string> {
+    WEIR_ASSIGN(const BackupFolder made, folder.begin_aside(source_, directory_));
+    notes += fmt::format("\n  Rows that no longer fit into one history with the office's are in {}",
+                         made.path());
+    return made.chain(source_);
   };
-  const std::string chain = chain_folder(folder, source_);
-  WEIR_ASSIGN(const BackupReport report,
-              prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
-  if (prune) WEIR_TRY(fs.remove(aside_folder(folder, source_)));
+  const auto run = [&]() -> Result<BackupReport> {
+    WEIR_TRY(fs.check());
+    WEIR_TRY(save_directory(fs, folder));
+    const std::string chain = folder.chain(source_);
+    WEIR_ASSIGN(BackupReport report,
+                prune ? store_.write_and_prune(fs, chain) : store_.write(fs, chain, aside));
+    const Status split = prune ? ok() : split_asides(fs, folder, aside);
+    WEIR_TRY(folder.note_contents(source_, !prune));
+    WEIR_TRY(prune ? fs.remove(folder.earlier(source_)) : split);
+    return report;
+  };
+  const Result<BackupReport> report = run();
+  // The files that it has read are closed while the file system that opened them lives.
+  store_.close_folder();
+  if (!report.ok()) return Status(report.status().code(), message_of(report.status()) + notes);
+  if (report->had_lost_spans) {
+    notes += "\n  Files were missing from the backup, and the office has erased their rows";
+  }
   return fmt::format("{}: through position {}; {} files kept, {} files and {} bytes copied{}{}",
-                     source_, report.position, report.files_kept, report.files_copied,
-                     report.bytes_copied, prune ? "; pruned" : "", notes);
-}
-
-Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
-                                                                const std::string& folder,
-                                                                const std::string& scratch) {
-  WEIR_ASSIGN(const Directory directory, read_directory(fs, folder));
-  std::map<std::string, BackupCheck> checks;
-  for (const auto& [source, record] : directory.sources) {
-    checks.try_emplace(chain_folder(folder, source));
-    for (const std::string& aside : folders_in(fs, aside_folder(folder, source))) {
-      if (absl::IsNotFound(fs.list(chain_folder(aside, source)).status())) continue;
-      BackupCheck& check = checks[chain_folder(aside, source)];
-      const Status readable = read_directory(fs, aside).status();
-      if (!readable.ok()) check.faults.push_back(message_of(readable));
-    }
-  }
-  boost::asio::thread_pool threads(std::max(1U, std::thread::hardware_concurrency() / 2));
-  size_t number = 0;
-  for (auto& [path, check] : checks) {
-    boost::asio::post(threads, [&, own_scratch = fmt::format("{}/{}", scratch, ++number)] {
-      Result<BackupCheck> found = verify_backup(fs, path, own_scratch);
-      if (!found.ok()) return check.faults.push_back(message_of(found.status()));
-      std::ranges::move(check.faults, std::back_inserter(found->faults));
-      check = *std::move(found);
-    });
-  }
-  threads.join();
-  return checks;
-}
-
-Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
-                                      const NodeName& node) {
-  WEIR_ASSIGN(Directory directory, read_directory(fs, folder));
-  if (!directory.nodes.contains(node)) {
-    return invalid("the backup is of an office with the nodes {}, and node.name is {}",
-                   fmt::join(directory.members(), ", "), node);
-  }
-  return directory;
-}
-
-Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
-                                                         const Directory& directory,
-                                                         const NodeName& node,
-                                                         const std::string& data_folder) {
-  std::map<std::string, BackupReport> reports;
-  for (const auto& [source, record] : directory.sources) {
-    if (!record.placement.is_replica(node)) continue;
-    const std::string from = chain_folder(folder, source);
-    // A source that was enrolled during the last backup has no folder yet.
-    if (absl::IsNotFound(fs.list(from).status())) continue;
-    WEIR_ASSIGN(reports[source],
-                restore_backup(fs, from, Replica::store_folder(chain_folder(data_folder, source))));
-  }
-  WEIR_TRY(save_if_newer(fs, data_folder, directory));
-  return reports;
+                     source_, report->position, report->files_kept, report->files_copied,
+                     report->bytes_copied, prune ? "; pruned" : "", notes);
 }
 
 }  // namespace weir::office

@@ -203,6 +203,17 @@ void Office::pin(const std::string& source, Callback<Result<PinnedSource>> done)
   replica->read(std::move(done));
 }
 
+void Office::read_through_quorum(const std::string& source, Callback<Result<OfficeStore*>> done) {
+  pin(source, [this, source, done = std::move(done)](const Result<PinnedSource>& pinned) mutable {
+    if (!pinned.ok()) return done(pinned.status());
+    Replica* replica = replicas_.find(source);
+    if (replica == nullptr || replica->store().position() < pinned->snapshot->position()) {
+      return done(unavailable("{} has no open copy of {}", self(), source));
+    }
+    done(&replica->store());
+  });
+}
+
 void Office::hurry_pin(const std::string& source) {
   if (Replica* replica = replicas_.find(source)) replica->hurry_reads();
 }

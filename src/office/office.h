@@ -51,6 +51,10 @@ class Office final : public Sources {
   SnapshotPtr peek(const std::string& source) const override;
   std::vector<AuditEvent> office_audit() const override { return directory().audit; }
 
+  // Gives this node's store of the chain once that has all that any read has shown. It lasts until
+  // `done` returns.
+  void read_through_quorum(const std::string& source, Callback<Result<OfficeStore*>> done);
+
   // With `unavailable`, the command may yet take effect.
   void run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done);
   // Opens every replica of `source` that waits at its boot gate.

@@ -68,23 +68,30 @@ HttpResponse command(Runtime& runtime, Office& office, const HttpRequest& reques
       run(runtime, office, {.verb = verb, .arguments = request.query, .actor = request.principal}));
 }
 
-Result<std::string> back_up(Environment environment, const Office& office,
-                            const HttpRequest& request) {
+Result<std::string> back_up(Environment environment, Office& office, const HttpRequest& request) {
   static std::mutex writing;
   const std::unique_lock lock(writing, std::try_to_lock);
-  if (!lock) return refused("this node is still writing an earlier backup");
+  if (!lock) return unavailable("this node is still writing an earlier backup");
   const std::string folder = request.parameter("folder");
   const std::string source = request.parameter("source");
-  WEIR_TRY(check_backup_folder(environment.fs, folder, request.parameter("word")));
+  const std::string word = request.parameter("word");
+  WEIR_TRY(BackupFolder(environment.fs, folder).check_mark(word));
   WEIR_ASSIGN(ChainBackup backup,
-              await<Result<ChainBackup>>(
-                  environment.runtime, kCommandTimeout,
-                  [&office, source](auto reply) { reply(ChainBackup::prepare(office, source)); }));
-  return backup.write(environment.fs, folder, request.parameter("prune") == "true");
+              await<Result<ChainBackup>>(environment.runtime, kCommandTimeout,
+                                         [&office, source](auto reply) {
+                                           ChainBackup::prepare(office, source, std::move(reply));
+                                         }));
+  return backup.write(environment.fs, folder, word, request.parameter("prune") == "true");
 }
 
 HttpResponse retention(Runtime& runtime, Office& office, const HttpRequest& request) {
   const std::string source = request.parameter("source");
+  // A replica that is stuck would count too few rows.
+  const Status current = await<Status>(runtime, kCommandTimeout, [&office, source](auto reply) {
+    office.read_through_quorum(
+        source, [reply = std::move(reply)](const auto& store) mutable { reply(store.status()); });
+  });
+  if (!current.ok()) return say(current);
   const auto find = [&office, source]() -> Result<Store*> {
     Replica* replica = office.replica(source);
     if (replica != nullptr && replica->report().state == ReplicaState::open)
@@ -135,6 +142,8 @@ void mount_office(Host& host, Office& office) {
   host.http().route("POST", std::string(kCommandPath) + "*", Role::admin, bound(command));
   host.http().route("POST", kOverridePath, Role::admin, bound(override_gate));
   host.http().route("POST", "/admin/retention", Role::admin, bound(retention));
+  // The status, from a node that has confirmed that it knows every source.
+  host.http().route("GET", kBackupPath, Role::admin, bound(status));
   host.http().route("POST", kBackupPath, Role::admin, [&](const HttpRequest& request) {
     return say(back_up(host.environment(), office, request));
   });

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "store/backup/era_copy.h"
+#include "store/backup/aside.h"
 #include "store/backup/files.h"
 #include "store/backup/present.h"
 #include "store/lineage/history.h"
@@ -41,33 +41,42 @@ std::optional<EraPosition> first_to_thin(const History& history) {
   return std::nullopt;
 }
 
-bool is_before(const EraPosition& one, const EraPosition& other) {
-  return std::pair(one.era, one.position) < std::pair(other.era, other.position);
-}
-
 }  // namespace
 
 struct Backup::State {
   Result<std::unique_ptr<Present>> read_era(size_t index) const {
     auto present = std::make_unique<Present>(*fs, folder + "/" + eras[index].folder_name);
     WEIR_ASSIGN(present->recovered, present->folder.recover(&present->journal, false));
-    WEIR_ASSIGN(present->strays, compare(eras[index], present->recovered, folder));
-    for (const Arrival& arrival : present->recovered.spans) {
-      const Stored& stored = arrival.stored;
-      if (stored.file && std::ranges::count(present->strays, stored.file->path()) > 0) continue;
-      (stored.file ? present->files : present->live)[stored.range().last] = stored;
-    }
+    WEIR_ASSIGN(const std::vector<std::string> strays,
+                compare(eras[index], present->recovered, folder));
+    present->sort_spans(strays);
     return present;
+  }
+
+  Status begin(FileSystem& file_system, const std::string& path) {
+    fs = &file_system;
+    folder = path;
+    const Result<BackupOutline> outline = outline_backup(*fs, folder);
+    if (outline.ok() && outline->folder != folder) {
+      WEIR_TRY(rename_backup(*fs, outline->folder, folder));
+    }
+    return read_all();
+  }
+
+  // As once the store has given up a gap in an earlier era, which splits that era.
+  bool has_other_eras() const {
+    return !std::ranges::equal(std::span(breaks).first(known_breaks.size()), known_breaks,
+                               is_same_break);
   }
 
   Status read_all() {
     backed_up.clear();
     WEIR_TRY(fs->make_folder(folder));
     WEIR_ASSIGN(known_breaks, read_breaks(*fs, folder));
-    if (std::ranges::mismatch(breaks, known_breaks).in2 != known_breaks.end()) {
+    if (!includes_breaks(breaks, known_breaks)) {
       return refused("{} holds other or later lineage breaks", folder);
     }
-    for (size_t index = 0; index < eras.size(); ++index) {
+    for (size_t index = 0; index < eras.size() && !has_other_eras(); ++index) {
       WEIR_ASSIGN(backed_up.emplace_back(), read_era(index));
     }
     return ok();
@@ -78,7 +87,7 @@ struct Backup::State {
   }
 
   // A store has no holes, so a backup that has one with the store must begin again.
-  Status set_all_aside_if_cut_off() {
+  bool is_cut_off() const {
     bool has_rows = false;
     bool cut_off = false;
     for (size_t index = 0; index < eras.size(); ++index) {
@@ -86,13 +95,30 @@ struct Backup::State {
           !backed_up[index]->recovered.spans.empty() || !backed_up[index]->recovered.lost.empty();
       cut_off |= has_rows && has_expired_past_the_backup(index);
     }
-    if (!cut_off) return ok();
+    return cut_off;
+  }
+
+  // The old backup stays in its place until the new one is whole.
+  Status begin_again() {
+    const std::string own = std::exchange(folder, draft_of_backup(folder));
+    WEIR_TRY(fs->remove(folder));
+    WEIR_TRY(read_all());
+    WEIR_TRY(write_all());
+    if (!aside) {
+      const std::string doomed = draft_of_backup(folder);
+      WEIR_TRY(fs->remove(doomed));
+      WEIR_TRY(rename_backup(*fs, own, doomed));
+      WEIR_TRY(rename_backup(*fs, folder, own));
+      return fs->remove(doomed);
+    }
     WEIR_ASSIGN(const std::string path, aside());
-    WEIR_TRY(fs->rename(folder, path));
-    WEIR_TRY(fs->sync_folder(folder_of(path)));
-    WEIR_TRY(fs->sync_folder(folder_of(folder)));
+    WEIR_TRY(rename_backup(*fs, own, path));
+    WEIR_TRY(rename_backup(*fs, folder, own));
     report.set_aside.push_back(path);
-    return read_all();
+    WEIR_ASSIGN(Split split, split_at_holes(*fs, path, aside));
+    std::ranges::move(split.set_aside, std::back_inserter(report.set_aside));
+    report.had_lost_spans = split.had_lost_spans;
+    return ok();
   }
 
   // The end of the last file from which a rule has taken rows that the backup never had.
@@ -117,13 +143,14 @@ struct Backup::State {
 
   // The backup's spans that `stored` would take the place of, if a rule has erased rows of theirs.
   std::vector<Stored> with_more_rows_than(size_t index, const Stored& stored) const {
-    if (stored.header().expired_checksum == 0) return {};
     const Present& present = *backed_up[index];
     const Stored* cover = present.file_covering(stored.range());
     const Range range = cover ? cover->range() : stored.range();
     if (range.last > eras[index].applied.position()) return {};
+    const uint64_t expired = expired_checksum_in(eras[index].spans, range);
+    if (expired == 0) return {};
     std::vector<Stored> own = present.inside(range);
-    if (expired_checksum_in(own, range) == expired_checksum_in(eras[index].spans, range)) return {};
+    if (expired_checksum_in(own, range) == expired) return {};
     return own;
   }
 
@@ -137,15 +164,42 @@ struct Backup::State {
       std::ranges::move(with_more_rows_than(index, stored), std::back_inserter(doomed));
     }
     if (doomed.empty()) return ok();
-    std::vector<Stored> run;
-    for (Stored& stored :
-         present.inside({doomed.front().range().after, doomed.back().range().last})) {
-      if (!run.empty() && run.back().range().last != stored.range().after) {
-        WEIR_TRY(copy_aside(index, std::exchange(run, {})));
-      }
-      run.push_back(std::move(stored));
+    const Range range{doomed.front().range().after, doomed.back().range().last};
+    for (const std::vector<Stored>& run : unbroken_runs(present.inside(range))) {
+      WEIR_ASSIGN(report.set_aside.emplace_back(),
+                  copy_applied_run(*fs, aside, std::span(eras).first(index + 1),
+                                   std::span(breaks).first(index), run));
     }
-    return copy_aside(index, run);
+    return ok();
+  }
+
+  // Past a gap that was given up, the next era goes on with the files that were held.
+  Result<bool> has_moved_to_a_later_era(size_t index, const Stored& stray) const {
+    for (const EraCopy& later : std::span(eras).subspan(index + 1)) {
+      WEIR_ASSIGN(const bool has_it, later.has_every_row_of(stray.header()));
+      if (has_it) return true;
+    }
+    return false;
+  }
+
+  // Those that a later era takes over stay until that is written.
+  Status remove_strays(size_t index) {
+    Present& present = *backed_up[index];
+    if (present.strays.empty()) return ok();
+    std::vector<Stored> last_copies;
+    std::vector<std::string> paths;
+    for (const Stored& stray : present.strays) {
+      WEIR_ASSIGN(const bool moved, has_moved_to_a_later_era(index, stray));
+      (moved ? taken_over : paths).push_back(stray.file->path());
+      if (!moved && aside) last_copies.push_back(stray);
+    }
+    for (const std::vector<Stored>& run : unbroken_runs(std::move(last_copies))) {
+      WEIR_ASSIGN(report.set_aside.emplace_back(), copy_held_run(*fs, aside, run));
+    }
+    if (const std::optional<Extent> noted = noted_extent(); noted && !noted->held.empty()) {
+      WEIR_TRY(write_extent(*fs, folder, {noted->whole}));
+    }
+    return present.folder.remove(paths);
   }
 
   // Missed rows may have corrected any older row of their series, so no backup may hold both the
@@ -160,29 +214,6 @@ struct Backup::State {
       WEIR_TRY(set_erased_rows_aside(index));
     }
     return ok();
-  }
-
-  // As a store in which all before them has expired.
-  Status copy_aside(size_t index, const std::vector<Stored>& spans) {
-    WEIR_ASSIGN(const std::string path, aside());
-    for (size_t earlier = 0; earlier <= index; ++earlier) {
-      EraCopy& era = eras[earlier];
-      const Mark floor = earlier < index ? era.applied : start_of(spans.front().header());
-      WEIR_TRY(fs->make_folder(path + "/" + era.folder_name));
-      WEIR_TRY(SegmentFolder(*fs, path + "/" + era.folder_name)
-                   .write_ledger(encode_ledger(era.ledger_at(floor))));
-    }
-    const auto first_breaks = std::span(breaks).first(index);
-    WEIR_TRY(publish_file(*fs, path + "/" + kBreaksFileName,
-                          encode_breaks({first_breaks.begin(), first_breaks.end()})));
-    Present copy(*fs, path + "/" + eras[index].folder_name);
-    std::vector<SpanPtr> live;
-    for (const Stored& stored : spans) {
-      if (stored.file) WEIR_TRY(copy_span_file(stored, copy.folder));
-      if (!stored.file) live.push_back(stored.span);
-    }
-    report.set_aside.push_back(path);
-    return copy.journal.write(live);
   }
 
   bool can_do_without(size_t index, const Stored& stored) const {
@@ -205,22 +236,32 @@ struct Backup::State {
       ++report.files_kept;
       return ok();
     }
-    // Recovery would prefer a larger file.
     const Stored* cover = present.file_covering(stored.range());
     if (cover && cover->range() != stored.range()) {
-      WEIR_TRY(present.folder.remove({cover->file->path()}));
-      present.files.erase(cover->range().last);
+      outdated = *cover;
+      present.files.erase(outdated->range().last);
     }
     ++report.files_copied;
     report.bytes_copied += stored.span->size_bytes();
-    return copy_span_file(stored, present.folder);
+    Status copied = copy_span_file(stored, present.folder);
+    // What follows can wait behind the hole, as in a store.
+    const bool is_new = !outdated && !present.has_files_for(stored.range());
+    if (!absl::IsDataLoss(copied) || !is_new) return copied;
+    damage.Update(copied);
+    return ok();
+  }
+
+  // Recovery prefers a larger file, so it goes once the smaller ones that replace it are there.
+  Status remove_outdated(Present& present) {
+    if (!outdated) return ok();
+    return present.folder.remove({std::exchange(outdated, std::nullopt)->file->path()});
   }
 
   Status write_era(size_t index) {
     EraCopy& era = eras[index];
     Present& present = *backed_up[index];
     // First, or recovery would prefer them to the files that they overlap.
-    WEIR_TRY(present.folder.remove(present.strays));
+    WEIR_TRY(remove_strays(index));
     const bool cut_off = has_expired_past_the_backup(index);
     const bool forgets =
         cut_off ||
@@ -235,6 +276,7 @@ struct Backup::State {
     std::vector<SpanPtr> live;
     for (const Stored& stored : era.spans) {
       const Range range = stored.range();
+      if (outdated && range.after >= outdated->range().last) WEIR_TRY(remove_outdated(present));
       if (stored.file) {
         WEIR_TRY(write_file(index, stored));
       } else if (range.last > present.floor() && !present.live.contains(range.last) &&
@@ -243,7 +285,9 @@ struct Backup::State {
         live.push_back(stored.span);
       }
     }
+    WEIR_TRY(damage);
     WEIR_TRY(present.journal.write(live));
+    WEIR_TRY(remove_outdated(present));
     if (forgets_last) WEIR_TRY(forget());
     return tidy(index);
   }
@@ -255,12 +299,33 @@ struct Backup::State {
     for (const LostFile& lost : present->recovered.lost) {
       if (!aside || lost.range.last <= reach) WEIR_TRY(fs->remove(lost.path));
     }
+    for (const std::vector<Stored>& run : unbroken_runs(
+             present->inside({present->reach_with_journal(reach), Position{UINT64_MAX}}))) {
+      held.push_back({index, {run.front().range().after, run.back().range().last}});
+    }
     return present->journal.trim(reach);
   }
 
-  Status note_extent() const {
-    const Result<EraPosition> noted = read_extent(*fs, folder);
-    return !noted.ok() || is_before(*noted, extent) ? write_extent(*fs, folder, extent) : ok();
+  std::optional<Extent> noted_extent() const {
+    return read_extent(*fs, folder).value_or(std::nullopt);
+  }
+
+  // A break is added only once the era before it is written, since a restored store would wait for
+  // the rest of that era.
+  Status write_all() {
+    WEIR_TRY(choose_what_to_forget());
+    for (size_t index = 0; index < eras.size(); ++index) {
+      WEIR_TRY(write_era(index));
+      if (index < breaks.size() && index >= known_breaks.size()) {
+        WEIR_TRY(write_breaks(*fs, folder, std::span(breaks).first(index + 1)));
+      }
+    }
+    for (const std::string& path : taken_over) {
+      WEIR_TRY(fs->remove(path));
+      WEIR_TRY(fs->sync_folder(folder_of(path)));
+    }
+    const EraPosition noted = noted_extent().value_or(Extent{}).whole;
+    return write_extent(*fs, folder, {is_before(noted, extent) ? extent : noted, held});
   }
 
   Position position;
@@ -277,6 +342,10 @@ struct Backup::State {
   std::vector<std::unique_ptr<Present>> backed_up;  // by era
   // Up to here, the backup is to have no row that the store has erased.
   std::optional<EraPosition> forget_through;
+  std::optional<Stored> outdated;       // see `remove_outdated`
+  std::vector<std::string> taken_over;  // see `remove_strays`
+  Status damage;                        // of the first file of the store's that could not be read
+  std::vector<Extent::Run> held;
   BackupReport report;
 };
 
@@ -305,22 +374,36 @@ Backup::Backup(OfficeStore& store)
 Backup::Backup(Backup&&) noexcept = default;
 Backup::~Backup() = default;
 
+void Backup::close_folder() {
+  state_->backed_up.clear();
+  state_->outdated.reset();
+}
+
+bool is_same_break(const LineageBreak& one, const LineageBreak& other) {
+  return std::tie(one.old_last, one.lineage, one.new_after, one.wall_ns) ==
+         std::tie(other.old_last, other.lineage, other.new_after, other.wall_ns);
+}
+
+bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageBreak> some) {
+  for (const LineageBreak& facts : all) {
+    if (!some.empty() && is_same_break(facts, some.front())) some = some.subspan(1);
+  }
+  return some.empty();
+}
+
+Status Backup::check_history(FileSystem& fs, const std::string& folder) {
+  if (absl::IsNotFound(outline_backup(fs, folder).status())) return ok();
+  return state_->begin(fs, folder);
+}
+
 Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
                                    const NewFolder& aside) {
   State& state = *state_;
-  state.fs = &fs;
-  state.folder = folder;
   state.aside = aside;
   state.report = {.position = state.position};
-  WEIR_TRY(state.read_all());
-  if (aside) WEIR_TRY(state.set_all_aside_if_cut_off());
-  WEIR_TRY(state.choose_what_to_forget());
-  WEIR_TRY(state.write_era(0));
-  if (state.known_breaks != state.breaks) {
-    WEIR_TRY(publish_file(fs, folder + "/" + kBreaksFileName, encode_breaks(state.breaks)));
-  }
-  for (size_t index = 1; index < state.eras.size(); ++index) WEIR_TRY(state.write_era(index));
-  WEIR_TRY(state.note_extent());
+  WEIR_TRY(state.begin(fs, folder));
+  const bool begins_again = state.has_other_eras() || (aside && state.is_cut_off());
+  WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   return state.report;
 }
 

@@ -4,7 +4,7 @@
 // A backup keeps the rows that retention has since erased from the store. Sometimes those cannot
 // stay in one history with the newer ones, because the store erased what lay between, corrections
 // included, before any backup had it. They are then *set aside* in a folder that is a backup of its
-// own.
+// own. So are files that waited behind a gap, if a ruling has dropped them from the store.
 #pragma once
 
 #include "store/office_store.h"
@@ -17,11 +17,12 @@ struct BackupReport {
   uint64_t files_kept = 0;  // that were there already
   uint64_t bytes_copied = 0;
   std::vector<std::string> set_aside;  // the folders that were made for that
+  bool had_lost_spans = false;         // as in Split, of the first of those
   std::vector<std::string> damaged;    // files that a restore left out; each becomes a gap
 };
 
 // Everything that a store has applied or holds in files at one moment. Keeps those files from
-// being removed.
+// being removed. Good for one write.
 class Backup {
  public:
   // Gives a path that is not there yet, in a folder that is, on the backup's volume.
@@ -32,6 +33,9 @@ class Backup {
   Backup(Backup&&) noexcept;
   ~Backup();
 
+  // `refused` if `folder` holds another history. Blocks, and changes nothing that a restore reads.
+  Status check_history(FileSystem& fs, const std::string& folder);
+
   // Durably brings `folder` up to date, checking all that it copies. Blocks, on any thread. The
   // folder may come from any replica of the chain; one with another history is `refused`. Only one
   // writer at a time may use a folder.
@@ -40,11 +44,37 @@ class Backup {
   Result<BackupReport> write_and_prune(FileSystem& fs, const std::string& folder) {
     return write(fs, folder, nullptr);
   }
+  // Lets go of the folder's files, which must be done before their FileSystem goes.
+  void close_folder();
 
  private:
   struct State;
   std::unique_ptr<State> state_;
 };
+
+// Whether they are one ruling. A store may have learnt more about it than a backup.
+bool is_same_break(const LineageBreak& one, const LineageBreak& other);
+// Whether `all` has each of `some`, in that order.
+bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageBreak> some);
+
+struct Split {
+  std::vector<std::string> set_aside;
+  bool had_lost_spans = false;  // it lacks some that it was written with
+};
+
+// A restore shows nothing beyond a hole. So this moves each run that follows one to a folder of its
+// own, and notes the rest as whole. For a backup that nothing is added to any more.
+Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
+                             const Backup::NewFolder& aside);
+
+// What a backup says of itself.
+struct BackupOutline {
+  std::string folder;  // where it lies, which differs if it was cut short as it began again
+  bool has_spans = false;
+  bool was_completed = false;
+  std::optional<std::vector<LineageBreak>> breaks;  // empty if their file is lost
+};
+Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup);
 
 // Copies a backup, which it only reads, to the folder of a stopped store, checking every span.
 // `refused` if that folder holds anything but a part of this backup, so it is safe to repeat.

@@ -263,7 +263,8 @@ TEST_F(BackupTest, VerifyingFindsAnyFileThatIsMissingOrDamagedAndChangesNothing)
 
 TEST_F(BackupTest, ReadsTheFirstVersionOfItsExtent) {
   ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-1.bin")), ok());
-  EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")), (EraPosition{1, Position{9}}));
+  EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")),
+            (storage::Extent{{1, Position{9}}}));
 }
 
 TEST_F(BackupTest, ADamagedFileInTheBackupBecomesAGap) {

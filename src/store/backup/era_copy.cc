@@ -52,6 +52,20 @@ Ledger EraCopy::ledger_at(const Mark& mark) {
   return cut;
 }
 
+Result<bool> EraCopy::has_every_row_of(const SpanHeader& span) const {
+  const Range range = range_of(span);
+  const auto is_thinned = [&](const Stored& stored) {
+    return stored.range().overlaps(range) && stored.header().expired_checksum != 0;
+  };
+  Boundaries own(spans);
+  if (span.lineage != lineage || !Range{floor.position(), read.last}.covers(range) ||
+      !own.reach(range.last) || std::ranges::any_of(spans, is_thinned)) {
+    return false;
+  }
+  WEIR_ASSIGN(const std::optional<uint64_t> hash, own.hash_at(range.last));
+  return hash == span.last.hash;
+}
+
 Result<std::vector<std::string>> compare(const EraCopy& era, const Recovered& recovered,
                                          const std::string& folder) {
   Status another = refused("{} holds another history; back up to an empty folder", folder);

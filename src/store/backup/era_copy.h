@@ -10,6 +10,8 @@ namespace weir::storage {
 struct EraCopy {
   // What a store must remember if it has nothing up to `mark`, which the era has applied.
   Ledger ledger_at(const Mark& mark);
+  // Whether the era reads that span, and has erased none of its rows.
+  Result<bool> has_every_row_of(const SpanHeader& span) const;
 
   std::string folder_name;
   uint64_t lineage = 0;

@@ -2,12 +2,14 @@
 
 #include "base/framing.h"
 #include "base/wire.h"
+#include "store/lineage/history.h"
 
 namespace weir::storage {
 namespace {
 
 constexpr uint64_t kCopyBytes = uint64_t{4} << 20;
-constexpr Framing<uint16_t> kExtentFraming{"WEIREXTN", 1};
+constexpr Framing<uint16_t> kFirstExtentFraming{"WEIREXTN", 1};
+constexpr Framing<uint16_t> kExtentFraming{"WEIREXTN", 2};
 
 }  // namespace
 
@@ -34,16 +36,41 @@ Status copy_span_file(const Stored& stored, SegmentFolder& to) {
   return absl::IsDataLoss(status) ? stored.blame(status) : status;
 }
 
-Result<EraPosition> read_extent(FileSystem& fs, const std::string& folder) {
-  const std::string path = folder + "/" + kExtentFileName;
-  const Result<std::string> bytes = read_file(fs, path);
-  if (absl::IsNotFound(bytes.status())) return EraPosition{};
-  WEIR_TRY(bytes.status());
-  WEIR_ASSIGN(const std::string_view body, kExtentFraming.unwrap(*bytes, path));
-  return wire::decode<EraPosition>(body);
+std::string era_folder_in(const std::string& folder, std::span<const LineageBreak> breaks,
+                          size_t era) {
+  return folder + "/" + era_folder_name(era, era == 0 ? nullptr : &breaks[era - 1]);
 }
 
-Status write_extent(FileSystem& fs, const std::string& folder, EraPosition extent) {
+Status write_breaks(FileSystem& fs, const std::string& folder,
+                    std::span<const LineageBreak> breaks) {
+  return publish_file(fs, folder + "/" + kBreaksFileName,
+                      encode_breaks({breaks.begin(), breaks.end()}));
+}
+
+std::string draft_of_backup(const std::string& folder) {
+  return folder + std::string(kTemporarySuffix);
+}
+
+Status rename_backup(FileSystem& fs, const std::string& from, const std::string& to) {
+  WEIR_TRY(fs.rename(from, to));
+  WEIR_TRY(fs.sync_folder(folder_of(to)));
+  return fs.sync_folder(folder_of(from));
+}
+
+Result<std::optional<Extent>> read_extent(FileSystem& fs, const std::string& folder) {
+  const std::string path = folder + "/" + kExtentFileName;
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return std::nullopt;
+  WEIR_TRY(bytes.status());
+  if (const auto body = kFirstExtentFraming.unwrap(*bytes, path); body.ok()) {
+    WEIR_ASSIGN(const auto whole, wire::decode<EraPosition>(*body));
+    return Extent{whole};
+  }
+  WEIR_ASSIGN(const std::string_view body, kExtentFraming.unwrap(*bytes, path));
+  return wire::decode<Extent>(body);
+}
+
+Status write_extent(FileSystem& fs, const std::string& folder, const Extent& extent) {
   return publish_file(fs, folder + "/" + kExtentFileName,
                       kExtentFraming.wrap(wire::encode(extent)));
 }

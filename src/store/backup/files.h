@@ -11,10 +11,39 @@ Status check_span_file(const std::shared_ptr<const File>& file);
 // Durably, and checks the copy.
 Status copy_span_file(const Stored& stored, SegmentFolder& to);
 
-// The file that says how far a backup goes, so that the loss of its newest files shows.
+// The era's folder in that of a store with these breaks.
+std::string era_folder_in(const std::string& folder, std::span<const LineageBreak> breaks,
+                          size_t era);
+Status write_breaks(FileSystem& fs, const std::string& folder,
+                    std::span<const LineageBreak> breaks);
+
+// Where a backup is put together before it takes the name `folder`.
+std::string draft_of_backup(const std::string& folder);
+// Durably.
+Status rename_backup(FileSystem& fs, const std::string& from, const std::string& to);
+
+inline bool is_before(const EraPosition& one, const EraPosition& other) {
+  return std::pair(one.era, one.position) < std::pair(other.era, other.position);
+}
+
+// What a backup has, so that the loss of any file shows.
+struct Extent {
+  struct Run {
+    uint64_t era = 0;
+    Range range;
+
+    bool operator==(const Run&) const = default;
+  };
+
+  EraPosition whole;      // nothing is missing up to here
+  std::vector<Run> held;  // the files beyond a gap
+
+  bool operator==(const Extent&) const = default;
+};
+
 inline constexpr const char* kExtentFileName = "extent";
-// The start of the first era if the file is missing, as it is until a backup is complete.
-Result<EraPosition> read_extent(FileSystem& fs, const std::string& folder);
-Status write_extent(FileSystem& fs, const std::string& folder, EraPosition extent);
+// Empty if the file is missing, as it is until a backup is first complete.
+Result<std::optional<Extent>> read_extent(FileSystem& fs, const std::string& folder);
+Status write_extent(FileSystem& fs, const std::string& folder, const Extent& extent);
 
 }  // namespace weir::storage

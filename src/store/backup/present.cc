@@ -1,8 +1,29 @@
 #include "store/backup/present.h"
 
+#include <algorithm>
 #include <ranges>
 
 namespace weir::storage {
+
+void Present::sort_spans(const std::vector<std::string>& stray_paths) {
+  for (const Arrival& arrival : recovered.spans) {
+    const Stored& stored = arrival.stored;
+    if (stored.file && std::ranges::count(stray_paths, stored.file->path()) > 0) {
+      strays.push_back(stored);
+    } else {
+      (stored.file ? files : live)[stored.range().last] = stored;
+    }
+  }
+}
+
+Position Present::reach_with_journal(Position origin) const {
+  Position end = reach(origin);
+  for (const Stored& stored : inside({end, Position{UINT64_MAX}})) {
+    if (stored.range().after > end) break;
+    end = stored.range().last;
+  }
+  return end;
+}
 
 Position Present::reach(Position origin) const {
   Position reach = std::max(floor(), origin);

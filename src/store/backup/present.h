@@ -12,11 +12,16 @@ struct Present {
   Present(FileSystem& fs, const std::string& path)
       : folder(fs, path), journal(fs, folder.journal_folder()) {}
 
+  // Fills `files` and `live` from `recovered`, less the files that are `stray_paths`.
+  void sort_spans(const std::vector<std::string>& stray_paths = {});
+
   Position floor() const {
     return recovered.ledger ? recovered.ledger->floor.position() : Position{};
   }
   // The end of the unbroken run of files from the floor, or else from `origin`.
   Position reach(Position origin) const;
+  // The same with the live spans that follow.
+  Position reach_with_journal(Position origin) const;
   const Stored* file_covering(Range range) const;
   // The spans that a file of this range would replace, in order.
   std::vector<Stored> inside(Range range) const;
@@ -26,7 +31,7 @@ struct Present {
   SegmentFolder folder;
   Journal journal;
   Recovered recovered;
-  std::vector<std::string> strays;  // see `compare`
+  std::vector<Stored> strays;  // see `compare`
   std::map<Position, Stored> files;
   std::map<Position, Stored> live;
 };

@@ -2,6 +2,7 @@
 
 #include "store/backup/backup.h"
 #include "store/backup/files.h"
+#include "store/lineage/history.h"
 
 namespace weir {
 
@@ -47,10 +48,26 @@ Status restore_file(FileSystem& fs, const std::string& from, const std::string& 
 
 }  // namespace
 
+Result<BackupOutline> outline_backup(FileSystem& fs, const std::string& backup) {
+  BackupOutline outline{.folder = backup};
+  if (absl::IsNotFound(fs.list(backup).status()) &&
+      read_extent(fs, draft_of_backup(backup)).value_or(std::nullopt)) {
+    outline.folder = draft_of_backup(backup);
+  }
+  WEIR_ASSIGN(const std::vector<std::string> paths, list_store(fs, outline.folder));
+  outline.has_spans =
+      std::ranges::any_of(paths, [](const auto& path) { return path.starts_with("era-"); });
+  const std::optional<Extent> extent = read_extent(fs, outline.folder).value_or(std::nullopt);
+  outline.was_completed = extent.has_value();
+  WEIR_ASSIGN(outline.breaks, read_breaks(fs, outline.folder));
+  if (extent && extent->whole.era > outline.breaks->size()) outline.breaks.reset();
+  return outline;
+}
+
 Result<BackupReport> restore_backup(FileSystem& fs, const std::string& backup,
                                     const std::string& folder) {
   WEIR_ASSIGN(const std::vector<std::string> paths, list_store(fs, backup));
-  if (std::ranges::none_of(paths, [](const auto& path) { return path.starts_with("era-0/"); })) {
+  if (std::ranges::none_of(paths, [](const auto& path) { return path.starts_with("era-"); })) {
     return invalid("{} is not the backup of a chain", backup);
   }
   WEIR_TRY(fs.make_folder(folder));

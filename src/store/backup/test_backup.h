@@ -34,6 +34,7 @@ class BackupTest : public testing::Test {
     node.options = office_options();
     node.stop();
     EXPECT_EQ(node.machine.disk.remove("data"), ok());
+    node.machine.disk.restore(node.machine.disk.image());  // so that no power cut undoes that
     BackupReport report = must(restore_backup(node.machine.disk, backup, "data"));
     node.power_cycle();
     return report;

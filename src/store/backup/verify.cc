@@ -17,7 +17,8 @@ class Verifier {
 
   Result<BackupCheck> run() {
     WEIR_TRY(fs_.list(backup_).status());
-    const EraPosition extent = sound(read_extent(fs_, backup_)).value_or(EraPosition{});
+    const auto [extent, held] =
+        sound(read_extent(fs_, backup_)).value_or(std::nullopt).value_or(Extent{});
     const std::vector<LineageBreak> breaks =
         read_small(backup_ + "/" + kBreaksFileName, decode_breaks)
             .value_or(std::vector<LineageBreak>());
@@ -27,7 +28,12 @@ class Verifier {
       Range wanted{before ? before->new_after : Position{}, Position{}};
       if (era == extent.era) wanted.last = extent.position;
       if (era < std::min<size_t>(extent.era, breaks.size())) wanted.last = breaks[era].old_last;
-      check_era(backup_ + "/" + era_folder_name(era, before), wanted);
+      const std::string folder = era_folder_in(backup_, breaks, era);
+      const std::vector<Range> holes = check_era(folder, wanted.after);
+      expect(folder, wanted, holes);
+      for (const Extent::Run& run : held) {
+        if (run.era == era) expect(folder, run.range, holes);
+      }
     }
     return check_;
   }
@@ -83,7 +89,17 @@ class Verifier {
     return headers;
   }
 
-  void check_era(const std::string& folder, Range wanted) {
+  // Spans beyond what is wanted may be held behind a gap, as they were in the store.
+  void expect(const std::string& folder, Range wanted, const std::vector<Range>& holes) {
+    for (const Range& hole : holes) {
+      const Range lacking{std::max(hole.after, wanted.after), std::min(hole.last, wanted.last)};
+      if (lacking.after >= lacking.last) continue;
+      fault("{} lacks positions {} to {}", folder, lacking.after + 1, lacking.last);
+    }
+  }
+
+  // Returns the holes. The last has no end.
+  std::vector<Range> check_era(const std::string& folder, Position origin) {
     std::vector<SpanHeader> spans = sound(check_journal(folder + "/journal"), folder + "/journal")
                                         .value_or(std::vector<SpanHeader>());
     for (const std::string& text : fs_.list(folder).value_or(std::vector<std::string>())) {
@@ -93,32 +109,30 @@ class Verifier {
       if (const auto header = sound(check_file(path, name->range), path)) spans.push_back(*header);
     }
     const std::optional<Ledger> ledger = read_small(folder + "/ledger", decode_ledger);
-    check_run(folder, std::move(spans), ledger ? std::optional(ledger->floor) : std::nullopt,
-              wanted);
+    return check_run(folder, std::move(spans), ledger ? std::optional(ledger->floor) : std::nullopt,
+                     origin);
   }
 
-  // Spans beyond `wanted` may be held behind a gap, as they were in the store.
-  void check_run(const std::string& folder, std::vector<SpanHeader> spans, std::optional<Mark> end,
-                 Range wanted) {
+  std::vector<Range> check_run(const std::string& folder, std::vector<SpanHeader> spans,
+                               std::optional<Mark> end, Position origin) {
     std::ranges::sort(spans, [](const SpanHeader& a, const SpanHeader& b) {
       return std::pair(a.after.position, b.last.position) <
              std::pair(b.after.position, a.last.position);
     });
-    Position reach = end ? end->position() : wanted.after;
-    const auto expect_through = [&](Position last) {
-      if (reach < last) fault("{} lacks positions {} to {}", folder, reach + 1, last);
-    };
+    Position reach = end ? end->position() : origin;
+    std::vector<Range> holes;
     for (const SpanHeader& span : spans) {
       if (span.last.position <= reach) continue;
-      expect_through(std::min(span.after.position, wanted.last));
-      if (end && span.after.position == reach && reach > wanted.after && start_of(span) != *end) {
+      if (span.after.position > reach) holes.push_back({reach, span.after.position});
+      if (end && span.after.position == reach && reach > origin && start_of(span) != *end) {
         fault("{} has another history after position {}", folder, reach);
       }
       check_.row_count += span.row_count;
       end = end_of(span);
       reach = span.last.position;
     }
-    expect_through(wanted.last);
+    holes.push_back({reach, Position{UINT64_MAX}});
+    return holes;
   }
 
   FileSystem& fs_;

@@ -1,0 +1,16 @@
+# `verify-backup` missed files that were gone
+
+An independent test of the operator's tools found it.
+
+**How it showed.** With all files of a folder in `earlier/` deleted, it printed "0 rows, 0 files, sound". It also missed held files, a
+whole folder of `earlier/`, and a lost `extent`.
+
+**Cause.** Folders of `earlier/` had no `extent`, a missing one meant that nothing was expected, and nothing listed the folders.
+
+**Fix.** Every folder gets an `extent`, whose version 2 also lists held files. A new file, `contents`, lists the folders. The first run
+of this release adds both to an older backup.
+
+**Cost.** Two formats.
+
+**Tests.** `AsideTest.Verifying*`, `OfficeBackupTest.TheLossOfAChainsExtentIsAFault`, and
+`test_verifying_finds_that_a_folder_of_earlier_is_missing`.

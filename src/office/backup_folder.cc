@@ -1,0 +1,137 @@
+#include "office/backup_folder.h"
+
+#include <algorithm>
+
+#include "base/hash.h"
+#include "office/cluster/directory_copy.h"
+#include "office/cluster/state_file.h"
+#include "office/replica/replica_set.h"
+
+namespace weir::office {
+namespace {
+
+constexpr size_t kWordBytes = 16;
+constexpr const char* kMarkName = "/weir-backup";
+constexpr const char* kContentsName = "/contents";
+
+}  // namespace
+
+Result<std::string> BackupFolder::mark() const {
+  WEIR_TRY(fs_->make_folder(path_));
+  WEIR_ASSIGN(const std::vector<std::string> names, fs_->list(path_));
+  const auto is_foreign = [](const std::string& name) {
+    return name != "lost+found" && !name.ends_with(kTemporarySuffix);
+  };
+  if (std::ranges::any_of(names, is_foreign) &&
+      !fs_->open(path_ + kMarkName, OpenMode::read).ok()) {
+    return refused("{} is neither empty nor an earlier backup", path_);
+  }
+  std::string word = to_hex(secure_random(kWordBytes));
+  WEIR_TRY(publish_file(*fs_, path_ + kMarkName, word));
+  return word;
+}
+
+Status BackupFolder::check_mark(const std::string& word) const {
+  if (const auto file = fs_->open(path_ + kMarkName, OpenMode::read); file.ok()) {
+    const Result<std::string> found = (*file)->read(0, 2 * kWordBytes);
+    if (found.ok() && *found == word) return ok();
+  }
+  return refused(
+      "this node does not see your {}; mount it at that path on every office node, and run one "
+      "backup at a time",
+      path_);
+}
+
+Result<Directory> BackupFolder::directory() const {
+  if (!fs_->open(path_ + kMarkName, OpenMode::read).ok())
+    return not_found("{} is no backup", path_);
+  WEIR_ASSIGN(Directory directory, DirectoryCopy::load(*fs_, path_, {}));
+  if (directory.nodes.empty()) return corrupt("{} has no readable directory", path_);
+  return directory;
+}
+
+Status BackupFolder::save(const Directory& directory) const {
+  return DirectoryCopy::save(*fs_, path_, directory);
+}
+
+std::string BackupFolder::chain(const std::string& source) const {
+  return ReplicaSet::chains_folder(path_) + "/" + source;
+}
+
+std::vector<std::string> BackupFolder::names_in(const std::string& folder) const {
+  return fs_->list(folder).value_or(std::vector<std::string>());
+}
+
+std::set<std::string> BackupFolder::sources() const {
+  std::set<std::string> sources;
+  for (std::string name : names_in(ReplicaSet::chains_folder(path_))) {
+    while (name.ends_with(kTemporarySuffix)) name.resize(name.size() - kTemporarySuffix.size());
+    const Result<BackupOutline> outline = outline_backup(*fs_, chain(name));
+    if (outline.ok() && outline->has_spans) sources.insert(name);
+  }
+  return sources;
+}
+
+std::set<std::string> BackupFolder::sources_with_asides() const {
+  const std::vector<std::string> names = names_in(path_ + "/earlier");
+  return {names.begin(), names.end()};
+}
+
+std::vector<BackupFolder> BackupFolder::asides(const std::string& source) const {
+  std::vector<BackupFolder> asides;
+  for (const std::string& number : names_in(earlier(source))) {
+    BackupFolder aside(*fs_, earlier(source) + "/" + number);
+    if (!absl::IsNotFound(fs_->list(aside.chain(source)).status())) asides.push_back(aside);
+  }
+  return asides;
+}
+
+Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
+                                               const Directory& directory) const {
+  const std::vector<std::string> taken = names_in(earlier(source));
+  const BackupContents noted = contents().value_or(BackupContents{});
+  for (size_t number = taken.size() + 1;; ++number) {
+    const BackupFolder aside(*fs_, fmt::format("{}/{}", earlier(source), number));
+    if (std::ranges::count(taken, fmt::to_string(number)) > 0 ||
+        noted.chains.contains(aside.chain(source).substr(path_.size() + 1))) {
+      continue;
+    }
+    WEIR_TRY(aside.mark().status());
+    WEIR_TRY(aside.save(directory));
+    WEIR_TRY(fs_->make_folder(ReplicaSet::chains_folder(aside.path())));
+    return aside;
+  }
+}
+
+Result<BackupContents> BackupFolder::contents() const {
+  WEIR_ASSIGN(const auto body, read_state(*fs_, path_ + kContentsName, BackupContents::kMagic));
+  if (body) return wire::decode<BackupContents>(*body);
+  if (!fs_->open(path_ + kContentsName, OpenMode::read).ok()) return BackupContents{};
+  return corrupt("{}{} is damaged", path_, kContentsName);
+}
+
+Status BackupFolder::note_contents(const std::string& source, bool with_asides) const {
+  const auto within = [&](const std::string& path) { return path.substr(path_.size() + 1); };
+  Result<BackupContents> read = contents();
+  if (absl::IsDataLoss(read.status())) read = BackupContents{};
+  WEIR_ASSIGN(BackupContents noted, std::move(read));
+  noted.chains.insert(within(chain(source)));
+  if (with_asides) {
+    for (const BackupFolder& aside : asides(source)) {
+      noted.chains.insert(within(aside.chain(source)));
+    }
+  } else {
+    std::erase_if(noted.chains, [&](const std::string& path) {
+      return path.starts_with(within(earlier(source)) + "/");
+    });
+  }
+  return save_state(*fs_, path_ + kContentsName, noted);
+}
+
+bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain) {
+  std::vector<LineageBreak> known;
+  for (const BreakRecord& one : record.breaks) known.push_back(one.facts);
+  return !chain.breaks || includes_breaks(known, *chain.breaks);
+}
+
+}  // namespace weir::office

@@ -1,0 +1,62 @@
+// An office's backup is a folder that holds the directory, and a store's backup for each chain
+// (docs/internals/formats/office.md). Office nodes write it themselves, so they must all see it at
+// one path.
+//
+// What a chain's backup sets aside goes to earlier/SOURCE/NUMBER, as an office's backup of that one
+// chain. Every method blocks.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "store/backup/backup.h"
+
+namespace weir::office {
+
+// The backups of chains that have been completed in a folder, so that the loss of a whole one
+// shows.
+struct BackupContents {
+  static constexpr std::string_view kMagic = "WEIROBAK";
+
+  std::set<std::string> chains;  // paths within the folder
+};
+
+class BackupFolder {
+ public:
+  BackupFolder(FileSystem& fs, std::string path) : fs_(&fs), path_(std::move(path)) {}
+
+  const std::string& path() const { return path_; }
+
+  // Makes the folder if need be, and leaves a fresh word in it. A node writes only while it finds
+  // its caller's word there. That proves that both see one folder, and that no later run has begun.
+  Result<std::string> mark() const;
+  Status check_mark(const std::string& word) const;
+
+  // Fails unless this is a backup with a readable directory.
+  Result<Directory> directory() const;
+  Status save(const Directory& directory) const;
+
+  std::string chain(const std::string& source) const;
+  // Those that have a chain here, whatever the directory says.
+  std::set<std::string> sources() const;
+
+  std::string earlier(const std::string& source) const { return path_ + "/earlier/" + source; }
+  std::set<std::string> sources_with_asides() const;
+  // Less those that a run had only begun.
+  std::vector<BackupFolder> asides(const std::string& source) const;
+  // It has `directory`, and as yet no chain.
+  Result<BackupFolder> begin_aside(const std::string& source, const Directory& directory) const;
+
+  Result<BackupContents> contents() const;
+  // Adds the source's chain to the contents, and adds or else strikes out its asides.
+  Status note_contents(const std::string& source, bool with_asides) const;
+
+ private:
+  std::vector<std::string> names_in(const std::string& folder) const;
+
+  FileSystem* fs_;
+  std::string path_;
+};
+
+// Whether the record has every break that the chain's backup has.
+bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain);
+
+}  // namespace weir::office

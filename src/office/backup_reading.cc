@@ -1,0 +1,132 @@
+#include "office/backup_reading.h"
+
+#include <algorithm>
+#include <boost/asio/post.hpp>
+#include <boost/asio/thread_pool.hpp>
+#include <thread>
+
+#include "office/cluster/directory_copy.h"
+#include "office/cluster/kinship.h"
+#include "office/replica/replica_set.h"
+
+namespace weir::office {
+namespace {
+
+// Each chain folder that should be there or is, with the faults that show without reading it.
+Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFolder& folder) {
+  WEIR_ASSIGN(const Directory directory, folder.directory());
+  std::map<std::string, BackupCheck> checks;
+  const Result<BackupContents> contents = folder.contents();
+  if (!contents.ok()) return contents.status();
+  for (const std::string& within : contents->chains) {
+    const std::string path = folder.path() + "/" + within;
+    const Result<BackupOutline> outline = outline_backup(fs, path);
+    BackupCheck& check = checks[path];
+    if (outline.ok() && !outline->was_completed) check.faults.push_back(path + " has no extent");
+  }
+  // A folder of earlier/ has the whole office's directory, and one chain.
+  const bool is_aside = folder_of(folder_of(folder.path())).ends_with("earlier");
+  for (const auto& [source, record] : directory.sources) {
+    if (!is_aside) checks.try_emplace(folder.chain(source));
+  }
+  for (const std::string& source : folder.sources()) {
+    BackupCheck& check = checks[folder.chain(source)];
+    if (directory.sources.contains(source)) continue;
+    check.faults.push_back(fmt::format("the backup's directory does not know {}", source));
+  }
+  for (const std::string& source : folder.sources_with_asides()) {
+    for (const BackupFolder& aside : folder.asides(source)) {
+      BackupCheck& check = checks[aside.chain(source)];
+      const Status readable = aside.directory().status();
+      if (!readable.ok()) check.faults.push_back(message_of(readable));
+    }
+  }
+  return checks;
+}
+
+// A restored store would wait for ever for an era that the directory ends and the backup has only
+// begun. Without that ruling the chain forks or halts again, and the operator repeats it.
+bool take_breaks_of_chain(const std::vector<LineageBreak>& breaks, SourceRecord& source) {
+  if (std::ranges::equal(breaks, source.breaks, is_same_break, {}, &BreakRecord::facts)) {
+    return false;
+  }
+  std::vector<BreakRecord> records;
+  for (const LineageBreak& facts : breaks) {
+    const auto known = std::ranges::find_if(source.breaks, [&](const BreakRecord& record) {
+      return is_same_break(facts, record.facts);
+    });
+    records.push_back(known == source.breaks.end() ? BreakRecord{facts, facts.old_last} : *known);
+  }
+  source.breaks = std::move(records);
+  source.pending_break.reset();
+  source.retired_epochs.clear();
+  return true;
+}
+
+}  // namespace
+
+Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
+                                                                const std::string& folder,
+                                                                const std::string& scratch) {
+  WEIR_ASSIGN(auto checks, survey(fs, BackupFolder(fs, folder)));
+  boost::asio::thread_pool threads(std::max(1U, std::thread::hardware_concurrency() / 2));
+  size_t number = 0;
+  for (auto& [path, check] : checks) {
+    boost::asio::post(threads, [&, own_scratch = fmt::format("{}/{}", scratch, ++number)] {
+      const Result<BackupOutline> outline = outline_backup(fs, path);
+      Result<BackupCheck> found =
+          outline.ok() ? verify_backup(fs, outline->folder, own_scratch) : outline.status();
+      if (!found.ok()) return check.faults.push_back(message_of(found.status()));
+      std::ranges::move(check.faults, std::back_inserter(found->faults));
+      check = *std::move(found);
+    });
+  }
+  threads.join();
+  return checks;
+}
+
+Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
+                                      const NodeName& node) {
+  const BackupFolder folder(fs, path);
+  WEIR_ASSIGN(Directory directory, folder.directory());
+  if (!directory.nodes.contains(node)) {
+    return invalid("the backup is of an office with the nodes {}, and node.name is {}",
+                   fmt::join(directory.members(), ", "), node);
+  }
+  bool changed = false;
+  for (const std::string& source : folder.sources()) {
+    WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
+    // Release 0.2.0 could leave a chain beside a directory from before its enrolment.
+    const auto [record, added] = directory.sources.try_emplace(
+        source, SourceRecord{.placement = {.replicas = directory.electorate().voters}});
+    changed |= added;
+    if (chain.breaks) changed |= take_breaks_of_chain(*chain.breaks, record->second);
+  }
+  // So that it yields to the true copy of that version, if a node has survived with one.
+  if (changed && directory.version > 1) --directory.version;
+  return directory;
+}
+
+Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& path,
+                                                         const Directory& directory,
+                                                         const NodeName& node,
+                                                         const std::string& data_folder) {
+  const BackupFolder folder(fs, path);
+  WEIR_ASSIGN(const Directory present, DirectoryCopy::load(fs, data_folder, {}));
+  const bool has_later_copy = descends_from(present, directory);
+  if (!present.nodes.empty() && !has_later_copy && !descends_from(directory, present) &&
+      !(are_of_one_office(present, directory) && present.audit == directory.audit)) {
+    return refused("{} is not empty: it holds another directory", data_folder);
+  }
+  std::map<std::string, BackupReport> reports;
+  for (const std::string& source : folder.sources()) {
+    if (!directory.sources.at(source).placement.is_replica(node)) continue;
+    WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
+    const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
+    WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));
+  }
+  if (!has_later_copy) WEIR_TRY(DirectoryCopy::save(fs, data_folder, directory));
+  return reports;
+}
+
+}  // namespace weir::office

@@ -1,0 +1,190 @@
+#include "office/backup.h"
+
+#include "base/test_golden.h"
+#include "office/backup_reading.h"
+#include "office/cluster/state_file.h"
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+
+class OfficeBackupTest : public testing::Test {
+ protected:
+  Result<ChainBackup> prepare(World& in, const NodeName& node, const std::string& source) {
+    std::optional<Result<ChainBackup>> prepared;
+    in.machine(node).post([&] {
+      ChainBackup::prepare(in.office(node), source,
+                           [&](Result<ChainBackup> made) { prepared.emplace(std::move(made)); });
+    });
+    in.scheduler.run_until([&] { return prepared.has_value(); }, 20s);
+    return std::move(prepared).value();
+  }
+
+  Status back_up(World& from, const std::string& source = "s01",
+                 const std::string& folder = "/backup") {
+    WEIR_ASSIGN(ChainBackup backup, prepare(from, from.replicas(source).front(), source));
+    WEIR_ASSIGN(const std::string word, BackupFolder(volume, folder).mark());
+    return backup.write(volume, folder, word, false).status();
+  }
+
+  std::vector<std::string> faults() {
+    std::vector<std::string> all;
+    for (const auto checks = verify_office_backup(volume, "/backup", "/scratch").value();
+         const auto& [path, check] : checks) {
+      all.insert(all.end(), check.faults.begin(), check.faults.end());
+    }
+    return all;
+  }
+
+  void restore(const std::string& folder = "/backup") {
+    const std::vector<NodeName> nodes = world.up();
+    for (const NodeName& node : nodes) {
+      world.crash(node);
+      fake::Disk& disk = world.machine(node).disk;
+      disk.restore(volume.image());
+      ASSERT_EQ(disk.make_folder("/data"), ok());
+      const Directory directory = directory_in_backup(disk, folder, node).value();
+      ASSERT_EQ(restore_node(disk, folder, directory, node, "/data").status(), ok());
+    }
+    for (const NodeName& node : nodes) world.start(node);
+    world.run_for(5s);
+  }
+
+  static void add_tokens(World& to, int count) {
+    for (int number = 0; number < count; ++number) {
+      const std::string name = fmt::format("t{}", number);
+      const auto added = to.outcome_of<Result<std::string>>([&](const auto& done) {
+        to.any().run({"token", {{"name", name}}, make_token(name, Role::read)->record}, done);
+      });
+      ASSERT_EQ(added.status(), ok());
+    }
+  }
+
+  void enrol_s02() {
+    ASSERT_EQ(world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status(),
+              ok());
+    world.start_plant("s02");
+    ASSERT_TRUE(world.catches_up("s02"));
+  }
+
+  fake::Disk::Image without_mark() const {
+    fake::Disk::Image image = volume.image();
+    image.erase("/backup/weir-backup");
+    return image;
+  }
+
+  void SetUp() override { world.run_for(5s); }
+
+  World world{{.nodes = 3}};
+  fake::Disk volume{world.scheduler};
+};
+
+TEST_F(OfficeBackupTest, AReplicaThatIsStuckOnAFullDiskWritesNone) {
+  const NodeName stuck = world.replicas().front();
+  world.machine(stuck).disk.faults.full_under = "/data/chains";
+  world.run_for(10s);
+  ASSERT_TRUE(world.catches_up());
+  ASSERT_EQ(world.office(stuck).replica("s01")->report().state, ReplicaState::open);
+  EXPECT_TRUE(absl::IsUnavailable(prepare(world, stuck, "s01").status()));
+  EXPECT_EQ(prepare(world, world.replicas().back(), "s01").status(), ok());
+}
+
+TEST_F(OfficeBackupTest, ANodeThatWasGivenUpOnWritesNothing) {
+  ChainBackup late = prepare(world, world.replicas().back(), "s01").value();
+  const std::string word = BackupFolder(volume, "/backup").mark().value();
+  ASSERT_EQ(back_up(world), ok());
+  const fake::Disk::Image before = volume.image();
+  EXPECT_FALSE(late.write(volume, "/backup", word, true).ok());
+  EXPECT_TRUE(volume.image() == before);
+}
+
+TEST_F(OfficeBackupTest, AnotherOfficeIsRefusedAndChangesNothing) {
+  ASSERT_EQ(back_up(world), ok());
+  const fake::Disk::Image before = without_mark();
+  World other({.seed = 2, .nodes = 3, .sources = {"s01", "s03"}});
+  other.run_for(5s);
+  add_tokens(other, 6);
+  for (const char* source : {"s01", "s03"}) {
+    EXPECT_THAT(message_of(back_up(other, source)), HasSubstr("another office"));
+  }
+  EXPECT_TRUE(without_mark() == before);
+}
+
+TEST_F(OfficeBackupTest, AnOfficeThatWasRestoredFromAnOlderBackupSavesItsDirectory) {
+  ASSERT_EQ(back_up(world, "s01", "/weekly"), ok());
+  add_tokens(world, 12);
+  ASSERT_EQ(back_up(world), ok());
+  restore("/weekly");
+  enrol_s02();
+  ASSERT_LT(world.any().directory().version, BackupFolder(volume, "/backup").directory()->version);
+  ASSERT_EQ(back_up(world, "s02"), ok());
+  world.plant("s02").stop();
+  const Position position = world.read("s02").value().snapshot->position();
+  ASSERT_EQ(back_up(world, "s02"), ok());
+  restore();
+  EXPECT_THAT(world.any().directory().sources.at("s02").keys, testing::SizeIs(1));
+  EXPECT_GE(world.read("s02").value().snapshot->position(), position);
+}
+
+TEST_F(OfficeBackupTest, AnOfficeThatLacksAChainOfTheBackupIsRefused) {
+  ASSERT_EQ(back_up(world, "s01", "/weekly"), ok());
+  enrol_s02();
+  ASSERT_EQ(back_up(world, "s02"), ok());
+  restore("/weekly");
+  add_tokens(world, 12);
+  const fake::Disk::Image before = without_mark();
+  EXPECT_THAT(message_of(back_up(world)), HasSubstr("the chain of s02"));
+  EXPECT_TRUE(without_mark() == before);
+}
+
+TEST_F(OfficeBackupTest, AChainThatTheDirectoryLacksIsAFaultAndIsRestored) {
+  const Directory stale = world.any().directory();
+  enrol_s02();
+  for (const char* source : {"s01", "s02"}) ASSERT_EQ(back_up(world, source), ok());
+  EXPECT_THAT(faults(), testing::IsEmpty());
+  ASSERT_EQ(BackupFolder(volume, "/backup").save(stale), ok());
+  EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr("does not know s02")));
+  restore();
+  EXPECT_GT(world.read("s02").value().snapshot->position(), Position{});
+}
+
+TEST_F(OfficeBackupTest, ARunThatFailsAfterARulingLeavesAChainThatGoesOn) {
+  ASSERT_EQ(back_up(world), ok());
+  world.run_for(10s);
+  world.plant().stop();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  volume.faults.full_under = "/chains/";
+  ASSERT_FALSE(back_up(world).ok());
+  volume.faults = {};
+  EXPECT_THAT(faults(), testing::IsEmpty());
+
+  restore();
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  const Position head = world.plant().store().position();
+  const auto has_head = [&] {
+    const EraPosition through = world.office("o1").replica("s01")->store().complete_through();
+    return through.era == 1 && through.position >= head;
+  };
+  EXPECT_TRUE(world.eventually(has_head));
+}
+
+TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
+  ASSERT_EQ(back_up(world), ok());
+  ASSERT_EQ(volume.remove("/backup/chains/s01/extent"), ok());
+  EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr("no extent")));
+}
+
+TEST(BackupContents, Version1Opens) {
+  const auto contents =
+      load_state<BackupContents>(posix_file_system(), golden_path("backup-contents-1.bin"));
+  EXPECT_THAT(contents->chains, testing::ElementsAre("chains/s01"));
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,129 @@
+#include "store/backup/aside.h"
+
+#include "store/backup/files.h"
+#include "store/backup/present.h"
+#include "store/lineage/history.h"
+
+namespace weir {
+namespace storage {
+namespace {
+
+// A second name takes no room, but not every volume gives one.
+Status add_file(const Stored& stored, SegmentFolder& to) {
+  const Result<Draft> linked = to.link_draft(stored.file->path());
+  if (!linked.ok()) return copy_span_file(stored, to);
+  return to.publish(*linked, stored.range(), stored.file->name().thinned).status();
+}
+
+// The run goes to the era after `breaks`. `ledgers` are by era. The folder appears whole or not at
+// all.
+Result<std::string> copy_run(FileSystem& fs, const Backup::NewFolder& aside,
+                             const std::vector<LineageBreak>& breaks,
+                             const std::vector<Ledger>& ledgers, const std::vector<Stored>& run) {
+  WEIR_ASSIGN(std::string path, aside());
+  const std::string draft = draft_of_backup(path);
+  WEIR_TRY(fs.remove(draft));
+  for (size_t era = 0; era <= breaks.size(); ++era) {
+    const std::string folder = era_folder_in(draft, breaks, era);
+    WEIR_TRY(fs.make_folder(folder));
+    if (era >= ledgers.size()) continue;
+    WEIR_TRY(SegmentFolder(fs, folder).write_ledger(encode_ledger(ledgers[era])));
+  }
+  WEIR_TRY(write_breaks(fs, draft, breaks));
+  {
+    Present copy(fs, era_folder_in(draft, breaks, breaks.size()));
+    std::vector<SpanPtr> live;
+    for (const Stored& stored : run) {
+      if (stored.file) WEIR_TRY(add_file(stored, copy.folder));
+      if (!stored.file) live.push_back(stored.span);
+    }
+    WEIR_TRY(copy.journal.write(live));
+  }
+  WEIR_TRY(write_extent(fs, draft, {{breaks.size(), run.back().range().last}}));
+  WEIR_TRY(rename_backup(fs, draft, path));
+  return path;
+}
+
+}  // namespace
+
+std::vector<std::vector<Stored>> unbroken_runs(std::vector<Stored> spans) {
+  std::vector<std::vector<Stored>> runs;
+  for (Stored& stored : spans) {
+    if (runs.empty() || runs.back().back().range().last != stored.range().after)
+      runs.emplace_back();
+    runs.back().push_back(std::move(stored));
+  }
+  return runs;
+}
+
+Result<std::string> copy_applied_run(FileSystem& fs, const Backup::NewFolder& aside,
+                                     std::span<EraCopy> eras, std::span<const LineageBreak> breaks,
+                                     const std::vector<Stored>& run) {
+  std::vector<Ledger> ledgers;
+  for (EraCopy& era : eras) {
+    ledgers.push_back(
+        era.ledger_at(&era == &eras.back() ? start_of(run.front().header()) : era.applied));
+  }
+  return copy_run(fs, aside, {breaks.begin(), breaks.end()}, ledgers, run);
+}
+
+Result<std::string> copy_held_run(FileSystem& fs, const Backup::NewFolder& aside,
+                                  const std::vector<Stored>& run) {
+  const SpanHeader& first = run.front().header();
+  std::vector<LineageBreak> breaks;
+  if (first.after.position > Position{}) {
+    breaks.push_back({.lineage = first.lineage,
+                      .new_after = first.after.position,
+                      .wall_ns = first.after.wall_ns,
+                      .actor = "weir backup",
+                      .reason = "the backup has nothing just before these rows"});
+  }
+  return copy_run(fs, aside, breaks, {}, run);
+}
+
+}  // namespace storage
+
+using namespace storage;
+
+Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
+                             const Backup::NewFolder& aside) {
+  WEIR_ASSIGN(std::vector<LineageBreak> breaks, read_breaks(fs, backup));
+  const std::optional<Extent> noted = read_extent(fs, backup).value_or(std::nullopt);
+  if (noted && noted->whole.era > breaks.size()) {
+    return corrupt("{}/{} is missing or damaged", backup, kBreaksFileName);
+  }
+  std::optional<EraPosition> end;  // of what a restore shows
+  std::vector<std::vector<Stored>> stranded;
+  std::vector<std::string> doomed;
+  for (size_t era = 0; era <= breaks.size(); ++era) {
+    Present present(fs, era_folder_in(backup, breaks, era));
+    WEIR_ASSIGN(present.recovered, present.folder.recover(&present.journal, false));
+    present.sort_spans();
+    const Position origin = era == 0 ? Position{} : breaks[era - 1].new_after;
+    const Position shown = end ? Position{} : present.reach_with_journal(origin);
+    std::vector<Stored> beyond = present.inside({shown, Position{UINT64_MAX}});
+    for (const Stored& stored : beyond) {
+      if (stored.file) doomed.push_back(stored.file->path());
+    }
+    if (!beyond.empty() && (end || shown == present.reach(origin))) {
+      doomed.push_back(present.folder.journal_folder());
+    }
+    std::ranges::move(unbroken_runs(std::move(beyond)), std::back_inserter(stranded));
+    if (!end && (era == breaks.size() || shown < breaks[era].old_last)) end = {era, shown};
+  }
+  Split split{.had_lost_spans = noted && is_before(*end, noted->whole)};
+  if (doomed.empty() && noted == Extent{*end}) return split;
+  for (const std::vector<Stored>& run : stranded) {
+    WEIR_ASSIGN(split.set_aside.emplace_back(), copy_held_run(fs, aside, run));
+  }
+  WEIR_TRY(write_extent(fs, backup, {*end}));
+  for (const std::string& path : doomed) {
+    WEIR_TRY(fs.remove(path));
+    WEIR_TRY(fs.sync_folder(folder_of(path)));
+  }
+  if (end->era == breaks.size()) return split;
+  WEIR_TRY(write_breaks(fs, backup, std::span(breaks).first(end->era)));
+  return split;
+}
+
+}  // namespace weir

@@ -1,0 +1,179 @@
+// What a backup does with rows that only it has.
+#include "base/test_golden.h"
+#include "store/backup/files.h"
+#include "store/backup/test_backup.h"
+
+namespace weir::test_store {
+namespace {
+
+class AsideTest : public BackupTest {
+ protected:
+  AsideTest() {
+    node.options.compact = false;
+    node.start();
+  }
+
+  // The rows of seals `first` to `last`, as a store has them that has nothing else.
+  size_t rows_of_seals(size_t first, size_t last) const {
+    Table table;
+    chain.play({chain.sealed[first]->header().after.position, end_of(chain.sealed[last])}, table,
+               0);
+    return table.size();
+  }
+
+  std::vector<std::string> span_files_in(const std::string& folder) {
+    std::vector<std::string> paths;
+    for (const auto& [path, bytes] : node.machine.disk.image()) {
+      if (path.starts_with(folder + "/") && path.ends_with(".span")) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  // Seal 2 never comes, and seals 3 to 5 are backed up as they wait behind it.
+  void back_up_behind_a_gap() {
+    chain.add_seals(6);
+    node.offer(part(chain.sealed, 0, 2));
+    node.offer(part(chain.sealed, 3, 6));
+    must(back_up());
+  }
+
+  void give_up_the_gap() {
+    ASSERT_EQ(
+        node.start_lineage({end_of(chain.sealed[1]), chain.lineage(), end_of(chain.sealed[2])}),
+        ok());
+  }
+
+  // Calls `check_restored` on a restore of what each cut of the next backup leaves.
+  void cut_short_at_each_step(const std::function<void()>& check_restored) {
+    const StoreOptions options = node.options;
+    const fake::Disk::Image image = node.machine.disk.image();
+    for (uint64_t step = 0, done = 0; done == 0; ++step) {
+      SCOPED_TRACE(step);
+      node.stop();
+      node.machine.disk.restore(image);
+      node.options = options;
+      node.start();
+      node.machine.disk.faults.changes_until_frozen = step;
+      done = back_up().ok();
+      node.machine.disk.faults = {};
+      node.machine.lose_power();
+      restore(must(outline_backup(node.machine.disk, "backup")).folder);
+      check_restored();
+    }
+  }
+};
+
+TEST_F(AsideTest, HeldFilesThatARuleErasesOnceTheirGapIsGivenUpAreKept) {
+  back_up_behind_a_gap();
+  give_up_the_gap();
+  chain.add_seals(20);
+  node.offer(part(chain.sealed, 6, 26));
+  keep_only({.rules = {{"a *", 5s}}});
+  const std::vector<std::string> aside = must(back_up()).set_aside;
+  ASSERT_FALSE(aside.empty());
+  restore(aside.back());
+  EXPECT_EQ(node.table().size(), rows_of_seals(3, 5));
+}
+
+TEST_F(AsideTest, HeldFilesThatTheNextEraHasAreNotKeptTwice) {
+  back_up_behind_a_gap();
+  give_up_the_gap();
+  const Table table = node.table();
+  EXPECT_TRUE(must(back_up()).set_aside.empty());
+  EXPECT_EQ(span_files_in("backup").size(), 5);
+  restore();
+  EXPECT_EQ(node.table(), table);
+}
+
+TEST_F(AsideTest, HeldFilesThatARulingOnAForkDropsAreKept) {
+  back_up_behind_a_gap();
+  Chain rebuilt(2);
+  rebuilt.add_seals(1);
+  node.office().drop_held();
+  ASSERT_EQ(node.start_lineage({end_of(chain.sealed[1]), rebuilt.lineage()}), ok());
+  node.offer(rebuilt.sealed);
+  const std::vector<std::string> aside = must(back_up()).set_aside;
+  ASSERT_EQ(aside.size(), 1);
+  restore(aside[0]);
+  EXPECT_EQ(node.table().size(), rows_of_seals(3, 5));
+}
+
+TEST_F(AsideTest, VerifyingFindsAMissingHeldFile) {
+  back_up_behind_a_gap();
+  EXPECT_TRUE(check().faults.empty());
+  ASSERT_EQ(node.machine.disk.remove(span_files_in("backup").back()), ok());
+  EXPECT_FALSE(check().faults.empty());
+}
+
+TEST_F(AsideTest, VerifyingFindsThatTheLastFileOfAnAsideIsMissing) {
+  chain.add_seals(4);
+  node.offer(chain.sealed);
+  must(back_up());
+  chain.add_seals(20);
+  node.offer(chain.sealed);
+  keep_only({.rules = {{"a *", 5s}}});
+  const std::string aside = must(back_up()).set_aside.at(0);
+  EXPECT_TRUE(check(aside).faults.empty());
+  ASSERT_EQ(node.machine.disk.remove(span_files_in(aside).back()), ok());
+  EXPECT_FALSE(check(aside).faults.empty());
+}
+
+TEST_F(AsideTest, AFileThatIsMovedOutAfterTheStoreErasedItCostsOnlyItsOwnRows) {
+  chain.add_seals(12);
+  node.offer(chain.sealed);
+  must(back_up());
+  keep_only({5s});
+  ASSERT_EQ(node.machine.disk.remove(span_files_in("backup").at(1)), ok());
+  const BackupReport report = must(back_up());
+  EXPECT_TRUE(report.had_lost_spans);
+  ASSERT_EQ(report.set_aside.size(), 2);
+  restore(report.set_aside[0]);
+  EXPECT_EQ(node.table(), chain.table_at(end_of(chain.sealed[0])));
+  restore(report.set_aside[1]);
+  EXPECT_EQ(node.table().size(), rows_of_seals(2, 11));
+}
+
+TEST_F(AsideTest, ABackupThatIsCutShortAsItBeginsAgainIsTheOldOneOrTheNew) {
+  chain.add_seals(3);
+  node.offer(chain.sealed);
+  const Table old = node.table();
+  must(back_up());
+  chain.add_seals(10);
+  node.offer(chain.sealed);
+  keep_only({5s});
+  const Table fresh = node.table();
+  cut_short_at_each_step([&] { EXPECT_TRUE(node.table() == old || node.table() == fresh); });
+}
+
+TEST_F(AsideTest, ABackupThatIsCutShortHasNoBreakBeyondAnUnfinishedEra) {
+  chain.add_seals(2);
+  node.offer(chain.sealed);
+  must(back_up());
+  Chain second(2);
+  Chain third(3);
+  second.add_seals(3);
+  third.add_seals(1);
+  ASSERT_EQ(node.start_lineage({chain.last().position, second.lineage()}), ok());
+  node.offer(second.sealed);
+  ASSERT_EQ(node.start_lineage({second.last().position, third.lineage()}), ok());
+  node.offer(third.sealed);
+  cut_short_at_each_step(
+      [&] { EXPECT_EQ(node.office().complete_through().era, node.office().breaks().size()); });
+}
+
+TEST_F(AsideTest, ADamagedFileOfTheStoreKeepsNoLaterFileFromTheBackup) {
+  chain.add_seals(4);
+  node.offer(chain.sealed);
+  node.machine.disk.flip_bit(span_files_in("data").at(1), 800);
+  EXPECT_TRUE(absl::IsDataLoss(back_up().status()));
+  EXPECT_EQ(span_files_in("backup").size(), 3);
+}
+
+TEST_F(AsideTest, ReadsTheSecondVersionOfAnExtent) {
+  ASSERT_EQ(publish_file(node.machine.disk, "data/extent", golden("backup-extent-2.bin")), ok());
+  EXPECT_EQ(must(storage::read_extent(node.machine.disk, "data")),
+            (storage::Extent{{1, Position{9}}, {{1, {Position{12}, Position{20}}}}}));
+}
+
+}  // namespace
+}  // namespace weir::test_store
