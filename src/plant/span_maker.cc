@@ -4,8 +4,6 @@ namespace weir {
 namespace {
 
 constexpr uint64_t kOfferBytesMax = uint64_t{16} << 20;
-// Checking an offer of 25,000 rows takes 0.1 ms, no more than waking a lane does.
-constexpr uint64_t kCheckedOnLoopBytesMax = uint64_t{512} << 10;
 
 uint64_t memory_bytes_of(const ClosedTick& tick) {
   constexpr uint64_t kRowBytes = 21;
@@ -100,7 +98,6 @@ SpanMaker::Made SpanMaker::make(const ClosedTick& tick, Encoded offered, bool pr
 void SpanMaker::begin(ClosedTick tick, Encoded offered) {
   const Position last = last_begun_ = tick.contents.header.last.position;
   const uint64_t held_bytes = memory_bytes_of(tick);
-  const bool is_quick = offered.span && held_bytes <= kCheckedOnLoopBytesMax;
   // One lane keeps its caches warm; the others help only when it falls behind.
   const size_t lane = in_progress_.empty() ? 0 : ++ticks_begun_ % options_.lanes;
   in_progress_[last] = {};
@@ -110,11 +107,7 @@ void SpanMaker::begin(ClosedTick tick, Encoded offered) {
   };
   auto done = lifetime_.guard(
       [this, last, held_bytes](Made made) { finish(last, held_bytes, std::move(made)); });
-  if (is_quick) {
-    runtime_.post([work = std::move(work), done = std::move(done)]() mutable { done(work()); });
-  } else {
-    runtime_.offload(fmt::format("encode-{}", lane), std::move(work), std::move(done));
-  }
+  runtime_.offload(fmt::format("encode-{}", lane), std::move(work), std::move(done));
 }
 
 void SpanMaker::finish(Position last, uint64_t held_bytes, Made made) {

@@ -87,7 +87,7 @@ Result<Rewrites> proofread(const Span& span) {
 Status check_encoding(const Span& copy, const Rewrites& rewrites, const SpanContents& contents,
                       const Rows& rows) {
   WEIR_TRY(check_place(copy.header(), contents.header));
-  WEIR_TRY(verify_bytes(copy));
+  WEIR_TRY(verify(copy));
   TickChecksum checksum;
   for (const auto& [series, time_ns] : rewrites) checksum.note_rewrite(series, time_ns);
   SpanContents own{contents.header, contents.notes};
@@ -117,7 +117,7 @@ Status check_names(const Span& copy, absl::FunctionRef<bool(const NamedSeries&)>
 Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts) {
   WEIR_ASSIGN(const SpanContents own, merged_contents(parts, SpanKind::sealed));
   WEIR_TRY(check_place(copy.header(), own.header));
-  WEIR_TRY(verify_proofread(copy));
+  WEIR_TRY(verify(copy));
   return check_against(copy, own);
 }
 

@@ -1,9 +1,9 @@
 // Whether a span that another node made holds exactly what this node would have put in it.
 //
 // That takes two steps. The maker decodes every row of what it made, which shows that the rows have
-// the checksum in the header. Each node that copies the span compares that checksum with its own
-// rows', and checks that no byte has changed since. So bad memory on either node is found, and the
-// rows are decoded once.
+// the checksum in the header. Each node that copies the span decodes them again, and compares that
+// checksum with its own rows'. So bad memory on either node is found, and so is a processor that
+// makes opposite mistakes when it encodes and decodes.
 //
 // The errors are `invalid` for a span of another range or history, `corrupt` for one that is not
 // sound in itself, and `refused` for a sound one with other contents.

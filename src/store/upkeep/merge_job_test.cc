@@ -1,6 +1,8 @@
 #include "store/upkeep/merge_job.h"
 
+#include "span/copy_check.h"
 #include "span/layout.h"
+#include "span/reader.h"
 #include "store/test_node.h"
 
 namespace weir::test_store {
@@ -108,6 +110,20 @@ TEST_F(WrongMerge, OfAPlantThatProofreadsNothingIsFoundInItsLiveSpan) {
       miscoded(part(chain.live, 0, 1), part(chain_of(1, 7).live, 0, 1), {.kind = SpanKind::live});
   EXPECT_TRUE(absl::IsDataLoss(node.try_offer(must(Span::open(share(wrong)))).status()));
   EXPECT_EQ(node.offer(chain.live[0]), Verdict::apply);
+}
+
+// Its maker's own decoding may have made the opposite mistake.
+TEST(WrongCopy, IsFoundByTheNodeThatTakesIt) {
+  const Chain chain = chain_of(1, 7);
+  const Chain other = chain_of(1, 8);
+  const SpanPtr seal = must(Span::open(share(miscoded(chain.live, other.live))));
+  EXPECT_TRUE(absl::IsDataLoss(check_copied_seal(*seal, chain.live)));
+
+  const SpanPtr& right = chain.live[0];
+  const SpanPtr live = must(Span::open(
+      share(miscoded(part(chain.live, 0, 1), part(other.live, 0, 1), {.kind = SpanKind::live}))));
+  const SpanContents own{right->header(), must(right->notes()), {}, must(right->names())};
+  EXPECT_TRUE(absl::IsDataLoss(check_encoding(*live, {}, own, must(read_all_rows(right)))));
 }
 
 TEST_F(WrongMerge, ReplacesNoFilesInCompaction) {
