@@ -17,6 +17,8 @@
 namespace weir {
 namespace {
 
+constexpr const char* kRenewed = ".renewed-";
+
 bool is_loopback(const NodePlan& node) { return Address{.host = node.host}.loopback(); }
 
 // A name may stand for a loopback address on its own machine only, so it is never bound.
@@ -93,13 +95,20 @@ std::string SitePlan::url(const NodePlan& node) const {
 
 Result<std::string> SiteFolder::add_token(const std::string& name, Role role) const {
   const auto make = [&]() -> Result<std::string> {
-    WEIR_ASSIGN(const NewToken token, make_token(name, role));
     WEIR_ASSIGN(const std::string earlier, tokens());
-    // Deleting NAME.token is the way to a new secret of that name.
+    // Deleting NAME.token is the way to a new secret. That gets a name of its own, such as
+    // "admin.renewed-3f9a1c", since a revocation of the old name would count over this file.
     std::string lines;
+    bool replaces = false;
     for (const auto line : absl::StrSplit(earlier, '\n', absl::SkipEmpty())) {
-      if (!absl::StartsWith(line, name + " ")) lines += std::string(line) + "\n";
+      if (absl::StartsWith(line, name + " ") || absl::StartsWith(line, name + kRenewed)) {
+        replaces = true;
+      } else {
+        lines += std::string(line) + "\n";
+      }
     }
+    WEIR_ASSIGN(const NewToken token,
+                make_token(replaces ? name + kRenewed + to_hex(secure_random(3)) : name, role));
     WEIR_TRY(write("tokens", lines + token_line(token.record)));
     return token.secret + "\n";
   };
