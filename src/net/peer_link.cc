@@ -13,6 +13,9 @@ namespace weir {
 namespace {
 
 constexpr Duration kPeerTimeout = 2s;
+// The caller writes only what seems to fit, but a kernel that is out of TCP memory may still make
+// it wait. The connection is then given up.
+constexpr Duration kDirectTimeout = 10ms;
 constexpr Duration kRetryPause = 20ms;
 constexpr Duration kRetryPauseWhenRefused = 500ms;
 // A channel that is seldom used must not keep an alarm up after the peer has been upgraded.
@@ -112,7 +115,10 @@ Status PeerLink::write_all(const std::vector<std::string>& messages) {
     WEIR_ASSIGN(socket_, connect_upgraded(options_.url, options_.upgrade_target,
                                           options_.credentials, kPeerTimeout));
   }
-  return write_messages(*socket_, messages);
+  socket_->set_timeout(kPeerTimeout);
+  const Status written = write_messages(*socket_, messages);
+  socket_->set_timeout(kDirectTimeout);
+  return written;
 }
 
 Result<std::string> read_peer_message(Socket& socket) {
