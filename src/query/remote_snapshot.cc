@@ -80,6 +80,11 @@ Result<PinReply> RemoteSnapshot::pin_somewhere(std::optional<size_t> try_last) {
     std::string reasons;
     for (const size_t replica : order) {
       auto reply = pin_at(replica, patience);
+      // The rows read so far and the rest would come from two different histories.
+      if (reply.ok() && holder_ && reply->erasure != facts_.erasure) {
+        links_.release(replicas[replica].url, reply->lease);
+        reply = unavailable("it has not erased the same rows as when the query began");
+      }
       if (reply.ok()) {
         holder_ = {replica, reply->lease, reply->catalog_id};
         return reply;

@@ -1,5 +1,5 @@
 // One source as one query sees it: a snapshot pinned on a replica, which moves to another replica,
-// at the same position, if that one fails.
+// at the same position and with the same rows erased, if that one fails.
 #pragma once
 
 #include <mutex>
