@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "base/damage.h"
 #include "base/file_system.h"
 
 namespace weir {
@@ -30,6 +31,7 @@ class PosixFile : public File {
     for (size_t done = 0; done < size;) {
       const ssize_t got =
           TEMP_FAILURE_RETRY(::pread(descriptor_, out + done, size - done, offset + done));
+      if (got < 0 && errno == EIO) return as_bad_sector(failure("read", path_));
       if (got < 0) return failure("read", path_);
       if (got == 0) return corrupt("{} ends before byte {}", path_, offset + size);
       done += got;

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/damage.h"
 #include "base/hash.h"
 
 namespace weir {
@@ -141,8 +142,13 @@ Result<std::vector<uint64_t>> RecordLog::list_segments() {
 
 Status RecordLog::recover_segment(uint64_t first, bool newest, Visitor visit) {
   const std::string path = path_of(first);
-  WEIR_ASSIGN(const std::string bytes, read_file(fs_, path));
-  const std::string_view contents = bytes;
+  const Result<std::string> bytes = read_file(fs_, path);
+  if (options_.cut_at_bad_sector && is_bad_sector(bytes.status())) {
+    damage_ = bytes.status();
+    return ok();
+  }
+  WEIR_TRY(bytes.status());
+  const std::string_view contents = *bytes;
   if (const Status header = check_segment_header(contents, first); !header.ok()) {
     damage_ = at(path, header);
     return absl::IsDataLoss(header) ? ok() : damage_;

@@ -29,6 +29,8 @@ class RecordLog {
     // Closing a removed segment frees its blocks, which takes about 0.4 ms a megabyte. If set, this
     // gets each trimmed one, to let go of it where no append waits.
     std::function<void(std::shared_ptr<File>)> retire;
+    // With `cut_at_damage`: a segment with a bad sector is damaged from its start.
+    bool cut_at_bad_sector = false;
   };
 
   // `record` is valid during the call only. An error ends `open` with that error.

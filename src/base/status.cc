@@ -7,7 +7,10 @@ namespace weir {
 
 Status at(std::string_view where, const Status& status) {
   if (status.ok()) return status;
-  return {status.code(), fmt::format("{}: {}", where, message_of(status))};
+  Status placed(status.code(), fmt::format("{}: {}", where, message_of(status)));
+  status.ForEachPayload(
+      [&](absl::string_view name, const absl::Cord& value) { placed.SetPayload(name, value); });
+  return placed;
 }
 
 void check_failed(const char* condition, const char* file, int line) {

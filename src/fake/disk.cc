@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/damage.h"
+
 namespace weir::fake {
 
 struct Disk::Contents {
@@ -91,7 +93,9 @@ class Disk::OpenFile final : public File {
 
 Status Disk::begin_read(const std::string& path, std::optional<uint64_t> offset) const {
   const bool fails = faults.read_fails && faults.read_fails(path, offset);
-  return fails ? io_error("cannot read {}", path) : ok();
+  if (!fails) return ok();
+  const Status error = io_error("cannot read {}", path);
+  return faults.reads_fail_as_bad_sectors ? as_bad_sector(error) : error;
 }
 
 Result<std::shared_ptr<File>> Disk::open(const std::string& path, OpenMode mode) {

@@ -19,6 +19,7 @@ class Disk final : public FileSystem {
     double sync_failure = 0;  // share of syncs that fail
     // Asked at each read, and at each opening for reads, which has no offset. True fails it.
     std::function<bool(const std::string& path, std::optional<uint64_t> offset)> read_fails;
+    bool reads_fail_as_bad_sectors = false;
     // When set, counts down with each change to the disk. At zero the disk freezes: that change
     // and all later ones fail until `lose_power`, and `on_frozen` is called once.
     std::optional<uint64_t> changes_until_frozen;

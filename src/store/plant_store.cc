@@ -30,6 +30,6 @@ void PlantStore::discard_file(Position last) {
 
 void PlantStore::pin_after(Position position) { upkeep().expiry().pin_after(position); }
 
-void PlantStore::evict_oldest() { upkeep().expiry().evict_oldest(); }
+void PlantStore::evict_oldest(size_t count) { upkeep().expiry().evict_oldest(count); }
 
 }  // namespace weir

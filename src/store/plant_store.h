@@ -27,8 +27,8 @@ class PlantStore final : public Store {
   // Retention leaves every span that ends after `position`. Until the first call, a store without
   // a journal expires nothing.
   void pin_after(Position position);
-  // The last resort on a full disk: expires the oldest file, pinned or not.
-  void evict_oldest();
+  // The last resort on a full disk: expires the oldest files, pinned or not.
+  void evict_oldest(size_t count = 1);
 
  private:
   PlantStore() = default;

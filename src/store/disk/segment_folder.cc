@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/damage.h"
 #include "base/log.h"
 
 namespace weir::storage {
@@ -26,7 +27,7 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   IdMap names_seen;
   IdMap* known = partial ? &names_seen : nullptr;
   Result<Ledger> ledger = read_ledger();
-  const bool ledger_lost = absl::IsDataLoss(ledger.status());
+  const bool ledger_lost = is_damage(ledger.status());
   if (ledger.ok()) {
     recovered.ledger = *std::move(ledger);
   } else if (ledger_lost) {
@@ -82,7 +83,7 @@ Status SegmentFolder::recover_files(Recovered& recovered, IdMap* known) {
     }
     const Result<Stored> stored = open_span(name);
     Result<Arrival> arrival = stored.ok() ? read_arrival(*stored, known) : stored.status();
-    if (absl::IsDataLoss(arrival.status())) {
+    if (is_damage(arrival.status())) {
       log::warning("{} is unreadable: {}", path, message_of(arrival.status()));
       recovered.lost.push_back({path, name.range});
       continue;
@@ -175,7 +176,11 @@ Status SegmentFolder::write_ledger(std::string_view bytes) {
   Status status = publish_file(fs_, folder_ + kLedgerName, bytes);
   if (!absl::IsResourceExhausted(status)) return status;
   WEIR_TRY(fs_.remove(folder_of(folder_) + kReserveName));
-  return publish_file(fs_, folder_ + kLedgerName, bytes);
+  status = publish_file(fs_, folder_ + kLedgerName, bytes);
+  // The old ledger's room is free now. It is taken back at once, or writers would have it, and no
+  // further ledger could be written.
+  reserve(bytes.size() + bytes.size() / 8 + 4096).IgnoreError();
+  return status;
 }
 
 Status SegmentFolder::reserve(uint64_t bytes) {

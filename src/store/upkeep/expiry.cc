@@ -1,5 +1,7 @@
 #include "store/upkeep/expiry.h"
 
+#include <ranges>
+
 #include "store/write/merge_plan.h"
 
 namespace weir::storage {
@@ -23,29 +25,36 @@ void Expiry::expire() {
       }
       floor = end_of(entry.stored.header());
     }
-    if (floor) {
-      busy_ = true;
-      return ingester.expire(*floor, [this](const Status& /*retried*/) { busy_ = false; });
-    }
+    if (floor) return raise_floor(ingester, *floor);
     if (!ingester.era().entries().empty()) return;
   }
 }
 
-void Expiry::evict_oldest() {
+void Expiry::evict_oldest(size_t count) {
   SpanIngester& ingester = history_.newest();
-  const Era& era = ingester.era();
-  if (busy_ || era.sealed().position() == era.floor().position()) return;
+  std::optional<Mark> floor;
+  for (const auto& [last, entry] : ingester.era().entries() | std::views::take(count)) {
+    if (last <= ingester.era().sealed().position()) floor = end_of(entry.stored.header());
+  }
+  if (floor && !busy_) raise_floor(ingester, *floor);
+}
+
+// After a failure the store has an alarm, and the caller comes again.
+void Expiry::raise_floor(SpanIngester& ingester, const Mark& floor) {
   busy_ = true;
-  ingester.expire(end_of(era.entries().begin()->second.stored.header()),
-                  [this](const Status& /*asked_again*/) { busy_ = false; });
+  ingester.expire(floor, [this](const Status& /*retried*/) {
+    busy_ = false;
+    reserved_bytes_ = 0;  // the ledger may have used some
+  });
 }
 
 void Expiry::keep_reserve(const DiskSpace& disk) {
   if (!Retention(context_.options).longest() && context_.options.journal) return;
-  // Generous for a name, its id and their lengths.
-  const uint64_t bytes = 4096 + uint64_t{256} * std::bit_ceil(context_.catalog->size());
+  // Twice what the names take with their ids and lengths, which leaves as much for the notes.
+  const Catalog& catalog = *context_.catalog;
+  const uint64_t bytes = 4096 + 2 * std::bit_ceil(catalog.name_bytes() + 16 * catalog.size());
   if (!context_.disk_failure.ok()) reserved_bytes_ = 0;
-  if (bytes <= reserved_bytes_ || disk.free_bytes < 4 * bytes) return;
+  if (bytes <= reserved_bytes_ || disk.free_bytes < 2 * bytes) return;
   reserved_bytes_ = bytes;
   context_.runtime.on_lane(context_.lanes.files, [folder = history_.newest().folder(), bytes] {
     if (!folder->abandoned) folder->reserve(bytes).IgnoreError();

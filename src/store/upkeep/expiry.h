@@ -14,13 +14,15 @@ class Expiry {
   void expire();
   // As PlantStore::pin_after and PlantStore::evict_oldest.
   void pin_after(Position position) { pinned_after_ = position; }
-  void evict_oldest();
+  void evict_oldest(size_t count);
   // Expiry writes the ledger before it frees anything, so room for that is set aside beforehand.
   void keep_reserve(const DiskSpace& disk);
 
   bool is_busy() const { return busy_; }
 
  private:
+  void raise_floor(SpanIngester& ingester, const Mark& floor);
+
   History& history_;
   StoreContext& context_;
   std::optional<Position> pinned_after_;

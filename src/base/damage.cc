@@ -1,0 +1,19 @@
+#include "base/damage.h"
+
+#include <absl/strings/cord.h>
+
+namespace weir {
+namespace {
+
+constexpr const char* kBadSector = "weir/bad-sector";
+
+}  // namespace
+
+Status as_bad_sector(Status error) {
+  error.SetPayload(kBadSector, absl::Cord());
+  return error;
+}
+
+bool is_bad_sector(const Status& error) { return error.GetPayload(kBadSector).has_value(); }
+
+}  // namespace weir
