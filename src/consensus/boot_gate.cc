@@ -5,14 +5,28 @@ namespace weir::raft {
 std::vector<NodeName> BootGate::waiting_for() const {
   if (!asking_ || open_) return {};
   std::vector<NodeName> silent = group_.other_voters();
-  std::erase_if(silent, [&](const NodeName& peer) { return answers_.contains(peer); });
+  std::erase_if(silent, [&](const NodeName& peer) { return has_answered(peer); });
   return silent;
 }
 
-void BootGate::hear(const NodeName& peer, uint64_t nonce, Term term, const Point& last) {
+// A disk of another history holds nothing of ours, like an empty one. But the strange disk may be
+// this node's own, so it takes a second node to say which history is ours.
+bool BootGate::has_answered(const NodeName& peer) const {
+  const auto agrees = [](const auto& named) { return named.second.kin == Kin::same; };
+  const auto found = answers_.find(peer);
+  return found != answers_.end() &&
+         (found->second.kin != Kin::other || std::ranges::any_of(answers_, agrees));
+}
+
+bool BootGate::is_outvoted() const {
+  return answers_.size() == 2 && answers_.begin()->second.kin == Kin::other &&
+         answers_.begin()->second.lineage == answers_.rbegin()->second.lineage;
+}
+
+void BootGate::hear(const NodeName& peer, uint64_t nonce, const Answer& answer) {
   if (!asking_ || nonce != nonce_) return;
-  answers_[peer] = last;
-  highest_term_ = std::max(highest_term_, term);
+  answers_[peer] = answer;
+  if (answer.kin != Kin::other) highest_term_ = std::max(highest_term_, answer.term);
 }
 
 void BootGate::ask_again(uint64_t nonce) {
@@ -26,8 +40,9 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
   if (open_) return;
   if (asking_) {
     Point highest;
-    for (const auto& [peer, last] : answers_) {
-      highest = std::ranges::max(highest, last, {}, &Point::rank);
+    for (const auto& [peer, answer] : answers_) {
+      if (answer.kin == Kin::other) continue;
+      highest = std::ranges::max(highest, answer.last, {}, &Point::rank);
     }
     if (enough(std::ranges::max(highest, own_synced, {}, &Point::rank), overridden)) {
       floor_ = highest;
@@ -40,7 +55,7 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
 bool BootGate::enough(const Point& most_advanced, bool overridden) const {
   const std::vector<NodeName> silent = waiting_for();
   if (silent.empty()) return true;
-  if (answers_.empty()) return false;
+  if (silent.size() > 1) return false;
   // This node's own membership may be as old as its disk, so only the more advanced log counts.
   return overridden ||
          most_advanced.membership == Membership{Stage::sealed, group_.index_of(silent.front())};

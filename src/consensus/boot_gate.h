@@ -12,6 +12,16 @@ namespace weir::raft {
 // follow a leader and vote for one at or above the floor, but it may not stand.
 class BootGate {
  public:
+  // How a peer's history stands to this node's, by Application::lineage.
+  enum class Kin : uint8_t { unknown, same, other };
+
+  struct Answer {
+    Term term;
+    Point last;
+    Kin kin = Kin::unknown;
+    uint64_t lineage = 0;
+  };
+
   BootGate(const Group& group, uint64_t nonce) : group_(group), nonce_(nonce) {}
 
   bool heard() const { return floor_.has_value(); }
@@ -23,7 +33,11 @@ class BootGate {
   // Those to probe with `nonce()`.
   std::vector<NodeName> waiting_for() const;
   uint64_t nonce() const { return nonce_; }
-  void hear(const NodeName& peer, uint64_t nonce, Term term, const Point& last);
+  void hear(const NodeName& peer, uint64_t nonce, const Answer& answer);
+  // That answer came from a machine that has been replaced.
+  void forget(const NodeName& peer) { answers_.erase(peer); }
+  // Whether both peers are of one history, and this node of another.
+  bool is_outvoted() const;
   // The floor may be an entry that was never committed and is gone, so ask again now and then.
   void ask_again(uint64_t nonce);
 
@@ -31,12 +45,13 @@ class BootGate {
   void judge(const Point& own_synced, bool overridden);
 
  private:
+  bool has_answered(const NodeName& peer) const;
   bool enough(const Point& most_advanced, bool overridden) const;
 
   const Group& group_;
   uint64_t nonce_;
   bool asking_ = true;
-  std::map<NodeName, Point> answers_;
+  std::map<NodeName, Answer> answers_;
   Term highest_term_;
   std::optional<Point> floor_;
   bool open_ = false;

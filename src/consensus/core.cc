@@ -6,6 +6,8 @@ namespace {
 constexpr int kAskAgainTicks = 10;
 constexpr int kWriteRetryTicks = 10;
 constexpr int kWriteStalledTicks = 40;
+// A leader that could commit nothing has the longest log, and would win again.
+constexpr int kStandAsideTicks = 60;
 // The silent peer may know terms that the others do not. Should it return after an override, the
 // history made without it must outrank its own.
 constexpr uint64_t kOverrideTermJump = 1000;
@@ -34,12 +36,18 @@ void Core::tick() {
   probe();
   if (!leads()) {
     tick_election();
-  } else if (leadership_->has_quorum()) {
-    leadership_->tick(disk_well());
+  } else if (leadership_->has_quorum() && !leadership_->is_in_the_way()) {
+    leadership_->tick(disk_well(), ailing_);
   } else {
+    if (leadership_->is_in_the_way()) stands_from_tick_ = ticks_ + kStandAsideTicks;
     forget_leader();
     reset_election_timer();
   }
+}
+
+BootGate::Kin Core::kin_of(const Message& message) const {
+  if (lineage_ == 0 || message.lineage == 0) return BootGate::Kin::unknown;
+  return message.lineage == lineage_ ? BootGate::Kin::same : BootGate::Kin::other;
 }
 
 void Core::probe() {
@@ -54,7 +62,8 @@ void Core::receive(const NodeName& from, Message message) {
   if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
     // Its lease may rest on an answer that this node gave just before it restarted.
     if (reply->leads) leader_silent_ticks_ = 0;
-    gate_.hear(from, reply->nonce, message.term, reply->last);
+    gate_.hear(from, reply->nonce, {message.term, reply->last, kin_of(message), message.lineage});
+    diverged_ = diverged_ || gate_.is_outvoted();
     return judge_gate();
   }
   // Even an acknowledgement could help a deposed leader that this node has forgotten deposing.
@@ -166,14 +175,14 @@ Status Core::hand_over(const NodeName& successor) {
   return leads() ? leadership_->hand_over(successor) : refused("this node does not lead");
 }
 
-Status Core::override_gate() {
+Status Core::check_override() const {
   const bool pair_waits = leader_.empty() && log_.last().membership.stage != Stage::all;
-  if (gate_.is_open() && !pair_waits) {
-    return refused("this node waits for no peer");
-  }
+  return gate_.is_open() && !pair_waits ? refused("this node waits for no peer") : ok();
+}
+
+void Core::override_gate() {
   if (!std::exchange(overridden_, true) && gate_.heard()) enter_term(term_ + kOverrideTermJump);
   judge_gate();
-  return ok();
 }
 
 void Core::send(const NodeName& to, decltype(Message::body) body) {

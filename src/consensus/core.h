@@ -51,6 +51,15 @@ class Core {
   // Call after any run of the other events.
   Effects advance(Clocks clocks);
 
+  void set_lineage(uint64_t lineage) { lineage_ = lineage; }
+  bool is_stranger(const Message& message) const { return kin_of(message) == BootGate::Kin::other; }
+  void forget_answer_of(const NodeName& peer) { gate_.forget(peer); }
+  // For the next tick and acknowledgement. See Ack.
+  void set_condition(bool ailing, bool unheard) {
+    ailing_ = ailing;
+    unheard_ = unheard;
+  }
+
   // The application's state reaches `mark`. If this log holds that, it is committed.
   void learn_committed(LogMark mark);
   void trim(Position position) { trim_wanted_ = std::max(trim_wanted_, position); }
@@ -60,7 +69,8 @@ class Core {
   const std::optional<Point>& wanted_base() const { return wanted_base_; }
   void install();
   Status hand_over(const NodeName& successor);
-  Status override_gate();
+  Status check_override() const;
+  void override_gate();
 
   const Group& group() const { return group_; }
   const EntryLog& log() const { return log_; }
@@ -71,6 +81,8 @@ class Core {
   // How many ticks may pass before the next of them must be on time. At least 1.
   int quiet_ticks() const;
   bool led_since(Duration time) const { return leads() && leadership_->confirmed_since(time); }
+  // The newest entry that is known to be saved, which this log may lack.
+  Position saved() const { return std::max(log_.committed(), leader_committed_); }
   bool stands() const { return campaign_.has_value(); }
   bool disk_well() const;
   // The leader's history contradicts what this node knows to be committed.
@@ -90,6 +102,7 @@ class Core {
   };
 
   // core.cc
+  BootGate::Kin kin_of(const Message& message) const;
   void probe();
   void judge_gate();
   void enter_term(Term term);
@@ -123,6 +136,9 @@ class Core {
   BootGate gate_;
   Outbox outbox_;
   uint64_t ticks_ = 0;
+  uint64_t lineage_ = 0;
+  bool ailing_ = false;
+  bool unheard_ = false;
   bool overridden_ = false;
   bool diverged_ = false;
 
@@ -135,6 +151,7 @@ class Core {
   int leader_silent_ticks_ = kLoyaltyTicks;
   int election_ticks_left_ = 0;
   int failed_elections_ = 0;
+  uint64_t stands_from_tick_ = 0;
 
   Position agreed_;  // with the leader of `term_`
   Position leader_committed_;

@@ -35,7 +35,8 @@ void Core::reset_election_timer() {
 }
 
 bool Core::may_stand() const {
-  return gate_.is_open() && disk_well() && group_.decides(group_.self, electorate());
+  return gate_.is_open() && disk_well() && group_.decides(group_.self, electorate()) &&
+         ticks_ >= stands_from_tick_;
 }
 
 Membership Core::electorate() const { return overridden_ ? Membership() : log_.last().membership; }

@@ -80,7 +80,9 @@ void Core::acknowledge() {
   send(leader_, Ack{.agreed = agreed_,
                     .synced = std::min(agreed_, log_.synced()),
                     .fit = gate_.is_open() && disk_well(),
-                    .heartbeat = heartbeat_});
+                    .heartbeat = heartbeat_,
+                    .ailing = ailing_,
+                    .unheard = unheard_});
 }
 
 }  // namespace weir::raft

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kAlarmAfter = 10s;
 // A follower refuses votes for six of its ticks, the first of which may come at once.
 constexpr int kLeaseTicks = 5;
+// Most of a proposal's life.
+constexpr int kStandStillTicks = 60;
 
 Alarm waiting_alarm(const raft::Core& core) {
   const std::vector<NodeName> silent = core.gate().waiting_for();
@@ -35,7 +37,53 @@ Alarm waiting_alarm(const raft::Core& core) {
           "node stand in, and loses any saved writes that only the missing one still holds."};
 }
 
+std::optional<Alarm> voter_alarm(const VoterHealth& voter) {
+  if (voter.silent_for >= kAlarmAfter) {
+    return Alarm{"log_voter_down",
+                 fmt::format("{} does not answer{}, so one more failure stops writes", voter.name,
+                             voter.voted_out ? " and is voted out" : ""),
+                 "Start it, or start an empty node under its name. It rejoins by itself."};
+  }
+  if (voter.fit && voter.stalled_for >= kAlarmAfter) {
+    return Alarm{"log_voter_down",
+                 fmt::format("{} answers but stores no entries, so it cannot help to save writes",
+                             voter.name),
+                 "Unless it is catching up, check that large packets pass between the nodes."};
+  }
+  if (!voter.voted_out || !voter.reachable) return std::nullopt;
+  return Alarm{
+      "log_voter_down",
+      fmt::format("{} is back but still voted out, so one more failure stops writes", voter.name),
+      "It rejoins once it has caught up. If it does not, check its disk and its network."};
+}
+
 }  // namespace
+
+void ReplicatedLog::Node::watch_progress() {
+  const bool moved = std::exchange(applied_at_tick_, applied_.position) != applied_.position;
+  behind_ticks_ = moved || applied_.position >= core_->saved() ? 0 : behind_ticks_ + 1;
+  core_->set_condition(ailing_ || !keeps_up(), proposals_.are_unheard());
+}
+
+bool ReplicatedLog::Node::keeps_up() const {
+  return !catch_up_target_ && behind_ticks_ < kStandStillTicks;
+}
+
+bool ReplicatedLog::Node::saves_proposals() const {
+  const bool in_step = role() == LogRole::leader || role() == LogRole::follower;
+  if (!in_step || core_->leader().empty() || !disk_error_.ok() || !keeps_up() ||
+      proposals_.are_unheard()) {
+    return false;
+  }
+  size_t failing = 0;
+  for (const VoterHealth& voter : core_->voters()) {
+    const bool stands_still =
+        std::max(voter.silent_for, voter.stalled_for) >= kStandStillTicks * options_.tick;
+    if (stands_still && voter.name == group_.self) return false;
+    if (stands_still || voter.voted_out) ++failing;
+  }
+  return group_.voters.size() - failing >= group_.quorum();
+}
 
 LogRole ReplicatedLog::Node::role() const {
   if (stopped_) return LogRole::stopped;
@@ -58,6 +106,7 @@ LogStatus ReplicatedLog::Node::status() const {
   LogStatus status{.role = role(),
                    .applied = applied_.position,
                    .catching_up = catching_up_,
+                   .saves = saves_proposals(),
                    .alarms = alarms()};
   if (!core_) return status;
   status.leader = core_->leader();
@@ -83,11 +132,7 @@ std::vector<Alarm> ReplicatedLog::Node::alarms() const {
     alarms.push_back(waiting_alarm(*core_));
   }
   for (const VoterHealth& voter : core_->voters()) {
-    if (voter.silent_for < kAlarmAfter) continue;
-    alarms.push_back({"log_voter_down",
-                      fmt::format("{} does not answer{}, so one more failure stops writes",
-                                  voter.name, voter.voted_out ? " and is voted out" : ""),
-                      "Start it, or start an empty node under its name. It rejoins by itself."});
+    if (std::optional<Alarm> alarm = voter_alarm(voter)) alarms.push_back(*std::move(alarm));
   }
   return alarms;
 }

@@ -7,7 +7,12 @@ namespace {
 
 constexpr int kUnreachableTicks = 20;
 constexpr int kStuckTicksMax = 60;
+// Longer than a proposal lives, so no write that could still succeed is given up.
+constexpr int kStalledTicksMax = 100;
 constexpr int kHandOverTicks = 20;
+// A follower with a slow disk is always a little behind a busy log. It may vote if it has what was
+// committed this long ago, which is as long as a working disk may take over one write.
+constexpr size_t kCaughtUpTicks = 40;
 // Only a heartbeat tells a follower how the other voters are.
 constexpr int kHeartbeatsSkippedMax = 9;
 
@@ -37,27 +42,48 @@ bool Leadership::Follower::reachable() const { return silent_ticks < kUnreachabl
 Leadership::Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log,
                        Outbox& outbox)
     : group_(group), tuning_(tuning), opening_(opening), log_(log), outbox_(outbox) {
+  committed_at_ticks_.push_front(log_.committed());
   for (const NodeName& name : group_.other_voters()) {
     Follower& follower = followers_[name] = {.sent = sendable_to(name)};
     send_append(name, follower, {});
   }
 }
 
-void Leadership::tick(bool disk_well) {
+void Leadership::judge(const NodeName& name, Follower& follower) const {
+  follower.fit = follower.fit && follower.reachable();
+  const auto is_within = [&](size_t ticks) {
+    const size_t ago = std::min(ticks, committed_at_ticks_.size()) - 1;
+    return follower.fit && follower.synced >= committed_at_ticks_[ago];
+  };
+  follower.caught_up = is_within(kCaughtUpTicks);
+  follower.close = is_within(kHandOverTicks / 2);
+  const bool moved = std::exchange(follower.synced_at_tick, follower.synced) < follower.synced;
+  const bool stalled = !moved && follower.synced < sendable_to(name);
+  follower.stalled_ticks = stalled ? follower.stalled_ticks + 1 : 0;
+}
+
+// As when large packets are lost on their way here. A leader that is merely busy drops them too.
+bool Leadership::hears_no_forwards() const {
+  return !followers_.empty() && pending_.empty() &&
+         std::ranges::all_of(followers_, [](const auto& named) {
+           return named.second.unheard && named.second.fit;
+         });
+}
+
+void Leadership::tick(bool disk_well, bool ailing) {
   disk_well_ = disk_well;
+  const Position committed_at_tick = committed_at_ticks_.front();
   const std::vector<VoterHealth> health = voters();
   for (auto& [name, follower] : followers_) {
     ++follower.silent_ticks;
-    follower.fit = follower.fit && follower.reachable();
+    judge(name, follower);
     const bool has_all_sent = follower.synced == follower.sent;
     const bool held_back = holds_back(name, follower);
-    follower.caught_up =
-        follower.fit && (follower.synced >= committed_at_tick_ || (held_back && has_all_sent));
     if (++follower.held_back_ticks >= kHeldBackTicksMax) follower.due = log_.last().position;
     // Entries that it has just confirmed, or will soon be sent, do a heartbeat's work.
     const bool in_touch = (std::exchange(follower.fed, false) || held_back) && has_all_sent;
     const bool idle = follower.caught_up && follower.synced == log_.last().position &&
-                      committed_at_tick_ == follower.synced &&
+                      committed_at_tick == follower.synced &&
                       follower.silent_ticks <= follower.heartbeats_skipped + 1;
     const int idle_skips = idle ? tuning_.idle_heartbeat_ticks - 1 : 0;
     if (++follower.heartbeats_skipped > (in_touch ? kHeartbeatsSkippedMax : idle_skips)) {
@@ -69,13 +95,14 @@ void Leadership::tick(bool disk_well) {
   }
   const size_t fit = std::ranges::count_if(
       health, [](const VoterHealth& voter) { return voter.fit && !voter.voted_out; });
-  const bool stuck = fit < group_.quorum() && committed_at_tick_ == log_.committed();
+  const bool stuck = fit < group_.quorum() && committed_at_tick == log_.committed();
   stuck_ticks_ = stuck ? stuck_ticks_ + 1 : 0;
-  committed_at_tick_ = log_.committed();
+  committed_at_ticks_.push_front(log_.committed());
+  if (committed_at_ticks_.size() > kCaughtUpTicks) committed_at_ticks_.pop_back();
 
   if (hand_over_) hand_over_->told = false;
   if (hand_over_ && --hand_over_->ticks_left == 0) hand_over_.reset();
-  if (!disk_well && !hand_over_) hand_over({}).IgnoreError();
+  if (!hand_over_ && (!disk_well || ailing || hears_no_forwards())) hand_over({}).IgnoreError();
 }
 
 void Leadership::on(const NodeName& from, const Ack& ack) {
@@ -86,6 +113,8 @@ void Leadership::on(const NodeName& from, const Ack& ack) {
   Follower& follower = found->second;
   follower.silent_ticks = 0;
   follower.fit = ack.fit;
+  follower.ailing = ack.ailing;
+  follower.unheard = ack.unheard;
   follower.loyal_after = ack.heartbeat;
   follower.agreed = ack.agreed;
   follower.synced = ack.synced;
@@ -121,11 +150,12 @@ void Leadership::on(const NodeName& from, const Forward& forward) {
 }
 
 Status Leadership::hand_over(const NodeName& successor) {
+  const auto rank = [](const Follower& one) { return std::pair(!one.ailing, one.synced); };
   const NodeName* best = nullptr;
   for (const auto& [name, follower] : followers_) {
-    if (!follower.caught_up || !group_.decides(name, membership())) continue;
-    if (!successor.empty() && name != successor) continue;
-    if (best == nullptr || follower.synced > followers_.at(*best).synced) best = &name;
+    if (!follower.close || !group_.decides(name, membership())) continue;
+    if ((follower.ailing && disk_well_) || (!successor.empty() && name != successor)) continue;
+    if (best == nullptr || rank(follower) > rank(followers_.at(*best))) best = &name;
   }
   if (best == nullptr) return refused("no fit peer to hand the leadership to");
   hand_over_ = {.successor = *best, .ticks_left = kHandOverTicks};
@@ -315,6 +345,13 @@ bool Leadership::has_quorum() const {
   return 1 + heard >= group_.quorum() && stuck_ticks_ < kStuckTicksMax;
 }
 
+bool Leadership::is_in_the_way() const {
+  return !followers_.empty() && membership().stage == Stage::all &&
+         std::ranges::all_of(followers_, [](const auto& named) {
+           return named.second.fit && named.second.stalled_ticks >= kStalledTicksMax;
+         });
+}
+
 bool Leadership::confirmed_since(Duration time) const {
   const size_t loyal = std::ranges::count_if(followers_, [&](const auto& named) {
     return group_.decides(named.first, membership()) && named.second.loyal_after >= time;
@@ -338,7 +375,8 @@ std::vector<VoterHealth> Leadership::voters() const {
                       .fit = voter.fit,
                       .voted_out = !group_.decides(name, membership()),
                       .synced = voter.synced,
-                      .silent_for = voter.silent_ticks * tuning_.tick});
+                      .silent_for = voter.silent_ticks * tuning_.tick,
+                      .stalled_for = voter.stalled_ticks * tuning_.tick});
   }
   return health;
 }

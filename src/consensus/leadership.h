@@ -34,7 +34,7 @@ class Leadership {
 
   Leadership(const Group& group, Tuning tuning, Opening opening, EntryLog& log, Outbox& outbox);
 
-  void tick(bool disk_well);
+  void tick(bool disk_well, bool ailing);
   void on(const NodeName& from, const Ack& ack);
   void on(const NodeName& from, const Reject& reject);
   void on(const NodeName& from, const Forward& forward);
@@ -51,6 +51,8 @@ class Leadership {
 
   // False once too few voters answer, or have disks that work.
   bool has_quorum() const;
+  // Whether entries have long waited in vain, though the other two could form a quorum.
+  bool is_in_the_way() const;
   // Whether a quorum has answered a heartbeat or entries that were sent after `time`.
   bool confirmed_since(Duration time) const;
   ProposalId taken_from(const NodeName& name) const;
@@ -74,7 +76,12 @@ class Leadership {
     bool fed = false;                     // it was sent entries since the last tick
     std::optional<Duration> loyal_after;  // it was this leader's follower at some later time
     bool fit = false;
-    bool caught_up = false;
+    bool ailing = false;
+    bool unheard = false;
+    bool caught_up = false;  // enough to vote
+    bool close = false;      // enough to take over
+    Position synced_at_tick;
+    int64_t stalled_ticks = 0;
 
     bool reachable() const;
   };
@@ -95,6 +102,8 @@ class Leadership {
     bool told = false;
   };
 
+  void judge(const NodeName& name, Follower& follower) const;
+  bool hears_no_forwards() const;
   Membership membership() const { return log_.last().membership; }
   std::optional<Membership> wanted_step() const;
   bool gathers(size_t bytes) const;
@@ -118,8 +127,8 @@ class Leadership {
   std::optional<Duration> log_time_offset_;  // from the monotonic clock; set by the opening
   Duration advanced_at_{};
   bool disk_well_ = true;
-  Position committed_at_tick_;
-  int stuck_ticks_ = 0;  // with no commit, and too few fit voters for one
+  std::deque<Position> committed_at_ticks_;  // of the last few, newest first
+  int stuck_ticks_ = 0;                      // with no commit, and too few fit voters for one
   std::map<NodeName, Follower> followers_;
   NodeName partner_;  // the follower that gets every entry at once
   std::optional<HandOver> hand_over_;

@@ -63,6 +63,8 @@ struct Ack {
   Position synced;  // and is on disk up to here
   bool fit = false;
   std::optional<Duration> heartbeat;  // the latest `sent_after` heard
+  bool ailing = false;                // it stores entries, but could not do a leader's work
+  bool unheard = false;               // what it has forwarded of late has not been taken
 };
 
 struct Forward {
@@ -81,7 +83,10 @@ struct Message {
   std::variant<Probe, ProbeReply, VoteRequest, VoteReply, Append, Reject, Heartbeat, Commit, Ack,
                Forward, TakeOver>
       body;
-  Duration sent_at{};  // on the sender's monotonic clock; filled in as the message leaves
+  // The rest is filled in as the message leaves.
+  Duration sent_at{};                 // on the sender's monotonic clock
+  uint64_t lineage = 0;               // as Application::lineage
+  std::vector<Position> replaced_at;  // by voter, as far as the sender knows (see note_replaced)
 };
 
 struct Outgoing {

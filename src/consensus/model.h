@@ -52,6 +52,7 @@ struct VoterHealth {
   bool voted_out = false;  // long dead, so that the other two can restart without it
   Position synced;
   Duration silent_for{};
+  Duration stalled_for{};  // with entries to store, and none stored
 };
 
 struct LogStatus {
@@ -65,7 +66,8 @@ struct LogStatus {
   std::vector<NodeName> waiting_for;  // peers that the boot gate has yet to hear
   Position floor;                     // what the gate must reach, once it has heard them
   bool catching_up = false;           // Application::catch_up is running
-  std::vector<VoterHealth> voters;    // this node too; empty while no leader is known
+  bool saves = false;  // as far as this node can tell, a proposal made here would succeed
+  std::vector<VoterHealth> voters;  // this node too; empty while no leader is known
   std::vector<Alarm> alarms;
 };
 

@@ -1,5 +1,6 @@
 #include "consensus/node.h"
 
+#include "base/damage.h"
 #include "base/log.h"
 #include "base/wire.h"
 
@@ -40,6 +41,7 @@ ReplicatedLog::Node::Node(Environment environment, Options options, Application&
       options_(std::move(options)),
       application_(application),
       group_(group_of(environment.transport.self(), options_.voters)),
+      replaced_at_(group_.voters.size()),
       data_channel_(options_.channel + "-data"),
       lane_("log " + options_.channel),
       storage_(
@@ -97,7 +99,7 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
 void ReplicatedLog::Node::on_storage_error(const Status& error) {
   if (disk_error_.ok()) log::error("the log's disk failed: {}", message_of(error));
   disk_error_ = error;
-  if (!absl::IsDataLoss(error) || repair_at_) return;
+  if (!is_damage(error) || repair_at_) return;
   repair_at_ = environment_.runtime.now() + kRepairDelayTicks * options_.tick;
 }
 
@@ -147,6 +149,7 @@ void ReplicatedLog::Node::tick() {
     core_->hand_over({}).IgnoreError();
   }
   if (catch_up_target_ && core_->leads()) core_->hand_over({}).IgnoreError();
+  watch_progress();
   core_->tick();
   if (core_->gate().is_open() && !core_->leader().empty()) served_at_ = now;
 }
@@ -160,6 +163,9 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
     ++bad_messages_;
     return;
   }
+  message->replaced_at.resize(replaced_at_.size());
+  core_->set_lineage(application_.lineage());
+  if (!core_->is_stranger(*message) && !is_from_known_machines(from, *message)) return;
   // Only a leader sends these. Any other may be from its next life, whose clock is another.
   const auto& body = message->body;
   if (message->term >= core_->term() &&
@@ -172,6 +178,23 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
   }
   core_->receive(from, *std::move(message));
   if (core_->diverged()) stop_diverged();
+}
+
+void ReplicatedLog::Node::note_replaced(const NodeName& voter, Position position) {
+  if (!group_.is_voter(voter) || position <= replaced_at_[group_.index_of(voter)]) return;
+  replaced_at_[group_.index_of(voter)] = position;
+  if (core_) core_->forget_answer_of(voter);
+}
+
+// A replaced machine gets no messages, so it does not hear that it was replaced. An emptied node
+// goes by its config, and may still be talking to that machine, but its other peer knows better.
+bool ReplicatedLog::Node::is_from_known_machines(const NodeName& from,
+                                                 const raft::Message& message) const {
+  const std::vector<Position>& theirs = message.replaced_at;
+  if (!group_.is_voter(from)) return false;
+  if (theirs[group_.index_of(from)] < replaced_at_[group_.index_of(from)]) return false;
+  return !std::holds_alternative<raft::ProbeReply>(message.body) ||
+         std::ranges::equal(theirs, replaced_at_, std::less_equal());
 }
 
 void ReplicatedLog::Node::propose(SharedBytes payload, Callback<Result<Position>> done,
@@ -208,16 +231,22 @@ Status ReplicatedLog::Node::hand_over(const NodeName& successor) {
   return core_->hand_over(successor);
 }
 
+Status ReplicatedLog::Node::check_override() const {
+  if (stopped_ && absl::IsDataLoss(disk_error_) && !has_peers()) return ok();
+  return core_ ? core_->check_override() : refused("the log is not open");
+}
+
 Status ReplicatedLog::Node::override_gate() {
-  if (stopped_ && absl::IsDataLoss(disk_error_) && !has_peers()) {
+  WEIR_TRY(check_override());
+  if (core_) {
+    core_->override_gate();
+    wake();
+  } else {
     stopped_.reset();
     disk_error_ = ok();
     open(true);
-    return ok();
   }
-  if (!core_) return refused("the log is not open");
-  wake();
-  return core_->override_gate();
+  return ok();
 }
 
 // Events that are already queued get in first, and so share one round of messages and one sync.
@@ -349,8 +378,10 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
 }
 
 void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
-  constexpr size_t kHeadBytes = 128;
+  constexpr size_t kHeadBytes = 192;
   outgoing.message.sent_at = environment_.runtime.now();
+  outgoing.message.lineage = application_.lineage();
+  outgoing.message.replaced_at = replaced_at_;
   const auto& body = outgoing.message.body;
   const bool bulky =
       std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Forward>(body);

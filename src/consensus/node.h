@@ -19,8 +19,11 @@ class ReplicatedLog::Node {
   void propose(SharedBytes payload, Callback<Result<Position>> done, Asker asker);
   void trim(Position position);
   void pause_applying(bool paused);
+  void set_ailing(bool ailing) { ailing_ = ailing; }
+  void note_replaced(const NodeName& voter, Position position);
   Status hand_over(const NodeName& successor);
   Status override_gate();
+  Status check_override() const;
 
   LogRole role() const;
   bool holds_lease() const;
@@ -41,6 +44,7 @@ class ReplicatedLog::Node {
   void count_ticks();
   void tick();
   void receive(const NodeName& from, std::string_view bytes);
+  bool is_from_known_machines(const NodeName& from, const raft::Message& message) const;
   void wake();
   void advance();
   void forward_proposals();
@@ -64,12 +68,16 @@ class ReplicatedLog::Node {
   bool in_leaders_epoch() const;
 
   // health.cc
+  void watch_progress();
+  bool keeps_up() const;
+  bool saves_proposals() const;
   std::vector<Alarm> alarms() const;
 
   Environment environment_;
   Options options_;
   Application& application_;
   raft::Group group_;
+  std::vector<Position> replaced_at_;  // by voter
   std::string data_channel_;
   std::string lane_;
   std::shared_ptr<raft::Storage> storage_;  // used on the lane only
@@ -90,6 +98,9 @@ class ReplicatedLog::Node {
   Position snapshot_;  // how far the application's durable state reaches
   Position trim_wanted_;
   bool paused_ = false;
+  bool ailing_ = false;
+  Position applied_at_tick_;
+  int behind_ticks_ = 0;  // with saved entries to apply, and none applied
   bool loading_ = false;
   bool catching_up_ = false;
   // Stays until the application has reached it, even if the entries turn up after all.

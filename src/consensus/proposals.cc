@@ -7,6 +7,9 @@ namespace {
 
 // Repeats come after 4, 8, 16... ticks without progress, as a large payload may just be slow.
 constexpr unsigned kRepeatTicksMin = 4;
+constexpr unsigned kUnheardAfterTicks = 60;
+// Long enough for a client to try the other follower too.
+constexpr unsigned kUnheardForTicks = 200;
 
 }  // namespace
 
@@ -43,17 +46,19 @@ void Proposals::tick(Duration now, ProposalId taken) {
   if (taken.proposer == proposer_) note_taken(taken.serial);
   stalled_ticks_ = waiting_.empty() || taken_ >= sent_ ? 0 : stalled_ticks_ + 1;
   if (stalled_ticks_ >= kRepeatTicksMin && std::has_single_bit(stalled_ticks_)) resume_ = taken_;
+  if (unheard_ticks_left_ > 0) --unheard_ticks_left_;
+  if (stalled_ticks_ >= kUnheardAfterTicks) unheard_ticks_left_ = kUnheardForTicks;
 }
 
 void Proposals::note_taken(uint64_t serial) {
   if (serial <= taken_) return;
   taken_ = serial;
-  stalled_ticks_ = 0;
+  stalled_ticks_ = unheard_ticks_left_ = 0;
 }
 
 void Proposals::applied(const EntryHead& head) {
   if (head.epoch != 0) {
-    sent_ = resume_ = taken_ = 0;
+    sent_ = resume_ = taken_ = unheard_ticks_left_ = 0;
     for (Waiting& waiting : waiting_) waiting.expires_at_leader.reset();
   }
   if (head.proposal.proposer != proposer_) return;

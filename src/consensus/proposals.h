@@ -28,6 +28,8 @@ class Proposals {
   void add(SharedBytes payload, Duration expires_at, Duration deadline,
            std::function<bool()> has_left, Done done);
 
+  // Whether the leader has lately taken nothing for 3 s, of all that was sent to it.
+  bool are_unheard() const { return unheard_ticks_left_ > 0; }
   bool has_unsent() const { return resume_ < newest_; }
   // What to send now to the leader whose opening was applied last.
   std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock);
@@ -64,6 +66,7 @@ class Proposals {
   uint64_t resume_ = 0;  // sending continues after this serial
   uint64_t taken_ = 0;
   unsigned stalled_ticks_ = 0;
+  unsigned unheard_ticks_left_ = 0;
 };
 
 }  // namespace weir::raft

@@ -17,8 +17,15 @@ void ReplicatedLog::propose(SharedBytes payload, Callback<Result<Position>> done
 
 void ReplicatedLog::trim(Position position) { node_->trim(position); }
 void ReplicatedLog::pause_applying(bool paused) { node_->pause_applying(paused); }
+void ReplicatedLog::set_ailing(bool ailing) { node_->set_ailing(ailing); }
+
+void ReplicatedLog::note_replaced(const NodeName& voter, Position position) {
+  node_->note_replaced(voter, position);
+}
+
 Status ReplicatedLog::hand_over(const NodeName& successor) { return node_->hand_over(successor); }
 Status ReplicatedLog::override_gate() { return node_->override_gate(); }
+Status ReplicatedLog::check_override() const { return node_->check_override(); }
 LogRole ReplicatedLog::role() const { return node_->role(); }
 bool ReplicatedLog::holds_lease() const { return node_->holds_lease(); }
 Duration ReplicatedLog::log_time() const { return node_->log_time(); }

@@ -56,6 +56,10 @@ class ReplicatedLog {
     virtual bool is_routine(std::string_view /*payload*/) const { return false; }
 
     virtual void role_changed(LogRole /*role*/) {}
+
+    // Names the history that the applied state belongs to; 0 if that is not known. A node whose
+    // disk is of another history than its peers' does not pass the gate.
+    virtual uint64_t lineage() const { return 0; }
   };
 
   ReplicatedLog(Environment environment, Options options, Application& application);
@@ -79,6 +83,16 @@ class ReplicatedLog {
   // Back-pressure: while paused, nothing is applied. Entries wait on disk.
   void pause_applying(bool paused);
 
+  // While the application cannot do a leader's work, this node hands over to a peer that can, and
+  // is handed nothing. The same holds, unasked, once applying has stood still for 3 s.
+  void set_ailing(bool ailing);
+
+  // The entry at `position` gave `voter` a new machine, and the transport has its address. A node
+  // that has not heard of this is then ignored under that name. A gate counts no answer from a peer
+  // that has heard of it, until this node has too. So the application must spread such news to
+  // gated nodes by itself, and repeat it at each start.
+  void note_replaced(const NodeName& voter, Position position);
+
   // Starts to pass the leadership to `successor`, or if that is empty to the best fit peer.
   // Refused if this node does not lead or there is no such fit peer.
   Status hand_over(const NodeName& successor = {});
@@ -86,6 +100,8 @@ class ReplicatedLog {
   // next follows or leads, one peer suffices for its gate, and a voted-out node may stand in.
   // Writes that only the silent peer still holds are lost. Refused if nothing waits for it.
   Status override_gate();
+  // What that would answer.
+  Status check_override() const;
 
   LogRole role() const;
   // Whether this node leads, and a quorum said so too lately to have elected another. A paused or

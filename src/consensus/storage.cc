@@ -1,5 +1,6 @@
 #include "consensus/storage.h"
 
+#include "base/damage.h"
 #include "base/framing.h"
 #include "base/wire.h"
 
@@ -7,6 +8,8 @@ namespace weir::raft {
 namespace {
 
 constexpr Framing<uint32_t> kFraming{"WRFT", 1};
+// A cut makes this node the one with an old disk, which a passing error is not worth.
+constexpr int kBadOpensMax = 10;
 
 // Splits a record into its head and payload.
 Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
@@ -20,13 +23,20 @@ Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
 }  // namespace
 
 Result<Storage::Opened> Storage::open(bool cut_at_damage) {
+  Result<Opened> opened = try_open(cut_at_damage);
+  bad_opens_ = is_bad_sector(opened.status()) ? bad_opens_ + 1 : 0;
+  return opened;
+}
+
+Result<Storage::Opened> Storage::try_open(bool cut_at_damage) {
   failed_ = true;
   Opened opened;
   WEIR_TRY(fs_.make_folder(folder_));
   // A process that was killed may have left a state that a power cut would still undo.
   WEIR_TRY(fs_.sync_folder(folder_));
   Result<State> state = read_state();
-  if (absl::IsDataLoss(state.status()) && cut_at_damage) {
+  const bool given_up = is_bad_sector(state.status()) && bad_opens_ >= kBadOpensMax;
+  if ((absl::IsDataLoss(state.status()) || given_up) && cut_at_damage) {
     opened.damage = state.status();
     WEIR_TRY(write_state({}));
     state = State();
@@ -53,7 +63,8 @@ Status Storage::open_records(bool cut_at_damage, Opened& opened) {
     runtime_.on_lane({"log-close", Priority::bulk},
                      [file = std::move(file)]() mutable { file.reset(); });
   };
-  const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage, retire};
+  const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage, retire,
+                                   cut_at_damage && bad_opens_ >= kBadOpensMax};
   WEIR_ASSIGN(records_, RecordLog::open(fs_, options, visit));
   opened.damage.Update(records_->damage());
 

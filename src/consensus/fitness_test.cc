@@ -1,0 +1,160 @@
+// Who leads and who counts, when a node answers but cannot do its work or is not what it seems.
+#include "base/wire.h"
+#include "consensus/messages.h"
+#include "consensus/test_cluster.h"
+
+namespace weir::testing {
+namespace {
+
+class Fitness : public ::testing::Test {
+ protected:
+  void SetUp() override {
+    cluster.start();
+    leader = cluster.await_leader();
+    ASSERT_NE(leader, nullptr);
+    const int index = leader->machine.self().front() - 'a';
+    second = &cluster.members[(index + 1) % 3];
+    third = &cluster.members[(index + 2) % 3];
+    for (int i = 0; i < 5; ++i) ASSERT_TRUE(cluster.write(*leader));
+    ASSERT_TRUE(cluster.converges());
+  }
+
+  void wait(Duration length) { cluster.scheduler.run_for(length); }
+  void write_for(Member& member, Duration length) {
+    for (Duration passed{}; passed < length; passed += 20ms) {
+      cluster.propose(member);
+      wait(20ms);
+    }
+  }
+  // Loses the messages of one kind in the present term, while heartbeats pass.
+  template <class Body>
+  void lose_in_this_term() {
+    cluster.network.tap = [term = leader->log->status().term](auto, std::string& bytes) {
+      const raft::Message message = wire::decode<raft::Message>(bytes).value();
+      if (message.term.value == term && std::holds_alternative<Body>(message.body)) bytes.clear();
+    };
+  }
+  static void deafen_to_entries(Member& member) {
+    member.machine.listen("log-data", [](const NodeName&, const std::string&) {});
+  }
+  bool has_voted_out() const {
+    return std::ranges::any_of(leader->log->status().voters, &VoterHealth::voted_out);
+  }
+
+  Cluster cluster;
+  Member* leader = nullptr;
+  Member* second = nullptr;
+  Member* third = nullptr;
+};
+
+TEST_F(Fitness, ALeaderWhoseEntriesReachNobodyStandsAside) {
+  lose_in_this_term<raft::Append>();
+  cluster.propose(*leader);
+  wait(4s);
+  EXPECT_FALSE(leader->log->status().saves);
+  EXPECT_FALSE(second->log->status().saves);
+  wait(4s);
+  EXPECT_TRUE(second->is(LogRole::leader) || third->is(LogRole::leader));
+  EXPECT_TRUE(cluster.write(*second));
+}
+
+TEST_F(Fitness, ALeaderThatGetsNoForwardsHandsOver) {
+  lose_in_this_term<raft::Forward>();
+  EXPECT_FALSE(cluster.write(*second));
+  EXPECT_FALSE(second->log->status().saves);
+  EXPECT_TRUE(leader->is(LogRole::leader));
+  cluster.write(*third);
+  EXPECT_FALSE(leader->is(LogRole::leader));
+  EXPECT_TRUE(cluster.write(*second));
+}
+
+TEST_F(Fitness, AnIdleLeaderStays) {
+  const uint64_t term = leader->log->status().term;
+  wait(1min);
+  EXPECT_EQ(leader->log->status().term, term);
+  for (const Member& member : cluster.members) EXPECT_TRUE(member.log->status().saves);
+}
+
+TEST_F(Fitness, AFollowerThatGetsNoEntriesIsNamedAndDeposesNobody) {
+  deafen_to_entries(*third);
+  write_for(*second, 12s);
+  EXPECT_TRUE(leader->is(LogRole::leader));
+  EXPECT_TRUE(leader->has_alarm("log_voter_down"));
+  EXPECT_FALSE(third->log->status().saves);
+  EXPECT_TRUE(second->log->status().saves);
+}
+
+TEST_F(Fitness, ALeaderThatStopsApplyingHandsOverToAPeerThatIsWell) {
+  second->log->set_ailing(true);
+  leader->log->pause_applying(true);
+  write_for(*third, 5s);
+  EXPECT_TRUE(third->is(LogRole::leader));
+}
+
+TEST_F(Fitness, ThreeAilingNodesDoNotPassTheLeadRound) {
+  for (Member* member : {second, third, leader}) {
+    member->log->set_ailing(true);
+    wait(1s);
+  }
+  const uint64_t term = leader->log->status().term;
+  write_for(*second, 10s);
+  EXPECT_EQ(leader->log->status().term, term);
+}
+
+TEST_F(Fitness, AVotedOutNodeWithASlowDiskIsVotedInUnderSteadyWrites) {
+  third->kill();
+  wait(62s);
+  ASSERT_TRUE(has_voted_out());
+  third->start();
+  for (int sync = 0; sync < 50; ++sync) {
+    third->machine.block("log log", 200ms);
+    write_for(*leader, 200ms);
+  }
+  EXPECT_FALSE(has_voted_out());
+}
+
+TEST_F(Fitness, ANodeThatIsBackButStillVotedOutRaisesAnAlarm) {
+  third->kill();
+  wait(62s);
+  third->start();
+  deafen_to_entries(*third);
+  wait(2s);
+  EXPECT_TRUE(leader->has_alarm("log_voter_down"));
+}
+
+TEST_F(Fitness, AReplacedMachineDoesNotAnswerTheGateOfAnEmptiedNode) {
+  third->kill();
+  const fake::Disk::Image old_machine = third->machine.disk.image();
+  const NodeName& name = third->machine.self();
+  const Position replaced_at = cluster.history.last();
+  third->start();
+  for (Member& member : cluster.members) member.log->note_replaced(name, replaced_at);
+  wait(1s);
+  cluster.network.isolate(second->machine.self());
+  ASSERT_TRUE(cluster.write(*leader));
+  third->kill();
+  const fake::Disk::Image new_machine = third->machine.disk.image();
+  third->machine.disk.restore(old_machine);
+  third->start();
+  leader->kill();
+  leader->machine.disk.restore({});
+  leader->start();
+  cluster.network.faults.cut.clear();
+
+  wait(5s);
+  EXPECT_TRUE(leader->is(LogRole::gated));
+  leader->log->note_replaced(name, replaced_at);
+  wait(5s);
+  EXPECT_TRUE(leader->is(LogRole::gated));
+
+  third->kill();
+  third->machine.disk.restore(new_machine);
+  third->start();
+  third->log->note_replaced(name, replaced_at);
+  ASSERT_NE(cluster.await_leader(), nullptr);
+  EXPECT_TRUE(cluster.write(*leader));
+  EXPECT_TRUE(cluster.converges());
+}
+
+}  // namespace
+}  // namespace weir::testing
