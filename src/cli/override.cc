@@ -15,7 +15,14 @@ Action declare(Arguments& arguments) {
   return [=]() -> Status {
     fmt::print("{}", kRisk);
     if (!*confirm) return refused("nothing was changed; add --confirm to accept this");
-    WEIR_TRY(target->fetch({"POST", "/admin/override", {{"source", *source}}}).status());
+    WEIR_ASSIGN(const auto answer,
+                target->fetch_json({"POST", "/admin/override", {{"source", *source}}}));
+    if (answer.contains("awaits_peer")) {
+      fmt::print(
+          "This node hears no peer. The override takes effect when it hears one, unless that\n"
+          "peer knows that your token has been revoked.\n");
+      return ok();
+    }
     fmt::print("Overridden. `weir status` shows whether anything still waits.\n");
     return ok();
   };

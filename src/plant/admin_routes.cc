@@ -134,10 +134,12 @@ class Admin {
   }
 
   HttpResponse override_gate(const HttpRequest& request) {
-    return respond(await<Status>(runtime_, kOutcomeTimeout,
-                                 [&plant = plant_, actor = request.principal](auto reply) {
-                                   reply(plant.override_gate(actor));
-                                 }));
+    const auto done = await<Result<bool>>(runtime_, kOutcomeTimeout,
+                                          [&plant = plant_, actor = request.principal](auto reply) {
+                                            reply(plant.override_gate(actor));
+                                          });
+    if (!done.ok()) return error_response(done.status());
+    return json_response(*done ? json::object() : json::object{{"awaits_peer", true}});
   }
 
   HttpResponse replace(const HttpRequest& request) {

@@ -23,8 +23,12 @@ void DiskRoom::Window::drop_before(Duration time) {
     bytes -= items.front().second;
 }
 
-DiskRoom::DiskRoom(Runtime& runtime, const Store& store, const Budget& budget)
-    : runtime_(runtime), store_(store), kept_for_(budget.outage + 2 * budget.catch_up) {}
+DiskRoom::DiskRoom(Environment environment, const Store& store, const Budget& budget,
+                   const std::string& folder, uint64_t headroom_bytes_max)
+    : runtime_(environment.runtime),
+      store_(store),
+      headroom_(environment, folder + "/headroom", headroom_bytes_max),
+      kept_for_(budget.outage + 2 * budget.catch_up) {}
 
 void DiskRoom::measure(Duration log_time) {
   if (counted_through_ < store_.sealed().position) {
@@ -35,30 +39,44 @@ void DiskRoom::measure(Duration log_time) {
     counted_through_ = store_.sealed().position;
   }
   young_files_.drop_before(log_time - kept_for_);
-  recent_entries_.drop_before(runtime_.now() - kMeasuredWithin);
-}
+  back_fills_.drop_before(runtime_.now() - kMeasuredWithin);
+  saved_.drop_before(runtime_.now() - kMeasuredWithin);
 
-bool DiskRoom::is_nearly_full() const {
   const DiskSpace disk = store_.stats().disk;
-  return disk.free_bytes < reserve_of(disk);
+  if (disk.free_bytes < reserve_of(disk) / 8) {
+    headroom_.give_back();
+  } else if (fits_write(0)) {
+    headroom_.take(disk);
+  }
 }
 
-bool DiskRoom::may_drop(const SpanHeader& span, Duration log_time) const {
-  return log_time - span.last.log_time >= kept_for_;
+uint64_t DiskRoom::owed_bytes(const StoreStats& stats) const {
+  return stats.live_bytes + saved_.bytes + headroom_.missing_bytes(stats.disk);
+}
+
+uint64_t DiskRoom::bytes_to_free() const {
+  const StoreStats stats = store_.stats();
+  if (stats.disk.total_bytes == 0) return 0;  // not measured yet
+  const uint64_t reserve = reserve_of(stats.disk);
+  const uint64_t wanted = std::max(reserve, owed_bytes(stats) + reserve / 2);
+  return wanted - std::min(wanted, stats.disk.free_bytes);
+}
+
+bool DiskRoom::fits_write(uint64_t entry_bytes) const {
+  const StoreStats stats = store_.stats();
+  return stats.disk.total_bytes == 0 ||
+         stats.disk.free_bytes >= owed_bytes(stats) + entry_bytes + reserve_of(stats.disk) / 4;
 }
 
 bool DiskRoom::fits_back_fill(uint64_t entry_bytes) const {
   const StoreStats stats = store_.stats();
-  if (stats.disk.total_bytes == 0) return true;  // not measured yet
+  if (stats.disk.total_bytes == 0) return true;
   // An entry takes room in the log, and at most as much again in a file.
-  const uint64_t owed = stats.live_bytes + 2 * (recent_entries_.bytes + entry_bytes);
-  // Old files go one at a time, and a back-fill must not outrun that.
+  const uint64_t recent = std::max(back_fills_.bytes, saved_.bytes);
+  const uint64_t owed = owed_bytes(stats) - saved_.bytes + 2 * (recent + entry_bytes);
+  // Old files go only now and then, and a back-fill must not outrun that.
   if (stats.disk.free_bytes < owed + reserve_of(stats.disk) / 2) return false;
   return young_files_.bytes + owed <= (stats.disk.free_bytes + stats.file_bytes) / 3 * 2;
-}
-
-void DiskRoom::note_back_fill(uint64_t entry_bytes) {
-  recent_entries_.add(runtime_.now(), entry_bytes);
 }
 
 }  // namespace weir

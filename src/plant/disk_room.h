@@ -3,28 +3,40 @@
 // A file that is older than the link's window can be dropped to make room; a younger one cannot. So
 // young files may fill two thirds of what the store could have, and beyond that only live data is
 // taken. On a disk of 90 GB, a back-fill waits once the last 8 h 20 min have written 60 GB.
+//
+// The last of the disk is a reserve, of 1 GiB on all but small disks:
+//
+//     under all of it      the oldest files go, if the link is done with them
+//     under a half         back-fills wait
+//     under a quarter      all writes wait, so that elections, ticks and reads can go on
+//     under an eighth      the Headroom is given back
 #pragma once
 
 #include <deque>
 
 #include "link/plan/budget.h"
+#include "plant/headroom.h"
 #include "store/store.h"
 
 namespace weir {
 
 class DiskRoom {
  public:
-  DiskRoom(Runtime& runtime, const Store& store, const Budget& budget);
+  // Blocks on the disk. `folder` is the node's data folder.
+  DiskRoom(Environment environment, const Store& store, const Budget& budget,
+           const std::string& folder, uint64_t headroom_bytes_max);
 
   // Call now and then.
   void measure(Duration log_time);
-  // Whether the oldest file should go, if `may_drop` allows.
-  bool is_nearly_full() const;
-  bool may_drop(const SpanHeader& span, Duration log_time) const;
+  // How much of the oldest history should go.
+  uint64_t bytes_to_free() const;
 
+  bool fits_write(uint64_t entry_bytes) const;
   bool fits_back_fill(uint64_t entry_bytes) const;
-  // Counts an entry until the store's view of the disk has caught up with it.
-  void note_back_fill(uint64_t entry_bytes);
+  // Each counts an entry until the store's view of the disk has caught up with it: one that this
+  // node has let in, and one from any node that has been saved.
+  void note_back_fill(uint64_t entry_bytes) { back_fills_.add(runtime_.now(), entry_bytes); }
+  void note_saved(uint64_t entry_bytes) { saved_.add(runtime_.now(), entry_bytes); }
 
  private:
   // Sizes that count for a while.
@@ -36,12 +48,17 @@ class DiskRoom {
     uint64_t bytes = 0;
   };
 
+  // What is measured as free, but is spoken for.
+  uint64_t owed_bytes(const StoreStats& stats) const;
+
   Runtime& runtime_;
   const Store& store_;
+  Headroom headroom_;
   Duration kept_for_;
   Position counted_through_;
-  Window young_files_;     // by log time
-  Window recent_entries_;  // by this node's clock
+  Window young_files_;  // by log time
+  Window back_fills_;   // by this node's clock
+  Window saved_;        // likewise
 };
 
 }  // namespace weir

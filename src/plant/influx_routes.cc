@@ -151,11 +151,12 @@ class WriteHandler {
 
 // Passes while writes can be saved here, so that a load balancer may go by it.
 HttpResponse health(Runtime& runtime, Plant& plant) {
-  const Result<bool> ready = ask(runtime, [&plant] { return plant.takes_writes(); });
-  const bool passes = ready.ok() && *ready;
+  const auto ready = await<Status>(runtime, kOutcomeTimeout,
+                                   [&plant](auto reply) { reply(plant.takes_writes()); });
+  const bool passes = ready.ok();
   return as_influx(json_response({{"name", "weir"},
                                   {"status", passes ? "pass" : "fail"},
-                                  {"message", passes ? "ready for writes" : "no quorum"},
+                                  {"message", passes ? "ready for writes" : message_of(ready)},
                                   {"checks", boost::json::array()},
                                   {"version", kInfluxVersion}},
                                  passes ? 200 : 503));

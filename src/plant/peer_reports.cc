@@ -10,17 +10,16 @@ constexpr std::string_view kChannel = "plant";
 }  // namespace
 
 PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
-                         std::function<void(const NodeReport&)> heard)
+                         std::function<bool(const NodeName&, const NodeReport&)> heard)
     : environment_(environment), peers_(std::move(peers)), started_at_(environment.runtime.now()) {
   for (const NodeName& peer : peers_) heard_[peer].at = started_at_;
   const auto receive = [this, heard = std::move(heard)](const NodeName& from,
                                                         const std::string& message) {
     Result<NodeReport> report = wire::decode<NodeReport>(message);
-    if (!report.ok() || !heard_.contains(from)) return;
+    if (!report.ok() || !heard_.contains(from) || !heard(from, *report)) return;
     Heard& peer = heard_[from];
     peer.at = peer.at_by_url[report->url] = environment_.runtime.now();
     peer.report = *std::move(report);
-    heard(*peer.report);
   };
   environment_.transport.listen(kChannel, lifetime_.guard(receive));
 }
@@ -34,6 +33,16 @@ const NodeReport* PeerReports::fresh(const NodeName& peer) const {
   const auto heard = heard_.find(peer);
   if (heard == heard_.end() || !heard->second.report || silence(peer) > kFreshFor) return nullptr;
   return &*heard->second.report;
+}
+
+bool PeerReports::all_deny(bool NodeReport::* flag) const {
+  bool heard = false;
+  for (const NodeName& peer : peers_) {
+    const NodeReport* report = fresh(peer);
+    if (report != nullptr && report->*flag) return false;
+    heard = heard || report != nullptr;
+  }
+  return heard;
 }
 
 const NodeName* PeerReports::holder_of_seal(Position last) const {
@@ -61,12 +70,35 @@ bool PeerReports::has_listened() const {
          });
 }
 
-Status PeerReports::check_only_at(const NodeName& peer, const std::string& url) const {
+std::optional<Sightings> PeerReports::sightings() const {
   const Duration since = environment_.runtime.now() - kFreshFor;
-  if (started_at_ >= since) return refused("{} may be running; try again in 3 s", peer);
-  for (const auto& [other_url, heard_at] : heard_.at(peer).at_by_url) {
-    if (other_url == url || heard_at < since) continue;
-    return refused("{} is running at {}; stop it, and try again in 3 s", peer, other_url);
+  if (started_at_ >= since) return std::nullopt;
+  Sightings sightings;
+  for (const auto& [peer, heard] : heard_) {
+    for (const auto& [url, heard_at] : heard.at_by_url) {
+      if (heard_at >= since) sightings[peer].push_back(url);
+    }
+  }
+  return sightings;
+}
+
+Status PeerReports::check_only_at(const NodeName& peer, const std::string& url) const {
+  const auto check = [&](std::optional<Sightings> seen) -> Status {
+    if (!seen) return refused("{} may be running; try again in 3 s", peer);
+    for (const std::string& other_url : (*seen)[peer]) {
+      if (other_url == url) continue;
+      return refused("{} is running at {}; stop it, and try again in 3 s", peer, other_url);
+    }
+    return ok();
+  };
+  WEIR_TRY(check(sightings()));
+  for (const NodeName& witness : peers_) {
+    if (witness == peer) continue;
+    if (fresh(witness) == nullptr) {
+      return refused("{} may be running, and {} cannot be asked; bring that node back first", peer,
+                     witness);
+    }
+    WEIR_TRY(check(fresh(witness)->sightings));
   }
   return ok();
 }

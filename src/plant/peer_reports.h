@@ -11,10 +11,16 @@
 
 namespace weir {
 
+// The URLs from which each peer has reported in the last 3 s.
+using Sightings = std::map<NodeName, std::vector<std::string>>;
+
 struct NodeReport {
   std::string version;
-  std::string url;  // tells a node from the heir of its name
+  std::string url;                     // tells a node from the heir of its name
+  std::optional<Sightings> sightings;  // none until it has listened for that long
+  uint64_t lineage = 0;
   LogRole role = LogRole::gated;
+  bool reads = false;  // it is in step, and could answer a query
   Boundary floor;
   Position sealed;
   std::map<Position, uint64_t> overruled_files;  // see SealAgreement
@@ -22,6 +28,7 @@ struct NodeReport {
   Registers registers;
   bool outbox_writable = false;
   DiskSpace disk;
+  bool has_room = false;  // for writes
   bool has_room_for_back_fill = false;
   uint64_t refused_writes = 0;
   uint64_t refused_lines = 0;
@@ -35,22 +42,25 @@ class PeerReports {
 
   static constexpr Duration kInterval = 500ms;
 
-  // `heard` runs for each report that arrives.
+  // `heard` runs for each report that arrives, and says whether it counts.
   PeerReports(Environment environment, std::vector<NodeName> peers,
-              std::function<void(const NodeReport&)> heard);
+              std::function<bool(const NodeName&, const NodeReport&)> heard);
 
   const std::vector<NodeName>& peers() const { return peers_; }
   void broadcast(const NodeReport& own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
+  // Whether some peer has a fresh report, and no such report has `flag` set.
+  bool all_deny(bool NodeReport::* flag) const;
   // A peer that is in step, and has the file that ends at `last`. Null if there is none.
   const NodeName* holder_of_seal(Position last) const;
   // Whether there is none, and a peer has expired or evicted that file.
   bool has_dropped_seal(Position last) const;
   // Whether every peer that runs has had the time to report since this node started.
   bool has_listened() const;
-  // Refuses if a node of that name has reported from another URL than `url` in the last 3 s, or if
-  // this node has listened for less than that.
+  std::optional<Sightings> sightings() const;
+  // Refuses unless both this node and the third have listened for 3 s, and have had no report under
+  // that name from another URL than `url`.
   Status check_only_at(const NodeName& peer, const std::string& url) const;
   // How long since `peer` was heard, or since this node started.
   Duration silence(const NodeName& peer) const;

@@ -6,10 +6,6 @@ namespace weir {
 namespace {
 
 constexpr Duration kQuorumPatience = 3s;
-// The store's view of the disk is a moment old.
-constexpr Duration kEvictionInterval = 2s;
-// Writes wait during a hand-over, so one that fails is not tried again at once.
-constexpr Duration kYieldInterval = 3s;
 
 }  // namespace
 
@@ -29,14 +25,17 @@ Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Repl
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
-      disk_room_(environment.runtime, replica_->store(), options_.sender.budget),
+      disk_room_(environment, replica_->store(), options_.sender.budget, options_.replica.folder,
+                 options_.headroom_bytes_max),
       rhythm_(options_.sender.budget.tick()),
-      leader_known_at_(environment.runtime.now()) {}
+      leader_known_at_(environment.runtime.now()),
+      kept_most_at_(leader_known_at_) {}
 
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
                    .write_came = [this] { write_came(); },
+                   .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },
                    .register_changed = std::bind_front(&Plant::register_changed, this)});
   sender_.start();
   keep_house();
@@ -52,23 +51,23 @@ Result<ParsedWrite> Plant::parse(std::string_view body, WriteOptions options) {
 }
 
 void Plant::write(SharedBytes entry, Callback<Status> done, Asker asker) {
+  if (holds_samples(*entry) && !has_room_for(entry->size())) {
+    return environment_.runtime.post(lifetime_.guard([done = std::move(done)]() mutable {
+      done(unavailable("the disk is full of data that the link still needs; nothing was saved"));
+    }));
+  }
   replica_->submit(std::move(entry), std::move(done), std::move(asker));
 }
 
 // This node must have room, since only it knows what it has just let in. So must one peer, for a
 // quorum.
+bool Plant::has_room_for(uint64_t entry_bytes) const {
+  return disk_room_.fits_write(entry_bytes) && !replica_->reports().all_deny(&NodeReport::has_room);
+}
+
 Status Plant::admit_back_fill(uint64_t entry_bytes) {
-  const PeerReports& reports = replica_->reports();
-  const auto is_cramped = [&](const NodeName& peer) {
-    const NodeReport* report = reports.fresh(peer);
-    return report != nullptr && !report->has_room_for_back_fill;
-  };
-  const auto has_room = [&](const NodeName& peer) {
-    return reports.fresh(peer) && !is_cramped(peer);
-  };
-  const bool peers_object = std::ranges::any_of(reports.peers(), is_cramped) &&
-                            std::ranges::none_of(reports.peers(), has_room);
-  if (peers_object || !disk_room_.fits_back_fill(entry_bytes)) {
+  if (replica_->reports().all_deny(&NodeReport::has_room_for_back_fill) ||
+      !disk_room_.fits_back_fill(entry_bytes)) {
     back_fill_held_at_ = environment_.runtime.now();
     return unavailable(
         "the room that is left on the disks is kept for live data, and most of these "
@@ -86,14 +85,23 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
   replica_->read(std::move(done));
 }
 
-bool Plant::takes_writes() const {
-  const bool in_step = role() == LogRole::leader || role() == LogRole::follower;
-  return in_step && !replica_->log().status().leader.empty();
+bool Plant::is_in_step() const {
+  const bool has_role = role() == LogRole::leader || role() == LogRole::follower;
+  return has_role && !replica_->log().status().leader.empty();
+}
+
+Status Plant::takes_writes() const {
+  if (!is_in_step()) return unavailable("no quorum");
+  if (!has_room_for(0)) return unavailable("the disk is full");
+  if (!replica_->failure().ok() || !replica_->log().status().saves) {
+    return unavailable("this node cannot save writes; see its alarms");
+  }
+  return ok();
 }
 
 bool Plant::knows_registers() const {
   const LogStatus log = replica_->log().status();
-  return takes_writes() && !log.catching_up && log.applied >= log.floor;
+  return is_in_step() && !log.catching_up && log.applied >= log.floor;
 }
 
 bool Plant::hears_leader() const {
@@ -111,19 +119,51 @@ void Plant::resend(const std::string& actor, const std::string& code, std::optio
                    Callback<Result<Range>> done) {
   const Result<Range> range = sender_.resend(code, mbit);
   if (!range.ok()) return done(range);
+  // A code leaves out the gaps that are being resent.
+  office_waits_after_ = range->after;
+  for (const Range& other : sender_.stats().resending) {
+    office_waits_after_ = std::min(*office_waits_after_, other.after);
+  }
   act({actor, "resend", fmt::format("positions {} to {}", range->after + 1, range->last)},
       [range, done = std::move(done)](const Status& saved) mutable {
         saved.ok() ? done(range) : done(saved);
       });
 }
 
-Status Plant::override_gate(const std::string& actor) {
+// A revocation is on two nodes, so on this one or on any peer. An override can do nothing until a
+// peer is heard, and so loses no time by waiting for that peer's word.
+Result<bool> Plant::override_gate(const std::string& actor) {
+  WEIR_TRY(replica_->log().check_override());
+  const PeerReports& reports = replica_->reports();
+  const std::string token = std::string(kTokenPrefix) + actor;
+  bool vouched_for = reports.peers().empty();
+  for (const NodeName& peer : reports.peers()) {
+    const NodeReport* report = reports.fresh(peer);
+    if (report == nullptr) continue;
+    if (report->registers.set_at(token) > replica_->registers().set_at(token)) {
+      return forbidden("{} knows that the token '{}' has been revoked or replaced", peer, actor);
+    }
+    vouched_for = true;
+  }
+  if (!vouched_for) {
+    overriders_.insert(actor);
+    return false;
+  }
   const std::vector<NodeName> silent = replica_->log().status().waiting_for;
   WEIR_TRY(replica_->log().override_gate());
   act_until_saved({actor, "override",
                    fmt::format("{} went on without {}", environment_.transport.self(),
                                silent.empty() ? "a peer" : silent.front())});
-  return ok();
+  overriders_.clear();
+  return true;
+}
+
+void Plant::retry_overrides() {
+  for (const std::string& actor : std::exchange(overriders_, {})) {
+    const Result<bool> done = override_gate(actor);
+    if (done.value_or(false)) return;
+    if (!done.ok()) log::warning("an override has lapsed: {}", message_of(done.status()));
+  }
 }
 
 void Plant::act_until_saved(const Act& act) {
@@ -204,6 +244,7 @@ void Plant::write_came() {
 void Plant::role_changed(LogRole role) {
   leadership_.renew();
   if (std::exchange(sending_, false)) sender_.follow();
+  held_up_.rest();
   ticks_.reset();
   if (role != LogRole::leader) return;
   leader_known_at_ = environment_.runtime.now();
@@ -219,10 +260,13 @@ void Plant::role_changed(LogRole role) {
 void Plant::register_changed(const std::string& name, const std::string& value) {
   if (name == kCursorsRegister) {
     sender_.restore(value);
+  } else if (name == kHeldUpRegister) {
+    held_up_.restore(value);
   } else if (name.starts_with(kPeerPrefix)) {
     environment_.transport.locate(name.substr(kPeerPrefix.size()), value);
     keep_registers();
   } else if (register_listener_) {
+    if (name.starts_with(kTokenPrefix)) overriders_.erase(name.substr(kTokenPrefix.size()));
     register_listener_(name, value);
     keep_registers();
   }
@@ -234,81 +278,20 @@ void Plant::keep_house() {
   const bool is_led = role() != LogRole::candidate && !replica_->log().status().leader.empty();
   if (is_led) leader_known_at_ = now;
   if (!ticks_) sender_.tick();
+  retry_overrides();
+  replica_->judge_fitness();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();
   names_.count_some();
   disk_room_.measure(log_time());
+  replica_->hold_catch_up(!disk_room_.fits_write(0));
+  time_hold_ups();
+  count_evicted();
   evict_if_full();
   evict_if_beyond_repair();
   yield_if_evicted();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));
-}
-
-// Null while the last eviction may still be under way.
-SpanPtr Plant::next_to_evict() const {
-  if (evicted_at_ && environment_.runtime.now() - *evicted_at_ < kEvictionInterval) return nullptr;
-  const Store& store = replica_->store();
-  const std::vector<SpanPtr> oldest = store.spans_after(store.floor().position, 1);
-  return oldest.empty() || oldest[0]->header().kind != SpanKind::sealed ? nullptr : oldest[0];
-}
-
-void Plant::evict(const SpanHeader& span, std::string_view why) {
-  if (span.last.position > sender_.stats().sending_after) {
-    ++evicted_spans_;
-    evicted_needed_ = {evicted_needed_ ? evicted_needed_->after : span.after.position,
-                       span.last.position};
-  }
-  log::warning("{}; dropping positions up to {}", why, span.last.position);
-  evicted_at_ = environment_.runtime.now();
-  replica_->store().evict_oldest();
-}
-
-// What is younger than the outage budget is never given up: writes get 503 instead.
-void Plant::evict_if_full() {
-  if (!disk_room_.is_nearly_full()) return;
-  const SpanPtr oldest = next_to_evict();
-  if (oldest && disk_room_.may_drop(oldest->header(), log_time())) {
-    evict(oldest->header(), "the disk is nearly full");
-  }
-}
-
-// Or reads here would fail for good, and the office would be told that the range can be resent.
-// A sound file before it may be the last copy, so only the oldest goes.
-void Plant::evict_if_beyond_repair() {
-  if (replica_->store().stats().damaged_spans == 0) return;
-  const SpanPtr oldest = next_to_evict();
-  const std::vector<Range> damaged = replica_->store().proved_damage();
-  const std::vector<NodeName>& peers = replica_->reports().peers();
-  if (!oldest || damaged.empty() || peers.empty() ||
-      damaged.front() != range_of(oldest->header())) {
-    return;
-  }
-  const bool gone = std::ranges::all_of(peers, [&](const NodeName& peer) {
-    const NodeReport* report = replica_->reports().fresh(peer);
-    return report != nullptr && report->floor.position >= damaged.front().last;
-  });
-  if (gone) evict(oldest->header(), "the only copy of the oldest file is damaged");
-}
-
-// As opposed to expired.
-bool Plant::is_evicted(const Boundary& floor) const {
-  const Duration keep = replica_->store().retention().keep;
-  return floor.position > Position{} && (keep == 0s || log_time() - floor.log_time < keep);
-}
-
-// The leader sends from its own store, and tells the office that all before its floor is lost.
-void Plant::yield_if_evicted() {
-  const Duration now = environment_.runtime.now();
-  if (role() != LogRole::leader || now < yield_at_ || !is_evicted(replica_->store().floor()))
-    return;
-  for (const NodeName& peer : replica_->reports().peers()) {
-    const NodeReport* report = replica_->reports().fresh(peer);
-    if (report == nullptr || !report->outbox_writable || is_evicted(report->floor)) continue;
-    if (!replica_->log().hand_over(peer).ok()) continue;
-    yield_at_ = now + kYieldInterval;
-    return log::warning("handing over to {}, which has history that was evicted here", peer);
-  }
 }
 
 }  // namespace weir

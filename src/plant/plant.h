@@ -8,10 +8,12 @@
 #pragma once
 
 #include <atomic>
+#include <set>
 
 #include "base/metronome.h"
 #include "link/send/sender.h"
 #include "plant/disk_room.h"
+#include "plant/held_up_clock.h"
 #include "plant/replica.h"
 #include "plant/write_request.h"
 #include "plant/write_rhythm.h"
@@ -26,7 +28,8 @@ struct PlantOptions {
   SenderOptions sender;
   uint64_t series_max = 1'000'000;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
-  std::string own_url;  // of this node's peer port, by its own config
+  uint64_t headroom_bytes_max = uint64_t{16} << 20;  // a day of ticks and notes (headroom.h)
+  std::string own_url;                               // of this node's peer port, by its own config
 };
 
 // Of the writes that came to this node since it started. Any thread may count.
@@ -52,7 +55,7 @@ class Plant final : private SenderHost {
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
 
-  // As Replica::submit.
+  // As Replica::submit. Samples are refused, as `unavailable`, while disks are full.
   void write(SharedBytes entry, Callback<Status> done, Asker asker = {});
   // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
   Status admit_back_fill(uint64_t entry_bytes);
@@ -63,18 +66,24 @@ class Plant final : private SenderHost {
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
   void resend(const std::string& actor, const std::string& code, std::optional<double> mbit,
               Callback<Result<Range>> done);
-  // As ReplicatedLog::override_gate. The audit event follows once there is a leader.
-  Status override_gate(const std::string& actor);
+  // As ReplicatedLog::override_gate. The audit event follows once there is a leader. `forbidden`
+  // if a peer knows that the actor's token is revoked. False if no peer is heard: the override then
+  // takes effect, or lapses, when one is.
+  Result<bool> override_gate(const std::string& actor);
   // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
   void replace(const std::string& actor, const NodeName& node, const std::string& url,
                Callback<Status> done);
 
   // Where `replace` last put `node`, if it did.
   std::optional<std::string> replaced_url(const NodeName& node) const;
+  // The peers that are in step, and have files that this node has dropped ahead of the retention.
+  // The one that keeps most comes first.
+  std::vector<NodeName> peers_that_keep_more() const;
   Replica& replica() const { return *replica_; }
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
-  bool takes_writes() const;
+  // Says why not, if a write sent here now would get 503.
+  Status takes_writes() const;
   // Whether this node is in step, and has applied all that was saved before it started.
   bool knows_registers() const;
   // Whether this node leads, or has had the leader's registers in the last few seconds.
@@ -85,6 +94,8 @@ class Plant final : private SenderHost {
   PlantHealth health() const override;
   // Of this node.
   std::vector<Alarm> alarms() const;
+  // The end of a damaged last copy that the office has asked for, if there is one.
+  std::optional<Boundary> lost_through() const;
   void report(Metrics& metrics) const;
   // Stops the process unless this node's parts agree. The simulator calls it between tasks.
   void check_invariants() const;
@@ -102,15 +113,24 @@ class Plant final : private SenderHost {
   void write_came();
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
+  void retry_overrides();
   void act_until_saved(const Act& act);
   void keep_registers();
   void keep_house();
-  SpanPtr next_to_evict() const;
-  void evict(const SpanHeader& span, std::string_view why);
+  bool is_in_step() const;
+  bool has_room_for(uint64_t entry_bytes) const;
+
+  // plant_eviction.cc
+  void time_hold_ups();
+  std::vector<SpanPtr> oldest_files(size_t count_max) const;
+  void evict(std::span<const SpanPtr> files, std::string_view why);
+  void count_evicted();
   void evict_if_full();
+  std::vector<Range> damage_beyond_repair() const;
   void evict_if_beyond_repair();
-  bool is_evicted(const Boundary& floor) const;
   void yield_if_evicted();
+
+  // plant_health.cc
   std::vector<Alarm> own_alarms() const;
   std::vector<NodeName> nodes_down() const;
   NodeReport own_report() const;
@@ -122,16 +142,21 @@ class Plant final : private SenderHost {
   const Catalog& catalog_;
   NameCensus names_;
   DiskRoom disk_room_;
+  HeldUpClock held_up_;
   WriteRhythm rhythm_;
   std::optional<Duration> back_fill_held_at_;
   Spellings spellings_;
   WriteCounters counters_;
   RegisterListener register_listener_;
   Duration leader_known_at_;
+  Duration kept_most_at_;  // when no peer last kept more
   std::optional<Duration> evicted_at_;
   Duration yield_at_ = Duration::min();
+  std::deque<Range> evicting_needed_;    // what the link still needs, of the last files to go
   std::optional<Range> evicted_needed_;  // what the link still needed, of all evicted so far
   uint64_t evicted_spans_ = 0;
+  std::optional<Position> office_waits_after_;  // by the last resend code
+  std::set<std::string> overriders_;            // whose overrides await a peer's word
   bool sending_ = false;
   std::optional<Metronome> ticks_;  // while it leads
   Lifetime leadership_;

@@ -47,6 +47,10 @@ std::vector<Alarm> Plant::own_alarms() const {
              largest.measurement, largest.name_bytes * 100 / options_.name_bytes_max),
          "Look for a collector that puts a changing text in a tag, then raise plant.names_mb."});
   }
+  if (!disk_room_.fits_write(0) && std::ranges::count(alarms, "disk_filling", &Alarm::code) == 0) {
+    alarms.push_back(
+        {"disk_filling", "the data disk has no room for further writes", "Add disk space."});
+  }
   if (back_fill_held_at_ && environment_.runtime.now() - *back_fill_held_at_ < kBackFillAlarmFor) {
     alarms.push_back(
         {"back_fill_held", "writes of old samples get 503, to keep room on the disks for live data",
@@ -64,7 +68,10 @@ std::vector<Alarm> Plant::alarms() const {
 NodeReport Plant::own_report() const {
   return {.version = std::string(version()),
           .url = options_.own_url,
+          .sightings = replica_->reports().sightings(),
+          .lineage = replica_->store().lineage(),
           .role = role(),
+          .reads = replica_->log().status().saves,
           .floor = replica_->store().floor(),
           .sealed = replica_->store().sealed().position,
           .overruled_files = replica_->seal_agreement().overruled_files(),
@@ -72,6 +79,7 @@ NodeReport Plant::own_report() const {
           .registers = replica_->registers(),
           .outbox_writable = sender_.outbox_writable(),
           .disk = replica_->store().stats().disk,
+          .has_room = disk_room_.fits_write(0),
           .has_room_for_back_fill = disk_room_.fits_back_fill(0),
           .refused_writes = counters_.refused_writes,
           .refused_lines = counters_.refused_lines,

@@ -153,6 +153,7 @@ TEST_F(Substation, AnEntryOfALaterReleaseIsNeverSkipped) {
 TEST_F(Substation, AFullDiskGivesUpTheOldestSpansAndSaysSo) {
   for (Node& node : nodes) node.diode_stalled = true;
   write_for(30s);
+  scheduler.run_for(2s);  // the last seal frees more of the log than is to be left free
   for (Node& node : nodes) {
     node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() * 21 / 20;
   }
@@ -166,6 +167,7 @@ TEST_F(Substation, AFullDiskGivesUpTheOldestSpansAndSaysSo) {
 TEST_F(Substation, ALeaderThatHasEvictedYieldsToAPeerThatHasEverything) {
   for (Node& node : nodes) node.diode_stalled = true;
   write_for(30s);
+  scheduler.run_for(2s);
   Node& cramped = leader();
   cramped.machine.disk.faults.capacity_bytes = cramped.machine.disk.used_bytes() * 21 / 20;
   scheduler.run_for(10s);

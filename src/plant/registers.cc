@@ -26,6 +26,11 @@ std::vector<std::string> Registers::merge(const Registers& other) {
   return changed;
 }
 
+Position Registers::set_at(const std::string& name) const {
+  const auto found = values.find(name);
+  return found == values.end() ? Position{} : found->second.position;
+}
+
 Registers Registers::addresses() const {
   Registers found;
   for (const auto& [name, value] : values) {

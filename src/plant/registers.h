@@ -14,6 +14,7 @@
 namespace weir {
 
 inline constexpr std::string_view kPeerPrefix = "peer/";
+inline constexpr std::string_view kTokenPrefix = "token/";
 
 // The latest entry to set a name wins, so copies of one history may be merged in any order.
 struct Registers {
@@ -31,6 +32,8 @@ struct Registers {
   bool set(const std::string& name, const Value& value);
   // Returns the names that changed.
   std::vector<std::string> merge(const Registers& other);
+  // The entry that last set `name`; 0 if none has.
+  Position set_at(const std::string& name) const;
   // Those with kPeerPrefix alone, which are complete through no position.
   Registers addresses() const;
 

@@ -1,5 +1,6 @@
 #include "plant/replica.h"
 
+#include "base/damage.h"
 #include "base/hash.h"
 #include "base/log.h"
 #include "store/upkeep/retention_control.h"
@@ -16,12 +17,12 @@ constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 constexpr uint64_t kIdleEntriesMax = 4096;
 
 // Without a good one, the node replays its log or catches up from a peer.
-Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path) {
+Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path, bool has_peers) {
   const Result<std::string> bytes = read_file(fs, path);
   if (absl::IsNotFound(bytes.status())) return Checkpoint{};
-  WEIR_TRY(bytes.status());
-  Result<Checkpoint> checkpoint = decode_checkpoint(*bytes);
-  if (!absl::IsDataLoss(checkpoint.status())) return checkpoint;
+  Result<Checkpoint> checkpoint = bytes.ok() ? decode_checkpoint(*bytes) : bytes.status();
+  const bool unreadable = has_peers && is_bad_sector(checkpoint.status());
+  if (!absl::IsDataLoss(checkpoint.status()) && !unreadable) return checkpoint;
   log::warning("{}: {}", path, message_of(checkpoint.status()));
   return Checkpoint{};
 }
@@ -39,7 +40,8 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   // log is about to be trimmed up to it.
   WEIR_TRY(environment.fs.sync_folder(options.folder));
   options.log.folder = options.folder + "/log";
-  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, options.checkpoint_path()));
+  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, options.checkpoint_path(),
+                                                     options.log.voters.size() > 1));
   WEIR_ASSIGN(auto store, PlantStore::open(environment, {.source = options.source,
                                                          .folder = options.folder + "/store",
                                                          .seal_lanes = options.seal_lanes,
@@ -177,6 +179,7 @@ void Replica::when_stored(Task task) {
 
 void Replica::apply(const CommittedEntry& entry) {
   if (!failure().ok()) return;
+  if (holds_samples(*entry.payload)) listener_.write_saved(entry.payload->size());
   Status outcome;
   if (entry.payload->empty()) {
     outcome = apply_to_history(entry, nullptr);
@@ -221,13 +224,21 @@ void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
 
 void Replica::register_changed(const std::string& name, const std::string& value) {
   if (name.starts_with(kSealPrefix)) return agreement_.overruled(name, value);
+  if (name.starts_with(kPeerPrefix)) {
+    log_.note_replaced(name.substr(kPeerPrefix.size()), registers_.set_at(name));
+  }
   listener_.register_changed(name, value);
 }
 
 // A peer may have come back with a history that the others have given up, whose positions would
 // outrank every later note. Addresses are taken from anyone, since finding a leader may need them.
-void Replica::hear(const NodeReport& report) {
+// Another plant's disk, and a machine that has been replaced, are not listened to at all.
+bool Replica::hear(const NodeName& peer, const NodeReport& report) {
+  if (report.lineage != 0 && lineage() != 0 && report.lineage != lineage()) return false;
+  const std::string address = std::string(kPeerPrefix) + peer;
+  if (report.registers.set_at(address) < registers_.set_at(address)) return false;
   merge_registers(report.role == LogRole::leader ? report.registers : report.registers.addresses());
+  return true;
 }
 
 // Returns whether some peer has them through `target`, or may have.
@@ -293,6 +304,14 @@ void Replica::note_disagreement(const Status& difference) {
 }
 
 // ---- Health ----
+
+void Replica::judge_fitness() {
+  const bool merging = store_->sealed().position < spans_.last_seal();
+  const auto stops_sealing = [&](const Alarm& alarm) {
+    return alarm.code == "store_write_failed" || (merging && alarm.code == "merge_wrong");
+  };
+  log_.set_ailing(!failure().ok() || std::ranges::any_of(store_->alarms(), stops_sealing));
+}
 
 void Replica::check_invariants() const {
   const Position closed = machine_->last_boundary().position;

@@ -43,6 +43,8 @@ class Replica final : private ReplicatedLog::Application {
     std::function<void(LogRole)> role_changed = [](LogRole) {};
     // On the leader: a write is about to go into the log, and an entry submitted now goes with it.
     std::function<void()> write_came = [] {};
+    // On every node: an entry of samples, of this size, has been applied.
+    std::function<void(uint64_t bytes)> write_saved = [](uint64_t) {};
     // Also for each register that a restart finds.
     std::function<void(const std::string& name, const std::string& value)> register_changed =
         [](const std::string&, const std::string&) {};
@@ -79,6 +81,12 @@ class Replica final : private ReplicatedLog::Application {
   uint64_t copied_spans() const { return spans_.copied_spans() + seals_.copied_seals(); }
   std::vector<Alarm> alarms() const;
   void check_invariants() const;
+  // While held, a catch-up fetches no files: dropping old ones to make room needs a little too.
+  void hold_catch_up(bool held);
+  // Tells the log whether this node can store what a leader must send. Call it now and then.
+  void judge_fitness();
+  // Why this node has stopped applying for good, if it has.
+  Status failure() const;
   // Has the store follow the retention that most nodes report.
   void heed_retention();
 
@@ -92,6 +100,7 @@ class Replica final : private ReplicatedLog::Application {
   void proposal_came(const NodeName& from, std::string_view payload) override;
   bool is_routine(std::string_view payload) const override;
   void role_changed(LogRole role) override;
+  uint64_t lineage() const override { return store_->lineage(); }
 
   void span_appended(const Span& span, SpanMaker::Offer offer);
   void note_disagreement(const Status& difference);
@@ -99,7 +108,7 @@ class Replica final : private ReplicatedLog::Application {
   Status apply_to_history(const CommittedEntry& entry, const PlantEntry* decoded);
   void apply_to_registers(Position position, const PlantEntry& decoded);
   void register_changed(const std::string& name, const std::string& value);
-  void hear(const NodeReport& report);
+  bool hear(const NodeName& peer, const NodeReport& report);
   bool ask_around_for_registers(Position target);
   void merge_registers(const Registers& theirs);
   void restart_machine();
@@ -110,7 +119,6 @@ class Replica final : private ReplicatedLog::Application {
   LogMark sealed_mark() const;
   void checkpoint_if_due();
   void save_checkpoint(LogMark sealed, Callback<Status> done);
-  Status failure() const;
 
   Environment environment_;
   ReplicaOptions options_;
@@ -134,7 +142,8 @@ class Replica final : private ReplicatedLog::Application {
   Status disagreement_;  // the latest span that differed from this node's rows
   bool checkpointing_ = false;
   bool paused_ = false;
-  bool catching_up_ = false;        // from its first try until the state machine restarts
+  bool catching_up_ = false;  // from its first try until the state machine restarts
+  bool catch_up_held_ = false;
   bool found_later_files_ = false;  // behind a gap, at the start
   uint64_t pulls_ = 0;
   Lifetime lifetime_;

@@ -32,6 +32,11 @@ void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
       }));
 }
 
+void Replica::hold_catch_up(bool held) {
+  catch_up_held_ = held;
+  if (held && catching_up_) exchange_.abandon(options_.source);
+}
+
 void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
                        Callback<Result<LogMark>> done) {
   spans_.abandon();
@@ -39,6 +44,7 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   // The machine restarts only at a seal, so any live spans here must be covered by a file too.
   const Position needed = std::max(target.position, store_->applied().position);
   if (store_->sealed().position >= needed) return finish_catch_up(target, std::move(done));
+  if (catch_up_held_) return done(unavailable("the disk has no room for a peer's files"));
 
   std::vector<NodeName> able;
   for (const NodeName& peer : peers) {

@@ -1,5 +1,6 @@
 #include "plant/service.h"
 
+#include <ranges>
 #include <thread>
 
 #include "base/wire.h"
@@ -8,11 +9,6 @@
 #include "plant/routes.h"
 
 namespace weir {
-namespace {
-
-constexpr std::string_view kTokenPrefix = "token/";
-
-}  // namespace
 
 Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
   WEIR_ASSIGN(PlantOptions options, read_plant_options(host.settings(), host.config()));
@@ -36,6 +32,12 @@ std::vector<SourceLocation> PlantService::locate() const {
     if (reports.fresh(peer) == nullptr) continue;
     location.replicas.push_back({peer, peer_url(host_, *plant_, peer)});
   }
+  // A query goes where the history is longest.
+  const std::vector<NodeName> keepers = plant_->peers_that_keep_more();
+  for (const NodeName& peer : keepers | std::views::reverse) {
+    std::ranges::stable_partition(location.replicas,
+                                  [&](const ReplicaAddress& one) { return one.node == peer; });
+  }
   return {location};
 }
 
@@ -51,6 +53,9 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
+  if (const std::vector<NodeName> peers = plant_->peers_that_keep_more(); !peers.empty()) {
+    return done(unavailable("it has dropped files that {} still has", peers.front()));
+  }
   // The read returns all that was saved before it began, however old its last boundary is.
   const int64_t began_ns = host_.environment().runtime.wall_ns();
   plant_->read([began_ns, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {

@@ -54,6 +54,7 @@ class Substation : public testing::Test {
                                     .keys = {test_key("s01")},
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
+    options.headroom_bytes_max = headroom_bytes_max;
     options.own_url = node.url;
     options.replica.log.voters = names;
     options.replica.log.segment_bytes = 4096;
@@ -68,6 +69,8 @@ class Substation : public testing::Test {
     node.plant.reset();
     node.registers.clear();
   }
+
+  static PlantStore& store_of(const Node& node) { return node.plant->replica().store(); }
 
   Node& with_role(LogRole role) {
     const auto has_it = [&](const Node& node) { return node.plant && node.plant->role() == role; };
@@ -109,7 +112,7 @@ class Substation : public testing::Test {
   }
 
   SnapshotPtr snapshot(Node& node) {
-    WEIR_CHECK(scheduler.run_until([&] { return node.plant->takes_writes(); }, 30s));
+    WEIR_CHECK(scheduler.run_until([&] { return node.plant->knows_registers(); }, 30s));
     return outcome_of<Result<SnapshotPtr>>([&](auto done) { node.plant->read(std::move(done)); })
         .value();
   }
@@ -132,6 +135,7 @@ class Substation : public testing::Test {
   fake::Scheduler scheduler{7};
   fake::Network network{scheduler};
   std::deque<Node> nodes;
+  uint64_t headroom_bytes_max = 0;  // these disks hold only a few kilobytes
   Values saved;
   uint64_t writes = 0;
 };

@@ -78,10 +78,11 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
                   .folder = "/data",
                   .log = small_log_options(run, names),
                   .scrub_period = kScrubPeriod},
-      .sender = {
-          .budget = budget,
-          .keys = {test_key(source)},
-          .remove_after = crossing.never_deletes() ? std::optional<Duration>(3s) : std::nullopt}};
+      .sender = {.budget = budget,
+                 .keys = {test_key(source)},
+                 .remove_after =
+                     crossing.never_deletes() ? std::optional<Duration>(3s) : std::nullopt},
+      .headroom_bytes_max = 2000};
   for (const NodeName& node_name : names) {
     Node& node = *nodes_.emplace_back(std::make_unique<Node>(site_.network(), node_name, options));
     node.options.sender.outbox = crossing.mount(node_name, [&] { site_.crash(node, false); });
@@ -123,7 +124,7 @@ void Substation::check(const Node& node) {
   if (replica.log().holds_lease() && std::ranges::any_of(nodes_, succeeds)) {
     run_.require(violation("{}: P8: holds a lease, and a later leader is elected", node.name()));
   }
-  if (replica.copied_spans() > 0) run_.mark("span copied without decoding");
+  if (replica.copied_spans() > 0) run_.mark("span copied from a peer");
   for (const Alarm& alarm : replica.alarms()) {
     if (alarm.code != "replicas_differ") continue;
     run_.mark("wrong span refused");

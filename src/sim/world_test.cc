@@ -24,8 +24,8 @@ TEST_P(Worlds, KeepEveryPromiseAndConverge) {
         "request expired in a socket", "deletion saved", "office read, live",
         "office read, repairing", "deposed sender", "recovery from a lost disk",
         "crash in mid-file", "replay", "office read after a fork", "tick closed with a write",
-        "entries sent after their commit", "several spans in one offer",
-        "span copied without decoding", "bulk messages overtake each other"}) {
+        "entries sent after their commit", "several spans in one offer", "span copied from a peer",
+        "bulk messages overtake each other"}) {
     EXPECT_GT(marks[name], 0) << name;
   }
 }

@@ -1,0 +1,192 @@
+// What a plant keeps, and what it goes on doing, when its disks fill or rot.
+#include "link/format/resend_code.h"
+#include "plant/test_substation.h"
+#include "store/disk/span_file.h"
+
+namespace weir::test_substation {
+namespace {
+
+// Its window is about 22 s long.
+class FullDisk : public Substation {
+ protected:
+  FullDisk() { headroom_bytes_max = 20'000; }
+
+  // Another program takes all that is free.
+  static void fill(Node& node) {
+    fake::Disk& disk = node.machine.disk;
+    ASSERT_EQ(publish_file(disk, "/data/other", std::string(1 << 20, 'x')), ok());
+    disk.faults.capacity_bytes = disk.used_bytes();
+  }
+  static void cramp(Node& node) {
+    node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() * 21 / 20;
+  }
+  static Position floor_of(const Node& node) { return store_of(node).floor().position; }
+
+  static void rot(Node& node, Range range) {
+    for (const auto& [path, bytes] : node.machine.disk.image()) {
+      const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+      if (name && name->range == range) node.machine.disk.flip_bit(path, 4 * bytes.size());
+    }
+    store_of(node).suspect(range);
+  }
+};
+
+TEST_F(FullDisk, TimeWithoutALeaderCountsAgainstNoFile) {
+  write_for(10s);
+  Node& survivor = leader();
+  for (Node& node : nodes) {
+    if (&node != &survivor) stop(node);
+  }
+  cramp(survivor);
+  scheduler.run_for(2min);
+  EXPECT_EQ(floor_of(survivor), Position{});
+}
+
+TEST_F(FullDisk, NorDoesItAddToAStallWithinTheBudget) {
+  for (Node& node : nodes) node.diode_stalled = true;
+  write_for(8s);
+  for (Node& node : nodes) node.machine.pause_for(1min);
+  for (Node& node : nodes) cramp(node);
+  scheduler.run_for(1min + 4s);
+  for (const Node& node : nodes) EXPECT_EQ(floor_of(node), Position{});
+  scheduler.run_for(20s);
+  for (const Node& node : nodes) EXPECT_GT(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, NorDoesAnOutboxThatFailsWithTheDisks) {
+  write_for(10s);
+  for (Node& node : nodes) {
+    fill(node);
+    node.outbox_works = false;
+  }
+  scheduler.run_for(1min);
+  for (const Node& node : nodes) EXPECT_EQ(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {
+  write_for(5s);
+  scheduler.run_for(2s);
+  for (Node& node : nodes) fill(node);
+  scheduler.run_for(5s);
+  const uint64_t files_before = leader().files;
+  for (Node& node : nodes) {
+    EXPECT_THAT(message_of(write(node, "m", 1, 1)), testing::HasSubstr("nothing was saved"));
+    EXPECT_NE(node.plant->takes_writes(), ok());
+    EXPECT_EQ(read(node), saved);
+  }
+  scheduler.run_for(3s);
+  EXPECT_GT(leader().files, files_before + 10);
+
+  for (Node& node : nodes) node.machine.disk.faults = {};
+  scheduler.run_for(3s);
+  EXPECT_EQ(leader().plant->takes_writes(), ok());
+  EXPECT_EQ(write(leader(), "m", 1, 1), ok());
+}
+
+TEST_F(FullDisk, OneFullNodeFailsItsHealthCheckAndStopsNoOther) {
+  write_for(2s);
+  Node& full = follower();
+  fill(full);
+  scheduler.run_for(3s);
+  EXPECT_NE(full.plant->takes_writes(), ok());
+  EXPECT_EQ(leader().plant->takes_writes(), ok());
+  write_for(1s);
+}
+
+TEST_F(FullDisk, ANodeThatJoinsOnASmallDiskDropsOldFilesAsItCopies) {
+  write_for(3min);
+  Node& node = follower();
+  stop(node);
+  node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() * 2 / 3;
+  node.machine.disk.restore({});
+  start(node);
+  EXPECT_TRUE(scheduler.run_until([&] { return node.plant->knows_registers(); }, 2min));
+  EXPECT_GT(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, TheLeadGoesToTheNodeThatKeepsMostThoughAllHaveDroppedSomething) {
+  write_for(40s);
+  Node& first = leader();
+  for (Node& node : nodes) store_of(node).evict_oldest(&node == &first ? 5 : 1);
+  scheduler.run_for(10s);
+  EXPECT_LT(floor_of(leader()), floor_of(first));
+  EXPECT_THAT(first.plant->peers_that_keep_more(), testing::SizeIs(2));
+  EXPECT_THAT(leader().plant->peers_that_keep_more(), testing::IsEmpty());
+}
+
+TEST_F(FullDisk, NoRangeIsCalledDroppedWhileItIsStillThere) {
+  for (Node& node : nodes) node.diode_stalled = true;
+  write_for(30s);
+  Node& node = follower();
+  cramp(node);
+  node.machine.disk.faults.full_under = "ledger";
+  scheduler.run_for(10s);
+  ASSERT_EQ(floor_of(node), Position{});
+  EXPECT_THAT(node.plant->alarms(),
+              testing::Not(testing::Contains(testing::Field(&Alarm::code, "spans_evicted"))));
+}
+
+TEST_F(FullDisk, ALeaderThatCannotWriteItsStoreHandsOver) {
+  Node& first = leader();
+  first.machine.disk.faults.full_under = "/store/";
+  write_for(8s);
+  EXPECT_NE(&leader(), &first);
+}
+
+TEST_F(FullDisk, ADamagedLastCopyIsCalledLostOnceTheOfficeHasAllBeforeIt) {
+  write_for(40s);
+  Node& keeper = leader();
+  const Range second = range_of(store_of(keeper).spans_after({}, 2).at(1)->header());
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(3);
+  }
+  scheduler.run_for(2s);
+  rot(keeper, second);
+  scheduler.run_for(5s);
+  const auto resend_after = [&](Position after) {
+    const Range range{after, second.last + 1};
+    const std::string code = resend_code("s01", store_of(keeper).lineage(), range);
+    ASSERT_TRUE(outcome_of<Result<Range>>([&](auto done) {
+                  keeper.plant->resend("ann", code, {}, std::move(done));
+                }).ok());
+    scheduler.run_for(20s);
+  };
+
+  resend_after(Position{});
+  EXPECT_EQ(keeper.plant->lost_through(), std::nullopt);
+  resend_after(second.after);
+  EXPECT_EQ(keeper.plant->lost_through().value_or(Boundary{}).position, second.last);
+  EXPECT_EQ(floor_of(keeper), Position{});
+}
+
+// The file stays unreadable for as long as it has the same bytes, as a bad sector does.
+class BadSector : public Substation, public testing::WithParamInterface<std::string> {};
+
+TEST_P(BadSector, KeepsNoNodeFromStartingAndCatchingUp) {
+  write_for(10s);
+  Node& node = follower();
+  store_of(node).evict_oldest();
+  scheduler.run_for(1s);
+  stop(node);
+  fake::Disk& disk = node.machine.disk;
+  const fake::Disk::Image image = disk.image();
+  const auto bad = std::ranges::find_if(
+      image, [](const auto& file) { return file.first.ends_with(GetParam()); });
+  ASSERT_NE(bad, image.end());
+  disk.faults.reads_fail_as_bad_sectors = true;
+  disk.faults.read_fails = [&](const std::string& path, std::optional<uint64_t> offset) {
+    return offset && path == bad->first && disk.image()[path] == bad->second;
+  };
+  start(node);
+  write_for(10s);
+  EXPECT_EQ(node.plant->role(), LogRole::follower);
+  EXPECT_GE(store_of(node).sealed().position + 200, store_of(leader()).sealed().position);
+  EXPECT_THAT(node.plant->alarms(), testing::IsEmpty());
+  disk.faults = {};
+}
+
+INSTANTIATE_TEST_SUITE_P(Files, BadSector,
+                         testing::Values(".span", "/ledger", "/checkpoint", "/state", ".log"));
+
+}  // namespace
+}  // namespace weir::test_substation

@@ -1,0 +1,156 @@
+// What a Plant gives up when its disk is full or a file is beyond repair, and who leads then.
+#include "base/log.h"
+#include "plant/plant.h"
+
+namespace weir {
+namespace {
+
+// The store's view of the disk is a moment old.
+constexpr Duration kEvictionInterval = 2s;
+constexpr size_t kEvictedAtOnceMax = 256;
+// Writes wait during a hand-over, so one that fails is not tried again at once.
+constexpr Duration kYieldInterval = 3s;
+// Nodes with equal disks drop each file at about the same time, which is no reason to hand over.
+constexpr Duration kYieldPatience = 5s;
+
+}  // namespace
+
+// An outbox that fails beside a full disk may be on that disk, and then the link is not to blame.
+void Plant::time_hold_ups() {
+  const SenderStats link = sender_.stats();
+  const bool held_up = link.stalled || link.sent < replica_->store().sealed().position;
+  const bool can_send = sending_ && (sender_.outbox_writable() || disk_room_.fits_write(0));
+  if (!held_up || !can_send) return held_up_.rest();
+  // A backlog that is leaving may be that of an outage within the budget, so it gets as long again.
+  const Budget& budget = options_.sender.budget;
+  const Duration allowed = (link.stalled ? 1 : 2) * budget.outage + 2 * budget.catch_up;
+  if (auto note = held_up_.run(log_time(), allowed)) {
+    replica_->submit(encode_entry(Note{kHeldUpRegister, *std::move(note)}), [](const Status&) {});
+  }
+}
+
+// None while the last eviction may still be under way.
+std::vector<SpanPtr> Plant::oldest_files(size_t count_max) const {
+  if (evicted_at_ && environment_.runtime.now() - *evicted_at_ < kEvictionInterval) return {};
+  const Store& store = replica_->store();
+  std::vector<SpanPtr> files = store.spans_after(store.floor().position, count_max);
+  std::erase_if(files, [&](const SpanPtr& span) {
+    return span->header().last.position > store.sealed().position;
+  });
+  return files;
+}
+
+void Plant::evict(std::span<const SpanPtr> files, std::string_view why) {
+  const Position sending_after = sender_.stats().sending_after;
+  evicting_needed_.clear();
+  for (const SpanPtr& file : files) {
+    const Range range = range_of(file->header());
+    if (range.last > sending_after) evicting_needed_.push_back(range);
+  }
+  log::warning("{}; dropping positions up to {}", why, files.back()->header().last.position);
+  evicted_at_ = environment_.runtime.now();
+  replica_->store().evict_oldest(files.size());
+}
+
+// An eviction may fail, and people choose a node for an export by what it says that it has dropped.
+void Plant::count_evicted() {
+  const Position floor = replica_->store().floor().position;
+  for (; !evicting_needed_.empty() && evicting_needed_.front().last <= floor;
+       evicting_needed_.pop_front()) {
+    const Range& range = evicting_needed_.front();
+    ++evicted_spans_;
+    evicted_needed_ = {evicted_needed_.value_or(range).after, range.last};
+  }
+}
+
+// A file that the link has not had its full chance to carry is never given up: writes get 503
+// instead. A resend is a second chance, and holds its files only while there is room for writes.
+void Plant::evict_if_full() {
+  const uint64_t wanted_bytes = disk_room_.bytes_to_free();
+  if (wanted_bytes == 0) return;
+  const SenderStats link = sender_.stats();
+  Position carried = std::min(link.sent, link.sending_after);
+  if (disk_room_.fits_write(0)) {
+    for (const Range& range : link.resending) carried = std::min(carried, range.after);
+  }
+  const std::vector<SpanPtr> files = oldest_files(kEvictedAtOnceMax);
+  size_t count = 0;
+  for (uint64_t bytes = 0; count < files.size() && bytes < wanted_bytes; ++count) {
+    const Boundary& last = files[count]->header().last;
+    if (last.position > carried && !held_up_.has_given_up(last.log_time)) break;
+    bytes += files[count]->size_bytes();
+  }
+  if (count > 0) evict(std::span(files).first(count), "the disk is nearly full");
+}
+
+std::vector<Range> Plant::damage_beyond_repair() const {
+  const PeerReports& reports = replica_->reports();
+  if (reports.peers().empty() || replica_->store().stats().damaged_spans == 0) return {};
+  std::vector<Range> damaged = replica_->store().proved_damage();
+  std::erase_if(damaged, [&](const Range& range) {
+    return std::ranges::any_of(reports.peers(), [&](const NodeName& peer) {
+      return reports.fresh(peer) == nullptr || reports.fresh(peer)->floor.position < range.last;
+    });
+  });
+  return damaged;
+}
+
+// Or reads here would fail for good, and the office would be told that the range can be resent.
+// A sound file before it may be the last copy, so only the oldest goes.
+void Plant::evict_if_beyond_repair() {
+  const std::vector<Range> damaged = damage_beyond_repair();
+  if (damaged.empty()) return;
+  const std::vector<SpanPtr> oldest = oldest_files(1);
+  if (!oldest.empty() && damaged.front() == range_of(oldest.front()->header())) {
+    evict(oldest, "the only copy of the oldest file is damaged");
+  }
+}
+
+// A resend code shows that the office has all before it. So if it begins in a file that is beyond
+// repair, the office may be told that all up to that file's end is gone, and gives up no sound one.
+std::optional<Boundary> Plant::lost_through() const {
+  if (!office_waits_after_) return std::nullopt;
+  Position lost = *office_waits_after_;
+  for (const Range& damaged : damage_beyond_repair()) {
+    if (damaged.after <= lost && lost < damaged.last) lost = damaged.last;
+  }
+  if (lost == *office_waits_after_) return std::nullopt;
+  const std::vector<SpanPtr> file = replica_->store().spans_after(lost - 1, 1);
+  return file.empty() ? std::nullopt : std::optional(file.front()->header().last);
+}
+
+std::vector<NodeName> Plant::peers_that_keep_more() const {
+  const Boundary& floor = replica_->store().floor();
+  const Duration keep = replica_->store().retention().keep;
+  if (keep > 0s && log_time() - floor.log_time >= keep) return {};  // expired, not evicted
+  const PeerReports& reports = replica_->reports();
+  std::vector<NodeName> peers = reports.peers();
+  std::erase_if(peers, [&](const NodeName& peer) {
+    const NodeReport* report = reports.fresh(peer);
+    return report == nullptr || report->floor.position >= floor.position ||
+           report->sealed < floor.position || !report->reads;
+  });
+  std::ranges::stable_sort(
+      peers, {}, [&](const NodeName& peer) { return reports.fresh(peer)->floor.position; });
+  return peers;
+}
+
+// The leader sends from its own store, and tells the office that all before its floor is lost.
+void Plant::yield_if_evicted() {
+  const Duration now = environment_.runtime.now();
+  const std::vector<NodeName> peers = peers_that_keep_more();
+  if (peers.empty()) kept_most_at_ = now;
+  const bool link_needs_them = replica_->store().floor().position > sender_.stats().sending_after;
+  if (role() != LogRole::leader || now < yield_at_ ||
+      (!link_needs_them && now - kept_most_at_ < kYieldPatience)) {
+    return;
+  }
+  for (const NodeName& peer : peers) {
+    if (!replica_->reports().fresh(peer)->outbox_writable) continue;
+    if (!replica_->log().hand_over(peer).ok()) continue;
+    yield_at_ = now + kYieldInterval;
+    return log::warning("handing over to {}, which has history that was evicted here", peer);
+  }
+}
+
+}  // namespace weir

@@ -1,0 +1,103 @@
+// A plant's dealings with disks, machines and tokens that are not its own, or no longer are.
+#include "plant/test_substation.h"
+
+namespace weir::test_substation {
+namespace {
+
+class Strangers : public Substation {
+ protected:
+  Status replace(Node& asked, const Node& dead) {
+    return outcome_of<Status>([&](auto done) {
+      asked.plant->replace("admin", dead.machine.self(), "http://new", std::move(done));
+    });
+  }
+  Node& third(const Node& one, const Node& other) {
+    return *std::ranges::find_if(nodes,
+                                 [&](Node& node) { return &node != &one && &node != &other; });
+  }
+};
+
+TEST_F(Strangers, OnlyTheNodeOnAnotherPlantsDiskStops) {
+  for (int election = 0; election < 4; ++election) {
+    write_for(2s);
+    Node& node = leader();
+    stop(node);
+    start(node);
+  }
+  for (Node& node : nodes) stop(node);
+  const fake::Disk::Image foreign = nodes[0].machine.disk.image();
+  saved.clear();
+  for (Node& node : nodes) {
+    node.machine.disk.restore({});
+    start(node);
+  }
+  write_for(5s);
+
+  Node& spare = follower();
+  stop(spare);
+  spare.machine.disk.restore(foreign);
+  start(spare);
+  write_for(5s);
+  EXPECT_THAT(spare.plant->alarms(),
+              testing::Contains(testing::Field(&Alarm::code, "log_diverged")));
+  EXPECT_EQ(read(follower()), saved);
+}
+
+TEST_F(Strangers, ANodeThatOnlyTheThirdHearsIsNotReplaced) {
+  Node& running = follower();
+  Node& asked = third(running, leader());
+  network.faults.cut.emplace(running.machine.self(), asked.machine.self());
+  scheduler.run_for(6s);
+  EXPECT_THAT(message_of(replace(asked, running)), testing::HasSubstr("is running"));
+}
+
+TEST_F(Strangers, AReplacedMachineAnswersNoGateAndHidesNoDeath) {
+  Node& old = follower();
+  Node& emptied = leader();
+  Node& other = third(old, emptied);
+  stop(old);
+  scheduler.run_for(5s);
+  ASSERT_EQ(replace(emptied, old), ok());
+  scheduler.run_for(1s);
+  stop(emptied);
+  emptied.machine.disk.restore({});
+  start(emptied);
+  start(old);
+  // Reports go to the new address. Probes may still come here, from a node that goes by its config.
+  old.machine.listen("plant", [](const NodeName&, const std::string&) {});
+  scheduler.run_for(10s);
+  EXPECT_THAT(emptied.plant->replica().log().status().waiting_for,
+              testing::ElementsAre(old.machine.self()));
+  EXPECT_THAT(other.plant->health().nodes_down, testing::ElementsAre(old.machine.self()));
+}
+
+TEST_F(Strangers, AnOverrideByATokenWhoseRevocationTheNodeMissedDoesNothing) {
+  Node& lone = follower();
+  Node& witness = leader();
+  stop(lone);
+  ASSERT_EQ(act(witness, {.note = Note{"token/eve", "revoked"}}), ok());
+  scheduler.run_for(1s);
+  for (Node& node : nodes) stop(node);
+  start(lone);
+  scheduler.run_for(1s);
+  EXPECT_EQ(lone.plant->override_gate("eve"), Result<bool>(false));
+
+  start(witness);
+  scheduler.run_for(5s);
+  EXPECT_THAT(lone.plant->replica().log().status().waiting_for, testing::SizeIs(1));
+  EXPECT_TRUE(absl::IsPermissionDenied(lone.plant->override_gate("eve").status()));
+}
+
+TEST_F(Strangers, AnOverrideOnANodeThatHearsNobodyTakesEffectOnceItHearsOne) {
+  for (Node& node : nodes) stop(node);
+  start(nodes[0]);
+  scheduler.run_for(1s);
+  EXPECT_EQ(nodes[0].plant->override_gate("ann"), Result<bool>(false));
+  start(nodes[1]);
+  scheduler.run_for(2s);
+  EXPECT_EQ(nodes[1].plant->override_gate("ann"), Result<bool>(true));
+  EXPECT_EQ(write(leader(), "m", 1, 1), ok());
+}
+
+}  // namespace
+}  // namespace weir::test_substation
