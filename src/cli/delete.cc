@@ -1,3 +1,4 @@
+#include "base/printable.h"
 #include "cli/command.h"
 
 namespace weir {
@@ -9,7 +10,7 @@ void print_outcome(const boost::json::object& answer) {
   const int64_t series = answer.at("series").as_int64();
   fmt::print("{} {} samples of {} series\n", deleted ? "Deleted" : "Would delete", samples, series);
   const boost::json::array& examples = answer.at("examples").as_array();
-  for (const auto& name : examples) fmt::print("  {}\n", std::string_view(name.as_string()));
+  for (const auto& name : examples) fmt::print("  {}\n", printable(name.as_string()));
   if (std::cmp_less(examples.size(), series)) fmt::print("  ...\n");
   if (!deleted && series > 0) fmt::print("This was a dry run. Add --confirm to delete.\n");
 }

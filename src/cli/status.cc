@@ -1,5 +1,6 @@
 #include <boost/json/serialize.hpp>
 
+#include "base/printable.h"
 #include "cli/command.h"
 
 namespace weir {
@@ -12,7 +13,7 @@ enum Health { kWell = 0, kRepairing = 1, kAlarmed = 2, kUnknown = 3 };
 
 std::string text(const json::value& value) {
   if (value.is_double()) return fmt::to_string(value.get_double());
-  return value.is_string() ? std::string(value.get_string()) : json::serialize(value);
+  return value.is_string() ? printable(value.get_string()) : json::serialize(value);
 }
 
 std::string length(const json::value& seconds) {

@@ -1,4 +1,5 @@
 // How a Plant describes itself: to its peers, to the office and to monitoring.
+#include "base/printable.h"
 #include "base/version.h"
 #include "plant/plant.h"
 #include "store/upkeep/retention_control.h"
@@ -44,7 +45,7 @@ std::vector<Alarm> Plant::own_alarms() const {
              "names take {}% of their {} MiB, and those of '{:.80}' take {}%; its new series "
              "are refused at 80% in all, and any other at 100%",
              catalog_.name_bytes() * 100 / options_.name_bytes_max, options_.name_bytes_max >> 20,
-             largest.measurement, largest.name_bytes * 100 / options_.name_bytes_max),
+             printable(largest.measurement), largest.name_bytes * 100 / options_.name_bytes_max),
          "Look for a collector that puts a changing text in a tag, then raise plant.names_mb."});
   }
   if (!disk_room_.fits_write(0) && std::ranges::count(alarms, "disk_filling", &Alarm::code) == 0) {

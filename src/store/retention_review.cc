@@ -1,6 +1,7 @@
 #include "store/retention_review.h"
 
 #include "base/await.h"
+#include "base/printable.h"
 #include "store/common/retention_setting.h"
 #include "store/upkeep/erasure_preview.h"
 #include "store/upkeep/retention_control.h"
@@ -57,7 +58,7 @@ Result<std::string> review_retention(Runtime& runtime, const std::function<Resul
   const std::string change =
       fmt::format("from {} to {}", describe(standing.in_force), describe(setting));
   std::string series = fmt::format("{} series for less time:", erasure.series_count);
-  for (const std::string& name : erasure.examples) series += "\n  " + name;
+  for (const std::string& name : erasure.examples) series += "\n  " + printable(name);
   if (erasure.examples.size() < erasure.series_count) series += "\n  ...";
   if (!confirm) {
     return fmt::format(
