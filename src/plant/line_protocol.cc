@@ -1,5 +1,6 @@
 #include "plant/line_protocol.h"
 
+#include <absl/strings/ascii.h>
 #include <fast_float/fast_float.h>
 
 #include <algorithm>
@@ -21,6 +22,44 @@ const char* find_byte(const char* from, const char* end, char wanted) {
 }
 
 bool ends_value(char c) { return c == ',' || c == ' ' || c == '\n' || c == '\r'; }
+
+// The first quote in `text` that no backslash escapes, or its end.
+const char* find_quote(const char* text, const char* end) {
+  for (; text != end && *text != '"'; ++text) {
+    if (*text == '\\' && text + 1 != end) ++text;
+  }
+  return text;
+}
+
+// Whether what follows `quote` on its physical line has the shape of a line's end: any further
+// fields, and perhaps a timestamp. Their values may be bad.
+bool has_line_end_after(const char* quote, const char* end) {
+  end = find_byte(quote, end, '\n');
+  const char* at = quote + 1;
+  if (at != end && !ends_value(*at)) return false;
+  while (at != end && *at == ',') {
+    for (++at; at != end && *at != '=' && !ends_value(*at); ++at) {
+      if (*at == '\\' && at + 1 != end) ++at;
+    }
+    if (at == end || *at != '=') return false;
+    ++at;
+    if (at != end && *at == '"') at = find_quote(at + 1, end);
+    at = std::find_if(at, end, ends_value);
+  }
+  const absl::string_view time = absl::StripAsciiWhitespace(absl::string_view(at, end - at));
+  return time.empty() || ((absl::ascii_isdigit(time.front()) || time.front() == '-') &&
+                          time.find_first_of("=\"") == time.npos);
+}
+
+// Whether `quote` closes a string that began on an earlier physical line. If that string was left
+// open by mistake, the quote belongs to another line, as in `state=" OPEN"` or `size=12" v=1`.
+bool closes_from_afar(const char* quote, const char* end) {
+  if (!has_line_end_after(quote, end)) return false;
+  if (quote[-1] != '=') return true;
+  // It may still open a string that begins with a newline, which the next quote then closes.
+  const char* next = find_quote(quote + 1, end);
+  return next == end || next[-1] == '=' || !has_line_end_after(next, end);
+}
 
 template <class Integer>
 const char* read_integer(std::string_view digits, uint64_t& bits) {
@@ -166,15 +205,9 @@ const char* LineReader::read_key(Line& line) {
 // physical line, so that a stray quote costs no other line.
 const char* LineReader::read_string(Line::Field& field) {
   const char* text = at_ + 1;
-  const char* quote = text;
-  size_t escapes = 0;
-  for (; quote != end_ && *quote != '"'; ++quote) {
-    if (*quote == '\\' && quote + 1 != end_) {
-      ++quote;
-      escapes += *quote == '"' || *quote == '\\';
-    }
-  }
-  if (quote == end_ || (quote + 1 != end_ && !ends_value(quote[1]))) {
+  const char* quote = find_quote(text, end_);
+  if (quote == end_ || (quote + 1 != end_ && !ends_value(quote[1])) ||
+      (quote > line_end_ && !closes_from_afar(quote, end_))) {
     at_ = line_end_;
     return "unbalanced quotes";
   }
@@ -185,7 +218,9 @@ const char* LineReader::read_string(Line::Field& field) {
     number_ += std::count(text, quote, '\n');
     find_line_end();
   }
-  if (field.text.size() - escapes > kStringBytesMax) return "string longer than 64 KiB";
+  if (field.text.size() > kStringBytesMax && unescape_string(field.text).size() > kStringBytesMax) {
+    return "string longer than 64 KiB";
+  }
   return is_utf8(field.text) ? nullptr : "string is not UTF-8";
 }
 

@@ -64,6 +64,32 @@ TEST_F(Write, AQuoteInAFieldKeyMayBeEscapedAsTheGoClientDoes) {
               ElementsAre(R"(|m,t=a\"b|2" pipe 1 float 1)", R"(|m|2" pipe 1 float 2)"));
 }
 
+TEST_F(Write, AStrayQuoteCostsOnlyItsOwnLineWhateverQuoteComesNext) {
+  for (const std::string stray : {R"(bad s="open 1)", R"(bad path="C:\logs\" 1)"}) {
+    for (const std::string later :
+         {R"(m s=" TRIP" 2)", R"(m s=",a" 2)", R"(m s=",a=1" 2)", R"(m s=" 5" 2)", "m s=\"\nx\" 2",
+          "m s=\" 5\nx\" 2", R"(m,size=5" v=2 2)", R"(m,size=5",t=a v=2 2)",
+          "# a 5\" pipe\nm v=2 2"}) {
+      SCOPED_TRACE(fmt::format("{} ... {}", stray, later));
+      const std::string good = "m v=1 1\n" + later + "\nm v=3 3";
+      const std::vector<std::string> expected = write(good);
+      EXPECT_EQ(write(fmt::format("{}\n{}", stray, good)), expected);
+      EXPECT_THAT(refusals, HasSubstr("(line 1): unbalanced quotes"));
+    }
+  }
+}
+
+TEST_F(Write, TheLinesOfATextStayTextWhateverFollowsIt) {
+  const std::string text = "m s=\"a\nsmuggled v=1 1\nb=\"";
+  for (const std::string rest : {"", " 1", " -1\r", ",v=1", R"(,a\ b="x, y" 1)", ",t=\"c\nd\" 1"}) {
+    EXPECT_THAT(write(text + rest + "\nm t=\" c\" 2").front(), HasSubstr("smuggled v=1 1\nb="));
+    EXPECT_EQ(refusals, "");
+  }
+  for (const std::string rest : {" 1.5", " 2027-01-05 12:00", ",v=NaN 1", ",v= 1"}) {
+    EXPECT_THAT(write(text + rest + "\nm v=2 2"), ElementsAre("|m|v 2 float 2")) << rest;
+  }
+}
+
 TEST_F(Write, KeepsAllFiveTypesExactly) {
   EXPECT_THAT(write(R"(m a=-0,b=-9223372036854775808i,c=18446744073709551615u,d=True,e="x" -5)"),
               ElementsAre("|m|a -5 float -0", "|m|b -5 integer -9223372036854775808",
