@@ -127,6 +127,13 @@ Result<HttpRequest> HttpConnection::read_head() {
   parser.header_limit(kHeadBytesMax);
   parser.body_limit(std::numeric_limits<uint64_t>::max());
   while (!parser.is_header_done()) WEIR_TRY(state_->advance());
+  // The parser takes a body in any other coding for none at all.
+  const auto& head = parser.get();
+  const size_t codings = head.count(http::field::transfer_encoding);
+  if (codings > 1 ||
+      (codings == 1 && !boost::beast::iequals(head[http::field::transfer_encoding], "chunked"))) {
+    return invalid("the only Transfer-Encoding understood is chunked");
+  }
   state_->body_consumed = parser.is_done();
 
   HttpRequest request{.method = parser.get().method_string()};

@@ -91,6 +91,7 @@ struct HttpServer::State {
   Authenticator authenticator;
   size_t held_bytes_max;
   std::atomic<size_t> held_bytes;
+  std::atomic<size_t> readers_held_bytes;
   std::vector<Route> routes;
   std::function<void(const HttpRequest&)> observe_refusal;
   std::function<bool()> knows_all_tokens;
@@ -128,10 +129,14 @@ struct HttpServer::State {
     return error_response(why);
   }
 
-  HttpResponse answer(HttpConnection& connection, HttpRequest& request) {
+  HttpResponse answer(Socket& socket, HttpConnection& connection, HttpRequest& request) {
     const Result<const Route*> route = admit(request);
+    if (!request.principal.empty()) socket.set_stranger(false);
     if (!route.ok()) return refuse(request, route.status());
-    Holding holding(held_bytes, held_bytes_max);
+    // No route for strangers takes a body, so they hold no memory.
+    if ((*route)->role == Role::anyone) return handle(**route, request);
+    const bool reads = (*route)->role == Role::read;
+    Holding holding(reads ? readers_held_bytes : held_bytes, held_bytes_max);
     if (const Status read = read_body(connection, **route, holding, request); !read.ok()) {
       return refuse(request, read);
     }
@@ -146,7 +151,7 @@ struct HttpServer::State {
     }
     HttpResponse response = handle(**route, request);
     // A query asks the peers in its handler, so only now does the node know of every revocation.
-    if ((*route)->role == Role::read) {
+    if (reads) {
       if (const auto again = admit(request); !again.ok()) return refuse(request, again.status());
     }
     return response;
@@ -165,6 +170,7 @@ struct HttpServer::State {
 
   void converse(Socket& socket, bool busy) {
     socket.set_timeout(kStrangerTimeout);
+    socket.set_stranger(true);
     const Duration greeted_at = socket.last_activity().received_at;
     if (const Status secured = tls ? socket.accept_tls(tls) : ok(); !secured.ok()) {
       return log::debug("{}", message_of(secured));
@@ -180,7 +186,7 @@ struct HttpServer::State {
         connection.respond(std::move(refusal));
         return;
       }
-      HttpResponse response = answer(connection, *request);
+      HttpResponse response = answer(socket, connection, *request);
       if (!request->principal.empty() && !std::exchange(known, true))
         socket.set_timeout(kClientTimeout);
       more = connection.respond(std::move(response));

@@ -25,7 +25,7 @@ class HttpServer {
   static constexpr size_t kHeldBytesMax = size_t{320} << 20;
 
   // Bodies in memory are kept to about `held_bytes_max` in all, and those over 1 MiB to four fifths
-  // of it. One that does not fit gets 503.
+  // of it. One that does not fit gets 503. Readers have as much again, so they cannot stop writers.
   explicit HttpServer(Authenticator authenticator, size_t held_bytes_max = kHeldBytesMax);
   ~HttpServer();
 

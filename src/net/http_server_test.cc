@@ -37,6 +37,8 @@ class Http : public testing::Test {
           return HttpResponse{.status = 204};
         },
         kLimit);
+    server.route("GET", "/ping", Role::anyone, [](HttpRequest&) { return HttpResponse{}; });
+    server.route("POST", "/read", Role::read, [](HttpRequest&) { return HttpResponse{}; });
     port = *server.serve({.address = "127.0.0.1:0", .connections_max = 4});
   }
 
@@ -54,6 +56,12 @@ class Http : public testing::Test {
   }
 
   std::unique_ptr<Socket> connect() const { return *Socket::connect("127.0.0.1", port, 10s); }
+
+  // Returns once the server has begun to answer.
+  static void ask_first(Socket& socket, std::string_view request) {
+    EXPECT_TRUE(socket.write(request).ok());
+    EXPECT_TRUE(socket.await_input().ok());
+  }
 
   std::string exchange(std::string_view request) const {
     const auto socket = connect();
@@ -150,7 +158,32 @@ TEST_F(Http, NonsenseGets400) {
 
 TEST_F(Http, ConnectionPastTheLimitIsToldWhy) {
   const std::array held = {connect(), connect(), connect(), connect()};
+  for (const auto& socket : held) ask_first(*socket, "POST /echo?p=w HTTP/1.1\r\n\r\n");
   EXPECT_THAT(post("/echo", "x").body, HasSubstr("too many connections"));
+}
+
+TEST_F(Http, StrangersGiveWayToAClientWithAToken) {
+  const std::array held = {connect(), connect(), connect(), connect()};
+  for (const auto& socket : held) ask_first(*socket, "GET /ping HTTP/1.1\r\n\r\n");
+  EXPECT_EQ(post("/echo", "x").body, "x");
+}
+
+TEST_F(Http, ABodyThatAStrangerOrAReaderAnnouncesHoldsNothingThatAWriterNeeds) {
+  const std::array held = {connect(), connect()};
+  const std::string rest =
+      fmt::format(" HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: {}\r\n\r\n", kLimit);
+  ask_first(*held[0], "GET /ping" + rest);
+  ask_first(*held[1], "POST /read?p=r" + rest);
+  EXPECT_EQ(post("/echo", "x").body, "x");
+}
+
+TEST_F(Http, ABodyInAnUnknownTransferCodingIsRefused) {
+  for (const char* coding : {"chunked, identity", "identity", "gzip, chunked"}) {
+    EXPECT_THAT(exchange(fmt::format("POST /echo?p=w HTTP/1.1\r\nConnection: close\r\n"
+                                     "Transfer-Encoding: {}\r\n\r\n1\r\nx\r\n0\r\n\r\n",
+                                     coding)),
+                StartsWith("HTTP/1.1 400"));
+  }
 }
 
 TEST_F(Http, BodyThatDoesNotFitBesideOthersGets503) {

@@ -4,6 +4,7 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <condition_variable>
 #include <list>
 #include <mutex>
@@ -43,7 +44,12 @@ struct Listener::State {
   std::thread acceptor;
   std::mutex mutex;
   std::condition_variable one_closed;
-  std::list<Socket> connections;
+  struct Connection {
+    explicit Connection(int descriptor) : socket(descriptor) {}
+    Socket socket;
+    bool has_place = true;  // one of the `connections_max`
+  };
+  std::list<Connection> connections;  // oldest first
 
   void accept_until_shut_down() {
     while (true) {
@@ -58,11 +64,30 @@ struct Listener::State {
     }
   }
 
+  // If all places are taken, the oldest stranger loses its own.
+  bool find_place() {
+    if (std::cmp_less(std::ranges::count_if(connections, &Connection::has_place),
+                      connections_max)) {
+      return true;
+    }
+    const auto stranger = std::ranges::find_if(connections, [](const Connection& connection) {
+      return connection.has_place && connection.socket.is_stranger();
+    });
+    if (stranger == connections.end()) return false;
+    stranger->has_place = false;
+    stranger->socket.shut_down();
+    return true;
+  }
+
   void admit(int accepted) {
     const std::lock_guard lock(mutex);
+    const bool has_place = find_place();
     const auto connection = connections.emplace(connections.end(), accepted);
-    if (connections.size() > connections_max + kRefusalsMax) return connections.pop_back();
-    const Handler& handler = connections.size() > connections_max ? refuse : serve;
+    connection->has_place = has_place;
+    if (!has_place && connections.size() > connections_max + kRefusalsMax) {
+      return connections.pop_back();
+    }
+    const Handler& handler = has_place ? serve : refuse;
     try {
       std::thread([this, connection, &handler] { attend(connection, handler); }).detach();
     } catch (const std::system_error& error) {
@@ -71,10 +96,10 @@ struct Listener::State {
     }
   }
 
-  void attend(std::list<Socket>::iterator connection, const Handler& handler) {
+  void attend(std::list<Connection>::iterator connection, const Handler& handler) {
     pthread_setname_np(pthread_self(), "connection");
     try {
-      handler(*connection);
+      handler(connection->socket);
     } catch (const std::exception& error) {
       log::error("closing a connection: {}", error.what());
     }
@@ -102,7 +127,7 @@ Listener::~Listener() {
   state_->acceptor.join();
   ::close(state_->descriptor);
   std::unique_lock lock(state_->mutex);
-  for (Socket& connection : state_->connections) connection.shut_down();
+  for (State::Connection& connection : state_->connections) connection.socket.shut_down();
   state_->one_closed.wait(lock, [&] { return state_->connections.empty(); });
 }
 

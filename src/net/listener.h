@@ -22,8 +22,8 @@ class Listener {
  public:
   using Handler = std::function<void(Socket&)>;
 
-  // Past `connections_max`, the next few connections go to `refuse`, which should say why and
-  // return soon. Any more are closed at once.
+  // Past `connections_max`, a new connection takes the place of the oldest stranger. If there is
+  // none, the next few go to `refuse`, which should say why and return soon. Any more are closed.
   static Result<std::unique_ptr<Listener>> open(const ListenOptions& options, Handler serve,
                                                 Handler refuse);
   ~Listener();

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <string>
@@ -15,7 +16,8 @@ struct ssl_st;
 
 namespace weir {
 
-// A blocking TCP connection, plain or TLS. One thread uses it at a time, except for `shut_down`.
+// A blocking TCP connection, plain or TLS. One thread uses it at a time, except for `shut_down`
+// and `is_stranger`.
 // Every failure, the peer's hanging up included, is `unavailable`.
 class Socket {
  public:
@@ -67,6 +69,10 @@ class Socket {
   // Ends that, and gives the sum.
   Duration take_peers_time() { return std::exchange(waited_for_peer_, std::nullopt).value_or(0s); }
 
+  // A stranger has shown no token yet, and a full Listener gives its place to a newcomer.
+  void set_stranger(bool stranger) { stranger_ = stranger; }
+  bool is_stranger() const { return stranger_; }
+
   bool peer_hung_up() const;
   // Wakes a thread that is blocked on this socket.
   void shut_down();
@@ -81,6 +87,7 @@ class Socket {
   int descriptor_;
   ssl_st* tls_ = nullptr;
   Duration timeout_{};
+  std::atomic<bool> stranger_ = false;
   std::optional<Duration> waited_for_peer_;
   // Without TLS, which has its own buffer: what `read` has taken in, and the part not yet given.
   std::string buffer_;
