@@ -11,6 +11,7 @@ import pytest
 
 from harness import wait_until, weir
 from harness.process import children_of, process_stat
+from harness.times import rfc3339
 
 ENDLESS = "SELECT count(*) FROM range(1000000000000000)"
 GREEDY = [
@@ -183,7 +184,7 @@ def test_a_scan_outlives_any_one_replica(cluster, fault):
         assert asked.sql("SELECT count(*) > 0 FROM samples")["rows"] == [[True]]
 
         victim.resume() if fault == "pause" else victim.start()
-        span = [f"--from={end}", f"--until={end + 1}", "--confirm"]
+        span = [f"--from={rfc3339(end)}", f"--until={rfc3339(end + 1)}", "--confirm"]
         weir("delete", "m", *span, *plant.leader().target)
         cluster.wait_current(plant)
         # Answering is no proof: a node that is still gated asks the other two.

@@ -12,6 +12,7 @@ import urllib.parse
 import psycopg
 
 from harness import weir
+from harness.times import rfc3339
 
 SEED = int(os.environ.get("WEIR_SQL_SEED", 1))
 ROUNDS = int(os.environ.get("WEIR_SQL_ROUNDS", 8))
@@ -69,7 +70,7 @@ class History:
     def delete(self, db, key):
         begin = random_time(self.rng)
         end = begin + self.rng.randrange(1, 200) * SECOND
-        span = [f"--from={begin}", f"--until={end}", f"--db={db}", "--confirm"]
+        span = [f"--from={rfc3339(begin)}", f"--until={rfc3339(end)}", f"--db={db}", "--confirm"]
         weir("delete", key, *span, *self.plant.leader().target)
         for place in [p for p in self.rows if p[:2] == (db, key) and begin <= p[3] < end]:
             del self.rows[place]

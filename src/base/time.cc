@@ -26,8 +26,10 @@ std::string format_duration(Duration length) {
 }
 
 Result<int64_t> parse_wall(std::string_view text) {
+  // Abseil takes a year of any length, so that 24-05-01 would be two thousand years ago.
+  const bool has_full_year = text.find_first_not_of("0123456789") == 4;
   absl::Time time;
-  if (!absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
+  if (!has_full_year || !absl::ParseTime(absl::RFC3339_full, std::string(text), &time, nullptr)) {
     return invalid("'{}' is not a time such as 2027-01-05T12:00:00Z", text);
   }
   return absl::ToUnixNanos(time);

@@ -1,6 +1,10 @@
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <charconv>
 
 #include "base/await.h"
+#include "base/wall.h"
 #include "plant/client_watch.h"
 #include "plant/deletion.h"
 #include "plant/line_protocol.h"
@@ -27,6 +31,7 @@ Result<int64_t> time_in(const HttpRequest& request, const std::string& name) {
 // A misspelt parameter would widen the delete, or turn a dry run into a real one.
 Status check_parameters(const HttpRequest& request) {
   const std::set<std::string> known = {"db", "key", "field", "from", "until", "confirm", "u", "p"};
+  if (!request.body.empty()) return invalid("a delete takes its parameters in the URL, not a body");
   for (const auto& [name, value] : request.query) {
     if (!is_utf8(name) || !is_utf8(value)) return invalid("a parameter is not UTF-8");
     if (!known.contains(name)) return invalid("there is no parameter `{}`", name);
@@ -38,9 +43,16 @@ Result<DeleteRequest> read_request(const HttpRequest& request) {
   WEIR_TRY(check_parameters(request));
   WEIR_ASSIGN(const std::string key, canonical_key(request.parameter("key")));
   WEIR_ASSIGN(const int64_t from_ns, time_in(request, "from"));
+  // Such a mistake in `until` makes a range that is refused or empty, but here it takes in all
+  // history.
+  if (looks_like_another_unit(from_ns) &&
+      std::ranges::all_of(request.parameter("from"), absl::ascii_isdigit)) {
+    return invalid("as nanoseconds, `from` is {}: write a time such as 2027-01-05T12:00:00Z",
+                   format_wall(from_ns));
+  }
   WEIR_ASSIGN(const int64_t until_ns, time_in(request, "until"));
-  return DeleteRequest{request.parameter("db"), split_key(key), request.parameter("field"), from_ns,
-                       until_ns};
+  return DeleteRequest{
+      {request.parameter("db"), key, request.parameter("field")}, from_ns, until_ns};
 }
 
 Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequest& http) {
@@ -54,7 +66,11 @@ Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequ
     const ClientWatch client(http);
     WEIR_TRY(http.check_still_wanted());
     WEIR_TRY(save_act(runtime, plant,
-                      {http.principal, "delete", describe(request, plan), plan.deletion},
+                      {.actor = http.principal,
+                       .action = "delete",
+                       .detail = describe(request, plan),
+                       .deletion = plan.deletion,
+                       .later_series = LaterSeries{request.pattern, snapshot->series_count()}},
                       client.asker(runtime.now())));
   }
   json::array examples;

@@ -4,15 +4,13 @@
 #include <string>
 #include <vector>
 
-#include "span/series_key.h"
+#include "plant/series_pattern.h"
 #include "store/read/snapshot.h"
 
 namespace weir {
 
 struct DeleteRequest {
-  std::string db;
-  KeyParts key;       // series of this measurement that have at least these tags
-  std::string field;  // empty for all
+  SeriesPattern pattern;
   int64_t from_ns = 0;
   int64_t until_ns = 0;  // not included
 };

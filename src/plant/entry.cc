@@ -10,9 +10,10 @@ enum class Kind : uint8_t {
   samples = 1,
   tick = 2,
   note = 3,
-  act = 4,
+  first_act = 4,
   sealed = 5,
-  samples_with_limit = 6
+  samples_with_limit = 6,
+  act = 7
 };
 
 template <class T>
@@ -62,6 +63,8 @@ Result<PlantEntry> decode_entry(std::string_view payload) {
       return decode_as<Tick>(rest);
     case Kind::note:
       return decode_as<Note>(rest);
+    case Kind::first_act:
+      return decode_as<Act>(std::string(rest) + wire::encode(std::optional<LaterSeries>()));
     case Kind::act:
       return decode_as<Act>(rest);
     case Kind::sealed:

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "plant/batch.h"
+#include "plant/series_pattern.h"
 
 namespace weir {
 
@@ -21,6 +22,13 @@ struct Note {
   std::string value;
 };
 
+// A deletion lists the series that existed when it was planned. It also covers those that match
+// `pattern` and were registered from then until its entry, so that it hides whole requests.
+struct LaterSeries {
+  SeriesPattern pattern;
+  SeriesId first = 0;
+};
+
 // An administrative act. It closes its tick, and crosses the diode as an audit event.
 struct Act {
   std::string actor;
@@ -28,6 +36,7 @@ struct Act {
   std::string detail;
   std::optional<Deletion> deletion;  // whose position is the entry's
   std::optional<Note> note;
+  std::optional<LaterSeries> later_series;  // of `deletion`
 };
 
 // A node has merged the seal that ends at `last`. The first such entry decides that file's bytes.

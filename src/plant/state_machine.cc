@@ -67,16 +67,27 @@ Result<bool> StateMachine::take(const Sealed& /*sealed*/, const CommittedEntry& 
 
 Result<bool> StateMachine::take(const Act& act, const CommittedEntry& entry) {
   SpanNotes& notes = open_.contents.notes;
+  std::string detail = act.detail;
   if (act.deletion) {
     const std::vector<SeriesId>& series = act.deletion->series;
     if (series.empty() || series.back() >= open_.contents.header.series_after ||
         std::ranges::adjacent_find(series, std::greater_equal()) != series.end() ||
-        act.deletion->from_ns > act.deletion->to_ns) {
+        act.deletion->from_ns > act.deletion->to_ns ||
+        (act.later_series && act.later_series->first <= series.back())) {
       return corrupt("a malformed deletion");
     }
-    notes.deletions.emplace_back(*act.deletion).position = entry.position;
+    Deletion& deletion = notes.deletions.emplace_back(*act.deletion);
+    deletion.position = entry.position;
+    if (act.later_series) {
+      const std::vector<SeriesId> later =
+          matching_series(act.later_series->pattern, catalog_, act.later_series->first,
+                          open_.contents.header.series_after);
+      deletion.series.insert(deletion.series.end(), later.begin(), later.end());
+      if (!later.empty())
+        detail += fmt::format(", and {} series that came meanwhile", later.size());
+    }
   }
-  notes.audit.push_back({entry.position, entry.wall_ns, act.actor, act.action, act.detail});
+  notes.audit.push_back({entry.position, entry.wall_ns, act.actor, act.action, detail});
   tick_bytes_ += entry.payload->size();
   return true;
 }

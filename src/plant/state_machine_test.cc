@@ -102,5 +102,14 @@ TEST_F(Machine, ADeletionClosesItsTickAndAMalformedOneChangesNothing) {
   EXPECT_EQ(tick.rows.size(), 1);
 }
 
+TEST_F(Machine, ADeletionCoversTheSeriesThatCameAfterItWasPlanned) {
+  EXPECT_FALSE(*apply(lines("m,bay=7,id=a v=1 1")));
+  const Act act{.deletion = Deletion{.series = {0}},
+                .later_series = LaterSeries{{.key = "m,bay=7"}, 1}};
+  EXPECT_FALSE(*apply(lines("m,bay=7,id=a v=2 2\nm,bay=8 v=2 2\nm,bay=7,id=b v=2 2")));
+  const ClosedTick tick = **apply(encode_entry(act));
+  EXPECT_EQ(tick.contents.notes.deletions.at(0).series, (std::vector<SeriesId>{0, 2}));
+}
+
 }  // namespace
 }  // namespace weir

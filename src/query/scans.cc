@@ -1,6 +1,7 @@
 #include "query/scans.h"
 
 #include <algorithm>
+#include <map>
 #include <tuple>
 
 #include "query/sibling_fields.h"
@@ -53,9 +54,9 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Correcti
 Status scan(const Snapshot& snapshot, const Selection& selection, const DeletionsScan&,
             PageBuilder& out) {
   const std::vector<Deletion> all = snapshot.deletions({});
-  std::vector<Position> positions;
-  std::ranges::transform(all, std::back_inserter(positions), &Deletion::position);
-  WEIR_ASSIGN(const auto boundaries, snapshot.boundaries_at(positions));
+  // Retention erases a delete's boundary, but never its audit event.
+  std::map<Position, Cell> times;
+  for (const AuditEvent& event : snapshot.audit()) times[event.position] = Cell::of(event.wall_ns);
   const size_t rows_max = all.size() * selection.series.size();
   for (const Selection& part : split(selection, rows_max / kDeletionRowsAtOnce + 1)) {
     std::vector<std::tuple<SeriesId, int64_t, size_t>> rows;
@@ -68,8 +69,8 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Deletion
     std::ranges::sort(rows);
     for (const auto& [series, from_ns, index] : rows) {
       WEIR_TRY(out.add_row(series, from_ns,
-                           {Cell::of(all[index].to_ns), Cell::of(boundaries[index].wall_ns),
-                            Cell::of(positions[index].value)}));
+                           {Cell::of(all[index].to_ns), times[all[index].position],
+                            Cell::of(all[index].position.value)}));
     }
     WEIR_TRY(out.pulse());
   }
@@ -87,12 +88,6 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
   PageBuilder out(sink);
   WEIR_TRY(std::visit([&](const auto& how) { return scan(snapshot, selection, how, out); }, kind));
   return out.flush();
-}
-
-int64_t add_saturating(int64_t time_ns, int64_t change_ns) {
-  int64_t sum = 0;
-  if (!__builtin_add_overflow(time_ns, change_ns, &sum)) return sum;
-  return change_ns < 0 ? std::numeric_limits<int64_t>::min() : std::numeric_limits<int64_t>::max();
 }
 
 }  // namespace weir

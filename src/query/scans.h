@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/wall.h"
 #include "query/energy.h"
 #include "query/newest.h"
 #include "query/page.h"
@@ -70,8 +71,5 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
 
 // The part of `run_scan` that is in partials.cc.
 Status scan(const Snapshot&, const Selection&, const PartialScan&, PageBuilder&);
-
-// Stops at the limits of int64_t.
-int64_t add_saturating(int64_t time_ns, int64_t change_ns);
 
 }  // namespace weir
