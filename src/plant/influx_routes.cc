@@ -114,12 +114,17 @@ class WriteHandler {
   }
 
   Result<Prepared> prepare(HttpRequest& request) {
+    // Such a request has no body by HTTP's rules, but its sender thinks that it has.
+    if (!request.headers.contains("content-length") &&
+        !request.headers.contains("transfer-encoding")) {
+      return invalid("a write needs Content-Length, or Transfer-Encoding: chunked");
+    }
     const std::string body = std::move(request.body);
     WEIR_ASSIGN(const int64_t unit_ns, parse_precision(request.parameter("precision")));
     const std::string db = database_of(request);
     const WriteOptions options{.db = db,
                                .unit_ns = unit_ns,
-                               .now_ns = runtime_.wall_ns(),
+                               .now_ns = plant_.wall_ns(),
                                .cannot_split = drops_large_batches(request)};
     Result<ParsedWrite> parsed = plant_.parse(body, options);
     while (options.cannot_split && absl::IsOutOfRange(parsed.status())) {

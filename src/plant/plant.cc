@@ -14,12 +14,17 @@ Result<std::unique_ptr<Plant>> Plant::open(Environment environment, PlantOptions
   // A seal can close only on a tick, and must not close late.
   options.replica.seal_interval = budget.seal_interval() - budget.tick();
   options.replica.seal_bytes_max = Budget::seal_bytes_max;
-  WEIR_ASSIGN(auto replica, Replica::open(environment, options.replica));
-  return std::unique_ptr<Plant>(new Plant(environment, std::move(options), std::move(replica)));
+  auto clock = std::make_unique<SiteClock>(environment, options.replica.log.voters);
+  const Environment timed{*clock, environment.fs, environment.transport};
+  WEIR_ASSIGN(auto replica, Replica::open(timed, options.replica));
+  return std::unique_ptr<Plant>(
+      new Plant(std::move(clock), timed, std::move(options), std::move(replica)));
 }
 
-Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Replica> replica)
-    : environment_(environment),
+Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOptions options,
+             std::unique_ptr<Replica> replica)
+    : clock_(std::move(clock)),
+      environment_(environment),
       options_(std::move(options)),
       replica_(std::move(replica)),
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
@@ -33,6 +38,7 @@ Plant::Plant(Environment environment, PlantOptions options, std::unique_ptr<Repl
 
 void Plant::start(RegisterListener listener) {
   register_listener_ = std::move(listener);
+  clock_->start();
   replica_->start({.role_changed = [this](LogRole role) { role_changed(role); },
                    .write_came = [this] { write_came(); },
                    .write_saved = [this](uint64_t bytes) { disk_room_.note_saved(bytes); },

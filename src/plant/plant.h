@@ -15,6 +15,7 @@
 #include "plant/disk_room.h"
 #include "plant/held_up_clock.h"
 #include "plant/replica.h"
+#include "plant/site_clock.h"
 #include "plant/write_request.h"
 #include "plant/write_rhythm.h"
 
@@ -52,6 +53,7 @@ class Plant final : private SenderHost {
 
   // From any thread. Fills in the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
+  int64_t wall_ns() const { return clock_->wall_ns(); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
 
@@ -101,7 +103,8 @@ class Plant final : private SenderHost {
   void check_invariants() const;
 
  private:
-  Plant(Environment environment, PlantOptions options, std::unique_ptr<Replica> replica);
+  Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOptions options,
+        std::unique_ptr<Replica> replica);
 
   void note(std::string cursors) override;
   void hand_over() override;
@@ -135,7 +138,8 @@ class Plant final : private SenderHost {
   std::vector<NodeName> nodes_down() const;
   NodeReport own_report() const;
 
-  Environment environment_;
+  std::unique_ptr<SiteClock> clock_;
+  Environment environment_;  // with `clock_` as its runtime
   PlantOptions options_;
   std::unique_ptr<Replica> replica_;
   Sender sender_;

@@ -57,7 +57,7 @@ void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>>
     return done(unavailable("it has dropped files that {} still has", peers.front()));
   }
   // The read returns all that was saved before it began, however old its last boundary is.
-  const int64_t began_ns = host_.environment().runtime.wall_ns();
+  const int64_t began_ns = plant_->wall_ns();
   plant_->read([began_ns, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
     if (!snapshot.ok()) return done(snapshot.status());
     done(PinnedSource{

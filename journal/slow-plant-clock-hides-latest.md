@@ -1,0 +1,21 @@
+# One slow clock at a plant changed `latest`
+
+**Found by** independent tests of the plant and of the whole system.
+
+**Symptom.** While the leader's clock was ten minutes slow, `latest` showed a breaker's earlier state. If it was two days slow for a moment,
+a sample that was saved then never became the newest.
+
+**Cause.** The leader's own clock stamped the log and the manifests. `latest` left out what was stamped over 5 minutes after
+`complete_through`, which followed that clock back, and over 26 hours after its write.
+
+**Fix.** A plant goes by the median of its three clocks (`plant/site_clock.h`), also for lines without a time. And `latest` cuts at the
+present by the asked node's clock or the plant's, whichever is later, so that a whole plant that is slow hides nothing at the office either.
+
+Judging old writes by the plant's present clock less their age was considered, and would have mended stored history too. But a clock that is set
+right looks like one that is set forward, and log time omits outages, so samples from devices with wrong clocks would have become the newest.
+
+**Left.** A sample that is saved while most of a plant's clocks are over 26 hours slow still counts as stamped ahead.
+
+**Cost.** Eight small messages a second from each node.
+
+**Tests.** `site_clock_test.cc`, and `tests/test_wrong_clocks.py`.
