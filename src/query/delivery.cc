@@ -7,14 +7,13 @@
 namespace weir {
 namespace {
 
-// A sample stamped further ahead of the plant's clock than this is not the newest yet.
+// A sample stamped further ahead of the present than this is not the newest yet.
 constexpr Duration kClockLead = 5min;
 
 Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
   if (scan.present) {
-    const int64_t through_ns = delivered.complete_through_ns.value_or(0);
-    scan.instant_ns = delivered.now_ns.value_or(through_ns);
-    selection.to_ns = add_saturating(through_ns, kClockLead.count());
+    scan.instant_ns = delivered.now_ns.value_or(delivered.complete_through_ns.value_or(0));
+    selection.to_ns = add_saturating(scan.instant_ns, kClockLead.count());
   } else {
     scan.delivered = delivered.complete_through_ns >= scan.instant_ns;
     selection.to_ns = scan.instant_ns;
@@ -49,8 +48,9 @@ concept Fitted = requires(Delivered delivered, Scan scan, Selection selection) {
 // The present is by the worker's clock or by the plant's, whichever is later, so that neither a
 // slow clock nor a stalled chain makes old data look fresh.
 Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
-  const int64_t there_ns = add_saturating(status.complete_through_ns.value_or(0),
-                                          std::llround(status.lag_s.value_or(0) * 1e9));
+  const int64_t there_ns =
+      add_saturating(std::max(status.complete_through_ns, status.plant_wall_ns).value_or(0),
+                     std::llround(status.lag_s.value_or(0) * 1e9));
   return {.complete_through_ns = status.complete_through_ns, .now_ns = std::max(here_ns, there_ns)};
 }
 

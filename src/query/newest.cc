@@ -17,7 +17,7 @@ Result<Rows> newest_of_present(const Snapshot& snapshot, const Selection& select
     if (newest.time_ns[row] > selection.to_ns) ahead.series.push_back(newest.series[row]);
   }
   if (ahead.series.empty()) return newest;
-  WEIR_ASSIGN(Rows rows, snapshot.newest(ahead));
+  WEIR_ASSIGN(Rows rows, snapshot.newest_plausible(ahead));
   for (size_t row = 0; row < newest.size(); ++row) {
     if (newest.time_ns[row] <= selection.to_ns) append_rows(rows, newest, row, row + 1);
   }

@@ -39,10 +39,11 @@ struct SourceStatus {
   std::optional<double> lag_s;
   std::string lag_basis;  // clocks or least_delay; empty without a lag, and at a plant
   Position newest;        // the highest shown position heard of
-  // A plant wall time such that the pinned history has everything saved before it. That is the
-  // time of the last boundary, or of a later heartbeat that named no newer position. Absent if
-  // nothing has been heard.
+  // A wall time such that the pinned history has everything saved before it
+  // (office/lag/complete_through.h). Absent if nothing has been heard.
   std::optional<int64_t> complete_through_ns;
+  // The plant's own clock at that moment, which may be wrong. Absent at a plant.
+  std::optional<int64_t> plant_wall_ns;
 };
 
 // What an office node said of its copy of the directory (office/cluster/roll_call.h).

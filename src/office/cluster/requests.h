@@ -38,12 +38,14 @@ struct Confirm {
     std::optional<Position> open_at;
     // Its own position and hash, if it has waited in vain. Then only the reader can compare.
     std::optional<std::pair<Position, uint64_t>> stuck_at;
-    DirectoryState directory;  // spares the statement's roll call a question
+    DirectoryState directory;                    // spares the statement's roll call a question
+    std::optional<int64_t> complete_through_ns;  // at `open_at`
   };
 
   ChainRef chain;
   Position position;
   uint64_t hash = 0;
+  std::optional<int64_t> complete_through_ns;  // at `position`
 };
 
 struct OpenGate {

@@ -15,7 +15,28 @@ constexpr Duration kHeartbeatMargin = 1s;
 }  // namespace
 
 ManifestTracker::ManifestTracker(Duration transit, ManifestMemory memory)
-    : estimator_(transit, memory.lag), sessions_(std::move(memory.sessions)) {}
+    : transit_(transit),
+      estimator_(transit, memory.lag),
+      sessions_(std::move(memory.sessions)),
+      through_(memory.lag.anchor) {}
+
+// Another history's log time is its own, so of the clocks only their offset is kept.
+void ManifestTracker::start_over(bool keep_sessions) {
+  ManifestMemory kept{{estimator_.memory().clock_offset}};
+  if (keep_sessions) kept.sessions = sessions_;
+  const std::optional<int64_t> through_ns = through_.ns();
+  *this = ManifestTracker(transit_, std::move(kept));
+  vouch(through_ns);
+}
+
+void ManifestTracker::retract() {
+  complete_.reset();
+  through_.retract();
+}
+
+std::optional<int64_t> ManifestTracker::plant_wall_ns() const {
+  return complete_ ? std::optional(complete_->plant.wall_ns) : std::nullopt;
+}
 
 ManifestTracker::Novelty ManifestTracker::note(const Manifest& manifest) {
   const auto mark = std::ranges::find(sessions_, manifest.session, &SessionMark::session);
@@ -61,7 +82,8 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
   if (!manifest.epochs.empty()) estimator_.leads_since(manifest.epochs.back().log_time);
   if (awaited_.size() >= kAwaitedMax) awaited_.pop_back();
   awaited_.push_back(moment_at(manifest.head.position, sent, now));
-  this->applied(applied);
+  through_.heard(sent, arrived.wall_ns);
+  this->applied(applied, arrived.wall_ns);
   if (complete_) estimator_.still_held_at(complete_->plant);
 }
 
@@ -78,24 +100,19 @@ ManifestTracker::Moment ManifestTracker::moment_at(Position head, Instant plant,
           estimator_.basis(), now};
 }
 
-void ManifestTracker::complete(const Moment& moment, Duration margin) {
+void ManifestTracker::complete(const Moment& moment, Duration margin, int64_t wall_now_ns) {
   complete_ = moment;
-  const int64_t wall_ns = moment.plant.wall_ns;
-  // A margin must not undo what the boundary proves, but a clock that steps back is followed. A
-  // file's moment may be a little before its head's boundary: it is taken before the tick closes.
-  const bool within_margin = complete_through_ns_ &&
-                             *complete_through_ns_ <= wall_ns + margin.count() &&
-                             *complete_through_ns_ >= wall_ns - margin.count();
-  if (!within_margin) complete_through_ns_ = wall_ns - margin.count();
+  through_.reach(moment.plant, margin, wall_now_ns);
 }
 
-void ManifestTracker::applied(const Boundary& boundary) {
+void ManifestTracker::applied(const Boundary& boundary, int64_t wall_now_ns) {
   if (boundary.position > (complete_ ? complete_->head : Position{})) {
-    complete(moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {}), 0s);
+    complete(moment_at(boundary.position, {boundary.log_time, boundary.wall_ns}, {}), 0s,
+             wall_now_ns);
   }
   for (; !awaited_.empty() && awaited_.front().head <= boundary.position; awaited_.pop_front()) {
     if (awaited_.front().head == boundary.position && newest_) {
-      complete(awaited_.front(), kHeartbeatMargin + newest_->budget.tick);
+      complete(awaited_.front(), kHeartbeatMargin + newest_->budget.tick, wall_now_ns);
     }
   }
 }

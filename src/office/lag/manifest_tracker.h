@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "link/format/manifest.h"
+#include "office/lag/complete_through.h"
 #include "office/lag/diode_limits.h"
 #include "office/lag/lag.h"
 #include "office/lag/loss.h"
@@ -32,7 +33,12 @@ class ManifestTracker {
              const Boundary& applied);
   // Of a plant that has no quorum, or another history: only its health counts.
   void overheard(const Manifest& manifest, Duration now);
-  void applied(const Boundary& boundary);
+  void applied(const Boundary& boundary, int64_t wall_now_ns);
+  // Forgets what was heard of the history, and keeps what holds for any that follows.
+  void start_over(bool keep_sessions);
+  // The store has lost the end of what it held.
+  void retract();
+  void vouch(std::optional<int64_t> through_ns) { through_.vouch(through_ns); }
   void suggest_offset(std::optional<Duration> offset) { estimator_.suggest_offset(offset); }
   void suggest_clock(const PlantClock& clock, Duration now) {
     estimator_.suggest_clock(clock, now);
@@ -50,14 +56,14 @@ class ManifestTracker {
   Result<Duration> lag(Duration now) const;
   // Of a lag that is known.
   LagBasis lag_basis() const;
-  std::optional<int64_t> complete_through_ns() const { return complete_through_ns_; }
+  std::optional<int64_t> complete_through_ns() const { return through_.ns(); }
+  // What the plant's own clock said at the newest moment that the store has.
+  std::optional<int64_t> plant_wall_ns() const;
   const LossMeter& loss() const { return loss_; }
   const DiodeLimits& limits() const { return limits_; }
   // How late the newest file was, at least, beyond the configured transit.
   Duration delay() const { return estimator_.delay(); }
   ManifestMemory memory() const { return {estimator_.memory(), sessions_}; }
-  // For hearing another history, whose log time is its own.
-  LagMemory clock_offset_alone() const { return {estimator_.memory().clock_offset}; }
 
  private:
   // A moment at which the plant's history ended at `head`.
@@ -74,8 +80,9 @@ class ManifestTracker {
   Novelty note(const Manifest& manifest);
   bool takes_over(const Manifest& manifest, Novelty novelty, Duration now) const;
   Moment moment_at(Position head, Instant plant, Duration now) const;
-  void complete(const Moment& moment, Duration margin);
+  void complete(const Moment& moment, Duration margin, int64_t wall_now_ns);
 
+  Duration transit_;
   LagEstimator estimator_;
   LossMeter loss_;
   DiodeLimits limits_;
@@ -86,7 +93,7 @@ class ManifestTracker {
   bool plant_has_quorum_ = true;
   std::deque<Moment> awaited_;  // whose heads are not applied yet
   std::optional<Moment> complete_;
-  std::optional<int64_t> complete_through_ns_;
+  CompleteThrough through_;
 };
 
 }  // namespace weir::office

@@ -7,7 +7,8 @@ namespace {
 
 class Completeness : public testing::Test {
  protected:
-  // A file that was begun at `asked` by the plant's clock, and whose tick closed at `closed`.
+  // A file that was begun at `asked` by the plant's clock, and whose tick closed at `closed`. By
+  // the office's clock the first arrives at 100.074 s.
   Duration after_file(Duration asked, Duration closed) {
     now_ += 72ms;
     Manifest manifest;
@@ -19,7 +20,7 @@ class Completeness : public testing::Test {
     boundary.position = manifest.head.position;
     boundary.log_time = now_;
     boundary.wall_ns = closed.count();
-    manifests_.heard(manifest, 1000, {now_, asked.count()}, boundary);
+    manifests_.heard(manifest, 1000, {now_, (100'002ms + now_).count()}, boundary);
     return Duration(manifests_.complete_through_ns().value());
   }
 
@@ -34,10 +35,15 @@ TEST_F(Completeness, StaysAtABoundaryThatIsLaterThanItsFile) {
   EXPECT_EQ(after_file(100'072ms, 100'073ms), 100'073ms);
 }
 
-TEST_F(Completeness, FollowsAClockThatStepsBack) {
+TEST_F(Completeness, StandsStillWhileThePlantsClockIsBehindIt) {
   EXPECT_EQ(after_file(100s, 100s), 100s);
-  EXPECT_EQ(after_file(50s, 50s), 50s);
-  EXPECT_LT(after_file(20s, 50s), 20s);
+  EXPECT_EQ(after_file(50s, 50s), 100s);
+  EXPECT_EQ(after_file(100'144ms, 100'144ms), 100'144ms);
+}
+
+TEST_F(Completeness, NeverPassesTheArrivalOfTheLastFile) {
+  EXPECT_EQ(after_file(1h, 1h), 100'074ms);
+  EXPECT_EQ(after_file(100'072ms, 100'072ms), 100'074ms);
 }
 
 // The plant's clocks agree until it stands still, which log time omits.
@@ -70,20 +76,20 @@ struct Outages : testing::Test {
 };
 
 TEST_F(Outages, ALeaderWithASlowClockDoesNotMakeOneGoAway) {
-  hearing.applied(held);
+  hearing.applied(held, now.count());
   stand_still(3s);
   hear();
   EXPECT_FALSE(hearing.lag(now).ok());
   hear(3s);
   EXPECT_FALSE(hearing.lag(now).ok());
-  hearing.applied(last_heard());
+  hearing.applied(last_heard(), now.count());
   EXPECT_EQ(hearing.lag(now).value(), 100ms);
 }
 
 TEST_F(Outages, NorOneThatCameWhileTheLagWasKnown) {
   hear();
   held = last_heard();
-  hearing.applied(held);
+  hearing.applied(held, now.count());
   const Boundary next{held.position + 1, 0, held.log_time + 100ms, now.count()};
   now += 1s;
   stand_still(3s);
@@ -91,7 +97,7 @@ TEST_F(Outages, NorOneThatCameWhileTheLagWasKnown) {
   hear();
   EXPECT_TRUE(hearing.lag(now).ok());
   hear(3s);
-  hearing.applied(next);
+  hearing.applied(next, now.count());
   EXPECT_FALSE(hearing.lag(now).ok());
 }
 
@@ -104,7 +110,7 @@ TEST_F(Outages, NorASecondOne) {
   ++session;
   hear();
   hear(3s);
-  hearing.applied(between);
+  hearing.applied(between, now.count());
   EXPECT_FALSE(hearing.lag(now).ok());
 }
 

@@ -42,6 +42,12 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
   auto read = reads_.extract(id);
   if (!read) return;
   failure_ = message_of(outcome.status());
+  // No replica has heard a file, as after a restore. Only the history itself can tell.
+  if (outcome.ok() && !outcome->status.complete_through_ns &&
+      outcome->snapshot->position() > Position{}) {
+    outcome->status.complete_through_ns =
+        std::min(outcome->snapshot->last().wall_ns, runtime_.wall_ns());
+  }
   if (read.mapped().done) read.mapped().done(std::move(outcome));
 }
 
@@ -68,8 +74,9 @@ void QuorumRead::advance_read(uint64_t id) {
   }
   if (reader_.is_frozen()) return;
 
+  if (reader_.position() < read.floor.value_or(Position{})) return;
+  reader_.vouch(read.floor_through_ns);
   const PinnedSource pinned = reader_.pin_own();
-  if (pinned.snapshot->position() < read.floor.value_or(Position{})) return;
   const std::vector<NodeName> peers = reader_.peers();
   if (peers.empty()) return finish(id, pinned);
   const bool is_first_try = read.done && read.asking.empty() && read.obstacles.empty();
@@ -111,14 +118,20 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
     if (!reply->open_at) return;
-    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply->open_at);
+    if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
     quickest_ = peer;
     PinnedSource confirmed = pinned;
+    if (*reply->open_at <= last.position) {
+      std::optional<int64_t>& through_ns = confirmed.status.complete_through_ns;
+      through_ns = std::max(through_ns, reply->complete_through_ns);
+      if (reader_.position() >= last.position) reader_.vouch(through_ns);
+    }
     confirmed.directories = {{reader_.self(), reader_.directory_state()}, {peer, reply->directory}};
     finish(id, std::move(confirmed));
   };
-  calls_.call(peer, Confirm{reader_.chain(), last.position, last.hash}, kConfirmTimeout,
-              lifetime_.guard(std::move(answered)));
+  calls_.call(peer,
+              Confirm{reader_.chain(), last.position, last.hash, pinned.status.complete_through_ns},
+              kConfirmTimeout, lifetime_.guard(std::move(answered)));
 }
 
 // A peer on another history gives no floor, however short that history is: it may be the only one
@@ -128,16 +141,19 @@ void QuorumRead::take_floor(uint64_t id, const NodeName& peer, const Confirm::Re
   if (!stuck.open_at || !stuck.stuck_at) return;
   const auto [position, hash] = *stuck.stuck_at;
   if (position > snapshot->position()) return;
-  auto compared = [this, id, open_at = *stuck.open_at](const Result<Confirm::Reply>& own) {
-    if (own.ok() && own->agrees) lower_floor(id, open_at);
+  auto compared = [this, id, stuck](const Result<Confirm::Reply>& own) {
+    if (own.ok() && own->agrees) lower_floor(id, stuck);
   };
   compare({peer, {reader_.chain(), position, hash}, std::move(compared)}, std::move(snapshot));
 }
 
-void QuorumRead::lower_floor(uint64_t id, Position open_at) {
+void QuorumRead::lower_floor(uint64_t id, const Confirm::Reply& open) {
   const auto read = reads_.find(id);
   if (read == reads_.end()) return;
-  read->second.floor = std::min(open_at, read->second.floor.value_or(open_at));
+  if (!read->second.floor || open.open_at < read->second.floor) {
+    read->second.floor = open.open_at;
+    read->second.floor_through_ns = open.complete_through_ns;
+  }
   advance_read(id);
 }
 
@@ -156,10 +172,12 @@ void QuorumRead::try_a_read() {
 
 void QuorumRead::witness(const NodeName& from, const Confirm& request,
                          Calls::Respond<Confirm> respond) {
-  SnapshotPtr snapshot = reader_.pin_own().snapshot;
+  PinnedSource own = reader_.pin_own();
+  SnapshotPtr snapshot = std::move(own.snapshot);
   Question question{.from = from,
                     .request = request,
                     .respond = std::move(respond),
+                    .through_ns = own.status.complete_through_ns,
                     .deadline = runtime_.now() + kWitnessPatience};
   if (reader_.is_open()) question.open_at = snapshot->position();
   if (snapshot->position() >= request.position) {
@@ -179,8 +197,12 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
     const bool agrees =
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);
-    question.respond(Confirm::Reply{
-        .agrees = agrees, .open_at = question.open_at, .directory = reader_.directory_state()});
+    if (agrees && reader_.position() >= own->position)
+      reader_.vouch(question.request.complete_through_ns);
+    question.respond(Confirm::Reply{.agrees = agrees,
+                                    .open_at = question.open_at,
+                                    .directory = reader_.directory_state(),
+                                    .complete_through_ns = question.through_ns});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});
@@ -218,9 +240,9 @@ void QuorumRead::advance() {
       ++question;
       continue;
     } else {
-      question->respond(
-          Confirm::Reply{.open_at = question->open_at,
-                         .stuck_at = {{snapshot->position(), snapshot->last().hash}}});
+      question->respond(Confirm::Reply{.open_at = question->open_at,
+                                       .stuck_at = {{snapshot->position(), snapshot->last().hash}},
+                                       .complete_through_ns = question->through_ns});
     }
     question = questions_.erase(question);
   }

@@ -7,6 +7,9 @@
 // confirmation will do. So three replicas that are stuck at three positions, as on full disks,
 // answer from the middle one.
 //
+// Each side also takes over the other's `complete_through` once it has the position that goes with
+// it. So a majority knows the time that a read gave, and no later read gives an earlier one.
+//
 // One answer is nearly always enough, so the question to the second peer is held back until
 // `hurry` or the next tick, and mostly never sent. To the rules above, that is only a slow message.
 #pragma once
@@ -30,6 +33,8 @@ class QuorumRead {
     // What `pin_own` would pin. That makes a snapshot, which takes time for each live span.
     virtual Position position() const = 0;
     virtual PinnedSource pin_own() const = 0;
+    // Raises what `pin_own` gives.
+    virtual void vouch(std::optional<int64_t> complete_through_ns) = 0;
     virtual DirectoryState directory_state() const = 0;
     virtual const NodeName& self() const = 0;
     // Whether it is through its gate, and may answer.
@@ -40,7 +45,7 @@ class QuorumRead {
 
   static constexpr Duration kReadTimeout = 3s;
 
-  QuorumRead(Runtime& runtime, Calls& calls, const Reader& reader)
+  QuorumRead(Runtime& runtime, Calls& calls, Reader& reader)
       : runtime_(runtime), calls_(calls), reader_(reader) {}
   // Reads in progress end with `unavailable`.
   ~QuorumRead();
@@ -68,6 +73,7 @@ class QuorumRead {
     Duration began{};
     // The higher answer of two open replicas, once there is one.
     std::optional<Position> floor;
+    std::optional<int64_t> floor_through_ns;
     std::set<NodeName> asking;
     std::optional<std::pair<NodeName, PinnedSource>> held_back;  // one of `asking`
     std::map<NodeName, std::string_view> obstacles;  // what each peer's last answer lacked
@@ -77,6 +83,7 @@ class QuorumRead {
     Confirm request;
     Calls::Respond<Confirm> respond;
     std::optional<Position> open_at;
+    std::optional<int64_t> through_ns;  // at `open_at`
     Duration deadline{};
   };
 
@@ -86,14 +93,14 @@ class QuorumRead {
   bool expects_quick_answer(const std::vector<NodeName>& peers, Position position) const;
   void take_floor(uint64_t id, const NodeName& peer, const Confirm::Reply& stuck,
                   SnapshotPtr snapshot);
-  void lower_floor(uint64_t id, Position open_at);
+  void lower_floor(uint64_t id, const Confirm::Reply& open);
   void finish(uint64_t id, Result<PinnedSource> outcome);
   void compare(Question question, SnapshotPtr snapshot);
   void note_opinion(const NodeName& peer, bool agrees, Position position);
 
   Runtime& runtime_;
   Calls& calls_;
-  const Reader& reader_;
+  Reader& reader_;
   uint64_t reads_begun_ = 0;
   std::map<uint64_t, Read> reads_;
   std::list<Question> questions_;

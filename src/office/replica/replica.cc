@@ -90,7 +90,7 @@ void Replica::adopt(SourceRecord record) {
   }
   // What was heard or held before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
-    manifests_ = ManifestTracker(options_.transit, {manifests_.clock_offset_alone()});
+    manifests_.start_over(false);
     if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
   }
   record_ = std::move(record);
@@ -122,15 +122,17 @@ void Replica::start_next_lineage() {
 }
 
 void Replica::store_changed() {
-  if (store_->position() < position_) gate_.close();
+  if (store_->position() < position_) {
+    gate_.close();
+    manifests_.retract();
+  }
   position_ = store_->position();
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (const std::optional<Manifest>& heard = manifests_.newest();
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
-    manifests_ = ManifestTracker(options_.transit,
-                                 {manifests_.clock_offset_alone(), manifests_.memory().sessions});
+    manifests_.start_over(true);
   }
-  if (!is_frozen()) manifests_.applied(store_->applied());
+  if (!is_frozen()) manifests_.applied(store_->applied(), node_.environment.runtime.wall_ns());
   gate_.advance();
   quorum_read_.advance();
 }
@@ -281,14 +283,22 @@ PinnedSource Replica::pin_own() const {
   ChainState state = forked_ ? ChainState::forked : chain_report_.state;
   // Not left to the next tick: reads turn to whichever replica still says "live".
   if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
+  SnapshotPtr snapshot = store_->snapshot();
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
-                      .complete_through_ns = manifests_.complete_through_ns()};
+                      .complete_through_ns = manifests_.complete_through_ns(),
+                      .plant_wall_ns = manifests_.plant_wall_ns()};
+  // What is heard is about the newest lineage, which may not yet have begun to show.
+  if (const Boundary last = snapshot->last(); last.hash != store_->applied().hash) {
+    const std::optional<int64_t> shown_ns =
+        std::min(last.wall_ns, node_.environment.runtime.wall_ns());
+    status.complete_through_ns = std::max(status.complete_through_ns, shown_ns);
+  }
   if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
     status.lag_s = to_seconds(*lag);
     status.lag_basis = name_of(manifests_.lag_basis());
   }
-  return {std::move(status), store_->snapshot()};
+  return {std::move(status), std::move(snapshot)};
 }
 
 // A newer placement is on its way here with the next reports, and the sender asks again.

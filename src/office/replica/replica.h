@@ -96,6 +96,7 @@ class Replica final : QuorumRead::Reader {
   std::vector<NodeName> peers() const override { return peers_.replicas(); }
   Position position() const override { return store_->position(); }
   PinnedSource pin_own() const override;
+  void vouch(std::optional<int64_t> through_ns) override { manifests_.vouch(through_ns); }
   bool is_open() const override { return state() == ReplicaState::open; }
   bool is_frozen() const override;
   DirectoryState directory_state() const override { return node_.roll_call.state(); }

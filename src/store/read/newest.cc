@@ -4,6 +4,7 @@
 #include <map>
 
 #include "span/rows.h"
+#include "store/read/erased_rows.h"
 #include "store/read/piece_reader.h"
 
 namespace weir {
@@ -254,7 +255,7 @@ Rows rows_of(const std::vector<Seeker>& seekers) {
 
 }  // namespace
 
-Result<Rows> Snapshot::find_newest(const Selection& selection) const {
+Result<Rows> Snapshot::find_newest(const Selection& selection, bool plausible_first) const {
   *parts_->was_read = true;
   std::vector<Seeker> seekers(selection.series.size());
   std::vector<Seeker*> wanted;
@@ -265,17 +266,20 @@ Result<Rows> Snapshot::find_newest(const Selection& selection) const {
   const bool open_ended = selection.to_ns == kTimeMax;
   const bool memorable = open_ended && selection.from_ns == kTimeMin && parts_->memo;
   if (memorable) recall(*parts_, seekers);
-  WEIR_TRY(Search(*parts_, selection, open_ended ? Counted::plausible : Counted::all, progress_)
-               .run(wanted));
+  WEIR_TRY(
+      Search(*parts_, selection, plausible_first ? Counted::plausible : Counted::all, progress_)
+          .run(wanted));
   WEIR_TRY(heed_corrections(*parts_, seekers, progress_));
   if (memorable) remember(*parts_, seekers);
 
   std::erase_if(wanted, [](const Seeker* seeker) { return seeker->sample.found; });
-  if (open_ended && !wanted.empty()) {
+  if (plausible_first && !wanted.empty()) {
     for (Seeker* seeker : wanted) seeker->known_through = {};
     WEIR_TRY(Search(*parts_, selection, Counted::implausible, progress_).run(wanted));
   }
-  return rows_of(seekers);
+  Rows rows = rows_of(seekers);
+  if (parts_->guard) WEIR_TRY(parts_->guard->check_newest(selection, rows));
+  return rows;
 }
 
 }  // namespace weir

@@ -85,9 +85,11 @@ Result<SnapshotPtr> Snapshot::guarded_since(uint64_t marked) const {
 }
 
 Result<Rows> Snapshot::newest(const Selection& selection) const {
-  WEIR_ASSIGN(Rows rows, find_newest(selection));
-  if (parts_->guard) WEIR_TRY(parts_->guard->check_newest(selection, rows));
-  return rows;
+  return find_newest(selection, selection.to_ns == std::numeric_limits<int64_t>::max());
+}
+
+Result<Rows> Snapshot::newest_plausible(const Selection& selection) const {
+  return find_newest(selection, true);
 }
 
 Result<SnapshotPtr> Snapshot::as_of(Position position) const {

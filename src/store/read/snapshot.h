@@ -127,6 +127,8 @@ class Snapshot {
   // `to_ns`. By series, without positions. If `to_ns` is left open, a row that leads its write by
   // more than kClockLeadMax counts only in a series that has no other.
   Result<Rows> newest(const Selection& selection) const;
+  // The same, with that rule whatever `to_ns` is.
+  Result<Rows> newest_plausible(const Selection& selection) const;
 
   // In order of position. Every deletion is there, and lists those of `series` (sorted) that it
   // hit.
@@ -142,7 +144,7 @@ class Snapshot {
   Result<Parting> parting_from(uint64_t lineage, std::vector<Landmark> landmarks) const;
 
  private:
-  Result<Rows> find_newest(const Selection& selection) const;
+  Result<Rows> find_newest(const Selection& selection, bool plausible_first) const;
 
   std::shared_ptr<const storage::SnapshotParts> parts_;
   Progress progress_;

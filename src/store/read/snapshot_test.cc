@@ -199,6 +199,9 @@ TEST_F(SnapshotTest, AWrongClockLosesNothingAndDoesNotDriveTheNewestValue) {
     EXPECT_EQ(newest(*snapshot, everything(*snapshot)).at("lost").bits, 3);
   }
   EXPECT_EQ(newest(*snapshot, {.series = {0}, .to_ns = kStartNs + 10 * kYearNs}).at("a").bits, 1);
+  EXPECT_EQ(must(snapshot->newest_plausible({.series = {0}, .to_ns = kStartNs + 10 * kYearNs}))
+                .bits.at(0),
+            2);
 }
 
 TEST_F(SnapshotTest, TheNewestValueStaysCorrectedOnAReplicaThatWasAheadOfABreak) {

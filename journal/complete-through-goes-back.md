@@ -1,0 +1,17 @@
+# `complete_through` went back, and emptied `latest` after a ruling
+
+**Found by** the history checker, and by an independent test of the office.
+
+**Symptom.** After `new-lineage` it was 1970 until the new history arrived, so `latest` had no rows and `values_at` gave NULL. It also went
+back by up to a heartbeat between one replica and the next, and with a clock that stepped back.
+
+**Cause.** Each replica reckoned it alone, from the newest lineage only, and a ruling threw the reckoning away.
+
+**Fix.** It is a maximum, and outlasts a ruling. While an earlier lineage is shown, that one's end counts. The two replicas of a read exchange
+their times, so a majority knows whatever a read gave. That also makes one slow clock at the office harmless. A time that both sides' clocks
+later put in the future is dropped, or a maximum would keep it for ever.
+
+**Left.** The time is not synced to disk. If both replicas of a read restart while the plant is idle and its link is down, it falls back to
+the last write. Queries are then refused or give NULL, and none is wrong.
+
+**Tests.** `clocks_test.cc`. `FollowsAClockThatStepsBack` asserted the bug, and is now `StandsStillWhileThePlantsClockIsBehindIt`.

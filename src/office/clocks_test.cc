@@ -1,0 +1,72 @@
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+int64_t through_ns(const Result<PinnedSource>& pinned) {
+  return pinned.value().status.complete_through_ns.value_or(0);
+}
+
+int64_t true_ns(const World& world) { return fake::kWallOriginNs + world.scheduler.now().count(); }
+
+TEST(CompleteThrough, AFastPlantVouchesForNothingThatComesAfterItsLinkFailed) {
+  World world({});
+  world.plant().machine().wall_origin_ns += Duration(1h).count();
+  world.run_for(15s);
+  world.link().loss = 1;
+  world.run_for(100ms);
+  const int64_t failed_ns = true_ns(world);
+  world.run_for(10s);
+  EXPECT_LE(through_ns(world.read()), failed_ns);
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  EXPECT_LE(through_ns(world.read()), failed_ns);
+  world.restart_from("o1", {});
+  world.run_for(10s);
+  EXPECT_LE(through_ns(world.read_on("o1")), failed_ns);
+  EXPECT_GE(through_ns(world.read_on("o1")), failed_ns - Duration(1s).count());
+}
+
+TEST(CompleteThrough, NeverGoesBackFromOneReplicaToTheNext) {
+  World world({});
+  world.run_for(2s);
+  world.plant().idle = true;
+  world.network.faults.loss = 0.2;
+  int64_t before_ns = 0;
+  for (size_t round = 0; round < 600; ++round) {
+    world.run_for(17ms);
+    const Result<PinnedSource> pinned = world.read_on(world.replicas()[round % 3]);
+    if (!pinned.ok()) continue;
+    ASSERT_GE(through_ns(pinned), before_ns) << "in round " << round;
+    before_ns = through_ns(pinned);
+  }
+  EXPECT_GT(before_ns, true_ns(world) - Duration(10s).count());
+}
+
+TEST(CompleteThrough, OneSlowClockAtTheOfficeDoesNotHoldItBack) {
+  World world({});
+  world.machine("o1").wall_origin_ns -= Duration(1h).count();
+  world.run_for(3s);
+  EXPECT_GT(through_ns(world.read_on("o1")), true_ns(world) - Duration(2s).count());
+}
+
+TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
+  World world({});
+  world.run_for(3s);
+  world.plant().stop();
+  world.run_for(10s);
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.link().loss = 1;
+  world.run_for(1s);
+  const PinnedSource before = world.read().value();
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  world.run_for(3s);
+  EXPECT_GE(through_ns(world.read()), through_ns(before));
+  for (const NodeName& name : world.replicas()) world.restart(name);
+  world.run_for(5s);
+  EXPECT_GE(through_ns(world.read()), before.snapshot->last().wall_ns);
+}
+
+}  // namespace
+}  // namespace weir::office

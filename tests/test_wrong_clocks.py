@@ -1,0 +1,55 @@
+"""The collectors' clocks are right, and those of the plant's nodes are not."""
+
+import time
+
+import pytest
+
+from harness import wait_until
+from harness.clocks import Clocks
+
+HOUR_NS = 3600 * 10**9
+LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
+
+
+@pytest.fixture
+def clocks(cluster, tmp_path):
+    plant = cluster.substations[0]
+    clocks = Clocks(plant.nodes, tmp_path)
+    plant.write(f"breaker closed=1 {time.time_ns() - HOUR_NS}")
+    cluster.wait_current(plant)
+    time.sleep(1)  # the nodes compare their clocks four times a second
+    return clocks
+
+
+def test_a_leader_that_is_days_slow_hides_nothing_from_latest(cluster, clocks):
+    plant = cluster.substations[0]
+    leader = plant.leader()
+    clocks.set([leader], -2 * 86400)
+    leader.post("/write", "breaker closed=0").ok()
+    cluster.wait_current(plant)
+    for node in (*plant.nodes, cluster.office[0]):
+        assert node.sql(LATEST)["rows"] == [[0]], node
+
+
+def test_a_whole_plant_that_steps_back_turns_nothing_back_at_the_office(cluster, clocks):
+    plant = cluster.substations[0]
+    plant.write(f"breaker closed=0 {time.time_ns()}")
+    cluster.wait_current(plant)
+    [[before_ns]] = cluster.rows("SELECT complete_through_ns FROM chains")
+    clocks.set(plant.nodes, -600)
+    wait_until(lambda: (cluster.chain()["clock_offset_s"] or 0) > 500, "the step at the office")
+    plant.write(f"breaker closed=2 {time.time_ns()}")
+    cluster.wait_current(plant)
+    assert cluster.rows(LATEST) == [[2]]
+    assert cluster.rows(f"SELECT complete_through_ns >= {before_ns} FROM chains") == [[True]]
+
+
+def test_a_whole_plant_that_is_fast_vouches_for_no_instant_of_an_outage(cluster, clocks):
+    plant = cluster.substations[0]
+    clocks.set(plant.nodes, 3600)
+    wait_until(lambda: (cluster.chain()["clock_offset_s"] or 0) < -500, "the step at the office")
+    plant.faults(mode="blackhole")
+    cluster.wait_for_state("s01", "silent")
+    plant.write(f"breaker closed=0 {time.time_ns()}")
+    now = f"SELECT value FROM values_at({time.time_ns()}) WHERE key = 'breaker'"
+    assert cluster.rows(now) == [[None]]
