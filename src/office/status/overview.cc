@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kAlarmAfter = 5s;
 // Replicas differ by less than this whenever a file is lost.
 constexpr Duration kLastingGap = 5s;
+// Their lags differ by less than this while all take the same files.
+constexpr Duration kLastingLag = 2s;
 
 // Open replicas first, then the one that knows most.
 auto standing_of(const ReplicaReport* report) {
@@ -24,7 +26,13 @@ ChainReport merge(const std::vector<const ReplicaReport*>& reports, const Replic
   ChainReport chain = best.chain;
   chain.successor = successor_among(reports);
   for (const ReplicaReport* report : reports) {
-    const bool alike = report->state == ReplicaState::open && report->chain.state == chain.state;
+    const bool no_further =
+        report->state == ReplicaState::open && report->position <= best.position;
+    const bool alike = no_further && report->chain.state == chain.state;
+    if (no_further) {
+      chain.complete_through_ns =
+          std::max(chain.complete_through_ns, report->chain.complete_through_ns);
+    }
     if (report->chain.state == ChainState::forked && chain.state != ChainState::forked) {
       chain.state = ChainState::forked;
       chain.alarms = report->chain.alarms;
@@ -59,6 +67,23 @@ const ReplicaReport& best_of(const std::vector<const ReplicaReport*>& reports, s
   return **std::ranges::max_element(reports, {}, [&](const ReplicaReport* report) {
     return std::tuple(halted && is_halted(report), standing_of(report), report->chain.link.files);
   });
+}
+
+// Queries get only what a majority has. This is the last replica of the furthest majority, if it
+// has been left behind by `best`, for whatever reason.
+const ReplicaReport* left_behind(std::vector<const ReplicaReport*> reports, size_t majority,
+                                 const ReplicaReport& best) {
+  std::erase_if(reports, [](const auto* report) { return report->state != ReplicaState::open; });
+  if (reports.size() < majority) return nullptr;
+  std::ranges::sort(reports, std::greater(), [](const ReplicaReport* report) {
+    return std::pair(report->position, -report->chain.lag.value_or(Duration::max()));
+  });
+  const ReplicaReport* last = reports[majority - 1];
+  if (last->position >= best.position) return nullptr;
+  const bool lasts = last->chain.lag && best.chain.lag
+                         ? *last->chain.lag - *best.chain.lag >= kLastingLag
+                         : last->chain.state > ChainState::repairing && !last->chain.alarms.empty();
+  return lasts ? last : nullptr;
 }
 
 // A read needs a majority. So while the last of the quickest majority is catching up, the chain is.
@@ -148,7 +173,10 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   if (reports.empty()) {
     chain.report.lag_unknown = "no replica is up";
   } else {
-    const ReplicaReport& best = deciding_of(reports, record.placement.majority());
+    const size_t majority = record.placement.majority();
+    const ReplicaReport& deciding = deciding_of(reports, majority);
+    const ReplicaReport* behind = left_behind(reports, majority, deciding);
+    const ReplicaReport& best = behind != nullptr ? *behind : deciding;
     chain.applied = best.position;
     chain.lineage = best.lineage;
     chain.stored_bytes = best.stored_bytes;
