@@ -273,4 +273,5 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     upgrade(cluster.office)
     assert cluster.rows(query) == [[110], [2]]
     assert cluster.rows("SELECT new_value FROM corrections WHERE key = 'm'") == [[110]]
-    assert "'old *' 3s, the rest for ever. No change is waiting" in admin(office, "retention")
+    assert "to 'old *' 3s, the rest for ever" in admin(office, "retention", "s01", "--confirm")
+    assert cluster.rows(query) == [[110], [2]]

@@ -3,6 +3,8 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
+#include "store/common/retention_pattern.h"
+
 namespace weir {
 namespace {
 
@@ -10,8 +12,6 @@ std::string stripped(std::string text) {
   absl::StripAsciiWhitespace(&text);
   return text;
 }
-
-bool matches_all(std::string_view pattern) { return pattern == "*" || pattern == "* *"; }
 
 constexpr Duration kDay = 24h;
 constexpr Duration kYear = 366 * kDay;
@@ -89,19 +89,14 @@ Result<RetentionSetting> parse_retention(const std::vector<std::string>& rules,
     const size_t equals = rule.rfind('=');
     const std::string pattern = equals == rule.npos ? "*" : stripped(rule.substr(0, equals));
     WEIR_ASSIGN(const Duration keep, parse_keep(stripped(rule.substr(equals + 1))));
-    if (matches_all(pattern)) {
-      if (&rule != &rules.back()) {
-        return invalid("'{}' is for all series, so no rule after it would count: put it last",
-                       rule);
-      }
+    if (&rule != &rules.back() && matches_every_series(pattern)) {
+      return invalid("'{}' is for all series, so no rule after it would count: put it last", rule);
+    }
+    if (pattern == "*" || pattern == "* *") {
       setting.keep = keep;
       return setting;
     }
-    if (pattern.find_first_of(" *?[") == pattern.npos) {
-      return invalid(
-          "'{0}' matches no series, since a pattern is for \"KEY FIELD\": write '{0}[, ]*'",
-          pattern);
-    }
+    WEIR_TRY(check_pattern(pattern));
     setting.rules.push_back({pattern, keep});
   }
   std::ranges::copy(otherwise.rules, std::back_inserter(setting.rules));

@@ -36,6 +36,33 @@ TEST(RetentionSetting, RefusesWhatWouldKeepLessThanItSeemsTo) {
   EXPECT_THAT(refusal({"pmu* *=6m"}), testing::HasSubstr("not months"));
 }
 
+TEST(RetentionSetting, RefusesEveryPatternThatNoSeriesCanMatch) {
+  for (const std::string pattern :
+       {"meter[, ]", "meter?", "meter,bay=7", "meter,bay *", "meter,bay= *", ",* *", "meter, *",
+        "m,site=a,bay=7 *", "m,site=a*,bay=7*"}) {
+    EXPECT_THAT(message_of(parse_retention({pattern + "=10y", "90d"}).status()),
+                testing::HasSubstr("matches no series"))
+        << pattern;
+  }
+  for (const std::string pattern :
+       {"meter*", "meter[, ]?", "*,bay=7[, ]*", "m,bay=7*,site=a *", "a\\ b\\,c *", "m,* a,z=1,b=2",
+        "m[[:digit:]] v", "m[!,] v", "m[ v", "a=b *", "* energy", "m,bay=[0-9] *"}) {
+    EXPECT_EQ(parse_retention({pattern + "=10y", "90d"}).status(), ok()) << pattern;
+  }
+  for (const std::string pattern : {"**", "*[, ]*", "?* *"}) {
+    EXPECT_THAT(message_of(parse_retention({pattern + "=90d", "meter*=10y"}).status()),
+                testing::HasSubstr("put it last"))
+        << pattern;
+  }
+}
+
+TEST(RetentionSetting, APatternCountsCharactersAndNotBytes) {
+  const RetentionSetting setting = *parse_retention({"m[äa]tare *=10y", "v?rme *=10y", "90d"});
+  EXPECT_FALSE(expires(setting, "mätare", 91 * kDay));
+  EXPECT_FALSE(expires(setting, "värme", 91 * kDay));
+  EXPECT_TRUE(expires(setting, "mötare", 91 * kDay));
+}
+
 TEST(RetentionSetting, AYearIsNeverShorterThanTheCalendars) {
   EXPECT_EQ(parse_retention({"5y"})->keep, 1830 * kDay);
   EXPECT_EQ(describe(*parse_retention({"pmu* *=0.5y", "10y"})), "'pmu* *' 183d, the rest 10y");

@@ -14,7 +14,8 @@ std::optional<RetentionSetting> RetentionVote::pending() const {
 }
 
 std::optional<RetentionSetting> RetentionVote::followed() const {
-  if (!agreed_ || !in_force_ || shortens(*agreed_, in_force_->setting)) return std::nullopt;
+  if (!agreed_ || !in_force_ || in_force_->unproven || shortens(*agreed_, in_force_->setting))
+    return std::nullopt;
   return in_force_->setting;
 }
 
@@ -69,16 +70,11 @@ void RetentionVote::put_in_force(const RetentionSetting& setting) {
   }
 }
 
-// An unproven setting differs from the one in force only by lengths that the other has as for ever,
-// or by all of its rules.
 bool RetentionVote::is_due(Duration oldest_age) const {
   if (in_force_->unproven != agreed_) return true;
   const auto has_passed = [&](Duration keep) { return keep > 0ns && keep <= oldest_age; };
-  const RetentionSetting& followed = in_force_->setting;
-  return (agreed_->keep != followed.keep && has_passed(agreed_->keep)) ||
-         std::ranges::any_of(agreed_->rules, [&](const RetentionRule& rule) {
-           return has_passed(rule.keep) && std::ranges::count(followed.rules, rule) == 0;
-         });
+  return has_passed(agreed_->keep) ||
+         std::ranges::any_of(agreed_->rules, has_passed, &RetentionRule::keep);
 }
 
 std::vector<Alarm> RetentionVote::alarms(const std::string& source, const std::string& node,

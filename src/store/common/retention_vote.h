@@ -25,8 +25,8 @@ class RetentionVote {
   const RetentionSetting& own() const { return own_; }
   const std::optional<RetentionRecord>& in_force() const { return in_force_; }
   std::optional<RetentionSetting> pending() const;
-  // What to expire by. Empty until a setting is agreed, and while the one in force would erase
-  // something that the agreed one keeps.
+  // What to expire by. Empty until a setting is agreed, while the one in force is only assumed, and
+  // while it would erase something that the agreed one keeps.
   std::optional<RetentionSetting> followed() const;
 
   // `heard` has the reports of those of the chain's `replica_count` replicas that are up, this

@@ -3,8 +3,8 @@
 #include "base/framing.h"
 #include "base/log.h"
 #include "base/wire.h"
+#include "store/common/retention_pattern.h"
 #include "store/lineage/history.h"
-#include "store/write/merge_plan.h"
 
 namespace weir {
 
@@ -12,7 +12,8 @@ using namespace storage;
 
 namespace {
 
-constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 1};
+constexpr Framing<uint16_t> kFirstFraming{"WEIRKEEP", 1};
+constexpr Framing<uint16_t> kFraming{"WEIRKEEP", 2};
 constexpr Duration kSaveAgainAfter = 5s;
 
 std::string path_in(const std::string& folder) { return folder + "/retention"; }
@@ -21,65 +22,38 @@ RetentionSetting setting_of(const StoreOptions& options) {
   return {options.retention, options.retention_rules};
 }
 
-bool has_rows(const History& history) { return history.context().catalog->size() > 0; }
-
-// Expiry may be late by a 64th of the age, and by a tick or two.
-Duration less_slack(Duration age) { return age - age / 32 - 3s; }
-
-// Whether the store's options would have expired or thinned some file a while ago.
-bool has_overdue_file(const History& history) {
-  const Retention retention(history.context().options);
-  for (size_t era = 0; era <= history.working_era(); ++era) {
-    const Era& spans = history.ingesters()[era]->era();
-    for (const auto& [last, entry] : spans.entries()) {
-      if (last > spans.sealed().position()) return false;
-      const Duration age = history.age_of(era, entry.stored.header());
-      const uint64_t stage_before = retention.stage(less_slack(age));
-      if (stage_before == 0) return false;
-      const uint64_t thinned = entry.stored.file->name().thinned;
-      if (thinned != stage_before && thinned != retention.stage(age)) return true;
-    }
-  }
-  return false;
+// Spans that are held behind a gap count: their names are not in the catalog yet.
+bool has_rows(const History& history) {
+  return history.context().catalog->size() > 0 ||
+         std::ranges::any_of(history.ingesters(), [](const auto& ingester) {
+           return std::ranges::any_of(ingester->era().entries(), [](const auto& entry) {
+             return entry.second.stored.header().series_after > 0;
+           });
+         });
 }
 
-struct OldestSpan {
-  Duration age{};
-  uint64_t thinned = 0;  // as in its file's name
-};
-
-OldestSpan oldest_span(const History& history) {
+Duration oldest_age(const History& history) {
   for (size_t era = 0; era <= history.working_era(); ++era) {
     const Era::Entries& entries = history.ingesters()[era]->era().entries();
-    if (entries.empty()) continue;
-    const Stored& stored = entries.begin()->second.stored;
-    return {history.age_of(era, stored.header()), stored.file ? stored.file->name().thinned : 0};
+    if (!entries.empty()) return history.age_of(era, entries.begin()->second.stored.header());
   }
   return {};
 }
 
-// In a store with no overdue file, each length up to this has evidently been erasing.
-Duration longest_with_trace(const History& history) {
-  const OldestSpan oldest = oldest_span(history);
-  const bool up_to_date = oldest.thinned == Retention(history.context().options).stage(oldest.age);
-  const size_t era = history.first_kept_era();
-  const Era& spans = history.ingesters()[era]->era();
-  const bool has_expired = spans.floor().position() > spans.origin();
-  return std::max(has_expired ? history.age_of(era, {.last = spans.floor().boundary}) : 0ns,
-                  up_to_date ? oldest.age : less_slack(oldest.age));
+// Nothing in the files can tell the old setting from a typo that is close to it.
+std::optional<RetentionRecord> assumed_record(const History& history) {
+  if (!has_rows(history)) return std::nullopt;
+  return RetentionRecord{.unproven = setting_of(history.context().options)};
 }
 
-std::optional<RetentionRecord> infer_record(const History& history) {
-  if (!has_rows(history)) return std::nullopt;
-  const RetentionSetting own = setting_of(history.context().options);
-  if (has_overdue_file(history)) return RetentionRecord{.unproven = own};
-  RetentionRecord record{.setting = own};
-  const Duration longest = longest_with_trace(history);
-  if (own.keep > longest) record.setting.keep = 0ns;
-  for (RetentionRule& rule : record.setting.rules) {
-    if (rule.keep > longest) rule.keep = 0ns;
+// A rule that may now pick other series than when it was put in force must be confirmed again.
+RetentionRecord from_first_version(RetentionRecord record) {
+  if (std::ranges::none_of(record.setting.rules, differs_by_bytes, &RetentionRule::pattern)) {
+    return record;
   }
-  if (record.setting != own) record.unproven = own;
+  ++record.version;
+  record.earlier.push_back(record.setting);
+  record.unproven = std::exchange(record.setting, {});
   return record;
 }
 
@@ -90,6 +64,10 @@ Result<std::optional<RetentionRecord>> RetentionControl::load(FileSystem& fs,
   const Result<std::string> bytes = read_file(fs, path_in(folder));
   if (absl::IsNotFound(bytes.status())) return std::nullopt;
   WEIR_TRY(bytes.status());
+  if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
+    WEIR_ASSIGN(RetentionRecord record, wire::decode<RetentionRecord>(*first));
+    return from_first_version(std::move(record));
+  }
   const Result<std::string_view> body = kFraming.unwrap(*bytes, path_in(folder));
   if (body.ok()) return wire::decode<RetentionRecord>(*body);
   if (!absl::IsDataLoss(body.status())) return body.status();
@@ -102,7 +80,7 @@ RetentionControl::RetentionControl(History& history, std::optional<RetentionReco
     : history_(history),
       node_(std::move(node)),
       saved_(std::move(record)),
-      vote_(setting_of(history.context().options), saved_ ? saved_ : infer_record(history)) {
+      vote_(setting_of(history.context().options), saved_ ? saved_ : assumed_record(history)) {
   tell_snapshots();
 }
 
@@ -122,7 +100,7 @@ Status RetentionControl::confirm(const RetentionSetting& setting) {
 }
 
 std::vector<Alarm> RetentionControl::alarms() const {
-  return vote_.alarms(history_.context().options.source, node_, oldest_span(history_).age);
+  return vote_.alarms(history_.context().options.source, node_, oldest_age(history_));
 }
 
 void RetentionControl::follow() {
@@ -131,9 +109,11 @@ void RetentionControl::follow() {
   save();
   StoreOptions& options = history_.context().options;
   const bool awaited = !vote_.followed();
-  if (awaited == options.retention_awaited && in_force->setting == setting_of(options)) return;
-  options.retention = in_force->setting.keep;
-  options.retention_rules = in_force->setting.rules;
+  // Readers of a doubted stretch must know the rules that have probably thinned its files.
+  const RetentionSetting setting = in_force->unproven.value_or(in_force->setting);
+  if (awaited == options.retention_awaited && setting == setting_of(options)) return;
+  options.retention = setting.keep;
+  options.retention_rules = setting.rules;
   options.retention_awaited = awaited;
   tell_snapshots();
   history_.context().changed();

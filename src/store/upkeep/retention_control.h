@@ -17,8 +17,8 @@ class RetentionControl {
   // Blocks on the disk. Empty if the file is missing or damaged.
   static Result<std::optional<RetentionRecord>> load(FileSystem& fs, const std::string& folder);
 
-  // A store with rows and no `record` was upgraded or restored. Each length in this node's settings
-  // counts as in force if the files show that it has been erasing. Otherwise "for ever" does.
+  // A store with rows and no `record` was upgraded or restored. It erases nothing until a peer's
+  // record has come, or the setting has been confirmed.
   RetentionControl(storage::History& history, std::optional<RetentionRecord> record,
                    std::string node);
   RetentionControl(const RetentionControl&) = delete;

@@ -1,6 +1,8 @@
 #include "store/upkeep/retention_control.h"
 
+#include "base/framing.h"
 #include "base/test_golden.h"
+#include "base/wire.h"
 #include "store/test_node.h"
 #include "store/upkeep/erasure_preview.h"
 
@@ -52,11 +54,46 @@ TEST_F(RetentionControlTest, NoNumberOfRestartsPutsAShorterRetentionInForce) {
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
-TEST_F(RetentionControlTest, AnUpgradeKeepsTheRetentionThatTheFilesShow) {
-  const RetentionSetting setting{60s, {{"a *", 20s}}};
-  fill_under(setting);
+TEST_F(RetentionControlTest, ATypoCloseToTheOldSettingErasesNothingUntilItIsConfirmed) {
+  fill_under({60s});
+  const size_t rows = node.table().size();
+  restart_with({59s});
+  chain.add_seals(5);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(node.table().size(), rows + 20);
+  EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
+
+  ASSERT_EQ(control().confirm({59s}), ok());
+  world.scheduler.run_for(5s);
+  EXPECT_LE(node.table().size(), rows);
+  EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, RowsThatWaitBehindAGapAreRowsToo) {
+  node.start();
+  node.offer({chain.sealed.begin() + 1, chain.sealed.end()});
+  world.scheduler.run_for(5s);
+  restart_with({10s});
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(node.table().size(), 200);
+  EXPECT_TRUE(node.alarmed("retention_unconfirmed"));
+}
+
+TEST_F(RetentionControlTest, ARuleThatWasConfirmedWhilePatternsMatchedBytesWaitsAgain) {
+  const RetentionSetting setting{60s, {{"? *", 20s}}};
+  fill_under({});
+  const std::string record = wire::encode(RetentionRecord{.setting = setting});
+  ASSERT_EQ(publish_file(node.machine.disk, "data/retention",
+                         Framing<uint16_t>{"WEIRKEEP", 1}.wrap(record)),
+            ok());
   restart_with(setting);
-  EXPECT_EQ(node.store->retention(), setting);
+  EXPECT_EQ(node.table().size(), 200);
+  ASSERT_EQ(control().confirm(setting), ok());
+  world.scheduler.run_for(5s);
+  restart_with(setting);
+  EXPECT_LT(node.table().size(), 200);
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 }
 
@@ -73,9 +110,8 @@ TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothing) {
 }
 
 TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothingLaterEither) {
-  const std::vector<RetentionRule> rules{{"a *", 20s}};
-  fill_under({2000s, rules});
-  const RetentionSetting typo{200s, rules};
+  fill_under({2000s});
+  const RetentionSetting typo{200s};
   restart_with(typo);
   EXPECT_FALSE(node.alarmed("retention_unconfirmed"));
 
@@ -87,7 +123,7 @@ TEST_F(RetentionControlTest, ATypoMadeWithTheUpgradeErasesNothingLaterEither) {
     return std::ranges::count(node.table(), key, [](const auto& row) { return row.first.first; });
   };
   EXPECT_EQ(rows_of("b"), 300);
-  EXPECT_LT(rows_of("a"), 30);
+  EXPECT_EQ(rows_of("a"), 300);
 
   ASSERT_EQ(control().confirm(typo), ok());
   world.scheduler.run_for(5s);

@@ -1,11 +1,10 @@
 #include "store/write/merge_plan.h"
 
-#include <fnmatch.h>
-
 #include <algorithm>
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "store/common/retention_pattern.h"
 
 namespace weir::storage {
 namespace {
@@ -103,7 +102,7 @@ std::optional<Duration> Retention::shortest() const {
 Duration Retention::keep_of(const SeriesView& name) const {
   const std::string text = fmt::format("{} {}", name.key, name.field);
   const auto rule = std::ranges::find_if(rules_, [&](const RetentionRule& candidate) {
-    return ::fnmatch(candidate.pattern.c_str(), text.c_str(), FNM_NOESCAPE) == 0;
+    return pattern_matches(candidate.pattern, text);
   });
   return rule != rules_.end() && rule->keep > 0ns ? rule->keep : Duration::max();
 }
