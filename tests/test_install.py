@@ -273,6 +273,8 @@ def test_a_mistake_in_init_writes_nothing(tmp_path, hosts, options, cause):
         ("[plant]", "[budget]\nloss = 'much'\n[plant]", "budget.loss", "not a number"),
         ("[plant]", "[budget]\nloss = 1.5\n[plant]", "budget.loss", ""),
         ("[plant]", "[office]\nlanding = 'in'\n[plant]", "office.landing", "also sets up a plant"),
+        ("[auth]", "[auth]\nrevoked_file = ''", "auth.revoked_file", "must name a file"),
+        ("[link]", "[link]\nknown_hosts = 'absent'", "link.known_hosts", "cannot be read"),
         ("[plant]", "[plant]\nretention = '18m'", "plant.retention", "not months"),
         ('"link.key"', '"gone.key"', "link.key_file", "gone.key"),
         ("0.0.0.0:8087", "0.0.0.0:8086", "node.peer_listen", "also that of node.listen"),

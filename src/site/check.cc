@@ -32,6 +32,7 @@ class Checker {
     }
     check_folders_are_writable();
     if (kind != nullptr) check_revocations_can_be_noted(*kind);
+    check_outbox_files_are_readable();
     check_secrets_are_private();
     if (!mistakes_.empty() || kind == nullptr) return invalid("{}", fmt::join(mistakes_, "\n"));
     return fmt::format("{} is a sound {} node on {}, {} TLS", node->name, kind->name,
@@ -79,6 +80,7 @@ class Checker {
   void check_revocations_can_be_noted(const NodeKind& kind) {
     if (kind.name == "relay") return;
     const std::string key = kind.name == "office" ? "office.access_file" : "auth.revoked_file";
+    if (settings_.text_of(key).empty()) return note(key, invalid("must name a file"));
     check_writable(key, stdfs::absolute(settings_.resolve(settings_.text_of(key))).parent_path());
   }
 
@@ -87,6 +89,15 @@ class Checker {
     std::error_code error;
     if (!stdfs::is_directory(existing, error) || ::access(existing.c_str(), W_OK | X_OK) != 0) {
       note(key, invalid("{} is not a folder that the node's user can write", existing));
+    }
+  }
+
+  // The sender first opens these when it connects.
+  void check_outbox_files_are_readable() {
+    for (const char* key : {"link.known_hosts", "link.ssh_key_file", "link.outbox_authority"}) {
+      if (settings_.text_of(key).empty()) continue;
+      const std::string path = settings_.resolve(settings_.text_of(key));
+      if (::access(path.c_str(), R_OK) != 0) note(key, invalid("{} cannot be read", path));
     }
   }
 
