@@ -32,11 +32,13 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   fmt::print("Parity          {}+{} shards of {} bytes, {:.1f} files apart\n", made.cut.data_shards,
              parity, made.cut.shard_bytes, plan.spacing_files(made.cut.data_shards + parity));
   fmt::print("{:<16}{:>10}{:>10}{:>8}\n", "Carousels", "window", "turn", "link");
-  carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
+  if (made.hiccup_turn > 0s)
+    carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
   carousel("sealed spans", made.window, shares.turn, shares.sealed);
   if (const uint32_t copies = shares.pace.last_chance_copies; copies > 0) {
     carousel("last chance", plan.last_chance(), plan.last_chance() / copies, shares.last_chance);
   }
+  if (shares.last_pass > 0) carousel("last pass", made.window, made.window, shares.last_pass);
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
   fmt::print("Catch-up        for the slowest of {}, after a blind outage of up to\n",
@@ -104,7 +106,8 @@ Status print_plan(const Budget& budget, const Workload& workload, const Fleet& f
   }
   if (made.met) return ok();
 
-  std::string_view why = "the link is too slow for this much data";
+  std::string_view why =
+      "the link is too slow for this much data, so no outage would heal by itself";
   if (made.keeps_up) {
     why = made.stretch > 1 || made.catch_up_p95 > budget.catch_up ? "catching up takes too long"
                                                                   : "permanent gaps are too likely";

@@ -104,7 +104,7 @@ class OutageRun {
     overlay_->begin_last_chances([&](Duration sealed_at) { return sealed_at - oldest; });
     const double live = outage_.bytes_per_s * std::min(outage_.traffic(now_), 10.0);
     const Duration unflown = seal_interval_ * 11 / 20;
-    shares_ = share_out(plan_, {live, live * to_seconds(unflown), overlay_->demand(now)},
+    shares_ = share_out(plan_, {live, live * to_seconds(unflown), 0, overlay_->demand(now)},
                         plan_.budget.link_bytes_per_s() * plan_.budget.link_share);
     overlay_->set_pace(wavering(plan_, shares_.pace, now), now);
     if (now_ > Duration{} || now_ < -3s) return;

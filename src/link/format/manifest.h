@@ -107,6 +107,9 @@ struct KeptBudget {
   bool operator==(const KeptBudget&) const = default;
 };
 
+// The alarm of a plant whose link has no room to repeat its data.
+inline constexpr std::string_view kLinkTooSmall = "link_too_small";
+
 struct PlantHealth {
   std::string version;
   std::string node;  // that wrote the file

@@ -17,6 +17,7 @@ constexpr double kClimb = 1.02;  // with each file, while none queue
 // Each climb past a slow link's rate delays live spans for a second, so climbs must be rare.
 constexpr double kCeilingShare = 0.95;
 constexpr Duration kCeilingLife = 2min;
+constexpr int kGrowingFiles = 3;
 // A diode that polls this seldom shows a queue too late to steer by. But each visit shows how fast
 // it can take files, and the allowance is this share of that.
 constexpr Duration kSlowPickUp = 1s;
@@ -60,11 +61,10 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
       in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
   const Duration delay = std::max(overdue_, now - began);
-  const Duration delay_before = std::exchange(delay_, delay);
   if (in_backlog || (ceiling_ && now >= ceiling_->until)) ceiling_.reset();
   // A slow link's queue grows file by file. A stalled upload comes out of nothing.
-  const bool grew = delay_before > tolerated / 2 && delay_before <= tolerated;
-  if (delay > tolerated && grew && !in_backlog) learn_ceiling(now);
+  if (delay > tolerated && nearly_late_ >= kGrowingFiles && !in_backlog) learn_ceiling(now);
+  nearly_late_ = delay > tolerated / 2 && delay <= tolerated ? nearly_late_ + 1 : 0;
   adapt(delay > tolerated);
 }
 
@@ -169,11 +169,13 @@ void OutboxGauge::learn_pick_up(const TakenFiles& taken, Duration wait, Duration
 bool OutboxGauge::polls_seldom() const { return pick_up() >= kSlowPickUp; }
 
 // A queue has just begun. That shows the link's rate only if the allowance was climbing, well below
-// the configured rate, and was all in use. Otherwise the diode may only have been late once.
+// the configured rate, and was mostly in use. Otherwise the diode may only have been late once.
 void OutboxGauge::learn_ceiling(Duration now) {
-  const bool climbing = !ceiling_ && allowance_ < kFall * plan_.budget.link_bytes_per_s();
-  if (climbing && taken_bytes_per_s_ > allowance_ * 2 / 3) {
+  const double planned = std::min(allowance_, mean_allowance_);
+  const bool climbing = !ceiling_ && planned < kFall * plan_.budget.link_bytes_per_s();
+  if (climbing && taken_bytes_per_s_ > planned / 2) {
     ceiling_ = {kCeilingShare * taken_bytes_per_s_, now + kCeilingLife};
+    allowance_ = std::min(allowance_, ceiling_->bytes_per_s);
     // The catch-up that the plant states must not rest on a rate that it will not try.
     mean_allowance_ = std::min(mean_allowance_, ceiling_->bytes_per_s);
   }
@@ -199,7 +201,7 @@ void OutboxGauge::adapt(bool queueing) {
 double OutboxGauge::top_bytes_per_s() const {
   const double link = plan_.budget.link_bytes_per_s();
   const double visits = polls_seldom() ? kVisitShare * pick_ups_.visit_bytes_per_s() : link;
-  return std::max(std::min({link, visits, limit_.value_or(link)}), least_bytes_per_s());
+  return std::max(std::min(visits, rate_max_bytes_per_s()), least_bytes_per_s());
 }
 
 double OutboxGauge::least_bytes_per_s() const {
@@ -214,9 +216,14 @@ Duration OutboxGauge::granted_time(Duration elapsed) const {
   return std::max(std::min(elapsed, plan_.tick * 3 / 2), from_seconds(made_up_s));
 }
 
-void OutboxGauge::grant(Credit& credit, Duration elapsed) const {
+void OutboxGauge::grant(Credit& credit, Duration elapsed, double share) const {
   const Duration granted = granted_time(elapsed);
-  credit.earn(allowance_, granted, std::max(granted, plan_.tick * 3 / 2));
+  credit.earn(share * allowance_, granted, std::max(granted, plan_.tick * 3 / 2));
+}
+
+double OutboxGauge::rate_max_bytes_per_s() const {
+  const double link = plan_.budget.link_bytes_per_s();
+  return std::min(link, limit_.value_or(link));
 }
 
 bool OutboxGauge::full() const {

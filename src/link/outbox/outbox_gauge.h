@@ -42,9 +42,12 @@ class OutboxGauge {
   // How long files wait for a diode that polls.
   Duration pick_up() const { return pick_ups_.pick_up(); }
 
-  // Adds what repeats may use of the time since the last file. The allowance falls quickly while
-  // files queue, and climbs back to the link's rate.
-  void grant(Credit& credit, Duration elapsed) const;
+  // It falls quickly while files queue, and climbs back to the link's rate.
+  double allowance_bytes_per_s() const { return allowance_; }
+  // Adds a `share` of what repeats may use of the time since the last file.
+  void grant(Credit& credit, Duration elapsed, double share = 1) const;
+  // The link's configured rate, or the limit.
+  double rate_max_bytes_per_s() const;
   // What has been granted lately, over all the time: also that in which no file could be written.
   double mean_allowance_bytes_per_s() const { return mean_allowance_; }
 
@@ -92,7 +95,7 @@ class OutboxGauge {
   Duration mean_granted_;   // the part of that which a file had the allowance of
   Duration overdue_{};      // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
-  Duration delay_{};  // of the last file
+  int nearly_late_ = 0;  // files in a row, up to the last
   std::optional<Ceiling> ceiling_;
   double allowance_;
   double mean_allowance_;

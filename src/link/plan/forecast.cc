@@ -7,7 +7,6 @@
 namespace weir {
 namespace {
 
-constexpr double kStretchMax = 1e4;
 constexpr int kTurnsMax = 50;
 
 // A steady stream of equal sealed spans.
@@ -19,8 +18,12 @@ struct Stream {
                                       Budget::seal_bytes_max)),
         spans_per_s(bytes_per_s / span_bytes) {}
 
-  // The mean stretch of live spans that the hiccup carousel has: half a seal, and a first flight.
-  double unflown_s() const { return 0.55 / spans_per_s; }
+  // What the hiccup carousel has on average: half a seal, and a first flight.
+  double unflown_bytes(const Shares& shares) const {
+    const double flight = shares.pace.first_flight_share * shares.sealed;
+    const double flight_seals = flight > 0 ? std::clamp(bytes_per_s / flight, 0.05, 1.0) : 0.05;
+    return live_bytes_per_s * (0.5 + flight_seals) / spans_per_s;
+  }
 
   double bytes_per_s;
   double live_bytes_per_s;
@@ -28,20 +31,27 @@ struct Stream {
   double spans_per_s;
 };
 
-Shares shares_at(const Plan& plan, const Stream& stream, const SpanLabel& cut, double stretch) {
+Shares shares_at(const Plan& plan, const Stream& stream, const SpanLabel& cut, Duration window,
+                 bool last_pass) {
   const double stripe_shards = cut.data_shards + plan.parity_shards[cut.data_shards];
   const double shards_per_s = stream.spans_per_s * cut.stripes() * stripe_shards;
-  const Duration window = plan.window(stretch);
-  const Demand demand{.live_bytes_per_s = stream.live_bytes_per_s,
-                      .hiccup_bytes = stream.live_bytes_per_s * stream.unflown_s(),
-                      .sealed = {.shards = shards_per_s * to_seconds(window),
-                                 .shard_bytes = static_cast<double>(cut.shard_bytes),
-                                 .stripe_shards = stripe_shards,
-                                 .new_shards_per_s = shards_per_s,
-                                 .leaving_bytes = shards_per_s * to_seconds(plan.last_chance()) *
-                                                  (cut.shard_bytes + kLabelBytes),
-                                 .history = window}};
-  return share_out(plan, demand, plan.budget.link_bytes_per_s() * plan.budget.link_share);
+  const double copy = stream.spans_per_s * plan.coded_bytes(stream.span_bytes);
+  const double leaving_s = last_pass ? 0 : to_seconds(plan.last_chance());
+  Demand demand{
+      .live_bytes_per_s = stream.live_bytes_per_s,
+      .hiccup_bytes = stream.unflown_bytes({}),
+      .last_pass_bytes_per_s = last_pass ? copy : 0,
+      .sealed = {.shards = shards_per_s * to_seconds(window),
+                 .shard_bytes = static_cast<double>(cut.shard_bytes),
+                 .stripe_shards = stripe_shards,
+                 .plain_bytes = copy / shards_per_s,
+                 .new_shards_per_s = shards_per_s,
+                 .leaving_bytes = shards_per_s * leaving_s * (cut.shard_bytes + kLabelBytes),
+                 .history = window}};
+  const double capacity =
+      plan.repeatable(plan.budget.link_bytes_per_s() - kUsualHeadBytes / to_seconds(plan.tick));
+  demand.hiccup_bytes = stream.unflown_bytes(share_out(plan, demand, capacity));
+  return share_out(plan, demand, capacity);
 }
 
 // The chance that a stripe is still short after `turns`, in which each shard has that many chances.
@@ -57,13 +67,16 @@ double stripe_failure(const Plan& plan, const SpanLabel& cut, int turns) {
 Duration catch_up_p95(const Plan& plan, const Forecast& made, double stripes) {
   int turns = 1;
   while (turns < kTurnsMax && stripes * stripe_failure(plan, made.cut, turns) > 0.05) ++turns;
-  return made.steps.back().catch_up + made.shares.turn * (turns - 1);
+  const Duration by_turns =
+      made.steps.back().catch_up + std::min(made.shares.turn, plan.useful_turn_max) * (turns - 1);
+  const Duration by_last_pass = plan.catch_up(plan.stretch(plan.useful_turn_max));
+  return made.shares.last_pass > 0 ? std::min(by_turns, by_last_pass) : by_turns;
 }
 
 double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast& made,
                      double stripes_per_s) {
   // After the longest outage, the oldest spans have only the margin left, the next a turn more.
-  const double turn_s = to_seconds(made.shares.turn);
+  const double turn_s = to_seconds(std::min(made.shares.turn, made.window));
   const Duration margin = made.window - plan.budget.outage;
   const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
   const double per_outage = turn_s * stripes_per_s * stripe_failure(plan, made.cut, turns) +
@@ -89,15 +102,21 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   const Stream stream(plan, workload);
   Forecast made{.cut = cut_of(SpanKind::sealed, stream.span_bytes, plan.sealed_shard_bytes_max)};
   // Slower turns need a longer window, which slows them further.
-  for (double before = 0; made.stretch > before * 1.0001 && made.keeps_up;) {
+  for (double before = 0; made.stretch > before * 1.0001;) {
     before = made.stretch;
-    made.shares = shares_at(plan, stream, made.cut, before);
+    made.window = plan.window(before);
+    made.shares = shares_at(plan, stream, made.cut, made.window, false);
     made.stretch = plan.stretch(made.shares.turn);
-    made.keeps_up = made.stretch < kStretchMax;
   }
-  made.hiccup_turn =
-      from_seconds(stream.live_bytes_per_s * stream.unflown_s() / made.shares.hiccup);
-  made.window = plan.window(made.stretch);
+  if (plan.needs_last_pass(made.shares.turn, made.window)) {
+    made.window = plan.window(1);
+    made.shares = shares_at(plan, stream, made.cut, made.window, true);
+    made.stretch = plan.stretch(made.shares.turn);
+  }
+  made.keeps_up = made.shares.can_heal;
+  if (made.shares.hiccup >= 1) {
+    made.hiccup_turn = from_seconds(stream.unflown_bytes(made.shares) / made.shares.hiccup);
+  }
   made.steps = catch_up_steps(plan, made.shares.turn, made.shares.pace, [&](double share) {
     return from_seconds(to_seconds(made.window) * share);
   });
@@ -107,7 +126,7 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
       plan, made, workload.substations * stripes_per_s * to_seconds(plan.budget.outage));
   made.gaps_per_year = gaps_per_year(plan, workload, made, stripes_per_s);
   made.window_bytes = stream.bytes_per_s * to_seconds(made.window);
-  made.met = made.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
+  made.met = made.keeps_up && made.stretch == 1 && made.catch_up_p95 <= plan.budget.catch_up &&
              made.gaps_per_year <= kGapsPerYearMax;
   return made;
 }

@@ -30,7 +30,7 @@ struct Forecast {
   Duration catch_up_p95{};   // of the slowest substation
   double gaps_per_year = 0;  // that never heal by themselves, across all substations
   double window_bytes = 0;
-  bool keeps_up = true;  // the overlay turns faster than its window grows
+  bool keeps_up = true;  // an outage heals
   bool met = true;
 };
 

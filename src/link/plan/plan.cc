@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cmath>
 
-#include "link/format/cut_span.h"
-
 namespace weir {
 namespace {
 
@@ -36,12 +34,23 @@ constexpr int kWaverTurns = 16;
 constexpr double kLossSlackMax = 0.008;
 constexpr double kStripeFailureMax = 4e-6;
 constexpr uint32_t kTypicalStripeShards = 36;
-// When the link is short: the most of its capacity that echoes take, and that the hiccup carousel
-// takes to stay quick.
+// When the link is short, of what first flights leave: the most that echoes take, that the hiccup
+// carousel takes to stay quick, and that last chances take from the overlay's turns.
 constexpr double kEchoShare = 0.5;
 constexpr double kHiccupShare = 0.25;
-// The carousels keep this much of the capacity even if live data alone fills it.
-constexpr double kCarouselShareMin = 0.1;
+constexpr double kLastChanceShare = 0.25;
+// The repeats keep this much of the capacity even if live data alone fills it, and the overlay
+// this much of theirs beside a last pass. So no pace is ever zero.
+constexpr double kTrickleShare = 0.02;
+// First flights get this much more than they need, to make up for a delay.
+constexpr double kFirstFlightSlack = 1.15;
+constexpr double kFirstFlightShareMax = 0.9;
+// Passes allow for new spans that lengthen them by this share. Measured, any more lengthens a
+// catch-up by about this many times as much.
+constexpr double kGrowthMax = 0.25;
+constexpr double kOutgrownCost = 1.5;
+// A last pass begins three catch-ups after the longest outage, and takes less than a fourth.
+constexpr int kLastPassCatchUps = 4;
 // The most that a manifest takes besides its packets' labels.
 constexpr uint64_t kManifestBytes = 24'000;
 
@@ -102,6 +111,8 @@ Plan::Plan(const Budget& asked)
   const Duration catch_up = budget.catch_up;
   turn_max = std::min(catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2));
   turn = std::min(scaled(catch_up, kTurnShare), turn_max);
+  useful_turn_max =
+      scaled(turn_max, to_seconds(budget.outage) / to_seconds(catch_up) + kLastPassCatchUps);
   settling = std::min<Duration>(turn / 16, 2s);
   hiccup_turn = std::min(kHiccupTurn, turn / 2);
 
@@ -125,7 +136,7 @@ uint64_t Plan::coded_bytes(uint64_t span_bytes) const {
 }
 
 double Plan::stretch(Duration kept_turn) const {
-  return std::max(1.0, to_seconds(kept_turn) / to_seconds(turn_max));
+  return to_seconds(std::clamp(kept_turn, turn_max, useful_turn_max)) / to_seconds(turn_max);
 }
 
 Duration Plan::catch_up(double stretch) const { return scaled(budget.catch_up, stretch); }
@@ -138,6 +149,16 @@ Duration Plan::window(double stretch) const {
          std::min(margin, budget.catch_up / 2);
 }
 
+bool Plan::expects_losses() const {
+  return budget.loss / budget.burst * static_cast<double>(window(1) / tick) >= 1;
+}
+
+bool Plan::needs_last_pass(Duration kept_turn, Duration history) const {
+  const double growth =
+      to_seconds(window(stretch(useful_turn_max))) / to_seconds(std::max(history, window(1)));
+  return scaled(kept_turn, std::max(growth, 1.0)) > useful_turn_max;
+}
+
 Duration SealedPace::time_for(uint64_t cost_bytes) const {
   return from_seconds(
       std::max(1 / packets_per_s, static_cast<double>(cost_bytes) / bytes_per_s_max));
@@ -147,48 +168,70 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const SealedDemand& sealed = demand.sealed;
   const Duration turn = wanted_turn(plan, sealed.history);
   // A storm lengthens every pass that is under way, by more than it lengthens the window.
-  const double usual_per_s = sealed.shards / std::max(to_seconds(sealed.history), 1.0);
+  const double usual_per_s = sealed.usual_shards_per_s();
   const double storm_per_s = std::max(sealed.new_shards_per_s - kStormAbove * usual_per_s, 0.0);
   // A first flight has every other packet, and should be over in half a seal interval.
   const double packets_per_s = std::max(
       {sealed.shards / to_seconds(turn) + sealed.new_shards_per_s + kStormCopies * storm_per_s,
        4 * sealed.unflown_shards / to_seconds(plan.budget.seal_interval()), 1e-3});
-  const double packet_bytes = sealed.shard_bytes + kLabelBytes + 2 * kTermBytes;
-  Shares shares{.echo = capacity_bytes_per_s * kEchoShare,
-                .hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn),
-                .sealed = packets_per_s * packet_bytes};
+  const double packet_bytes = sealed.packet_bytes();
+  const double wanted = packets_per_s * packet_bytes;
+  // One copy of the data. A storm's own first flights can wait until it is over.
+  const double steady_per_s = std::min(sealed.new_shards_per_s, usual_per_s);
+  const double copy = steady_per_s * (sealed.shard_bytes + kLabelBytes);
 
   const double live = std::max(demand.live_bytes_per_s, 1.0);
-  shares.echoes = static_cast<size_t>(std::clamp<double>(shares.echo / live, 1, plan.echoes));
-  double urgent = live + std::min(live * shares.echoes, shares.echo);
-  const auto left = [&] {
-    return std::max({capacity_bytes_per_s - urgent, capacity_bytes_per_s * kCarouselShareMin, 1.0});
-  };
-  // The hiccup carousel slows down with the overlay, but its turn at most doubles.
-  const double hiccup_floor = std::min(shares.hiccup / 2, capacity_bytes_per_s * kHiccupShare);
-  shares.hiccup = std::max(shares.hiccup / std::max(1.0, (shares.hiccup + shares.sealed) / left()),
-                           hiccup_floor);
-  urgent += shares.hiccup;
-  shares.sealed = std::min(shares.sealed, left());
-  shares.total = urgent + shares.sealed;
+  double left = std::max({capacity_bytes_per_s - live, capacity_bytes_per_s * kTrickleShare, 1.0});
+  // Without first flights, each lost file would hold the chain up until its last pass.
+  const double before_last_pass =
+      std::max(plan.expects_losses() ? kFirstFlightSlack * copy : 0, left * kTrickleShare);
+  Shares shares{.last_pass = std::clamp(left - before_last_pass, 0.0, demand.last_pass_bytes_per_s),
+                .can_heal = capacity_bytes_per_s - live - before_last_pass >=
+                            steady_per_s * sealed.plain_bytes};
+  left -= shares.last_pass;
+  const double first_flights = std::min(kFirstFlightSlack * copy, left);
+  const double rest = left - first_flights;
 
+  shares.echo = rest * kEchoShare;
+  shares.echoes = static_cast<size_t>(std::clamp<double>(shares.echo / live, 1, plan.echoes));
+  const double echoes = std::min(live * shares.echoes, shares.echo);
+  left -= echoes;
+
+  // The hiccup carousel slows down with the overlay, but its turn at most doubles.
+  const double hiccup = demand.hiccup_bytes / to_seconds(plan.hiccup_turn);
+  shares.hiccup =
+      std::max(hiccup * std::min(1.0, (rest - echoes) / (hiccup + std::max(wanted - copy, 1.0))),
+               std::min(hiccup / 2, rest * kHiccupShare));
+  left -= shares.hiccup;
+
+  const double chance = sealed.leaving_bytes / to_seconds(plan.last_chance());
+  const double for_chances =
+      std::max({left - wanted * (1 + kWaver), (left - first_flights) * kLastChanceShare, 0.0});
+  const auto chances = static_cast<uint32_t>(
+      std::min<double>(for_chances / std::max(chance, 1.0), kLastChanceCopies));
+  shares.last_chance = chance * chances;
+  left = std::max(left - shares.last_chance, 1.0);
+
+  shares.sealed = std::min(wanted, left);
+  shares.total =
+      live + shares.last_pass + echoes + shares.hiccup + shares.last_chance + shares.sealed;
   shares.sealed_packets_per_s = shares.sealed / packet_bytes;
+  const double first_flight_share =
+      std::clamp(first_flights / shares.sealed, 0.5, kFirstFlightShareMax);
   const double repeats_per_s = std::max(shares.sealed_packets_per_s - sealed.new_shards_per_s,
-                                        shares.sealed_packets_per_s / 2);
-  shares.turn = shares.sealed < left() ? turn : scaled(1s, sealed.shards / repeats_per_s);
+                                        shares.sealed_packets_per_s * (1 - first_flight_share));
+  const double outgrown = std::max(steady_per_s / repeats_per_s - kGrowthMax, 0.0);
+  shares.turn = wanted < left
+                    ? turn
+                    : scaled(1s, sealed.shards / repeats_per_s * (1 + kOutgrownCost * outgrown));
   shares.pace = {
       .packets_per_s = packets_per_s,
-      .bytes_per_s_max = left(),
+      .bytes_per_s_max = left,
       .depth = depth_for(plan, shares.turn),
       .stripes_in_flight = repeats_per_s * to_seconds(plan.spread) / sealed.stripe_shards,
-      .growth = std::min(sealed.new_shards_per_s / repeats_per_s, 0.25)};
-
-  const double copy = sealed.leaving_bytes / to_seconds(plan.last_chance());
-  const double spare = std::max(left() - shares.sealed * (1 + kWaver), 0.0);
-  shares.pace.last_chance_copies =
-      static_cast<uint32_t>(std::min<double>(spare / std::max(copy, 1.0), kLastChanceCopies));
-  shares.last_chance = copy * shares.pace.last_chance_copies;
-  shares.total += shares.last_chance;
+      .growth = std::min(sealed.new_shards_per_s / repeats_per_s, kGrowthMax),
+      .last_chance_copies = chances,
+      .first_flight_share = first_flight_share};
   return shares;
 }
 
@@ -232,6 +275,7 @@ std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const 
   // shards come round again. Measured, that saves half of what their spare shards take.
   const double parity = plan.parity_shards[kDataShardsMax];
   const double spare_share = (parity - 1) / 2 / (kDataShardsMax + parity);
+  const Duration kept = plan.catch_up(plan.stretch(turn));
   std::vector<CatchUpStep> passes;
   for (uint32_t level = pace.depth + 1; level-- > 0;) {
     const Duration pass = scaled(turn, share_of_level(level) * waver);
@@ -239,7 +283,7 @@ std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const 
     // A span must not age out of the carousel before its pass is over. And the end of an outage is
     // not sealed yet, so it waits for the hiccup carousel.
     passes.push_back({std::max(age_of_youngest(share_of_level(level)) - pass, Duration{}),
-                      std::max(needed, plan.hiccup_turn)});
+                      std::max(std::min(needed, kept), plan.hiccup_turn)});
   }
   return passes;
 }

@@ -5,7 +5,7 @@
 #include <array>
 #include <functional>
 
-#include "link/format/manifest.h"
+#include "link/format/cut_span.h"
 #include "link/plan/budget.h"
 #include "link/plan/loss_model.h"
 
@@ -13,7 +13,7 @@ namespace weir {
 
 // A live span leaves at once, and again this many files later. When the link is short, the last
 // of these are given up first.
-inline constexpr std::array<uint32_t, 5> kEchoes = {1, 31, 7, 15, 3};
+inline constexpr std::array<uint32_t, 5> kEchoes = {31, 1, 7, 15, 3};
 
 // The largest carousel carries the youngest third of the window twice, which then goes alone. Each
 // further one has half of the one before.
@@ -21,6 +21,9 @@ inline constexpr uint32_t kOuterRounds = 3;
 
 // How often each shard is sent plain before it leaves the window, if the link has room.
 inline constexpr uint32_t kLastChanceCopies = 3;
+
+// What a file's signed head takes besides its packets' labels, as a rule.
+inline constexpr uint64_t kUsualHeadBytes = 1000;
 
 // The part that does not depend on the data.
 struct Plan {
@@ -40,6 +43,8 @@ struct Plan {
   // budget up to `turn_max`.
   Duration turn;
   Duration turn_max;
+  // An overlay that turns more slowly than this heals no sooner than a last pass (last_pass.h).
+  Duration useful_turn_max;
   // From a span's first flight until it may ride under others: the office's time to install it.
   Duration settling;
 
@@ -56,15 +61,25 @@ struct Plan {
   double spacing_files(uint32_t shards) const;
   // How much of a delay by a slow disk or a busy outbox is made up for, so that a turn holds.
   Duration arrears_max() const { return std::max(spread / 8, 2 * tick); }
+  // How much of a link's capacity live data and repeats may fill.
+  double repeatable(double capacity_bytes_per_s) const {
+    return std::clamp(capacity_bytes_per_s, 1.0, budget.link_bytes_per_s() * budget.link_share);
+  }
   // What a sealed span costs in a backlog or a resend, with parity and labels.
   uint64_t coded_bytes(uint64_t span_bytes) const;
 
-  // How many times longer than the budget a catch-up takes with this turn; at least 1.
+  // How many times longer than the budget a catch-up takes with this turn: at least 1, and at most
+  // what a last pass takes.
   double stretch(Duration kept_turn) const;
   Duration catch_up(double stretch) const;
   // How old the oldest span is that is still repeated. Even that of the longest outage gets
   // three turns, or two on a link that is too slow.
   Duration window(double stretch) const;
+  // Whether the budget allows for a run of lost files in each window, or more.
+  bool expects_losses() const;
+  // Whether an overlay that needs `kept_turn` for this much history would be of no use with the
+  // longest window.
+  bool needs_last_pass(Duration kept_turn, Duration history) const;
   // The end of a span's stay in the window, which even the longest outage does not reach into.
   Duration last_chance() const { return window(1) - budget.outage; }
 };
@@ -75,15 +90,20 @@ struct SealedDemand {
   // What a packet will weigh. It is as long as its longest term, so large shards count for more.
   double shard_bytes = 0;
   double stripe_shards = 1;  // the mean
+  double plain_bytes = 0;    // what each weighs in a backlog or a last pass, which has less parity
   double new_shards_per_s = 0;
   double unflown_shards = 0;  // of spans that have yet to end their first flight
   double leaving_bytes = 0;   // of spans that have their last chance, with parity and labels
   Duration history{};         // the age of the oldest row
+
+  double packet_bytes() const { return shard_bytes + kLabelBytes + 2 * kTermBytes; }
+  double usual_shards_per_s() const { return shards / std::max(to_seconds(history), 1.0); }
 };
 
 struct Demand {
   double live_bytes_per_s = 0;
   double hiccup_bytes = 0;
+  double last_pass_bytes_per_s = 0;
   SealedDemand sealed;
 };
 
@@ -95,6 +115,7 @@ struct SealedPace {
   double stripes_in_flight = 0;
   double growth = 0;  // the share by which new spans lengthen a pass while it lasts
   uint32_t last_chance_copies = 0;
+  double first_flight_share = 0.5;  // of the packets, while a span has its first flight
 
   // The time that a packet of this size uses up.
   Duration time_for(uint64_t cost_bytes) const;
@@ -107,14 +128,19 @@ struct Shares {
   double hiccup = 0;
   double sealed = 0;
   double last_chance = 0;
+  double last_pass = 0;
   double total = 0;  // of all that is expected to flow, first sendings included
   SealedPace pace;
   Duration turn{};  // that the overlay is expected to keep
   double sealed_packets_per_s = 0;
+  // Whether the link has room for a last pass. Without that, an outage may never heal.
+  bool can_heal = true;
 };
 
-// First sendings come first, then echoes. The repeats slow down to fit in what is left, and
-// last chances get only what the repeats leave.
+// Live spans come first, then the first flights of sealed spans, then the last pass. Where few
+// losses are expected, those two change places. Echoes, the hiccup carousel, last chances and the
+// overlay's turns share the rest. The total is within the capacity, unless live data nearly fills
+// it.
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s);
 
 // Makes the turn a little shorter or longer for a few turns at a time, so that a link that fails

@@ -15,7 +15,7 @@ Carousel::Carousel(const Store& store, const Plan& plan, Range range, uint64_t s
 void Carousel::hurry(Position last) {
   for (SpanPtr& span : store_.spans_after(last - 1, 1)) {
     const bool sealed = span->header().kind == SpanKind::sealed;
-    if (sealed && flying_.size() < kFlyingSpansMax) admit(std::move(span));
+    if (sealed && flying_.size() < kFlyingSpansMax) admit(std::move(span), false);
   }
 }
 
@@ -33,7 +33,7 @@ std::optional<ShardOrder> Carousel::next() {
   flights_.pop_front();
   ShardOrder order{flight.span, flight.stripe, flight.next_shard};
   credit_.spend(order.cost_bytes());
-  bytes_to_go_ -= order.cost_bytes();
+  if (flight.in_turn) bytes_to_go_ -= order.cost_bytes();
   flight.next_shard = (flight.next_shard + 1) % flight.span->shards_per_stripe();
   if (--flight.shards_left > 0) {
     flights_.push_back(std::move(flight));
@@ -63,11 +63,11 @@ bool Carousel::admit_in_turn() {
   SpanPtr span = span_after(cursor_);
   if (!span) return false;
   cursor_ = span->header().last.position;
-  admit(std::move(span));
+  admit(std::move(span), true);
   return true;
 }
 
-void Carousel::admit(SpanPtr span) {
+void Carousel::admit(SpanPtr span, bool in_turn) {
   const Range range = range_of(span->header());
   const uint32_t shard_bytes_max = plan_.sealed_shard_bytes_max;
   const SpanLabel shape = cut_of(SpanKind::sealed, span->size_bytes(), shard_bytes_max);
@@ -77,8 +77,8 @@ void Carousel::admit(SpanPtr span) {
   for (uint32_t stripe = 0; stripe < shape.stripes(); ++stripe) {
     // Stripes begin at different shards, so that few at a time have their parity in memory.
     const uint32_t first = checksum(wire::encode(range), seed_ + stripe) % shape.data_shards;
-    flights_.push_back({cut_span, stripe, first, shards});
-    bytes_to_go_ += shards * ShardOrder{cut_span}.cost_bytes();
+    flights_.push_back({cut_span, stripe, first, shards, in_turn});
+    if (in_turn) bytes_to_go_ += shards * ShardOrder{cut_span}.cost_bytes();
   }
   flying_.push_back({cut_span.get(), shape.stripes()});
 }

@@ -1,5 +1,5 @@
-// Sends the sealed spans of a range once, plain, oldest first and at a steady rate: a backlog, or
-// one pass of a resend.
+// Sends the sealed spans of a range once, plain, oldest first and at a steady rate: a backlog, a
+// last pass, or one pass of a resend.
 //
 // Many stripes are in flight, and take turns to send one shard, which puts the shards of each many
 // files apart. A span joins whenever the bytes still to go fall below a set amount, so the stripes
@@ -22,7 +22,10 @@ class Carousel {
   Carousel(const Store& store, const Plan& plan, Range range, uint64_t seed);
 
   void extend_to(Position last) { window_.last = last; }
+  // No more spans up to `position` begin.
+  void skip_to(Position position) { cursor_ = std::max(cursor_, position); }
   // Sends the sealed span that ends at `last` now, out of turn, whether or not it is in the window.
+  // It keeps no span from beginning in its turn.
   void hurry(Position last);
   Range window() const { return window_; }
   void set_rate(double bytes_per_s) { bytes_per_s_ = bytes_per_s; }
@@ -44,6 +47,7 @@ class Carousel {
     uint32_t stripe = 0;
     uint32_t next_shard = 0;
     uint32_t shards_left = 0;
+    bool in_turn = true;
   };
   struct Flying {
     const CutSpan* span = nullptr;
@@ -52,7 +56,7 @@ class Carousel {
 
   SpanPtr span_after(Position position) const;
   bool admit_in_turn();
-  void admit(SpanPtr span);
+  void admit(SpanPtr span, bool in_turn);
   void land(const Flight& flight);
 
   const Store& store_;
@@ -64,7 +68,7 @@ class Carousel {
   Credit credit_;
   std::deque<Flight> flights_;
   std::deque<Flying> flying_;  // in order of admission
-  uint64_t bytes_to_go_ = 0;
+  uint64_t bytes_to_go_ = 0;   // of the spans that began in their turn
 };
 
 }  // namespace weir

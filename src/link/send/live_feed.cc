@@ -38,7 +38,7 @@ void LiveFeed::earn(const Shares& shares, Duration elapsed) {
   carousel_credit_.earn(shares.hiccup, elapsed, std::max(plan_.hiccup_turn / 2, 2 * plan_.tick));
 }
 
-std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
+std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, LinkCredit& link) {
   std::vector<ShardOrder> orders;
   const auto repeat = [&](const ShardOrder& order, Credit& credit) {
     if (!link.any() || !credit.any() || !room.take(order.cost_bytes())) return false;
@@ -48,8 +48,9 @@ std::vector<ShardOrder> LiveFeed::fill(FileRoom& room, Credit& link) {
     return true;
   };
 
-  for (; !unsent_.empty() && room.take(unsent_.front().cost_bytes()); unsent_.pop_front()) {
-    orders.push_back(unsent_.front());
+  while (!unsent_.empty() && link.rate.any() && room.take(unsent_.front().cost_bytes())) {
+    orders.push_back(std::move(unsent_.front()));
+    unsent_.pop_front();
     unsent_bytes_ -= orders.back().cost_bytes();
     link.spend(orders.back().cost_bytes());
   }

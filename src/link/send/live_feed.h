@@ -30,6 +30,18 @@ class FileRoom {
   uint32_t packets_ = 0;
 };
 
+// What the link may still carry.
+struct LinkCredit {
+  Credit rate;       // `link.mbit`, or a resend's limit, which binds every byte
+  Credit allowance;  // what the diode is found to take, which binds repeats
+
+  void spend(uint64_t bytes) {
+    rate.spend(bytes);
+    allowance.spend(bytes);
+  }
+  bool any() const { return rate.any() && allowance.any(); }
+};
+
 class LiveFeed {
  public:
   explicit LiveFeed(const Plan& plan) : plan_(plan) {}
@@ -41,8 +53,8 @@ class LiveFeed {
   void expire(Position flown, Position sealed);
 
   void earn(const Shares& shares, Duration elapsed);
-  // The packets for the next file. Only first sendings may overdraw the `link` credit.
-  std::vector<ShardOrder> fill(FileRoom& room, Credit& link);
+  // The packets for the next file. Only first sendings may overdraw the allowance.
+  std::vector<ShardOrder> fill(FileRoom& room, LinkCredit& link);
 
   // Where the oldest span begins that has not been in a file yet.
   std::optional<Position> unsent_after() const;

@@ -5,6 +5,17 @@
 namespace weir {
 namespace {
 
+// Live data may use up an allowance that is too low, as that of a diode which takes few files is.
+// A backlog or a resend then still has this much of it.
+constexpr double kReservedShare = 0.1;
+// Cursors count the packets that are ready as sent, so those are only for this many files.
+constexpr int kFilesReady = 4;
+
+// A link that is too slow for the heads themselves must still carry some data.
+double without_heads(double bytes, double head_bytes) {
+  return std::max(bytes - head_bytes, bytes / 4);
+}
+
 uint64_t cost_bytes(const Packet& packet) {
   return packet.bytes->size() + kLabelBytes + (packet.label.terms.size() - 1) * kTermBytes;
 }
@@ -16,24 +27,26 @@ Loader::Loader(Runtime& runtime, Store& store, const Plan& plan, Cursors cursors
       store_(store),
       plan_(plan),
       schedule_(store, plan, std::move(cursors), log_time),
-      loaded_at_(runtime.now()) {}
+      loaded_at_(runtime.now() - plan.tick) {}
 
 void Loader::advance(Duration log_time, const Dispatcher& dispatcher) {
   schedule_.take_new_spans();
-  schedule_.advance(log_time, dispatcher.flowing(),
-                    dispatcher.gauge().mean_allowance_bytes_per_s());
+  schedule_.advance(
+      log_time, dispatcher.flowing(),
+      without_heads(dispatcher.gauge().mean_allowance_bytes_per_s(), head_bytes_per_s()));
   prefetch();
 }
 
 Cargo Loader::load(const OutboxGauge& gauge) {
   schedule_.take_new_spans();
   const Duration elapsed = runtime_.now() - std::exchange(loaded_at_, runtime_.now());
-  gauge.grant(link_, elapsed);
-  link_.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
+  earn(gauge, elapsed);
 
   FileRoom room(plan_.file_bytes_max);
   Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.has_backlog()};
-  while (!ready_.empty() && link_.any() && room.take(cost_bytes(ready_.front()))) {
+  while (!ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any())) &&
+         room.take(cost_bytes(ready_.front()))) {
+    if (reserved_.any()) reserved_.spend(cost_bytes(ready_.front()));
     link_.spend(cost_bytes(ready_.front()));
     ready_bytes_ -= cost_bytes(ready_.front());
     cargo.sealed.push_back(std::move(ready_.front()));
@@ -44,9 +57,23 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   return cargo;
 }
 
+void Loader::earn(const OutboxGauge& gauge, Duration elapsed) {
+  link_.rate.earn(without_heads(gauge.rate_max_bytes_per_s(), head_bytes_per_s()), elapsed,
+                  std::max(plan_.tick * 3 / 2, std::min<Duration>(elapsed, 1s)));
+  const double allowance = gauge.allowance_bytes_per_s();
+  const double share = without_heads(allowance, head_bytes_per_s()) / allowance;
+  gauge.grant(link_.allowance, elapsed, share);
+  link_.allowance.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
+  const bool reserves = schedule_.has_backlog() || schedule_.is_resending();
+  gauge.grant(reserved_, elapsed, reserves ? kReservedShare * share : 0);
+  const double file_bytes = allowance * to_seconds(std::max(elapsed, plan_.tick));
+  ready_bytes_max_ =
+      static_cast<uint64_t>(std::min<double>(kFilesReady * file_bytes + 1, plan_.file_bytes_max));
+}
+
 void Loader::prefetch() {
-  if (prefetching_ || ready_bytes_ >= plan_.file_bytes_max) return;
-  std::vector<PacketOrder> orders = schedule_.order_sealed(plan_.file_bytes_max - ready_bytes_);
+  if (prefetching_ || ready_bytes_ >= ready_bytes_max_) return;
+  std::vector<PacketOrder> orders = schedule_.order_sealed(ready_bytes_max_ - ready_bytes_);
   if (orders.empty()) return;
   prefetching_ = true;
   runtime_.offload(

@@ -15,11 +15,16 @@ class Loader {
   void advance(Duration log_time, const Dispatcher& dispatcher);
   // The packets of the next file.
   Cargo load(const OutboxGauge& gauge);
+  // Counts the signed head of each file against the link.
+  void note_head(uint64_t bytes) { head_bytes_ = bytes; }
+  // What the heads take of the link.
+  double head_bytes_per_s() const { return head_bytes_ / to_seconds(plan_.tick); }
 
   Schedule& schedule() { return schedule_; }
   const Schedule& schedule() const { return schedule_; }
 
  private:
+  void earn(const OutboxGauge& gauge, Duration elapsed);
   void prefetch();
   void prefetched(CutPackets made);
 
@@ -31,7 +36,10 @@ class Loader {
   uint64_t ready_bytes_ = 0;
   std::shared_ptr<CutBuffers> buffers_ = std::make_shared<CutBuffers>();  // the lane's
   bool prefetching_ = false;
-  Credit link_;
+  uint64_t ready_bytes_max_ = plan_.file_bytes_max;
+  uint64_t head_bytes_ = kUsualHeadBytes;
+  LinkCredit link_;
+  Credit reserved_;  // what a backlog or a resend may send beyond the allowance
   Duration loaded_at_;
   Lifetime lifetime_;
 };

@@ -70,6 +70,7 @@ SealedDemand Overlay::demand(Duration now) const {
     stripes += static_cast<double>(entry.cut.stripes());
     bytes += shards * entry.cut.shard_bytes;
     demand.shard_bytes += shards * entry.cut.shard_bytes * entry.cut.shard_bytes;
+    demand.plain_bytes += static_cast<double>(plan_.coded_bytes(entry.span.size_bytes));
     if (entry.span.last > flown_) demand.unflown_shards += shards;
     if (entry.span.last <= leaving_) {
       demand.leaving_bytes += shards * (entry.cut.shard_bytes + kLabelBytes);
@@ -80,6 +81,7 @@ SealedDemand Overlay::demand(Duration now) const {
   }
   if (spans_.empty()) return demand;
   demand.shard_bytes /= bytes;
+  demand.plain_bytes /= demand.shards;
   demand.stripe_shards = demand.shards / stripes;
   demand.history = now - spans_.front().span.sealed_at + plan_.budget.seal_interval();
   return demand;
@@ -87,9 +89,7 @@ SealedDemand Overlay::demand(Duration now) const {
 
 void Overlay::set_pace(const SealedPace& pace, Duration now) {
   // A debt that was run up at a crawl must not hold up the new pace.
-  if (owed_ < Duration{} && pace.packets_per_s > pace_.packets_per_s) {
-    owed_ = from_seconds(owed_s() * pace_.packets_per_s / pace.packets_per_s);
-  }
+  if (owed_ < Duration{}) owed_ = std::max(owed_, -pace.time_for(last_cost_bytes_));
   pace_ = pace;
   now_ = now;
   last_chance_.set_copies(pace.last_chance_copies);
@@ -109,9 +109,11 @@ void Overlay::earn(Duration elapsed) {
 }
 
 std::vector<ShardName> Overlay::next() {
-  // A first flight has every other packet.
   std::vector<ShardName> terms;
-  if (std::exchange(first_flights_turn_, !first_flights_turn_)) terms = next_of_first_flight();
+  if ((first_flights_due_ += pace_.first_flight_share) >= 1) {
+    first_flights_due_ -= 1;
+    terms = next_of_first_flight();
+  }
   if (terms.empty()) terms = next_of_lanes();
   if (terms.empty()) terms = next_of_first_flight();
   if (terms.empty()) {
@@ -122,7 +124,8 @@ std::vector<ShardName> Overlay::next() {
   for (const ShardName& term : terms) {
     size_bytes = std::max(size_bytes, first_after(term.span - 1)->cut.shard_bytes);
   }
-  owed_ -= pace_.time_for(size_bytes + kLabelBytes + (terms.size() - 1) * kTermBytes);
+  last_cost_bytes_ = size_bytes + kLabelBytes + (terms.size() - 1) * kTermBytes;
+  owed_ -= pace_.time_for(last_cost_bytes_);
   return terms;
 }
 

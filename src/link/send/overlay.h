@@ -88,7 +88,7 @@ class Overlay {
     Sweep sweep;
   };
   std::optional<Flight> first_flight_;
-  bool first_flights_turn_ = true;
+  double first_flights_due_ = 0.5;  // packets
 
   LastChance last_chance_;
   Position leaving_;  // the spans up to here have begun their last chance
@@ -96,6 +96,7 @@ class Overlay {
   SealedPace pace_;
   Duration now_{};
   Duration owed_{};
+  uint64_t last_cost_bytes_ = 0;
 };
 
 }  // namespace weir

@@ -79,6 +79,15 @@ TEST(Overlay, NoRhythmHaltsAChainAfterTheLongestOutage) {
   }
 }
 
+TEST(Overlay, NoRhythmHaltsAChainOnALinkThatIsFull) {
+  const Budget full{.link_mbit = 100};
+  for (const Duration period : {31s, 127s, 307s, 611s}) {
+    const auto down = [=](Duration time) { return (time + 1000 * period) % period < period / 4; };
+    EXPECT_LE(slowest({.length = 8h, .budget = full, .down = down}, 2), 12h)
+        << format_duration(period);
+  }
+}
+
 TEST(LastChance, SendsEachShardThreeTimesWhoeverLeads) {
   std::map<ShardName, uint32_t> sent;
   std::optional<LastChance> leader;

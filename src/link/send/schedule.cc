@@ -11,6 +11,10 @@ constexpr uint64_t kUnsentLiveBytesMax = 16 << 20;
 
 // A backlog has the link almost to itself: the carousels stand still, and echoes are fewer.
 constexpr size_t kEchoesInBacklog = 2;
+// It needs room for this many copies of the new sealed spans to send them beside their live ones.
+constexpr double kHurriedCopies = 3;
+// Half of what an office holds of live spans beyond a gap.
+constexpr double kHeldLiveBytesMax = 128 << 20;
 
 // A live span counts only once its whole file has crossed, so files must be even. After a delay,
 // each makes up for this part of what is left of it.
@@ -22,7 +26,11 @@ constexpr size_t kResendPasses = 2;
 constexpr Duration kResendPassMin = 4s;
 constexpr size_t kResendsMax = 8;
 constexpr double kResendShareMax = 0.9;
+// A resend goes before the repeats for this share of the link, or for this many times the live
+// data if that is more, but for at most this share of what live data leaves.
 constexpr double kResendShareMin = 0.25;
+constexpr double kResendLiveMultiple = 3;
+constexpr double kResendSpareShare = 0.75;
 
 // The overlay counts as slower than planned only if it sends less than this of what is due. So
 // that a few packets prove nothing, this many are added to both sums.
@@ -36,30 +44,36 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       plan_(plan),
       live_(plan),
       overlay_(plan, cursors.overlay),
+      last_pass_(store, plan),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
+      counted_(store.applied().position),
       window_after_(std::min(cursors.window_after, taken_)),
       sealed_(store.sealed().position),
       clock_(std::move(cursors.clock)),
       now_(log_time),
       replanned_at_(log_time),
-      slowest_turn_(cursors.slowest_turn) {
+      slowest_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)) {
   clock_.pause(cursors.noted_at, log_time);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
   }
   take_new_spans();
-  new_live_bytes_ = 0;
   replan(plan.budget.link_bytes_per_s());
 }
 
 void Schedule::take_new_spans() {
+  for (const SpanPtr& span : store_.spans_after(counted_)) {
+    counted_ = span->header().last.position;
+    if (span->header().kind == SpanKind::live) new_live_bytes_ += span->size_bytes() + kLabelBytes;
+  }
   if (live_.unsent_bytes() > kUnsentLiveBytesMax) return;
   for (SpanPtr& span : store_.spans_after(taken_)) {
     const Range range = range_of(span->header());
+    const bool is_live = span->header().kind == SpanKind::live;
+    if (is_live && backlog_ && new_spans_ == NewSpans::sealed) break;
     taken_ = range.last;
-    if (span->header().kind == SpanKind::live) {
-      new_live_bytes_ += span->size_bytes() + kLabelBytes;
+    if (is_live) {
       live_.add(std::move(span), false);
     } else if (backlog_) {
       backlog_->extend_to(range.last);
@@ -95,15 +109,33 @@ void Schedule::earn_next_file(Duration since_last) {
   live_.earn(shares_, earned);
   overlay_.logic().earn(earned);
   if (resend_) resend_->earn(earned);
+  if (Carousel* pass = last_pass_.carousel()) pass->earn(earned);
 }
 
 void Schedule::tend_backlog(Position sealed_before) {
   if (backlog_) overlay_.logic().count_as_flown(sealed_);
   if (backlog_ && backlog_->finished()) backlog_.reset();
   // The office holds live spans in memory until their sealed span comes, and has only so much.
-  if (backlog_ && sealed_ > std::max(sealed_before, backlog_->window().last) && sealed_ <= taken_) {
+  if (backlog_ && new_spans_ == NewSpans::live_and_sealed &&
+      sealed_ > std::max(sealed_before, backlog_->window().last) && sealed_ <= taken_) {
     backlog_->hurry(sealed_);
   }
+}
+
+// The office shows nothing beyond a backlog, so on a short link new spans go in one form only: the
+// one that leaves the backlog more room.
+void Schedule::choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s) {
+  const double copy = sealed.new_shards_per_s * sealed.plain_bytes;
+  const double beside_live = capacity_bytes_per_s - live_bytes_per_s_;
+  if (beside_live >= kHurriedCopies * copy) {
+    new_spans_ = NewSpans::live_and_sealed;
+    return;
+  }
+  const double beside_sealed = capacity_bytes_per_s - copy;
+  const bool office_holds_them = unsent_bytes() * copy < kHeldLiveBytesMax * beside_live;
+  const double gain_needed = office_holds_them ? 1 : 4;
+  new_spans_ =
+      beside_live > gain_needed * std::max(beside_sealed, 0.0) ? NewSpans::live : NewSpans::sealed;
 }
 
 void Schedule::replan(double capacity_bytes_per_s) {
@@ -123,16 +155,42 @@ void Schedule::replan(double capacity_bytes_per_s) {
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
   const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                      overlay.demand(now_)};
-  const double allowed = plan_.budget.link_bytes_per_s() * plan_.budget.link_share;
-  shares_ = share_out(plan_, demand, std::min(allowed, capacity_bytes_per_s));
+                      last_pass_.wanted_bytes_per_s(), overlay.demand(now_)};
+  const double resend_max = tend_resends();
+  const double spare =
+      std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
+  const double resend_min = std::min(
+      {resend_max, kResendSpareShare * spare,
+       std::max(kResendShareMin * capacity_bytes_per_s, kResendLiveMultiple * live_bytes_per_s_)});
+  shares_ = share_out(plan_, demand, plan_.repeatable(capacity_bytes_per_s - resend_min));
+  if (resend_) {
+    resend_->set_rate(
+        std::clamp(capacity_bytes_per_s * kResendShareMax - shares_.total, resend_min, resend_max));
+  }
+  if (Carousel* pass = last_pass_.carousel()) pass->set_rate(shares_.last_pass);
+  choose_backlog_way(demand.sealed, capacity_bytes_per_s);
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
-  kept_turn_ = measured_turn(elapsed);
-  slowest_turn_ = std::max(kept_turn_, slowest_turn_ - elapsed / 2);
+  follow_turn(elapsed);
   const auto age_of_youngest = [&](double share) { return overlay.age_of_youngest(share); };
   steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace, age_of_youngest);
   passes_ = carousel_passes(plan_, kept_turn_, shares_.pace, now_, age_of_youngest);
-  plan_resend(capacity_bytes_per_s);
+}
+
+// The window holds over two turns, so it stands still while the slowest turn grows by half a second
+// a second. It need never do more, and so a slow spell leaves no longer a trace than it lasted.
+void Schedule::follow_turn(Duration elapsed) {
+  kept_turn_ = measured_turn(elapsed);
+  const Duration fits_any_window = plan_.turn_max * 3 / 2;
+  const Duration longest =
+      std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, plan_.useful_turn_max);
+  slowest_turn_ = std::min(std::max(kept_turn_, slowest_turn_ - elapsed / 3), longest);
+}
+
+double Schedule::stretch() const {
+  const double stretch = plan_.stretch(kept_turn_);
+  if (kept_turn_ < plan_.useful_turn_max) return stretch;
+  // The last pass may be late.
+  return std::max(stretch, to_seconds(window_age_) / to_seconds(plan_.budget.catch_up));
 }
 
 void Schedule::move_window() {
@@ -143,10 +201,18 @@ void Schedule::move_window() {
   for (SpanPtr& span : store_.spans_after(window_after_)) {
     const Boundary& last = span->header().last;
     if (span->header().kind == SpanKind::live) break;
-    if (last.log_time < oldest && last.position <= sent_once) window_after_ = last.position;
+    const bool is_over = last.log_time < oldest || last.position <= last_pass_.sent();
+    if (is_over && last.position <= sent_once) window_after_ = last.position;
     window.push_back(std::move(span));
   }
   overlay_.take(window, now_);
+  std::erase_if(window,
+                [&](const SpanPtr& span) { return span->header().last.position <= window_after_; });
+  const auto age_of = [&](const Span& span) {
+    return clock_.between(span.header().last.log_time, now_);
+  };
+  window_age_ = window.empty() ? Duration{} : age_of(*window.front());
+  last_pass_.take(window, age_of, plan_.needs_last_pass(kept_turn_, window_age_));
   overlay_.expire(std::max(window_after_, store_.floor().position));
   overlay_.logic().begin_last_chances(
       [&](Duration sealed_at) { return length - clock_.between(sealed_at, now_); });
@@ -160,46 +226,58 @@ Duration Schedule::measured_turn(Duration elapsed) {
   const double fading = std::exp(-to_seconds(elapsed) / memory_s);
   packets_due_ *= fading;
   packets_sent_ *= fading;
-  return sent < kPaceTolerated ? from_seconds(to_seconds(shares_.turn) / sent) : shares_.turn;
+  return sent < kPaceTolerated ? from_seconds(std::min(to_seconds(shares_.turn) / sent, 1e9))
+                               : shares_.turn;
 }
 
-void Schedule::plan_resend(double capacity_bytes_per_s) {
+// Gives the most bytes a second that a resend can use.
+double Schedule::tend_resends() {
   if (resend_ && resend_->finished()) {
     resend_.reset();
     resends_.erase(resends_.begin());
   }
-  if (resends_.empty()) return;
+  if (resends_.empty()) return 0;
   if (!resend_) resend_.emplace(store_, plan_, resends_.front(), now_.count());
   double bytes = 0;
   for (const SpanPtr& span : store_.spans_after(resend_->window().after)) {
     if (span->header().last.position > resend_->window().last) break;
     bytes += plan_.coded_bytes(span->size_bytes());
   }
-  const double spare = std::max(capacity_bytes_per_s * kResendShareMax - shares_.total,
-                                capacity_bytes_per_s * kResendShareMin);
-  resend_->set_rate(std::min(spare, bytes / to_seconds(kResendPassMin)));
+  return bytes / to_seconds(kResendPassMin);
 }
 
 std::vector<PacketOrder> Schedule::order_sealed(uint64_t bytes_max) {
-  std::optional<Carousel>& plain = backlog_ ? backlog_ : resend_;
   std::vector<PacketOrder> orders;
   for (uint64_t bytes = 0; bytes < bytes_max;) {
-    const double overlay_owed_s = backlog_ ? 0 : overlay_.logic().owed_s();
-    PacketOrder order;
-    if (plain && plain->owed_s() > std::max(overlay_owed_s, 0.0)) {
-      if (std::optional<ShardOrder> shard = plain->next()) order = {*std::move(shard)};
-    } else if (overlay_owed_s > 0) {
-      order = overlay_.next();
-      packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
-    } else {
-      if (!backlog_) order = overlay_.next_last_chance();
-      if (order.empty()) break;
-    }
-    if (order.empty()) continue;
-    bytes += std::ranges::max(order, {}, &ShardOrder::cost_bytes).cost_bytes();
-    orders.push_back(std::move(order));
+    std::optional<PacketOrder> order = next_sealed();
+    if (!order) break;
+    if (order->empty()) continue;
+    bytes += std::ranges::max(*order, {}, &ShardOrder::cost_bytes).cost_bytes();
+    orders.push_back(*std::move(order));
   }
   return orders;
+}
+
+// Of the stream that is furthest behind its rate. Nothing if none is behind, and an empty order if
+// that one had nothing to send.
+std::optional<PacketOrder> Schedule::next_sealed() {
+  const auto next_of = [](Carousel& plain) {
+    std::optional<ShardOrder> shard = plain.next();
+    return shard ? PacketOrder{*std::move(shard)} : PacketOrder();
+  };
+  if (backlog_) return backlog_->owed_s() > 0 ? std::optional(next_of(*backlog_)) : std::nullopt;
+  // These cannot wait, and the shares have left room for them.
+  if (PacketOrder chance = overlay_.next_last_chance(); !chance.empty()) return chance;
+
+  Carousel* plain = resend_ ? &*resend_ : nullptr;
+  Carousel* pass = last_pass_.carousel();
+  if (plain == nullptr || (pass != nullptr && pass->owed_s() > plain->owed_s())) plain = pass;
+  const double overlay_owed_s = overlay_.logic().owed_s();
+  if (plain != nullptr && plain->owed_s() > std::max(overlay_owed_s, 0.0)) return next_of(*plain);
+  if (overlay_owed_s <= 0) return std::nullopt;
+  PacketOrder order = overlay_.next();
+  packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
+  return order;
 }
 
 Status Schedule::resend(Range range) {

@@ -4,6 +4,7 @@
 
 #include "link/send/carousel.h"
 #include "link/send/cursors.h"
+#include "link/send/last_pass.h"
 #include "link/send/live_feed.h"
 #include "link/send/sealed_feed.h"
 
@@ -23,7 +24,9 @@ class Schedule {
   void earn_next_file(Duration since_last);
 
   // The live packets of the next file.
-  std::vector<ShardOrder> fill_live(FileRoom& room, Credit& link) { return live_.fill(room, link); }
+  std::vector<ShardOrder> fill_live(FileRoom& room, LinkCredit& link) {
+    return live_.fill(room, link);
+  }
   // The sealed packets that are due, up to about `bytes_max`.
   std::vector<PacketOrder> order_sealed(uint64_t bytes_max);
 
@@ -36,29 +39,45 @@ class Schedule {
   bool has_backlog() const { return backlog_.has_value(); }
   uint64_t unsent_bytes() const;
   // How many times longer than the budget a catch-up would take, at the rate that packets leave.
-  double stretch() const { return plan_.stretch(kept_turn_); }
+  double stretch() const;
+  // See Shares::can_heal.
+  bool can_heal() const { return shares_.can_heal; }
   const std::vector<CatchUpStep>& steps() const { return steps_; }
   const std::vector<CatchUpStep>& passes() const { return passes_; }
   Cursors cursors() const;
 
  private:
+  // How the spans that are written during a backlog leave.
+  enum class NewSpans : uint8_t {
+    live_and_sealed,
+    sealed,  // at the backlog's end
+    live,
+  };
+
   void replan(double capacity_bytes_per_s);
   void tend_backlog(Position sealed_before);
-  void plan_resend(double capacity_bytes_per_s);
+  void choose_backlog_way(const SealedDemand& sealed, double capacity_bytes_per_s);
+  double tend_resends();
   Position sent() const;
   void move_window();
   Duration measured_turn(Duration elapsed);
+  void follow_turn(Duration elapsed);
+  std::optional<PacketOrder> next_sealed();
 
   const Store& store_;
   const Plan& plan_;
   LiveFeed live_;
   SealedFeed overlay_;
+  LastPass last_pass_;
   std::optional<Carousel> backlog_;
+  NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Carousel> resend_;  // the first of `resends_`
   std::vector<Range> resends_;
-  Position taken_;  // all up to here has been sent or queued
+  Position taken_;    // all up to here has been sent or queued
+  Position counted_;  // in `new_live_bytes_`
   Position window_after_;
-  Position sealed_;  // as of the last tick
+  Duration window_age_{};  // of its oldest span
+  Position sealed_;        // as of the last tick
   SendingClock clock_;
   Duration now_;
   Duration replanned_at_;
@@ -71,7 +90,7 @@ class Schedule {
   double packets_due_ = 0;
   double packets_sent_ = 0;
   Duration kept_turn_{};
-  Duration slowest_turn_;  // follows a longer `kept_turn_` at once, and a shorter one slowly
+  Duration slowest_turn_;  // which the window is sized for
   std::vector<CatchUpStep> steps_;
   std::vector<CatchUpStep> passes_;
 };

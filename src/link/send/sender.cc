@@ -2,6 +2,7 @@
 
 #include "base/log.h"
 #include "base/version.h"
+#include "base/wire.h"
 #include "link/outbox/resend_limit.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
@@ -12,8 +13,10 @@ namespace {
 constexpr Duration kHealthInterval = 1s;  // without a quorum
 constexpr Duration kHandOverInterval = 3s;
 constexpr Duration kNoteIntervalMax = 2s;
-constexpr double kResendLiveMultipleMin = 2.5;  // each live span has an echo
+// A resend then has over a third of the rate of the live data.
+constexpr double kResendLiveMultipleMin = 1.5;
 constexpr size_t kSealsListed = 4;
+constexpr uint64_t kHeadFrameBytes = 200;  // around the manifest: the preamble and two signatures
 // Catch-up may be this much slower than the budget, for this long, before a person is told.
 constexpr double kStretchTolerated = 1.1;
 constexpr Duration kStretchAlarmAfter = 30s;
@@ -74,6 +77,7 @@ struct Sender::State {
   Duration next_health{};
   Duration next_hand_over{};
   std::optional<Duration> stretched_since;
+  std::optional<Duration> too_small_since;
   Lifetime lifetime;
 };
 
@@ -101,11 +105,13 @@ Task Sender::State::tick_leading() {
   send_owed_file();  // the last tick's, if its span is late
   dispatcher.survey();
   loader->advance(host.log_time(), dispatcher);
-  if (loader->schedule().stretch() <= kStretchTolerated) {
-    stretched_since.reset();
-  } else if (!stretched_since) {
-    stretched_since = now;
-  }
+  const auto track = [now](std::optional<Duration>& since, bool holds) {
+    since = holds ? since.value_or(now) : std::optional<Duration>();
+  };
+  const Schedule& schedule = loader->schedule();
+  track(stretched_since, schedule.stretch() > kStretchTolerated);
+  // A resend takes its room from the repeats, so only the time outside one is judged.
+  if (!schedule.is_resending()) track(too_small_since, !schedule.can_heal());
   if (complete_at && dispatcher.wants_probe()) send({});
 
   // The host may answer at once, and may even end the leadership.
@@ -134,6 +140,10 @@ void Sender::State::send_owed_file() {
 
 void Sender::State::send(Cargo cargo) {
   Manifest& manifest = cargo.manifest = describe(store);
+  if (const std::optional<Boundary> lost = host.lost_through();
+      lost && lost->position > manifest.kept_after.position) {
+    manifest.kept_after = *lost;
+  }
   manifest.standing = loader ? Standing::leading : Standing::no_quorum;
   manifest.session = session;
   const Moment moment = complete_at.value_or(Moment{host.log_time(), runtime.wall_ns()});
@@ -146,6 +156,7 @@ void Sender::State::send(Cargo cargo) {
   manifest.seals = seals;
   manifest.budget = kept_budget();
   manifest.health = health();
+  if (loader) loader->note_head(wire::encode(manifest).size() + kHeadFrameBytes);
   dispatcher.send(std::move(cargo), lifetime.guard([this] { send_owed_file(); }));
 }
 
@@ -170,6 +181,7 @@ void Sender::State::list_new_seals() {
 void Sender::State::new_session() {
   session = runtime.random();
   stretched_since.reset();
+  too_small_since.reset();
   complete_at.reset();
 }
 
@@ -208,7 +220,19 @@ PlantHealth Sender::State::health() const {
 std::vector<Alarm> Sender::State::alarms() const {
   std::vector<Alarm> alarms;
   if (std::optional<Alarm> alarm = dispatcher.alarm()) alarms.push_back(*std::move(alarm));
-  if (stretched_since && runtime.now() - *stretched_since > kStretchAlarmAfter) {
+  const auto has_lasted = [&](std::optional<Duration> since) {
+    return since && runtime.now() - *since > kStretchAlarmAfter;
+  };
+  if (has_lasted(too_small_since)) {
+    alarms.push_back(
+        {std::string(kLinkTooSmall),
+         fmt::format("live data takes {:.1f} of the link's {:.1f} Mbit/s, which leaves too little "
+                     "room to repeat it: an outage may not heal by itself",
+                     loader->schedule().live_bytes_per_s() * 8e-6,
+                     kept_budget().link_bytes_per_s * 8e-6),
+         "Unless this is a storm or a back-fill, the link must be faster, or the data less. Check "
+         "link.mbit, link.share and link.files_per_hour; `weir plan` shows what fits."});
+  } else if (has_lasted(stretched_since)) {
     const KeptBudget kept = kept_budget();
     alarms.push_back(
         {"catch_up_stretched",
@@ -270,7 +294,8 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
   if (!state_->loader) return refused("this node is not the one that sends");
   WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
   const double live_bytes_per_s = state_->loader->schedule().live_bytes_per_s();
-  const double mbit_min = std::max(kResendLiveMultipleMin * live_bytes_per_s * 8e-6, 0.1);
+  const double mbit_min = std::max(
+      kResendLiveMultipleMin * (live_bytes_per_s + state_->loader->head_bytes_per_s()) * 8e-6, 0.1);
   if (mbit && *mbit < mbit_min) {
     return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
                    mbit_min + 0.05);

@@ -37,6 +37,8 @@ class SenderHost {
   virtual bool has_quorum() const = 0;
   // The sender adds `version`, `unsent_bytes` and its own alarms.
   virtual PlantHealth health() const = 0;
+  // The end of a damaged last copy, which cannot be sent again.
+  virtual std::optional<Boundary> lost_through() const { return {}; }
 };
 
 struct SenderOptions {

@@ -64,12 +64,16 @@ ChainAlarm resend_alarm(std::string code, std::string_view why, const Store& sto
   return result;
 }
 
-ChainAlarm lost_alarm(const Store& store, const Gap& gap) {
-  return {
-      {"gap_lost", describe(store, gap) + ", and the plant no longer has the start of them",
-       fmt::format("Restore them from an export or a backup. Failing that, accept the loss with "
-                   "`weir source new-lineage {} --reason ...`.",
-                   store.source())}};
+ChainAlarm lost_alarm(const Store& store, const Manifest& manifest, const Gap& gap) {
+  ChainAlarm result;
+  result.resend_code = resend_code(store.source(), manifest.lineage, range_of(gap));
+  result.alarm = {
+      "gap_lost", describe(store, gap) + ", and the plant's leader no longer has the start of them",
+      fmt::format("Another plant node may: start any that is down, and run `weir export {} FOLDER` "
+                  "on each. Or restore them from an export or a backup. Failing all that, accept "
+                  "the loss with `weir source new-lineage {} --reason ...`.",
+                  result.resend_code, store.source())};
+  return result;
 }
 
 ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
@@ -121,7 +125,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   last_seen_ = facts.now;
   if (gaps.empty()) {
     first_gap_ = {};
-    stood_for_ = stopped_for_ = 0s;
+    open_for_ = stood_for_ = stopped_for_ = 0s;
     progress_ = {};
     if (!facts.hearing.behind_since()) files_rebuilt_ = facts.hearing.loss().files_lost();
     return;
@@ -138,6 +142,7 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
   const std::optional<Manifest>& manifest = facts.hearing.newest();
   const bool resend_moved = manifest && manifest->resending != resending_;
   if (resend_moved) resending_ = manifest->resending;
+  open_for_ = resend_moved ? 0s : open_for_ + passed;
   stood_for_ = shrank || resend_moved ? 0s : stood_for_ + passed;
 }
 
@@ -145,8 +150,27 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
                                                 const Facts& facts) const {
   const std::optional<Manifest>& manifest = facts.hearing.newest();
   if (gaps.empty() || !manifest || facts.awaits_peers()) return std::nullopt;
+  const KeptBudget& budget = manifest->budget;
+  const bool too_small =
+      manifest->resending.empty() &&
+      std::ranges::count(manifest->health.alarms, kLinkTooSmall, &Alarm::code) > 0;
+  // Part of a gap may yet come over such a link, but that says nothing of the rest. A backlog does
+  // come whole.
+  const bool is_backlog = manifest->health.unsent_bytes > budget.link_bytes_per_s;
   // One turn of the carousel may fail, and that is within the budget.
-  const bool overdue = stood_for_ > 2 * (manifest->budget.catch_up + manifest->budget.pick_up) + 5s;
+  const auto outlasts = [&](Duration wait, Duration catch_up) {
+    return wait > 2 * (catch_up + budget.pick_up) + 5s;
+  };
+  const Duration age = manifest->log_time - gaps.front().after.log_time;
+  if (too_small &&
+      outlasts(is_backlog ? stood_for_ : std::min(open_for_, age), budget.catch_up_wanted) &&
+      gaps.front().after.position >= manifest->kept_after.position) {
+    return resend_alarm("gap_overdue", "and its link has no room to repeat them", facts.store,
+                        facts.hearing, {gaps.front().after, gaps.back().last});
+  }
+  // A plant of 0.2.0 states a catch-up without bound on such a link, and may never get there.
+  const Duration catch_up_max = 3 * budget.outage + 8 * budget.catch_up_wanted;
+  const bool overdue = outlasts(stood_for_, std::min(budget.catch_up, catch_up_max));
   const bool filling = facts.filling_after && *facts.filling_after <= gaps.front().after.position;
   if (!overdue && (filling || stopped_for_ < kUnsentGrace)) return std::nullopt;
 
@@ -156,7 +180,7 @@ std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
     if (!manifest->still_sends(range_of(gap))) unsent = Gap{unsent.value_or(gap).after, gap.last};
   }
   if (unsent && unsent->after.position < manifest->kept_after.position) {
-    return lost_alarm(facts.store, *unsent);
+    return lost_alarm(facts.store, *manifest, *unsent);
   }
   if (unsent) {
     return resend_alarm("gap_unsent", "which the plant no longer sends unasked", facts.store,

@@ -58,6 +58,7 @@ class Diagnosis {
   Range first_gap_;
   Duration stood_for_{};
   Duration stopped_for_{};  // without its start moving
+  Duration open_for_{};     // with any gap at all, since the last resend
   Duration missing_min_{};
   Progress progress_;
   uint64_t files_rebuilt_ = 0;

@@ -1,0 +1,150 @@
+// The real sender and receiver, on links from just above the live data upwards.
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include "link/format/resend_code.h"
+#include "link/plan/forecast.h"
+#include "link/test_link.h"
+
+namespace weir::test_link {
+namespace {
+
+constexpr double kLiveBytesPerS = 60'000;
+
+// `multiple` times the live data.
+Budget budget_of(double multiple) {
+  return {.burst = 1,
+          .outage = 2min,
+          .catch_up = 16s,
+          .link_mbit = multiple * kLiveBytesPerS * 8e-6,
+          .files_per_hour = 18'000};
+}
+
+bool has_alarm(const Link& link, std::string_view code) {
+  return std::ranges::count(link.office.newest.health.alarms, code, &Alarm::code) > 0;
+}
+
+Duration window_of(Link& link) {
+  return link.scheduler.now() - *link.plant.written_after(link.office.newest.sending_after);
+}
+
+std::string code_of_all_gaps(const Link& link) {
+  const std::vector<Gap> gaps = link.office.store->gaps();
+  return resend_code(kSource, kLineage, {gaps.front().after.position, gaps.back().last.position});
+}
+
+class SmallLink : public testing::TestWithParam<double> {
+ protected:
+  SmallLink() {
+    link_.faults.drop = 0;
+    link_.share_history(3min);
+    link_.plant.start_sender();
+    link_.scheduler.run_for(1min);
+  }
+
+  // In what live data leaves, with its labels and the files' heads. Parity and labels add a third.
+  Duration time_to_carry(Duration data) const {
+    return from_seconds(to_seconds(data) * 4 / 3 / (GetParam() - 1.15));
+  }
+
+  const Budget budget_ = budget_of(GetParam());
+  Link link_{1, budget_, kLiveBytesPerS};
+};
+
+TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) {
+  const Forecast planned = forecast(Plan(budget_), {kLiveBytesPerS, 1});
+  EXPECT_LE(planned.shares.total, 1.02 * budget_.link_bytes_per_s());
+  EXPECT_EQ(planned.keeps_up, GetParam() >= 4.5);
+  EXPECT_EQ(has_alarm(link_, kLinkTooSmall), !planned.keeps_up);
+  EXPECT_LT(link_.sample_lag(10s).back(), 1s);
+
+  link_.suffer(DiodeMode::blackhole, budget_.outage);
+  if (planned.keeps_up) {
+    // The outage's last spans have yet to be sealed.
+    const Duration took = link_.time_to_current(10min) - budget_.seal_interval();
+    EXPECT_LE(took, link_.office.newest.budget.catch_up);
+    EXPECT_LE(took, planned.catch_up_p95 * 11 / 10);
+  } else {
+    link_.scheduler.run_for(budget_.catch_up);
+    ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_)).ok());
+    const Duration limit = 2 * time_to_carry(budget_.outage);
+    EXPECT_LT(link_.time_to_current(limit), limit);
+  }
+  EXPECT_LE(window_of(link_), 3 * budget_.outage + 9 * budget_.catch_up);
+}
+
+TEST_P(SmallLink, TheBacklogOfAStallLeaves) {
+  link_.suffer(DiodeMode::stall, 5min);
+  const Duration limit = 2 * time_to_carry(5min);
+  EXPECT_LT(link_.time_to_current(limit), limit);
+}
+
+INSTANTIATE_TEST_SUITE_P(TimesTheLiveData, SmallLink,
+                         testing::Values(1.5, 2.3, 3.3, 4.5, 7, 10, 20));
+
+TEST(LastPass, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
+  Budget budget = budget_of(2.9);
+  budget.loss = 0;
+  Link link(4, budget, kLiveBytesPerS);
+  link.share_history(3min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, budget.outage);
+  for (int failover = 0; failover < 5; ++failover) {
+    link.scheduler.run_for(21s);
+    link.plant.start_sender();
+  }
+  EXPECT_LT(link.time_to_current(2min), 2min);
+}
+
+TEST(SlowSpell, LeavesNoLongerATraceInTheWindowThanItLasted) {
+  const Budget budget{.outage = 10min, .catch_up = 30s, .link_mbit = 8, .files_per_hour = 18'000};
+  Link link(2, budget, 10'000);
+  link.share_history(12min);
+  link.plant.start_sender();
+  link.scheduler.run_for(30s);
+  link.faults.mbit = 0.2;
+  link.scheduler.run_for(1min);
+  link.faults.mbit = budget.link_mbit;
+  link.plant.start_sender();
+  link.scheduler.run_for(4min);
+  EXPECT_LE(window_of(link), budget.outage + 3 * budget.catch_up + 1min);
+  EXPECT_FALSE(has_alarm(link, "catch_up_stretched"));
+}
+
+class LimitedResend : public testing::Test {
+ protected:
+  LimitedResend() {
+    link_.faults.drop = 0;
+    link_.plant.start_sender();
+    link_.scheduler.run_for(10s);
+    link_.suffer(DiodeMode::blackhole, 30s);
+    link_.scheduler.run_for(10s);
+  }
+
+  Link link_{
+      3, {.burst = 1, .outage = 5s, .catch_up = 4s, .files_per_hour = 18'000}, kLiveBytesPerS};
+};
+
+TEST_F(LimitedResend, HealsAtTheLeastRateThatIsAccepted) {
+  const std::string code = code_of_all_gaps(link_);
+  double mbit = 0.1;
+  while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
+  EXPECT_LT(link_.time_to_current(4min), 4min);
+}
+
+TEST_F(LimitedResend, HoldsTheLinkThroughABackFill) {
+  constexpr double kMbit = 2;
+  ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_), kMbit).ok());
+  link_.scheduler.run_for(1s);
+  const uint64_t before = link_.diode.stats().bytes_in;
+  link_.plant.bytes_per_s *= 20;
+  link_.scheduler.run_for(5s);
+  link_.plant.bytes_per_s /= 20;
+  link_.scheduler.run_for(15s);
+  EXPECT_LT((link_.diode.stats().bytes_in - before) * 8e-6 / 20, 1.05 * kMbit);
+  EXPECT_LT(link_.time_to_current(10min), 3min);
+}
+
+}  // namespace
+}  // namespace weir::test_link
