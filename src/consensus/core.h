@@ -83,6 +83,7 @@ class Core {
   bool led_since(Duration time) const { return leads() && leadership_->confirmed_since(time); }
   // The newest entry that is known to be saved, which this log may lack.
   Position saved() const { return std::max(log_.committed(), leader_committed_); }
+  Duration log_time_lead() const { return leads() ? leadership_->log_time_lead() : 0ns; }
   bool stands() const { return campaign_.has_value(); }
   bool disk_well() const;
   // The leader's history contradicts what this node knows to be committed.

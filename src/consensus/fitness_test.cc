@@ -122,6 +122,18 @@ TEST_F(Fitness, ANodeThatIsBackButStillVotedOutRaisesAnAlarm) {
   EXPECT_TRUE(leader->has_alarm("log_voter_down"));
 }
 
+TEST_F(Fitness, AWriteInASuspendedMachineExpiresThoughItsClockStoodStill) {
+  cluster.network.isolate(leader->machine.self());
+  const auto saved = cluster.propose(*leader);
+  wait(10ms);
+  leader->machine.suspend_for(10s);
+  wait(6s);
+  ASSERT_TRUE(cluster.write(*second));
+  cluster.network.faults.cut.clear();
+  wait(10s);
+  EXPECT_EQ(*saved, std::optional(false));
+}
+
 TEST_F(Fitness, AReplacedMachineDoesNotAnswerTheGateOfAnEmptiedNode) {
   third->kill();
   const fake::Disk::Image old_machine = third->machine.disk.image();

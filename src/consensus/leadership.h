@@ -55,6 +55,8 @@ class Leadership {
   bool is_in_the_way() const;
   // Whether a quorum has answered a heartbeat or entries that were sent after `time`.
   bool confirmed_since(Duration time) const;
+  // How far log time is ahead of this node's monotonic clock, once the opening is appended.
+  Duration log_time_lead() const { return log_time_offset_.value_or(0ns); }
   ProposalId taken_from(const NodeName& name) const;
   std::vector<VoterHealth> voters() const;
   // How far the log can be trimmed, up to `wanted`, with no harm to a follower just behind.

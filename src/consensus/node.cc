@@ -172,6 +172,7 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
       (std::holds_alternative<raft::Heartbeat>(body) ||
        std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Commit>(body))) {
     leader_clock_.hear(message->term, message->sent_at, environment_.runtime.now());
+    leaders_log_time_lead_ = message->log_time_lead;
   }
   if (const auto* forward = std::get_if<raft::Forward>(&body); forward && core_->leads()) {
     application_.proposal_came(from, *forward->payload);
@@ -264,9 +265,10 @@ void ReplicatedLog::Node::forward_proposals() {
   const auto by_leaders_clock = [&](Duration own) {
     return leads ? own : leader_clock_.at_least(own);
   };
+  const Duration log_time_lead = leads ? core_->log_time_lead() : leaders_log_time_lead_;
   // The application may answer a proposal with another.
   while (proposals_.has_unsent()) {
-    for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock)) {
+    for (raft::Forward& forward : proposals_.take_forwards(by_leaders_clock, log_time_lead)) {
       forward.routine = application_.is_routine(*forward.payload);
       if (leads) {
         application_.proposal_came(group_.self, *forward.payload);
@@ -380,6 +382,7 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
 void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
   constexpr size_t kHeadBytes = 192;
   outgoing.message.sent_at = environment_.runtime.now();
+  outgoing.message.log_time_lead = core_->log_time_lead();
   outgoing.message.lineage = application_.lineage();
   outgoing.message.replaced_at = replaced_at_;
   const auto& body = outgoing.message.body;

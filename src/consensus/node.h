@@ -84,6 +84,7 @@ class ReplicatedLog::Node {
   std::optional<raft::Core> core_;          // while the log is open
   raft::Proposals proposals_;
   raft::LeaderClock leader_clock_;
+  Duration leaders_log_time_lead_{};
   Duration next_tick_at_{};
   Duration timer_at_{};
   bool awake_ = false;

@@ -21,14 +21,19 @@ void Proposals::add(SharedBytes payload, Duration expires_at, Duration deadline,
 }
 
 std::vector<Forward> Proposals::take_forwards(
-    absl::FunctionRef<Duration(Duration)> by_leaders_clock) {
+    absl::FunctionRef<Duration(Duration)> by_leaders_clock, Duration log_time_lead) {
   std::vector<Forward> forwards;
   const size_t unsent = std::min<size_t>(newest_ - resume_, waiting_.size());
   for (size_t i = waiting_.size() - unsent; i < waiting_.size(); ++i) {
     Waiting& next = waiting_[i];
     // It still goes, since a leader takes the serials in order.
     if (next.has_left && next.has_left()) next.expires_at_leader = Duration::min();
-    if (!next.expires_at_leader) next.expires_at_leader = by_leaders_clock(next.expires_at);
+    if (!next.expires_at_leader) {
+      const Duration by_own_clock = by_leaders_clock(next.expires_at) + log_time_lead;
+      next.expires_at_log_time =
+          std::min(next.expires_at_log_time.value_or(by_own_clock), by_own_clock);
+      next.expires_at_leader = *next.expires_at_log_time - log_time_lead;
+    }
     forwards.push_back({{proposer_, next.serial}, i == 0, next.payload, *next.expires_at_leader});
   }
   sent_ = resume_ = newest_;

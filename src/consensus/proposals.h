@@ -31,8 +31,10 @@ class Proposals {
   // Whether the leader has lately taken nothing for 3 s, of all that was sent to it.
   bool are_unheard() const { return unheard_ticks_left_ > 0; }
   bool has_unsent() const { return resume_ < newest_; }
-  // What to send now to the leader whose opening was applied last.
-  std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock);
+  // What to send now to the leader whose opening was applied last. Log time is `log_time_lead`
+  // ahead of that leader's clock.
+  std::vector<Forward> take_forwards(absl::FunctionRef<Duration(Duration)> by_leaders_clock,
+                                     Duration log_time_lead);
   // `taken` is that leader's word.
   void tick(Duration now, ProposalId taken);
   void applied(const EntryHead& head);
@@ -50,6 +52,8 @@ class Proposals {
     Done done;
     // Reckoned once for each leader, in case this node's clock later stands still.
     std::optional<Duration> expires_at_leader;
+    // The same in log time, which runs on under the next leader while this node is suspended.
+    std::optional<Duration> expires_at_log_time;
   };
 
   void note_taken(uint64_t serial);

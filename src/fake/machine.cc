@@ -53,6 +53,14 @@ void Machine::pause_for(Duration length) {
   scheduler_.at(paused_until_, [this] { run_due_tasks(); });
 }
 
+void Machine::suspend_for(Duration length) {
+  pause_for(length);
+  monotonic_origin_ -= length;
+  for (auto& [due, task] : std::exchange(tasks_, {})) {
+    after(due + length - scheduler_.now(), std::move(task));
+  }
+}
+
 void Machine::after(Duration delay, Task task) {
   const Duration due = scheduler_.now() + std::max(delay, 0ns);
   tasks_.emplace(due, std::move(task));

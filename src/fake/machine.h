@@ -72,6 +72,8 @@ class Machine final : public Runtime, public Transport {
   void lose_power();
   // Tasks and messages wait, while the clocks run on.
   void pause_for(Duration length);
+  // The same, but the monotonic clock stands still, as in a suspended virtual machine.
+  void suspend_for(Duration length);
   // Work that is given to the lane from now on waits this long.
   void block(const Lane& lane, Duration length) { lane_free_at_[lane] = scheduler_.now() + length; }
 
