@@ -3,6 +3,7 @@
 #include <ranges>
 #include <thread>
 
+#include "base/await.h"
 #include "base/wire.h"
 #include "node/token_routes.h"
 #include "plant/config.h"
@@ -83,7 +84,26 @@ Status PlantService::commit_token(const std::string& actor, const std::string& n
                      .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}}));
   // A node that has just been cut off goes by the tokens that it has for this long.
   if (!record && host_.peers().size() > 1) std::this_thread::sleep_for(PeerReports::kFreshFor);
+  if (record) wait_for_peers_to_know(std::string(kTokenPrefix) + name);
   return ok();
+}
+
+// A follower may apply an entry a moment after it is saved, and would call the token unknown.
+void PlantService::wait_for_peers_to_know(const std::string& name) {
+  const auto all_know = [&replica = plant_->replica(), name] {
+    const PeerReports& reports = replica.reports();
+    return std::ranges::all_of(reports.peers(), [&](const NodeName& peer) {
+      const NodeReport* report = reports.fresh(peer);
+      return report == nullptr || report->role == LogRole::gated ||
+             report->role == LogRole::stopped ||
+             report->registers.set_at(name) >= replica.registers().set_at(name);
+    });
+  };
+  Runtime& runtime = host_.environment().runtime;
+  const Duration give_up_at = runtime.now() + PeerReports::kFreshFor;
+  while (runtime.now() < give_up_at && !ask(runtime, all_know).value_or(true)) {
+    std::this_thread::sleep_for(20ms);
+  }
 }
 
 }  // namespace weir

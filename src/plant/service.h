@@ -24,6 +24,7 @@ class PlantService final : public Sources {
   void register_changed(const std::string& name, const std::string& value);
   Status commit_token(const std::string& actor, const std::string& name,
                       const std::optional<TokenRecord>& record);
+  void wait_for_peers_to_know(const std::string& name);
 
   Host& host_;
   std::unique_ptr<Plant> plant_;
