@@ -1,4 +1,6 @@
 // What a plant keeps, and what it goes on doing, when its disks fill or rot.
+#include <gtest/gtest-spi.h>
+
 #include "link/format/resend_code.h"
 #include "plant/test_substation.h"
 #include "store/disk/span_file.h"
@@ -102,6 +104,49 @@ TEST_F(FullDisk, ANodeThatJoinsOnASmallDiskDropsOldFilesAsItCopies) {
   start(node);
   EXPECT_TRUE(scheduler.run_until([&] { return node.plant->knows_registers(); }, 2min));
   EXPECT_GT(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, ACatchUpThatFailsOnceDoesNotTurnToThePeerThatKeepsLess) {
+  write_for(5s);
+  Node& behind = follower();
+  stop(behind);
+  write_for(30s);
+  Node& keeper = leader();
+  store_of(follower()).evict_oldest(20);
+  scheduler.run_for(2s);
+  keeper.machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
+    return path.ends_with(".span");
+  };
+  start(behind);
+  scheduler.run_for(2s);
+  keeper.machine.disk.faults = {};
+  scheduler.run_for(20s);
+  EXPECT_TRUE(behind.plant->knows_registers());
+  EXPECT_EQ(floor_of(behind), Position{});
+}
+
+// Nothing tells a flood of current samples from live data, and what is saved must be kept.
+TEST_F(FullDisk, KnownBugAFloodHoldsUpEveryWriterUntilItsFilesMayGo) {
+  for (Node& node : nodes) node.machine.disk.faults.capacity_bytes = 400'000;
+  scheduler.run_for(2s);
+  for (int64_t time_ns = 0; time_ns < 100'000;) {
+    std::string lines;
+    for (int line = 0; line < 1000; ++line) {
+      lines += fmt::format("flood v={}i {}\n", scheduler.random() >> 1, ++time_ns);
+    }
+    leader().plant->write(encode_entry(leader().plant->parse(lines, {})->batch), [](auto) {});
+    scheduler.run_for(100ms);
+  }
+  std::string lines;
+  for (int line = 0; line < 2000; ++line) lines += fmt::format("meter v=0.{}1 {}\n", line, line);
+  const SharedBytes live = encode_entry(leader().plant->parse(lines, {})->batch);
+  const auto write_live = [&] {
+    return outcome_of<Status>([&](auto done) { leader().plant->write(live, std::move(done)); });
+  };
+  const Status at_once = write_live();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(at_once, ok()), "the disk is full");
+  scheduler.run_for(40s);
+  EXPECT_EQ(write_live(), ok());
 }
 
 TEST_F(FullDisk, TheLeadGoesToTheNodeThatKeepsMostThoughAllHaveDroppedSomething) {

@@ -146,6 +146,8 @@ class Replica final : private ReplicatedLog::Application {
   bool catch_up_held_ = false;
   bool found_later_files_ = false;  // behind a gap, at the start
   uint64_t pulls_ = 0;
+  std::optional<Duration>
+      costly_since_;  // when a catch-up first passed over a peer that keeps less
   Lifetime lifetime_;
 };
 

@@ -3,6 +3,11 @@
 #include "plant/replica.h"
 
 namespace weir {
+namespace {
+
+constexpr Duration kCostlyPullPatience = 30s;
+
+}  // namespace
 
 LogMark Replica::sealed_mark() const { return {store_->sealed().position, store_->sealed().hash}; }
 
@@ -56,10 +61,25 @@ void Replica::catch_up(LogMark target, const std::vector<NodeName>& peers,
   // In turn, since one of them may have a damaged file; first the one that has evicted least.
   std::ranges::stable_sort(
       able, {}, [this](const NodeName& peer) { return reports_.fresh(peer)->floor.position; });
-  const NodeName& peer = able[pulls_++ % able.size()];
+  const size_t turn = pulls_++ % able.size();
+  // Catching up from a peer whose files begin beyond ours costs us all of ours, so others get time.
+  const Duration now = environment_.runtime.now();
+  const Position floor = reports_.fresh(able[turn])->floor.position;
+  const bool others_may_keep_more =
+      floor > reports_.fresh(able.front())->floor.position || !reports_.has_listened();
+  if (floor > store_->sealed().position && others_may_keep_more) {
+    if (!costly_since_) costly_since_ = now;
+    if (now - *costly_since_ < kCostlyPullPatience) {
+      return done(unavailable("another peer may keep more than {}", able[turn]));
+    }
+  }
+  const NodeName& peer = able[turn];
   exchange_.pull(options_.source, peer, reports_.fresh(peer)->sealed,
                  [this, target, done = std::move(done)](const Status& pulled) mutable {
-                   if (pulled.ok()) pulls_ = 0;
+                   if (pulled.ok()) {
+                     pulls_ = 0;
+                     costly_since_.reset();
+                   }
                    pulled.ok() ? finish_catch_up(target, std::move(done)) : done(pulled);
                  });
 }
