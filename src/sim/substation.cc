@@ -66,6 +66,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
                        const Budget& budget, Crossing& crossing, const Backup& backup)
     : run_(run),
       eviction_age_(budget.outage + 2 * budget.catch_up),
+      restored_(!backup.images.empty()),
       offers_go_wrong_(run.chance(0.15)),
       site_(run),
       ledger_(backup.ledger),
@@ -115,7 +116,36 @@ bool Substation::keeps_its_budget() const {
   });
 }
 
+void Substation::time_the_senders() {
+  bool is_led = false;
+  Position last;
+  for (const auto& node : nodes_) {
+    if (!node->running()) continue;
+    is_led = is_led || node->leading_term().has_value();
+    last = std::max(last, node->plant->replica().log().status().last);
+  }
+  if (led_for_before_.empty() || last > led_for_before_.rbegin()->first) {
+    led_for_before_[last] = led_for_;
+  }
+  // A whole leadership may fit into a long step.
+  const Duration step = run_.now() - timed_at_.value_or(0s);
+  if (std::exchange(was_led_, is_led) || is_led || step > 500ms) led_for_ += step;
+  timed_at_ = run_.now();
+}
+
+// A file may go only once it has had a sender for as long as the link may need it.
+void Substation::check_floor(const Node& node) {
+  const Position floor = node.plant->replica().store().floor().position;
+  if (floor == Position{} || restored_) return;
+  time_the_senders();
+  const auto made = led_for_before_.lower_bound(floor);
+  if (made == led_for_before_.end() || led_for_ - made->second >= eviction_age_) return;
+  run_.require(violation("{}: P1: position {} is gone after {:.1f} s with a sender", node.name(),
+                         floor, to_seconds(led_for_ - made->second)));
+}
+
 void Substation::check(const Node& node) {
+  check_floor(node);
   node.plant->check_invariants();
   const Replica& replica = node.plant->replica();
   const auto succeeds = [&](const auto& other) {
@@ -138,6 +168,7 @@ void Substation::make_request() {
     return node->running() && node->plant->role() == LogRole::leader;
   };
   if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
+  time_the_senders();
   for (const auto& node : nodes_) {
     if (node->running()) check(*node);
   }
@@ -214,6 +245,7 @@ void Substation::read(Node& node, Callback<const View&> seen) {
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
     run_.note("{}: shows position {}", node.name(), view->position);
     run_.mark("plant read");
+    check_floor(node);
     const Origin origin{.skips = floor > Position{} && run_.now() >= eviction_age_};
     if (origin.skips) run_.mark("plant read after an eviction");
     if (origin.skips && !site_.has_filled_disk()) {

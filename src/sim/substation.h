@@ -48,6 +48,8 @@ class Substation {
  private:
   class Node;
 
+  void time_the_senders();
+  void check_floor(const Node& node);
   void check(const Node& node);
   void write_or_retry(Node& node, RequestId id, const Effects& effects);
   void write(Node& node, RequestId id, Effects effects, Callback<> saved);
@@ -57,6 +59,12 @@ class Substation {
 
   Run& run_;
   Duration eviction_age_;
+  // How long there has been a leader at most, and what that was before each position was made.
+  Duration led_for_{};
+  std::map<Position, Duration> led_for_before_;  // by the last position of each run
+  std::optional<Duration> timed_at_;
+  bool was_led_ = false;
+  bool restored_;  // with files of unknown age
   bool offers_go_wrong_;
   Site site_;
   std::vector<std::unique_ptr<Node>> nodes_;
