@@ -1,0 +1,11 @@
+# One node on another plant's disk stopped the two good nodes
+
+**Found by:** An independent test of the plant. A spare machine with another substation's data had the higher term, won, and both good nodes stopped with `log_diverged`.
+
+**Cause:** The gate and the vote compared only terms and positions.
+
+**Fix:** Messages and reports carry the lineage. A stranger never passes its gate, and stops once both peers agree against it. To the others it is an empty disk, and its addresses are not taken.
+
+**Cost:** A node learns its lineage from its first sealed file, so a disk that has run for under a minute in all is not recognised.
+
+**Test:** `Strangers.OnlyTheNodeOnAnotherPlantsDiskStops`.

@@ -1,0 +1,126 @@
+"""A plant keeps its data, and answers rightly, through full disks and changes of tokens."""
+
+import contextlib
+import shutil
+import socket
+import time
+from urllib.parse import urlsplit
+
+import pytest
+
+from harness import small_volume, wait_until, weir
+from harness.known import expect, known_bug
+from harness.lone_plant import LonePlant
+
+COUNT = "SELECT count(*) FROM samples"
+
+
+def give_volume(stack, node, folder):
+    try:
+        volume = stack.enter_context(small_volume(folder / node.name, 64 << 20))
+    except PermissionError as error:
+        pytest.skip(f"no volume to fill: {error}")
+    stack.callback(node.kill)
+    node.command += ["--set", f"node.data={volume}/data"]
+    node.data = volume / "data"
+
+
+def fill(node, free_bytes=0):
+    """Another program takes the room. The node is paused, or that could take its headroom too."""
+    wait_until(lambda: (node.data / "headroom").stat().st_size == 4 << 20, "the headroom")
+    node.pause()
+    ballast = node.data.parent / "ballast"
+    with open(ballast, "wb", buffering=0) as file, contextlib.suppress(OSError):
+        file.write(bytes(shutil.disk_usage(node.data).free - free_bytes))
+    node.resume()
+    return ballast
+
+
+def test_a_plant_with_full_disks_refuses_writes_and_goes_on_answering(tmp_path):
+    with contextlib.ExitStack() as stack:
+        plant = stack.enter_context(LonePlant(tmp_path))
+        for node in plant.nodes:
+            give_volume(stack, node, tmp_path)
+        plant.start()
+        plant.write("meter v=1 1")
+        ballasts = [fill(node) for node in plant.nodes]
+        for node in plant.nodes:
+            wait_until(lambda: "disk is full" in node.get("/health").text, "a failing /health")
+            assert node.post("/write", "meter v=2 2").status == 503
+        # More entries than the log's last page had room for.
+        for _ in range(60):
+            assert wait_until(lambda: plant.nodes[0].sql(COUNT))["rows"] == [[1]]
+        for ballast in ballasts:
+            ballast.unlink()
+        plant.write("meter v=2 2")
+
+
+def test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have(tmp_path):
+    with contextlib.ExitStack() as stack:
+        budget = {"budget.outage": "2s", "budget.catch_up": "4s"}
+        plant = stack.enter_context(LonePlant(tmp_path, budget))
+        cramped = plant.nodes[0]
+        give_volume(stack, cramped, tmp_path)
+        plant.start()
+        plant.write("meter v=1 1")
+        written = wait_until(lambda: cramped.sql(COUNT))["sources"]["s01"]["position"]
+        ballast = fill(cramped, 4 << 20)
+        wait_until(lambda: cramped.status()["kept_after"] >= written, "an eviction", 120)
+        ballast.unlink()
+        assert wait_until(lambda: cramped.sql(COUNT))["rows"] == [[1]]
+
+
+def test_a_new_token_works_on_every_node_at_once(tmp_path):
+    with LonePlant(tmp_path) as plant:
+        plant.start()
+        for node in plant.nodes:
+            wait_until(lambda: node.sql(COUNT), "every node")
+        for number in range(5):
+            added = plant.leader().post(f"/admin/tokens?name=t{number}&role=write").ok()
+            for node in plant.nodes:
+                assert node.post("/write", "m v=1", token=added.json()["token"]).status != 401
+
+
+def test_a_renewed_admin_token_works_though_the_first_was_revoked(tmp_path):
+    with LonePlant(tmp_path) as plant:
+        plant.start()
+        node, site = plant.leader(), tmp_path / "site"
+        heir = node.post("/admin/tokens?name=ada&role=admin").ok().json()["token"]
+        node.request("DELETE", "/admin/tokens?name=admin", token=heir).ok()
+        for stopped in plant.nodes:
+            stopped.kill()
+
+        (site / "admin.token").unlink()
+        hosts = ",".join(urlsplit(node.http).netloc for node in plant.nodes)
+        options = ["--source", "s01", "--outbox", plant.outbox, "--dir", site, "--hosts", hosts]
+        weir("init", "plant", *options, "--data", tmp_path / "data", "--plaintext", "--update")
+        revoked = node.token
+        for restarted in plant.nodes:
+            restarted.token = (site / "admin.token").read_text().strip()
+        plant.start()
+        assert "ada" in wait_until(lambda: node.get("/admin/tokens").ok().json())
+        assert node.get("/admin/tokens", token=revoked).status == 401
+
+
+@known_bug("a write that a proxy has held back undoes a later one that was acknowledged")
+def test_a_write_that_a_proxy_held_back_undoes_no_correction(tmp_path):
+    with LonePlant(tmp_path) as plant, socket.create_server(("127.0.0.1", 0)) as proxy:
+        plant.start()
+        node = plant.leader()
+        request = (
+            f"POST /write HTTP/1.1\r\nHost: plant\r\nAuthorization: Token {node.token}\r\n"
+            "Content-Length: 7\r\nConnection: close\r\n\r\nm v=1 1"
+        ).encode()
+        with socket.create_connection(proxy.getsockname()) as client:
+            client.sendall(request)
+            with proxy.accept()[0] as accepted:
+                held = accepted.recv(len(request), socket.MSG_WAITALL)
+                time.sleep(5)  # the client's patience
+        plant.write("m v=2 1")
+
+        address = urlsplit(node.http)
+        with socket.create_connection((address.hostname, address.port)) as onward:
+            onward.sendall(held)
+            assert onward.recv(12).startswith(b"HTTP/1.1")
+        values = wait_until(lambda: node.sql("SELECT value FROM samples"))["rows"]
+        expect(values == [[2]], f"the correction was undone: {values}")
