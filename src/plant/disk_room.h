@@ -28,6 +28,8 @@ class DiskRoom {
 
   // Call now and then.
   void measure(Duration log_time);
+  // Whether a file that ended at log time `made` stays in any case, so that it can be resent.
+  bool is_young(Duration made, Duration now) const { return now - made < kept_for_; }
   // How much of the oldest history should go.
   uint64_t bytes_to_free() const;
 

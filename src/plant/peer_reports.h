@@ -21,6 +21,7 @@ struct NodeReport {
   uint64_t lineage = 0;
   LogRole role = LogRole::gated;
   bool reads = false;  // it is in step, and could answer a query
+  Duration log_time{};
   Boundary floor;
   Position sealed;
   std::map<Position, uint64_t> overruled_files;  // see SealAgreement

@@ -97,7 +97,7 @@ class Plant final : private SenderHost {
   // Of this node.
   std::vector<Alarm> alarms() const;
   // The end of a damaged last copy that the office has asked for, if there is one.
-  std::optional<Boundary> lost_through() const;
+  std::optional<Boundary> lost_through() const override;
   void report(Metrics& metrics) const;
   // Stops the process unless this node's parts agree. The simulator calls it between tasks.
   void check_invariants() const;

@@ -73,10 +73,17 @@ void Plant::evict_if_full() {
   if (disk_room_.fits_write(0)) {
     for (const Range& range : link.resending) carried = std::min(carried, range.after);
   }
+  // A node that is still copying the history has no log time of its own.
+  Duration now = log_time();
+  for (const NodeName& peer : replica_->reports().peers()) {
+    if (const NodeReport* report = replica_->reports().fresh(peer))
+      now = std::max(now, report->log_time);
+  }
   const std::vector<SpanPtr> files = oldest_files(kEvictedAtOnceMax);
   size_t count = 0;
   for (uint64_t bytes = 0; count < files.size() && bytes < wanted_bytes; ++count) {
     const Boundary& last = files[count]->header().last;
+    if (disk_room_.is_young(last.log_time, now)) break;
     if (last.position > carried && !held_up_.has_given_up(last.log_time)) break;
     bytes += files[count]->size_bytes();
   }

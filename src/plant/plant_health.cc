@@ -73,6 +73,7 @@ NodeReport Plant::own_report() const {
           .lineage = replica_->store().lineage(),
           .role = role(),
           .reads = replica_->log().status().saves,
+          .log_time = log_time(),
           .floor = replica_->store().floor(),
           .sealed = replica_->store().sealed().position,
           .overruled_files = replica_->seal_agreement().overruled_files(),

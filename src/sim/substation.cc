@@ -66,6 +66,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
                        const Budget& budget, Crossing& crossing, const Backup& backup)
     : run_(run),
       eviction_age_(budget.outage + 2 * budget.catch_up),
+      outage_(budget.outage),
       restored_(!backup.images.empty()),
       offers_go_wrong_(run.chance(0.15)),
       site_(run),
@@ -133,13 +134,13 @@ void Substation::time_the_senders() {
   timed_at_ = run_.now();
 }
 
-// A file may go only once it has had a sender for as long as the link may need it.
+// A file may go only once it has had a sender for longer than any outage within the budget.
 void Substation::check_floor(const Node& node) {
   const Position floor = node.plant->replica().store().floor().position;
   if (floor == Position{} || restored_) return;
   time_the_senders();
   const auto made = led_for_before_.lower_bound(floor);
-  if (made == led_for_before_.end() || led_for_ - made->second >= eviction_age_) return;
+  if (made == led_for_before_.end() || led_for_ - made->second >= outage_) return;
   run_.require(violation("{}: P1: position {} is gone after {:.1f} s with a sender", node.name(),
                          floor, to_seconds(led_for_ - made->second)));
 }

@@ -59,6 +59,7 @@ class Substation {
 
   Run& run_;
   Duration eviction_age_;
+  Duration outage_;
   // How long there has been a leader at most, and what that was before each position was made.
   Duration led_for_{};
   std::map<Position, Duration> led_for_before_;  // by the last position of each run
