@@ -1,8 +1,8 @@
-"""`weir backup` and `weir verify-backup` when a node or the backup's files fail."""
+"""Backing up, verifying and restoring when nodes or files have failed or moved."""
 
 import shutil
 
-from harness import wait_until, weir
+from harness import free_hosts, site_nodes, wait_until, weir
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -44,3 +44,38 @@ def test_verifying_finds_that_a_folder_of_earlier_is_missing(start_cluster, tmp_
     shutil.rmtree(backup / "earlier")
     verdict = weir("verify-backup", backup, check=False)
     assert verdict.returncode == 1 and "earlier/s01/1" in verdict.stdout
+
+
+def test_an_office_whose_nodes_had_moved_is_restored_at_new_addresses(tmp_path):
+    plant = tmp_path / "plant"
+    init = ("init", "plant", "--source", "s01", "--outbox", tmp_path, "--hosts", free_hosts(1))
+    weir(*init, "--plaintext", "--dir", plant, "--data", plant / "data")
+
+    def make_office(name):
+        site = tmp_path / name
+        init = ("init", "office", "--source", plant / "s01.pub", "--hosts", free_hosts(3))
+        weir(*init, "--plaintext", "--dir", site, "--data", site / "data")
+        return site_nodes(site, "office")
+
+    old, new, backup = make_office("old"), make_office("new"), tmp_path / "backup"
+    try:
+        for node in old:
+            node.start()
+        for node in old[1:]:
+            port = int(node.http.rpartition(":")[2])
+            move = ("node", "replace", node.name, node.name, "--http", f"http://localhost:{port}")
+            move += ("--peer-url", f"http://localhost:{port + 1}")
+            wait_until(lambda: weir(*move, *old[0].target), "the move")
+        wait_until(lambda: weir("backup", backup, *old[0].target), "a backup")
+        for node in old:
+            node.kill()
+        for node in new:
+            config = node.folder / "weir.toml"
+            weir("restore", backup, "--confirm", "--keep", "admin,s01", "--config", config)
+            node.start()
+        for node in new:
+            answer = wait_until(lambda: node.sql("SELECT action FROM audit"), "an answer")
+            assert answer["rows"] == [["replace-node"]] * 2
+    finally:
+        for node in old + new:
+            node.kill()

@@ -9,7 +9,6 @@
 #include "node/host.h"
 #include "office/backup_reading.h"
 #include "office/cluster/options.h"
-#include "office/restored_access.h"
 
 namespace weir {
 namespace {
@@ -53,10 +52,12 @@ Status back_up(const Target& target, const std::string& relative_folder, bool pr
 
 Status verify(const std::string& folder) {
   FileSystem& fs = posix_file_system();
+  std::error_code failure;
   const std::string scratch =
-      std::filesystem::temp_directory_path() / ("weir-verify-" + to_hex(secure_random(8)));
+      std::filesystem::temp_directory_path(failure) / ("weir-verify-" + to_hex(secure_random(8)));
+  if (failure) return refused("there is no temporary folder: {}. Set TMPDIR", failure.message());
   const auto checks = office::verify_office_backup(fs, folder, scratch);
-  WEIR_TRY(fs.remove(scratch));
+  fs.remove(scratch).IgnoreError();
   WEIR_TRY(checks.status());
   bool sound = true;
   for (const auto& [path, check] : *checks) {
@@ -66,39 +67,60 @@ Status verify(const std::string& folder) {
     sound = sound && check.faults.empty();
   }
   if (sound) return ok();
-  return corrupt("the backup is faulty. Move any file named above out of it, and back up again");
+  return corrupt(
+      "the backup is faulty. Move any damaged file named above out of it, and back up again");
+}
+
+Result<office::Access> print_access(const Host& host, const office::Directory& backup,
+                                    const office::Directory& seed) {
+  WEIR_ASSIGN(const std::string tokens_text,
+              read_file(posix_file_system(), host.config().tokens_file));
+  TokenTable tokens;
+  WEIR_TRY(at(host.config().tokens_file, tokens.set_file(tokens_text)));
+  tokens.set_changes(backup.tokens);
+  for (const Principal& token : tokens.list()) {
+    fmt::print("  token {} ({})\n", token.name, name_of(token.role));
+  }
+  office::Access listed = office::list_access(backup, tokens.list(), seed);
+  for (const auto& [source, keys] : listed.keys) {
+    for (const std::string& key : keys.value) {
+      fmt::print("  key {} of {}\n", office::key_id(key), source);
+    }
+  }
+  return listed;
 }
 
 // The backup's directory, less what may have been revoked since.
-Result<office::Directory> safe_directory(const Host& host, const std::string& folder,
-                                         const std::set<std::string>& kept) {
+Result<office::DirectoryCopy::Opened> safe_directory(const Host& host, const std::string& folder,
+                                                     const std::set<std::string>& keep) {
   FileSystem& fs = posix_file_system();
   WEIR_ASSIGN(office::Directory directory, office::directory_in_backup(fs, folder, host.name()));
   WEIR_ASSIGN(const auto options, office::OfficeOptions::from(host.settings(), host.config()));
   WEIR_ASSIGN(const bool remembers,
               office::remembers_revocations(fs, options.access_file, directory));
-  if (remembers) {
+  if (remembers && keep.empty()) {
     fmt::print("What was revoked after this backup stays revoked, as {} has noted it.\n",
                options.access_file);
-    return directory;
+    return office::DirectoryCopy::Opened{std::move(directory)};
   }
-  WEIR_ASSIGN(const std::string tokens_text, read_file(fs, host.config().tokens_file));
-  TokenTable tokens;
-  WEIR_TRY(at(host.config().tokens_file, tokens.set_file(tokens_text)));
-  tokens.set_changes(directory.tokens);
-
   fmt::print(
-      "This machine has no record of which of these were revoked{}:\n",
+      "{} which of these were revoked{}:\n",
+      remembers ? "--keep says" : "This machine has no record of",
       directory.audit.empty() ? "" : " after " + format_wall(directory.audit.back().wall_ns));
-  for (const Principal& token : tokens.list()) {
-    fmt::print("  token {} ({})\n", token.name, name_of(token.role));
-  }
-  for (const auto& [source, record] : directory.sources) {
-    for (const std::string& key : record.keys) {
-      fmt::print("  key {} of {}\n", office::key_id(key), source);
+  WEIR_ASSIGN(office::Access listed, print_access(host, directory, options.seed));
+  WEIR_ASSIGN(office::KeptAccess kept, office::keep_only(directory, std::move(listed), keep));
+
+  const auto own = options.seed.nodes.find(host.name());
+  if (!remembers && own != options.seed.nodes.end() &&
+      own->second.url != directory.nodes.at(host.name()).url) {
+    fmt::print("{} has a new address, so it takes the others' from its settings too.\n",
+               host.name());
+    for (const NodeName& node : office::move_office(directory, options.seed)) {
+      fmt::print("  They do not name {}, which it will call at {}\n", node,
+                 directory.nodes.at(node).url);
     }
   }
-  return office::keep_only(std::move(directory), tokens.list(), kept);
+  return office::DirectoryCopy::Opened{std::move(directory), std::move(kept)};
 }
 
 Status restore(const Result<Settings>& settings, const std::string& folder, const std::string& keep,
@@ -106,10 +128,10 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   WEIR_TRY(settings.status());
   // Takes the data folder's lock, so that a running node is refused.
   WEIR_ASSIGN(const auto host, Host::create(*settings));
-  WEIR_ASSIGN(const office::Directory directory,
+  WEIR_ASSIGN(const office::DirectoryCopy::Opened restored,
               safe_directory(*host, folder, absl::StrSplit(keep, ',', absl::SkipEmpty())));
   if (!confirmed) return refused("nothing was restored; add --confirm");
-  WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, directory,
+  WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, restored,
                                                        host->name(), host->data_folder()));
   for (const auto& [source, report] : reports) {
     fmt::print("{}: {} files, {} bytes\n", source, report.files_copied, report.bytes_copied);

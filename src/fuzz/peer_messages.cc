@@ -30,10 +30,10 @@ constexpr std::array kChannels = {"log",
 std::string under_strain(const std::string& input) {
   const std::string_view channel = kChannels[input[0]];
   if (channel == "office-reports") {
-    auto report = wire::decode<office::NodeReport>(input.substr(2)).value();
-    report.room = {.now = 4e6, .was_short = true};
-    report.queued_bytes["s"]["a"] = 1 << 30;
-    return input.substr(0, 2) + wire::encode(report);
+    auto message = wire::decode<office::ReportMessage>(input.substr(1)).value();
+    message.report.room = {.now = 4e6, .was_short = true};
+    message.report.queued_bytes["s"]["a"] = 1 << 30;
+    return input[0] + wire::encode(message);
   }
   if (channel != office::kBulkReceiptChannel) return input;
   auto receipt = wire::decode<office::BulkReceipt>(input.substr(1)).value();

@@ -89,7 +89,14 @@ Status ChainBackup::save_directory(FileSystem& fs, const BackupFolder& folder) {
     WEIR_TRY(check_directory(fs, folder, *saved));
   }
   WEIR_TRY(store_.check_history(fs, folder.chain(source_)));
-  return folder.save(directory_);
+  // An office that was emptied or restored, and has had no command since, takes nothing from it.
+  if (!saved.ok() || !descends_from(*saved, directory_) || saved->audit == directory_.audit) {
+    return folder.save(directory_);
+  }
+  Directory fuller = *saved;
+  fuller.sources.insert(directory_.sources.begin(), directory_.sources.end());
+  fuller.merge_access(directory_.access);
+  return folder.save(fuller);
 }
 
 // Once a damaged file has been moved out of one, what follows that file needs a folder of its own.

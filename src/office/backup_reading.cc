@@ -70,18 +70,22 @@ Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
                                                                 const std::string& scratch) {
   WEIR_ASSIGN(auto checks, survey(fs, BackupFolder(fs, folder)));
   boost::asio::thread_pool threads(std::max(1U, std::thread::hardware_concurrency() / 2));
+  std::vector<Status> refusals(checks.size());
   size_t number = 0;
   for (auto& [path, check] : checks) {
-    boost::asio::post(threads, [&, own_scratch = fmt::format("{}/{}", scratch, ++number)] {
+    boost::asio::post(threads, [&, index = number++] {
+      const std::string own_scratch = fmt::format("{}/{}", scratch, index);
       const Result<BackupOutline> outline = outline_backup(fs, path);
       Result<BackupCheck> found =
           outline.ok() ? verify_backup(fs, outline->folder, own_scratch) : outline.status();
+      if (absl::IsFailedPrecondition(found.status())) refusals[index] = found.status();
       if (!found.ok()) return check.faults.push_back(message_of(found.status()));
       std::ranges::move(check.faults, std::back_inserter(found->faults));
       check = *std::move(found);
     });
   }
   threads.join();
+  for (const Status& refusal : refusals) WEIR_TRY(refusal);
   return checks;
 }
 
@@ -107,15 +111,27 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
   return directory;
 }
 
+std::vector<NodeName> move_office(Directory& directory, const Directory& seed) {
+  std::vector<NodeName> unnamed;
+  for (const NodeName& name : directory.members()) {
+    if (seed.nodes.contains(name)) {
+      directory.nodes.at(name).founder = true;
+    } else {
+      unnamed.push_back(name);
+    }
+  }
+  return unnamed;
+}
+
 Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& path,
-                                                         const Directory& directory,
+                                                         const DirectoryCopy::Opened& restored,
                                                          const NodeName& node,
                                                          const std::string& data_folder) {
   const BackupFolder folder(fs, path);
+  const Directory& directory = restored.directory;
   WEIR_ASSIGN(const Directory present, DirectoryCopy::load(fs, data_folder, {}));
   const bool has_later_copy = descends_from(present, directory);
-  if (!present.nodes.empty() && !has_later_copy && !descends_from(directory, present) &&
-      !(are_of_one_office(present, directory) && present.audit == directory.audit)) {
+  if (kinship_of(present, directory) != Kinship::kin) {
     return refused("{} is not empty: it holds another directory", data_folder);
   }
   std::map<std::string, BackupReport> reports;
@@ -125,6 +141,7 @@ Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const s
     const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
     WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));
   }
+  WEIR_TRY(DirectoryCopy::save(fs, data_folder, restored.kept));
   if (!has_later_copy) WEIR_TRY(DirectoryCopy::save(fs, data_folder, directory));
   return reports;
 }

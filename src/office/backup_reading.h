@@ -3,6 +3,7 @@
 #pragma once
 
 #include "office/backup_folder.h"
+#include "office/cluster/directory_copy.h"
 
 namespace weir::office {
 
@@ -15,10 +16,14 @@ Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
 Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,
                                       const NodeName& node);
 
-// Fills a stopped node's data folder with `directory` and the chains that it gives that node.
+// For an office that is restored at other addresses: makes every node that the settings in `seed`
+// name take its address from them. Returns the members that they do not name.
+std::vector<NodeName> move_office(Directory& directory, const Directory& seed);
+
+// Fills a stopped node's data folder with a directory and the chains that it gives that node.
 // Safe to repeat; `refused` if the folder holds other data. Says what it did, by source.
 Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const std::string& folder,
-                                                         const Directory& directory,
+                                                         const DirectoryCopy::Opened& restored,
                                                          const NodeName& node,
                                                          const std::string& data_folder);
 

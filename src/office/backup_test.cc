@@ -46,7 +46,7 @@ class OfficeBackupTest : public testing::Test {
       disk.restore(volume.image());
       ASSERT_EQ(disk.make_folder("/data"), ok());
       const Directory directory = directory_in_backup(disk, folder, node).value();
-      ASSERT_EQ(restore_node(disk, folder, directory, node, "/data").status(), ok());
+      ASSERT_EQ(restore_node(disk, folder, {directory}, node, "/data").status(), ok());
     }
     for (const NodeName& node : nodes) world.start(node);
     world.run_for(5s);

@@ -9,7 +9,6 @@ namespace weir::office {
 namespace {
 
 constexpr std::string_view kReportChannel = "office-reports";
-constexpr char kReportVersion = 1;
 constexpr uint64_t kTicksPerSurvey = 8;
 constexpr uint64_t kTicksPerDiskCheck = 20;
 constexpr Duration kCommandTimeout = 8s;
@@ -31,21 +30,22 @@ Alarm deaf_alarm(const NodeName& node, const std::string& url) {
 
 Result<std::unique_ptr<Office>> Office::open(Environment environment, OfficeOptions options) {
   WEIR_TRY(environment.fs.make_folder(options.data_folder));
-  WEIR_ASSIGN(Directory directory, DirectoryCopy::open(environment.fs, options));
-  std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(directory)));
+  WEIR_ASSIGN(DirectoryCopy::Opened opened, DirectoryCopy::open(environment.fs, options));
+  std::unique_ptr<Office> office(new Office(environment, std::move(options), std::move(opened)));
   office->directory_changed();
   environment.runtime.post([node = office.get()] { node->start(); });
   return office;
 }
 
-Office::Office(Environment environment, OfficeOptions options, Directory directory)
+Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Opened opened)
     : environment_(environment),
       options_(std::move(options)),
-      roster_(environment.runtime.now()),
-      calls_(environment, "office"),
-      exchange_(environment),
-      directory_(environment, options_, std::move(directory), roster_,
+      roster_(environment.runtime),
+      directory_(environment, options_, std::move(opened), roster_,
                  [this] { directory_changed(); }),
+      partners_(environment.transport, directory_.peers()),
+      calls_(among_partners(), "office"),
+      exchange_(environment),
       roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
       intake_(environment, roster_,
@@ -72,7 +72,8 @@ void Office::tick() {
   environment_.runtime.after(Roster::kReportEvery, [this] { tick(); });
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
-  replicas_.tick(directory_.is_current());
+  // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
+  if (directory().version > 0) replicas_.tick(directory_.is_current());
   intake_.tick();
   send_report();
   publish_readers(false);
@@ -95,7 +96,9 @@ void Office::directory_changed() {
         record.founder && seeded != options_.seed.nodes.end()) {
       record = seeded->second;
     }
-    if (nodes_[name].url != record.url) environment_.transport.locate(name, record.url);
+    if (guides_.erase(name) > 0 || nodes_[name].url != record.url) {
+      environment_.transport.locate(name, record.url);
+    }
     nodes_[name] = record;
     nodes_[name].draining = directory().nodes.at(name).draining;
   }
@@ -122,7 +125,7 @@ void Office::take_seat() {
   const std::optional<NodeName> seat = directory().seat_of(self());
   if (log_ || !seat || !directory_.is_current()) return;
   log_ = std::make_unique<DirectoryLog>(
-      environment_, options_, *seat, directory(), roster_,
+      among_partners(), options_, *seat, directory(), roster_,
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 
@@ -164,18 +167,37 @@ void Office::send_report() {
     if (!roster_.is_up(node)) report.unheard.insert(node);
     if (is_deaf(node)) report.alarms.push_back(deaf_alarm(node, record.url));
   }
+  std::set<NodeName> due = guides_;
+  for (NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
+    due.insert(std::move(node));
+  }
   std::string message;
-  for (const NodeName& node : pace_.due_for(report, self(), directory_.intended(), roster_)) {
-    if (message.empty()) message = kReportVersion + wire::encode(report);
+  for (const NodeName& node : due) {
+    if (message.empty()) {
+      const auto own = nodes_.find(self());
+      message = wire::encode(
+          ReportMessage{report, directory_.report(roll_call_.state().vouched_for),
+                        own == nodes_.end() ? NodeRecord{} : own->second, roster_.echoes()});
+    }
     environment_.transport.send(node, kReportChannel, message);
   }
+  roster_.note_own_report(report.sequence);
   roster_.record(self(), std::move(report));
 }
 
 void Office::receive_report(const NodeName& from, std::string_view message) {
-  if (!message.starts_with(kReportVersion)) return;
-  Result<NodeReport> report = wire::decode<NodeReport>(message.substr(1));
-  if (report.ok()) roster_.record(from, *std::move(report));
+  Result<ReportMessage> received = wire::decode<ReportMessage>(message);
+  if (!received.ok()) return;
+  auto& [report, copy, sender, echoes] = *received;
+  const bool counts = directory_.hear(from, std::move(copy));
+  // An empty or old disk may know none of the office's present nodes, or not where they are now.
+  if (report.directory_version > directory().version && report.unheard.contains(self()) &&
+      directory_.peers().kinship_with(from) == Kinship::kin &&
+      (!sender.founder || !nodes_.contains(from))) {
+    guides_.insert(from);
+    environment_.transport.locate(from, sender.url);
+  }
+  if (counts) roster_.record(from, std::move(report), echoes[self()]);
 }
 
 void Office::watch_disk() {
@@ -221,6 +243,14 @@ void Office::hurry_pin(const std::string& source) {
 SnapshotPtr Office::peek(const std::string& source) const {
   Replica* replica = replicas_.find(source);
   return replica == nullptr ? nullptr : replica->store().snapshot();
+}
+
+void Office::read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) {
+  roll_call_.confirm(RollCall::Voices::voters,
+                     [this, done = std::move(done)](const Status& confirmed) mutable {
+                       if (!confirmed.ok()) return done(confirmed);
+                       done(office_audit());
+                     });
 }
 
 void Office::run(const OfficeCommand& command, Calls::Respond<OfficeCommand> done) {

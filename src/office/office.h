@@ -49,7 +49,8 @@ class Office final : public Sources {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
   void hurry_pin(const std::string& source) override;
   SnapshotPtr peek(const std::string& source) const override;
-  std::vector<AuditEvent> office_audit() const override { return directory().audit; }
+  const std::vector<AuditEvent>& office_audit() const { return directory().audit; }
+  void read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) override;
 
   // Gives this node's store of the chain once that has all that any read has shown. It lasts until
   // `done` returns.
@@ -76,9 +77,10 @@ class Office final : public Sources {
   Replica* replica(const std::string& source) const { return replicas_.find(source); }
 
  private:
-  Office(Environment environment, OfficeOptions options, Directory directory);
+  Office(Environment environment, OfficeOptions options, DirectoryCopy::Opened opened);
 
   const NodeName& self() const { return environment_.transport.self(); }
+  Environment among_partners() { return {environment_.runtime, environment_.fs, partners_}; }
   void start();
   void tick();
   void directory_changed();
@@ -98,10 +100,13 @@ class Office final : public Sources {
   Environment environment_;
   OfficeOptions options_;
   Roster roster_;
+  DirectoryCopy directory_;
+  PartnersTransport partners_;
   Calls calls_;
   SpanExchange exchange_;
-  DirectoryCopy directory_;
   std::map<NodeName, NodeRecord> nodes_;  // the directory's, at the addresses that this node uses
+  // The nodes that have a later directory, and are reached where they themselves said.
+  std::set<NodeName> guides_;
   ReportPace pace_;
   Readers readers_;
   std::atomic<Locations> published_;

@@ -228,7 +228,11 @@ Result<std::string> ScanService::answer(const AuditRequest& request, Connection&
     WEIR_ASSIGN(const Lease lease, leased(*request.lease, connection));
     return wire::encode(lease.snapshot->audit());
   }
-  return ask(runtime_, [this] { return wire::encode(sources_.office_audit()); });
+  WEIR_ASSIGN(const std::vector<AuditEvent> events,
+              await<Result<std::vector<AuditEvent>>>(runtime_, 5s, [this](auto reply) {
+                sources_.read_office_audit(std::move(reply));
+              }));
+  return wire::encode(events);
 }
 
 Result<LeaseId> ScanService::grant(const std::string& source, SnapshotPtr snapshot,

@@ -97,7 +97,9 @@ class Sources {
   virtual std::shared_ptr<const Snapshot> peek(const std::string& /*source*/) const { return {}; }
 
   // Administrative acts at the office. Those at a plant are in its snapshots.
-  virtual std::vector<AuditEvent> office_audit() const { return {}; }
+  virtual void read_office_audit(Callback<Result<std::vector<AuditEvent>>> done) {
+    done(std::vector<AuditEvent>());
+  }
 };
 
 }  // namespace weir

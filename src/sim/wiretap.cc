@@ -2,7 +2,7 @@
 
 #include "consensus/messages.h"
 #include "link/format/packet_hash.h"
-#include "office/cluster/report.h"
+#include "office/cluster/peer_copies.h"
 #include "office/intake/deliveries.h"
 #include "plant/entry.h"
 #include "plant/span_maker.h"
@@ -51,11 +51,11 @@ void tap_log(Run& run, std::string_view message) {
 }
 
 void tap_report(Run& run, std::string& message) {
-  auto report = wire::decode<office::NodeReport>(std::string_view(message).substr(1)).value();
-  if (!report.room.now) return;
+  auto sent = wire::decode<office::ReportMessage>(message).value();
+  if (!sent.report.room.now) return;
   run.mark("peers held back for a diode");
-  *report.room.now *= kRoomScale;
-  message = message.front() + wire::encode(report);
+  *sent.report.room.now *= kRoomScale;
+  message = wire::encode(sent);
 }
 
 void tap_delivery(Run& run, const Site& site, std::string_view message) {

@@ -1,4 +1,7 @@
-#include "office/restored_access.h"
+#include "base/test_golden.h"
+#include "office/cluster/kept_access.h"
+#include "office/cluster/key_witnesses.h"
+#include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
 namespace weir::office {
@@ -16,7 +19,8 @@ Status add_token(World& world, const std::string& name) {
 }
 
 // As `weir restore` leaves a node. Its machine keeps the access file, or is new.
-void restore(World& world, const NodeName& node, const Directory& directory, bool same_machine) {
+void restore(World& world, const NodeName& node, const Directory& directory, bool same_machine,
+             const std::optional<KeptAccess>& kept = {}) {
   world.crash(node);
   fake::Disk& disk = world.machine(node).disk;
   ASSERT_EQ(disk.remove("/data"), ok());
@@ -25,6 +29,7 @@ void restore(World& world, const NodeName& node, const Directory& directory, boo
   }
   ASSERT_EQ(disk.make_folder("/data"), ok());
   ASSERT_EQ(DirectoryCopy::save(disk, "/data", directory), ok());
+  ASSERT_EQ(DirectoryCopy::save(disk, "/data", kept), ok());
 }
 
 TEST(Access, OneMachineThatRemembersKeepsRevocationsThroughARestoreOfTheWholeOffice) {
@@ -118,12 +123,14 @@ TEST(Access, OnNewMachinesOnlyWhatIsKeptWorksUnlessANodeHasSurvived) {
     world.run_for(3s);
     for (const char* name : {"bob", "eve"}) ASSERT_EQ(add_token(world, name), ok());
     const std::vector<Principal> tokens{{"bob", Role::admin}, {"eve", Role::admin}};
-    EXPECT_FALSE(keep_only(world.any().directory(), tokens, {"s02"}).ok());
-    EXPECT_FALSE(keep_only(world.any().directory(), tokens, {"eve", "typo"}).ok());
-    const Directory kept = keep_only(world.any().directory(), tokens, {"eve", "s02"}).value();
+    Directory backup = world.any().directory();
+    const Access listed = list_access(backup, tokens, {});
+    EXPECT_FALSE(keep_only(backup, listed, {"s02"}).ok());
+    EXPECT_FALSE(keep_only(backup, listed, {"eve", "typo"}).ok());
+    const KeptAccess kept = keep_only(backup, listed, {"eve", "s02"}).value();
 
     const std::vector<NodeName> nodes = whole_office ? world.up() : std::vector<NodeName>{"o1"};
-    for (const NodeName& node : nodes) restore(world, node, kept, false);
+    for (const NodeName& node : nodes) restore(world, node, backup, false, kept);
     for (const NodeName& node : nodes) world.start(node);
     world.run_for(5s);
     for (const NodeName& node : world.up()) {
@@ -134,6 +141,81 @@ TEST(Access, OnNewMachinesOnlyWhatIsKeptWorksUnlessANodeHasSurvived) {
       EXPECT_THAT(directory.sources.at("s02").keys, ElementsAre(World::key_of("s02")));
     }
   }
+}
+
+TEST(Access, OneNoteThatMissedARevocationDoesNotOverruleTheListOfTheOthers) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  for (const char* name : {"bob", "eve"}) ASSERT_EQ(add_token(world, name), ok());
+  const Directory backup = world.any().directory();
+  ASSERT_EQ(add_token(world, "late"), ok());
+  world.crash("o3");
+  world.run_for(4s);
+  for (const char* name : {"bob", "late"})
+    ASSERT_EQ(world.run("token", {{"name", name}}).status(), ok());
+
+  Directory reduced = backup;
+  const KeptAccess kept = keep_only(reduced, list_access(backup, {}, {}), {"eve", "s01"}).value();
+  for (const char* node : {"o1", "o2"}) restore(world, node, reduced, false, kept);
+  restore(world, "o3", backup, true);
+  for (const char* node : {"o1", "o2", "o3"}) world.start(node);
+  world.run_for(5s);
+  for (const NodeName& node : world.up()) {
+    const TokenChanges& tokens = world.office(node).directory().tokens;
+    EXPECT_FALSE(tokens.at("bob") || tokens.at("late")) << node;
+    EXPECT_TRUE(tokens.at("eve"));
+  }
+  EXPECT_TRUE(world.catches_up());
+}
+
+TEST(Access, ASourceThatOnlyTheSettingsNameWorksAfterARestoreOnlyIfItIsKept) {
+  for (const bool keeps : {false, true}) {
+    World world({.nodes = 3, .sources = {"s01", "s02"}});
+    world.run_for(3s);
+    ASSERT_EQ(add_token(world, "eve"), ok());
+    const Directory seed = world.any().directory();
+    Directory backup = seed;
+    backup.sources.erase("s02");
+    const KeptAccess kept =
+        keep_only(backup, list_access(backup, {}, seed), {"eve", keeps ? "s02" : "s01"}).value();
+    const std::vector<NodeName> nodes = world.up();
+    for (const NodeName& node : nodes) restore(world, node, backup, false, kept);
+    for (const NodeName& node : nodes) world.start(node);
+    world.run_for(8s);
+    EXPECT_EQ(world.any().directory().sources.contains("s02"), keeps);
+  }
+}
+
+TEST(Access, AWordThatNamesATokenAndASourceMustSayWhich) {
+  Directory backup{.sources = {{"s01", {.keys = {World::key_of("s01")}}}}};
+  const Access listed = list_access(backup, {{"ada", Role::admin}, {"s01", Role::read}}, {});
+  EXPECT_THAT(message_of(keep_only(backup, listed, {"ada", "s01"}).status()),
+              testing::HasSubstr("source:s01 or token:s01"));
+  const Access gone = keep_only(backup, listed, {"ada", "source:s01"})->revocations({});
+  EXPECT_THAT(gone.tokens, ElementsAre(testing::Key("s01")));
+  EXPECT_THAT(gone.keys, IsEmpty());
+}
+
+TEST(Access, AListOfVersion1Opens) {
+  const auto kept = load_state<KeptAccess>(posix_file_system(), golden_path("office-kept-1.bin"));
+  EXPECT_THAT(kept->names, ElementsAre("token:ada"));
+  EXPECT_EQ(kept->listed.origin, 7);
+}
+
+// Reports that waited in its sockets are as old as the freeze.
+TEST(Access, ANodeThatWakesFromAFreezeTakesNoFileUntilAPeerAnswersIt) {
+  const Directory directory{.version = 1, .nodes = {{"o1", {}}, {"o2", {}}, {"o3", {}}}};
+  const SourceRecord source{.placement = {.replicas = {"o1", "o2", "o3"}}};
+  Roster roster(0s);
+  roster.note_own_report(5);
+  roster.record("o2", {.sequence = 1, .directory_version = 1}, 5);
+  EXPECT_TRUE(knows_keys_of(source, "o1", directory, roster));
+  roster.tick(10s);
+  EXPECT_FALSE(knows_keys_of(source, "o1", directory, roster));
+  roster.record("o2", {.sequence = 2, .directory_version = 1}, 5);
+  EXPECT_FALSE(knows_keys_of(source, "o1", directory, roster));
+  roster.record("o2", {.sequence = 99, .directory_version = 1}, 6);
+  EXPECT_TRUE(knows_keys_of(source, "o1", directory, roster));
 }
 
 }  // namespace

@@ -17,6 +17,11 @@ constexpr Duration kSaveAgainAfter = 1s;
 constexpr Duration kAlarmAfter = 5s;
 
 std::string path_in(const std::string& folder) { return folder + "/directory"; }
+std::string kept_path_in(const std::string& folder) { return folder + "/keep-list"; }
+
+bool is_of_another_office(const Access& note, const Access& own) {
+  return note.origin != 0 && own.origin != 0 && note.origin != own.origin;
+}
 
 }  // namespace
 
@@ -29,24 +34,42 @@ Status DirectoryCopy::save(FileSystem& fs, const std::string& folder, const Dire
   return save_directory(fs, path_in(folder), directory);
 }
 
-Result<Directory> DirectoryCopy::open(FileSystem& fs, const OfficeOptions& options) {
-  WEIR_ASSIGN(Directory directory, load(fs, options.data_folder, options.seed));
-  WEIR_TRY(grown(directory, options.seed).status());
-  WEIR_ASSIGN(const Access remembered, load_state<Access>(fs, options.access_file));
-  directory.merge_access(remembered);
-  return directory;
+Status DirectoryCopy::save(FileSystem& fs, const std::string& folder,
+                           const std::optional<KeptAccess>& kept) {
+  if (kept) return save_state(fs, kept_path_in(folder), *kept);
+  WEIR_TRY(fs.remove(kept_path_in(folder)));
+  return fs.sync_folder(folder);
 }
 
-DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& options,
-                             Directory directory, const Roster& roster,
-                             std::function<void()> changed)
+Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOptions& options) {
+  Opened opened;
+  WEIR_ASSIGN(opened.directory, load(fs, options.data_folder, options.seed));
+  Directory& directory = opened.directory;
+  WEIR_ASSIGN(const std::optional<Directory> growth, grown(directory, options.seed));
+  WEIR_ASSIGN(const Access note, load_state<Access>(fs, options.access_file));
+  if (!is_of_another_office(note, directory.access)) directory.merge_access(note);
+  WEIR_ASSIGN(KeptAccess kept, load_state<KeptAccess>(fs, kept_path_in(options.data_folder)));
+  if (kept.names.empty()) return opened;
+  // A lone node needs nobody's word to take a file.
+  if (directory.seats.size() == 1 && !growth) {
+    directory.merge_access(kept.revocations(directory.access));
+  }
+  opened.kept = std::move(kept);
+  return opened;
+}
+
+DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& options, Opened opened,
+                             const Roster& roster, std::function<void()> changed)
     : environment_(environment),
       options_(options),
       roster_(roster),
       changed_(std::move(changed)),
-      newest_(directory),
+      peers_(environment.runtime, environment.transport.self(), opened.directory),
+      kept_(std::move(opened.kept)),
+      remembers_access_(opened.directory.access.origin != 0),
+      newest_(opened.directory),
       started_(environment.runtime.now()) {
-  adopt(std::move(directory));
+  adopt(std::move(opened.directory));
   // The data folder and the access file may each have what the other lacks.
   if (directory_.version > 0) retry_at_ = started_;
   environment_.transport.listen(kChannel, [this](const NodeName&, const std::string& message) {
@@ -55,8 +78,14 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
 }
 
 void DirectoryCopy::offer(const Directory& directory) {
-  const bool newer = directory.version > newest_.version;
-  const Access known = newest_.access;
+  const Kinship kinship = kinship_of(directory, newest_);
+  if (kinship == Kinship::foreign) return;
+  const bool newer = kinship == Kinship::kin && directory.version > newest_.version;
+  Access known = newest_.access;
+  if (newer && newest_.version == 0 && is_of_another_office(known, directory.access)) {
+    // An office that was emptied may have been founded again by a machine that had no note.
+    known = directory.audit.empty() ? Access{0, known.tokens, known.keys} : Access{};
+  }
   if (newer) newest_ = directory;
   newest_.merge_access(newer ? known : directory.access);
   if (!newer && newest_.access.digest() == known.digest()) return;
@@ -72,13 +101,28 @@ void DirectoryCopy::save_next() {
     Directory directory;
     Status access_saved;
     Status saved;
+    bool withheld_note = false;
+    bool settled_kept = false;
   };
   environment_.runtime.offload(
       "office-directory",
-      [this, directory = newest_] {
-        return Outcome{directory,
-                       save_state(environment_.fs, options_.access_file, directory.access),
-                       save(environment_.fs, options_.data_folder, directory)};
+      [this, outcome = Outcome{.directory = newest_, .settled_kept = kept_is_settled_},
+       awaits_kept = kept_ && !kept_is_settled_, current = current_]() mutable {
+        FileSystem& fs = environment_.fs;
+        const Access& access = outcome.directory.access;
+        // The data folder may be another office's, and then the note is still needed.
+        const auto has_other_note = [&] {
+          const Result<Access> note = load_state<Access>(fs, options_.access_file);
+          return note.ok() && is_of_another_office(*note, access);
+        };
+        outcome.withheld_note = awaits_kept || (!current && has_other_note());
+        if (!outcome.withheld_note)
+          outcome.access_saved = save_state(fs, options_.access_file, access);
+        outcome.saved = save(fs, options_.data_folder, outcome.directory);
+        if (outcome.saved.ok() && outcome.settled_kept) {
+          outcome.saved = save(fs, options_.data_folder, std::nullopt);
+        }
+        return std::move(outcome);
       },
       [this](Outcome outcome) {
         saving_ = false;
@@ -87,6 +131,12 @@ void DirectoryCopy::save_next() {
         }
         unsaved_ = !outcome.saved.ok();
         access_saved_ = outcome.access_saved;
+        note_is_withheld_ = outcome.withheld_note;
+        if (outcome.settled_kept) {
+          kept_.reset();
+          kept_is_settled_ = unsaved_;
+          remembers_access_ = true;
+        }
         if (unsaved_ || !access_saved_.ok()) {
           retry_at_ = environment_.runtime.now() + kSaveAgainAfter;
         }
@@ -102,9 +152,79 @@ void DirectoryCopy::save_next() {
 
 void DirectoryCopy::adopt(Directory directory) {
   directory_ = std::move(directory);
+  peers_.adopt(directory_);
   access_digest_ = directory_.access.digest();
   grown_ = grown(directory_, options_.seed).value_or(std::nullopt);
   sent_at_.clear();
+}
+
+CopyReport DirectoryCopy::report(bool vouched_for) const {
+  return {.pedigree = peers_.own(),
+          .access_digest = access_digest_,
+          .rivals = peers_.rivals(),
+          .remembers_access = !kept_ && (remembers_access_ || vouched_for),
+          .has_keep_list = kept_.has_value()};
+}
+
+bool DirectoryCopy::hear(const NodeName& node, CopyReport copy) {
+  peers_.record(node, std::move(copy));
+  return !kept_ && peers_.is_partner(node);
+}
+
+Status DirectoryCopy::check_no_keep_list() const {
+  if (!kept_) return ok();
+  return unavailable(
+      "{} was restored with --keep, and has heard too few nodes to tell whether the office "
+      "remembers what was revoked",
+      environment_.transport.self());
+}
+
+void DirectoryCopy::settle_keep_list() {
+  if (!kept_ || kept_is_settled_) return;
+  const Electorate electorate = intended().electorate();
+  const auto copy_on = [&](const NodeName& node) {
+    return peers_.kinship_with(node) == Kinship::kin ? peers_.of(node) : nullptr;
+  };
+  const auto remembers = [&](const NodeName& node) {
+    return copy_on(node) != nullptr && copy_on(node)->remembers_access;
+  };
+  const auto may_remember = [&](const NodeName& node) {
+    return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));
+  };
+  // What the others know is to be revoked too, so it must have got here.
+  const auto has_told_all = [&](const NodeName& node) {
+    return !may_remember(node) ||
+           (remembers(node) && copy_on(node)->access_digest == access_digest_);
+  };
+  if (!is_quorum(electorate, remembers)) {
+    const bool is_patient = environment_.runtime.now() - started_ < Roster::kDownAfter;
+    if (is_quorum(electorate, may_remember) ||
+        (is_patient && !std::ranges::all_of(electorate.members, has_told_all))) {
+      return;
+    }
+    newest_.merge_access(kept_->revocations(newest_.access));
+  }
+  kept_is_settled_ = must_save_ = true;
+  save_next();
+}
+
+bool DirectoryCopy::is_outvoted() const {
+  const std::set<NodeName> rivals = peers_.rivals();
+  return is_quorum(directory_.electorate(),
+                   [&](const NodeName& node) { return rivals.contains(node); });
+}
+
+Alarm DirectoryCopy::rivals_alarm() const {
+  const std::set<NodeName> rivals = peers_.rivals();
+  const bool foreign = peers_.kinship_with(*rivals.begin()) == Kinship::foreign;
+  return Alarm{
+      "directory_diverged",
+      fmt::format("its directory and that of {} {}", fmt::join(rivals, " and "),
+                  foreign ? "are of different offices"
+                          : "have parted, as when a node outlasts a restore of the others"),
+      fmt::format("The two sides count each other as down. Stop {}, keep a copy of the data "
+                  "folder, and start it empty.",
+                  is_outvoted() ? "this node" : "each node that has the wrong data")};
 }
 
 bool DirectoryCopy::is_lone_voter() const {
@@ -149,6 +269,11 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
                       "No query is answered until then. Start those nodes. If one cannot be "
                       "started, and the first node has kept its disk, run `weir override` there."});
   }
+  if (kept_ && environment_.runtime.now() - started_ >= kAlarmAfter) {
+    alarms.push_back({"directory_waiting", message_of(check_no_keep_list()),
+                      "It counts as down until then. Start the other nodes."});
+  }
+  if (!peers_.rivals().empty()) alarms.push_back(rivals_alarm());
   if (!access_saved_.ok()) {
     alarms.push_back({"access_unsaved", message_of(access_saved_),
                       "A restore could bring back a revoked token or key. Let this node write "
@@ -158,31 +283,31 @@ std::vector<Alarm> DirectoryCopy::alarms() const {
 }
 
 bool DirectoryCopy::has_heard_enough() const {
-  if (grown_) return false;
+  if (grown_ || kept_ || peers_.hears_of_later_copy()) return false;
   const std::vector<NodeName> members = directory_.members();
-  size_t heard = 0;
-  for (const NodeName& node : members) {
-    const NodeReport* report = roster_.report_of(node);
-    if (report == nullptr) continue;
-    if (report->directory_version > directory_.version) return false;
-    ++heard;
-  }
+  const size_t heard = std::ranges::count_if(members, std::bind_front(&Roster::is_up, &roster_));
   // A copy from the settings may be that of a new node, which others have yet to tell better.
   return directory_.version == 0 ? 2 * heard > members.size() : 2 * heard >= members.size();
 }
 
+// Branches that have parted still share their revocations.
 bool DirectoryCopy::lacks_this_copy(const NodeName& node) const {
-  if (directory_.version == 0 || node == environment_.transport.self()) return false;
-  const NodeReport* report = roster_.report_of(node);
-  return report != nullptr && (report->directory_version < directory_.version ||
-                               (report->directory_version == directory_.version &&
-                                report->access_digest != access_digest_));
+  const CopyReport* copy = peers_.of(node);
+  if (directory_.version == 0 || kept_ || copy == nullptr) return false;
+  const bool has_other_access = copy->access_digest != access_digest_;
+  if (const std::optional<Kinship> kinship = peers_.kinship_with(node); kinship != Kinship::kin) {
+    return kinship == Kinship::parted && has_other_access;
+  }
+  if (copy->pedigree.version == directory_.version) return has_other_access;
+  return copy->pedigree.version < directory_.version && !is_outvoted();
 }
 
 void DirectoryCopy::tick() {
   current_ = !grown_ && (current_ || has_heard_enough());
+  settle_keep_list();
+  if (current_ && std::exchange(note_is_withheld_, false)) retry_at_ = started_;
   const Duration now = environment_.runtime.now();
-  if (is_lone_voter() && awaited_nodes().empty()) {
+  if (is_lone_voter() && !kept_ && awaited_nodes().empty()) {
     Directory next = intended();
     next.audit.back().wall_ns = environment_.runtime.wall_ns();
     offer(next);

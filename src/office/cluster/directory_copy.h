@@ -1,23 +1,34 @@
 // This node's copy of the directory. A node that hears of an older copy sends its own there, so a
 // change reaches every node that is up, whether or not the directory's log still has a leader.
+// Only a descendant takes a copy's place (kinship.h).
 #pragma once
 
 #include "base/environment.h"
+#include "office/cluster/kept_access.h"
 #include "office/cluster/options.h"
+#include "office/cluster/peer_copies.h"
 #include "office/cluster/roster.h"
 
 namespace weir::office {
 
 class DirectoryCopy {
  public:
+  struct Opened {
+    Directory directory;
+    std::optional<KeptAccess> kept;
+  };
+
   // These block on the disk. `load` gives `seed` if the folder has no copy yet.
   static Result<Directory> load(FileSystem& fs, const std::string& folder, const Directory& seed);
   static Status save(FileSystem& fs, const std::string& folder, const Directory& directory);
+  // For a restore, before it saves the directory.
+  static Status save(FileSystem& fs, const std::string& folder,
+                     const std::optional<KeptAccess>& kept);
   // What a node starts with: its copy, with each change of access that its machine remembers.
-  static Result<Directory> open(FileSystem& fs, const OfficeOptions& options);
+  static Result<Opened> open(FileSystem& fs, const OfficeOptions& options);
 
   // `options` must outlive this. `changed` runs after each adoption.
-  DirectoryCopy(Environment environment, const OfficeOptions& options, Directory directory,
+  DirectoryCopy(Environment environment, const OfficeOptions& options, Opened opened,
                 const Roster& roster, std::function<void()> changed);
 
   // The same object for as long as this one lives.
@@ -26,6 +37,14 @@ class DirectoryCopy {
   // Adopts what is newer in `directory`, once that is on disk or has failed to get there.
   void offer(const Directory& directory);
   void tick();
+
+  // `vouched_for` is as in RollCall.
+  CopyReport report(bool vouched_for) const;
+  // Whether the rest of that node's report counts.
+  bool hear(const NodeName& node, CopyReport copy);
+  const PeerCopies& peers() const { return peers_; }
+  // `unavailable` until it is settled whether the list of a restore counts (kept_access.h).
+  Status check_no_keep_list() const;
 
   // Whether this node has, since it started, heard enough of the office to open its replicas.
   bool is_current() const { return current_; }
@@ -48,6 +67,9 @@ class DirectoryCopy {
   bool is_lone_voter() const;
   std::vector<NodeName> awaited_nodes() const;
   bool has_heard_enough() const;
+  bool is_outvoted() const;
+  void settle_keep_list();
+  Alarm rivals_alarm() const;
   bool lacks_this_copy(const NodeName& node) const;
 
   Environment environment_;
@@ -55,6 +77,11 @@ class DirectoryCopy {
   const Roster& roster_;
   std::function<void()> changed_;
   Directory directory_;
+  PeerCopies peers_;
+  std::optional<KeptAccess> kept_;
+  bool kept_is_settled_ = false;  // in `newest_`
+  bool remembers_access_ = false;
+  bool note_is_withheld_ = false;
   uint64_t access_digest_ = 0;
   std::optional<Directory> grown_;
   Directory newest_;  // adopted, or about to be

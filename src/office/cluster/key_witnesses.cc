@@ -8,11 +8,15 @@ namespace weir::office {
 
 bool knows_keys_of(const SourceRecord& source, const NodeName& self, const Directory& directory,
                    const Roster& roster) {
+  // Settings may name a key that has been revoked, and a node that has only those is no witness.
+  if (directory.version == 0) return false;
   const auto is_in_step = [&](const NodeName& node) {
     if (node == self) return true;
     const NodeReport* report = roster.report_of(node);
-    return report != nullptr && (report->directory_version <= directory.version ||
-                                 report->access_digest == directory.access.digest());
+    return report != nullptr && report->directory_version > 0 &&
+           roster.is_heard_since_waking(node) &&
+           (report->directory_version <= directory.version ||
+            report->access_digest == directory.access.digest());
   };
   const size_t replicas = std::ranges::count_if(source.placement.replicas, is_in_step);
   return replicas >= source.placement.majority() || is_quorum(directory.electorate(), is_in_step);

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "base/hash.h"
+#include "base/wire.h"
+
 namespace weir::office {
 namespace {
 
@@ -17,20 +20,54 @@ bool share_a_key(const Directory& one, const Directory& other) {
   });
 }
 
-}  // namespace
-
-bool are_of_one_office(const Directory& one, const Directory& other) {
-  const bool both_audited = !one.audit.empty() && !other.audit.empty();
-  // Release 0.2.0 gave an office a new origin when it was restored on new machines.
-  if (both_audited && one.audit.front() == other.audit.front()) return true;
-  if (one.access.origin != other.access.origin) return false;
-  if (one.access.origin != kSharedOrigin) return true;
-  return !both_audited && (one.sources.empty() || other.sources.empty() || share_a_key(one, other));
+bool may_be_of_one_office(const Pedigree& one, const Pedigree& other) {
+  const bool both_audited = one.event_count > 0 && other.event_count > 0;
+  // Release 0.2.0 took an office's origin away when it was restored on new machines, and then gave
+  // it a new one.
+  if (one.origin == 0 || other.origin == 0) return true;
+  if (both_audited && one.first_event == other.first_event) return true;
+  return one.origin == other.origin && (one.origin != kSharedOrigin || !both_audited);
 }
 
-bool descends_from(const Directory& later, const Directory& earlier) {
-  return later.version > earlier.version && are_of_one_office(later, earlier) &&
-         std::ranges::mismatch(later.audit, earlier.audit).in2 == earlier.audit.end();
+}  // namespace
+
+Ancestry::Ancestry(const Directory& directory) {
+  for (const AuditEvent& event : directory.audit) {
+    digests_.push_back(checksum(wire::encode(event), digests_.back()));
+  }
+  pedigree_ = {.version = directory.version,
+               .origin = directory.access.origin,
+               .event_count = directory.audit.size(),
+               .first_event = directory.audit.empty() ? 0 : digests_[1],
+               .all_events = digests_.back()};
+}
+
+std::optional<Kinship> Ancestry::kinship_with(const Pedigree& other) const {
+  const Pedigree& own = pedigree_;
+  if (own.version == 0 || other.version == 0) return Kinship::kin;
+  if (!may_be_of_one_office(own, other)) return Kinship::foreign;
+  if (other.event_count > own.event_count) {
+    if (other.version > own.version) return std::nullopt;
+    return Kinship::parted;
+  }
+  const bool is_prefix = digests_[other.event_count] == other.all_events;
+  return is_prefix && (other.event_count == own.event_count || other.version < own.version)
+             ? Kinship::kin
+             : Kinship::parted;
+}
+
+Kinship kinship_of(const Directory& one, const Directory& other) {
+  const Ancestry first(one);
+  const Ancestry second(other);
+  const std::optional<Kinship> kinship = first.kinship_with(second.pedigree());
+  return kinship ? *kinship : second.kinship_with(first.pedigree()).value_or(Kinship::parted);
+}
+
+bool are_of_one_office(const Directory& one, const Directory& other) {
+  if (kinship_of(one, other) == Kinship::foreign) return false;
+  const bool proved =
+      one.access.origin != kSharedOrigin || (!one.audit.empty() && !other.audit.empty());
+  return proved || one.sources.empty() || other.sources.empty() || share_a_key(one, other);
 }
 
 }  // namespace weir::office

@@ -10,10 +10,43 @@
 
 namespace weir::office {
 
-// Both must have been agreed on, and not be mere settings.
+enum class Kinship : uint8_t {
+  kin,      // one is an ancestor of the other, or only a node's settings
+  parted,   // they are of one office, and each has changes that the other lacks
+  foreign,  // they are of two offices
+};
+
+// What a node tells the others of its copy.
+struct Pedigree {
+  uint64_t version = 0;
+  uint64_t origin = 0;
+  uint64_t event_count = 0;
+  uint64_t first_event = 0;  // a digest, as is the next
+  uint64_t all_events = 0;
+};
+
+// One copy, ready to be compared with others.
+class Ancestry {
+ public:
+  explicit Ancestry(const Directory& directory);
+
+  const Pedigree& pedigree() const { return pedigree_; }
+  // Empty if the other is later in every way, so that only its holder can tell.
+  std::optional<Kinship> kinship_with(const Pedigree& other) const;
+
+ private:
+  Pedigree pedigree_;
+  std::vector<uint64_t> digests_{0};  // by count: of the first so many events
+};
+
+Kinship kinship_of(const Directory& one, const Directory& other);
+
+// Stricter than `kinship_of`, where only their keys can tell two offices apart.
 bool are_of_one_office(const Directory& one, const Directory& other);
 
 // Whether `later` is a later version of `earlier`, and may take its place.
-bool descends_from(const Directory& later, const Directory& earlier);
+inline bool descends_from(const Directory& later, const Directory& earlier) {
+  return later.version > earlier.version && kinship_of(later, earlier) == Kinship::kin;
+}
 
 }  // namespace weir::office

@@ -68,7 +68,7 @@ void RollCall::hurry(uint64_t serial, const DirectoryStates& heard) {
 
 bool RollCall::agrees(const NodeName& node, const Request& request) const {
   const auto counts = [&](bool vouched_for) {
-    return vouched_for || request.voices != Voices::vouched_for;
+    return vouched_for || request.voices == Voices::all || request.voices == Voices::others;
   };
   if (node == environment_.transport.self()) {
     return electorate_.members.size() == 1 ||
@@ -76,6 +76,8 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
   }
   // Version 0 is a node that has only its settings.
   const auto is_no_newer = [&](const DirectoryState& state) {
+    // What is shown must be on most voters, or the next statement might not find it.
+    if (request.voices == Voices::voters && state.version < directory_.version) return false;
     return state.version > 0 && state.version <= directory_.version &&
            state.access_digest == copy_.access_digest() && counts(state.vouched_for);
   };
@@ -87,10 +89,13 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
 }
 
 bool RollCall::is_confirmed(const Request& request) const {
+  const auto counts = [&](const NodeName& node) {
+    return (request.voices != Voices::voters || directory_.seat_of(node)) && agrees(node, request);
+  };
   // An override must get through while the office grows, since it is what ends that wait.
-  return directory_.version > 0 &&
+  return directory_.version > 0 && copy_.check_no_keep_list().ok() &&
          (request.voices == Voices::all || copy_.check_not_growing().ok()) &&
-         is_quorum(electorate_, [&](const NodeName& node) { return agrees(node, request); });
+         is_quorum(electorate_, counts);
 }
 
 Status RollCall::why_unconfirmed(const Request& request) const {
@@ -101,7 +106,12 @@ Status RollCall::why_unconfirmed(const Request& request) const {
         "other nodes",
         self);
   }
+  WEIR_TRY(copy_.check_no_keep_list());
   WEIR_TRY(copy_.check_not_growing());
+  if (request.voices == Voices::voters) {
+    return unavailable("{} cannot tell whether it knows every command. That takes two of {}", self,
+                       fmt::join(electorate_.voters, ", "));
+  }
   const auto agreeing = [&](const NodeName& node) { return agrees(node, request); };
   return unavailable(
       "{} cannot tell whether it knows every source and every revoked token. That takes two of "
@@ -223,7 +233,8 @@ void RollCall::advance() {
 }
 
 std::vector<Alarm> RollCall::alarms() const {
-  if (vouched_for_ || directory_.version == 0 || !copy_.check_not_growing().ok() ||
+  if (vouched_for_ || directory_.version == 0 || !copy_.check_no_keep_list().ok() ||
+      !copy_.peers().rivals().empty() || !copy_.check_not_growing().ok() ||
       environment_.runtime.now() - started_ < kAlarmAfter) {
     return {};
   }

@@ -22,6 +22,9 @@ class RollCall {
     vouched_for,  // for whatever gives data away
     all,          // for commands, which must work while nodes wait, and which the log checks again
     others,       // for vouching for this node
+    // For showing the directory itself, which may have changes that are not settled. Only the
+    // voters are sure to know of those.
+    voters,
   };
 
   RollCall(Environment environment, Calls& calls, const DirectoryCopy& copy, const Roster& roster);

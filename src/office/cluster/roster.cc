@@ -3,19 +3,40 @@
 namespace weir::office {
 
 void Roster::tick(Duration now) {
-  const Duration absent = now - now_ - 5 * kReportEvery;
+  const Duration absent = now - now_ - kAbsentAfter;
   now_ = now;
   if (absent <= 0s) return;
+  woke_before_ = own_sequence_ + 1;
   started_ += absent;
   for (auto& [node, entry] : entries_) entry.heard += absent;
 }
 
-void Roster::record(const NodeName& node, NodeReport report) {
+void Roster::record(const NodeName& node, NodeReport report, uint64_t echo) {
   Entry& entry = entries_[node];
   if (report.boot == entry.report.boot && report.sequence <= entry.report.sequence) return;
   for (const std::string& source : report.landing) intakes_[source].insert(node);
   for (const auto& [source, takers] : report.queued_bytes) intakes_[source].insert(node);
-  entry = {std::move(report), now_};
+  entry = {std::move(report), now_, echo};
+}
+
+std::map<NodeName, uint64_t> Roster::echoes() const {
+  std::map<NodeName, uint64_t> echoes;
+  for (const auto& [node, entry] : entries_) echoes[node] = entry.report.sequence;
+  return echoes;
+}
+
+bool Roster::is_heard_since_waking(const NodeName& node) const {
+  if (clock_ != nullptr && clock_->now() - now_ > kAbsentAfter) return false;
+  const auto entry = entries_.find(node);
+  return entry != entries_.end() && entry->second.echo >= woke_before_;
+}
+
+uint64_t Roster::latest_directory_version() const {
+  uint64_t version = 0;
+  for (const auto& [node, entry] : entries_) {
+    if (is_up(node)) version = std::max(version, entry.report.directory_version);
+  }
+  return version;
 }
 
 const NodeReport* Roster::report_of(const NodeName& node) const {

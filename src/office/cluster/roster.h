@@ -3,6 +3,7 @@
 
 #include <map>
 
+#include "base/runtime.h"
 #include "office/cluster/report.h"
 
 namespace weir::office {
@@ -13,11 +14,22 @@ class Roster {
   static constexpr Duration kDownAfter = 3s;
 
   explicit Roster(Duration now) : started_(now), now_(now) {}
+  // With a clock, it knows even before the next tick that this node has stood still.
+  explicit Roster(const Runtime& clock) : clock_(&clock), started_(clock.now()), now_(started_) {}
 
   // Time in which this node did not run is nobody else's silence.
   void tick(Duration now);
-  // Ignores a report that was overtaken.
-  void record(const NodeName& node, NodeReport report);
+  // Notes that a report of this node's with that number is about to go out.
+  void note_own_report(uint64_t sequence) { own_sequence_ = sequence; }
+  // Ignores a report that was overtaken. `echo` is the number of this node's last report that the
+  // other had.
+  void record(const NodeName& node, NodeReport report, uint64_t echo = 0);
+  // By node, the number of its last report.
+  std::map<NodeName, uint64_t> echoes() const;
+  // Whether its last report was written since this node last stood still.
+  bool is_heard_since_waking(const NodeName& node) const;
+  // Among the nodes that are up.
+  uint64_t latest_directory_version() const;
 
   // The last report, unless the node is down.
   const NodeReport* report_of(const NodeName& node) const;
@@ -40,12 +52,18 @@ class Roster {
   struct Entry {
     NodeReport report;
     Duration heard{};
+    uint64_t echo = 0;
   };
+
+  static constexpr Duration kAbsentAfter = 5 * kReportEvery;
 
   const std::set<NodeName>& intakes_of(const std::string& source) const;
 
+  const Runtime* clock_ = nullptr;
   Duration started_;
   Duration now_;
+  uint64_t own_sequence_ = 0;
+  uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
   std::map<NodeName, Entry> entries_;
   // By source, the few nodes that have ever had its files. A large office is not searched for them.
   std::map<std::string, std::set<NodeName>> intakes_;

@@ -27,6 +27,12 @@ ReplicatedLog::Options log_options(const OfficeOptions& office, const Directory&
   return options;
 }
 
+// Nodes that lack the change would refuse the token or the files. The other commands but for
+// revocations may be what brings missing nodes back, so they cannot wait for those.
+bool grants_access(const OfficeCommand& command) {
+  return command.verb == "add-key" || (command.verb == "token" && command.token);
+}
+
 }  // namespace
 
 void SeatTransport::send(const NodeName& to, std::string_view channel, std::string message) {
@@ -104,6 +110,10 @@ void DirectoryLog::carry_out(Waiting waiting) {
   }
   Result<Patch> patch = plan(waiting.command, adopted_, roster_, runtime_.wall_ns());
   if (!patch.ok()) return waiting.done(patch.status());
+  if (grants_access(waiting.command)) {
+    if (const Status able = check_settled(0, adopted_, roster_); !able.ok())
+      return waiting.done(able);
+  }
   Spreading change{std::move(waiting), patch->based_on + 1,
                    patch->event.value_or(AuditEvent{}).detail};
   propose(*patch, [this, change = std::move(change)](const Status& status) mutable {
@@ -128,9 +138,9 @@ bool DirectoryLog::answer_if_spread(Spreading& change) {
     if (awaits_cut_off_nodes(change)) return false;
     change.waiting.done(change.detail);
   } else if (overdue >= kSettleWaitMax - kSpreadWaitMax) {
-    change.waiting.done(
-        unavailable("the revocation is recorded, but nodes that are cut off may ignore it: {}",
-                    message_of(settled)));
+    change.waiting.done(unavailable(
+        "the {} is recorded, but nodes that are cut off may ignore it: {}",
+        change.waiting.command.revokes() ? "revocation" : "change", message_of(settled)));
   } else {
     return false;
   }
@@ -139,7 +149,7 @@ bool DirectoryLog::answer_if_spread(Spreading& change) {
 
 Status DirectoryLog::check_in_force(const Spreading& change) const {
   const OfficeCommand& command = change.waiting.command;
-  if (!command.revokes()) return ok();
+  if (!command.revokes() && !grants_access(command)) return ok();
   WEIR_TRY(check_settled(change.version, adopted_, roster_));
   if (!command.revokes_key()) return ok();
   const SourceRecord& source = adopted_.sources.at(command.arguments.at("source"));
@@ -179,18 +189,11 @@ std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
   return std::nullopt;
 }
 
-bool DirectoryLog::hears_of_newer_copy() const {
-  return std::ranges::any_of(adopted_.nodes, [&](const auto& node) {
-    const NodeReport* report = roster_.report_of(node.first);
-    return report != nullptr && report->directory_version > adopted_.version;
-  });
-}
-
 void DirectoryLog::work() {
   if (!leads() || proposing_ || agreed_.version > adopted_.version) return;
   const auto ignore = [](const Status& /*outcome*/) {};
   if (agreed_.version < std::max<uint64_t>(adopted_.version, 1)) {
-    if (hears_of_newer_copy()) return;
+    if (roster_.latest_directory_version() > adopted_.version) return;
     Directory whole = adopted_;
     if (whole.access.origin == 0) whole.access.origin = runtime_.random();
     whole.version = std::max<uint64_t>(whole.version, 1);

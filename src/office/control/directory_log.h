@@ -50,8 +50,8 @@ class DirectoryLog final : ReplicatedLog::Application {
                std::function<void(const Directory&)> committed);
 
   void tick();
-  // Answers once the nodes that are up have the change. A revocation fails unless it is settled
-  // by then (quorum.h, key_witnesses.h), though it stays in force.
+  // Answers once the nodes that are up have the change. A change to a token or a key fails unless
+  // it is settled by then (quorum.h, key_witnesses.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   Status override_gate() { return log_.override_gate(); }
 
@@ -84,7 +84,6 @@ class DirectoryLog final : ReplicatedLog::Application {
   bool answer_if_spread(Spreading& change);
   Status check_in_force(const Spreading& change) const;
   bool awaits_cut_off_nodes(Spreading& change);
-  bool hears_of_newer_copy() const;
   std::optional<Patch> enrolment_from_settings() const;
   void propose(const Entry& entry, Callback<Status> done);
 

@@ -100,12 +100,16 @@ Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
     WEIR_ASSIGN(present.recovered, present.folder.recover(&present.journal, false));
     present.sort_spans();
     const Position origin = era == 0 ? Position{} : breaks[era - 1].new_after;
-    const Position shown = end ? Position{} : present.reach_with_journal(origin);
+    Position shown = end ? Position{} : present.reach_with_journal(origin);
+    if (era < breaks.size()) shown = std::min(shown, breaks[era].old_last);
     std::vector<Stored> beyond = present.inside({shown, Position{UINT64_MAX}});
+    // An era may end inside a span.
+    const auto is_unread = [&](const Stored& stored) { return stored.range().after >= shown; };
+    if (std::ranges::none_of(beyond, is_unread)) beyond.clear();
     for (const Stored& stored : beyond) {
-      if (stored.file) doomed.push_back(stored.file->path());
+      if (stored.file && is_unread(stored)) doomed.push_back(stored.file->path());
     }
-    if (!beyond.empty() && (end || shown == present.reach(origin))) {
+    if (!beyond.empty() && (end || shown <= present.reach(origin))) {
       doomed.push_back(present.folder.journal_folder());
     }
     std::ranges::move(unbroken_runs(std::move(beyond)), std::back_inserter(stranded));

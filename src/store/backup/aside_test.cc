@@ -98,6 +98,40 @@ TEST_F(AsideTest, HeldFilesThatARulingOnAForkDropsAreKept) {
   EXPECT_EQ(node.table().size(), rows_of_seals(3, 5));
 }
 
+TEST_F(AsideTest, AnEmptiedStoreThatHasGivenUpItsGapHidesNoRowOfTheBackup) {
+  chain.add_seals(3);
+  chain.add({.writes = {{"c", 1}}});
+  node.offer(chain.live);
+  const Table whole = node.table();
+  must(back_up());
+  chain.add_seals(3);
+  Node emptied(world, "b");
+  emptied.offer(chain.sealed.back());
+  ASSERT_EQ(emptied.start_lineage({Position{}, chain.lineage(), end_of(chain.sealed[4])}), ok());
+  const fake::Disk::Image before = node.machine.disk.image();
+  // As release 0.2.0 left it, too.
+  for (const bool has_the_break : {false, true}) {
+    node.stop();
+    node.machine.disk.restore(before);
+    if (has_the_break) {
+      ASSERT_EQ(storage::write_breaks(node.machine.disk, "backup", emptied.office().breaks()),
+                ok());
+    }
+    const BackupReport report = must(write_backup(emptied.office(), node.machine.disk));
+    ASSERT_FALSE(report.set_aside.empty());
+    EXPECT_TRUE(must(write_backup(emptied.office(), node.machine.disk)).set_aside.empty());
+    restore(report.set_aside.back());
+    EXPECT_EQ(node.table(), whole);
+  }
+}
+
+TEST_F(AsideTest, AFullScratchFolderIsNoFaultOfTheBackup) {
+  back_up_behind_a_gap();
+  node.machine.disk.faults.full_under = "scratch";
+  EXPECT_TRUE(
+      absl::IsFailedPrecondition(verify_backup(node.machine.disk, "backup", "scratch").status()));
+}
+
 TEST_F(AsideTest, VerifyingFindsAMissingHeldFile) {
   back_up_behind_a_gap();
   EXPECT_TRUE(check().faults.empty());

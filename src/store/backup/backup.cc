@@ -98,6 +98,21 @@ struct Backup::State {
     return cut_off;
   }
 
+  // An office that was behind its backup has ended an era. That break would hide what the backup
+  // has beyond it. Release 0.2.0 added it all the same.
+  bool has_rows_past_a_break() const {
+    for (size_t index = 0; index < breaks.size(); ++index) {
+      const Present& present = *backed_up[index];
+      const Position end = breaks[index].old_last;
+      const Position reach = present.reach_with_journal(eras[index].read.after);
+      if (reach <= std::max(end, eras[index].applied.position())) continue;
+      const std::vector<Stored> beyond = present.inside({end, reach});
+      if (beyond.empty()) continue;
+      if (index >= known_breaks.size() || beyond.back().range().after >= end) return true;
+    }
+    return false;
+  }
+
   // The old backup stays in its place until the new one is whole.
   Status begin_again() {
     const std::string own = std::exchange(folder, draft_of_backup(folder));
@@ -363,7 +378,10 @@ Backup::Backup(OfficeStore& store)
         .complete = era.complete(),
         .make_ledger = ingester->ledger_maker(era.applied())});
     for (const auto& [last, entry] : era.entries()) {
-      if (entry.stored.file || last <= era.applied().position()) copy.spans.push_back(entry.stored);
+      const bool applied = last <= era.applied().position();
+      // No read has shown what one replica applied beyond the end of its era.
+      if (applied && era.complete() && entry.stored.range().after >= era.read_through()) continue;
+      if (entry.stored.file || applied) copy.spans.push_back(entry.stored);
     }
   }
   const size_t working = store.history().working_era();
@@ -402,7 +420,8 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
   state.aside = aside;
   state.report = {.position = state.position};
   WEIR_TRY(state.begin(fs, folder));
-  const bool begins_again = state.has_other_eras() || (aside && state.is_cut_off());
+  const bool begins_again =
+      state.has_other_eras() || state.has_rows_past_a_break() || (aside && state.is_cut_off());
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
   return state.report;
 }

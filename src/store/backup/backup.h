@@ -87,7 +87,8 @@ struct BackupCheck {
   std::vector<std::string> faults;  // each names a file or a range
 };
 
-// Decodes every row of a backup, and checks that none is missing. Writes only in `scratch`.
+// Decodes every row of a backup, and checks that none is missing. Writes only in `scratch`, and is
+// `refused` if it cannot.
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
                                   const std::string& scratch);
 

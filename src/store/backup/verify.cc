@@ -35,6 +35,7 @@ class Verifier {
         if (run.era == era) expect(folder, run.range, holes);
       }
     }
+    WEIR_TRY(scratch_failure_);
     return check_;
   }
 
@@ -68,21 +69,31 @@ class Verifier {
     return span->header();
   }
 
+  // Such a failure says nothing of the backup.
+  Status in_scratch(const Status& status) {
+    if (!status.ok()) {
+      scratch_failure_ =
+          refused("cannot verify without room in the temporary folder: {}", message_of(status));
+    }
+    return status;
+  }
+
   // Opening a journal may cut it short, so a copy is opened.
   Result<std::vector<SpanHeader>> check_journal(const std::string& folder) {
     const Result<std::vector<std::string>> names = fs_.list(folder);
     std::vector<SpanHeader> headers;
     if (absl::IsNotFound(names.status())) return headers;
     WEIR_TRY(names.status());
-    WEIR_TRY(fs_.remove(scratch_));
-    WEIR_TRY(fs_.make_folder(scratch_));
+    WEIR_TRY(in_scratch(fs_.remove(scratch_)));
+    WEIR_TRY(in_scratch(fs_.make_folder(scratch_)));
     for (const std::string& name : *names) {
-      WEIR_ASSIGN(const auto from, fs_.open(fmt::format("{}/{}", folder, name), OpenMode::read));
-      WEIR_ASSIGN(const auto to, fs_.open(fmt::format("{}/{}", scratch_, name), OpenMode::replace));
-      WEIR_TRY(copy_bytes(*from, *to));
+      WEIR_ASSIGN(const std::string bytes, read_file(fs_, fmt::format("{}/{}", folder, name)));
+      WEIR_TRY(in_scratch(publish_file(fs_, fmt::format("{}/{}", scratch_, name), bytes)));
     }
-    WEIR_ASSIGN(const std::vector<SpanPtr> spans, Journal(fs_, scratch_).recover(Position{}));
-    for (const SpanPtr& span : spans) {
+    const Result<std::vector<SpanPtr>> spans = Journal(fs_, scratch_).recover(Position{});
+    if (absl::IsResourceExhausted(spans.status())) return in_scratch(spans.status());
+    WEIR_TRY(spans.status());
+    for (const SpanPtr& span : *spans) {
       WEIR_TRY(verify(*span));
       headers.push_back(span->header());
     }
@@ -138,6 +149,7 @@ class Verifier {
   FileSystem& fs_;
   std::string backup_;
   std::string scratch_;
+  Status scratch_failure_;
   BackupCheck check_;
 };
 
@@ -146,7 +158,7 @@ class Verifier {
 Result<BackupCheck> verify_backup(FileSystem& fs, const std::string& backup,
                                   const std::string& scratch) {
   Result<BackupCheck> check = Verifier(fs, backup, scratch).run();
-  WEIR_TRY(fs.remove(scratch));
+  fs.remove(scratch).IgnoreError();
   return check;
 }
 

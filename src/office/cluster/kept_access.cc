@@ -1,0 +1,105 @@
+#include "office/cluster/kept_access.h"
+
+#include <algorithm>
+
+#include "link/format/keys.h"
+#include "office/cluster/state_file.h"
+
+namespace weir::office {
+namespace {
+
+// Each name's entry in `present`, unless `listed` has a later one.
+template <class Entries>
+Entries latest_of(Entries present, const Entries& listed) {
+  for (const auto& [name, entry] : listed) {
+    auto& known = present.try_emplace(name, entry).first->second;
+    if (known.changes < entry.changes) known = entry;
+  }
+  return present;
+}
+
+Result<std::string> full_name_of(const std::string& word, const Access& listed) {
+  std::set<std::string> found;
+  const auto offer = [&](const std::string& kind, const std::string& name) {
+    if (word == name || word == kind + name) found.insert(kind + name);
+  };
+  for (const auto& [name, token] : listed.tokens) offer("token:", name);
+  for (const auto& [source, keys] : listed.keys) {
+    offer("source:", source);
+    for (const std::string& key : keys.value) offer("key:", key_id(key));
+  }
+  if (found.empty()) return invalid("--keep: {} is not in that list", word);
+  if (found.size() == 1) return *found.begin();
+  return invalid("--keep: {} names two things; write {}, or both", word, fmt::join(found, " or "));
+}
+
+}  // namespace
+
+Access KeptAccess::revocations(const Access& access) const {
+  Access changes;
+  for (const auto& [name, token] : latest_of(access.tokens, listed.tokens)) {
+    if (token.value && !names.contains("token:" + name))
+      changes.tokens[name] = {token.changes + 1, {}};
+  }
+  for (auto [source, keys] : latest_of(access.keys, listed.keys)) {
+    const auto goes = [&](const std::string& key) { return !names.contains("key:" + key_id(key)); };
+    if (names.contains("source:" + source) || std::erase_if(keys.value, goes) == 0) continue;
+    changes.keys[source] = {keys.changes + 1, keys.value};
+  }
+  return changes;
+}
+
+Result<bool> remembers_revocations(FileSystem& fs, const std::string& access_file,
+                                   const Directory& backup) {
+  WEIR_ASSIGN(const Access remembered, load_state<Access>(fs, access_file));
+  return remembered.origin != 0 && remembered.origin == backup.access.origin;
+}
+
+std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }
+
+Access list_access(const Directory& backup, const std::vector<Principal>& tokens,
+                   const Directory& seed) {
+  Access listed = backup.access;
+  std::erase_if(listed.tokens, [](const auto& token) { return !token.second.value; });
+  for (const Principal& token : tokens) {
+    listed.tokens.try_emplace(token.name, 0, TokenRecord{.role = token.role});
+  }
+  for (const Directory* directory : {&backup, &seed}) {
+    for (const auto& [name, source] : directory->sources) {
+      listed.keys.try_emplace(name, 0, source.keys);
+    }
+  }
+  return listed;
+}
+
+Result<KeptAccess> keep_only(Directory& backup, Access listed, const std::set<std::string>& words) {
+  std::set<std::string> names;
+  for (const std::string& word : words) {
+    WEIR_ASSIGN(std::string name, full_name_of(word, listed));
+    names.insert(std::move(name));
+  }
+  const bool has_admin = std::ranges::any_of(listed.tokens, [&](const auto& token) {
+    return names.contains("token:" + token.first) && token.second.value &&
+           token.second.value->role == Role::admin;
+  });
+  if (!has_admin) {
+    return refused(
+        "nothing was restored. Add --keep, with those that you know are not revoked, an admin "
+        "token among them. The others will not work, unless most of the office has survived");
+  }
+  KeptAccess kept{std::move(names), std::move(listed)};
+  // What goes is not counted as a change yet, or it would outrank a survivor's entry.
+  const Access gone = kept.revocations(backup.access);
+  for (const auto& [name, token] : gone.tokens) {
+    backup.tokens[name].reset();
+    backup.access.tokens.erase(name);
+  }
+  for (const auto& [name, keys] : gone.keys) {
+    if (backup.sources.contains(name)) backup.sources.at(name).keys = keys.value;
+    backup.access.keys.erase(name);
+  }
+  backup.version -= std::min<uint64_t>(backup.version, 1);
+  return kept;
+}
+
+}  // namespace weir::office

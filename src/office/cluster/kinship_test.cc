@@ -1,0 +1,195 @@
+// Nodes whose copy of the directory is another office's, another branch's, or only their settings.
+#include "office/cluster/kinship.h"
+
+#include "office/cluster/state_file.h"
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::Field;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::Pair;
+
+Status change_token(World& world, const NodeName& node, const std::string& name, bool adds = true) {
+  OfficeCommand command{"token", {{"name", name}}};
+  if (adds) command.token = make_token(name, Role::admin)->record;
+  return world
+      .outcome_of<Result<std::string>>(
+          [&](const auto& done) { world.office(node).run(command, done); })
+      .status();
+}
+
+void add_tokens(World& world, int count) {
+  for (int number = 0; number < count; ++number) {
+    ASSERT_EQ(change_token(world, "o1", fmt::format("t{}", number)), ok());
+  }
+}
+
+Status enrol_s02(World& world) {
+  return world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status();
+}
+
+Status confirm(World& world, const NodeName& node) {
+  return world.outcome_of<Status>([&](const auto& done) {
+    world.machine(node).post([&world, node, done] { world.office(node).confirm_sources(done); });
+  });
+}
+
+// The machine keeps its note.
+void put_data(World& world, const NodeName& node, const fake::Disk::Image& from) {
+  world.crash(node);
+  fake::Disk::Image image = from;
+  image["/access"] = world.machine(node).disk.image().at("/access");
+  world.machine(node).disk.restore(image);
+}
+
+void replace(World& world, const NodeName& old, const NodeName& heir) {
+  const Peer peer = World::peer(heir);
+  world.start(heir);
+  ASSERT_TRUE(world.eventually([&] {
+    return world
+        .run("replace-node",
+             {{"old", old}, {"node", heir}, {"peer_url", peer.url}, {"http", peer.http}})
+        .ok();
+  }));
+  ASSERT_TRUE(world.eventually([&] { return world.any().directory().is_retired(old); }, 60s));
+  world.run_for(5s);
+  world.crash(old);
+}
+
+const auto kDiverged = Contains(Pair("", Field(&Alarm::code, "directory_diverged")));
+
+TEST(Kinship, ANodeOnAnotherOfficesDataImposesNothingEvenOnceItIsEmptied) {
+  World other({.seed = 2, .nodes = 3});
+  other.run_for(3s);
+  add_tokens(other, 9);
+  World world({.nodes = 3});
+  world.run_for(3s);
+  ASSERT_EQ(enrol_s02(world), ok());
+
+  put_data(world, "o3", other.machine("o3").disk.image());
+  world.start("o3");
+  world.run_for(8s);
+  EXPECT_THAT(world.office("o1").own_alarms(), kDiverged);
+  EXPECT_THAT(world.office("o3").own_alarms(),
+              Contains(Pair("", Field(&Alarm::action, HasSubstr("Stop this node")))));
+  EXPECT_FALSE(confirm(world, "o3").ok());
+  EXPECT_EQ(confirm(world, "o1"), ok());
+
+  put_data(world, "o3", {});
+  world.start("o3");
+  world.run_for(8s);
+  for (const NodeName& node : world.up()) {
+    EXPECT_TRUE(world.office(node).directory().sources.contains("s02")) << node;
+    EXPECT_THAT(world.office(node).directory().tokens, IsEmpty()) << node;
+    EXPECT_THAT(world.office(node).own_alarms(), testing::Not(kDiverged));
+    EXPECT_EQ(confirm(world, node), ok());
+  }
+}
+
+TEST(Kinship, ANodeThatOutlastedARestoreUndoesNoCommandButKeepsItsRevocations) {
+  for (const bool restarts : {true, false}) {
+    World world({.nodes = 4});
+    world.run_for(3s);
+    ASSERT_EQ(change_token(world, "o1", "bob"), ok());
+    std::map<NodeName, fake::Disk::Image> backups;
+    for (const char* node : {"o1", "o2", "o3"}) backups[node] = world.machine(node).disk.image();
+    add_tokens(world, 8);
+    ASSERT_EQ(change_token(world, "o1", "bob", false), ok());
+    restarts ? world.crash("o4") : world.network.isolate("o4");
+    for (const auto& [node, image] : backups) world.crash(node);
+    for (const auto& [node, image] : backups) {
+      world.machine(node).disk.restore(image);
+      world.start(node);
+    }
+    world.run_for(5s);
+    const OfficeCommand enrol{"enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}};
+    ASSERT_EQ(world
+                  .outcome_of<Result<std::string>>(
+                      [&](const auto& done) { world.office("o1").run(enrol, done); })
+                  .status(),
+              ok());
+
+    restarts ? world.start("o4") : world.network.faults.cut.clear();
+    world.run_for(8s);
+    for (const auto& [node, image] : backups) {
+      EXPECT_TRUE(world.office(node).directory().sources.contains("s02"));
+      EXPECT_FALSE(world.office(node).directory().tokens.at("bob"));
+      EXPECT_EQ(confirm(world, node), ok());
+    }
+    EXPECT_FALSE(confirm(world, "o4").ok());
+    EXPECT_THAT(world.office("o4").own_alarms(), kDiverged);
+  }
+}
+
+TEST(Kinship, AnEmptyDiskRejoinsAnOfficeOfWhichItsSettingsNameNoOtherNode) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  replace(world, "o2", "o4");
+  replace(world, "o3", "o5");
+  world.restart_from("o1", {});
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));
+}
+
+TEST(Kinship, ReplacedNodesThatAreErasedAndStartedFoundNoOfficeOfTheirOwn) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  replace(world, "o3", "o4");
+  replace(world, "o2", "o5");
+  replace(world, "o1", "o6");
+  for (const char* node : {"o1", "o2", "o3"}) {
+    world.machine(node).disk.restore({});
+    world.start(node);
+  }
+  world.run_for(10s);
+  for (const char* node : {"o1", "o2", "o3"}) {
+    EXPECT_TRUE(world.office(node).directory().is_retired(node)) << node;
+  }
+}
+
+TEST(Kinship, NodesThatHaveOnlyTheirSettingsTakeNoFileUnderARevokedKey) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  ASSERT_EQ(world.run("revoke-key", {{"source", "s01"}, {"key", World::key_of("s01")}}).status(),
+            ok());
+  world.run_for(1s);
+  const Position before = world.read().value().snapshot->position();
+  world.crash("o1");
+  for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
+  for (const char* node : {"o2", "o3"}) world.start(node);
+  world.run_for(25s);
+  world.start("o1");
+  ASSERT_TRUE(world.eventually([&] { return world.open_replicas() == 3; }));
+  world.run_for(5s);
+  EXPECT_EQ(world.read().value().snapshot->position(), before);
+}
+
+TEST(Kinship, InASplitWithTwoQuorumsNoCommandSucceedsThatTheOtherSideDenies) {
+  World world({});
+  world.run_for(3s);
+  for (const char* voter : {"o1", "o2"}) {
+    for (const char* other : {"o3", "o4", "o5", "o6"}) {
+      world.network.faults.cut.emplace(voter, other);
+      world.network.faults.cut.emplace(other, voter);
+    }
+  }
+  world.run_for(5s);
+  EXPECT_TRUE(absl::IsUnavailable(change_token(world, "o1", "ada")));
+  EXPECT_THAT(world.office("o1").directory().tokens, IsEmpty());
+  const auto drained = world.outcome_of<Result<std::string>>(
+      [&](const auto& done) { world.office("o1").run({"drain-node", {{"node", "o6"}}}, done); });
+  ASSERT_EQ(drained.status(), ok());
+  const auto audit_on = [&](const NodeName& node) {
+    return world.outcome_of<Result<std::vector<AuditEvent>>>(
+        [&](const auto& done) { world.office(node).read_office_audit(done); });
+  };
+  EXPECT_THAT(audit_on("o1").value(), Contains(Field(&AuditEvent::action, "drain-node")));
+  EXPECT_EQ(confirm(world, "o5"), ok());
+  EXPECT_TRUE(absl::IsUnavailable(audit_on("o5").status()));
+}
+
+}  // namespace
+}  // namespace weir::office

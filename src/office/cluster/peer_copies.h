@@ -1,0 +1,78 @@
+// The other nodes' copies of the directory, as their reports describe them.
+//
+// A node whose copy is foreign or has parted (kinship.h) is a *rival*. Rivals take no notice of
+// each other: each counts the other as down, so whichever side is a quorum goes on as the office.
+#pragma once
+
+#include "office/cluster/kinship.h"
+#include "office/cluster/roster.h"
+
+namespace weir::office {
+
+struct CopyReport {
+  Pedigree pedigree;
+  uint64_t access_digest = 0;
+  std::set<NodeName> rivals;
+  // See kept_access.h.
+  bool remembers_access = false;
+  bool has_keep_list = false;
+};
+
+// A report as it is sent. A rival reads only what follows `report`.
+struct ReportMessage {
+  NodeReport report;
+  CopyReport copy;
+  NodeRecord sender;
+  std::map<NodeName, uint64_t> echoes;  // as in Roster
+};
+
+class PeerCopies {
+ public:
+  PeerCopies(const Runtime& runtime, NodeName self, const Directory& own)
+      : runtime_(runtime), self_(std::move(self)), own_(own) {}
+
+  void adopt(const Directory& own) { own_ = Ancestry(own); }
+  const Pedigree& own() const { return own_.pedigree(); }
+  void record(const NodeName& node, CopyReport copy);
+
+  // Null if the node is silent.
+  const CopyReport* of(const NodeName& node) const;
+  // By its last report, however old. Empty if there has been none.
+  std::optional<Kinship> kinship_with(const NodeName& node) const;
+  // Whether its last report says that it is no rival, and that it takes part in the office.
+  bool is_partner(const NodeName& node) const;
+  // Those that are not silent.
+  std::set<NodeName> rivals() const;
+  // Whether any node but a rival has one, be it a node that this one has never known.
+  bool hears_of_later_copy() const;
+
+ private:
+  struct Entry {
+    CopyReport copy;
+    Duration heard{};
+  };
+
+  const Runtime& runtime_;
+  NodeName self_;
+  Ancestry own_;
+  std::map<NodeName, Entry> entries_;
+};
+
+// Lets in only what this node's partners send.
+class PartnersTransport final : public Transport {
+ public:
+  PartnersTransport(Transport& all, const PeerCopies& peers) : all_(all), peers_(peers) {}
+
+  const NodeName& self() const override { return all_.self(); }
+  void send(const NodeName& to, std::string_view channel, std::string message) override {
+    all_.send(to, channel, std::move(message));
+  }
+  void listen(std::string_view channel, Handler handler) override;
+  void locate(const NodeName& peer, const std::string& url) override { all_.locate(peer, url); }
+
+ private:
+  Transport& all_;
+  const PeerCopies& peers_;
+};
+
+}  // namespace weir::office
