@@ -49,7 +49,10 @@ void Expiry::raise_floor(SpanIngester& ingester, const Mark& floor) {
 }
 
 void Expiry::keep_reserve(const DiskSpace& disk) {
-  if (!Retention(context_.options).longest() && context_.options.journal) return;
+  // An office that keeps everything needs it too, since a full disk is what makes people shorten
+  // the retention. But there it takes no room from a write that is waiting for some.
+  const bool keeps_all = context_.options.journal && !Retention(context_.options).longest();
+  if (keeps_all && !context_.disk_failure.ok()) return;
   // Twice what the names take with their ids and lengths, which leaves as much for the notes.
   const Catalog& catalog = *context_.catalog;
   const uint64_t bytes = 4096 + 2 * std::bit_ceil(catalog.name_bytes() + 16 * catalog.size());
