@@ -1,6 +1,7 @@
 """Requests that are easily got wrong are refused, and change nothing."""
 
 import socket
+import time
 from urllib.parse import urlsplit
 
 import pytest
@@ -51,3 +52,24 @@ def test_a_name_reaches_the_operators_terminal_as_text(node):
     node.post("/write", "sly,tag=\x1b[2J\x9b2Jö v=1 1".encode()).ok()
     listed = weir("delete", "sly", "--from", "0", "--until", "2", *node.target).stdout
     assert r"sly,tag=\x1b[2J\x9b2Jö v" in listed
+
+
+def test_a_connections_first_write_may_pause_like_any_other(node):
+    address = urlsplit(node.http)
+    head = f"POST /write HTTP/1.1\r\nAuthorization: Token {node.token}\r\nContent-Length: 7\r\n\r\n"
+    with socket.create_connection((address.hostname, address.port), 30) as connection:
+        connection.sendall(f"{head}m v".encode())
+        time.sleep(11)
+        connection.sendall(b"=1 1")
+        assert connection.recv(4096).startswith(b"HTTP/1.1 204")
+
+
+@pytest.mark.parametrize("missing", ["link.key", "cluster.secret"])
+def test_updating_a_site_makes_no_secret_anew(tmp_path, missing):
+    init = ("init", "plant", "--source", "s01", "--outbox", "/out", "--hosts", "p1,p2,p3")
+    weir(*init, "--dir", tmp_path)
+    (tmp_path / missing).unlink()
+    in_use = (tmp_path / "plant1" / missing).read_text()
+    done = weir(*init, "--dir", tmp_path, "--update", check=False)
+    assert done.returncode == 1 and missing in done.stderr
+    assert (tmp_path / "plant1" / missing).read_text() == in_use

@@ -131,7 +131,10 @@ struct HttpServer::State {
 
   HttpResponse answer(Socket& socket, HttpConnection& connection, HttpRequest& request) {
     const Result<const Route*> route = admit(request);
-    if (!request.principal.empty()) socket.set_stranger(false);
+    if (!request.principal.empty() && socket.is_stranger()) {
+      socket.set_stranger(false);
+      socket.set_timeout(kClientTimeout);
+    }
     if (!route.ok()) return refuse(request, route.status());
     // No route for strangers takes a body, so they hold no memory.
     if ((*route)->role == Role::anyone) return handle(**route, request);
@@ -176,7 +179,7 @@ struct HttpServer::State {
       return log::debug("{}", message_of(secured));
     }
     HttpConnection connection(socket, tls ? monotonic_now() - greeted_at : Duration{});
-    for (bool known = false, more = true; more;) {
+    for (bool more = true; more;) {
       Result<HttpRequest> request = connection.read_head();
       if (absl::IsUnavailable(request.status())) return;
       if (!request.ok() || busy) {
@@ -186,10 +189,7 @@ struct HttpServer::State {
         connection.respond(std::move(refusal));
         return;
       }
-      HttpResponse response = answer(socket, connection, *request);
-      if (!request->principal.empty() && !std::exchange(known, true))
-        socket.set_timeout(kClientTimeout);
-      more = connection.respond(std::move(response));
+      more = connection.respond(answer(socket, connection, *request));
     }
   }
 };
