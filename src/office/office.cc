@@ -53,6 +53,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
                options_.queue_memory_bytes, &replicas_}),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
+      disk_(environment, options_.data_folder),
       boot_(environment.runtime.random()) {
   environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
@@ -72,6 +73,7 @@ void Office::tick() {
   environment_.runtime.after(Roster::kReportEvery, [this] { tick(); });
   const Duration now = environment_.runtime.now();
   roster_.tick(now);
+  roster_.note_laggards(directory().version);
   // Settings know of no ruling, so what a replica stored under them might be of the wrong history.
   if (directory().version > 0) replicas_.tick(directory_.is_current());
   intake_.tick();
@@ -81,7 +83,7 @@ void Office::tick() {
   roll_call_.advance();
   take_seat();
   if (DirectoryLog* log = seated_log()) log->tick();
-  if (ticks_ % kTicksPerDiskCheck == 0) watch_disk();
+  if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
   if (++ticks_ % kTicksPerSurvey == 0) lag_history_.observe(overview(), now);
 }
 
@@ -147,7 +149,8 @@ void Office::send_report() {
                     .votes = log != nullptr && log->votes(),
                     .leads = log != nullptr && log->leads(),
                     .has_clients = environment_.runtime.now() < client_seen_at_ + kClientsFor,
-                    .disk = disk_,
+                    .disk = disk_.space(),
+                    .disk_stalled_for = disk_.stalled_for(),
                     .disk_days_left = replicas_.disk_days_left(),
                     .landing_files = landing_.waiting_files(),
                     .files = intake_.files(),
@@ -198,12 +201,6 @@ void Office::receive_report(const NodeName& from, std::string_view message) {
     environment_.transport.locate(from, sender.url);
   }
   if (counts) roster_.record(from, std::move(report), echoes[self()]);
-}
-
-void Office::watch_disk() {
-  environment_.runtime.offload(
-      Replica::kDiskLane, [this] { return environment_.fs.space(options_.data_folder); },
-      [this](const Result<DiskSpace>& space) { disk_ = space.value_or(disk_); });
 }
 
 void Office::take(Intake::Offer offer) {
@@ -355,7 +352,7 @@ Overview Office::overview(std::string_view only_source) const {
   return overview;
 }
 
-// Every node speaks for the chains and for the nodes that are down, since any one may be all that
+// Every node speaks for the chains and for the other nodes, since any one may be all that
 // has a webhook or is scraped.
 std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
   std::vector<std::pair<std::string, Alarm>> alarms;
@@ -365,6 +362,8 @@ std::vector<std::pair<std::string, Alarm>> Office::own_alarms() const {
   const Overview all = overview();
   for (const NodeView& node : all.nodes) {
     if (node.down_alarm) alarms.emplace_back(node.name, *node.down_alarm);
+    if (!node.report || node.name == self()) continue;
+    for (const Alarm& alarm : node.report->alarms) alarms.emplace_back(node.name, alarm);
   }
   for (const ChainView& chain : all.chains) {
     for (const ChainAlarm& alarm : chain.report.alarms) {

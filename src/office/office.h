@@ -11,6 +11,7 @@
 #include <atomic>
 
 #include "office/cluster/directory_copy.h"
+#include "office/cluster/disk_watch.h"
 #include "office/cluster/readers.h"
 #include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
@@ -91,7 +92,6 @@ class Office final : public Sources {
   bool is_deaf(const NodeName& node);
   void send_report();
   void receive_report(const NodeName& from, std::string_view message);
-  void watch_disk();
   void audit_gate(const std::string& source, const std::string& nodes, const std::string& actor);
   void send_to_leader(const OfficeCommand& command, Duration given_at,
                       Calls::Respond<OfficeCommand> done);
@@ -117,7 +117,7 @@ class Office final : public Sources {
   Intake intake_;
   TooNewFiles too_new_;
   Landing landing_;
-  DiskSpace disk_;
+  DiskWatch disk_;
   LagHistory lag_history_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
   Duration client_seen_at_ = Duration::min();

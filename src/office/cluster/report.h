@@ -146,6 +146,7 @@ struct NodeReport {
   bool leads = false;
   bool has_clients = false;  // it has lately had a query or a command
   DiskSpace disk;
+  Duration disk_stalled_for{};
   std::optional<double> disk_days_left;
   uint64_t landing_files = 0;
   std::map<std::string, uint64_t> files;  // by outcome

@@ -83,6 +83,24 @@ uint64_t Roster::queued_bytes(const std::string& source, const NodeName& node) c
   return bytes;
 }
 
+void Roster::note_laggards(uint64_t directory_version) {
+  for (const auto& [node, entry] : entries_) {
+    if (is_up(node) && entry.report.directory_version < directory_version) {
+      lagging_since_.try_emplace(node, now_);
+    } else {
+      lagging_since_.erase(node);
+    }
+  }
+}
+
+Duration Roster::stuck_for(const NodeName& node) const {
+  const NodeReport* report = report_of(node);
+  if (report == nullptr) return 0s;
+  const auto lagging = lagging_since_.find(node);
+  return std::max(report->disk_stalled_for,
+                  lagging != lagging_since_.end() ? now_ - lagging->second : Duration{});
+}
+
 Duration Roster::silent_for(const NodeName& node) const {
   const auto entry = entries_.find(node);
   return now_ - (entry == entries_.end() ? started_ : entry->second.heard);

@@ -12,6 +12,7 @@ class Roster {
  public:
   static constexpr Duration kReportEvery = 100ms;
   static constexpr Duration kDownAfter = 3s;
+  static constexpr Duration kStuckAfter = 30s;
 
   explicit Roster(Duration now) : started_(now), now_(now) {}
   // With a clock, it knows even before the next tick that this node has stood still.
@@ -48,6 +49,12 @@ class Roster {
   // Since this node started, if never heard.
   Duration silent_for(const NodeName& node) const;
 
+  // Call it every tick, with the version of this node's directory.
+  void note_laggards(uint64_t directory_version);
+  // How long a node that is up has had a write hanging, or an older directory than this node.
+  Duration stuck_for(const NodeName& node) const;
+  bool is_stuck(const NodeName& node) const { return stuck_for(node) >= kStuckAfter; }
+
  private:
   struct Entry {
     NodeReport report;
@@ -65,6 +72,7 @@ class Roster {
   uint64_t own_sequence_ = 0;
   uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
   std::map<NodeName, Entry> entries_;
+  std::map<NodeName, Duration> lagging_since_;
   // By source, the few nodes that have ever had its files. A large office is not searched for them.
   std::map<std::string, std::set<NodeName>> intakes_;
 };

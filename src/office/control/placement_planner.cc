@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "office/cluster/balance.h"
+#include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
 
 namespace weir::office {
@@ -16,6 +17,10 @@ constexpr Duration kCatchUpMin = 1min;
 
 AuditEvent event(std::string action, std::string detail) {
   return {.actor = "office", .action = std::move(action), .detail = std::move(detail)};
+}
+
+bool is_working(const Roster& roster, const NodeName& node) {
+  return roster.is_up(node) && !roster.is_stuck(node);
 }
 
 class PlacementPlanner {
@@ -46,13 +51,13 @@ class PlacementPlanner {
 
  private:
   // A starting node hears half the office, so it is then at most one change behind. Its peers in
-  // each chain tell it of that one.
+  // each chain tell it of that one. A node that is stuck counts as one that is cut off.
   bool all_have_this_version() const {
     const std::vector<NodeName> members = directory_.members();
     size_t up = 0;
     for (const NodeName& node : members) {
       const NodeReport* report = roster_.report_of(node);
-      if (report == nullptr) continue;
+      if (report == nullptr || roster_.is_stuck(node)) continue;
       if (report->directory_version < directory_.version) return false;
       ++up;
     }
@@ -62,12 +67,17 @@ class PlacementPlanner {
   bool is_settled() const { return check_settled(directory_.version, directory_, roster_).ok(); }
 
   bool must_go(const NodeName& node) const {
-    return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_;
+    return directory_.nodes.at(node).draining || roster_.silent_for(node) >= replace_after_ ||
+           (roster_.is_stuck(node) && roster_.stuck_for(node) >= replace_after_);
   }
 
   bool has_failed(const NodeName& node, const std::string& name) const {
     const ReplicaReport* replica = roster_.replica_on(node, name);
     return replica != nullptr && replica->state == ReplicaState::failed;
+  }
+
+  bool can_take(const NodeName& node, const std::string& name) const {
+    return !has_failed(node, name) && has_room_for(name, node, directory_, roster_);
   }
 
   // A replica that has stopped to leave cannot help to outvote one that went astray.
@@ -80,9 +90,11 @@ class PlacementPlanner {
   // A move that waits for a lost replica would keep that one from being replaced.
   bool is_hopeless(const std::string& name, const Placement& placement, const Move& move) const {
     const auto is_lost = [&](const NodeName& node) {
-      return has_failed(node, name) || (!roster_.is_up(node) && must_go(node));
+      return has_failed(node, name) || (!is_working(roster_, node) && must_go(node));
     };
-    if (!roster_.is_up(move.joining) || must_go(move.joining) || is_lost(move.joining)) return true;
+    if (!is_working(roster_, move.joining) || must_go(move.joining) ||
+        !can_take(move.joining, name))
+      return true;
     if (move.stopped) return is_disputed(name, placement);
     return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
            std::ranges::any_of(placement.replicas, is_lost);
@@ -91,8 +103,8 @@ class PlacementPlanner {
   // Whether the node has a sound copy that it can hand over.
   bool can_hand_over(const NodeName& node, const std::string& name) const {
     const ReplicaReport* replica = roster_.replica_on(node, name);
-    return replica != nullptr && replica->state != ReplicaState::diverged &&
-           replica->state != ReplicaState::failed;
+    return replica != nullptr && !roster_.is_stuck(node) &&
+           replica->state != ReplicaState::diverged && replica->state != ReplicaState::failed;
   }
 
   bool others_open(const std::string& name, const Placement& placement,
@@ -139,14 +151,16 @@ class PlacementPlanner {
     return change(name, std::move(next));
   }
 
+  // With the furthest replica: that one and the leaving one may be all that have what was shown.
   bool nearly_current(const std::string& name, const Placement& placement,
                       const ReplicaReport& joining) const {
-    return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
-      if (!roster_.is_open(node, name)) return false;
-      const ReplicaReport& replica = *roster_.replica_on(node, name);
-      return joining.position >= replica.position ||
-             (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent);
-    });
+    std::optional<Position> furthest;
+    for (const NodeName& node : placement.replicas) {
+      if (!roster_.is_open(node, name)) continue;
+      furthest = std::max(furthest, std::optional(roster_.replica_on(node, name)->position));
+    }
+    return furthest && (joining.position >= furthest ||
+                        (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent));
   }
 
   std::optional<Patch> advance_move(const std::string& name, const SourceRecord& source) const {
@@ -200,7 +214,7 @@ class PlacementPlanner {
                                const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
     const std::optional<NodeName> joining =
-        balance_.destination(source, [&](const NodeName& node) { return !has_failed(node, name); });
+        balance_.destination(source, [&](const NodeName& node) { return can_take(node, name); });
     return joining ? begin_move(name, source, {*joining, leaving}) : std::nullopt;
   }
 
@@ -248,7 +262,7 @@ class PlacementPlanner {
       for (const auto& [name, source] : directory_.sources) {
         const std::optional<Move> move =
             is_free_to_change(name) ? (balance_.*step)(source) : std::nullopt;
-        if (!move || has_failed(move->joining, name)) continue;
+        if (!move || !can_take(move->joining, name)) continue;
         if (std::optional<Patch> patch = begin_move(name, source, *move)) return patch;
         waiting = true;
       }
@@ -294,7 +308,7 @@ std::optional<Patch> next_chore(const Directory& directory, const Roster& roster
 std::vector<NodeName> available_nodes(const Directory& directory, const Roster& roster) {
   std::vector<NodeName> nodes;
   for (const auto& [name, record] : directory.nodes) {
-    if (!record.draining && roster.is_up(name)) nodes.push_back(name);
+    if (!record.draining && is_working(roster, name)) nodes.push_back(name);
   }
   return nodes;
 }

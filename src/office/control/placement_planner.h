@@ -7,8 +7,8 @@
 
 namespace weir::office {
 
-// A node that is silent for `replace_after` loses its chains and its seat. The patch's event, if
-// it has one, lacks only its time.
+// A node that is silent or stuck for `replace_after` loses its chains and its seat. The patch's
+// event, if it has one, lacks only its time.
 std::optional<Patch> next_chore(const Directory& directory, const Roster& roster,
                                 Duration replace_after);
 

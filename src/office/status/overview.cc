@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <unordered_map>
 
+#include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
 
 namespace weir::office {
@@ -198,6 +199,36 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   return chain;
 }
 
+// A replica that is down or draining has nowhere to go, and only for lack of room.
+std::optional<Alarm> no_room_alarm(const std::string& source, const Directory& directory,
+                                   const Roster& roster) {
+  const Placement& placement = directory.sources.at(source).placement;
+  const auto leaving = std::ranges::find_if(placement.replicas, [&](const NodeName& node) {
+    return directory.nodes.at(node).draining || roster.silent_for(node) >= kAlarmAfter;
+  });
+  if (leaving == placement.replicas.end() || placement.move) return std::nullopt;
+  std::vector<NodeName> cramped;
+  for (const auto& [node, record] : directory.nodes) {
+    if (record.draining || !roster.is_up(node) || placement.is_replica(node)) continue;
+    if (has_room_for(source, node, directory, roster)) return std::nullopt;
+    cramped.push_back(node);
+  }
+  if (cramped.empty()) return std::nullopt;
+  return Alarm{"no_room_to_move",
+               fmt::format("{} cannot move off {}, since it does not fit on {}", source, *leaving,
+                           fmt::join(cramped, " or ")),
+               "Add a node, or enlarge a disk. If the node is down, start it."};
+}
+
+Alarm stuck_alarm(const NodeName& name, const NodeReport& report) {
+  const bool hangs = report.disk_stalled_for >= Roster::kStuckAfter / 2;
+  return Alarm{"office_node_stuck",
+               fmt::format("office node {} runs, but {}", name,
+                           hangs ? "its disk completes no write" : "does not take up changes"),
+               "Check its disk, and that the others can reach its peer port. Its chains move to "
+               "other nodes by themselves after office.replace_after."};
+}
+
 void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
               const Directory& directory, const Roster& roster, Overview& overview) {
   const NodeReport* report = roster.report_of(name);
@@ -208,8 +239,9 @@ void add_node(const NodeName& name, const NodeRecord& record, size_t chains,
   if (report != nullptr) {
     node.report = {report->version,       report->votes, report->disk,  report->disk_days_left,
                    report->landing_files, report->files, report->alarms};
+    if (roster.is_stuck(name)) node.report->alarms.push_back(stuck_alarm(name, *report));
     if (report->leads) overview.leader = name;
-    for (const Alarm& alarm : report->alarms) {
+    for (const Alarm& alarm : node.report->alarms) {
       overview.alarms.push_back({alarm.code, name + ": " + alarm.message, alarm.action});
     }
   } else if (roster.silent_for(name) >= kAlarmAfter) {
@@ -291,6 +323,9 @@ Overview survey(const Directory& directory, const std::map<NodeName, NodeRecord>
     if (!only_source.empty() && source != only_source) continue;
     ChainView& chain = overview.chains.emplace_back(chain_view(source, record, nodes, roster));
     suspect_down_nodes(down, chain.report);
+    if (std::optional<Alarm> alarm = no_room_alarm(source, directory, roster)) {
+      chain.report.alarms.push_back({*std::move(alarm)});
+    }
     const Status enough = record.awaited ? check_settled(0, directory, roster) : ok();
     if (enough.ok()) continue;
     chain.report.alarms.push_back(

@@ -1,0 +1,25 @@
+from test_monitoring import webhook
+
+from harness import ROOT, wait_until, weir
+from harness.program import preloadable
+
+
+def test_a_node_whose_disk_hangs_is_reported_by_any_other_and_can_be_drained(cluster, tmp_path):
+    plant, sick = cluster.substations[0], cluster.replicas()[-1]
+    other = next(node for node in cluster.office if node not in cluster.replicas())
+    library, flag = preloadable(ROOT / "tests/harness/hung_disk.c", tmp_path), tmp_path / "hung"
+    with webhook() as (url, notices):
+        other.restart("--set", f"alarms.webhook={url}")
+        sick.kill()
+        sick.start(env={"LD_PRELOAD": str(library), "HUNG_DISK": str(flag)})
+        plant.write("m v=1 1")
+        wait_until(lambda: other.replica_states() == ["open"] * 3, "three replicas")
+
+        flag.touch()
+        wait_until(lambda: weir("node", "drain", sick.name, *other.target), "the command")
+        wait_until(lambda: sick not in cluster.replicas(), "the move", timeout=120)
+        while (notice := notices.get(timeout=60))["code"] != "office_node_stuck":
+            pass
+        assert notice["subject"] == sick.name
+    plant.write("m v=2 2")
+    cluster.wait_for_rows("SELECT value FROM samples ORDER BY time", [[1], [2]])
