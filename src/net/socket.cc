@@ -143,6 +143,11 @@ bool Socket::has_buffered_input() const {
 
 Status Socket::await_input() { return has_buffered_input() ? ok() : peek(); }
 
+bool Socket::has_input_within(Duration patience) const {
+  pollfd watch{.fd = descriptor_, .events = POLLIN};
+  return has_buffered_input() || ::poll(&watch, 1, static_cast<int>(patience / 1ms)) > 0;
+}
+
 Status Socket::peek() const {
   char first = 0;
   const ssize_t got = TEMP_FAILURE_RETRY(::recv(descriptor_, &first, 1, MSG_PEEK));

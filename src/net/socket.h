@@ -38,6 +38,8 @@ class Socket {
 
   // Returns once there is something to read, and takes nothing.
   Status await_input();
+  // The same, but false after `patience`. The end of the connection counts as input.
+  bool has_input_within(Duration patience) const;
   // Sleeps until `size` bytes have come, or for `patience`, and takes nothing.
   void gather(size_t size, Duration patience);
   // At least one byte.

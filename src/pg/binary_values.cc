@@ -3,7 +3,6 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 #include <absl/strings/str_replace.h>
-#include <fmt/ranges.h>
 
 #include <limits>
 
@@ -17,6 +16,10 @@ namespace {
 
 // A numeric is digits in base 10,000. Its weight is the power of the first.
 constexpr uint16_t kNegative = 0x4000;
+// Ten bytes can stand for 131,000 digits. No type here has more than a double's, on either side of
+// the point.
+constexpr int kDigitsMax = 340;
+constexpr size_t kListBytesMax = size_t{4} << 20;
 
 void append_numeric(std::string& out, __int128 units, int scale) {
   std::string decimal = fmt::to_string(units).substr(units < 0 ? 1 : 0);
@@ -35,11 +38,14 @@ void append_numeric(std::string& out, __int128 units, int scale) {
 }
 
 std::string take_numeric(ByteReader& in) {
-  std::vector<uint16_t> groups(take<uint16_t>(in));
+  const size_t count = take<uint16_t>(in);
   const int weight = take<int16_t>(in);
   const auto sign = take<uint16_t>(in);
   const int scale = take<uint16_t>(in);
   if (sign != 0 && sign != kNegative) in.fail();  // NaN and the infinities
+  if (4 * weight > kDigitsMax || scale > kDigitsMax || 2 * count > in.rest().size()) in.fail();
+  if (!in.ok()) return "";
+  std::vector<uint16_t> groups(count);
   for (uint16_t& group : groups) group = take<uint16_t>(in);
   const auto group_at = [&](int power) {
     const auto index = static_cast<size_t>(weight - power);
@@ -112,19 +118,19 @@ std::string take_list(SqlType element_type, ByteReader& in) {
   if (dimensions > 1) in.fail();
   uint32_t count = dimensions == 1 ? take<uint32_t>(in) : 0;
   if (dimensions == 1) in.raw(sizeof(int32_t));  // the first index
-  std::vector<std::string> elements;
+  std::string list = "[";
   for (; count > 0 && in.ok(); --count) {
+    if (list.size() > 1) list += ',';
     const auto size = take<int32_t>(in);
     if (size < 0) {
-      elements.emplace_back("NULL");
+      list += "NULL";
       continue;
     }
     ByteReader element(in.raw(size));
-    const std::string text = take_as_text(element_type, element);
-    if (!element.finished()) in.fail();
-    elements.push_back(list_element(text));
+    list += list_element(take_as_text(element_type, element));
+    if (!element.finished() || list.size() > kListBytesMax) in.fail();
   }
-  return fmt::format("[{}]", fmt::join(elements, ","));
+  return list + ']';
 }
 
 void skip_spaces(std::string_view& rest) {
@@ -162,16 +168,16 @@ std::optional<std::string> take_element(std::string_view& rest) {
 Result<std::string> list_from_array_text(std::string_view rest) {
   Status malformed = refused("an array has one dimension, and is written {{a,\"b c\"}}");
   if (!take_mark(rest, '{')) return malformed;
-  std::vector<std::string> elements;
+  std::string list;
   while (!take_mark(rest, '}')) {
-    if (!elements.empty() && !take_mark(rest, ',')) return malformed;
+    if (!list.empty() && !take_mark(rest, ',')) return malformed;
     std::optional<std::string> element = take_element(rest);
     if (!element) return malformed;
-    elements.push_back(*std::move(element));
+    (list += list.empty() ? "" : ",") += *element;
   }
   skip_spaces(rest);
   if (!rest.empty()) return malformed;
-  return fmt::format("[{}]", fmt::join(elements, ","));
+  return '[' + list + ']';
 }
 
 }  // namespace
@@ -210,7 +216,8 @@ void append_binary(std::string& out, const ColumnInfo& info, const Column& colum
 Result<Parameter> read_parameter(int32_t oid, bool binary, std::optional<std::string> bytes) {
   const Type* scalar = type_with_oid(oid);
   const Type* element = type_with_array_oid(oid);
-  Parameter parameter{std::move(bytes), scalar != nullptr ? scalar->type : SqlType::unknown};
+  Parameter parameter{std::move(bytes), scalar != nullptr ? scalar->type : SqlType::unknown,
+                      element != nullptr ? element->type : SqlType::unknown};
   if (!parameter.text) return parameter;
   std::string& text = *parameter.text;
 
@@ -221,7 +228,8 @@ Result<Parameter> read_parameter(int32_t oid, bool binary, std::optional<std::st
     ByteReader in(text);
     std::string read =
         element != nullptr ? take_list(element->type, in) : take_as_text(parameter.type, in);
-    if (!in.finished()) return refused("a binary parameter does not fit its type, oid {}", oid);
+    if (!in.finished())
+      return refused("a binary parameter is too large or does not fit its type, oid {}", oid);
     text = std::move(read);
   } else if (element != nullptr) {
     WEIR_ASSIGN(text, list_from_array_text(text));

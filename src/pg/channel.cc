@@ -3,6 +3,8 @@
 namespace weir::pg {
 namespace {
 
+constexpr size_t kFullBytes = size_t{64} << 10;
+
 std::string_view sqlstate_of(const Status& error) {
   switch (error.code()) {
     case absl::StatusCode::kInvalidArgument:
@@ -44,22 +46,27 @@ void patch_length(std::string& out, size_t offset, int32_t extra) {
   boost::endian::store_big_s32(reinterpret_cast<uint8_t*>(out.data() + offset), length);
 }
 
-Result<std::string> Channel::read_untyped(size_t bytes_max) {
+Result<std::string> Channel::read_untyped(size_t bytes_max, Charge* charge) {
   uint32_t length = 0;
   WEIR_TRY(socket_.read(reinterpret_cast<char*>(&length), sizeof length));
   const uint32_t size = boost::endian::big_to_native(length) - uint32_t{sizeof length};
   if (size > bytes_max) return too_large("a message is past the limit of {} bytes", bytes_max);
+  // With the copies that the statement is while it waits for a worker.
+  constexpr size_t kCopies = 6;
+  if (charge != nullptr) WEIR_TRY(charge->resize(kCopies * size));
   std::string body(size, '\0');
   WEIR_TRY(socket_.read(body.data(), size));
   return body;
 }
 
-Result<Message> Channel::read(size_t bytes_max) {
+Result<Message> Channel::read(size_t bytes_max, Charge* charge) {
   Message message;
   WEIR_TRY(socket_.read(&message.type, 1));
-  WEIR_ASSIGN(message.body, read_untyped(bytes_max));
+  WEIR_ASSIGN(message.body, read_untyped(bytes_max, charge));
   return message;
 }
+
+bool Channel::has_input_within(Duration patience) { return socket_.has_input_within(patience); }
 
 void Channel::send(char type, std::string_view body) {
   compose(type, [&](std::string& out) { out += body; });
@@ -91,6 +98,8 @@ Status Channel::flush() {
   return sent;
 }
 
-Status Channel::flush_if_full() { return out_.size() < (size_t{128} << 10) ? ok() : flush(); }
+void Channel::rest() { out_.shrink_to_fit(); }
+
+Status Channel::flush_if_full() { return out_.size() < kFullBytes ? ok() : flush(); }
 
 }  // namespace weir::pg

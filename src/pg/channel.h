@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "net/socket.h"
+#include "sql/protocol/allowance.h"
 
 namespace weir::pg {
 
@@ -38,8 +39,11 @@ class Channel {
   explicit Channel(Socket& socket) : socket_(socket) {}
 
   // The first message of a connection has no type.
-  Result<std::string> read_untyped(size_t bytes_max);
-  Result<Message> read(size_t bytes_max);
+  Result<std::string> read_untyped(size_t bytes_max, Charge* charge = nullptr);
+  // Its body is charged to `charge`, if there is one, before it is read.
+  Result<Message> read(size_t bytes_max, Charge* charge = nullptr);
+  // Whether a message has begun to arrive, or the client has left, within `patience`.
+  bool has_input_within(Duration patience);
 
   // `fill` appends the body to the string that it is given.
   template <class Fill>
@@ -54,8 +58,14 @@ class Channel {
   void send_error(const Status& error, std::string_view severity = "ERROR");
   void send_warning(const std::string& text);
 
+  // The bytes that wait for `flush`, and a way to take back those that were added since.
+  size_t held_bytes() const { return out_.size(); }
+  void take_back_to(size_t held_bytes) { out_.resize(held_bytes); }
+
   Status flush();
   Status flush_if_full();
+  // Frees the memory that past messages took.
+  void rest();
 
  private:
   void send_report(char type, std::string_view severity, std::string_view code,

@@ -2,11 +2,13 @@
 
 #include "pg/binary_values.h"
 #include "pg/dialect.h"
+#include "sql/protocol/tokens.h"
 
 namespace weir::pg {
 namespace {
 
 constexpr size_t kMessageBytesMax = size_t{1} << 20;
+constexpr Duration kIdleCheckInterval = 1s;
 
 Status check_whole(const ByteReader& in) {
   return in.finished() ? ok() : invalid("malformed message");
@@ -53,6 +55,22 @@ class Conversation {
     return channel_.flush();
   }
 
+  Status await_message() {
+    const Duration limit =
+        executor_.in_transaction() ? variables_.idle_in_transaction_timeout() : 0s;
+    const Duration began = monotonic_now();
+    while (!channel_.has_input_within(limit > 0s ? std::min(limit, kIdleCheckInterval)
+                                                 : kIdleCheckInterval)) {
+      if (limit > 0s && monotonic_now() - began >= limit) {
+        return absl::CancelledError(
+            "the session was ended at its idle_in_transaction_session_timeout");
+      }
+      executor_.drop_failed_results();
+      channel_.rest();
+    }
+    return ok();
+  }
+
  private:
   Status dispatch(char type, ByteReader& in) {
     switch (type) {
@@ -75,37 +93,42 @@ class Conversation {
   }
 
   Status simple_query(const std::string& text) {
-    std::vector<std::string> statements = split_statements(text);
-    if (statements.empty()) statements.emplace_back();
-    for (const std::string& statement : statements) {
+    Tokens script(text);
+    std::string_view statement = script.next_statement();
+    do {
       Portal portal;
-      WEIR_ASSIGN(portal.prepared.statement, parse_statement(statement));
+      WEIR_ASSIGN(portal.prepared.statement, parse_statement(statement, executor_.allowance()));
       WEIR_ASSIGN(const auto* columns, executor_.columns_of(portal));
       if (columns != nullptr) send_row_description(channel_, *columns, portal.formats);
       WEIR_TRY(executor_.execute(portal, kAllRows));
-    }
+      WEIR_TRY(channel_.flush_if_full());
+      statement = script.next_statement();
+    } while (!statement.empty());
     return ok();
   }
 
   Status parse(ByteReader& in) {
     const std::string name = take_text(in);
-    const std::vector<std::string> statements = split_statements(take_text(in));
+    const std::string text = take_text(in);
     Prepared prepared;
     prepared.parameter_oids.resize(take<uint16_t>(in));
     for (int32_t& oid : prepared.parameter_oids) oid = take<int32_t>(in);
     WEIR_TRY(check_whole(in));
-    if (statements.size() > 1) return invalid("a prepared statement holds one command");
-    WEIR_ASSIGN(prepared.statement,
-                parse_statement(
-                    cast_arrays(statements.empty() ? "" : statements[0], prepared.parameter_oids)));
-    WEIR_TRY(executor_.prepare(name, std::move(prepared)));
+    Tokens script(text);
+    const std::string_view statement = script.next_statement();
+    if (!script.next_statement().empty()) return invalid("a prepared statement holds one command");
+    find_arrays(statement, prepared.parameter_oids);
+    WEIR_ASSIGN(prepared.statement, parse_statement(statement, executor_.allowance()));
+    WEIR_TRY(executor_.prepare(name, std::move(prepared), statement.size()));
     channel_.send('1');
     return ok();
   }
 
   Status bind(ByteReader& in) {
     const std::string name = take_text(in);
-    WEIR_ASSIGN(const Prepared* prepared, executor_.prepared(take_text(in)));
+    const std::string statement = take_text(in);
+    WEIR_ASSIGN(const Prepared* prepared, executor_.prepared(statement));
+    Charge charge(executor_.allowance());  // a parameter's text may be longer than its bytes
     Portal portal{.prepared = *prepared};
     const Formats formats = take_formats(in);
     const size_t count = take<uint16_t>(in);
@@ -113,19 +136,20 @@ class Conversation {
       std::optional<std::string> bytes;
       if (const auto size = take<int32_t>(in); size >= 0) bytes = in.raw(size);
       const int32_t oid = i < prepared->parameter_oids.size() ? prepared->parameter_oids[i] : 0;
-      WEIR_ASSIGN(portal.parameters.emplace_back(),
-                  read_parameter(oid, formats.binary(i), std::move(bytes)));
+      WEIR_ASSIGN(Parameter parameter, read_parameter(oid, formats.binary(i), std::move(bytes)));
+      WEIR_TRY(charge.add(sizeof parameter + (parameter.text ? parameter.text->size() : 0)));
+      portal.parameters.push_back(std::move(parameter));
     }
     portal.formats = take_formats(in);
     WEIR_TRY(check_whole(in));
-    WEIR_TRY(executor_.bind(name, std::move(portal)));
+    WEIR_TRY(executor_.bind(name, statement, std::move(portal)));
     channel_.send('2');
     return ok();
   }
 
   Status describe_statement(const std::string& name) {
     WEIR_ASSIGN(Prepared * prepared, executor_.prepared(name));
-    WEIR_TRY(executor_.infer_types(*prepared));
+    WEIR_TRY(executor_.infer_types(name));
     channel_.compose('t', [&](std::string& out) {
       put<int16_t>(out, prepared->parameter_oids.size());
       for (const int32_t oid : prepared->parameter_oids) put(out, oid);
@@ -177,9 +201,14 @@ Status converse(Channel& channel, Executor& executor, Variables& variables,
                 const std::function<Status()>& still_allowed) {
   Conversation conversation(channel, executor, variables);
   WEIR_TRY(conversation.ready());
-  while (true) {
-    WEIR_ASSIGN(const Message message, channel.read(kMessageBytesMax));
+  for (bool answered = true;;) {
+    WEIR_TRY(conversation.await_message());
+    // A cancel that came while the client had all its answers was too late for them.
+    if (answered) executor.forget_cancel();
+    Charge charge(executor.allowance());
+    WEIR_ASSIGN(const Message message, channel.read(kMessageBytesMax, &charge));
     if (message.type == 'X') return ok();
+    answered = message.type == 'Q' || message.type == 'S' || message.type == 'H';
     WEIR_TRY(still_allowed());
     WEIR_TRY(conversation.handle(message));
   }

@@ -13,6 +13,7 @@
 #include "pg/operators.h"
 #include "pg/types.h"
 #include "pg/words.h"
+#include "sql/protocol/tokens.h"
 
 namespace weir::pg {
 namespace {
@@ -152,26 +153,26 @@ std::string apply_rules(const Rules& rules, const std::string& query) {
   });
 }
 
-std::string fill_in_variables(const std::string& query, const Variables& variables) {
+std::string fill_in_settings(const std::string& query, const PostgresqlSettings& settings) {
   return rewrite(query, [&](Words rest) -> Replacement {
     if (rest[0].is("current_user") || rest[0].is("session_user")) {
-      return {1, quote(*variables.get("session_authorization"), '\'')};
+      return {1, quote(settings.at("session_authorization"), '\'')};
     }
     if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[3].is(")")) return {};
-    const Result<std::string> value = variables.get(absl::AsciiStrToLower(rest[2].value()));
-    return value.ok() ? Replacement{4, quote(*value, '\'')} : Replacement{};
+    const auto found = settings.find(absl::AsciiStrToLower(rest[2].value()));
+    return found != settings.end() ? Replacement{4, quote(found->second, '\'')} : Replacement{};
   });
 }
 
 // "SHOW TIME ZONE" as a query, or nothing for DuckDB's own SHOW.
-std::optional<std::string> translate_show(Words words, const Variables& variables) {
+std::optional<std::string> translate_show(Words words, const PostgresqlSettings& settings) {
   if (words.size() < 2 || !words[0].is("show")) return {};
   std::string name = absl::AsciiStrToLower(words[1].value());
   if (name == "time") name = "timezone";
   if (name == "transaction") name = "transaction_isolation";
-  const Result<std::string> value = variables.get(name);
-  if (!value.ok()) return {};
-  return fmt::format("SELECT {} AS {}", quote(*value, '\''), name);
+  const auto found = settings.find(name);
+  if (found == settings.end()) return {};
+  return fmt::format("SELECT {} AS {}", quote(found->second, '\''), name);
 }
 
 // A query with the columns of this one, and no rows. A column is named by its last word.
@@ -222,7 +223,7 @@ std::optional<std::string> with_catalog(const std::string& query) {
     definitions.push_back(
         fmt::format("{} AS NOT MATERIALIZED ({})", short_name(table), table.query));
   }
-  const bool has_own = words_of(renamed)[0].is("with");
+  const bool has_own = Word{Tokens(renamed).next()}.is("with");
   return fmt::format(fmt::runtime(has_own ? "WITH {} FROM (\n{}\n)" : "WITH {} {}"),
                      fmt::join(definitions, ", "), renamed);
 }
@@ -235,43 +236,45 @@ size_t parameter_number(const Word& word) {
   return parsed && number <= UINT16_MAX ? number : 0;
 }
 
-// Whether `words[at]` is cast to an array, or stands alone inside ANY or ALL.
-bool is_used_as_array(Words words, size_t at) {
-  const auto is = [&](size_t index, std::string_view text) {
-    return index < words.size() && words[index].is(text);
-  };
-  return (is(at + 1, "::") && is(at + 3, "[") && is(at + 4, "]")) ||
-         ((is(at - 2, "any") || is(at - 2, "all")) && is(at - 1, "(") && is(at + 1, ")"));
-}
-
-}  // namespace
-
-std::string cast_arrays(const std::string& query, std::vector<int32_t>& parameter_oids) {
-  const std::vector<Word> words = words_of(query);
-  for (size_t at = 0; at < words.size(); ++at) {
-    const size_t number = parameter_number(words[at]);
-    if (number == 0 || !is_used_as_array(words, at)) continue;
-    parameter_oids.resize(std::max(parameter_oids.size(), number));
-    if (int32_t& oid = parameter_oids[number - 1]; oid == 0)
-      oid = type_for(SqlType::text).array_oid;
-  }
+// An array parameter reaches the engine as the text of a list.
+std::string cast_arrays(const std::string& query, std::span<const Parameter> parameters) {
   return rewrite(query, [&](Words rest) -> Replacement {
     const size_t number = parameter_number(rest[0]);
-    if (number == 0 || number > parameter_oids.size()) return {};
-    const Type* element = type_with_array_oid(parameter_oids[number - 1]);
-    if (element == nullptr) return {};
-    const char* name =
-        element->type == SqlType::numeric ? kBareNumeric : type_for(element->type).name;
+    if (number == 0 || number > parameters.size()) return {};
+    const SqlType element = parameters[number - 1].element_type;
+    if (element == SqlType::unknown) return {};
+    const char* name = element == SqlType::numeric ? kBareNumeric : type_for(element).name;
     return {1, fmt::format("CAST({}::VARCHAR AS {}[])", rest[0].text, name)};
   });
 }
 
-std::string translate(const std::string& query, const Variables& variables) {
-  if (auto shown = translate_show(words_of(query), variables)) return *shown;
-  std::string plain = apply_rules(general_rules(), apply_rules(general_rules(), query));
-  plain = translate_operators(fill_in_variables(plain, variables));
+}  // namespace
+
+void find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids) {
+  std::array<Word, 7> near;  // two words before the parameter, and four after
+  Tokens tokens(query);
+  for (size_t past_end = 0; past_end < 4; past_end += near.back().text.empty() ? 1 : 0) {
+    std::shift_left(near.begin(), near.end(), 1);
+    near.back() = {tokens.next()};
+    const size_t number = parameter_number(near[2]);
+    const bool is_array =
+        (near[3].is("::") && near[5].is("[") && near[6].is("]")) ||
+        ((near[0].is("any") || near[0].is("all")) && near[1].is("(") && near[3].is(")"));
+    if (number == 0 || !is_array) continue;
+    parameter_oids.resize(std::max(parameter_oids.size(), number));
+    int32_t& oid = parameter_oids[number - 1];
+    if (oid == 0) oid = type_for(SqlType::text).array_oid;
+  }
+}
+
+std::string translate(const std::string& query, std::span<const Parameter> parameters,
+                      const PostgresqlSettings& settings) {
+  if (auto shown = translate_show(words_of(query), settings)) return *shown;
+  std::string plain = cast_arrays(query, parameters);
+  plain = apply_rules(general_rules(), apply_rules(general_rules(), plain));
+  plain = translate_operators(fill_in_settings(plain, settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);
-  return on_catalog ? fill_in_variables(*on_catalog, variables) : plain;
+  return on_catalog ? fill_in_settings(*on_catalog, settings) : plain;
 }
 
 }  // namespace weir::pg

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "pg/dialect.h"
+#include "pg/binary_values.h"
 #include "pg/types.h"
 
 namespace weir::pg {
@@ -11,22 +11,32 @@ namespace {
 constexpr size_t kPreparedMax = 1024;
 constexpr size_t kPortalsMax = 64;
 
-template <class Value>
-Status keep(std::map<std::string, Value>& kept, size_t count_max, std::string_view kind,
-            const std::string& name, Value value) {
-  if (name.empty()) kept.erase(name);
-  if (kept.size() >= count_max)
+// For a name, a parameter or a column, beside its text.
+constexpr size_t kEntryBytes = 64;
+
+template <class Kept>
+Status keep(std::map<std::string, Kept>& all, size_t count_max, std::string_view kind,
+            const std::string& name, Kept kept, size_t bytes) {
+  if (name.empty()) all.erase(name);
+  if (all.size() >= count_max)
     return too_large("a connection may keep {} of kind {}", count_max, kind);
-  if (kept.emplace(name, std::move(value)).second) return ok();
+  WEIR_TRY(kept.charge.resize(sizeof kept + name.size() + bytes));
+  if (all.emplace(name, std::move(kept)).second) return ok();
   return refused("{} \"{}\" already exists", kind, name);
 }
 
-template <class Value>
-Result<Value*> look_up(std::map<std::string, Value>& kept, std::string_view kind,
-                       const std::string& name) {
-  const auto found = kept.find(name);
-  if (found == kept.end()) return not_found("{} \"{}\" does not exist", kind, name);
+template <class Kept>
+Result<Kept*> look_up(std::map<std::string, Kept>& all, std::string_view kind,
+                      const std::string& name) {
+  const auto found = all.find(name);
+  if (found == all.end()) return not_found("{} \"{}\" does not exist", kind, name);
   return &found->second;
+}
+
+size_t bytes_of(const std::vector<ColumnInfo>& columns) {
+  size_t bytes = 0;
+  for (const ColumnInfo& column : columns) bytes += kEntryBytes + column.name.size();
+  return bytes;
 }
 
 }  // namespace
@@ -39,52 +49,77 @@ Executor::Executor(Channel& channel, Session& session, Variables& variables,
       still_allowed_(std::move(still_allowed)) {
   restart_timeout();
   session_.watch([this, abandoned = std::move(abandoned)] {
-    return abandoned() || std::chrono::steady_clock::now() > deadline_;
+    if (cancelled_) return absl::CancelledError("the query was cancelled");
+    if (std::chrono::steady_clock::now() > deadline_) {
+      return absl::CancelledError("the query was cancelled at its statement_timeout");
+    }
+    return abandoned() ? absl::CancelledError("the client has left") : ok();
   });
 }
 
-Status Executor::prepare(const std::string& name, Prepared prepared) {
-  return keep(prepared_, kPreparedMax, "prepared statement", name, std::move(prepared));
+Status Executor::prepare(const std::string& name, Prepared prepared, size_t statement_bytes) {
+  const size_t bytes = statement_bytes + prepared.parameter_oids.size() * sizeof(int32_t);
+  return keep(prepared_, kPreparedMax, "prepared statement", name,
+              {std::move(prepared), Charge(allowance())}, bytes);
 }
 
-Status Executor::bind(const std::string& name, Portal portal) {
-  return keep(portals_, kPortalsMax, "cursor", name, std::move(portal));
+Status Executor::bind(const std::string& name, const std::string& statement, Portal portal) {
+  return keep_portal(name, std::move(portal), prepared_.at(statement).charge.bytes());
+}
+
+Status Executor::keep_portal(const std::string& name, Portal portal, size_t statement_bytes) {
+  size_t bytes = statement_bytes + portal.formats.flags.size();
+  for (const Parameter& parameter : portal.parameters) {
+    bytes += kEntryBytes + (parameter.text ? parameter.text->size() : 0);
+  }
+  return keep(portals_, kPortalsMax, "cursor", name, {std::move(portal), Charge(allowance())},
+              bytes);
 }
 
 Result<Prepared*> Executor::prepared(const std::string& name) {
-  return look_up(prepared_, "prepared statement", name);
+  WEIR_ASSIGN(auto* kept, look_up(prepared_, "prepared statement", name));
+  return &kept->value;
 }
 
 Result<Portal*> Executor::portal(const std::string& name) {
-  return look_up(portals_, "cursor", name);
+  WEIR_ASSIGN(auto* kept, look_up(portals_, "cursor", name));
+  return &kept->value;
 }
 
-Status Executor::infer_types(Prepared& prepared) {
+Status Executor::infer_types(const std::string& name) {
+  WEIR_ASSIGN(auto* kept, look_up(prepared_, "prepared statement", name));
+  Prepared& prepared = kept->value;
+  const auto promise = [&](std::vector<ColumnInfo> columns) {
+    const size_t before = prepared.described_columns ? bytes_of(*prepared.described_columns) : 0;
+    WEIR_TRY(kept->charge.resize(kept->charge.bytes() - before + bytes_of(columns)));
+    prepared.described_columns = std::move(columns);
+    return ok();
+  };
   if (const auto* fetch = std::get_if<Fetch>(&prepared.statement)) {
     WEIR_ASSIGN(Portal * cursor, portal(fetch->cursor));
-    if (cursor->results) prepared.described_columns = cursor->results->columns();
-    return ok();
+    return cursor->results ? promise(cursor->results->columns()) : ok();
   }
   const auto* query = std::get_if<Query>(&prepared.statement);
   const auto* declare = std::get_if<Declare>(&prepared.statement);
   if (query == nullptr && declare == nullptr) return ok();
 
-  std::vector<SqlType> declared;
-  declared.reserve(prepared.parameter_oids.size());
+  Charge charge(allowance());
+  WEIR_TRY(charge.resize(prepared.parameter_oids.size() * kEntryBytes + kept->charge.bytes()));
+  SqlRequest request{query != nullptr ? query->sql : declare->sql, {}, variables_.all()};
   for (const int32_t oid : prepared.parameter_oids) {
-    declared.push_back(type_with_oid(oid) != nullptr ? type_with_oid(oid)->type : SqlType::unknown);
+    WEIR_ASSIGN(request.parameters.emplace_back(), read_parameter(oid, false, std::nullopt));
   }
   restart_timeout();
-  WEIR_ASSIGN(Description description,
-              session_.describe(translate(query != nullptr ? query->sql : declare->sql, variables_),
-                                declared));
-  prepared.parameter_oids.resize(std::max(declared.size(), description.parameters.size()));
+  WEIR_TRY(apply_time_zone());
+  WEIR_ASSIGN(Description description, session_.describe(std::move(request)));
+  const size_t count = std::max(prepared.parameter_oids.size(), description.parameters.size());
+  WEIR_TRY(kept->charge.add((count - prepared.parameter_oids.size()) * sizeof(int32_t)));
+  prepared.parameter_oids.resize(count);
   for (size_t i = 0; i < description.parameters.size(); ++i) {
     if (int32_t& oid = prepared.parameter_oids[i]; oid == 0)
       oid = type_for(description.parameters[i]).oid;
   }
-  if (query != nullptr) prepared.described_columns = std::move(description.columns);
-  return ok();
+  return query != nullptr ? promise(std::move(description.columns)) : ok();
 }
 
 Result<const std::vector<ColumnInfo>*> Executor::columns_of(Portal& portal) {
@@ -95,12 +130,15 @@ Result<const std::vector<ColumnInfo>*> Executor::columns_of(Portal& portal) {
   }
   const auto* query = std::get_if<Query>(&giver->prepared.statement);
   if (query == nullptr) return nullptr;
+  just_started_ = !giver->results;
+  if (just_started_) restart_timeout();
   WEIR_TRY(start(*giver, query->sql));
   return &giver->results->columns();
 }
 
 Status Executor::execute(Portal& portal, uint64_t rows_max) {
-  restart_timeout();
+  WEIR_TRY(still_allowed_());
+  if (!std::exchange(just_started_, false)) restart_timeout();
   // A copy, since a statement may close its own portal.
   return std::visit(
       [&](const auto& statement) {
@@ -116,24 +154,34 @@ Status Executor::execute(Portal& portal, uint64_t rows_max) {
 }
 
 void Executor::finish_batch(bool failed) {
+  just_started_ = false;
   if (!in_transaction_) end_transaction(!failed);
 }
 
-Status Executor::start(Portal& portal, const std::string& sql) {
-  if (portal.results) return ok();
-  if (const std::string zone = *variables_.get("timezone"); zone != session_zone_) {
-    WEIR_TRY(session_.set_time_zone(zone));
-    session_zone_ = zone;
+void Executor::drop_failed_results() {
+  for (auto& [name, kept] : portals_) {
+    if (kept.value.results) kept.value.results->drop_if_failed();
   }
-  restart_timeout();
-  WEIR_ASSIGN(auto cursor, session_.execute(translate(sql, variables_), portal.parameters));
+}
+
+Status Executor::apply_time_zone() { return session_.set_time_zone(*variables_.get("timezone")); }
+
+Status Executor::start(Portal& portal, const std::string& sql) {
   WEIR_TRY(still_allowed_());
+  if (portal.results) return ok();
+  WEIR_TRY(apply_time_zone());
+  auto started = session_.execute({sql, portal.parameters, variables_.all()});
+  // The node may have learned of a revocation only now, and an error can quote data too.
+  WEIR_TRY(still_allowed_());
+  WEIR_ASSIGN(auto cursor, std::move(started));
   const auto& promised = portal.prepared.described_columns;
   if (promised &&
       !std::ranges::equal(*promised, cursor->columns(), {}, &ColumnInfo::type, &ColumnInfo::type)) {
     return refused("the result's types depend on the parameters' values; cast each parameter");
   }
-  portal.results.emplace(std::move(cursor), variables_.time_zone());
+  Charge charge(allowance());
+  WEIR_TRY(charge.resize(2 * bytes_of(cursor->columns())));
+  portal.results.emplace(std::move(cursor), variables_.time_zone(), std::move(charge));
   return ok();
 }
 
@@ -158,15 +206,17 @@ Status Executor::run(Portal& portal, const Declare& declare) {
                 .formats = {{declare.binary}},
                 .hold = declare.hold};
   WEIR_TRY(start(cursor, declare.sql));
-  WEIR_TRY(bind(declare.cursor, std::move(cursor)));
+  WEIR_TRY(keep_portal(declare.cursor, std::move(cursor), declare.sql.size()));
   return complete("DECLARE CURSOR");
 }
 
 Status Executor::run(Portal& portal, const Fetch& fetch) {
   WEIR_ASSIGN(const auto* columns, columns_of(portal));
   if (columns == nullptr) return refused("cursor \"{}\" gives no rows", fetch.cursor);
+  just_started_ = false;
+  Results& results = *portals_.at(fetch.cursor).value.results;
   WEIR_ASSIGN(const uint64_t rows,
-              portals_.at(fetch.cursor).results->send_rows(channel_, portal.formats, fetch.rows));
+              results.fetch_rows(channel_, portal.formats, fetch.rows, allowance()));
   return complete(fmt::format("FETCH {}", rows));
 }
 
@@ -186,7 +236,22 @@ Status Executor::run(const Begin& /*begin*/) {
 
 Status Executor::run(const End& end) {
   end_transaction(end.commit);
+  in_transaction_ = end.chain;
   return complete(end.commit ? "COMMIT" : "ROLLBACK");
+}
+
+Status Executor::run(const Savepoint& savepoint) {
+  switch (savepoint.verb) {
+    case Savepoint::Verb::save:
+      WEIR_TRY(variables_.save(savepoint.name, allowance()));
+      return complete("SAVEPOINT");
+    case Savepoint::Verb::roll_back:
+      WEIR_TRY(variables_.roll_back_to(savepoint.name));
+      return complete("ROLLBACK");
+    default:
+      WEIR_TRY(variables_.release(savepoint.name));
+      return complete("RELEASE");
+  }
 }
 
 Status Executor::run(const Empty& /*empty*/) {
@@ -224,7 +289,7 @@ Status Executor::complete(const std::string& tag) {
 void Executor::end_transaction(bool commit) {
   in_transaction_ = false;
   variables_.end_transaction(commit);
-  std::erase_if(portals_, [](const auto& kept) { return !kept.second.hold; });
+  std::erase_if(portals_, [](const auto& kept) { return !kept.second.value.hold; });
 }
 
 void Executor::restart_timeout() {

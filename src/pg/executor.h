@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <optional>
 
@@ -28,20 +29,21 @@ struct Portal {
 // One connection's statements, portals and transaction, and what each statement does to them.
 class Executor {
  public:
-  // A query gives no rows unless `still_allowed` succeeds once it has begun.
+  // No statement runs unless `still_allowed` succeeds, and a query gives neither rows nor its error
+  // unless that succeeds again once it has begun.
   Executor(Channel& channel, Session& session, Variables& variables,
            std::function<bool()> abandoned, std::function<Status()> still_allowed);
 
   // The empty name may be used again. Others must be closed first.
-  Status prepare(const std::string& name, Prepared prepared);
-  Status bind(const std::string& name, Portal portal);
+  Status prepare(const std::string& name, Prepared prepared, size_t statement_bytes);
+  Status bind(const std::string& name, const std::string& statement, Portal portal);
   Result<Prepared*> prepared(const std::string& name);
   Result<Portal*> portal(const std::string& name);
   void close_prepared(const std::string& name) { prepared_.erase(name); }
   void close_portal(const std::string& name) { portals_.erase(name); }
 
   // Fills in the parameters' types, and the columns if the statement gives rows.
-  Status infer_types(Prepared& prepared);
+  Status infer_types(const std::string& name);
   // Null if the portal gives no rows. May start its query.
   Result<const std::vector<ColumnInfo>*> columns_of(Portal& portal);
   // Sends the rows and the closing message. `portal` may be gone afterwards.
@@ -50,8 +52,23 @@ class Executor {
   // Ends a batch of statements, and with it the transaction unless one was begun.
   void finish_batch(bool failed);
   bool in_transaction() const { return in_transaction_; }
+  Allowance& allowance() { return session_.allowance(); }
+
+  // From any thread. It ends the statements that run until `forget_cancel`.
+  void cancel() { cancelled_ = true; }
+  void forget_cancel() { cancelled_ = false; }
+  // For a client that is idle: frees what its cursors hold if their queries have been stopped.
+  void drop_failed_results();
 
  private:
+  template <class Value>
+  struct Kept {
+    Value value;
+    Charge charge;
+  };
+
+  Status keep_portal(const std::string& name, Portal portal, size_t statement_bytes);
+  Status apply_time_zone();
   Status start(Portal& portal, const std::string& sql);
   Status run(Portal& portal, uint64_t rows_max, const Query& query);
   Status run(Portal& portal, const Copy& copy);
@@ -60,6 +77,7 @@ class Executor {
   Status run(const Set& set);
   Status run(const Begin& begin);
   Status run(const End& end);
+  Status run(const Savepoint& savepoint);
   Status run(const Empty& empty);
   Status run(const Ignore& ignore);
   Status run(const Deallocate& deallocate);
@@ -73,11 +91,12 @@ class Executor {
   Session& session_;
   Variables& variables_;
   std::function<Status()> still_allowed_;
-  std::map<std::string, Prepared> prepared_;
-  std::map<std::string, Portal> portals_;
+  std::map<std::string, Kept<Prepared>> prepared_;
+  std::map<std::string, Kept<Portal>> portals_;
   bool in_transaction_ = false;
-  std::string session_zone_ = "UTC";
   std::chrono::steady_clock::time_point deadline_;
+  bool just_started_ = false;  // by `columns_of`, so that the timeout runs on in `execute`
+  std::atomic<bool> cancelled_ = false;
 };
 
 }  // namespace weir::pg

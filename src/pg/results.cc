@@ -73,43 +73,82 @@ void send_row_description(Channel& channel, const std::vector<ColumnInfo>& colum
   });
 }
 
-Results::Results(std::unique_ptr<Cursor> cursor, absl::TimeZone zone)
-    : cursor_(std::move(cursor)), columns_(cursor_->columns()) {
+Results::Results(std::unique_ptr<Cursor> cursor, absl::TimeZone zone, Charge charge)
+    : cursor_(std::move(cursor)), charge_(std::move(charge)), columns_(cursor_->columns()) {
   for (const ColumnInfo& column : columns_) text_.emplace_back(column, zone);
   fields_.resize(sizeof(int16_t) + columns_.size() * (sizeof(int32_t) + sizeof(Speller::Prepared)));
 }
 
-template <class AppendRow>
-Result<uint64_t> Results::send(Channel& channel, char type, uint64_t rows_max,
-                               AppendRow append_row) {
+template <class AppendRow, class AfterRow>
+Result<uint64_t> Results::send(Channel& channel, char type, uint64_t rows_max, AppendRow append_row,
+                               AfterRow after_row) {
   uint64_t sent = 0;
   while (sent < rows_max && cursor_) {
     if (batch_ == nullptr || row_ == batch_->rows) {
-      failure_ = advance(channel);
-      if (!failure_.ok() || batch_ == nullptr) cursor_.reset();
+      advance();
+      send_notices(channel);
+      if (batch_ == nullptr) close();
       continue;
     }
     channel.compose(type, append_row);
     ++row_;
     ++sent;
+    WEIR_TRY(after_row());
   }
   WEIR_TRY(failure_);
   return sent;
 }
 
-Status Results::advance(Channel& channel) {
-  WEIR_TRY(channel.flush_if_full());
-  WEIR_ASSIGN(batch_, cursor_->next());
+void Results::advance() {
+  const Result<const Batch*> next = cursor_->next();
+  failure_ = next.status();
+  batch_ = next.value_or(nullptr);
   row_ = 0;
   prepared_.assign(columns_.size(), false);
-  while (notices_sent_ < cursor_->notices().size()) {
-    channel.send_warning(cursor_->notices()[notices_sent_++]);
+}
+
+void Results::send_notices(Channel& channel) {
+  for (const std::string& notice : cursor_->notices()) {
+    if (notices_sent_.insert(notice).second) channel.send_warning(notice);
   }
-  return ok();
+}
+
+void Results::close() {
+  cursor_.reset();
+  text_ = std::vector<TextValues>();
+  escaped_.clear();
+}
+
+void Results::drop_if_failed() {
+  if (cursor_ == nullptr || !cursor_->has_failed()) return;
+  do advance();
+  while (batch_ != nullptr);
+  close();
 }
 
 Result<uint64_t> Results::send_rows(Channel& channel, const Formats& formats, uint64_t rows_max) {
-  return send(channel, 'D', rows_max, [&](std::string& out) { append_row(out, formats); });
+  return send(
+      channel, 'D', rows_max, [&](std::string& out) { append_row(out, formats); },
+      [&] { return channel.flush_if_full(); });
+}
+
+Result<uint64_t> Results::fetch_rows(Channel& channel, const Formats& formats, uint64_t rows_max,
+                                     Allowance& allowance) {
+  constexpr size_t kHeldBytesMax = size_t{8} << 20;
+  const size_t before = channel.held_bytes();
+  Charge charge(allowance);
+  bool holding = true;
+  Result<uint64_t> sent = send(
+      channel, 'D', rows_max, [&](std::string& out) { append_row(out, formats); },
+      [&] {
+        const size_t held = channel.held_bytes();
+        holding = holding && held <= kHeldBytesMax &&
+                  (held <= charge.bytes() || charge.resize(2 * held).ok());
+        return holding ? ok() : channel.flush_if_full();
+      });
+  if (!sent.ok() && holding) channel.take_back_to(before);
+  WEIR_TRY(channel.flush_if_full());
+  return sent;
 }
 
 Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) {
@@ -125,11 +164,14 @@ Result<uint64_t> Results::send_copy(Channel& channel, const CopyFormat& format) 
   std::string signature(binary ? std::string_view("PGCOPY\n\377\r\n\0\0\0\0\0\0\0\0\0", 19) : "");
   const Formats all_binary{{true}};
   escaped_.assign(columns_.size(), std::nullopt);
-  WEIR_ASSIGN(const uint64_t rows, send(channel, 'd', kAllRows, [&](std::string& out) {
-                if (!binary) return append_copy_line(out, format);
-                out += std::exchange(signature, {});
-                append_row(out, all_binary);
-              }));
+  WEIR_ASSIGN(const uint64_t rows, send(
+                                       channel, 'd', kAllRows,
+                                       [&](std::string& out) {
+                                         if (!binary) return append_copy_line(out, format);
+                                         out += std::exchange(signature, {});
+                                         append_row(out, all_binary);
+                                       },
+                                       [&] { return channel.flush_if_full(); }));
   if (binary) channel.send('d', signature + "\xff\xff");
   channel.send('c');
   return rows;

@@ -9,6 +9,8 @@ namespace weir::pg {
 namespace {
 
 constexpr Duration kLoginTimeout = 10s;
+// For a client that stops in the middle of a message, its own or ours; or the time limit if longer.
+constexpr Duration kStallTimeout = 2min;
 
 class Server {
  public:
@@ -38,8 +40,9 @@ class Server {
     if (busy) return no_space("too many connections");
     WEIR_ASSIGN(const TokenRecord token,
                 log_in(socket, channel, tokens_, startup.parameters["user"]));
-    socket.set_timeout(0s);
+    socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
+    const std::unique_ptr<Session> session = engine_.open_session();
     Variables variables(token.name);
     for (const auto& [name, value] : startup.parameters) {
       // Any database name will do: there is one.
@@ -47,27 +50,26 @@ class Server {
     }
     variables.keep_as_defaults();
 
-    const std::unique_ptr<Session> session = engine_.open_session();
-    const uint64_t key = enlist(*session);
-    const absl::Cleanup leave = [&] {
-      const std::lock_guard lock(mutex_);
-      sessions_.erase(key);
-    };
-    channel.compose('K', [&](std::string& out) { put(out, key); });
     const auto still_allowed = [&] {
       return tokens_.find(token.name) == token ? ok() : forbidden("this token was revoked");
     };
     Executor executor(
         channel, *session, variables, [&] { return socket.peer_hung_up(); }, still_allowed);
+    const uint64_t key = enlist(executor);
+    const absl::Cleanup leave = [&] {
+      const std::lock_guard lock(mutex_);
+      sessions_.erase(key);
+    };
+    channel.compose('K', [&](std::string& out) { put(out, key); });
     return converse(channel, executor, variables, still_allowed);
   }
 
   // Clients read the key's halves as a process id, which must be positive, and a secret.
-  uint64_t enlist(Session& session) {
+  uint64_t enlist(Executor& executor) {
     const uint64_t key = ByteReader(secure_random(sizeof key)).fixed<uint64_t>() >> 2 | uint64_t{1}
                                                                                             << 62;
     const std::lock_guard lock(mutex_);
-    sessions_[key] = &session;
+    sessions_[key] = &executor;
     return key;
   }
 
@@ -81,7 +83,7 @@ class Server {
   SqlEngine& engine_;
   TlsContext tls_;
   std::mutex mutex_;
-  std::map<uint64_t, Session*> sessions_;
+  std::map<uint64_t, Executor*> sessions_;
   std::unique_ptr<Listener> listener_;
 };
 

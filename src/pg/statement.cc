@@ -7,21 +7,24 @@
 #include <limits>
 
 #include "pg/words.h"
+#include "sql/protocol/tokens.h"
 
 namespace weir::pg {
 namespace {
+
+constexpr size_t kNullBytesMax = 64;
 
 class Parser {
  public:
   explicit Parser(Words words) : rest_(words) {}
 
-  Result<Statement> statement(const std::string& text) {
+  Result<Statement> statement(std::string_view text) {
     if (rest_.empty()) return Empty{};
     if (take("begin") || take("start", "transaction")) return transaction_modes(Begin{});
-    if (take("commit") || take("end")) return End{true};
-    if (take("rollback") || take("abort")) return has("to") ? Statement(Ignore{"ROLLBACK"}) : End{};
-    if (take("savepoint")) return Ignore{"SAVEPOINT"};
-    if (take("release")) return Ignore{"RELEASE"};
+    if (take("commit") || take("end")) return end(true);
+    if (take("rollback") || take("abort")) return end(false);
+    if (take("savepoint")) return Savepoint{Savepoint::Verb::save, next().value()};
+    if (take("release")) return savepoint(Savepoint::Verb::release);
     if (take("unlisten")) return Ignore{"UNLISTEN"};
     if (take("discard")) return has("all") ? Statement(DiscardAll{}) : Ignore{"DISCARD"};
     if (take("deallocate", "prepare") || take("deallocate")) return Deallocate{name_or_all()};
@@ -32,7 +35,7 @@ class Parser {
     if (take("copy")) return copy();
     if (take("declare")) return declare();
     if (take("fetch")) return fetch();
-    return Query{text};
+    return Query{std::string(text)};
   }
 
  private:
@@ -69,6 +72,17 @@ class Parser {
     return refused(
         "each statement reads its own snapshot (READ COMMITTED); to repeat a read, query as of a "
         "mark");
+  }
+
+  Statement savepoint(Savepoint::Verb verb) {
+    if (rest_.size() > 1) take("savepoint");
+    return Savepoint{verb, next().value()};
+  }
+
+  Statement end(bool commit) {
+    if (!take("work")) take("transaction");
+    if (!commit && take("to")) return savepoint(Savepoint::Verb::roll_back);
+    return End{.commit = commit, .chain = take("and", "chain")};
   }
 
   Result<Statement> set() {
@@ -138,6 +152,9 @@ class Parser {
     }
     if (delimiter && delimiter->size() != 1) return refused("a COPY delimiter is one byte");
     if (delimiter) format.delimiter = delimiter->front();
+    if (null && null->size() > kNullBytesMax) {
+      return too_large("the text for NULL is at most {} bytes", kNullBytesMax);
+    }
     if (null) format.null = *null;
     return format;
   }
@@ -185,7 +202,11 @@ class Parser {
 
 }  // namespace
 
-Result<Statement> parse_statement(const std::string& text) {
+Result<Statement> parse_statement(std::string_view text, Allowance& allowance) {
+  size_t count = 0;
+  for (Tokens tokens(text); !tokens.next().empty();) ++count;
+  Charge charge(allowance);
+  WEIR_TRY(charge.resize(2 * count * sizeof(Word)));
   const std::vector<Word> words = words_of(text);
   return Parser(words).statement(text);
 }

@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/status.h"
+#include "sql/protocol/allowance.h"
 
 namespace weir::pg {
 
@@ -21,8 +22,14 @@ struct Set {
 struct Begin {};
 struct End {
   bool commit = false;
+  bool chain = false;  // begins the next transaction
 };
-// Has nothing to do on a read-only connection, such as SAVEPOINT.
+struct Savepoint {
+  enum class Verb { save, roll_back, release };
+  Verb verb = Verb::save;
+  std::string name;
+};
+// Has nothing to do on a read-only connection, such as UNLISTEN.
 struct Ignore {
   std::string tag;
 };
@@ -58,10 +65,10 @@ struct Close {
   std::optional<std::string> cursor;  // none for all
 };
 
-using Statement = std::variant<Empty, Query, Set, Begin, End, Ignore, Deallocate, DiscardAll, Copy,
-                               Declare, Fetch, Close>;
+using Statement = std::variant<Empty, Query, Set, Begin, End, Savepoint, Ignore, Deallocate,
+                               DiscardAll, Copy, Declare, Fetch, Close>;
 
-// `text` is one statement.
-Result<Statement> parse_statement(const std::string& text);
+// `text` is one statement. Its words are charged to `allowance` for the time that this takes.
+Result<Statement> parse_statement(std::string_view text, Allowance& allowance);
 
 }  // namespace weir::pg

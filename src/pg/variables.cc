@@ -5,10 +5,13 @@
 #include <absl/strings/str_replace.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <vector>
 
 namespace weir::pg {
 namespace {
+
+constexpr size_t kValueBytesMax = 1024;
 
 // Gives the value to keep.
 using Check = Result<std::string> (*)(const std::string& value);
@@ -31,10 +34,15 @@ Result<std::string> check_date_style(const std::string& value) {
 
 Result<std::string> check_time_zone(const std::string& value) {
   std::string name = absl::EqualsIgnoreCase(value, "utc") ? "UTC" : value;
-  // The library would also take a path, and read that file.
+  // The library would also take a path, and read that file. It also remembers each name for good,
+  // so it is asked only about those that it has.
   const bool plain = !name.empty() && absl::ascii_isupper(name[0]) &&
-                     name.find_first_of(".:") == std::string::npos;
-  if (absl::TimeZone zone; plain && absl::LoadTimeZone(name, &zone)) return name;
+                     name.find_first_of(std::string_view(".:\0", 3)) == std::string::npos &&
+                     !absl::StrContains(name, "//");
+  std::error_code error;
+  const bool known = name == "UTC" || (plain && std::filesystem::is_regular_file(
+                                                    "/usr/share/zoneinfo/" + name, error));
+  if (absl::TimeZone zone; known && absl::LoadTimeZone(name, &zone)) return name;
   return refused("'{}' is not a time zone such as Europe/Stockholm or UTC", value);
 }
 
@@ -70,6 +78,7 @@ const std::vector<Known> kKnown = {
     {"bytea_output", "hex", nullptr, false},
     {"default_table_access_method", "heap", nullptr, false},
     {"default_transaction_isolation", "read committed", nullptr, false},
+    {"idle_in_transaction_session_timeout", "0", check_timeout, false},
     {"max_identifier_length", "63", nullptr, false},
     {"max_index_keys", "32", nullptr, false},
     {"server_version_num", "150000", nullptr, false},
@@ -79,7 +88,6 @@ const std::vector<Known> kKnown = {
     {"client_min_messages", "notice", anything, false},
     {"default_transaction_read_only", "on", anything, false},
     {"extra_float_digits", "3", anything, false},
-    {"idle_in_transaction_session_timeout", "0", anything, false},
     {"lock_timeout", "0", anything, false},
     {"search_path", "public", anything, false},
     {"transaction_read_only", "on", anything, false},
@@ -106,7 +114,9 @@ Status Variables::set(const std::string& name, const std::optional<std::string>&
   const Known& known = *std::ranges::find_if(
       kKnown, [&](const Known& candidate) { return absl::EqualsIgnoreCase(candidate.name, name); });
   Result<std::string> kept = defaults_.at(name);
-  if (value && known.check != nullptr) {
+  if (value && value->size() > kValueBytesMax) {
+    kept = too_large("a value is at most {} bytes", kValueBytesMax);
+  } else if (value && known.check != nullptr) {
     kept = known.check(*value);
   } else if (value && !absl::EqualsIgnoreCase(*value, *kept)) {
     kept = refused("it is always '{}'", *kept);
@@ -130,6 +140,45 @@ Result<std::string> Variables::get(const std::string& name) const {
 void Variables::end_transaction(bool commit) {
   if (!commit) after_commit_ = after_rollback_;
   current_ = after_rollback_ = after_commit_;
+  savepoints_.clear();
+}
+
+Status Variables::save(const std::string& name, Allowance& allowance) {
+  if (Savepoint* last = savepoints_.empty() ? nullptr : &savepoints_.back();
+      last != nullptr && last->name == name && last->current == current_ &&
+      last->after_commit == after_commit_) {
+    ++last->count;
+    return ok();
+  }
+  Charge charge(allowance);
+  constexpr size_t kEntryBytes = 128;
+  for (const Values* values : {&current_, &after_commit_}) {
+    for (const auto& [unused, value] : *values) WEIR_TRY(charge.add(kEntryBytes + value.size()));
+  }
+  WEIR_TRY(charge.add(name.size()));
+  savepoints_.push_back({name, current_, after_commit_, std::move(charge)});
+  return ok();
+}
+
+Status Variables::forget_savepoints_after(const std::string& name) {
+  if (std::ranges::count(savepoints_, name, &Savepoint::name) == 0) {
+    return not_found("savepoint \"{}\" does not exist", name);
+  }
+  while (savepoints_.back().name != name) savepoints_.pop_back();
+  return ok();
+}
+
+Status Variables::roll_back_to(const std::string& name) {
+  WEIR_TRY(forget_savepoints_after(name));
+  current_ = savepoints_.back().current;
+  after_commit_ = savepoints_.back().after_commit;
+  return ok();
+}
+
+Status Variables::release(const std::string& name) {
+  WEIR_TRY(forget_savepoints_after(name));
+  if (--savepoints_.back().count == 0) savepoints_.pop_back();
+  return ok();
 }
 
 Variables::Values Variables::take_reports() {
@@ -151,6 +200,10 @@ absl::TimeZone Variables::time_zone() const {
 
 Duration Variables::statement_timeout() const {
   return *parse_timeout(current_.at("statement_timeout"));
+}
+
+Duration Variables::idle_in_transaction_timeout() const {
+  return *parse_timeout(current_.at("idle_in_transaction_session_timeout"));
 }
 
 }  // namespace weir::pg

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/time.h"
+#include "sql/protocol/allowance.h"
 
 namespace weir::pg {
 
@@ -26,17 +27,35 @@ class Variables {
   void keep_as_defaults();
   void reset_all();
   Result<std::string> get(const std::string& name) const;
+  const Values& all() const { return current_; }
 
   // Outside BEGIN, each batch of statements is a transaction.
   void end_transaction(bool commit);
+  // Savepoints, which last until then. `allowance` must outlive this.
+  Status save(const std::string& name, Allowance& allowance);
+  Status roll_back_to(const std::string& name);
+  Status release(const std::string& name);
 
   // Those that clients are told of unasked and that changed since the last call, as spelled there.
   Values take_reports();
 
   absl::TimeZone time_zone() const;
-  Duration statement_timeout() const;  // zero for none
+  // Zero for none.
+  Duration statement_timeout() const;
+  Duration idle_in_transaction_timeout() const;
 
  private:
+  struct Savepoint {
+    std::string name;
+    Values current;
+    Values after_commit;
+    Charge charge;
+    size_t count = 1;  // JDBC can set the same one before each statement, and release none
+  };
+
+  Status forget_savepoints_after(const std::string& name);
+
+  std::vector<Savepoint> savepoints_;
   Values defaults_;
   Values current_;
   Values after_commit_;

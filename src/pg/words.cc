@@ -26,9 +26,11 @@ std::string Word::value() const {
   return inner;
 }
 
-std::vector<Word> words_of(const std::string& statement) {
+std::vector<Word> words_of(std::string_view statement) {
   std::vector<Word> words;
-  for (const std::string_view token : sql_tokens(statement)) words.push_back({token});
+  for (Tokens tokens(statement); !words.emplace_back(tokens.next()).text.empty();) {
+  }
+  words.pop_back();
   return words;
 }
 
@@ -52,7 +54,8 @@ std::string rewrite(const std::string& query, absl::FunctionRef<Replacement(Word
   for (Words rest = words; !rest.empty();) {
     const auto [count, replacement] = replace(rest);
     if (count > 0) {
-      out.append(copied_to, rest[0].text.begin()).append(replacement);
+      // Without the spaces, the neighbours could join into another word, or into a comment.
+      out.append(copied_to, rest[0].text.begin()).append(" ").append(replacement).append(" ");
       copied_to = text_of(rest.first(count)).end();
     }
     rest = rest.subspan(std::max<size_t>(count, 1));

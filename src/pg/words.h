@@ -22,7 +22,7 @@ struct Word {
 using Words = std::span<const Word>;
 
 // The words point into `statement`. Comments are left out.
-std::vector<Word> words_of(const std::string& statement);
+std::vector<Word> words_of(std::string_view statement);
 
 // The original text from the first word to the last.
 std::string_view text_of(Words words);

@@ -43,6 +43,7 @@ class DatabaseTest : public testing::Test {
         format->begin(columns = must(wire::decode<AnswerHead>(body)).columns, json);
         return ok();
       }
+      if (kind == FrameKind::pulse) return ok();
       Batch batch;
       WEIR_TRY(decode_batch(body, columns, batch));
       format->add(batch, json);

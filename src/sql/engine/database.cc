@@ -27,6 +27,44 @@ using namespace duckdb;
 constexpr int kJoinKeysMax = 20000;
 constexpr size_t kDescriptionsMax = 256;
 constexpr size_t kKeptDescriptionBytesMax = size_t{16} << 10;
+// A statement can make its columns' names and its error of any size, and the node holds them whole.
+constexpr size_t kColumnNamesBytesMax = size_t{1} << 20;
+constexpr size_t kErrorBytesMax = size_t{16} << 10;
+
+void check_size(const std::vector<ColumnInfo>& columns) {
+  size_t bytes = 0;
+  for (const ColumnInfo& column : columns) bytes += column.name.size();
+  if (columns.size() > INT16_MAX || bytes > kColumnNamesBytesMax) {
+    throw BinderException("an answer has at most %d columns, with 1 MiB of names", INT16_MAX);
+  }
+}
+
+Status shortened(const Status& error) {
+  const std::string message = message_of(error);
+  size_t size = std::min(message.size(), kErrorBytesMax);
+  while (size > 0 && (message[size] & 0xc0) == 0x80) --size;  // within a character
+  return {error.code(), message.substr(0, size)};
+}
+
+Status send_in_batches(DataChunk& chunk, ChunkEncoder& encoder, const Database::Send& send) {
+  const std::string_view bytes = encoder.encode(chunk);
+  const size_t weight = batch_weight(bytes.size(), chunk.size() * chunk.ColumnCount());
+  if (weight <= (chunk.size() == 1 ? kRowWeightMax : kBatchWeightMax)) {
+    return send(FrameKind::data, bytes);
+  }
+  if (chunk.size() == 1) {
+    return too_large("a row of the answer takes more than {} MiB", kRowWeightMax >> 20);
+  }
+  const idx_t rows = std::max<idx_t>(chunk.size() / (weight / kBatchWeightMax + 1), 1);
+  for (idx_t first = 0; first < chunk.size(); first += rows) {
+    const idx_t count = std::min(rows, chunk.size() - first);
+    DataChunk piece;
+    piece.InitializeEmpty(chunk.GetTypes());
+    piece.Slice(chunk, SelectionVector(first, count), count);
+    WEIR_TRY(send_in_batches(piece, encoder, send));
+  }
+  return ok();
+}
 
 void run_script(Connection& connection, const std::string& script) {
   for (auto& statement : connection.ExtractStatements(script)) {
@@ -129,6 +167,7 @@ Description Database::State::describe(const WorkerRequest& request) const {
     }
     if (last || statement->named_param_map.empty()) {
       description.columns = describe_columns(planner.names, planner.types);
+      check_size(description.columns);
       break;
     }
   }
@@ -149,11 +188,17 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
   const std::vector<ColumnInfo> columns =
       runner->start(with_fractions_as_numbers(runner->context(), request));
+  check_size(columns);
   DataChunk* chunk = runner->fetch();
   sent = true;
-  WEIR_TRY(send(FrameKind::head, wire::encode(AnswerHead{columns, query->directories()})));
+  std::vector<std::string> notices = query->outcome().notices;
+  WEIR_TRY(send(FrameKind::head, wire::encode(AnswerHead{columns, query->directories(), notices})));
   for (ChunkEncoder encoder(runner->context()); chunk != nullptr; chunk = runner->fetch()) {
-    WEIR_TRY(send(FrameKind::data, encoder.encode(*chunk)));
+    if (const QueryOutcome so_far = query->outcome(); so_far.notices != notices) {
+      notices = so_far.notices;
+      WEIR_TRY(send(FrameKind::pulse, wire::encode(so_far)));
+    }
+    WEIR_TRY(send_in_batches(*chunk, encoder, send));
   }
   return ok();
 }
@@ -217,7 +262,7 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& s
   if (!answer.ok() && !sent && state_->query->lost_a_scan()) {
     answer = state_->attempt(request, send, sent);
   }
-  return answer;
+  return answer.ok() ? answer : shortened(answer.status());
 }
 
 size_t Database::plans_made() const { return state_->runner->plans_made(); }

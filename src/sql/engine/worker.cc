@@ -40,7 +40,7 @@ Status read_request(Socket& socket, Frame& frame) {
 
 }  // namespace
 
-Status run_sql_worker() {
+Status run_sql_worker(Translate translate) {
   yield_to_node();
   Socket socket(kWorkerDescriptor);
   Frame frame;
@@ -51,7 +51,10 @@ Status run_sql_worker() {
   FrameWriter writer(socket);
   const auto send = [&](FrameKind kind, std::string_view body) { return writer.write(kind, body); };
   while (read_request(socket, frame).ok()) {
-    WEIR_ASSIGN(const WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
+    WEIR_ASSIGN(WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
+    if (request.postgresql) {
+      request.statement = translate(request.statement, request.parameters, *request.postgresql);
+    }
     const bool answered = writer.finish(database->answer(request, send)).ok();
     if (!answered || !database->tidy()) break;
   }

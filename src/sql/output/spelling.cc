@@ -101,6 +101,8 @@ void Speller::append_quoted(std::string_view text, TextOut& out) {
     out += text;
     return;
   }
+  constexpr size_t kKeptBytesMax = 4096;
+  if (text.size() > kKeptBytesMax) return quote_(text, out);
   if (text_ != text) {
     text_ = text;
     quoted_.clear();

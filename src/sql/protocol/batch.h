@@ -72,6 +72,13 @@ struct Batch {
   std::vector<Column> columns;
 };
 
+// What a batch costs the node that spells it out goes by its bytes and by its number of values. A
+// worker keeps each batch within the first limit, unless it is one row; that must be within the
+// second.
+inline size_t batch_weight(size_t bytes, size_t values) { return bytes + 8 * values; }
+inline constexpr size_t kBatchWeightMax = size_t{1} << 20;
+inline constexpr size_t kRowWeightMax = size_t{16} << 20;
+
 // How many bytes a row takes in `Column::values`.
 size_t value_width(SqlType type);
 // Whether a column of this type is read with `Column::text`.

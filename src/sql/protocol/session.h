@@ -10,6 +10,8 @@
 
 #include "base/ordinal.h"
 #include "base/status.h"
+#include "base/time.h"
+#include "sql/protocol/allowance.h"
 #include "sql/protocol/batch.h"
 
 namespace weir {
@@ -20,12 +22,22 @@ namespace weir {
 //     refused (kFailedPrecondition)    failed on its data: a cast, an overflow, error()
 //     forbidden (kPermissionDenied)    would change state, or touch a file or an extension
 //     too_large (kOutOfRange)          past the memory or time limit
-//     kCancelled                       by `cancel`, or because the client left
+//     kCancelled                       as the function given to `watch` said
 //     unavailable (kUnavailable)       cannot answer rightly now; try again
 
 struct Parameter {
-  std::optional<std::string> text;  // absent for NULL; a blob's bytes as they are
-  SqlType type = SqlType::unknown;  // if unknown, it is read as a quoted literal would be
+  std::optional<std::string> text;          // absent for NULL; a blob's bytes as they are
+  SqlType type = SqlType::unknown;          // if unknown, it is read as a quoted literal would be
+  SqlType element_type = SqlType::unknown;  // if `text` is a list, for `Translate` to cast
+};
+
+// What SET has set in a PostgreSQL client's session, by names in lower case.
+using PostgresqlSettings = std::map<std::string, std::string>;
+
+struct SqlRequest {
+  std::string statement;
+  std::vector<Parameter> parameters;
+  std::optional<PostgresqlSettings> postgresql;  // if the statement is in that dialect
 };
 
 struct Description {
@@ -52,14 +64,18 @@ class Cursor {
   // point, and means that the rows so far are not the whole answer.
   virtual Result<const Batch*> next() = 0;
 
-  // Both are complete once `next` has given null. There is a notice for each source read that is
-  // not live, or whose history has a break.
+  // Whether `next` will give an error without waiting, as it does past the time limit.
+  virtual bool has_failed() const = 0;
+
+  // Complete once `next` has given null.
   virtual const std::map<std::string, SourceSeen>& sources() const = 0;
+  // One for each source that is not live, or whose history has a break, of those that the rows so
+  // far can depend on.
   virtual const std::vector<std::string>& notices() const = 0;
 };
 
 // One client's state. It is cheap, and holds no worker between statements. One thread uses it at a
-// time, except for `cancel`. Several of its cursors may be open, and it must outlive them.
+// time. Several of its cursors may be open, and it must outlive them.
 //
 // A statement is one SELECT in any of its spellings (WITH, VALUES, FROM, DESCRIBE, SHOW, SUMMARIZE)
 // or EXPLAIN. SET, BEGIN, COPY and their kin are the front end's business, and forbidden here.
@@ -69,20 +85,17 @@ class Session {
 
   // An IANA name. It is "UTC" at first, and stays as it was if `name` is invalid.
   virtual Status set_time_zone(const std::string& name) = 0;
-  // Polled while a statement runs; true cancels it.
-  virtual void watch(std::function<bool()> abandoned) = 0;
+  // Polled while a statement runs or waits for a worker. An error ends the statement, with that.
+  virtual void watch(std::function<Status()> may_go_on) = 0;
+  // Its cursors charge their rows to this.
+  virtual Allowance& allowance() = 0;
 
-  // Binds without running, and pins nothing. `declared` may be shorter than the parameter list.
-  // Parameters that stay unknown are taken as text to find the columns.
-  virtual Result<Description> describe(const std::string& statement,
-                                       const std::vector<SqlType>& declared) = 0;
+  // Binds without running, and pins nothing. Only the types of the parameters count, and there may
+  // be fewer than the statement has. Those that stay unknown are taken as text to find the columns.
+  virtual Result<Description> describe(SqlRequest request) = 0;
 
   // Returns once the columns are known. Every statement pins its own snapshots.
-  virtual Result<std::unique_ptr<Cursor>> execute(const std::string& statement,
-                                                  const std::vector<Parameter>& parameters) = 0;
-
-  // From any thread. Ends the statements now running, if any; later ones are not affected.
-  virtual void cancel() = 0;
+  virtual Result<std::unique_ptr<Cursor>> execute(SqlRequest request) = 0;
 };
 
 class SqlEngine {
@@ -91,10 +104,7 @@ class SqlEngine {
 
   // From any thread.
   virtual std::unique_ptr<Session> open_session() = 0;
+  virtual Duration time_limit() const = 0;
 };
-
-// Cuts at the semicolons outside quotes and comments. Each piece starts at its first token and has
-// no semicolon; pieces without a token are left out.
-std::vector<std::string> split_statements(const std::string& text);
 
 }  // namespace weir

@@ -3,8 +3,6 @@
 
 #include <absl/strings/ascii.h>
 
-#include "sql/protocol/session.h"
-
 namespace weir {
 namespace {
 
@@ -64,17 +62,23 @@ size_t word_length(std::string_view text) {
   return end;
 }
 
-// `a<-1` compares with minus one: a run of the standard's operators does not end in a sign.
+bool is_operator_byte(char byte) {
+  return std::string_view("+-*/<>=~!@#%^&|`").find(byte) != std::string_view::npos;
+}
+
 size_t operator_length(std::string_view text) {
   size_t end = 0;
-  while (end < text.size() && std::string_view("+-*/<>=~!@#%^&|`").find(text[end]) != text.npos &&
-         !starts_comment(text.substr(end))) {
+  while (end < text.size() && is_operator_byte(text[end]) && !starts_comment(text.substr(end))) {
     ++end;
   }
-  if (text.substr(0, end).find_first_of("~!@#%^&|`") == text.npos) {
-    while (end > 1 && (text[end - 1] == '+' || text[end - 1] == '-')) --end;
-  }
   return std::max<size_t>(end, 1);
+}
+
+// `a<-1` compares with minus one: a run of the standard's operators does not end in a sign.
+size_t signs_after(std::string_view run) {
+  if (!is_operator_byte(run[0]) || run.find_first_of("~!@#%^&|`") != run.npos) return 0;
+  const size_t last = run.find_last_not_of("+-");
+  return run.size() - 1 - (last == run.npos ? 0 : last);
 }
 
 size_t token_length(std::string_view text) {
@@ -88,34 +92,51 @@ size_t token_length(std::string_view text) {
 
 }  // namespace
 
-std::vector<std::string_view> sql_tokens(const std::string& text) {
-  std::vector<std::string_view> tokens;
-  for (std::string_view rest = text; !rest.empty();) {
-    size_t length = 1;
-    if (starts_comment(rest)) {
-      length = comment_length(rest);
-      if (length == kUnclosed) tokens.push_back(rest);
-    } else if (!absl::ascii_isspace(rest[0])) {
-      length = token_length(rest);
-      tokens.push_back(rest.substr(0, length));
-    }
-    rest.remove_prefix(std::min(length, rest.size()));
-  }
-  return tokens;
+std::string_view Tokens::take(size_t length) {
+  const std::string_view token = rest_.substr(0, length);
+  rest_.remove_prefix(token.size());
+  return token;
 }
 
-std::vector<std::string> split_statements(const std::string& text) {
-  std::vector<std::string> statements;
+std::string_view Tokens::next() {
+  if (signs_ > 0) {
+    --signs_;
+    return take(1);
+  }
+  while (!rest_.empty()) {
+    if (starts_comment(rest_)) {
+      const size_t length = comment_length(rest_);
+      if (length == kUnclosed) return take(length);
+      take(length);
+    } else if (absl::ascii_isspace(rest_[0])) {
+      take(1);
+    } else {
+      const std::string_view run = rest_.substr(0, token_length(rest_));
+      signs_ = signs_after(run);
+      return take(run.size() - signs_);
+    }
+  }
+  return {};
+}
+
+std::string_view Tokens::next_statement() {
   std::string_view statement;
-  for (const std::string_view token : sql_tokens(text)) {
+  for (std::string_view token = next(); !token.empty(); token = next()) {
     if (token != ";") {
       statement = {statement.empty() ? token.begin() : statement.begin(), token.end()};
     } else if (!statement.empty()) {
-      statements.emplace_back(std::exchange(statement, {}));
+      break;
     }
   }
-  if (!statement.empty()) statements.emplace_back(statement);
-  return statements;
+  return statement;
+}
+
+std::vector<std::string_view> sql_tokens(const std::string& text) {
+  std::vector<std::string_view> all;
+  for (Tokens tokens(text); !all.emplace_back(tokens.next()).empty();) {
+  }
+  all.pop_back();
+  return all;
 }
 
 }  // namespace weir

@@ -1,6 +1,8 @@
 // What a node says to its SQL workers, in frames (query/frames.h). Both ends are one binary.
 #pragma once
 
+#include <span>
+
 #include "net/http_client.h"
 #include "query/sources.h"
 #include "sql/protocol/session.h"
@@ -21,7 +23,9 @@ struct WorkerSetup {
 
 struct WorkerRequest {
   enum class Verb : uint8_t {
-    execute,     // a `head` with an AnswerHead, `data` batches, an `end` with a QueryOutcome
+    // A `head` with an AnswerHead, `data` batches, and an `end` with a QueryOutcome. A `pulse` has
+    // the QueryOutcome so far, and comes before a batch for which there are more notices.
+    execute,
     describe,    // an `end` with a Description
     check_zone,  // an empty `end` if the time zone exists
   };
@@ -29,6 +33,7 @@ struct WorkerRequest {
   Verb verb = Verb::execute;
   std::string statement;
   std::vector<Parameter> parameters;
+  std::optional<PostgresqlSettings> postgresql;
   std::string time_zone = "UTC";
   std::vector<SourceLocation> sources;
   bool same_sources = false;  // as in the last request, and so left out
@@ -36,7 +41,8 @@ struct WorkerRequest {
 
 struct AnswerHead {
   std::vector<ColumnInfo> columns;
-  DirectoryStates directories;  // that the statement's pins have heard of
+  DirectoryStates directories;       // that the statement's pins have heard of
+  std::vector<std::string> notices;  // so far
 };
 
 struct QueryOutcome {
@@ -44,7 +50,12 @@ struct QueryOutcome {
   std::vector<std::string> notices;
 };
 
+// Gives a PostgreSQL client's statement in DuckDB's dialect. It runs in the worker, where the
+// limits on time and memory hold, and where a crash costs only that statement.
+using Translate = std::string (*)(const std::string& statement, std::span<const Parameter>,
+                                  const PostgresqlSettings&);
+
 // The life of `weir sql-worker`: answers requests until its node goes away.
-Status run_sql_worker();
+Status run_sql_worker(Translate translate);
 
 }  // namespace weir

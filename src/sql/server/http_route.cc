@@ -61,11 +61,13 @@ Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
 Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
   auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session()});
   WEIR_ASSIGN(answer->format, format_of(request));
-  answer->session->watch(request.abandoned);
+  answer->session->watch([abandoned = request.abandoned] {
+    return abandoned && abandoned() ? absl::CancelledError("the client has left") : ok();
+  });
   if (const std::string zone = request.parameter("time_zone"); !zone.empty()) {
     WEIR_TRY(answer->session->set_time_zone(zone));
   }
-  WEIR_ASSIGN(answer->cursor, answer->session->execute(request.body, parameters_of(request)));
+  WEIR_ASSIGN(answer->cursor, answer->session->execute({request.body, parameters_of(request)}));
 
   HttpResponse response{.content_type = answer->format->content_type()};
   answer->format->begin(answer->cursor->columns(), response.body);

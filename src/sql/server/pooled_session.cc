@@ -3,30 +3,32 @@
 namespace weir {
 namespace {
 
+// A front end holds a batch and its spelling, in which JSON may take six bytes for one.
+constexpr size_t kBytesPerWeight = 8;
+constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
+
 class PooledSession final : public Session {
  public:
-  PooledSession(WorkerPool& pool, LocateSources locate) : pool_(pool), locate_(std::move(locate)) {}
+  PooledSession(WorkerPool& pool, std::atomic<size_t>& common_bytes, LocateSources locate)
+      : pool_(pool), allowance_(common_bytes), locate_(std::move(locate)) {}
 
   Status set_time_zone(const std::string& name) override;
-  void watch(std::function<bool()> abandoned) override { abandoned_ = std::move(abandoned); }
-  Result<Description> describe(const std::string& statement,
-                               const std::vector<SqlType>& declared) override;
-  Result<std::unique_ptr<Cursor>> execute(const std::string& statement,
-                                          const std::vector<Parameter>& parameters) override;
-  void cancel() override;
+  void watch(std::function<Status()> may_go_on) override { may_go_on_ = std::move(may_go_on); }
+  Allowance& allowance() override { return allowance_; }
+  Result<Description> describe(SqlRequest request) override;
+  Result<std::unique_ptr<Cursor>> execute(SqlRequest asked) override;
 
  private:
   friend class Exchange;
 
-  Result<std::string> ask_worker(const WorkerRequest& request);
+  WorkerRequest for_worker(WorkerRequest::Verb verb, SqlRequest request) const;
+  Result<std::string> ask_worker(WorkerRequest request);
 
   WorkerPool& pool_;
+  Allowance allowance_;
   LocateSources locate_;
-  WorkerRequest defaults_;
-  std::function<bool()> abandoned_;
-  std::mutex mutex_;
-  std::set<WorkerProcess*> running_;
-  uint64_t cancel_count_ = 0;
+  std::string time_zone_ = "UTC";
+  std::function<Status()> may_go_on_ = [] { return ok(); };
 };
 
 // One request to a worker, which it holds until the answer has ended.
@@ -37,20 +39,13 @@ class Exchange {
   ~Exchange() { give_back(false); }
 
   Status begin(WorkerRequest request, const Locations& sources = {}) {
-    std::unique_lock lock(session_.mutex_);
-    const uint64_t cancel_count = session_.cancel_count_;
-    lock.unlock();
-    WEIR_ASSIGN(worker_, session_.pool_.acquire());
-    lock.lock();
-    session_.running_.insert(worker_.get());
-    if (session_.cancel_count_ != cancel_count) return cancelled();
-    lock.unlock();
+    WEIR_ASSIGN(worker_, session_.pool_.acquire(session_.may_go_on_));
     return worker_->send(std::move(request), sources);
   }
 
   // Only until an `end` or an error.
   Status receive(Frame& frame) {
-    const Status received = worker_->receive(frame, session_.abandoned_);
+    const Status received = worker_->receive(frame, session_.may_go_on_);
     if (!received.ok() || frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
       give_back(received.ok());
     }
@@ -58,37 +53,40 @@ class Exchange {
     return frame.kind == FrameKind::error ? decode_error(frame.body) : ok();
   }
 
-  static Status cancelled() { return absl::CancelledError("the query was cancelled"); }
+  bool has_more_at_hand() const { return worker_ != nullptr && worker_->has_sent_more(); }
+  bool was_killed() const { return worker_ != nullptr && !worker_->fate().ok(); }
 
- private:
   void give_back(bool finished) {
-    if (worker_ == nullptr) return;
-    {
-      const std::scoped_lock lock(session_.mutex_);
-      session_.running_.erase(worker_.get());
-    }
-    session_.pool_.release(std::exchange(worker_, nullptr), finished);
+    if (worker_ != nullptr) session_.pool_.release(std::exchange(worker_, nullptr), finished);
   }
 
+ private:
   PooledSession& session_;
   std::shared_ptr<WorkerProcess> worker_;
 };
 
 class WorkerCursor final : public Cursor {
  public:
-  explicit WorkerCursor(PooledSession& session) : exchange_(session) {}
+  explicit WorkerCursor(PooledSession& session)
+      : exchange_(session), charge_(session.allowance()) {}
 
   Status open(WorkerRequest request, const Locations& sources) {
     WEIR_TRY(exchange_.begin(std::move(request), sources));
     WEIR_TRY(exchange_.receive(frame_));
     WEIR_ASSIGN(head_, wire::decode<AnswerHead>(frame_.body));
-    return ok();
+    outcome_.notices = head_.notices;
+    return charge_for(frame_);
   }
 
   Result<const Batch*> next() override {
     if (error_.ok() && frame_.kind != FrameKind::end) error_ = advance();
+    if (!error_.ok()) exchange_.give_back(false);
     WEIR_TRY(error_);
     return frame_.kind == FrameKind::end ? nullptr : &batch_;
+  }
+
+  bool has_failed() const override {
+    return !error_.ok() || (ahead_ && !ahead_->ok()) || exchange_.was_killed();
   }
 
   const std::vector<ColumnInfo>& columns() const override { return head_.columns; }
@@ -98,50 +96,78 @@ class WorkerCursor final : public Cursor {
 
  private:
   Status advance() {
-    WEIR_TRY(exchange_.receive(frame_));
-    if (frame_.kind == FrameKind::data) return decode_batch(frame_.body, head_.columns, batch_);
-    WEIR_ASSIGN(outcome_, wire::decode<QueryOutcome>(frame_.body));
+    if (ahead_) {
+      WEIR_ASSIGN(frame_, *std::exchange(ahead_, std::nullopt));
+    } else {
+      WEIR_TRY(exchange_.receive(frame_));
+    }
+    if (frame_.kind != FrameKind::data) {
+      WEIR_ASSIGN(outcome_, wire::decode<QueryOutcome>(frame_.body));
+      return frame_.kind == FrameKind::end ? ok() : advance();
+    }
+    WEIR_TRY(decode_batch(frame_.body, head_.columns, batch_));
+    WEIR_TRY(charge_for(frame_, batch_.rows));
+    return read_ahead();
+  }
+
+  // A client that asks for one row never reads to the end. A small answer's end comes with its
+  // rows, and taking that frees the worker.
+  Status read_ahead() {
+    if (frame_.body.size() > kReadAheadBytesMax || !exchange_.has_more_at_hand()) return ok();
+    Frame frame;
+    const Status received = exchange_.receive(frame);
+    WEIR_TRY(charge_for(frame));
+    ahead_ = received.ok() ? Result<Frame>(std::move(frame)) : received;
     return ok();
   }
 
+  // The buffers keep their largest size. Each column has a few of its own.
+  Status charge_for(const Frame& frame, size_t rows = 0) {
+    const size_t weight = batch_weight(frame.body.size(), (rows + 4) * head_.columns.size());
+    return charge_.resize(std::max(charge_.bytes(), weight * kBytesPerWeight));
+  }
+
   Exchange exchange_;
+  Charge charge_;
   AnswerHead head_;
   Frame frame_;
+  std::optional<Result<Frame>> ahead_;  // the one after that
   Batch batch_;
   QueryOutcome outcome_;
   Status error_;
 };
 
-Result<std::string> PooledSession::ask_worker(const WorkerRequest& request) {
+WorkerRequest PooledSession::for_worker(WorkerRequest::Verb verb, SqlRequest request) const {
+  return {.verb = verb,
+          .statement = std::move(request.statement),
+          .parameters = std::move(request.parameters),
+          .postgresql = std::move(request.postgresql),
+          .time_zone = time_zone_};
+}
+
+Result<std::string> PooledSession::ask_worker(WorkerRequest request) {
   Exchange exchange(*this);
-  WEIR_TRY(exchange.begin(request));
+  WEIR_TRY(exchange.begin(std::move(request)));
   Frame frame;
   WEIR_TRY(exchange.receive(frame));
   return std::move(frame.body);
 }
 
 Status PooledSession::set_time_zone(const std::string& name) {
-  if (name == defaults_.time_zone) return ok();
+  if (name == time_zone_) return ok();
   WEIR_TRY(ask_worker({.verb = WorkerRequest::Verb::check_zone, .time_zone = name}).status());
-  defaults_.time_zone = name;
+  time_zone_ = name;
   return ok();
 }
 
-Result<Description> PooledSession::describe(const std::string& statement,
-                                            const std::vector<SqlType>& declared) {
-  WorkerRequest request = defaults_;
-  request.verb = WorkerRequest::Verb::describe;
-  request.statement = statement;
-  for (const SqlType type : declared) request.parameters.push_back({.type = type});
-  WEIR_ASSIGN(const std::string answer, ask_worker(request));
+Result<Description> PooledSession::describe(SqlRequest request) {
+  WEIR_ASSIGN(const std::string answer,
+              ask_worker(for_worker(WorkerRequest::Verb::describe, std::move(request))));
   return wire::decode<Description>(answer);
 }
 
-Result<std::unique_ptr<Cursor>> PooledSession::execute(const std::string& statement,
-                                                       const std::vector<Parameter>& parameters) {
-  WorkerRequest request = defaults_;
-  request.statement = statement;
-  request.parameters = parameters;
+Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
+  WorkerRequest request = for_worker(WorkerRequest::Verb::execute, std::move(asked));
   WEIR_ASSIGN(Located located, locate_());
   auto cursor = std::make_unique<WorkerCursor>(*this);
   Status opened = cursor->open(request, located.presumed);
@@ -156,16 +182,16 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(const std::string& statem
   return cursor;
 }
 
-void PooledSession::cancel() {
-  const std::scoped_lock lock(mutex_);
-  ++cancel_count_;
-  for (WorkerProcess* worker : running_) worker->kill(Exchange::cancelled());
-}
-
 }  // namespace
 
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, LocateSources locate) {
-  return std::make_unique<PooledSession>(pool, std::move(locate));
+// A batch for each worker, and one of the largest rows.
+size_t common_allowance_bytes(size_t workers) {
+  return (workers * kBatchWeightMax + kRowWeightMax) * kBytesPerWeight;
+}
+
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, std::atomic<size_t>& common_bytes,
+                                             LocateSources locate) {
+  return std::make_unique<PooledSession>(pool, common_bytes, std::move(locate));
 }
 
 }  // namespace weir

@@ -33,13 +33,17 @@ class Service final : public SqlEngine {
       : runtime_(host.environment().runtime),
         sources_(sources),
         scans_(runtime_, sources, host.peer_http()),
-        pool_(worker_setup(host), host.settings().get(kWorkers)) {}
+        pool_(worker_setup(host), host.settings().get(kWorkers)),
+        time_limit_(host.settings().get(kTimeLimit)),
+        common_bytes_(common_allowance_bytes(host.settings().get(kWorkers))) {}
 
   Status start() { return pool_.start(); }
 
   std::unique_ptr<Session> open_session() override {
-    return open_pooled_session(pool_, [this] { return begin_locating(); });
+    return open_pooled_session(pool_, common_bytes_, [this] { return begin_locating(); });
   }
+
+  Duration time_limit() const override { return time_limit_; }
 
  private:
   Result<Located> begin_locating() {
@@ -70,6 +74,8 @@ class Service final : public SqlEngine {
   Sources& sources_;
   ScanService scans_;
   WorkerPool pool_;
+  const Duration time_limit_;
+  std::atomic<size_t> common_bytes_;
 };
 
 }  // namespace

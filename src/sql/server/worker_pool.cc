@@ -2,7 +2,6 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
-#include <poll.h>
 #include <spawn.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -20,7 +19,7 @@ constexpr Duration kQueueWaitMax = 10s;
 constexpr Duration kWatchInterval = 10ms;  // a process touches at most some 50 MB in this time
 constexpr Duration kIdleLife = 2min;
 constexpr size_t kIdleKept = 2;
-constexpr int kAbandonPollMs = 100;
+constexpr Duration kClientPollInterval = 50ms;
 
 Result<pid_t> spawn_worker(int descriptor) {
   posix_spawn_file_actions_t actions;
@@ -60,7 +59,7 @@ Result<std::shared_ptr<WorkerProcess>> WorkerProcess::start(const WorkerSetup& s
 }
 
 WorkerProcess::WorkerProcess(pid_t pid, int descriptor)
-    : since(Clock::now()), pid_(pid), descriptor_(descriptor), socket_(descriptor) {}
+    : since(Clock::now()), pid_(pid), socket_(descriptor) {}
 
 WorkerProcess::~WorkerProcess() {
   ::kill(pid_, SIGKILL);
@@ -68,16 +67,18 @@ WorkerProcess::~WorkerProcess() {
 }
 
 Status WorkerProcess::send(WorkerRequest request, const Locations& sources) {
+  watched_at_ = Clock::now();
   request.same_sources = sources == nullptr || std::exchange(sources_, sources) == sources;
   if (!request.same_sources) request.sources = *sources;
   return FrameWriter(socket_).request(request).ok() ? ok() : lost();
 }
 
-Status WorkerProcess::receive(Frame& frame, const std::function<bool()>& abandoned) {
-  pollfd watch{.fd = descriptor_, .events = POLLIN};
-  while (!socket_.has_buffered_input() && poll(&watch, 1, kAbandonPollMs) <= 0) {
-    if (abandoned && abandoned()) kill(absl::CancelledError("the client has left"));
-  }
+Status WorkerProcess::receive(Frame& frame, const std::function<Status()>& may_go_on) {
+  do {
+    if (Clock::now() - watched_at_ < kClientPollInterval) continue;
+    watched_at_ = Clock::now();
+    if (Status reason = may_go_on(); !reason.ok()) kill(std::move(reason));
+  } while (!socket_.has_input_within(kClientPollInterval));
   WEIR_TRY(fate());
   return read_frame(socket_, frame).ok() ? ok() : lost();
 }
@@ -143,10 +144,15 @@ Status WorkerPool::add_worker() {
   return ok();
 }
 
-Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire() {
+Result<std::shared_ptr<WorkerProcess>> WorkerPool::acquire(
+    const std::function<Status()>& may_go_on) {
+  const auto deadline = WorkerProcess::Clock::now() + kQueueWaitMax;
   std::unique_lock lock(mutex_);
-  if (!freed_.wait_for(lock, kQueueWaitMax, [&] { return busy_.size() < workers_max_; })) {
-    return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
+  while (!freed_.wait_for(lock, kClientPollInterval, [&] { return busy_.size() < workers_max_; })) {
+    WEIR_TRY(may_go_on());
+    if (WorkerProcess::Clock::now() > deadline) {
+      return unavailable("all {} SQL workers are busy (sql.workers)", workers_max_);
+    }
   }
   while (!idle_.empty() && !idle_.back()->is_alive()) idle_.pop_back();
   if (idle_.empty()) WEIR_TRY(add_worker());
@@ -180,6 +186,10 @@ void WorkerPool::supervise() {
     const std::scoped_lock lock(mutex_);
     if (stopping_) return;
     for (const auto& worker : busy_) enforce_limits(*worker);
+    if (std::erase_if(busy_, [](const auto& worker) { return !worker->fate().ok(); }) > 0) {
+      if (busy_.empty()) wake_supervisor_every(kIdleLife / 4);
+      freed_.notify_all();
+    }
     end_unused_workers();
   }
 }

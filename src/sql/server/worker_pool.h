@@ -28,11 +28,14 @@ class WorkerProcess {
 
   // Adds the sources, if any are given and the worker does not have them.
   Status send(WorkerRequest request, const Locations& sources);
-  // Waits for the next frame, and kills the worker if `abandoned` says so.
-  Status receive(Frame& frame, const std::function<bool()>& abandoned);
+  // Waits for the next frame, and kills the worker if `may_go_on` gives an error.
+  Status receive(Frame& frame, const std::function<Status()>& may_go_on);
+  // Whether another frame has begun to arrive.
+  bool has_sent_more() const { return socket_.has_input_within(0s); }
 
   // From any thread. The first reason is what `receive` gives from then on.
   void kill(Status reason);
+  Status fate();
   bool is_alive();
   uint64_t resident_bytes() const;
 
@@ -40,12 +43,11 @@ class WorkerProcess {
 
  private:
   Status lost();
-  Status fate();
 
   pid_t pid_;
-  int descriptor_;
   Socket socket_;
   Locations sources_;
+  Clock::time_point watched_at_;  // when `may_go_on` was last asked
   std::mutex mutex_;
   Status fate_;
 };
@@ -59,8 +61,9 @@ class WorkerPool {
   // Starts the first worker, so that the first query need not wait for one.
   Status start();
 
-  // Waits a few seconds for a free worker. Its time limit runs from now.
-  Result<std::shared_ptr<WorkerProcess>> acquire();
+  // Waits a few seconds for a free worker, while `may_go_on`. Its time limit runs from now. A
+  // worker that is killed at a limit frees its place at once, whether or not it has been released.
+  Result<std::shared_ptr<WorkerProcess>> acquire(const std::function<Status()>& may_go_on);
   // A worker that has not finished its answer is ended.
   void release(std::shared_ptr<WorkerProcess> worker, bool finished);
 
