@@ -29,6 +29,7 @@ COLUMNS = (
     "source db key measurement tags field time time_ns type value int_value text_value".split()
 )
 BYTEA_OID = 17
+BIGINT_OID = 20
 TEXT_OID = 25
 TIMESTAMPTZ_OID = 1184
 TEXT_ARRAY_OID = 1009
@@ -257,6 +258,13 @@ def test_parameters_without_a_type_mean_what_they_do_in_postgresql(url):
         assert [result.get_value(0, n) for n in range(4)] == [b"250.00", b"t", b"t", b"t"]
 
 
+def test_a_parameter_that_was_described_keeps_its_fraction(url):
+    with psycopg.connect(url) as connection:
+        connection.pgconn.prepare(b"s", b"SELECT count(*) FROM range(24) WHERE range > $1")
+        assert connection.pgconn.describe_prepared(b"s").param_type(0) == BIGINT_OID
+        assert connection.pgconn.exec_prepared(b"s", [b"6.5"]).get_value(0, 0) == b"17"
+
+
 def test_asyncpg_pools_connections_and_passes_lists(url):
     query = """SELECT time, int_value FROM samples
         WHERE field = ANY($1::text[]) AND time_ns = $2 AND time >= $3 AND key LIKE $4"""
@@ -327,6 +335,7 @@ def test_pandas_reads_through_sqlalchemy(url):
     assert list(pandas.read_sql("chains", engine)["source"]) == ["s01", "s02"]
     for table in sqlalchemy.inspect(engine).get_table_names():
         assert pandas.read_sql_table(table, engine).columns[0] == "source"
+    assert len(pandas.read_sql_table("chains", engine, schema="public")) == 2
     engine.dispose()
 
 
@@ -420,6 +429,7 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         ("'FEEDER' ~ '(?i)eed'", "t"),
         ("'a ~ ''b''::float'", "a ~ 'b'::float"),
         ("~5", "-6"),
+        ("MAP {'bay': '7'}::text", '{"bay":"7"}'),
         ("'feeder,bay=7' ~ ('bay')", "t"),
         ("'feeder,bay=7' !~ lower('BAY')", "f"),
         ("'feeder,bay=7' OPERATOR(pg_catalog.~) $$bay$$", "t"),

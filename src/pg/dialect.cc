@@ -2,6 +2,7 @@
 
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
 #include <fmt/ranges.h>
 
 #include <algorithm>
@@ -35,9 +36,6 @@ Rules make_rules(std::initializer_list<std::pair<std::string, std::string>> pair
   return {pairs.begin(), pairs.end()};
 }
 
-constexpr const char* kSeconds = "(date_part('microseconds', {0}) / 1e6)";
-constexpr const char* kMilliseconds = "(date_part('microseconds', {0}) / 1e3)";
-
 // Applied to every query.
 const Rules& general_rules() {
   static const Rules rules = make_rules({
@@ -59,15 +57,6 @@ const Rules& general_rules() {
       {"from pg_get_keywords() where word <> all(_)",
        "FROM (SELECT keyword_name AS word FROM duckdb_keywords() WHERE keyword_category = "
        "'reserved')"},
-      // DuckDB drops the fraction.
-      {"extract(second from _)", kSeconds},
-      {"extract(seconds from _)", kSeconds},
-      {"date_part('second', _)", kSeconds},
-      {"date_part('seconds', _)", kSeconds},
-      {"extract(millisecond from _)", kMilliseconds},
-      {"extract(milliseconds from _)", kMilliseconds},
-      {"date_part('millisecond', _)", kMilliseconds},
-      {"date_part('milliseconds', _)", kMilliseconds},
   });
   return rules;
 }
@@ -111,8 +100,8 @@ const Rules& catalog_rules() {
   return rules;
 }
 
-// Clients ask about these, often in syntax that DuckDB lacks. Weir has none of them, so such a
-// query has no rows.
+// Clients ask about these, often in syntax that DuckDB lacks. Weir has none of them, so a query
+// of that kind which fails is taken to have no rows.
 constexpr std::array kAbsentCatalogs = {
     "_pg_expandarray", "pg_aggregate", "pg_available_extensions", "pg_constraint", "pg_conversion",
     "pg_default_acl", "pg_enum", "pg_event_trigger", "pg_foreign_data_wrapper", "pg_foreign_server",
@@ -120,6 +109,10 @@ constexpr std::array kAbsentCatalogs = {
     "pg_statistic_ext", "pg_trigger",
     // Only a list of functions asks for this column.
     "prorettype"};
+
+bool is_absent_catalog(const Word& word) {
+  return std::ranges::any_of(kAbsentCatalogs, [&](const char* name) { return word.is(name); });
+}
 
 // The number of words that `rule` matches at the start of `words`, or 0.
 size_t match(const Rule& rule, Words words, std::array<std::string_view, 2>& captured) {
@@ -153,12 +146,38 @@ std::string apply_rules(const Rules& rules, const std::string& query) {
   });
 }
 
+std::string map_of(const PostgresqlSettings& settings) {
+  std::vector<std::string> entries;
+  entries.reserve(settings.size());
+  for (const auto& [name, value] : settings) {
+    entries.push_back(fmt::format("'{}': {}", name, quote(value, '\'')));
+  }
+  return fmt::format("MAP {{{}}}", fmt::join(entries, ", "));
+}
+
+bool is_weir_table(const Word& word) {
+  constexpr std::array kTables = {"samples",   "series", "latest",         "corrections",
+                                  "deletions", "chains", "lineage_breaks", "audit"};
+  return std::ranges::count(kTables, word.value()) > 0 && !word.text.ends_with('\'');
+}
+
+// Wherever a table is named, as in `public.latest.source`.
+std::string drop_schema(const std::string& query) {
+  return rewrite(query, [](Words rest) -> Replacement {
+    const bool is_schema = rest.size() > 2 && (rest[0].is("public") || rest[0].is("\"public\""));
+    return {is_schema && rest[1].is(".") && is_weir_table(rest[2]) ? 2 : 0, ""};
+  });
+}
+
 std::string fill_in_settings(const std::string& query, const PostgresqlSettings& settings) {
   return rewrite(query, [&](Words rest) -> Replacement {
     if (rest[0].is("current_user") || rest[0].is("session_user")) {
       return {1, quote(settings.at("session_authorization"), '\'')};
     }
-    if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[3].is(")")) return {};
+    if (rest.size() < 4 || !rest[0].is("current_setting") || !rest[1].is("(")) return {};
+    if (!rest[2].text.ends_with('\'') || !rest[3].is(")")) {
+      return {2, fmt::format("setting_in({},", map_of(settings))};
+    }
     const auto found = settings.find(absl::AsciiStrToLower(rest[2].value()));
     return found != settings.end() ? Replacement{4, quote(found->second, '\'')} : Replacement{};
   });
@@ -201,18 +220,15 @@ std::optional<std::string> with_catalog(const std::string& query) {
     return quote(table.name.substr(table.name.find('.') + 1), '"');
   };
   bool reads_catalog = false;
-  bool reads_absent = false;
   std::string renamed = rewrite(query, [&](Words rest) -> Replacement {
     const size_t count = rest[0].is("information_schema") && rest.size() >= 3 ? 3 : 1;
     const Word name{text_of(rest.first(count))};
     const auto named = [&](std::string_view table) { return name.is(table); };
-    reads_absent |= std::ranges::any_of(kAbsentCatalogs, named);
     const auto table = std::ranges::find_if(tables, named, &CatalogTable::name);
     if (table == tables.end()) return {};
     reads_catalog = true;
     return {count, short_name(*table)};
   });
-  if (reads_absent) return without_rows(words_of(query));
   if (!reads_catalog) return {};
 
   // Twice, for a call inside a call.
@@ -236,6 +252,23 @@ size_t parameter_number(const Word& word) {
   return parsed && number <= UINT16_MAX ? number : 0;
 }
 
+// With as many decimals as any number in the list has, or else one that holds any size.
+std::string decimal_type_for(std::string_view list) {
+  constexpr size_t kDigitsMax = 38;
+  size_t whole = 1;
+  size_t decimals = 0;
+  for (const absl::string_view number :
+       absl::StrSplit(std::string(list), absl::ByAnyChar("[],\"+- "), absl::SkipEmpty())) {
+    if (number == "NULL") continue;
+    if (number.find_first_not_of(".0123456789") != number.npos) return "DOUBLE";
+    const size_t point = std::min(number.find('.'), number.size());
+    whole = std::max(whole, point);
+    decimals = std::max(decimals, number.size() - std::min(point + 1, number.size()));
+  }
+  return whole + decimals <= kDigitsMax ? fmt::format("DECIMAL({}, {})", whole + decimals, decimals)
+                                        : "DOUBLE";
+}
+
 // An array parameter reaches the engine as the text of a list.
 std::string cast_arrays(const std::string& query, std::span<const Parameter> parameters) {
   return rewrite(query, [&](Words rest) -> Replacement {
@@ -243,7 +276,9 @@ std::string cast_arrays(const std::string& query, std::span<const Parameter> par
     if (number == 0 || number > parameters.size()) return {};
     const SqlType element = parameters[number - 1].element_type;
     if (element == SqlType::unknown) return {};
-    const char* name = element == SqlType::numeric ? kBareNumeric : type_for(element).name;
+    const std::string name = element == SqlType::numeric
+                                 ? decimal_type_for(parameters[number - 1].text.value_or(""))
+                                 : type_for(element).name;
     return {1, fmt::format("CAST({}::VARCHAR AS {}[])", rest[0].text, name)};
   });
 }
@@ -267,14 +302,19 @@ void find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids) {
   }
 }
 
-std::string translate(const std::string& query, std::span<const Parameter> parameters,
+Translation translate(const std::string& query, std::span<const Parameter> parameters,
                       const PostgresqlSettings& settings) {
-  if (auto shown = translate_show(words_of(query), settings)) return *shown;
+  if (auto shown = translate_show(words_of(query), settings)) return {*shown};
   std::string plain = cast_arrays(query, parameters);
   plain = apply_rules(general_rules(), apply_rules(general_rules(), plain));
-  plain = translate_operators(fill_in_settings(plain, settings));
+  plain = translate_operators(fill_in_settings(drop_schema(plain), settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);
-  return on_catalog ? fill_in_settings(*on_catalog, settings) : plain;
+  Translation translation{on_catalog ? fill_in_settings(*on_catalog, settings) : plain};
+  const std::vector<Word> words = words_of(plain);
+  if (std::ranges::any_of(words, is_absent_catalog) && std::ranges::none_of(words, is_weir_table)) {
+    translation.otherwise = without_rows(words);
+  }
+  return translation;
 }
 
 }  // namespace weir::pg

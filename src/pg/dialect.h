@@ -5,7 +5,7 @@
 #include <string_view>
 #include <vector>
 
-#include "sql/protocol/session.h"
+#include "sql/protocol/worker_protocol.h"
 
 namespace weir::pg {
 
@@ -14,7 +14,7 @@ namespace weir::pg {
 // also translates operators (operators.h), and casts the parameters that are arrays.
 //
 // Its time and its result can be far larger than the query, so only a worker may call it.
-std::string translate(const std::string& query, std::span<const Parameter> parameters,
+Translation translate(const std::string& query, std::span<const Parameter> parameters,
                       const PostgresqlSettings& settings);
 
 // A parameter of no stated type is an array of text inside ANY or ALL, or if it is cast to an

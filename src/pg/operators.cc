@@ -1,5 +1,6 @@
 #include "pg/operators.h"
 
+#include <absl/strings/ascii.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -10,6 +11,9 @@
 
 namespace weir::pg {
 namespace {
+
+// To DuckDB a bare `numeric` has three decimals.
+constexpr const char* kBareNumeric = "DECIMAL(38, 10)";
 
 bool is_any(const Word& word, std::initializer_list<std::string_view> keywords) {
   return std::ranges::any_of(keywords, [&](std::string_view keyword) { return word.is(keyword); });
@@ -32,6 +36,43 @@ std::string widen_types(const std::string& query) {
     if (rest[0].is("float")) return {1, "DOUBLE"};
     if (is_any(rest[0], {"numeric", "decimal", "dec"})) return {1, kBareNumeric};
     return {};
+  });
+}
+
+// DuckDB's own function serves the units that have no fraction, and the replicas can group by it.
+bool is_whole_unit(const Word& word) {
+  const std::string unit = absl::AsciiStrToLower(word.value());
+  return !unit.starts_with('s') && !unit.starts_with("ms") && !unit.starts_with("millis");
+}
+
+std::string convert_calls(const std::string& query) {
+  return rewrite(query, [](Words rest) -> Replacement {
+    if (rest.size() < 3) return {};
+    // How psycopg2 writes bytes. DuckDB would take two digits after the x, and the rest as text.
+    if (rest[0].text.starts_with("'\\x") && rest[1].is("::") && rest[2].is("bytea")) {
+      return {3, fmt::format("from_hex('{})", rest[0].text.substr(3))};
+    }
+    if (rest.size() < 4 || !rest[1].is("(")) return {};
+    if (rest[0].is("extract") && rest[3].is("from") && !is_whole_unit(rest[2])) {
+      return {4, fmt::format("exact_date_part({},", quote(rest[2].value(), '\''))};
+    }
+    const bool is_plain = is_any(rest[2], {"[", "array"}) ||
+                          (is_string(rest[2]) && rest[3].is(",") && is_whole_unit(rest[2]));
+    return rest[0].is("date_part") && !is_plain ? Replacement{1, "exact_date_part"} : Replacement{};
+  });
+}
+
+// In PostgreSQL, a text after FROM is a pattern. DuckDB would read '7' as a position.
+std::string refuse_substring_patterns(const std::string& query) {
+  std::vector<bool> is_substring;  // for each open bracket
+  Word last;
+  return rewrite(query, [&](Words rest) -> Replacement {
+    const Word before = std::exchange(last, rest[0]);
+    if (rest[0].is("(")) is_substring.push_back(before.is("substring"));
+    if (rest[0].is(")") && !is_substring.empty()) is_substring.pop_back();
+    const bool is_pattern = !is_substring.empty() && is_substring.back() && is_string(rest[0]) &&
+                            is_any(before, {"from", ","}) && rest.size() > 1 && !rest[1].is("::");
+    return {is_pattern ? 1 : 0, "error('for a pattern, use regexp_extract and not substring')"};
   });
 }
 
@@ -108,7 +149,8 @@ std::string convert_patterns(const std::string& query) {
 }  // namespace
 
 std::string translate_operators(const std::string& query) {
-  return convert_patterns(rename_operators(widen_types(query)));
+  return convert_patterns(
+      rename_operators(widen_types(refuse_substring_patterns(convert_calls(query)))));
 }
 
 }  // namespace weir::pg

@@ -34,12 +34,14 @@ class Server {
   }
 
   Status serve(Socket& socket, Channel& channel, bool busy) {
+    socket.set_stranger(true);
     socket.set_timeout(kLoginTimeout);
     WEIR_ASSIGN(Startup startup, read_startup(socket, channel, tls_));
     if (startup.cancel_key) return cancel(*startup.cancel_key);
     if (busy) return no_space("too many connections");
     WEIR_ASSIGN(const TokenRecord token,
                 log_in(socket, channel, tokens_, startup.parameters["user"]));
+    socket.set_stranger(false);
     socket.set_timeout(std::max(kStallTimeout, engine_.time_limit()));
 
     const std::unique_ptr<Session> session = engine_.open_session();

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <regex>
 #include <vector>
 
 namespace weir::pg {
@@ -32,8 +33,15 @@ Result<std::string> check_date_style(const std::string& value) {
   return refused("only ISO is spoken");
 }
 
+// JDBC names a fixed zone as GMT-02:00. In both spellings, that lies east of Greenwich.
+std::string iana_name(const std::string& zone) {
+  static const std::regex kFixed(R"(GMT([+-])0?(\d\d?):00)");
+  if (absl::EqualsIgnoreCase(zone, "utc")) return "UTC";
+  return std::regex_match(zone, kFixed) ? std::regex_replace(zone, kFixed, "Etc/GMT$1$2") : zone;
+}
+
 Result<std::string> check_time_zone(const std::string& value) {
-  std::string name = absl::EqualsIgnoreCase(value, "utc") ? "UTC" : value;
+  std::string name = iana_name(value);
   // The library would also take a path, and read that file. It also remembers each name for good,
   // so it is asked only about those that it has.
   const bool plain = !name.empty() && absl::ascii_isupper(name[0]) &&

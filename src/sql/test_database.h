@@ -87,6 +87,15 @@ class DatabaseTest : public testing::Test {
                                                         {}))));
   }
 
+  // Replaces the samples of both sources.
+  void hold(std::vector<Write> writes) {
+    Chain chain(1);
+    chain.add({.writes = std::move(writes)});
+    addresses = {other_replica.emplace(other_holding.emplace(chain).snapshot()).address()};
+  }
+
+  std::optional<Holding> other_holding;
+  std::optional<Replica> other_replica;
   Holding holding{make_chain()};
   Replica replica{holding.snapshot()};
   std::vector<ReplicaAddress> addresses{replica.address()};

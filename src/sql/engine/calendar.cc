@@ -4,6 +4,8 @@
 #include <optional>
 
 #include "sql/engine/overloads.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/time_text.h"
 
 namespace weir {
 namespace {
@@ -77,6 +79,36 @@ std::vector<int64_t> count_hours(ClientContext& context, DataChunk& arguments) {
   return counts;
 }
 
+// The zone is the last word of the argument at `index`.
+void check_zones(ScalarFunction& overload, size_t index) {
+  overload.function = [index, unchecked = overload.function](
+                          DataChunk& arguments, ExpressionState& state, Vector& result) {
+    Vector& zones = arguments.data[index];
+    const idx_t count = zones.GetVectorType() == VectorType::CONSTANT_VECTOR ? 1 : arguments.size();
+    for (idx_t row = 0; row < count; ++row) {
+      const Value zone = zones.GetValue(row);
+      if (zone.IsNull()) continue;
+      const std::string& text = StringValue::Get(zone);
+      const Status clear = check_zone_name(text.substr(text.rfind(' ') + 1));
+      if (!clear.ok()) throw BinderException("%s", message_of(clear));
+    }
+    unchecked(arguments, state, result);
+  };
+}
+
+// Binding chooses the function that reads zones, if the format has one.
+template <bool kTries>
+void check_zones_in_formats(ScalarFunction& overload) {
+  static const bind_scalar_function_t kBind = overload.bind;
+  overload.bind = [](ClientContext& context, ScalarFunction& function,
+                     vector<ExpressionPtr>& arguments) {
+    const std::optional<Value> format = value_of(context, *arguments[1]);
+    unique_ptr<FunctionData> bound = kBind(context, function, arguments);
+    if (format && format->ToString().ends_with(" %Z")) check_zones(function, 0);
+    return bound;
+  };
+}
+
 }  // namespace
 
 void mend_calendar_functions(ExtensionLoader& loader) {
@@ -88,6 +120,15 @@ void mend_calendar_functions(ExtensionLoader& loader) {
   for (const char* name : {"date_diff", "datediff"}) {
     mend_hours(overload_of(loader, name, {unit, instant, instant}), count_hours);
   }
+  for (const char* name : {"timezone", "time_bucket", "make_timestamptz"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      const auto zone = std::ranges::find(overload.arguments, LogicalType(LogicalType::VARCHAR));
+      if (zone != overload.arguments.end())
+        check_zones(overload, zone - overload.arguments.begin());
+    }
+  }
+  check_zones_in_formats<false>(overload_of(loader, "strptime", {unit, unit}));
+  check_zones_in_formats<true>(overload_of(loader, "try_strptime", {unit, unit}));
   overload_of(loader, "-", {instant, instant}).function = [](DataChunk& arguments, ExpressionState&,
                                                              Vector& result) {
     BinaryExecutor::Execute<timestamp_t, timestamp_t, interval_t>(

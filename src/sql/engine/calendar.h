@@ -4,6 +4,8 @@
 // - `date_trunc('hour', t)` gave both hours from 02:00 the start of the second, and `date_diff`
 //   counted hours from there.
 // - `a - b` counted local days, so that a day of 25 hours was '1 day', which is 86,400 seconds.
+//
+// Those that take a zone also refuse an unclear one (time_text.h), even if it comes from a row.
 #pragma once
 
 #include <duckdb.hpp>

@@ -8,6 +8,8 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
+#include "sql/engine/postgresql.h"
+#include "sql/tables/parse_tree.h"
 #include "sql/tables/tables.h"
 
 namespace weir {
@@ -106,6 +108,7 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   if (parser.statements.size() != 1) {
     throw ParserException("expected one statement, and got %d", parser.statements.size());
   }
+  if (speaks_postgresql(context)) expand_series(query_of(*parser.statements[0]));
   return std::move(parser.statements[0]);
 }
 

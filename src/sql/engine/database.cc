@@ -5,16 +5,19 @@
 #include <duckdb/main/valid_checker.hpp>
 #include <duckdb/planner/planner.hpp>
 
+#include "sql/engine/aggregates.h"
 #include "sql/engine/calendar.h"
+#include "sql/engine/casts.h"
 #include "sql/engine/containment.h"
 #include "sql/engine/fractions.h"
-#include "sql/engine/patterns.h"
+#include "sql/engine/postgresql.h"
 #include "sql/engine/runner.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
+#include "sql/tables/literals.h"
+#include "sql/tables/nanoseconds.h"
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
-#include "sql/tables/time_literals.h"
 #include "sql/tables/time_text.h"
 #include "sql/tables/volatility.h"
 
@@ -99,6 +102,7 @@ struct Database::State {
   explicit State(const WorkerSetup& setup) : world(setup) {}
 
   void apply_session(const WorkerRequest& request);
+  void infer_from_operators(WorkerRequest request, std::vector<SqlType>& types) const;
   Description describe(const WorkerRequest& request) const;
   std::string recall_description(const WorkerRequest& request);
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
@@ -122,13 +126,10 @@ void Database::State::finish() {
 }
 
 void Database::State::apply_session(const WorkerRequest& request) {
+  ClientContext& context = runner->context();
+  set_speaks_postgresql(context, request.postgresql.has_value());
   if (request.time_zone == time_zone) return;
   time_zone.reset();
-  ClientContext& context = runner->context();
-  // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
-  if (request.time_zone.starts_with("UTC+") || request.time_zone.starts_with("UTC-")) {
-    throw NotImplementedException("a time zone is a name such as Europe/Stockholm, not an offset");
-  }
   if (const Status clear = check_zone_name(request.time_zone); !clear.ok()) {
     throw NotImplementedException(message_of(clear));
   }
@@ -139,6 +140,17 @@ void Database::State::apply_session(const WorkerRequest& request) {
   }
   context.config.set_variables["TimeZone"] = zone;
   time_zone = request.time_zone;
+}
+
+// DuckDB leaves a parameter open if it meets an operator with several overloads, as in `value *
+// $1`.
+void Database::State::infer_from_operators(WorkerRequest request,
+                                           std::vector<SqlType>& types) const {
+  request.parameters.clear();
+  for (const SqlType type : types) request.parameters.push_back({.type = type});
+  for (const auto& [index, type] : types_met(runner->context(), request)) {
+    if (type.IsNumeric()) types[index] = describe_column("", type).type;
+  }
 }
 
 Description Database::State::describe(const WorkerRequest& request) const {
@@ -165,6 +177,7 @@ Description Database::State::describe(const WorkerRequest& request) const {
       description.parameters[std::stoul(name) - 1] =
           type == SqlType::json ? SqlType::unknown : type;
     }
+    if (!last) infer_from_operators(request, description.parameters);
     if (last || statement->named_param_map.empty()) {
       description.columns = describe_columns(planner.names, planner.types);
       check_size(description.columns);
@@ -187,7 +200,7 @@ std::string Database::State::recall_description(const WorkerRequest& request) {
 
 Status Database::State::execute(const WorkerRequest& request, const Send& send, bool& sent) {
   const std::vector<ColumnInfo> columns =
-      runner->start(with_fractions_as_numbers(runner->context(), request));
+      runner->start(with_exact_parameters(runner->context(), request));
   check_size(columns);
   DataChunk* chunk = runner->fetch();
   sent = true;
@@ -232,7 +245,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     // The constructor would drop optimizer extensions from `config`.
     add_plan_checks(state->database->instance->config);
     add_fraction_rules(state->database->instance->config);
-    add_time_literal_checks(state->database->instance->config);
+    add_literal_checks(state->database->instance->config);
     add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);
@@ -241,10 +254,13 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
                                        kJoinKeysMax));
     declare_volatility(loader);
     mend_calendar_functions(loader);
+    mend_aggregates(*state->database->instance);
+    mend_casts(state->database->instance->config);
+    register_argument_checks(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
-    register_pattern_functions(loader);
-    for (const char* script : {kTableViewsSql, kPatternMacrosSql, kLockDownSql}) {
+    register_postgresql_functions(loader);
+    for (const char* script : {kTableViewsSql, kPostgresqlMacrosSql, kLockDownSql}) {
       run_script(connection, script);
     }
     spell_out_defaults(state->database->instance->config);

@@ -1,104 +1,187 @@
 #include "sql/engine/fractions.h"
 
-#include <absl/strings/numbers.h>
-
-#include <cmath>
+#include <duckdb/common/types/decimal.hpp>
+#include <duckdb/function/cast/cast_function_set.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
-#include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
+#include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/planner.hpp>
 
 #include "sql/engine/containment.h"
 #include "sql/tables/conversion.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+#include "sql/tables/time_text.h"
 
 namespace weir {
 namespace {
 
 using namespace duckdb;
-using ExpressionPtr = unique_ptr<Expression>;
-// `constant` is what `cast` casts.
-using Visit = std::function<void(ExpressionPtr& cast, const Value& constant)>;
+using Visit = std::function<void(Expression&)>;
 
-bool is_fraction(const std::string& text) {
-  double number = 0;
-  return absl::SimpleAtod(text, &number) && std::isfinite(number) && number != std::trunc(number);
+constexpr uint8_t kTextScale = 10;
+
+void visit_all(Expression& expression, const Visit& visit) {
+  ExpressionIterator::EnumerateChildren(expression,
+                                        [&](Expression& child) { visit_all(child, visit); });
+  visit(expression);
 }
 
-bool is_untyped_fraction(const Parameter& parameter) {
-  const bool untyped = parameter.type == SqlType::unknown || parameter.type == SqlType::text;
-  return untyped && parameter.text && is_fraction(*parameter.text);
-}
-
-void visit_casts_of_constants(ExpressionPtr& expression, const Visit& visit) {
-  ExpressionIterator::EnumerateChildren(
-      *expression, [&](ExpressionPtr& child) { visit_casts_of_constants(child, visit); });
-  if (expression->GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
-  const Expression& child = *expression->Cast<BoundCastExpression>().child;
-  if (child.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return;
-  const Value constant = child.Cast<BoundConstantExpression>().value;
-  if (!constant.IsNull()) visit(expression, constant);
-}
-
-void visit_casts_of_constants(LogicalOperator& plan, const Visit& visit) {
+void visit_all(LogicalOperator& plan, const Visit& visit) {
   LogicalOperatorVisitor::EnumerateExpressions(
-      plan, [&](ExpressionPtr* expression) { visit_casts_of_constants(*expression, visit); });
-  for (const auto& child : plan.children) visit_casts_of_constants(*child, visit);
+      plan, [&](ExpressionPtr* expression) { visit_all(**expression, visit); });
+  for (const auto& child : plan.children) visit_all(*child, visit);
 }
 
-bool rounds_text(const Expression& cast, const Value& constant) {
-  return cast.return_type.IsIntegral() && !cast.Cast<BoundCastExpression>().try_cast &&
-         constant.type().id() == LogicalTypeId::VARCHAR && is_fraction(constant.ToString());
+bool is_untyped(const Parameter& parameter) {
+  return parameter.type == SqlType::unknown || parameter.type == SqlType::text;
 }
 
-void mend(ExpressionPtr& cast, const Value& constant) {
-  if (rounds_text(*cast, constant)) {
-    throw BinderException("%s would be rounded to a whole number: leave out its quotes",
-                          constant.ToSQLString());
-  }
-  if (constant.type().id() == LogicalTypeId::DECIMAL && cast->return_type == LogicalType::DOUBLE) {
-    const Value nearest = Value(constant.ToString()).DefaultCastAs(LogicalType::DOUBLE);
-    cast = make_uniq<BoundConstantExpression>(nearest);
-  }
+bool could_be_rounded(const Parameter& parameter) {
+  return is_untyped(parameter) && parameter.text &&
+         (decimals_in(*parameter.text) > 0 || is_past_midnight(*parameter.text));
 }
 
-}  // namespace
-
-WorkerRequest with_fractions_as_numbers(ClientContext& context, WorkerRequest request) {
-  std::vector<Parameter>& parameters = request.parameters;
-  if (std::ranges::none_of(parameters, is_untyped_fraction)) return request;
-  // A parameter is bound as a plain constant, so each gets a value by which to know it again.
+// Binds the statement on trial, and shows each cast of a parameter that is `wanted`. A parameter is
+// bound as a plain constant, so each of those gets a value by which to know it again.
+void visit_casts_of_parameters(ClientContext& context, const WorkerRequest& request,
+                               bool (*wanted)(const Parameter&),
+                               const std::function<void(size_t index, const Expression&)>& visit) {
+  if (std::ranges::none_of(request.parameters, wanted)) return;
   std::map<std::string, size_t> index_of_probe;
   Planner planner(context);
-  for (size_t index = 0; index < parameters.size(); ++index) {
-    Parameter parameter = parameters[index];
-    if (is_untyped_fraction(parameter)) {
-      parameter.text = fmt::format("0.5{:05}", index);
+  for (size_t index = 0; Parameter parameter : request.parameters) {
+    if (wanted(parameter)) {
+      parameter.text = is_past_midnight(parameter.text.value_or(""))
+                           ? fmt::format("2000-01-01 00:00:00.5{:05}", index)
+                           : fmt::format("0.5{:05}", index);
       index_of_probe[*parameter.text] = index;
     }
-    planner.parameter_data[std::to_string(index + 1)] =
+    planner.parameter_data[std::to_string(++index)] =
         BoundParameterData(parameter_value(context, parameter));
   }
   try {
     context.RunFunctionInTransaction(
         [&] { planner.CreatePlan(parse_query(context, request.statement)); });
   } catch (const Exception&) {
-    return request;  // running it gives the error, with the true values in it
+    return;  // running it gives the error, with the true values in it
   }
-  if (!planner.plan) return request;
-  visit_casts_of_constants(*planner.plan, [&](const ExpressionPtr& cast, const Value& constant) {
-    const auto probe = index_of_probe.find(constant.ToString());
-    if (probe == index_of_probe.end() || !rounds_text(*cast, constant)) return;
-    parameters[probe->second].type = SqlType::numeric;
+  if (!planner.plan) return;
+  visit_all(*planner.plan, [&](const Expression& cast) {
+    if (cast.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
+    const Value* constant = constant_of(*cast.Cast<BoundCastExpression>().child);
+    if (constant == nullptr || constant->type() != LogicalType::VARCHAR) return;
+    const auto probe = index_of_probe.find(constant->ToString());
+    if (probe != index_of_probe.end()) visit(probe->second, cast);
   });
+}
+
+// The type in which to compare, if this operand would be rounded in its present one.
+std::optional<LogicalType> wider_type_for(const Expression& operand) {
+  if (!is_implicit_cast(operand)) return {};
+  const Expression& given = *operand.Cast<BoundCastExpression>().child;
+  const LogicalType& type = operand.return_type;
+  if (type == LogicalType::FLOAT && given.return_type.IsIntegral()) return LogicalType::DOUBLE;
+  const bool is_coarse = type.IsIntegral() || (type.id() == LogicalTypeId::DECIMAL &&
+                                               DecimalType::GetScale(type) < kTextScale);
+  if (!is_coarse || given.return_type != LogicalType::VARCHAR || given.IsFoldable()) return {};
+  return LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, kTextScale);
+}
+
+void widen(ClientContext& context, const std::vector<ExpressionPtr*>& operands) {
+  std::optional<LogicalType> type;
+  for (const ExpressionPtr* operand : operands) type = type ? type : wider_type_for(**operand);
+  if (!type) return;
+  for (ExpressionPtr* operand : operands) {
+    if (wider_type_for(**operand)) {
+      *operand = ExpressionPtr(std::move((*operand)->Cast<BoundCastExpression>().child));
+    }
+    *operand = BoundCastExpression::AddCastToType(context, std::move(*operand), *type);
+  }
+}
+
+// For IN (SELECT ...) and ANY, DuckDB binds its cast apart from the session. That one takes each
+// local time for one in UTC, and is not mended (casts.h).
+void bind_cast_again(ClientContext& context, Expression& operand) {
+  if (operand.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
+  auto& cast = operand.Cast<BoundCastExpression>();
+  GetCastFunctionInput input(context);
+  cast.bound_cast =
+      CastFunctionSet::Get(context).GetCastFunction(cast.source_type(), cast.return_type, input);
+}
+
+void widen_joins(ClientContext& context, LogicalOperator& plan) {
+  if (auto* join = dynamic_cast<LogicalComparisonJoin*>(&plan)) {
+    for (JoinCondition& each : join->conditions) {
+      bind_cast_again(context, *each.right);
+      widen(context, {&each.left, &each.right});
+    }
+  }
+  for (const auto& child : plan.children) widen_joins(context, *child);
+}
+
+}  // namespace
+
+WorkerRequest with_exact_parameters(ClientContext& context, WorkerRequest request) {
+  std::map<size_t, SqlType> exact;
+  visit_casts_of_parameters(
+      context, request, could_be_rounded, [&](size_t index, const Expression& cast) {
+        const LogicalType& type = cast.return_type;
+        const bool is_time = is_past_midnight(*request.parameters[index].text);
+        if (is_time && type == LogicalType::DATE && is_implicit_cast(cast)) {
+          exact[index] = SqlType::timestamptz;
+        } else if (!is_time && (type.IsIntegral() || type.id() == LogicalTypeId::DECIMAL)) {
+          exact[index] = SqlType::numeric;
+        }
+      });
+  for (const auto& [index, type] : exact) request.parameters[index].type = type;
   return request;
 }
 
+std::map<size_t, LogicalType> types_met(ClientContext& context, const WorkerRequest& request) {
+  std::map<size_t, LogicalType> types;
+  visit_casts_of_parameters(
+      context, request, [](const Parameter& each) { return each.type == SqlType::unknown; },
+      [&](size_t index, const Expression& cast) {
+        LogicalType& type = types.emplace(index, cast.return_type).first->second;
+        if (type != cast.return_type) type = LogicalType::INVALID;
+      });
+  std::erase_if(types, [](const auto& each) { return each.second == LogicalType::INVALID; });
+  return types;
+}
+
+void widen_comparisons(ClientContext& context, LogicalOperator& plan) {
+  widen_joins(context, plan);
+  visit_all(plan, [&](Expression& expression) {
+    if (expression.GetExpressionClass() != ExpressionClass::BOUND_COMPARISON &&
+        expression.GetExpressionClass() != ExpressionClass::BOUND_BETWEEN &&
+        expression.GetExpressionType() != ExpressionType::COMPARE_IN &&
+        expression.GetExpressionType() != ExpressionType::COMPARE_NOT_IN) {
+      return;
+    }
+    std::vector<ExpressionPtr*> operands;
+    ExpressionIterator::EnumerateChildren(expression,
+                                          [&](ExpressionPtr& each) { operands.push_back(&each); });
+    widen(context, operands);
+  });
+}
+
 void add_fraction_rules(DBConfig& config) {
+  // With no way to FLOAT, a function takes both operands as DOUBLE.
+  using Id = LogicalTypeId;
+  for (const Id exact :
+       {Id::INTEGER, Id::UINTEGER, Id::BIGINT, Id::UBIGINT, Id::HUGEINT, Id::DECIMAL}) {
+    config.GetCastFunctions().RegisterCastFunction(exact, LogicalType::FLOAT,
+                                                   DefaultCasts::GetDefaultCastFunction, -1);
+  }
+  // So that `value * $1` multiplies by a number. A text costs 20 as any other type.
+  config.GetCastFunctions().RegisterCastFunction(Id::STRING_LITERAL, LogicalType::INTERVAL,
+                                                 DefaultCasts::GetDefaultCastFunction, 21);
   OptimizerExtension extension;
-  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+  extension.pre_optimize_function = [](OptimizerExtensionInput& input,
                                        unique_ptr<LogicalOperator>& plan) {
-    visit_casts_of_constants(*plan, mend);
+    widen_comparisons(input.context, *plan);
   };
   config.optimizer_extensions.push_back(extension);
 }

@@ -1,21 +1,30 @@
-// Two ways in which DuckDB would change a number in a statement:
+// Where two operands differ in type, DuckDB casts one to the type of the other, even if that rounds
+// it:
 //
-// - A quoted literal, or a parameter without a type, gets the type of what it meets. Beside an
-//   integer it is rounded, so that `int_value * '0.001'` would be 0.
-// - 123.45678901234567 is a DECIMAL, whose cast to DOUBLE rounds twice. A value pasted from an
-//   answer would then not always equal itself.
+// - A parameter without a type is rounded to fit an integer or a decimal, so that
+//   `int_value * $1` with 0.001 would be 0. A date takes its clock.
+// - So is a text from a row, so that `tags['kv'] = 10` would hold for '10.4'.
+// - An integer is rounded to the seven digits of a four-byte float.
 #pragma once
 
 #include <duckdb.hpp>
+#include <map>
 
 #include "sql/protocol/worker_protocol.h"
 
 namespace weir {
 
-// The same request, in which each parameter that would be rounded is a number.
-WorkerRequest with_fractions_as_numbers(duckdb::ClientContext& context, WorkerRequest request);
+// The same request, in which each parameter that would be rounded has a type that holds it.
+WorkerRequest with_exact_parameters(duckdb::ClientContext& context, WorkerRequest request);
 
-// A statement that would round a text fails, and a decimal constant gives the nearest double.
+// The type that each of these parameters meets, if it has none of its own. Leaves out those that
+// meet none, or more than one.
+std::map<size_t, duckdb::LogicalType> types_met(duckdb::ClientContext& context,
+                                                const WorkerRequest& request);
+
+// Has the comparisons of a bound plan made in a type that holds both sides.
+void widen_comparisons(duckdb::ClientContext& context, duckdb::LogicalOperator& plan);
+// That for each plan, and the like for arithmetic.
 void add_fraction_rules(duckdb::DBConfig& config);
 
 }  // namespace weir

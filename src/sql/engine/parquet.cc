@@ -1,5 +1,7 @@
 #include "sql/engine/parquet.h"
 
+#include <fmt/ranges.h>
+
 #include <condition_variable>
 #include <duckdb/parser/keyword_helper.hpp>
 #include <duckdb/parser/parsed_data/create_table_function_info.hpp>
@@ -134,11 +136,27 @@ struct ParquetWriter::State {
     connection->context->RegisterFunction(function);
   }
 
+  // Parquet's own interval has no sign and no microseconds, and its hours wrap after 49 days.
+  std::string select_list() const {
+    std::vector<std::string> list;
+    list.reserve(columns.size());
+    for (size_t index = 0; index < columns.size(); ++index) {
+      list.push_back(fmt::format("#{}{} AS {}", index + 1,
+                                 columns[index].type == SqlType::interval ? "::VARCHAR" : "",
+                                 KeywordHelper::WriteQuoted(hatch->names[index], '"')));
+    }
+    return fmt::to_string(fmt::join(list, ", "));
+  }
+
   Status copy() const {
+    // DuckDB's dictionary takes -0.0 and 0.0 for one value, and is on or off for all columns.
+    const bool has_floats = std::ranges::any_of(hatch->types, &LogicalType::IsFloating);
     Status status = guarded([&] {
-      const auto result = connection->Query(fmt::format(
-          "COPY (FROM answer()) TO {} (FORMAT parquet, COMPRESSION zstd, USE_TMP_FILE false)",
-          KeywordHelper::WriteQuoted(partial_path, '\'')));
+      const auto result = connection->Query(
+          fmt::format("COPY (SELECT {} FROM answer()) TO {} (FORMAT parquet, COMPRESSION zstd, "
+                      "USE_TMP_FILE false{})",
+                      select_list(), KeywordHelper::WriteQuoted(partial_path, '\''),
+                      has_floats ? ", DICTIONARY_SIZE_LIMIT 0" : ""));
       if (result->HasError()) result->ThrowError();
     });
     hatch->close();

@@ -16,7 +16,8 @@ TEST(Parquet, EveryValueReadsBackExactly) {
   duckdb::Connection connection(database);
   const auto written = connection.Query(R"(
       SELECT 18446744073709551615::HUGEINT - range AS "a ""b", range / 7, 1.25, range % 2 = 0,
-             make_timestamptz(range * 1001), nullif(repeat('é', range % 30), '')
+             make_timestamptz(range * 1001), nullif(repeat('é', range % 30), ''),
+             if(range % 2 = 0, -(0::DOUBLE), 0), to_microseconds((range - 9) * 9999999999)
       FROM range(5000))");
   const std::vector<ColumnInfo> columns = describe_columns(written->names, written->types);
 

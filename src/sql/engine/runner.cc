@@ -10,6 +10,7 @@
 #include "sql/engine/containment.h"
 #include "sql/tables/conversion.h"
 #include "sql/tables/nanoseconds.h"
+#include "sql/tables/parse_tree.h"
 
 namespace weir {
 namespace {
@@ -55,9 +56,7 @@ Parsed parse(ClientContext& context, const WorkerRequest& request) {
     const Parameter& parameter = request.parameters[std::stoul(name) - 1];
     parsed.bindings[name] = BoundParameterData(parameter_value(context, parameter));
   }
-  if (parsed.statement->type == StatementType::SELECT_STATEMENT) {
-    keep_nanoseconds(*parsed.statement->Cast<SelectStatement>().node, request.parameters);
-  }
+  keep_nanoseconds(query_of(*parsed.statement), request.parameters);
   return parsed;
 }
 

@@ -38,6 +38,23 @@ Status read_request(Socket& socket, Frame& frame) {
   return read_frame(socket, frame);
 }
 
+Result<std::string> answer(Database& database, WorkerRequest request, Translate translate,
+                           FrameWriter& writer) {
+  bool sent = false;
+  const auto send = [&](FrameKind kind, std::string_view body) {
+    sent = true;
+    return writer.write(kind, body);
+  };
+  if (!request.postgresql) return database.answer(request, send);
+  const Translation translation =
+      translate(request.statement, request.parameters, *request.postgresql);
+  request.statement = translation.statement;
+  Result<std::string> outcome = database.answer(request, send);
+  if (outcome.ok() || sent || !translation.otherwise) return outcome;
+  request.statement = *translation.otherwise;
+  return database.answer(request, send);
+}
+
 }  // namespace
 
 Status run_sql_worker(Translate translate) {
@@ -49,13 +66,10 @@ Status run_sql_worker(Translate translate) {
   WEIR_ASSIGN(const WorkerSetup setup, wire::decode<WorkerSetup>(frame.body));
   WEIR_ASSIGN(const auto database, Database::open(setup));
   FrameWriter writer(socket);
-  const auto send = [&](FrameKind kind, std::string_view body) { return writer.write(kind, body); };
   while (read_request(socket, frame).ok()) {
     WEIR_ASSIGN(WorkerRequest request, wire::decode<WorkerRequest>(frame.body));
-    if (request.postgresql) {
-      request.statement = translate(request.statement, request.parameters, *request.postgresql);
-    }
-    const bool answered = writer.finish(database->answer(request, send)).ok();
+    const bool answered =
+        writer.finish(answer(*database, std::move(request), translate, writer)).ok();
     if (!answered || !database->tidy()) break;
   }
   _exit(0);

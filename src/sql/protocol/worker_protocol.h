@@ -50,9 +50,13 @@ struct QueryOutcome {
   std::vector<std::string> notices;
 };
 
+struct Translation {
+  std::string statement;
+  std::optional<std::string> otherwise;  // to run if DuckDB cannot make sense of that
+};
 // Gives a PostgreSQL client's statement in DuckDB's dialect. It runs in the worker, where the
 // limits on time and memory hold, and where a crash costs only that statement.
-using Translate = std::string (*)(const std::string& statement, std::span<const Parameter>,
+using Translate = Translation (*)(const std::string& statement, std::span<const Parameter>,
                                   const PostgresqlSettings&);
 
 // The life of `weir sql-worker`: answers requests until its node goes away.

@@ -157,6 +157,7 @@ class Pushdown {
     }
     if (!kCells.contains(name)) return false;
     call.children[0] = cell(name.c_str(), Shape::real, kCells.at(name));
+    if (name == "sum") call.function = sum_of_sums();
     if (name == "avg" || name == "mean") {
       call.children.push_back(cell("numbers", Shape::bigint, PartialScan::numbers));
       call.function = mean_of_sums();

@@ -3,7 +3,7 @@
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 
-#include "sql/tables/time_literals.h"
+#include "sql/tables/literals.h"
 #include "sql/tables/volatility.h"
 
 namespace weir {
@@ -41,7 +41,7 @@ void ConditionPattern::take_parts_from(ExpressionPtr& expression) {
 }
 
 bool ConditionPattern::evaluate(ClientContext& context, Part& part) {
-  if (!check_time_literals(*part.expression).ok()) return false;
+  if (!check_literals(context, *part.expression).ok()) return false;
   try {
     if (!part.prepared) part.prepared = std::make_unique<Prepared>(context, *part.expression);
     DataChunk& result = part.prepared->result;
@@ -75,7 +75,7 @@ Condition ConditionPattern::fill_in(ClientContext& context, const Outline& outli
     if (!evaluate(context, part)) return nullptr;
     if (!stays_prepared) part.prepared.reset();
   }
-  if (check_time_literals(*condition_).ok()) filled_ = condition_->Copy();
+  if (check_literals(context, *condition_).ok()) filled_ = condition_->Copy();
   return filled_;
 }
 

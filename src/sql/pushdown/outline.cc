@@ -92,7 +92,7 @@ std::optional<Outline> outline_of(ClientContext& context, const WorkerRequest& r
   }
   Outline outline{.parameter_uses = std::vector<size_t>(request.parameters.size())};
   if (!add_text(text, outline)) return {};
-  ((outline.key += '\0') += 'z') += request.time_zone;
+  ((outline.key += '\0') += request.postgresql ? 'Z' : 'z') += request.time_zone;
   for (const Parameter& parameter : request.parameters) {
     const std::string_view given = parameter.text ? *parameter.text : std::string_view();
     if (given.size() > kStatementBytesMax) return {};

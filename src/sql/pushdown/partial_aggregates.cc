@@ -12,7 +12,13 @@ using namespace duckdb;
 struct Totals {
   double sum;
   int64_t count;
+  bool took_infinity;  // or NaN
 };
+
+double checked_sum(const Totals& totals) {
+  if (std::isfinite(totals.sum) || totals.took_infinity) return totals.sum;
+  throw OutOfRangeException("the sum is beyond what a DOUBLE holds: scale the values down first");
+}
 
 struct AddTotals {
   static bool IgnoreNull() { return true; }
@@ -24,6 +30,7 @@ struct AddTotals {
   static void Combine(const State& from, State& to, AggregateInputData&) {
     to.sum += from.sum;
     to.count += from.count;
+    to.took_infinity |= from.took_infinity;
   }
 };
 
@@ -52,9 +59,45 @@ struct MeanOfSums : AddTotals {
   template <class Output, class State>
   static void Finalize(State& totals, Output& out, AggregateFinalizeData& data) {
     if (totals.count == 0) return data.ReturnNull();
-    out = totals.sum / static_cast<double>(totals.count);
+    out = checked_sum(totals) / static_cast<double>(totals.count);
   }
 };
+
+// Samples are finite, so a partial sum that is not has overflowed.
+template <bool kOfSums>
+struct Sum : AddTotals {
+  template <class Input, class State, class Self>
+  static void Operation(State& totals, const Input& value, AggregateUnaryInput& input) {
+    ConstantOperation<Input, State, Self>(totals, value, input, 1);
+  }
+  template <class Input, class State, class Self>
+  static void ConstantOperation(State& totals, const Input& value, AggregateUnaryInput&,
+                                idx_t rows) {
+    totals.sum += value * static_cast<double>(rows);
+    totals.count += static_cast<int64_t>(rows);
+    totals.took_infinity |= !kOfSums && !std::isfinite(value);
+  }
+  template <class Output, class State>
+  static void Finalize(State& totals, Output& out, AggregateFinalizeData& data) {
+    if (totals.count == 0) return data.ReturnNull();
+    out = checked_sum(totals);
+  }
+};
+
+struct Mean : Sum<false> {
+  template <class Output, class State>
+  static void Finalize(State& totals, Output& out, AggregateFinalizeData& data) {
+    MeanOfSums::Finalize(totals, out, data);
+  }
+};
+
+template <class Kind>
+AggregateFunction of_doubles(const char* name) {
+  auto function = AggregateFunction::UnaryAggregate<Totals, double, double, Kind>(
+      LogicalType::DOUBLE, LogicalType::DOUBLE);
+  function.name = name;
+  return function;
+}
 
 template <bool kOfSample, bool kRoot>
 struct Variance {
@@ -121,6 +164,10 @@ AggregateFunction count_of_counts() {
   function.name = "count_of_counts";
   return function;
 }
+
+AggregateFunction sum_of_sums() { return of_doubles<Sum<true>>("sum_of_sums"); }
+AggregateFunction sum_of_doubles(const char* name) { return of_doubles<Sum<false>>(name); }
+AggregateFunction mean_of_doubles(const char* name) { return of_doubles<Mean>(name); }
 
 AggregateFunction mean_of_sums() {
   auto function = AggregateFunction::BinaryAggregate<Totals, double, int64_t, double, MeanOfSums>(

@@ -4,8 +4,10 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/optimizer/rule/date_trunc_simplification.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
+#include <duckdb/planner/operator/logical_order.hpp>
 
 #include "sql/pushdown/scan_views.h"
 #include "sql/tables/scan_use.h"
@@ -50,6 +52,20 @@ void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
   }
 }
 
+// A sort rebuilds a column that is one of its keys from that key, in which -0.0 is 0.0 and 30 days
+// are a month. It carries the column along if the key is an expression.
+void carry_sorted_columns(LogicalOperator& plan) {
+  for (auto& child : plan.children) carry_sorted_columns(*child);
+  if (plan.type != LogicalOperatorType::LOGICAL_ORDER_BY) return;
+  for (BoundOrderByNode& order : plan.Cast<LogicalOrder>().orders) {
+    const LogicalType type = order.expression->return_type;
+    if (type.IsFloating() || type.IsNested() || type == LogicalType::INTERVAL) {
+      order.expression =
+          make_uniq<BoundCastExpression>(std::move(order.expression), type, DefaultCasts::NopCast);
+    }
+  }
+}
+
 // It turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next midnight.
 void drop_faulty_rules(Optimizer& optimizer) {
   std::erase_if(optimizer.rewriter.rules, [](const unique_ptr<Rule>& rule) {
@@ -83,6 +99,7 @@ void add_planning(DBConfig& config) {
   extension.optimize_function = [](OptimizerExtensionInput& input,
                                    unique_ptr<LogicalOperator>& plan) {
     push_down_work(input.context, *plan);
+    carry_sorted_columns(*plan);
     keep_scan_in_order(*plan, false);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);

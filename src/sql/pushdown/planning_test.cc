@@ -9,13 +9,6 @@ using testing::HasSubstr;
 
 class PlanningTest : public DatabaseTest {
  protected:
-  // Replaces the samples of both sources.
-  void hold(std::vector<Write> writes) {
-    Chain chain(1);
-    chain.add({.writes = std::move(writes)});
-    addresses = {other_.emplace(held_.emplace(chain).snapshot()).address()};
-  }
-
   // From 26 October 2024, across the end of summer time and of the month.
   void hold_quarter_hours() {
     std::vector<Write> writes;
@@ -25,10 +18,6 @@ class PlanningTest : public DatabaseTest {
     }
     hold(std::move(writes));
   }
-
- private:
-  std::optional<Holding> held_;
-  std::optional<Replica> other_;
 };
 
 TEST_F(PlanningTest, AJoinSparesNoSourceTheCheckOfItsDelivery) {

@@ -3,13 +3,14 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include <cmath>
 #include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/function/function_binder.hpp>
 #include <duckdb/planner/expression/bound_constant_expression.hpp>
 #include <ranges>
 
+#include "base/wall.h"
 #include "sql/tables/conversion.h"
+#include "sql/tables/literals.h"
 #include "sql/tables/tables.h"
 #include "sql/tables/time_text.h"
 
@@ -29,15 +30,13 @@ Result<int64_t> nanoseconds_of(const Value& timestamp, int64_t nanos) {
   return time_ns;
 }
 
-// Today's time in seconds, milliseconds or microseconds would be a day early in 1970, and so would
-// a date such as 20241001.
 Result<int64_t> read_count(const std::string& digits) {
   int64_t time_ns = 0;
   if (!absl::SimpleAtoi(digits, &time_ns)) {
     return invalid("a time that is a number is whole nanoseconds, like time_ns, and not {}",
                    digits);
   }
-  if (time_ns >= 10'000'000 && time_ns < 10'000'000'000'000'000) {
+  if (looks_like_another_unit(time_ns)) {
     return invalid(
         "as nanoseconds, {} is in 1970: write a time such as '2024-10-01 12:00Z', or "
         "to_timestamp(SECONDS)",
@@ -136,8 +135,7 @@ Result<std::optional<interval_t>> CallArguments::length(const char* name) const 
 Result<uint64_t> CallArguments::whole(const char* name, uint64_t otherwise) const {
   const Value* number = named(name);
   if (number == nullptr) return otherwise;
-  const auto real = number->GetValue<double>();
-  if (real != std::floor(real)) return invalid("{} must be a whole number", name);
+  if (decimals_in(number->ToString()) > 0) return invalid("{} must be a whole number", name);
   return cast_value(context_, *number, LogicalType::UBIGINT).GetValue<uint64_t>();
 }
 

@@ -5,8 +5,9 @@
 
 #include "base/bytes.h"
 #include "sql/output/spelling.h"
+#include "sql/tables/literals.h"
 #include "sql/tables/name_table.h"
-#include "sql/tables/time_literals.h"
+#include "sql/tables/time_text.h"
 
 namespace weir {
 namespace {
@@ -113,7 +114,13 @@ Value parameter_value(ClientContext& context, const Parameter& parameter) {
   LogicalType type = native_type({.type = parameter.type});
   if (!parameter.text) return Value(type);
   if (parameter.type == SqlType::blob) return Value::BLOB_RAW(*parameter.text);
-  if (parameter.type == SqlType::numeric) type = numeric_type(*parameter.text);
+  // A driver that asked for the parameter's type sends whatever it has under that type.
+  if (parameter.type == SqlType::numeric ||
+      (type.IsIntegral() && decimals_in(*parameter.text) > 0)) {
+    type = numeric_type(*parameter.text);
+  } else if (parameter.type == SqlType::date && is_past_midnight(*parameter.text)) {
+    type = LogicalType::TIMESTAMP_TZ;
+  }
   if (const Status clear = check_time_text(*parameter.text, type); !clear.ok()) {
     throw BinderException("%s", message_of(clear));
   }

@@ -1,5 +1,6 @@
 #include "sql/tables/expressions.h"
 
+#include <duckdb/execution/expression_executor.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
@@ -41,6 +42,14 @@ const Value* constant_of(const Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_CONSTANT) return nullptr;
   const Value& value = expression.Cast<BoundConstantExpression>().value;
   return value.IsNull() ? nullptr : &value;
+}
+
+std::optional<Value> value_of(ClientContext& context, const Expression& expression) {
+  if (const Value* constant = constant_of(expression)) return *constant;
+  Value value;
+  const bool known = expression.IsFoldable() && !expression.HasParameter() &&
+                     ExpressionExecutor::TryEvaluateScalar(context, expression, value);
+  return known && !value.IsNull() ? std::optional(value) : std::nullopt;
 }
 
 std::set<size_t> columns_in(const Expression& expression) {

@@ -17,6 +17,9 @@ ExpressionPtr over_table(const duckdb::Expression& expression, const duckdb::Log
 std::optional<size_t> column_of(const duckdb::Expression& expression);
 // Null unless `expression` is a constant other than NULL.
 const duckdb::Value* constant_of(const duckdb::Expression& expression);
+// Nothing if `expression` needs a row, is volatile, fails or is NULL.
+std::optional<duckdb::Value> value_of(duckdb::ClientContext& context,
+                                      const duckdb::Expression& expression);
 // The table's columns that `expression` uses.
 std::set<size_t> columns_in(const duckdb::Expression& expression);
 

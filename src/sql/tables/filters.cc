@@ -17,6 +17,8 @@ using namespace duckdb;
 
 namespace {
 
+constexpr const char* kPostgresqlSetting = "weir_postgresql";
+
 // How far before `time` this expression lies at most, if it is the start of the time's period.
 std::optional<Duration> reach_of_truncation(const Expression& expression) {
   if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return {};
@@ -38,6 +40,18 @@ std::optional<Duration> reach_of_truncation(const Expression& expression) {
 
 std::string time_zone_of(const ClientContext& context) {
   return StringValue::Get(context.config.set_variables.at("TimeZone"));
+}
+
+bool speaks_postgresql(const ClientContext& context) {
+  return context.config.set_variables.contains(kPostgresqlSetting);
+}
+
+void set_speaks_postgresql(ClientContext& context, bool speaks) {
+  if (speaks) {
+    context.config.set_variables.emplace(kPostgresqlSetting, Value::BOOLEAN(true));
+  } else {
+    context.config.set_variables.erase(kPostgresqlSetting);
+  }
 }
 
 void Filters::absorb(const LogicalGet& get, vector<ExpressionPtr>& conditions) {

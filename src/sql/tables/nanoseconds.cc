@@ -3,15 +3,21 @@
 #include <absl/strings/ascii.h>
 #include <absl/strings/numbers.h>
 
-#include <duckdb/parser/expression/cast_expression.hpp>
-#include <duckdb/parser/expression/constant_expression.hpp>
-#include <duckdb/parser/expression/function_expression.hpp>
-#include <duckdb/parser/expression/parameter_expression.hpp>
-#include <duckdb/parser/expression/subquery_expression.hpp>
+#include <duckdb/catalog/catalog_entry/table_function_catalog_entry.hpp>
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/tableref/subqueryref.hpp>
 #include <duckdb/parser/tableref/table_function_ref.hpp>
+#include <duckdb/planner/expression/list.hpp>
+#include <duckdb/planner/expression_iterator.hpp>
 
-#include "sql/tables/time_text.h"
+#include "sql/tables/conversion.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+#include "sql/tables/parse_tree.h"
 
 namespace weir {
 namespace {
@@ -19,148 +25,167 @@ namespace {
 using namespace duckdb;
 using Parsed = unique_ptr<ParsedExpression>;
 using Class = ExpressionClass;
+using Id = LogicalTypeId;
 
-// A time that lies between two microseconds.
+constexpr const char* kWrapper = "weir_argument";
+
+// A text with a time that lies between two microseconds.
 struct FineTime {
   std::string text;
-  std::string to_the_microsecond;
-  int64_t nanos = 0;                        // beyond that
-  LogicalType type = LogicalType::VARCHAR;  // or as a parameter was declared
+  std::string to_the_microsecond;  // with zeros for the last digits
+  int64_t nanos = 0;               // beyond that
 };
 
+std::optional<FineTime> fine_time_in(const std::string& text) {
+  constexpr size_t kMicrosEnd = sizeof(":SS.micros") - 1;
+  for (size_t at = text.find(':'); at != text.npos; at = text.find(':', at + 1)) {
+    if (at + kMicrosEnd >= text.size() || (text[at + 3] != '.' && text[at + 3] != ',')) continue;
+    const size_t end = std::min(text.find_first_not_of("0123456789", at + 4), text.size());
+    if (end <= at + kMicrosEnd) continue;
+    std::string nanos = text.substr(at + kMicrosEnd, end - at - kMicrosEnd);
+    FineTime time{text,
+                  std::string(text).replace(at + kMicrosEnd, nanos.size(), nanos.size(), '0')};
+    nanos.resize(3, '0');
+    time.nanos = std::stoi(nanos);
+    if (time.nanos != 0) return time;
+  }
+  return {};
+}
+
+std::optional<FineTime> fine_time_in(ClientContext& context, const Expression& expression) {
+  const std::optional<Value> value = value_of(context, expression);
+  return value ? fine_time_in(value->ToString()) : std::nullopt;
+}
+
 bool counts_microseconds(const LogicalType& type) {
-  return type == LogicalType::TIMESTAMP || type == LogicalType::TIMESTAMP_TZ;
+  return TypeVisitor::Contains(type, Id::TIMESTAMP) ||
+         TypeVisitor::Contains(type, Id::TIMESTAMP_TZ);
 }
 
-Parsed call(const char* name, Parsed first, Parsed second = nullptr) {
-  vector<Parsed> children;
-  children.push_back(std::move(first));
-  if (second) children.push_back(std::move(second));
-  return make_uniq<FunctionExpression>(name, std::move(children));
+std::string function_of(const Expression& expression) {
+  if (expression.GetExpressionClass() != Class::BOUND_FUNCTION) return "";
+  return expression.Cast<BoundFunctionExpression>().function.name;
 }
 
-class NanosecondKeeper {
- public:
-  explicit NanosecondKeeper(std::span<const Parameter> parameters) : parameters_(parameters) {}
-
-  void keep_in(QueryNode& query) const {
-    ParsedExpressionIterator::EnumerateQueryNodeChildren(
-        query, [this](Parsed& expression) { keep_in_subqueries(*expression); },
-        [this](TableRef& table) { keep_in_table(table); });
+void refuse_rounding(ClientContext& context, const Expression& expression) {
+  // A date and a bucket drop the fraction on purpose.
+  const std::string name = function_of(expression);
+  if (expression.return_type == LogicalType::DATE || name == "date_trunc" ||
+      name == "time_bucket") {
+    return;
   }
-
- private:
-  void keep_in_subqueries(ParsedExpression& expression) const {
-    if (expression.GetExpressionClass() == Class::SUBQUERY) {
-      keep_in(*expression.Cast<SubqueryExpression>().subquery->node);
+  ExpressionIterator::EnumerateChildren(expression, [&](const Expression& child) {
+    const bool rounds = counts_microseconds(expression.return_type) ||
+                        expression.return_type == LogicalType::INTERVAL;
+    if (const auto time = rounds ? fine_time_in(context, child) : std::nullopt) {
+      throw BinderException(
+          "'%s' would lose its nanoseconds in this argument. Give it as it is, or only add or "
+          "subtract an interval; or reckon in nanoseconds, as in time_ns",
+          time->text);
     }
-    ParsedExpressionIterator::EnumerateChildren(
-        expression, [this](ParsedExpression& child) { keep_in_subqueries(child); });
-  }
+    refuse_rounding(context, child);
+  });
+}
 
-  void keep_in_table(TableRef& table) const {
-    if (table.type != TableReferenceType::TABLE_FUNCTION) return;
-    ParsedExpression& function = *table.Cast<TableFunctionRef>().function;
+// The operand whose fraction of a second this expression passes on, if there is one.
+ExpressionPtr* carrier_in(Expression& expression) {
+  const LogicalType& type = expression.return_type;
+  const bool is_micros = type == LogicalType::TIMESTAMP || type == LogicalType::TIMESTAMP_TZ;
+  if (expression.GetExpressionClass() == Class::BOUND_CAST) {
+    const bool keeps =
+        is_micros || type == LogicalType::TIMESTAMP_NS || type == LogicalType::VARCHAR;
+    return keeps ? &expression.Cast<BoundCastExpression>().child : nullptr;
+  }
+  const std::string name = function_of(expression);
+  if (!is_micros || (name != "+" && name != "-" && name != "timezone" && name != "strptime")) {
+    return nullptr;
+  }
+  vector<ExpressionPtr>& operands = expression.Cast<BoundFunctionExpression>().children;
+  const bool second = name == "timezone" || operands[0]->return_type == LogicalType::INTERVAL;
+  return second ? &operands.back() : &operands.front();
+}
+
+// Rounds the time down from which `expression` is reckoned, and returns what that took off.
+int64_t take_nanos(ClientContext& context, Expression& expression) {
+  ExpressionPtr* carrier = carrier_in(expression);
+  if (carrier == nullptr) {
+    refuse_rounding(context, expression);
+    return 0;
+  }
+  ExpressionIterator::EnumerateChildren(expression, [&](ExpressionPtr& child) {
+    if (&child != carrier) refuse_rounding(context, *child);
+  });
+  const std::optional<FineTime> time =
+      counts_microseconds(expression.return_type) ? fine_time_in(context, **carrier) : std::nullopt;
+  if (!time) return take_nanos(context, **carrier);
+  refuse_rounding(context, **carrier);
+  *carrier = make_uniq<BoundConstantExpression>(
+      cast_value(context, time->to_the_microsecond, (*carrier)->return_type));
+  return time->nanos;
+}
+
+ExpressionPtr bind_argument(FunctionBindExpressionInput& input) {
+  ClientContext& context = input.context;
+  ExpressionPtr argument = std::move(input.children[0]);
+  if (argument->HasParameter()) return argument;
+  const auto as_instant = [&](ExpressionPtr time) {
+    return BoundCastExpression::AddCastToType(context, std::move(time), LogicalType::TIMESTAMP_TZ);
+  };
+  const bool is_clock =
+      argument->return_type.IsTemporal() && argument->return_type != LogicalType::INTERVAL;
+  const Status clear =
+      check_literals(context, is_clock ? *as_instant(argument->Copy()) : *argument);
+  if (!clear.ok()) throw BinderException("%s", message_of(clear));
+  const int64_t nanos = take_nanos(context, *argument);
+  if (nanos == 0) return argument;
+  const Value micros =
+      ExpressionExecutor::EvaluateScalar(context, *as_instant(std::move(argument)), true);
+  if (micros.IsNull()) return make_uniq<BoundConstantExpression>(micros);
+  return make_uniq<BoundConstantExpression>(
+      Value::HUGEINT(hugeint_t(micros.GetValueUnsafe<int64_t>()) * 1000 + nanos));
+}
+
+class ArgumentWrapper {
+ public:
+  explicit ArgumentWrapper(std::span<const Parameter> parameters) : parameters_(parameters) {}
+
+  void wrap_in(ParsedExpression& function) const {
     if (function.GetExpressionClass() != Class::FUNCTION) return;
     auto& called = function.Cast<FunctionExpression>();
     static const case_insensitive_set_t kTakingTimes{"energy", "energy_total", "trend",
                                                      "values_at"};
     if (!kTakingTimes.contains(called.function_name)) return;
     for (Parsed& argument : called.children) {
-      if (argument->GetAlias().empty()) keep_in_argument(argument);
+      // DuckDB also takes `name = value` for a named argument.
+      const bool is_equation = argument->GetExpressionType() == ExpressionType::COMPARE_EQUAL;
+      wrap(is_equation ? argument->Cast<ComparisonExpression>().right : argument);
     }
   }
 
-  void keep_in_argument(Parsed& argument) const {
-    // The function reads a plain text itself.
-    const std::optional<FineTime> plain = fine_time_in(*argument);
-    if (plain && plain->type == LogicalType::VARCHAR) return;
-    const int64_t nanos = take_nanos(argument);
-    if (nanos == 0) return;
-    Parsed time = make_uniq<CastExpression>(LogicalType::TIMESTAMP_TZ, std::move(argument));
-    argument = call("+", call("epoch_ns", std::move(time)),
-                    make_uniq<ConstantExpression>(Value::BIGINT(nanos)));
+ private:
+  void wrap(Parsed& argument) const {
+    const std::string name = argument->GetAlias();
+    argument->ClearAlias();
+    spell_out_parameters(argument);
+    vector<Parsed> children;
+    children.push_back(std::move(argument));
+    argument = make_uniq<FunctionExpression>(kWrapper, std::move(children));
+    argument->SetAlias(name);
   }
 
-  // Of a literal or a parameter.
-  std::optional<FineTime> fine_time_in(const ParsedExpression& expression) const {
-    FineTime time;
+  // One that was declared a timestamp would come without its nanoseconds.
+  void spell_out_parameters(Parsed& expression) const {
     size_t number = 0;
-    if (expression.GetExpressionClass() == Class::CONSTANT) {
-      time.text = expression.Cast<ConstantExpression>().value.ToString();
-    } else if (expression.GetExpressionClass() == Class::PARAMETER &&
-               absl::SimpleAtoi(expression.Cast<ParameterExpression>().identifier, &number) &&
-               number - 1 < parameters_.size()) {
-      const Parameter& parameter = parameters_[number - 1];
-      time.text = parameter.text.value_or("");
-      if (parameter.type == SqlType::date) return {};
-      if (parameter.type == SqlType::timestamp) time.type = LogicalType::TIMESTAMP;
-      if (parameter.type == SqlType::timestamptz) time.type = LogicalType::TIMESTAMP_TZ;
+    if (expression->GetExpressionClass() != Class::PARAMETER ||
+        !absl::SimpleAtoi(expression->Cast<ParameterExpression>().identifier, &number) ||
+        number - 1 >= parameters_.size()) {
+      return ParsedExpressionIterator::EnumerateChildren(
+          *expression, [this](Parsed& child) { spell_out_parameters(child); });
     }
-    absl::StripAsciiWhitespace(&time.text);
-    const Result<TimeText> read = read_time_text(time.text);
-    if (!read.ok() || read->nanos % 1000 == 0) return {};
-    time.nanos = read->nanos % 1000;
-    time.to_the_microsecond = read->to_the_second;
-    time.to_the_microsecond.insert(read->to_the_second.find(':') + sizeof("MM:SS"),
-                                   fmt::format(".{:06}", read->nanos / 1000));
-    return time;
-  }
-
-  // Rounds the time down from which `expression` is reckoned, and returns what that took off.
-  int64_t take_nanos(Parsed& expression) const {
-    if (const std::optional<FineTime> time = fine_time_in(*expression)) {
-      expression = make_uniq<ConstantExpression>(Value(time->to_the_microsecond));
-      if (time->type != LogicalType::VARCHAR) {
-        expression = make_uniq<CastExpression>(time->type, std::move(expression));
-      }
-      return time->nanos;
-    }
-    if (expression->GetExpressionClass() == Class::CAST) {
-      auto& cast = expression->Cast<CastExpression>();
-      const bool keeps_fraction = counts_microseconds(cast.cast_type) ||
-                                  cast.cast_type == LogicalType::TIMESTAMP_NS ||
-                                  cast.cast_type == LogicalType::VARCHAR;
-      if (keeps_fraction) return take_nanos(cast.child);
-    } else if (expression->GetExpressionClass() == Class::FUNCTION) {
-      auto& called = expression->Cast<FunctionExpression>();
-      const std::string& name = called.function_name;
-      vector<Parsed>& operands = called.children;
-      if (operands.size() == 2 && (name == "+" || name == "-" || name == "timezone")) {
-        const int64_t nanos = take_nanos(operands[0]);
-        if (nanos == 0 && name != "-") return take_nanos(operands[1]);
-        refuse_rounding(*operands[1], /*rounds=*/true);
-        return nanos;
-      }
-    }
-    refuse_rounding(*expression, /*rounds=*/false);
-    return 0;
-  }
-
-  // `rounds` says that `expression` is on its way into a type that counts microseconds.
-  void refuse_rounding(ParsedExpression& expression, bool rounds) const {
-    const std::optional<FineTime> time = fine_time_in(expression);
-    if (time && (rounds || time->type != LogicalType::VARCHAR)) {
-      throw BinderException(
-          "'%s' would lose its nanoseconds in this argument. Give it as it is, or only add or "
-          "subtract an interval; or reckon in nanoseconds, as in time_ns",
-          time->text);
-    }
-    // A date and a bucket drop the fraction on purpose.
-    if (expression.GetExpressionClass() == Class::CAST) {
-      const LogicalType& type = expression.Cast<CastExpression>().cast_type;
-      if (type == LogicalType::DATE) return;
-      rounds |= counts_microseconds(type);
-    } else if (expression.GetExpressionClass() == Class::FUNCTION) {
-      const std::string& name = expression.Cast<FunctionExpression>().function_name;
-      if (name == "date_trunc" || name == "time_bucket") return;
-      rounds |= name == "least" || name == "greatest";
-    }
-    // Like `least`, these cast a text to the type of their other operands.
-    rounds |= expression.GetExpressionClass() == Class::CASE ||
-              expression.GetExpressionType() == ExpressionType::OPERATOR_COALESCE;
-    ParsedExpressionIterator::EnumerateChildren(
-        expression, [&](ParsedExpression& child) { refuse_rounding(child, rounds); });
+    const Parameter& parameter = parameters_[number - 1];
+    const LogicalType type = native_type({.type = parameter.type});
+    if (!counts_microseconds(type) || !fine_time_in(parameter.text.value_or(""))) return;
+    expression = make_uniq<CastExpression>(type, make_uniq<ConstantExpression>(*parameter.text));
   }
 
   std::span<const Parameter> parameters_;
@@ -168,8 +193,26 @@ class NanosecondKeeper {
 
 }  // namespace
 
+void register_argument_checks(ExtensionLoader& loader) {
+  ScalarFunction wrapper(kWrapper, {LogicalType::ANY}, LogicalType::VARCHAR, nullptr);
+  wrapper.bind_expression = bind_argument;
+  wrapper.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+  loader.RegisterFunction(std::move(wrapper));
+
+  // query('...') parses a statement of its own.
+  TableFunction& query = loader.GetTableFunction("query").functions.functions.front();
+  static const table_function_bind_replace_t kParse = query.bind_replace;
+  query.bind_replace = [](ClientContext& context, TableFunctionBindInput& input) {
+    unique_ptr<TableRef> parsed = kParse(context, input);
+    keep_nanoseconds(*parsed->Cast<SubqueryRef>().subquery->node, {});
+    return parsed;
+  };
+}
+
 void keep_nanoseconds(QueryNode& query, std::span<const Parameter> parameters) {
-  NanosecondKeeper(parameters).keep_in(query);
+  visit_parse_tree(
+      query, [](SelectNode&) {},
+      [&](TableFunctionRef& table) { ArgumentWrapper(parameters).wrap_in(*table.function); });
 }
 
 }  // namespace weir

@@ -16,6 +16,10 @@ constexpr size_t kTextMax = 100;  // std::regex recurses for each character
 // These are the short names of the IANA database. The others are abbreviations, most of which stand
 // for several zones, or for half a year.
 Status check_zone_name(const std::string& name) {
+  // DuckDB drops every zero from such an offset, and so takes UTC+10 for UTC+1.
+  if (name.starts_with("UTC+") || name.starts_with("UTC-")) {
+    return invalid("a time zone is a name such as Europe/Stockholm, not an offset");
+  }
   constexpr std::array kShortNames{"CET",  "CUBA", "EET",  "EIRE", "EST", "GB", "GMT",
                                    "GMT0", "HST",  "IRAN", "MET",  "MST", "NZ", "PRC",
                                    "ROC",  "ROK",  "UCT",  "UTC",  "WET", "Z",  "ZULU"};
@@ -51,7 +55,12 @@ Result<TimeText> read_time_text(const std::string& text) {
                               parts.str(day), part_or(minute, "00:00"), part_or(second, ":00"),
                               absl::AsciiStrToUpper(parts.str(offset)),
                               parts[zone].matched ? " " : "", parts.str(zone)),
-                  std::stoll(nanos)};
+                  std::stoll(nanos), parts[offset].matched || parts[zone].matched};
+}
+
+bool is_past_midnight(const std::string& text) {
+  const Result<TimeText> time = read_time_text(text);
+  return time.ok() && (time->nanos > 0 || time->to_the_second.find(" 00:00:00") == text.npos);
 }
 
 Status check_time_literal(const std::string& text) {
@@ -61,7 +70,8 @@ Status check_time_literal(const std::string& text) {
     return invalid("write '{}' with the year first and in full, as in '2024-10-01'", text);
   }
   const std::string last_word(time.substr(time.rfind(' ') + 1));
-  const bool names_zone = digits > 0 && std::ranges::all_of(last_word, absl::ascii_isalpha);
+  const bool names_zone = digits > 0 && (std::ranges::all_of(last_word, absl::ascii_isalpha) ||
+                                         last_word.starts_with("UTC"));
   return names_zone && !time.empty() ? check_zone_name(last_word) : ok();
 }
 

@@ -1,0 +1,202 @@
+#include "sql/engine/casts.h"
+
+#include <absl/strings/ascii.h>
+
+#include <charconv>
+#include <duckdb/common/operator/cast_operators.hpp>
+#include <duckdb/common/types/decimal.hpp>
+#include <duckdb/function/cast/cast_function_set.hpp>
+
+#include "sql/tables/filters.h"
+#include "sql/tables/literals.h"
+#include "sql/tables/time_text.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+using Id = LogicalTypeId;
+
+struct Mended final : BoundCastData {
+  Mended(BoundCastInfo own, bool postgresql)
+      : original(std::move(own)), as_postgresql(postgresql) {}
+
+  unique_ptr<BoundCastData> Copy() const override {
+    return make_uniq<Mended>(original.Copy(), as_postgresql);
+  }
+
+  BoundCastInfo original;  // none of those that are mended has a local state
+  bool as_postgresql;
+};
+
+bool cast_as_before(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  const BoundCastInfo& original = parameters.cast_data->Cast<Mended>().original;
+  CastParameters own = parameters;
+  own.cast_data = original.cast_data.get();
+  return original.function(source, result, count, own);
+}
+
+// Lets `cast` work on flat vectors.
+template <bool (*kCast)(Vector&, Vector&, idx_t, CastParameters&)>
+bool flattened(Vector& source, Vector& result, idx_t count, CastParameters& parameters) {
+  const bool is_constant = source.GetVectorType() == VectorType::CONSTANT_VECTOR;
+  if (is_constant) count = 1;
+  Vector flat(source.GetType(), count);
+  VectorOperations::Copy(source, flat, count, 0, 0);
+  result.SetVectorType(VectorType::FLAT_VECTOR);
+  const bool all = kCast(flat, result, count, parameters);
+  if (is_constant) result.SetVectorType(VectorType::CONSTANT_VECTOR);
+  return all;
+}
+
+// JDBC's `setDate` sends '2024-05-01 +02', in which DuckDB wants a clock.
+void add_midnight(Vector& texts, idx_t row, const std::string& text) {
+  if (text.size() < 12 || text[10] != ' ' || (text[11] != '+' && text[11] != '-')) return;
+  if (const Result<TimeText> time = read_time_text(text); time.ok()) {
+    FlatVector::GetData<string_t>(texts)[row] = StringVector::AddString(texts, time->to_the_second);
+  }
+}
+
+bool cast_texts(Vector& texts, Vector& result, idx_t count, CastParameters& parameters) {
+  const Id type = result.GetType().id();
+  bool all = true;
+  bool names_zone = false;
+  for (idx_t row = 0; row < count; ++row) {
+    if (FlatVector::IsNull(texts, row)) continue;
+    const std::string text = FlatVector::GetData<string_t>(texts)[row].GetString();
+    if (const Status clear = check_time_text(text, result.GetType()); !clear.ok()) {
+      HandleCastError::AssignError(message_of(clear), parameters);
+      FlatVector::SetNull(texts, row, true);
+      all = false;
+    }
+    if (type == Id::TIMESTAMP_TZ || type == Id::TIMESTAMP) add_midnight(texts, row, text);
+    names_zone = names_zone || std::ranges::count_if(text, absl::ascii_isalpha) > 1;
+  }
+  if (type != Id::TIMESTAMP_TZ || !names_zone) {
+    return cast_as_before(texts, result, count, parameters) && all;
+  }
+  for (idx_t row = 0; row < count; ++row) {
+    Vector text(texts, row, row + 1);
+    Vector time(result.GetType(), 1);
+    all = cast_as_before(text, time, 1, parameters) && all;
+    VectorOperations::Copy(time, result, 1, 0, row);
+  }
+  return all;
+}
+
+// Calls `use` with the units of a flat vector of decimals, in whatever integers those have.
+template <class Use>
+void with_units(Vector& decimals, Use use) {
+  switch (decimals.GetType().InternalType()) {
+    case PhysicalType::INT16:
+      return use(FlatVector::GetData<int16_t>(decimals));
+    case PhysicalType::INT32:
+      return use(FlatVector::GetData<int32_t>(decimals));
+    case PhysicalType::INT64:
+      return use(FlatVector::GetData<int64_t>(decimals));
+    default:
+      return use(FlatVector::GetData<hugeint_t>(decimals));
+  }
+}
+
+// In units of 10^-scale, with halves rounded away from zero. PostgreSQL goes by the digits that
+// every float of the size has right, and other clients get the fewest that read back the same.
+template <class Float>
+std::optional<hugeint_t> units_of(Float number, int width, int scale, bool as_postgresql) {
+  std::array<char, 32> text{};
+  constexpr auto kFormat = std::chars_format::scientific;
+  constexpr int kDecimals = std::numeric_limits<Float>::digits10 - 1;
+  char* const end = as_postgresql
+                        ? std::to_chars(text.begin(), text.end(), number, kFormat, kDecimals).ptr
+                        : std::to_chars(text.begin(), text.end(), number, kFormat).ptr;
+  char* const exponent = std::find(text.begin(), end, 'e');
+  if (exponent == end) return {};
+  const int kept = std::stoi(exponent + 1) + 1 + scale;  // digits
+  std::string digits;
+  std::copy_if(text.begin(), exponent, std::back_inserter(digits), absl::ascii_isdigit);
+  if (kept < 0 || number == 0) return 0;
+  if (kept > width) return {};
+  digits.resize(std::max<size_t>(digits.size(), kept + 1), '0');
+  hugeint_t units = 0;
+  for (int index = 0; index < kept; ++index) units = units * 10 + (digits[index] - '0');
+  if (digits[kept] >= '5') units += 1;
+  if (units >= Hugeint::POWERS_OF_TEN[width]) return {};
+  return number < 0 ? -units : units;
+}
+
+template <class Float>
+bool cast_floats(Vector& floats, Vector& result, idx_t count, CastParameters& parameters) {
+  const LogicalType& type = result.GetType();
+  const bool as_postgresql = parameters.cast_data->Cast<Mended>().as_postgresql;
+  bool all = true;
+  with_units(result, [&]<class Integer>(Integer* out) {
+    for (idx_t row = 0; row < count; ++row) {
+      FlatVector::SetNull(result, row, FlatVector::IsNull(floats, row));
+      if (FlatVector::IsNull(floats, row)) continue;
+      const Float number = FlatVector::GetData<Float>(floats)[row];
+      if (const auto units = units_of(number, DecimalType::GetWidth(type),
+                                      DecimalType::GetScale(type), as_postgresql)) {
+        out[row] = Hugeint::Cast<Integer>(*units);
+        continue;
+      }
+      HandleCastError::AssignError(fmt::format("{} does not fit {}", number, type.ToString()),
+                                   parameters);
+      FlatVector::SetNull(result, row, true);
+      all = false;
+    }
+  });
+  return all;
+}
+
+// DuckDB divides, which gives the nearest double only if both numbers are exact as doubles.
+bool cast_decimals(Vector& decimals, Vector& result, idx_t count, CastParameters& parameters) {
+  constexpr int kExactScaleMax = 22;
+  const hugeint_t exact_max(int64_t{1} << 53);
+  const int scale = DecimalType::GetScale(decimals.GetType());
+  const bool all = cast_as_before(decimals, result, count, parameters);
+  with_units(decimals, [&](const auto* given) {
+    for (idx_t row = 0; row < count; ++row) {
+      if (FlatVector::IsNull(decimals, row)) continue;
+      const hugeint_t units(given[row]);
+      if (scale <= kExactScaleMax && units <= exact_max && units >= -exact_max) continue;
+      const std::string text = fmt::format("{}e-{}", units.ToString(), scale);
+      std::from_chars(text.data(), text.data() + text.size(),
+                      FlatVector::GetData<double>(result)[row]);
+    }
+  });
+  return all;
+}
+
+cast_function_t mended_cast(const LogicalType& source, const LogicalType& target) {
+  if (source.HasAlias()) return nullptr;
+  if (source.id() == Id::VARCHAR && target.IsTemporal()) return flattened<cast_texts>;
+  if (source.id() == Id::DECIMAL && target.id() == Id::DOUBLE) return flattened<cast_decimals>;
+  if (target.id() != Id::DECIMAL) return nullptr;
+  if (source.id() == Id::FLOAT) return flattened<cast_floats<float>>;
+  return source.id() == Id::DOUBLE ? flattened<cast_floats<double>> : nullptr;
+}
+
+// DuckDB asks its list of binders from the last to the first, and this is the last.
+BoundCastInfo bind(BindCastInput& input, const LogicalType& source, const LogicalType& target) {
+  const bool as_postgresql = input.context && speaks_postgresql(*input.context);
+  // Its clients are told that `tags` is JSON.
+  if (as_postgresql && source.id() == Id::MAP && target == LogicalType::VARCHAR) {
+    return input.GetCastFunction(source, LogicalType::JSON());
+  }
+  const cast_function_t mended = mended_cast(source, target);
+  if (mended == nullptr) return nullptr;
+  const vector<BindCastFunction>& binders = input.function_set.bind_functions;
+  for (size_t index = binders.size() - 1; index-- > 0;) {
+    BindCastInput own(input.function_set, binders[index].info.get(), input.context);
+    BoundCastInfo original = binders[index].function(own, source, target);
+    if (original.function == nullptr) continue;
+    return {mended, make_uniq<Mended>(std::move(original), as_postgresql)};
+  }
+  return nullptr;
+}
+
+}  // namespace
+
+void mend_casts(DBConfig& config) { config.GetCastFunctions().bind_functions.emplace_back(bind); }
+
+}  // namespace weir

@@ -1,0 +1,178 @@
+// Nothing that a statement gives is silently rounded, or guessed at.
+#include <fmt/ranges.h>
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr int64_t kNoonNs = 1'714'564'800'000'000'000;  // 1 May 2024
+
+class ExactnessTest : public DatabaseTest {
+ protected:
+  std::string refusal(const std::string& statement, std::vector<Parameter> parameters = {}) {
+    return message_of(try_run(statement, std::move(parameters)).status());
+  }
+};
+
+TEST_F(ExactnessTest, AnUnclearZoneOrLengthIsRefusedInEverySpelling) {
+  for (const char* statement :
+       {"FROM values_at(TIMESTAMPTZ '2024-05-01 13:00:00 BST')",
+        "FROM values_at(('2024-05-01 13:00:00 ' || 'BST')::TIMESTAMPTZ - INTERVAL 1 HOUR)",
+        "FROM values_at(TIMESTAMP '2024-05-01 13:00:00' AT TIME ZONE 'BST')",
+        "FROM query('FROM values_at(TIMESTAMPTZ ''2024-05-01 13:00:00 BST'')')",
+        "FROM range(TIMESTAMPTZ '2024-05-01 13:00:00 BST', now(), INTERVAL 1 YEAR)",
+        "SELECT t::TIMESTAMPTZ FROM (VALUES ('2024-05-01 13:00:00 BST')) v(t)",
+        "SELECT '[2024-05-01 13:00:00 BST]'::TIMESTAMPTZ[]",
+        "SELECT now() AT TIME ZONE z FROM (VALUES ('UTC'), ('BST')) v(z)",
+        "SELECT time_bucket('1 day', time, 'BST') FROM samples",
+        "SELECT make_timestamptz(2024, 5, 1, 0, 0, 0, 'BST')",
+        "SELECT strptime('1.5.2024 BST', '%d.%m.%Y %Z')"}) {
+    EXPECT_THAT(refusal(statement), HasSubstr("'BST' is no clear time zone")) << statement;
+  }
+  for (const char* arguments :
+       {"INTERVAL '1M'", "'1 day', hold := INTERVAL '1M'", "'1 day', hold = '1M'::INTERVAL"}) {
+    EXPECT_THAT(refusal(fmt::format("FROM trend('2024-05-01', '2024-07-01', {})", arguments)),
+                HasSubstr("minutes or months"));
+  }
+  EXPECT_THAT(refusal("SELECT now() AT TIME ZONE 'UTC+10'"), HasSubstr("not an offset"));
+  EXPECT_EQ(run("SELECT TRY_CAST('2024-05-01 13:00:00 BST' AS TIMESTAMPTZ)"), "[null]");
+}
+
+TEST_F(ExactnessTest, TheZoneOfOneTextDoesNotPassToTheNext) {
+  EXPECT_EQ(run("SELECT t::TIMESTAMPTZ FROM (VALUES ('2024-05-01 12:00:00 Europe/Stockholm'), "
+                "(NULL), ('2024-05-01 15:00:00'), ('2024-05-02 +02')) v(t)"),
+            R"(["2024-05-01T10:00:00Z"],[null],["2024-05-01T15:00:00Z"],["2024-05-01T22:00:00Z"])");
+}
+
+TEST_F(ExactnessTest, AComputedTimeArgumentKeepsItsNanoseconds) {
+  hold({whole("breaker", kNoonNs - 1, 1), whole("breaker", kNoonNs + 500, 0)});
+  const auto at = [](const std::string& argument) {
+    return fmt::format("SELECT int_value FROM values_at({}) WHERE source = 's01'", argument);
+  };
+  for (const char* shape :
+       {"make_timestamp_ns(1714568400000000{}) - INTERVAL 1 HOUR",
+        "make_timestamp_ns(1714564800000000{})::TIMESTAMPTZ",
+        "make_timestamp_ns(1714564800000000{}) AT TIME ZONE 'UTC'",
+        "('2024-05-01 12:00:00.000000{}' || 'Z')::TIMESTAMPTZ",
+        "strptime('1.5.2024 13:00:00.000000{}', '%d.%m.%Y %H:%M:%S.%n') - INTERVAL 1 HOUR",
+        "strptime('1.5.2024 14:00:00.000000{} +02', '%d.%m.%Y %H:%M:%S.%n %z')"}) {
+    EXPECT_EQ(run(at(fmt::format(fmt::runtime(shape), 499))), "[1]") << shape;
+    const std::string statement = at(fmt::format(fmt::runtime(shape), 500));
+    EXPECT_EQ(run(statement), "[0]") << shape;
+    EXPECT_EQ(run("FROM query($$" + statement + "$$)"), "[0]") << shape;
+  }
+  for (const char* argument :
+       {"greatest(make_timestamp_ns(500)::TIMESTAMP, TIMESTAMP '1960-01-01')",
+        "(['2024-05-01 12:00:00.000000500']::TIMESTAMPTZ[])[1]"}) {
+    EXPECT_THAT(refusal(at(argument)), HasSubstr("would lose its nanoseconds")) << argument;
+  }
+}
+
+TEST_F(ExactnessTest, AClockOfUtcIsNotTakenForALocalOne) {
+  time_zone = "Europe/Stockholm";
+  for (const char* time : {"epoch_ms(1714564800000)", "make_timestamp(1714564800000000)",
+                           "'2024-05-01 14:00:00+02'::TIMESTAMP_NS - INTERVAL 1 HOUR"}) {
+    for (const char* shape : {"FROM values_at({}) LIMIT 1", "FROM samples WHERE time = {}"}) {
+      EXPECT_THAT(refusal(fmt::format(fmt::runtime(shape), time)), HasSubstr("AT TIME ZONE 'UTC'"))
+          << time;
+      run(fmt::format(fmt::runtime(shape), fmt::format("({}) AT TIME ZONE 'UTC'", time)));
+    }
+  }
+}
+
+TEST_F(ExactnessTest, AListOfLocalTimesIsInTheSessionsZone) {
+  hold({whole("bus", kNoonNs, 1)});
+  time_zone = "Europe/Stockholm";
+  for (const char* rest :
+       {"= ANY([TIMESTAMP '2024-05-01 14:00:00'])", "IN (SELECT TIMESTAMP '2024-05-01 14:00:00')",
+        "IN (SELECT TIMESTAMP '2024-05-01 14:00:00' FROM series WHERE series.key = s.key)"}) {
+    EXPECT_EQ(run(fmt::format("SELECT count(*) FROM samples s WHERE time {}", rest)), "[2]")
+        << rest;
+  }
+}
+
+TEST_F(ExactnessTest, AParameterIsNotRoundedToFitWhatItMeets) {
+  hold({whole("bus", kNoonNs, 2301)});
+  const auto holds = [&](const char* condition, Parameter parameter) {
+    return run(fmt::format("SELECT count(*) FROM samples WHERE source = 's01' AND {}", condition),
+               {std::move(parameter)}) == "[1]";
+  };
+  EXPECT_TRUE(holds("time_ns < $1", {"1714564800000000000.4"}));
+  EXPECT_TRUE(holds("int_value * 0.1 > $1", {"230.06"}));
+  EXPECT_FALSE(holds("int_value * 0.1 = $1", {"230.06"}));
+  EXPECT_TRUE(holds("$1::DECIMAL(5, 1) = 230.1", {"230.06"}));
+  EXPECT_TRUE(holds("hour(time) > $1", {"11.5", SqlType::int64}));
+  for (const SqlType type : {SqlType::unknown, SqlType::date}) {
+    EXPECT_TRUE(holds("time::DATE < $1", {"2024-05-01 06:00:00", type}));
+  }
+  for (const char* statement :
+       {"FROM samples WHERE int_value * 0.1 > '230.06'", "SELECT '[1, 2.5]'::INT[]",
+        "FROM samples WHERE time_ns < '1714564800000000000.4'",
+        "SELECT lag(int_value, 1, 1.5) OVER () FROM samples"}) {
+    EXPECT_THAT(refusal(statement), HasSubstr("would be rounded")) << statement;
+  }
+  for (const char* statement : {"FROM samples WHERE time > now() - INTERVAL ($1) HOUR",
+                                "FROM values_at(now() - INTERVAL ($1) DAY)"}) {
+    run(statement, {{"2"}});
+    EXPECT_THAT(refusal(statement, {{"1.5"}}), HasSubstr("drop the fraction")) << statement;
+  }
+  EXPECT_EQ(run("SELECT '1.26'::DECIMAL(5, 1), 2.5::INT"), "[1.3,3]");
+}
+
+TEST_F(ExactnessTest, AParameterInArithmeticIsDescribedAsANumber) {
+  EXPECT_THAT(describe("SELECT value * $1, $2 FROM samples WHERE key LIKE $3 || '%'").parameters,
+              testing::ElementsAre(SqlType::float64, SqlType::unknown, testing::_));
+}
+
+TEST_F(ExactnessTest, NoOperandIsRoundedToFitTheOther) {
+  hold({whole("bus,kv=10.4", 1, 16'777'217), whole("bus,kv=10", 1, 16'777'216)});
+  for (const char* rest :
+       {"WHERE tags['kv'] = 10", "WHERE tags['kv'] IN (0, 10)",
+        "JOIN (VALUES (10), (0)) v(kv) ON tags['kv'] = kv", "WHERE int_value = 16777216::REAL",
+        "WHERE int_value * 1::REAL < 16777217"}) {
+    EXPECT_EQ(run(fmt::format("SELECT DISTINCT key FROM samples {}", rest)), R"(["bus,kv=10"])")
+        << rest;
+  }
+  EXPECT_EQ(run("SELECT median(n), quantile_cont(n, 0.75) FROM (VALUES (0.1), (0.2)) v(n)"),
+            "[0.15000000000000002,0.17500000000000002]");
+}
+
+TEST_F(ExactnessTest, ADoubleAndItsDigitsAreCastToEachOther) {
+  EXPECT_EQ(run("SELECT 1234567.89::DOUBLE::DECIMAL(38, 10), (-1.005)::DOUBLE::DECIMAL(4, 2), "
+                "0.004::DOUBLE::DECIMAL(4, 2), TRY_CAST(99.995::DOUBLE AS DECIMAL(4, 2)), "
+                "TRY_CAST('nan'::DOUBLE AS DECIMAL)"),
+            "[1234567.8900000000,-1.01,0.00,null,null]");
+  std::mt19937_64 random(1);
+  std::vector<std::string> digits(500);
+  for (std::string& each : digits) each = fmt::to_string(1 + static_cast<double>(random()) / 2e19);
+  EXPECT_EQ(
+      run(fmt::format("SELECT count(*) FROM unnest(string_split('{0}', ',')) t(v) WHERE "
+                      "v::DOUBLE = ANY([{0}]) AND v::DOUBLE::DECIMAL(38, 20) = v::DECIMAL(38, 20)",
+                      fmt::join(digits, ","))),
+      "[500]");
+}
+
+TEST_F(ExactnessTest, SortingChangesNoValue) {
+  hold({real("feeder", 1, -0.0), real("feeder", 2, 0.0)});
+  EXPECT_EQ(run("SELECT time_ns, value, [value], to_hours(48) FROM samples WHERE source = 's01' "
+                "ORDER BY ALL"),
+            R"([1,-0.0,[-0.0],"PT172800S"],[2,0.0,[0.0],"PT172800S"])");
+}
+
+TEST_F(ExactnessTest, ASumThatOverflowsIsRefused) {
+  hold({real("huge", 1, 1.5e308), real("huge", 2, 1.5e308)});
+  for (const char* call : {"sum(value)", "avg(value)", "sum(-value)", "mean(-value)"}) {
+    EXPECT_THAT(refusal(fmt::format("SELECT {} FROM samples", call)), HasSubstr("beyond what"))
+        << call;
+  }
+  EXPECT_EQ(run("SELECT sum(value / 0), avg(value / 1e308) FROM samples"), R"(["Infinity",1.5])");
+}
+
+}  // namespace
+}  // namespace weir::test_query

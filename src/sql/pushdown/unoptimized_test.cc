@@ -1,0 +1,171 @@
+// Random statements give the same rows from Weir as from a plain DuckDB that holds copies of the
+// tables and optimizes nothing. Unlike `expect_same_as_plain`, this also sees DuckDB's own faults.
+#include <gmock/gmock.h>
+
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <random>
+
+#include "sql/engine/calendar.h"
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+// A word in angle brackets stands for one of its choices.
+// NOLINTBEGIN(bugprone-suspicious-missing-comma): long choices take two lines
+const std::map<std::string, std::vector<std::string>> kGrammar{
+    {"unit", {"'minute'", "'hour'", "'day'", "'week'", "'month'", "'year'"}},
+    {"op", {"=", "<", "<=", ">", ">=", "<>", "IS DISTINCT FROM"}},
+    {"n", {"0", "1", "2", "3", "5", "7", "-1", "2.5", "NULL"}},
+    {"time",
+     {"'2024-10-27'", "'2024-10-28'", "'2024-11-01'", "'2024-10-01'", "'2024-10-27 02:00:00'",
+      "'2024-10-27 00:00:00Z'", "'2024-10-27 01:00:00Z'", "'2024-10-31 23:30:00'",
+      "DATE '2024-10-31'", "TIMESTAMP '2024-10-27 02:30:00'"}},
+    {"clock",
+     {"time", "date_trunc(<unit>, time)", "time::DATE", "time::TIMESTAMP",
+      "date_trunc(<unit>, time::DATE)", "date_trunc(<unit>, time AT TIME ZONE 'UTC')",
+      "time_bucket(INTERVAL 5 HOUR, time)", "time_bucket(INTERVAL 1 DAY, time)",
+      "time + INTERVAL 1 DAY", "time::TIMESTAMP::DATE"}},
+    {"number",
+     {"value", "int_value", "hour(time)", "day(time)", "int_value * 2 + 1", "3 - int_value",
+      "int_value * -2", "int_value // 2", "time_ns % 7", "value::INT", "int_value * 0.5",
+      "TRY_CAST(tags['bay'] AS INT)", "coalesce(int_value, <n>)", "length(text_value)",
+      "extract(dow FROM time)", "int_value * 0", "CASE WHEN <test> THEN value END"}},
+    {"name", {"key", "source", "measurement", "tags['bay']", "type", "text_value"}},
+    {"text", {"'s01'", "'m,bay=1'", "'m,bay=2'", "'m'", "'1'", "'float'", "''", "NULL"}},
+    {"test",
+     {"<clock> <op> <time>", "<clock> BETWEEN <time> AND <time>", "<number> <op> <n>",
+      "<number> <op> <number>", "<number> BETWEEN <n> AND <n>", "<number> IS NULL",
+      "<number> <not> IN (<n>, <n>, <n>, <n>, <n>)", "<number> <not> IN (<n>, <n>)",
+      "<name> <op> <text>", "<name> <not> IN (<text>, <text>)", "<name> = ANY([<text>, <text>])",
+      "<name> <not> LIKE <pattern>", "regexp_matches(<name>, <regex>)",
+      "regexp_full_match(<name>, <regex>)", "starts_with(<name>, <text>)"}},
+    {"pattern", {"'m%'", "'%1'", "'%bay%'", "'%'", "''", "'m_bay=_'"}},
+    {"regex", {"'^m'", "'1$'", "'m.*2'", "''", "'(?i)M.*'", "'s0[12]'", "'.'"}},
+    {"not", {"", "NOT"}},
+    {"where",
+     {"<test>", "<test>", "<test> AND <test>", "<test> OR <test>", "NOT (<test>)",
+      "(<test> OR <test>) AND <test>", "true"}},
+    {"table", {"samples", "samples", "samples", "latest"}},
+    {"rows",
+     {"(FROM <table> WHERE <where>)", "(FROM <table> WHERE <where>)", "<table>",
+      "(FROM <table> WHERE <where> ORDER BY time_ns DESC, source, key LIMIT 9 OFFSET 2)",
+      "(FROM samples WHERE <test> UNION ALL FROM samples WHERE false)",
+      "(SELECT DISTINCT ON (source, key) * FROM samples ORDER BY source, key, time_ns)"}},
+    {"few", {"(FROM latest WHERE <where>)", "(FROM samples WHERE time_ns % 41 = 0 AND (<where>))"}},
+    {"total",
+     {"count(*)", "sum(value)", "count(value)", "max(time)", "min(<clock>)", "sum(int_value + 1)",
+      "max(<number>)", "count(DISTINCT <name>)", "avg(value)", "count(*) FILTER (<test>)",
+      "list(value ORDER BY value DESC)[2]"}},
+    {"group", {"<name>", "<clock>", "<number>", "source, key"}},
+    {"join", {"JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"}},
+    {"on",
+     {"a.key = b.key", "a.source = b.source AND a.time = b.time", "a.int_value = b.value",
+      "a.key = b.key AND a.time_ns < b.time_ns", "a.time::DATE = b.time",
+      "a.int_value IS NOT DISTINCT FROM b.int_value AND b.value <op> <n>"}},
+    {"after",
+     {"true", "a.value <op> <n>", "b.value <op> <n>", "b.key IS NULL", "a.source = 's01'",
+      "b.time <op> <time>", "a.value = 1 OR b.value = 2"}},
+    {"statement",
+     {"SELECT source, key, time_ns, <number> FROM <rows> WHERE <where>",
+      "SELECT <total>, <total> FROM <rows> WHERE <where>",
+      "SELECT <group>, <total> FROM <rows> WHERE <where> GROUP BY ALL",
+      "FROM (SELECT <clock> AS c, <total> AS total FROM <rows> GROUP BY 1) WHERE c <op> <time>",
+      "FROM (SELECT key, source, <total> FROM <rows> GROUP BY CUBE (key, source)) WHERE key <op> "
+      "<text>",
+      "SELECT count(*), count(b.key), sum(a.value) FROM <rows> a <join> <few> b ON <on> WHERE "
+      "<after>",
+      "SELECT count(*), count(b.key), sum(b.value) FROM <rows> a ASOF <join> <few> b ON a.source = "
+      "b.source AND a.key = b.key AND a.time >= b.time WHERE <after>",
+      "SELECT count(*) FROM <rows> a WHERE <not> EXISTS (FROM <few> b WHERE <on>)",
+      "SELECT count(*) FROM <rows> WHERE <number> <not> IN (SELECT <number> FROM <few>)",
+      "SELECT key, (SELECT count(*) FROM <few> b WHERE <on>) FROM <few> a",
+      "SELECT key, time_ns, n FROM (SELECT *, count(*) OVER (PARTITION BY <name> ORDER BY time) AS "
+      "n "
+      "FROM <rows>) WHERE <where>",
+      "WITH c AS (FROM <rows>) SELECT key FROM c WHERE <where> <set> SELECT key FROM c WHERE "
+      "<where>"}},
+    {"set", {"UNION", "UNION ALL", "EXCEPT", "EXCEPT ALL", "INTERSECT"}},
+};
+// NOLINTEND(bugprone-suspicious-missing-comma)
+
+std::string expand(std::string_view text, std::mt19937_64& random) {
+  std::string out;
+  while (!text.empty()) {
+    const auto rule = text[0] == '<'
+                          ? kGrammar.find(std::string(text.substr(1, text.find('>') - 1)))
+                          : kGrammar.end();
+    out += rule == kGrammar.end() ? std::string(1, text[0])
+                                  : expand(rule->second[random() % rule->second.size()], random);
+    text.remove_prefix(rule == kGrammar.end() ? 1 : rule->first.size() + 2);
+  }
+  return out;
+}
+
+class UnoptimizedTest : public DatabaseTest {
+ protected:
+  // Half hours from 26 October 2024, across the ends of summer time and of the month.
+  UnoptimizedTest() {
+    std::mt19937_64 random(1);
+    std::vector<Write> writes;
+    for (int64_t step = 0; step < 8 * 48; ++step) {
+      const int64_t time_ns = (1'729'900'800 + step * 1800) * 1'000'000'000;
+      writes.push_back(whole("m,bay=1", time_ns, static_cast<int64_t>(random() % 9) - 1));
+      if (step % 3 == 0)
+        writes.push_back(real("m,bay=2", time_ns + step % 2, (random() % 12) / 2.0));
+      if (step % 16 == 0) writes.push_back({"note", time_ns, ValueType::string, 0, "1"});
+    }
+    hold(std::move(writes));
+    duckdb::ExtensionLoader loader(*plain_.instance, "test");
+    mend_calendar_functions(loader);
+    ask_plain("PRAGMA disable_optimizer");
+    for (const char* table : {"samples", "latest"}) copy(table);
+  }
+
+  std::string ask_plain(const std::string& statement) {
+    const auto result = connection_.Query(statement);
+    if (result->HasError()) return "error: " + result->GetError();
+    return result->RowCount() == 0 ? "" : result->GetValue(0, 0).ToString();
+  }
+
+ private:
+  void copy(const char* table) {
+    const std::string rows =
+        run(fmt::format("SELECT source, key, measurement, tags['bay'], time_ns, type, value, "
+                        "int_value, text_value FROM {}",
+                        table));
+    ask_plain(fmt::format(
+        "CREATE TABLE {} AS SELECT r->>0 AS source, r->>1 AS key, r->>2 AS measurement, "
+        "MAP {{'bay': r->>3}} AS tags, (r->>4)::BIGINT AS time_ns, make_timestamptz(time_ns // "
+        "1000) AS time, "
+        "r->>5 AS type, (r->>6)::DOUBLE AS value, (r->>7)::HUGEINT AS int_value, r->>8 AS "
+        "text_value "
+        "FROM unnest('[{}]'::JSON::JSON[]) t(r)",
+        table, rows));
+  }
+
+  duckdb::DuckDB plain_{nullptr};
+  duckdb::Connection connection_{plain_};
+};
+
+// --gtest_random_seed=N tries other statements.
+TEST_F(UnoptimizedTest, RandomStatementsGiveTheSameRows) {
+  constexpr int kStatements = 300;
+  std::mt19937_64 random(GTEST_FLAG_GET(random_seed));
+  int answered = 0;
+  for (int round = 0; round < kStatements; ++round) {
+    time_zone = std::array{"UTC", "Europe/Stockholm", "Atlantic/Azores"}[round * 3 / kStatements];
+    ask_plain(fmt::format("SET TimeZone = '{}'", time_zone));
+    const std::string statement =
+        fmt::format("SELECT count(*) || ' rows, ' || coalesce(sum(hash(t::TEXT)), 0) FROM ({}) t",
+                    expand("<statement>", random));
+    const std::string expected = ask_plain(statement);
+    if (expected.starts_with("error")) continue;
+    ++answered;
+    EXPECT_EQ(run(statement), fmt::format(R"(["{}"])", expected)) << time_zone << ": " << statement;
+  }
+  EXPECT_GT(answered, kStatements * 8 / 10);
+}
+
+}  // namespace
+}  // namespace weir::test_query

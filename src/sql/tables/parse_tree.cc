@@ -1,0 +1,81 @@
+#include "sql/tables/parse_tree.h"
+
+#include <duckdb/parser/expression/subquery_expression.hpp>
+#include <duckdb/parser/parsed_expression_iterator.hpp>
+#include <duckdb/parser/query_node/list.hpp>
+#include <duckdb/parser/statement/explain_statement.hpp>
+#include <duckdb/parser/tableref/list.hpp>
+#include <set>
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+// DuckDB's iterator goes through every query but those in expressions and in DESCRIBE or
+// SUMMARIZE, and shows only their expressions and tables. A query with a WITH clause may hold
+// another's parts again, hence the sets.
+struct Parts {
+  std::set<SelectNode*> selects;
+  std::set<TableFunctionRef*> table_functions;
+
+  void add(QueryNode& query) {
+    add_selects(query);
+    ParsedExpressionIterator::EnumerateQueryNodeChildren(
+        query, [this](unique_ptr<ParsedExpression>& expression) { add(*expression); },
+        [this](TableRef& table) { add(table); });
+  }
+
+  void add(ParsedExpression& expression) {
+    if (expression.GetExpressionClass() == ExpressionClass::SUBQUERY) {
+      add(*expression.Cast<SubqueryExpression>().subquery->node);
+    }
+    ParsedExpressionIterator::EnumerateChildren(expression,
+                                                [this](ParsedExpression& child) { add(child); });
+  }
+
+  void add(TableRef& table) {
+    if (table.type == TableReferenceType::TABLE_FUNCTION) {
+      table_functions.insert(&table.Cast<TableFunctionRef>());
+    } else if (table.type == TableReferenceType::SUBQUERY) {
+      add_selects(*table.Cast<SubqueryRef>().subquery->node);
+    } else if (table.type == TableReferenceType::SHOW_REF && table.Cast<ShowRef>().query) {
+      add(*table.Cast<ShowRef>().query);
+    }
+  }
+
+  void add_selects(QueryNode& query) {
+    for (auto& [name, definition] : query.cte_map.map) add_selects(*definition->query->node);
+    if (query.type == QueryNodeType::SELECT_NODE) {
+      selects.insert(&query.Cast<SelectNode>());
+    } else if (query.type == QueryNodeType::CTE_NODE) {
+      add_selects(*query.Cast<CTENode>().query);
+      add_selects(*query.Cast<CTENode>().child);
+    } else if (query.type == QueryNodeType::RECURSIVE_CTE_NODE) {
+      add_selects(*query.Cast<RecursiveCTENode>().left);
+      add_selects(*query.Cast<RecursiveCTENode>().right);
+    } else if (query.type == QueryNodeType::SET_OPERATION_NODE) {
+      add_selects(*query.Cast<SetOperationNode>().left);
+      add_selects(*query.Cast<SetOperationNode>().right);
+    }
+  }
+};
+
+}  // namespace
+
+QueryNode& query_of(SQLStatement& statement) {
+  if (statement.type == StatementType::EXPLAIN_STATEMENT) {
+    return query_of(*statement.Cast<ExplainStatement>().stmt);
+  }
+  return *statement.Cast<SelectStatement>().node;
+}
+
+void visit_parse_tree(QueryNode& query, const std::function<void(SelectNode&)>& on_select,
+                      const std::function<void(TableFunctionRef&)>& on_table_function) {
+  Parts parts;
+  parts.add(query);
+  for (SelectNode* select : parts.selects) on_select(*select);
+  for (TableFunctionRef* table : parts.table_functions) on_table_function(*table);
+}
+
+}  // namespace weir

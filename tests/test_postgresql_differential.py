@@ -1,0 +1,181 @@
+"""Where the manual says that the port follows PostgreSQL, a real server gives the same answers."""
+
+import contextlib
+import datetime
+import decimal
+import glob
+import os
+import random
+import shutil
+import subprocess
+import tempfile
+
+import psycopg
+import pytest
+
+from harness import wait_until
+
+SEED = int(os.environ.get("WEIR_SEED", "1"))
+ZONES = ["UTC", "Europe/Stockholm", "America/St_Johns", "Asia/Kathmandu", "Australia/Lord_Howe"]
+# Instants at which some of those zones changed their clocks.
+CHANGES = ["2024-03-31 01:00", "2024-10-27 01:00", "2024-11-03 04:30", "2024-04-06 15:00"]
+
+
+@pytest.fixture(scope="module")
+def postgresql():
+    """Debian's server, on a socket in a folder of its own. It refuses to run as root."""
+    programs = sorted(glob.glob("/usr/lib/postgresql/*/bin/initdb"))[-1].removesuffix("initdb")
+    options = {"user": "postgres"} if os.geteuid() == 0 else {}
+    with contextlib.ExitStack() as stack:
+        folder = stack.enter_context(tempfile.TemporaryDirectory(dir="/tmp"))
+        if options:
+            shutil.chown(folder, "postgres")
+        options |= {"cwd": folder, "stdout": subprocess.DEVNULL, "stderr": subprocess.DEVNULL}
+        settings = ["-U", "tester", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync"]
+        subprocess.run([programs + "initdb", "-D", "data", *settings], check=True, **options)
+        command = [programs + "postgres", "-D", "data", "-k", folder, "-h", "", "-F"]
+        server = stack.enter_context(subprocess.Popen(command, **options))
+        stack.callback(server.terminate)
+
+        def connect():
+            with contextlib.suppress(psycopg.OperationalError):
+                return psycopg.connect(host=folder, user="tester", dbname="postgres")
+
+        connection = stack.enter_context(contextlib.closing(wait_until(connect, "PostgreSQL")))
+        connection.autocommit = True
+        yield connection
+
+
+@pytest.fixture
+def compare(postgresql, shared_cluster):
+    """Checks statements on both servers, and that PostgreSQL answered most of them."""
+
+    def rows(connection, statement, parameters):
+        return [
+            [float(v) if isinstance(v, decimal.Decimal) else v for v in row]
+            for row in connection.execute(statement, parameters, prepare=False)
+        ]
+
+    def check(cases, zone="UTC"):
+        answered, wrong = 0, []
+        for connection in (postgresql, weir):
+            connection.execute(f"SET TIME ZONE '{zone}'")
+        for statement, *parameters in cases:
+            try:
+                expected = rows(postgresql, statement, parameters or None)
+            except psycopg.DataError:
+                continue
+            answered += 1
+            try:
+                got = rows(weir, statement, parameters or None)
+            except psycopg.Error as error:
+                got = str(error)
+            if got != expected:
+                wrong.append(f"{zone}: {statement} {parameters}: {got}, not {expected}")
+        assert not wrong, "\n".join(wrong[:20])
+        assert answered > len(cases) / 2
+
+    with psycopg.connect(shared_cluster.office[0].pg, autocommit=True) as weir:
+        yield check
+
+
+def test_patterns(compare):
+    dice = random.Random(SEED)
+
+    def some(pieces):
+        return "".join(dice.choices(pieces, k=dice.randint(0, 3)))
+
+    like = ["a", "B", "%", "_", r"\_", r"\%", "\\\\", "."]
+    classes = ["[ab]", "[^a]", "[[:alpha:]_]", "[[:digit:]%]", "[]a]", "[^]_]", "(a|B)", "a+", "B?"]
+    forms = [(operator, like) for operator in ("LIKE", "NOT ILIKE", "~~", "!~~*")]
+    forms += [(operator, like[:-1] + classes) for operator in ("SIMILAR TO", "NOT SIMILAR TO")] * 2
+    forms += [(operator, [*classes, "^", "$", ".", "a"]) for operator in ("~", "!~", "~*", "!~*")]
+    cases = []
+    for _ in range(600):
+        operator, pieces = dice.choice(forms)
+        texts, pattern = [some("aB1_%]\\.\n") for _ in range(12)], some(pieces)
+        rows = ", ".join(f"({n}, '{text}')" for n, text in enumerate(texts))
+        query = f"SELECT t {operator} {{}} FROM (VALUES {rows}) v(n, t) ORDER BY n"
+        literal = (query.format(f"'{pattern}'"),)
+        cases.append(dice.choice([literal, (query.replace("%", "%%").format("%s"), pattern)]))
+    compare(cases)
+
+
+def test_numbers(compare):
+    dice = random.Random(SEED)
+    forms = [
+        "round({x}::numeric, 2)",
+        "trunc({x}::decimal, 2)",
+        "{x}::numeric(15, 2)",
+        "round(({x} * 3)::numeric, 2)",
+        "CAST({x} AS float)",
+        "{n}::bigint * 0.1::real",
+        "{n} = {n}::real",
+        "{x} = ANY(ARRAY[{digits}, 1.5])",
+        "({x} / 7) IN (VALUES ({seventh}), (0.5))",
+        "percentile_cont(0.75) WITHIN GROUP (ORDER BY v) FROM (VALUES (1.0), (2.0)) t(v)",
+    ]
+    cases = []
+    for _ in range(500):
+        digits = f"{dice.randint(-(10**9), 10**9) // 10 ** dice.randint(0, 9)}."
+        digits += dice.choice(["005", "89", "995", "5", str(dice.randint(0, 99999))])
+        form = dice.choice(forms).format(
+            x=f"('{digits}'::float8)",
+            n=f"({dice.randint(-(2**26), 2**26)})",
+            digits=digits,
+            seventh=repr(float(digits) / 7),
+        )
+        cases.append((f"SELECT {form}",))
+    fine = decimal.Decimal("0.123456789012345")
+    cases.append(("SELECT 0.123456789012345 = ANY(%s), 0.1234567890 = ANY(%s)", [fine], [fine]))
+    compare(cases)
+
+
+@pytest.mark.parametrize("zone", ZONES)
+def test_times(compare, zone):
+    dice = random.Random(SEED)
+
+    def instant():
+        time = datetime.datetime.fromisoformat(dice.choice(CHANGES))
+        seconds = dice.choice([3600, 3 * 86400]) * dice.uniform(-1, 1)
+        return f"'{time + datetime.timedelta(seconds=seconds)}Z'::timestamptz"
+
+    forms = [
+        "extract(epoch FROM date_trunc('{unit}', {a}))",
+        "date_trunc('{unit}', {a} AT TIME ZONE 'UTC')",
+        "date_trunc('day', {a} AT TIME ZONE 'UTC') < '2024-10-27 12:00:00'",
+        "{a} - {b}",
+        "round(extract(epoch FROM {a} - {b})::numeric, 3)",
+        "{a} - {b} > interval '24 hours'",
+        "{a}::date, {a}::timestamp",
+        "extract({part} FROM {a})",
+        "extract('{part}' FROM {a})",
+        "round(date_part('{part}', {a})::numeric, 6)",
+        "round(date_part(p, {a})::numeric, 6) FROM (VALUES ('{part}')) v(p)",
+        "{a} IN (SELECT {a}::timestamp)",
+    ]
+    units = ["second", "minute", "hour", "day", "week", "month", "quarter", "year"]
+    parts = ["second", "seconds", "sec", "ms", "milliseconds", "minute", "hour", "dow", "doy"]
+    cases = []
+    for _ in range(250):
+        words = {"unit": dice.choice(units), "part": dice.choice(parts)}
+        cases.append(("SELECT " + dice.choice(forms).format(a=instant(), b=instant(), **words),))
+    compare(cases, zone)
+
+
+def test_other_forms(compare):
+    compare(
+        [
+            ("SELECT generate_series(1, 3)",),
+            ("WITH g AS (SELECT generate_series(1, 3) * 2 AS n) SELECT sum(n) FROM g",),
+            ("SELECT t FROM generate_series(1, 3) t",),
+            (r"SELECT '\x00ff41'::bytea",),
+            ("SELECT current_setting(%s::varchar), current_setting('nothing', true)", "TimeZone"),
+            ("SELECT count(*) FROM pg_enum",),
+            ("SELECT 1 AS pg_enum",),
+            ("SELECT typname FROM pg_type t LEFT JOIN pg_enum ON false WHERE t.oid = 25",),
+            ("SELECT 3 * %s, 1.5::float8 * %s", "2", "0.1"),
+            ("SELECT '2024-05-01 +02'::timestamptz",),
+        ]
+    )
+    compare([("SELECT '2024-05-01 12:00'::timestamptz::text LIKE '%12:00:00+05'",)], "GMT-05:00")
