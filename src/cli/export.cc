@@ -59,26 +59,38 @@ Status export_to(const Target& plant, std::span<const std::string> words) {
                           .parameters = {{"code", code}},
                           .timeout = 0s,
                           .sink = [&](std::string_view piece) { return splitter.add(piece); }};
-  WEIR_TRY(plant.fetch(call).status());
+  if (const Status fetched = plant.fetch(call).status(); !fetched.ok()) {
+    if (!absl::IsUnavailable(fetched)) return fetched;
+    return unavailable(
+        "{}. If the node has raised span_damaged, export at another, or once it has "
+        "repaired the file",
+        message_of(fetched));
+  }
   fmt::print("Saved {} files, {:.1f} MB. At the office, run: weir import {}\n", splitter.files,
              splitter.bytes / 1e6, folder);
   return ok();
 }
 
-Status upload(HttpClient& client, const std::string& url, const std::string& path) {
+Status put(HttpClient& client, const std::string& url, const std::string& body) {
+  for (int attempt = 1;; ++attempt) {
+    WEIR_ASSIGN(const HttpResponse response,
+                client.call({.method = "PUT", .url = url, .body = body, .timeout = 5min}));
+    Status status = status_of(response);
+    if (!absl::IsUnavailable(status) || attempt == kUploadAttempts) return status;
+    std::this_thread::sleep_for(500ms);
+  }
+}
+
+// Gives the file's head.
+Result<std::string> upload(HttpClient& client, const std::string& url, const std::string& path) {
   WEIR_ASSIGN(const std::string file, read_file(posix_file_system(), path));
   const FileHead head = read_head_unverified(file);
   if (head.rejection) return corrupt("{}", head.detail);
   if (const auto damage = unpack(head, file, [](const PacketLabel&) { return true; }).damage) {
     return corrupt("{}; export it again", name_of(*damage));
   }
-  for (int attempt = 1;; ++attempt) {
-    WEIR_ASSIGN(const HttpResponse response,
-                client.call({.method = "PUT", .url = url, .body = file, .timeout = 5min}));
-    Status status = status_of(response);
-    if (!absl::IsUnavailable(status) || attempt == kUploadAttempts) return status;
-    std::this_thread::sleep_for(500ms);
-  }
+  WEIR_TRY(put(client, url, file));
+  return head.manifest.standing == Standing::exported ? file.substr(0, head.head_bytes) : "";
 }
 
 Status import_from(const Target& office, const std::string& folder) {
@@ -86,11 +98,17 @@ Status import_from(const Target& office, const std::string& folder) {
   std::erase_if(names, [](const std::string& name) { return !name.ends_with(kDiodeFileSuffix); });
   if (names.empty()) return not_found("{} holds no {} files", folder, kDiodeFileSuffix);
   HttpClient client(office.credentials);
+  const auto url_of = [&](const std::string& name) {
+    return office.url + "/files/" + url_escape(name);
+  };
+  std::map<std::string, std::string> heads;
   for (const std::string& name : names) {
-    const Status uploaded = upload(client, office.url + "/files/" + url_escape(name),
-                                   fmt::format("{}/{}", folder, name));
-    if (!uploaded.ok()) return at(name, uploaded);
+    Result<std::string> head = upload(client, url_of(name), fmt::format("{}/{}", folder, name));
+    if (!head.ok()) return at(name, head.status());
+    if (!head->empty()) heads[name] = *std::move(head);
   }
+  // The office answers a head alone by whether a replica has stored the spans that it names.
+  for (const auto& [name, head] : heads) WEIR_TRY(at(name, put(client, url_of(name), head)));
   fmt::print("The office took {} files. `weir status` shows whether the gap has closed.\n",
              names.size());
   return ok();

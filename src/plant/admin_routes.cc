@@ -130,7 +130,11 @@ class Admin {
         save_act(runtime_, plant_, {request.principal, "export", "code " + code});
     if (!audited.ok()) return error_response(audited);
     return {.content_type = "application/octet-stream",
-            .stream = [files = *prepared](const BodySink& sink) { return files.write(sink); }};
+            .stream = [this, files = *prepared](const BodySink& sink) {
+              return files.write(sink, [this](Range range) {
+                runtime_.post([&plant = plant_, range] { plant.replica().store().suspect(range); });
+              });
+            }};
   }
 
   HttpResponse override_gate(const HttpRequest& request) {

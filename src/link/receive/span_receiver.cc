@@ -105,6 +105,7 @@ void SpanReceiver::start_solver() {
   wants_.kept = {};
   missing_shards_ = {};
   own_seals_through_ = {};
+  window_after_ = next_window_after_ = {};
   run({});
 }
 
@@ -304,6 +305,7 @@ void SpanReceiver::tick(const Manifest* newest) {
   if (newest != nullptr) {
     seal_files_.limit_compaction_delay(kCompactionHeldCatchUpsMax * newest->budget.catch_up);
   }
+  follow_window(newest);
   update_wants(newest);
   decide_sealing(newest);
   if (may_have_fresh_files_) offer_kept();
@@ -316,13 +318,12 @@ void SpanReceiver::update_wants(const Manifest* newest) {
   const Holdings holdings = store_.holdings();
   // While an earlier lineage is incomplete, the holdings count in that one's positions.
   if (holdings.era != holdings.breaks) return;
-  const Position window_after = newest != nullptr ? newest->sending_after : Position{};
   const Position sealed = store_.sealed().position;
   Position sound_after;
   for (const Range& damaged : holdings.damaged) {
     wants_.stored.append({sound_after, std::min(damaged.after, sealed)});
     sound_after = damaged.last;
-    wants_.solving |= damaged.last > window_after;
+    wants_.solving |= damaged.last > window_after_;
   }
   wants_.stored.append({sound_after, sealed});
   for (const Range& run : holdings.held_files) wants_.stored.append(run);
@@ -332,7 +333,7 @@ void SpanReceiver::update_wants(const Manifest* newest) {
 // A span on its way into the store, or one that its echo will bring, is no reason to solve.
 bool SpanReceiver::has_lasting_gap(const Manifest& newest) const {
   const std::vector<Gap> gaps = store_.gaps(newest.head);
-  if (gaps.empty() || gaps.back().last.position <= newest.sending_after) return false;
+  if (gaps.empty() || gaps.back().last.position <= window_after_) return false;
   return newest.log_time - store_.applied().log_time >= kLastingGap;
 }
 

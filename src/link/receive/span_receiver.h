@@ -48,6 +48,9 @@ class SpanReceiver {
   void take_live(const std::vector<Packet>& packets);
   // Ten times a second. `newest` is the plant's last manifest, if any has been heard.
   void tick(const Manifest* newest);
+  // Packets that the plant sent long ago wait in the office. For the next seconds, the files that
+  // cancel out of them are kept, however far the plant's window has moved on.
+  void expect_late_packets();
 
   // The shards that packets with tags have given since the last call.
   std::vector<SolvedShard> take_solved() { return std::exchange(solved_, {}); }
@@ -98,6 +101,7 @@ class SpanReceiver {
   void update_wants(const Manifest* newest);
   bool has_lasting_gap(const Manifest& newest) const;
   void decide_sealing(const Manifest* newest);
+  void follow_window(const Manifest* newest);
   void tidy(const Manifest* newest);
   std::vector<Position> free_disk_for_gaps(const Manifest* newest);
 
@@ -128,6 +132,10 @@ class SpanReceiver {
   std::optional<Duration> seal_due_since_;
   Position own_seals_through_;
   Duration tidied_at_{};
+  // No packet that is still to come has a term up to here.
+  Position window_after_;
+  Position next_window_after_;
+  std::optional<Duration> window_moves_at_;
   uint64_t taken_bytes_ = 0;
   uint64_t installed_bytes_ = 0;
   uint64_t adopted_seals_ = 0;

@@ -4,15 +4,38 @@
 #include "link/receive/span_receiver.h"
 
 namespace weir {
+namespace {
+
+// A fresh manifest may come a moment before the first sign of a pile of old files.
+constexpr Duration kWindowDelay = 1500ms;
+constexpr Duration kLatePacketsFor = 10s;
+
+}  // namespace
+
+void SpanReceiver::expect_late_packets() {
+  next_window_after_ = window_after_;
+  window_moves_at_ = environment_.runtime.now() + kLatePacketsFor;
+}
+
+void SpanReceiver::follow_window(const Manifest* newest) {
+  const Position sending_after = newest != nullptr ? newest->sending_after : Position{};
+  if (const Duration now = environment_.runtime.now(); now >= window_moves_at_) {
+    window_after_ = std::exchange(next_window_after_, sending_after);
+    window_moves_at_ = now + kWindowDelay;
+  }
+  window_after_ = std::min(window_after_, sending_after);
+}
 
 void SpanReceiver::tidy(const Manifest* newest) {
   tidied_at_ = environment_.runtime.now();
   live_.retain([&](Range range) { return store_.wants(range, SpanKind::live); });
   missing_shards_.retain([&](Range range) { return store_.wants(range, SpanKind::sealed); });
-  Position window_after = newest != nullptr ? newest->sending_after : Position{};
+  Position unsent_through = newest != nullptr ? newest->sending_after : Position{};
+  Position window_after = window_after_;
   // The window only makes a later catch-up shorter, so it gives way to the data itself.
-  if (is_nearly_full(store_.stats().disk) && (!wants_.solving || newest == nullptr)) {
-    window_after = std::max(window_after, sealed_);
+  if (is_nearly_full(store_.stats().disk)) {
+    if (!wants_.solving || newest == nullptr) unsent_through = std::max(unsent_through, sealed_);
+    window_after = unsent_through;
   }
   std::vector<Position> stale = free_disk_for_gaps(newest);
   bool store_is_full = false;
@@ -23,7 +46,7 @@ void SpanReceiver::tidy(const Manifest* newest) {
     const bool lost = kept.state == Kept::State::done;
     // Or it would be a way round the bound on held spans.
     const bool in_excess =
-        store_is_full && kept.state == Kept::State::fresh && last <= window_after;
+        store_is_full && kept.state == Kept::State::fresh && last <= unsent_through;
     if (lost || in_excess) stale.push_back(last);
   }
   tidying_ = true;

@@ -27,7 +27,8 @@ Result<Export> Export::prepare(const Store& store, std::vector<SigningKey> keys,
   return made;
 }
 
-Status Export::write(const std::function<Status(std::string_view piece)>& sink) const {
+Status Export::write(const std::function<Status(std::string_view piece)>& sink,
+                     const std::function<void(Range)>& unreadable) const {
   Manifest manifest = manifest_;
   std::vector<Packet> packets;
   FileRoom room(kExportFileBytes);
@@ -46,7 +47,10 @@ Status Export::write(const std::function<Status(std::string_view piece)>& sink) 
       while (!room.take(shape.shard_bytes + kLabelBytes)) WEIR_TRY(flush());
       CutPackets made = cut(
           std::vector{ShardOrder{cut_span, shard / shape.data_shards, shard % shape.data_shards}});
-      if (!made.failures.empty()) return made.failures.front().second;
+      if (!made.failures.empty()) {
+        unreadable(shape.range);
+        return made.failures.front().second;
+      }
       packets.push_back(std::move(made.packets.front()));
     }
   }

@@ -17,7 +17,10 @@ class Export {
                                 std::string_view code);
 
   // On a thread that may block: passes diode files to `sink`, back to back.
-  Status write(const std::function<Status(std::string_view piece)>& sink) const;
+  // `unreadable` hears of a span that stops it.
+  Status write(
+      const std::function<Status(std::string_view piece)>& sink,
+      const std::function<void(Range)>& unreadable = [](Range) {}) const;
 
  private:
   Export() = default;

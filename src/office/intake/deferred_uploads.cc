@@ -42,14 +42,24 @@ class DeferredUploads::Sieve {
   // About 15 MB. Forgetting only lets some repeats through.
   static constexpr size_t kStripesKnownMax = 100'000;
 
+  using Shards = std::bitset<kShardsMax>;
+  struct Stripe {
+    Shards solvable;
+    Shards plain;
+  };
+
+  // A packet of several terms is of use only to a replica that still has the others by then. So it
+  // never stands in for a plain one.
   std::vector<Term> unknown_in(const PacketLabel& label, KeyId key) const {
     std::vector<Term> terms = label.terms;
     std::erase_if(terms, [&](const Term& term) {
       const auto has_it = [&](const Runs& kept) { return kept.covers(term.span.range); };
       if (!at_replicas_.empty() && std::ranges::all_of(at_replicas_, has_it)) return true;
-      const auto shards = stripes_.find({key, term.span, term.stripe});
-      return shards != stripes_.end() &&
-             (shards->second[term.shard] || shards->second.count() >= term.span.data_shards);
+      const auto stripe = stripes_.find({key, term.span, term.stripe});
+      if (stripe == stripes_.end()) return false;
+      const Shards& known =
+          label.terms.size() == 1 ? stripe->second.plain : stripe->second.solvable;
+      return known[term.shard] || known.count() >= term.span.data_shards;
     });
     return terms;
   }
@@ -57,14 +67,17 @@ class DeferredUploads::Sieve {
   // Whether the packet is new.
   bool learn(const PacketLabel& label, KeyId key) {
     const std::vector<Term> unknown = unknown_in(label, key);
-    if (unknown.size() == 1)
-      stripes_[{key, unknown[0].span, unknown[0].stripe}].set(unknown[0].shard);
+    if (unknown.size() == 1) {
+      Stripe& stripe = stripes_[{key, unknown[0].span, unknown[0].stripe}];
+      stripe.solvable.set(unknown[0].shard);
+      if (label.terms.size() == 1) stripe.plain.set(unknown[0].shard);
+    }
     return !unknown.empty();
   }
 
   std::vector<Runs> at_replicas_;
   // By key too, or a file under one that proves revoked would have stood in for a genuine one.
-  std::map<std::tuple<KeyId, SpanLabel, uint32_t>, std::bitset<kShardsMax>> stripes_;
+  std::map<std::tuple<KeyId, SpanLabel, uint32_t>, Stripe> stripes_;
 };
 
 DeferredUploads::DeferredUploads(Environment environment, ParkedFiles::Options options,

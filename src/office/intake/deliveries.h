@@ -27,6 +27,7 @@ struct LiveDelivery {
   std::vector<Packet> packets;
   Manifest manifest;
   uint64_t file_bytes = 0;
+  bool waited = false;  // in a pile, so that more old files may follow
 };
 
 // The packets' bytes follow this record in its message. So the sender's lane can add them and the

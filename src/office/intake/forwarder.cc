@@ -54,6 +54,12 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
   chain.destinations = record == directory_->sources.end()
                            ? Destinations{}
                            : Destinations::of(source, record->second, roster_);
+  if (chain.destinations.forked) {
+    chain.forked_at = chain.forked_at.value_or(chain.numbered);
+  } else if (std::exchange(chain.forked_at, std::nullopt)) {
+    for (auto& [number, waiting] : chain.parcels) waiting.settled.clear();
+    for (auto& [node, feed] : chain.feeds) feed.next = 0;
+  }
 }
 
 Forwarder::Waiting& Forwarder::begin_parcel(Chain& chain, Parcel parcel, Place place) const {
@@ -283,6 +289,11 @@ bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
   if (!std::ranges::all_of(up, is_served) || std::ranges::none_of(up, &Destination::takes_sealed)) {
     return false;
   }
+  if (const Waiting& waiting = parcel->second; parcel->first < chain.forked_at) {
+    if (!waiting.outcome || !waiting.outcome->sender_waits) return false;
+    erase(chain, parcel, unavailable("its chain is forked"));
+    return true;
+  }
   found_no_room(chain, parcel->second) ? set_aside(chain, parcel) : erase(chain, parcel, ok());
   return true;
 }
@@ -336,7 +347,7 @@ void Forwarder::tick() {
   for (auto& [source, chain] : chains_) {
     bring_back(chain);
     queue_solved(source, chain);
-    if (chain.parcels.empty()) continue;
+    if (chain.parcels.empty() && !chain.forked_at) continue;
     locate(source, chain);
     for (const Destination& destination : chain.destinations.up) fed.insert(destination.node);
   }

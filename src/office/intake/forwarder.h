@@ -96,6 +96,8 @@ class Forwarder {
     std::map<NodeName, Feed> feeds;
     std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
     Duration bring_back_at{};
+    // While the chain is forked, the parcels before this number wait for the ruling.
+    std::optional<uint64_t> forked_at;
   };
   struct Peer {
     uint64_t in_flight_bytes = 0;

@@ -54,6 +54,11 @@ struct Intake::Job {
   Status unread;
 
   bool patient() const { return offer.pace == Pace::patient; }
+  // The head of an exported file, uploaded alone.
+  bool asks_if_stored() const {
+    return head.manifest.standing == Standing::exported && size == head.head_bytes &&
+           std::holds_alternative<SharedBytes>(offer.file);
+  }
   Origin origin() const {
     return {head.source, newest_epoch(head.manifest), head.manifest.head.landmark()};
   }
@@ -182,7 +187,8 @@ void Intake::route(const JobPtr& job) {
   if (!in_touch && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
     return environment_.runtime.after(Roster::kReportEvery, [this, job] { verify(job); });
   }
-  if (job->size < job->head.file_bytes) job->damage = Rejection::truncated;
+  if (job->size < job->head.file_bytes && !job->asks_if_stored())
+    job->damage = Rejection::truncated;
   if (job->head.manifest.standing == Standing::exported) job->offer.pace = Pace::patient;
   if (!job->patient() && !job->head.rejection) {
     landed_at_[source] = now;
@@ -204,11 +210,33 @@ void Intake::route(const JobPtr& job) {
   if (job->destinations.forked && job->head.manifest.standing == Standing::exported) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
+  if (job->asks_if_stored()) return finish(*job, check_stored(*job, record));
   deferred_.at(source).note(job->destinations);
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);
   });
+}
+
+// A replica that has taken a packet may still drop it, for lack of room or in a crash.
+Status Intake::check_stored(const Job& job, const SourceRecord& record) {
+  const bool of_earlier_history = record.retired_epochs.contains(job.origin().epoch);
+  if (job.destinations.forked || of_earlier_history) return ok();
+  for (const PacketLabel& packet : job.head.manifest.packets) {
+    const Range range = packet.terms.front().span.range;
+    const auto lacks = [&](const Destination& replica) {
+      const bool counts_in_earlier_era =
+          replica.holdings && replica.holdings->era != replica.holdings->breaks;
+      return !counts_in_earlier_era && replica.wants_live(range);
+    };
+    if (std::ranges::all_of(job.destinations.up, lacks)) {
+      return unavailable(
+          "no replica of {} has kept all that was imported. Look for the alarms "
+          "packets_dropped and span_refused, and import it again",
+          job.head.source);
+    }
+  }
+  return ok();
 }
 
 void Intake::unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then) {
@@ -229,8 +257,10 @@ void Intake::unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Pack
 }
 
 void Intake::send_live(const JobPtr& job, const std::vector<Packet>& packets) {
-  LiveDelivery delivery{
-      .origin = job->origin(), .manifest = job->head.manifest, .file_bytes = job->size};
+  LiveDelivery delivery{.origin = job->origin(),
+                        .manifest = job->head.manifest,
+                        .file_bytes = job->size,
+                        .waited = job->patient()};
   delivery.manifest.packets.clear();
   for (const Destination& destination : job->destinations.up) {
     delivery.packets.clear();
@@ -251,7 +281,14 @@ void Intake::send_bulk(const JobPtr& job) {
       if (!job->patient()) finish(*job, ok());
     };
     Callback<Status> taken;
-    if (job->patient()) taken = [this, job](const Status& fate) { finish(*job, fate); };
+    // What a forked chain does not take may be all that is left of the history that wins.
+    const bool awaits_ruling =
+        job->destinations.forked && job->head.manifest.standing != Standing::exported;
+    if (job->patient()) {
+      taken = [this, job, awaits_ruling](const Status& fate) {
+        finish(*job, awaits_ruling ? unavailable("its chain is forked") : fate);
+      };
+    }
     forwarder_.send(job->origin(), std::move(packets), std::move(queued), std::move(taken));
   });
 }

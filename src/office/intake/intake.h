@@ -78,6 +78,7 @@ class Intake {
   void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
+  static Status check_stored(const Job& job, const SourceRecord& record);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
   void send_bulk(const JobPtr& job);

@@ -10,8 +10,11 @@ namespace {
 
 // Looking into a file costs a read, so a long backlog is found over several polls.
 constexpr size_t kLooksPerScanMax = 2048;
+// A shorter file may be anybody's marker or lock.
+constexpr size_t kTellingBytes = 3;
 // Watching a file reads all of it.
 constexpr Duration kWatchEvery = 100ms;
+constexpr Duration kLookAgainAfter = 1s;  // at a file that shows nothing of whose it is
 
 // Diodes and upload tools that write under another name first use one of these.
 bool has_temporary_name(const std::string& name) {
@@ -22,6 +25,7 @@ bool has_temporary_name(const std::string& name) {
 // A diode may carry other programs' files too. Ours may be renamed, cut short or have a wrong byte.
 bool may_be_ours(const std::string& name, std::string_view start) {
   if (name.ends_with(kDiodeFileSuffix)) return true;
+  if (start.size() < kTellingBytes) return false;
   if (start.size() < kDiodeFileMagic.size()) return kDiodeFileMagic.starts_with(start);
   size_t wrong = 0;
   for (size_t i = 0; i < kDiodeFileMagic.size(); ++i)
@@ -80,6 +84,7 @@ bool LandingScanner::has_settled(const Entry& entry) const {
 }
 
 Result<bool> LandingScanner::is_ready(const std::string& name, Entry& entry) {
+  if (runtime_.now() < entry.look_at) return false;
   if (entry.watched_at && runtime_.now() - *entry.watched_at < kWatchEvery) return false;
   WEIR_ASSIGN(const auto file, fs_.open(options_.folder + "/" + name, OpenMode::read));
   WEIR_ASSIGN(const uint64_t size, file->size());
@@ -98,9 +103,12 @@ Result<bool> LandingScanner::is_ready(const std::string& name, Entry& entry) {
     return has_settled(entry) || (entry.changed_since_taken && !changed);
   }
   if (has_settled(entry)) {
-    // Under another name, a file of zeros may yet become one of ours.
-    if (!may_be_ours(name, start)) entry.foreign = start.find_first_not_of('\0') != start.npos;
-    return may_be_ours(name, start);
+    if (may_be_ours(name, start)) return true;
+    // Under another name, a file that is empty or all zeros may yet become one of ours.
+    entry.foreign =
+        start.find_first_not_of('\0') != start.npos && !kDiodeFileMagic.starts_with(start);
+    entry.look_at = runtime_.now() + kLookAgainAfter;
+    return false;
   }
   return !head.rejection && size >= head.file_bytes && !has_temporary_name(name);
 }

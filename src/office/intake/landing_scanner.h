@@ -53,6 +53,7 @@ class LandingScanner {
     std::optional<uint64_t> seen;  // a checksum of what was last seen of it
     Duration changed_at{};
     std::optional<Duration> watched_at;
+    std::optional<Duration> look_at;
     bool changed_since_taken = false;
     Status fault;
     Duration failed_at{};

@@ -453,6 +453,8 @@ TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
   World world(three_that_scrub());
   const Position shown = let_o1_run_ahead(world);
   damage_files_of_o1(world, shown);
+  // Or the uploads that o1 has kept would bring the same spans again.
+  ASSERT_EQ(world.machine("o1").disk.remove("/data/deferred/s01"), ok());
   world.start_plant("s01");
   world.run_for(3s);
   world.network.faults.cut.clear();

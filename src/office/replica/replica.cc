@@ -146,6 +146,9 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   if (!is_frozen()) forks_.tick();
   heed_peers();
   start_next_lineage();
+  if (node_.roster.queued_bytes(store_->source(), self()) > 0) {
+    installer_.receiver().expect_late_packets();
+  }
   installer_.tick(manifests_.newest());
   third_copy_.tick(now(), chain_report_, node_is_busy);
   // A peer that is behind should get the plant's own files, and the disk has better things to do.
@@ -203,6 +206,7 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
 }
 
 void Replica::take(LiveDelivery delivery) {
+  if (delivery.waited) installer_.receiver().expect_late_packets();
   if (is_frozen() || replays_.is_behind()) return;
   const uint64_t epoch = delivery.origin.epoch;
   const Landmark head = delivery.origin.head;
