@@ -1,6 +1,8 @@
 #include "link/format/diode_file.h"
 
 #include <algorithm>
+#include <boost/locale/encoding_utf.hpp>
+#include <cmath>
 
 #include "base/wire.h"
 #include "link/format/manifest_v1.h"
@@ -77,6 +79,17 @@ bool check_signature(const Envelope& envelope, const Keyring& keyring, FileHead&
                 head.signed_with.front(), head.source);
 }
 
+// These texts are passed on as JSON. One may quote a path in another encoding.
+void drop_what_is_not_utf8(PlantHealth& health) {
+  const auto mend = [](std::string& text) { text = boost::locale::conv::utf_to_utf<char>(text); };
+  mend(health.version);
+  mend(health.node);
+  std::ranges::for_each(health.nodes_down, mend);
+  for (Alarm& alarm : health.alarms) {
+    for (std::string* text : {&alarm.code, &alarm.message, &alarm.action}) mend(*text);
+  }
+}
+
 bool decode_manifest(const Envelope& envelope, FileHead& head) {
   if (head.version > kDiodeFileVersion) {
     return reject(head, Rejection::too_new, "format version {}; this release reads up to {}",
@@ -85,11 +98,13 @@ bool decode_manifest(const Envelope& envelope, FileHead& head) {
   Result<Manifest> manifest = head.version == 1 ? decode_manifest_v1(envelope.manifest)
                                                 : wire::decode<Manifest>(envelope.manifest);
   if (!manifest.ok() || manifest->standing > Standing::exported ||
+      !std::isfinite(manifest->budget.loss) || !std::isfinite(manifest->budget.burst) ||
       manifest->landmarks.size() > kLandmarksMax || manifest->epochs.size() > kEpochsListed ||
       !std::ranges::all_of(manifest->packets, &PacketLabel::well_formed)) {
     return reject(head, Rejection::corrupt, "its manifest is malformed");
   }
   head.manifest = *std::move(manifest);
+  drop_what_is_not_utf8(head.manifest.health);
   head.file_bytes = head.head_bytes;
   for (const PacketLabel& label : head.manifest.packets) head.file_bytes += label.size_bytes();
   return head.file_bytes <= kFileBytesMax ||

@@ -11,6 +11,9 @@ constexpr uint64_t kWindowFiles = 2000;
 constexpr uint64_t kUnsettledFiles = 16;
 // A longer run of missing files is an outage.
 constexpr uint64_t kBurstFilesMax = 25;
+// This many among the last files are a diode that keeps failing. A long one counts only in part.
+constexpr size_t kFlappingOutages = 4;
+constexpr uint64_t kOutageFilesCounted = kWindowFiles / kFlappingOutages;
 constexpr Duration kRateWindow = 10s;
 
 }  // namespace
@@ -37,6 +40,7 @@ void LossMeter::advance(uint64_t counter) {
   counter_ = counter;
   if (skipped > kBurstFilesMax) {
     run_first_ = ++sent_;
+    outages_.push_back({sent_, std::min(skipped, kOutageFilesCounted)});
     return;
   }
   for (uint64_t file = 0; file < skipped; ++file) missing_.insert(++sent_);
@@ -50,15 +54,24 @@ void LossMeter::count(uint64_t bytes, Duration now) {
   while (!missing_.empty() && *missing_.begin() + kWindowFiles <= sent_) {
     missing_.erase(missing_.begin());
   }
+  while (!outages_.empty() && outages_.front().before + kWindowFiles <= sent_) outages_.pop_front();
+}
+
+uint64_t LossMeter::lost_in_outages() const {
+  uint64_t files = 0;
+  for (const Outage& outage : outages_) files += outage.files;
+  return outages_.size() >= kFlappingOutages ? files : 0;
 }
 
 uint64_t LossMeter::settled_files() const {
-  return std::max(std::min(sent_, kWindowFiles), kUnsettledFiles) - kUnsettledFiles;
+  return std::max(std::min(sent_, kWindowFiles), kUnsettledFiles) - kUnsettledFiles +
+         lost_in_outages();
 }
 
 uint64_t LossMeter::settled_lost() const {
-  return std::ranges::count_if(missing_,
-                               [&](uint64_t file) { return file + kUnsettledFiles <= sent_; });
+  return lost_in_outages() + std::ranges::count_if(missing_, [&](uint64_t file) {
+           return file + kUnsettledFiles <= sent_;
+         });
 }
 
 double LossMeter::recent_loss() const {

@@ -17,7 +17,8 @@ class LossMeter {
   // A file that turns up late is taken off again.
   uint64_t files_lost() const { return files_lost_; }
 
-  // Of the last 2,000 files sent. An outage is not loss, and has a budget of its own.
+  // Of the last 2,000 files sent. An outage is not loss, and has a budget of its own, unless
+  // outages keep coming.
   double recent_loss() const;
   // Whether that is more than chance explains, given the budget's share and mean burst.
   bool exceeds(double loss, double burst) const;
@@ -32,6 +33,12 @@ class LossMeter {
     uint64_t bytes = 0;
   };
 
+  struct Outage {
+    uint64_t before = 0;  // the number of the file that ended it
+    uint64_t files = 0;
+  };
+
+  uint64_t lost_in_outages() const;
   void count(uint64_t bytes, Duration now);
   void advance(uint64_t counter);
   uint64_t settled_lost() const;
@@ -46,6 +53,7 @@ class LossMeter {
   uint64_t sent_ = 0;
   uint64_t run_first_ = 0;
   std::set<uint64_t> missing_;
+  std::deque<Outage> outages_;  // among those files
   std::deque<Arrival> arrivals_;
 };
 

@@ -90,6 +90,7 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
 void ManifestTracker::overheard(const Manifest& manifest, Duration now) {
   if (note(manifest) == Novelty::replay || (heard_at_ && now - *heard_at_ < kSenderQuiet)) return;
   health_ = manifest.health;
+  overheard_at_ = now;
   plant_has_quorum_ = manifest.standing == Standing::leading;
 }
 

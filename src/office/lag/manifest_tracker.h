@@ -50,6 +50,8 @@ class ManifestTracker {
   std::optional<Duration> heard_at() const { return heard_at_; }
   const std::optional<PlantHealth>& health() const { return health_; }
   bool plant_has_quorum() const { return plant_has_quorum_; }
+  // When a file last came whose health alone counted.
+  std::optional<Duration> overheard_at() const { return overheard_at_; }
   // When the oldest manifest came whose head is still not applied.
   std::optional<Duration> behind_since() const;
 
@@ -89,6 +91,7 @@ class ManifestTracker {
   std::vector<SessionMark> sessions_;
   std::optional<Manifest> newest_;
   std::optional<Duration> heard_at_;
+  std::optional<Duration> overheard_at_;
   std::optional<PlantHealth> health_;
   bool plant_has_quorum_ = true;
   std::deque<Moment> awaited_;  // whose heads are not applied yet

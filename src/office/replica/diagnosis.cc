@@ -88,17 +88,22 @@ ChainAlarm fork_alarm(const std::string& source, const Fork& fork) {
            source)}};
 }
 
-ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& hearing) {
-  if (!hearing.plant_has_quorum()) {
+ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& hearing,
+                         bool files_come) {
+  if (!hearing.plant_has_quorum() && files_come) {
     return {{"plant_no_quorum",
              fmt::format("{}'s plant has no quorum, and saves no writes", source),
              "Bring the plant's other nodes back. Its diode works."}};
   }
-  return {{"silent",
-           hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
-                                          to_the_second(hearing.newest()->wall_ns))
-                            : fmt::format("nothing has been heard from {}", source),
-           "Check the diode, the plant's outbox, and this office's counts of rejected files."}};
+  return {
+      {"silent",
+       hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
+                                      to_the_second(hearing.newest()->wall_ns))
+                        : fmt::format("nothing has been heard from {}", source),
+       fmt::format(
+           "Check the diode, the plant's outbox, and this office's counts of rejected "
+           "files.{}",
+           hearing.plant_has_quorum() ? "" : " The plant had no quorum when it was last heard.")}};
 }
 
 void add_plant_alarms(const std::string& source, ChainReport& report) {
@@ -240,11 +245,14 @@ LinkReport Diagnosis::link_report(const Facts& facts) const {
           .bytes_per_second = loss.bytes_per_second(facts.now)};
 }
 
-bool Diagnosis::is_long_silent(const ManifestTracker& hearing, Duration now) const {
+// A diode that polls is quiet between its rounds.
+Duration Diagnosis::silence_max(const ManifestTracker& hearing) const {
   const std::optional<Manifest>& manifest = hearing.newest();
-  // A diode that polls is quiet between its rounds.
-  const Duration pick_up = manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s;
-  return now - hearing.heard_at().value_or(started_) >= silence_ + pick_up;
+  return silence_ + (manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s);
+}
+
+bool Diagnosis::is_long_silent(const ManifestTracker& hearing, Duration now) const {
+  return now - hearing.heard_at().value_or(started_) >= silence_max(hearing);
 }
 
 ChainReport Diagnosis::examine(const Facts& facts) {
@@ -290,7 +298,10 @@ ChainReport Diagnosis::examine(const Facts& facts) {
     report.state = ChainState::halted;
     report.alarms.push_back(*std::move(halt));
   }
-  if (long_silent && !facts.fork) report.alarms.push_back(silence_alarm(store.source(), hearing));
+  if (long_silent && !facts.fork) {
+    const bool files_come = hearing.overheard_at() > facts.now - silence_max(hearing);
+    report.alarms.push_back(silence_alarm(store.source(), hearing, files_come));
+  }
   if (long_silent || !arrives_late(hearing)) on_time_at_ = facts.now;
   if (facts.now - on_time_at_ >= kBehindAlarmAfter) {
     report.alarms.push_back({behind_alarm(store.source(), hearing)});

@@ -42,6 +42,7 @@ class Diagnosis {
     uint64_t backlog_bytes = 0;
   };
 
+  Duration silence_max(const ManifestTracker& hearing) const;
   std::vector<Gap> gaps_of(const Facts& facts) const;
   void track(const std::vector<Gap>& gaps, const Facts& facts, bool silent);
   std::optional<ChainAlarm> halt_alarm(const std::vector<Gap>& gaps, const Facts& facts) const;

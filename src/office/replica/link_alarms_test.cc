@@ -1,0 +1,80 @@
+// What the office says of a link that flaps, is dead or is too small.
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+
+void lose_all_for(World& world, Duration length) {
+  world.link().loss = 1;
+  world.run_for(length);
+  world.link().loss = 0;
+}
+
+// The plant's files arrive with their manifests changed.
+void rewrite(World& world, const std::function<void(Manifest&)>& change) {
+  world.link().divert = [&world, change](const SharedBytes& file) {
+    Manifest manifest = read_head_unverified(*file).manifest;
+    change(manifest);
+    world.deliver(share(write_head("s01", manifest, std::array{TestPlant::key_of("s01")})));
+  };
+}
+
+TEST(LinkAlarms, ADiodeThatFlapsLosesFilesButOneOutageIsNoLoss) {
+  World world({});
+  world.run_for(5s);
+  lose_all_for(world, 2500ms);
+  world.run_for(5s);
+  EXPECT_EQ(world.chain().report.link.loss, 0);
+  for (int flap = 0; flap < 12; ++flap) {
+    lose_all_for(world, 2500ms);
+    world.run_for(2500ms);
+  }
+  EXPECT_NEAR(world.chain().report.link.loss, 0.45, 0.1);
+  EXPECT_THAT(world.alarm_codes(), Contains("loss_over_budget"));
+}
+
+TEST(LinkAlarms, ADiodeIsSaidToWorkOnlyWhileFilesCome) {
+  World world({});
+  world.run_for(5s);
+  rewrite(world, [](Manifest& manifest) {
+    manifest.standing = Standing::no_quorum;
+    manifest.packets.clear();
+    ++manifest.session;
+  });
+  world.run_for(15s);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("plant_no_quorum"));
+  world.link().loss = 1;
+  world.run_for(15s);
+  EXPECT_THAT(world.alarm_codes(), ElementsAre("silent"));
+}
+
+TEST(LinkAlarms, AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks) {
+  World world({});
+  world.run_for(5s);
+  rewrite(world, [](Manifest& manifest) {
+    manifest.packets.clear();
+    manifest.sending_after = {};
+    manifest.budget.catch_up = 24h;
+    manifest.health.alarms = {{std::string(kLinkTooSmall), "", ""}};
+  });
+  world.run_for(2 * kSmallBudget.catch_up);
+  EXPECT_EQ(world.chain().report.state, ChainState::repairing);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  const std::string code = world.chain().report.alarms.at(0).resend_code;
+  EXPECT_EQ(world.plant().sender().resend(code).status(), ok());
+}
+
+TEST(LinkAlarms, ASignedFileBringsNothingThatJsonCannotHold) {
+  const auto read = [](const Manifest& manifest) {
+    return read_head_unverified(write_head("s01", manifest, std::array{TestPlant::key_of("s01")}));
+  };
+  EXPECT_EQ(read({.budget = {.loss = std::nan("")}}).rejection, Rejection::corrupt);
+  EXPECT_EQ(read({.budget = {.burst = HUGE_VAL}}).rejection, Rejection::corrupt);
+  EXPECT_EQ(read({.health = {.node = "Åsele\xff"}}).manifest.health.node, "Åsele");
+}
+
+}  // namespace
+}  // namespace weir::office
