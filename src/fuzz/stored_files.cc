@@ -21,20 +21,17 @@ namespace {
 // ---- The sender's note ----
 
 std::vector<std::string> notes() {
-  return {golden("sender-note-1.bin"), golden("sender-note-2.bin")};
+  return {golden("sender-note-1.bin"), golden("sender-note-2.bin"), golden("sender-note-3.bin")};
 }
 
-// A note comes from the plant's own log, so its counts are trusted as a measure of work.
+// Going on from a note takes time in proportion to the stripes and rounds that it has come through.
 bool is_small(const Overlay::Cursor& cursor) {
   constexpr uint64_t kSmall = 200;
-  return std::ranges::all_of(cursor.lanes, [](const Nest::Cursor& lane) {
-    return lane.rounds < kSmall && lane.first_place < kSmall && lane.passes.size() < kTermsMax &&
-           std::ranges::all_of(
-               lane.passes,
-               [](const Nest::PassCursor& pass) {
-                 return std::max<uint64_t>({pass.older.from, pass.older.to, pass.older.rows,
-                                            pass.rounds_left, pass.older_shards_left}) < kSmall;
-               });
+  const auto is_short = [](const Nest::PassCursor& pass) {
+    return pass.older.to < pass.older.from + kSmall;
+  };
+  return std::ranges::all_of(cursor.lanes, [&](const Nest::Cursor& lane) {
+    return lane.rounds < kSmall && std::ranges::all_of(lane.passes, is_short);
   });
 }
 

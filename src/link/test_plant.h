@@ -23,9 +23,11 @@ class MemoryOutbox final : public Outbox {
   Status prepare() override { return error; }
   Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
     WEIR_TRY(error);
-    std::string& file = files.emplace_back(name, "").second;
+    std::string file;
     for (const SharedBytes& piece : pieces) file += *piece;
+    if (file.size() > file_bytes_max) return too_large("HTTP 413");
     if (on_put) on_put(file);
+    files.emplace_back(name, std::move(file));
     return ok();
   }
   Result<std::vector<std::string>> waiting() override {
@@ -39,6 +41,7 @@ class MemoryOutbox final : public Outbox {
 
   std::deque<std::pair<std::string, std::string>> files;  // oldest first
   Status error;
+  uint64_t file_bytes_max = UINT64_MAX;
   std::function<void(const std::string& file)> on_put;
 };
 

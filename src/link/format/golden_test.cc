@@ -73,7 +73,23 @@ TEST(Golden, NoteOfVersion2Opens) {
   EXPECT_EQ(cursors.overlay.joined, Position{800});
   EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
   EXPECT_EQ(cursors.needed_after(), Position{10});
-  EXPECT_EQ(cursors.encode(), golden("sender-note-2.bin"));
+  EXPECT_EQ(cursors.resend_limit.bytes_per_s(), std::nullopt);
+}
+
+TEST(Golden, NoteOfVersion3Opens) {
+  const Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
+  EXPECT_EQ(cursors.overlay.lanes.at(0).passes.at(0).older.cells_read, 123);
+  EXPECT_EQ(cursors.resend_limit.last, (Range{{10}, {20}}));
+  EXPECT_EQ(cursors.resend_limit.bytes_per_s(), 1'250'000);
+  EXPECT_EQ(cursors.encode(), golden("sender-note-3.bin"));
+}
+
+TEST(Note, ACountThatNoSenderReachesBeginsANewTurn) {
+  Cursors cursors = Cursors::decode(golden("sender-note-3.bin")).value();
+  cursors.overlay.lanes.at(0).passes.at(0).older_shards_left = UINT64_MAX;
+  const Cursors read = Cursors::decode(cursors.encode()).value();
+  EXPECT_TRUE(read.overlay.lanes.empty());
+  EXPECT_EQ(read.sent, Position{900});
 }
 
 TEST(Golden, ResendCodeKeepsItsDigits) {

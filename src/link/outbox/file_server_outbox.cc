@@ -147,6 +147,9 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 5L);
     curl_easy_setopt(curl, CURLOPT_TIMEOUT, 120L);
+    // A connection that has died in mid-file.
+    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1L);
+    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());

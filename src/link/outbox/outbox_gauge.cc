@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kStallAfter = 30s;
 constexpr Duration kPassedOverLife = 5min;
+constexpr Duration kReadPauseMax = 150s;  // two of the slowest pick-ups
+constexpr Duration kRefusalLife = 10min;
 
 // While files queue, the diode takes all that it can, and the allowance falls to this share of
 // that, by this factor a file.
@@ -48,6 +50,7 @@ void OutboxGauge::begin_file(Duration now) {
   // A longer time without files was a stall, or another node's turn to send.
   if (elapsed > kStallAfter) elapsed = plan_.tick;
   began_at_ = now;
+  if (now - refused_at_ > kRefusalLife) refused_bytes_.reset();
   mean_granted_ += (granted_time(elapsed) - mean_granted_) / kIntervalFiles;
   mean_interval_ += (elapsed - mean_interval_) / kIntervalFiles;
   const double share = to_seconds(mean_granted_) / to_seconds(mean_interval_);
@@ -82,6 +85,23 @@ std::vector<std::string> OutboxGauge::observe(const std::vector<OutboxFile>& lis
   return forget_stale(now);
 }
 
+std::vector<std::string> OutboxGauge::tidy(const std::vector<OutboxFile>& listing, Duration now) {
+  forget_taken(listing, now);
+  return forget_stale(now);
+}
+
+void OutboxGauge::too_large(uint64_t bytes, Duration now) {
+  refused_bytes_ = std::min(bytes, refused_bytes_.value_or(bytes));
+  refused_at_ = now;
+  allowance_ = std::min(allowance_, top_bytes_per_s());
+  mean_allowance_ = std::min(mean_allowance_, allowance_);
+}
+
+uint64_t OutboxGauge::file_bytes_max() const {
+  if (!refused_bytes_) return plan_.file_bytes_max;
+  return std::min(plan_.file_bytes_max, std::max(*refused_bytes_, kSmallFileBytes) / 2);
+}
+
 void OutboxGauge::limit(std::optional<double> bytes_per_s) {
   if (std::exchange(limit_, bytes_per_s) == bytes_per_s) return;
   allowance_ = std::min(allowance_, top_bytes_per_s());
@@ -109,6 +129,7 @@ TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Dur
   // An earlier sender's files are ahead in the queue just the same.
   for (const auto& [name, read] : strangers) {
     (read ? read_ : left).push_back({std::string(name), 0, now});
+    if (read) note_read(now);
   }
   entries_ = std::move(left);
   return taken;
@@ -130,14 +151,14 @@ std::vector<std::string> OutboxGauge::forget_stale(Duration now) {
 }
 
 void OutboxGauge::note_read(Duration now) {
-  if (!sees_takes(now)) reading_since_ = now;
+  if (!sees_takes(now) && (!read_at_ || now - *read_at_ > kReadPauseMax)) reading_since_ = now;
   read_at_ = now;
 }
 
 // The one who read a few files may not have been the diode, so at first reads count only while they
 // go on. Once they have gone on for long, their end means that the diode has stopped.
 bool OutboxGauge::sees_takes(Duration now) const {
-  if (!remove_after_) return true;
+  if (!remove_after_ || reads_trusted_) return true;
   return read_at_ &&
          (now - *read_at_ < *remove_after_ || *read_at_ - reading_since_ >= *remove_after_);
 }
@@ -206,7 +227,7 @@ double OutboxGauge::top_bytes_per_s() const {
 
 double OutboxGauge::least_bytes_per_s() const {
   const double least = plan_.budget.link_bytes_per_s() * kAllowanceShareMin;
-  return std::min(least, limit_.value_or(least));
+  return std::min(least, rate_max_bytes_per_s());
 }
 
 // Of a time without files only the least allowance is made up for, and evenly over the next files.
@@ -223,7 +244,8 @@ void OutboxGauge::grant(Credit& credit, Duration elapsed, double share) const {
 
 double OutboxGauge::rate_max_bytes_per_s() const {
   const double link = plan_.budget.link_bytes_per_s();
-  return std::min(link, limit_.value_or(link));
+  const double files = static_cast<double>(file_bytes_max()) / to_seconds(plan_.tick);
+  return std::min({link, limit_.value_or(link), refused_bytes_ ? files : link});
 }
 
 bool OutboxGauge::full() const {

@@ -19,8 +19,8 @@ namespace weir {
 class OutboxGauge {
  public:
   // With `remove_after`, the diode never deletes. A file then counts as taken once it has been
-  // read. Until the outbox has shown that, waiting files say nothing about the diode, and go by
-  // age.
+  // read. Where reads may not show, waiting files say nothing about the diode until some have, and
+  // go by age.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
   void begin_file(Duration now);
@@ -30,6 +30,12 @@ class OutboxGauge {
   // Takes a listing, once a tick. Returns the files to remove: those that the diode passed over
   // long ago, or that one which never deletes has had its time to read.
   std::vector<std::string> observe(const std::vector<OutboxFile>& listing, Duration now);
+  // The same while another node sends: nothing is learnt of the diode's rate.
+  std::vector<std::string> tidy(const std::vector<OutboxFile>& listing, Duration now);
+  // Whether the outbox is of a kind that shows every read, before it has shown any.
+  void trust_reads(bool trusted) { reads_trusted_ = trusted; }
+  // The outbox has turned down a file for its size. Files are at most half as large for a while.
+  void too_large(uint64_t bytes, Duration now);
   // Holds the allowance below a rate that is known some other way, or lets go of it.
   void limit(std::optional<double> bytes_per_s);
 
@@ -46,6 +52,10 @@ class OutboxGauge {
   double allowance_bytes_per_s() const { return allowance_; }
   // Adds a `share` of what repeats may use of the time since the last file.
   void grant(Credit& credit, Duration elapsed, double share = 1) const;
+  // Of the packets in a file, and their labels.
+  uint64_t file_bytes_max() const;
+  // The smallest file that has lately been turned down for its size.
+  std::optional<uint64_t> refused_bytes() const { return refused_bytes_; }
   // The link's configured rate, or the limit.
   double rate_max_bytes_per_s() const;
   // What has been granted lately, over all the time: also that in which no file could be written.
@@ -87,7 +97,10 @@ class OutboxGauge {
   std::deque<Entry> entries_;  // not taken yet, oldest first
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
   std::optional<Duration> read_at_;
-  Duration reading_since_{};  // with no pause as long as `remove_after_`
+  Duration reading_since_{};  // with no pause that is too long for a diode that polls
+  bool reads_trusted_ = false;
+  std::optional<uint64_t> refused_bytes_;
+  Duration refused_at_{};
   PickUpMeter pick_ups_;
   std::optional<Duration> observed_at_;
   std::optional<Duration> began_at_;

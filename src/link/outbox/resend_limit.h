@@ -12,28 +12,23 @@
 
 namespace weir {
 
-class ResendLimit {
- public:
+// Part of the sender's note, so its field order is a format. Times are log times.
+struct ResendLimit {
   struct Request {
     Range range;
     std::optional<double> bytes_per_s;  // the operator's
     Duration now{};
   };
 
-  explicit ResendLimit(double link_bytes_per_s) : link_bytes_per_s_(link_bytes_per_s) {}
-
-  void begin(const Request& request, double live_bytes_per_s);
+  void begin(const Request& request, double link_bytes_per_s, double live_bytes_per_s);
   // No resend is left.
   void end(Duration now);
-
   // Empty if the link has its configured rate.
-  std::optional<double> bytes_per_s() const { return ended_at_ ? std::nullopt : limit_; }
+  std::optional<double> bytes_per_s() const;
 
- private:
-  double link_bytes_per_s_;
-  Range last_;
-  std::optional<double> limit_;
-  std::optional<Duration> ended_at_ = Duration{};
+  Range last;
+  uint64_t last_bytes_per_s = 0;  // zero for no limit
+  std::optional<Duration> ended_at = Duration{};
 };
 
 }  // namespace weir

@@ -60,6 +60,59 @@ TEST(BadDiode, ARateThatLeavesAResendNoRoomIsRefused) {
   EXPECT_TRUE(link.plant.sender->stats().resending.empty());
 }
 
+TEST(BadDiode, AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes) {
+  Link link(6, kBudget, kLiveBytesPerS);
+  link.faults.never_delete = true;
+  link.plant.options.remove_after = 5s;
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  link.plant.sender->follow();
+  link.scheduler.run_for(10s);
+  EXPECT_EQ(link.plant.outbox->files.size(), 0);
+}
+
+TEST(BadDiode, OneThatTurnsDownLargeFilesGetsSmallerOnesAndTheSettingIsNamed) {
+  Link link(7, Budget{.outage = 10min, .catch_up = 10s}, 100'000);
+  link.share_history(10min);
+  link.plant.outbox->file_bytes_max = 400'000;
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  EXPECT_LT(link.sample_lag(10s).back(), 250ms);
+  EXPECT_EQ(link.office.newest.health.alarms.at(0).code, "files_too_large");
+}
+
+TEST(BadDiode, AFollowerReportsNoStallAfterABlip) {
+  Link link(8, kBudget, kLiveBytesPerS);
+  link.plant.start_sender();
+  link.plant.sender->follow();
+  link.plant.outbox->error = unavailable("no route");
+  link.scheduler.run_for(1900ms);
+  link.plant.outbox->error = ok();
+  for (int look = 0; look < 400; ++look) {
+    link.scheduler.run_for(100ms);
+    ASSERT_TRUE(link.plant.sender->alarms().empty());
+  }
+}
+
+TEST(BadDiode, TheLimitOfAResendAndItsMemoryOutlastAFailover) {
+  Link link(9, kBudget, kLiveBytesPerS);
+  link.plant.build_history(2min);
+  link.plant.start_sender();
+  link.scheduler.run_for(10s);
+  const std::string code = resend_code(kSource, kLineage, {{}, {40}});
+  ASSERT_TRUE(link.plant.sender->resend(code, 4).ok());
+  link.plant.start_sender();
+  link.scheduler.run_for(1s);
+  EXPECT_NEAR(link.plant.sender->stats().resend_mbit.value_or(0), 4, 0.01);
+
+  link.scheduler.run_for(1min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1s);
+  EXPECT_EQ(link.plant.sender->stats().resend_mbit, std::nullopt);
+  ASSERT_TRUE(link.plant.sender->resend(code).ok());
+  EXPECT_NEAR(link.plant.sender->stats().resend_mbit.value_or(0), 1, 0.01);
+}
+
 TEST(BadDiode, LiveDataThatFillsAThirdOfASlowLinkIsNotDelayed) {
   for (const double configured_mbit : {10, 100}) {
     Link link(5, Budget{.link_mbit = configured_mbit}, 3.5e6 / 8);

@@ -7,7 +7,7 @@
 namespace weir {
 namespace {
 
-constexpr char kCursorsVersion = 2;
+constexpr char kCursorsVersion = 3;
 constexpr size_t kPausesMax = 16;
 
 // Version 1 had two plain carousels.
@@ -33,6 +33,21 @@ Result<Cursors> decode_v1(std::string_view bytes) {
                  .overlay = {.joined = old.sent},
                  .clock = std::move(old.clock),
                  .resends = std::move(old.resends)};
+}
+
+// Version 2 ended before `resend_limit`.
+Result<Cursors> decode_v2(std::string_view bytes) {
+  return wire::decode<Cursors>(std::string(bytes) + wire::encode(ResendLimit{}));
+}
+
+bool can_be_reached(const Nest::Cursor& lane) {
+  constexpr uint64_t kCountMax = uint64_t{1} << 48;
+  const auto is_sound = [](const Nest::PassCursor& pass) {
+    return std::max({pass.older.from, pass.older.to, pass.older_shards_left}) < kCountMax &&
+           pass.older.rows <= kShardsMax && pass.rounds_left <= kOuterRounds;
+  };
+  return std::max(lane.first_place, lane.rounds) < kCountMax && lane.passes.size() <= kTermsMax &&
+         std::ranges::all_of(lane.passes, is_sound);
 }
 
 }  // namespace
@@ -75,9 +90,13 @@ std::string Cursors::encode() const { return kCursorsVersion + wire::encode(*thi
 
 Result<Cursors> Cursors::decode(std::string_view bytes) {
   if (bytes.starts_with('\1')) return decode_v1(bytes.substr(1));
-  if (!bytes.starts_with(kCursorsVersion))
+  if (!bytes.starts_with('\2') && !bytes.starts_with(kCursorsVersion)) {
     return too_new("the sender's note is of a later version");
-  return wire::decode<Cursors>(bytes.substr(1));
+  }
+  WEIR_ASSIGN(Cursors cursors, bytes.starts_with('\2') ? decode_v2(bytes.substr(1))
+                                                       : wire::decode<Cursors>(bytes.substr(1)));
+  if (!std::ranges::all_of(cursors.overlay.lanes, can_be_reached)) cursors.overlay.lanes.clear();
+  return cursors;
 }
 
 Position Cursors::needed_after() const {

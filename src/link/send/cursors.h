@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/status.h"
+#include "link/outbox/resend_limit.h"
 #include "link/send/overlay.h"
 #include "store/common/holdings.h"
 
@@ -35,9 +36,11 @@ struct Cursors {
   Overlay::Cursor overlay;
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
+  ResendLimit resend_limit;
 
   std::string encode() const;
-  // Also takes version 1, after which the overlay begins a new turn.
+  // Also takes versions 1 and 2. After version 1, or a place that no sender can have reached, the
+  // overlay begins a new turn.
   static Result<Cursors> decode(std::string_view bytes);
 
   // The link needs no span up to here.

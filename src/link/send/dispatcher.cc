@@ -21,12 +21,11 @@ std::string file_name(const Manifest& manifest, uint64_t random) {
                      random >> 32, kDiodeFileSuffix);
 }
 
-Result<std::vector<OutboxFile>> list_files(Outbox& outbox) {
+Result<OutboxListing> list_files(Outbox& outbox) {
   WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
-  std::vector<OutboxFile> files;
-  files.reserve(names.size());
-  for (const std::string& name : names) files.push_back({name, outbox.has_been_read(name)});
-  return files;
+  OutboxListing listing{.shows_reads = outbox.shows_reads()};
+  for (const std::string& name : names) listing.files.push_back({name, outbox.has_been_read(name)});
+  return listing;
 }
 
 }  // namespace
@@ -41,7 +40,8 @@ Dispatcher::Dispatcher(Runtime& runtime, const Plan& plan, std::string source,
       remove_after_(options.remove_after.value_or(Duration{})),
       gauge_(plan, options.outbox_bytes_max, options.remove_after),
       retry_at_(runtime.now()),
-      check_at_(runtime.now()) {
+      check_at_(runtime.now()),
+      tidy_at_(runtime.now()) {
   if (std::shared_ptr<Outbox> second = options.outbox->second_connection()) {
     connections_.push_back({std::move(second), "outbox-2"});
   }
@@ -65,21 +65,29 @@ bool Dispatcher::holds_back(const Connection& connection) const {
 }
 
 void Dispatcher::survey() {
+  resting_ = false;
+  list();
+}
+
+void Dispatcher::list() {
   if (surveying_ || runtime_.now() < retry_at_) return;
   surveying_ = true;
   const auto connection = next_connection();
   runtime_.offload(
       connection->lane, [outbox = connection->outbox] { return list_files(*outbox); },
-      lifetime_.guard([this, connection](const Result<std::vector<OutboxFile>>& waiting) {
+      lifetime_.guard([this, connection](const Result<OutboxListing>& waiting) {
         surveying_ = false;
         if (!waiting.ok()) return failed(waiting.status());
-        for (std::string& name : gauge_.observe(*waiting, runtime_.now())) {
+        gauge_.trust_reads(waiting->shows_reads);
+        const Duration now = runtime_.now();
+        for (std::string& name :
+             resting_ ? gauge_.tidy(waiting->files, now) : gauge_.observe(waiting->files, now)) {
           // One that stays shows up in the next listing, and gets its turn again.
           runtime_.on_lane(connection->lane, [outbox = connection->outbox, name = std::move(name)] {
             outbox->remove(name).IgnoreError();
           });
         }
-        if (!gauge_.full()) {
+        if (resting_ || !gauge_.full()) {
           full_since_.reset();
           probed_ = false;
         } else if (!full_since_) {
@@ -89,9 +97,13 @@ void Dispatcher::survey() {
 }
 
 void Dispatcher::rest() {
+  resting_ = true;
   full_since_.reset();
   returned_.clear();
   if (!broken_at_) failing_since_.reset();
+  if (remove_after_ == Duration{} || runtime_.now() < tidy_at_) return;
+  tidy_at_ = runtime_.now() + kCheckInterval;
+  list();
 }
 
 void Dispatcher::check() {
@@ -168,7 +180,7 @@ void Dispatcher::send(Cargo cargo, Task done) {
   runtime_.offload(
       connection->lane,
       [outbox = connection->outbox, cutting = cutting_, source = source_, keys = keys_, name,
-       shared]() -> Result<uint64_t> {
+       shared] {
         std::unique_lock lock(*cutting);
         CutPackets made = cut(shared->live);
         lock.unlock();
@@ -177,28 +189,31 @@ void Dispatcher::send(Cargo cargo, Task done) {
         }
         made.packets.insert(made.packets.end(), shared->sealed.begin(), shared->sealed.end());
         const std::vector<SharedBytes> pieces = pack(source, shared->manifest, made.packets, keys);
-        WEIR_TRY(outbox->put(name, pieces));
-        uint64_t size = 0;
-        for (const SharedBytes& piece : pieces) size += piece->size();
-        return size;
+        Written file{.outcome = outbox->put(name, pieces)};
+        for (const SharedBytes& piece : pieces) file.bytes += piece->size();
+        return file;
       },
-      lifetime_.guard([this, connection, name, shared,
-                       done = std::move(done)](const Result<uint64_t>& size) mutable {
-        sent(connection, std::move(name), size, std::move(*shared));
-        done();
-      }));
+      lifetime_.guard(
+          [this, connection, name, shared, done = std::move(done)](const Written& file) mutable {
+            sent(connection, std::move(name), file, std::move(*shared));
+            done();
+          }));
 }
 
-void Dispatcher::sent(Connections::iterator connection, std::string name,
-                      const Result<uint64_t>& size, Cargo cargo) {
+void Dispatcher::sent(Connections::iterator connection, std::string name, const Written& file,
+                      Cargo cargo) {
   const Upload upload = *std::exchange(connection->upload, std::nullopt);
-  if (!size.ok()) {
+  if (!file.outcome.ok()) {
     ++failed_files_;
     // Trying an oversized file again would block all that follows it.
     const bool has_packets = !cargo.live.empty() || !cargo.sealed.empty();
-    if (has_packets && !absl::IsOutOfRange(size.status())) returned_.push_back(std::move(cargo));
+    if (absl::IsOutOfRange(file.outcome)) {
+      gauge_.too_large(file.bytes, runtime_.now());
+    } else if (has_packets) {
+      returned_.push_back(std::move(cargo));
+    }
     if (upload.passed) return;
-    failed(size.status());
+    failed(file.outcome);
     if (awaits_upload()) retry_at_ = runtime_.now();  // its outcome will tell more
     return;
   }
@@ -211,14 +226,14 @@ void Dispatcher::sent(Connections::iterator connection, std::string name,
     }
   }
   ++files_;
-  bytes_ += *size;
-  large_files_in_a_row_ = *size > kSmallFileBytes ? large_files_in_a_row_ + 1 : 0;
+  bytes_ += file.bytes;
+  large_files_in_a_row_ = file.bytes > kSmallFileBytes ? large_files_in_a_row_ + 1 : 0;
   failing_since_.reset();
   broken_at_.reset();
   check_at_ = runtime_.now() + kCheckInterval;
   // The delay of a file that was passed was its connection's, not the link's.
   const Duration began = upload.passed ? runtime_.now() : upload.began;
-  gauge_.wrote(std::move(name), *size, cargo.in_backlog, began, runtime_.now());
+  gauge_.wrote(std::move(name), file.bytes, cargo.in_backlog, began, runtime_.now());
 }
 
 void Dispatcher::failed(const Status& error) {
@@ -236,7 +251,16 @@ std::optional<Alarm> Dispatcher::alarm() const {
                  fmt::format("cannot write the outbox: {}", message_of(error_)),
                  "Check the folder or server that link.outbox names."};
   }
-  if (stalled_for() < kStallAlarmAfter) return std::nullopt;
+  if (resting_) return std::nullopt;
+  if (stalled_for() < kStallAlarmAfter) {
+    const std::optional<uint64_t> refused_bytes = gauge_.refused_bytes();
+    if (!refused_bytes) return std::nullopt;
+    return Alarm{
+        "files_too_large",
+        fmt::format("the diode turns down files of {} kB", *refused_bytes / 1000),
+        fmt::format("At the plant, set link.file_max={}kB, or the limit in the diode's manual.",
+                    std::max(*refused_bytes / 2, kSmallFileBytes) / 1000)};
+  }
   return Alarm{"outbox_stalled",
                fmt::format("the diode has taken no file for {}{}",
                            format_duration(std::chrono::floor<std::chrono::seconds>(stalled_for())),

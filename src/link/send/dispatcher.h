@@ -27,7 +27,8 @@ class Dispatcher {
 
   // Once a tick while sending: looks at what waits, and removes what is stale.
   void survey();
-  // Once a tick while another node sends: a stall is no longer this one's to report.
+  // Once a tick while another node sends: a stall is no longer this one's to report, but what it
+  // has left in an outbox is still its own to remove.
   void rest();
   // Once a tick on every node: finds out now and then whether the outbox can be written.
   void check();
@@ -64,6 +65,10 @@ class Dispatcher {
     uint64_t counter = 0;
     bool passed = false;  // a later file has been written
   };
+  struct Written {
+    uint64_t bytes = 0;
+    Status outcome;
+  };
   struct Connection {
     std::shared_ptr<Outbox> outbox;
     Lane lane;
@@ -77,9 +82,9 @@ class Dispatcher {
   bool awaits_upload() const;
   // Whether the next file must wait for the connection's upload, and not pass it.
   bool holds_back(const Connection& connection) const;
+  void list();
   uint64_t next_counter(uint64_t session) const;
-  void sent(Connections::iterator connection, std::string name, const Result<uint64_t>& size,
-            Cargo cargo);
+  void sent(Connections::iterator connection, std::string name, const Written& file, Cargo cargo);
   void failed(const Status& error);
   Duration stalled_for() const;
 
@@ -100,6 +105,8 @@ class Dispatcher {
   Duration retry_at_{};
   Duration check_at_{};
   Status error_;
+  bool resting_ = true;
+  Duration tidy_at_{};
   bool surveying_ = false;
   bool checking_ = false;
   bool probed_ = false;

@@ -15,10 +15,10 @@ class FileRoom {
  public:
   explicit FileRoom(uint64_t bytes) : bytes_(bytes) {}
 
-  // Takes the room for a packet, if there is any.
+  // Takes the room for a packet, if there is any. An empty file takes a packet of any size.
   bool take(uint64_t cost_bytes) {
-    if (cost_bytes > bytes_ || packets_ == kPacketsMax) return false;
-    bytes_ -= cost_bytes;
+    if ((cost_bytes > bytes_ && packets_ > 0) || packets_ == kPacketsMax) return false;
+    bytes_ -= std::min(cost_bytes, bytes_);
     ++packets_;
     return true;
   }

@@ -42,7 +42,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   const Duration elapsed = runtime_.now() - std::exchange(loaded_at_, runtime_.now());
   earn(gauge, elapsed);
 
-  FileRoom room(plan_.file_bytes_max);
+  FileRoom room(gauge.file_bytes_max());
   Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.has_backlog()};
   while (!ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any())) &&
          room.take(cost_bytes(ready_.front()))) {

@@ -110,7 +110,8 @@ void Overlay::earn(Duration elapsed) {
 
 std::vector<ShardName> Overlay::next() {
   std::vector<ShardName> terms;
-  if ((first_flights_due_ += pace_.first_flight_share) >= 1) {
+  first_flights_due_ += pace_.first_flight_share;
+  if (first_flights_due_ >= 1) {
     first_flights_due_ -= 1;
     terms = next_of_first_flight();
   }

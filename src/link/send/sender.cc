@@ -3,7 +3,6 @@
 #include "base/log.h"
 #include "base/version.h"
 #include "base/wire.h"
-#include "link/outbox/resend_limit.h"
 #include "link/send/describe.h"
 #include "link/send/loader.h"
 
@@ -44,8 +43,7 @@ struct Sender::State {
         store(spans),
         host(plant),
         plan(options.budget),
-        dispatcher(on, plan, spans.source(), options),
-        resend_limit(plan.budget.link_bytes_per_s()) {}
+        dispatcher(on, plan, spans.source(), options) {}
 
   Task tick();
   void tick_following();
@@ -55,7 +53,7 @@ struct Sender::State {
   void note();
   void list_new_seals();
   void new_session();
-  Cursors cursors() const { return loader ? loader->schedule().cursors() : noted; }
+  Cursors cursors() const;
   KeptBudget kept_budget() const;
   PlantHealth health() const;
   std::vector<Alarm> alarms() const;
@@ -65,7 +63,7 @@ struct Sender::State {
   SenderHost& host;
   const Plan plan;
   Dispatcher dispatcher;
-  ResendLimit resend_limit;
+  ResendLimit resend_limit;        // while leading
   std::unique_ptr<Loader> loader;  // while leading
   Cursors noted;
   std::vector<SealSum> seals;
@@ -81,9 +79,16 @@ struct Sender::State {
   Lifetime lifetime;
 };
 
+Cursors Sender::State::cursors() const {
+  if (!loader) return noted;
+  Cursors now = loader->schedule().cursors();
+  now.resend_limit = resend_limit;
+  return now;
+}
+
 Task Sender::State::tick() {
   dispatcher.check();
-  if (!loader || !loader->schedule().is_resending()) resend_limit.end(runtime.now());
+  if (!loader || !loader->schedule().is_resending()) resend_limit.end(host.log_time());
   dispatcher.limit(resend_limit.bytes_per_s());
   if (loader) return tick_leading();
   tick_following();
@@ -279,6 +284,7 @@ std::string Sender::note_of_all_sent(const Boundary& head) {
 
 void Sender::lead() {
   State& state = *state_;
+  state.resend_limit = state.noted.resend_limit;
   state.loader = std::make_unique<Loader>(state.runtime, state.store, state.plan, state.noted,
                                           state.host.log_time());
   state.new_session();
@@ -302,8 +308,8 @@ Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) 
   }
   WEIR_TRY(state_->loader->schedule().resend(range));
   state_->resend_limit.begin(
-      {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->runtime.now()},
-      live_bytes_per_s);
+      {range, mbit ? std::optional(*mbit * 1e6 / 8) : std::nullopt, state_->host.log_time()},
+      state_->plan.budget.link_bytes_per_s(), live_bytes_per_s);
   state_->store.pin_after(std::min(state_->noted.needed_after(), range.after));
   state_->note();
   return range;

@@ -92,7 +92,7 @@ class Sender {
   // Sends the spans that a telephone code (resend_code.h) names, at spare link rate, and goes on
   // after a failover. Returns the part that the plant has. `refused` unless leading; `invalid` for
   // a mistyped code or another chain's; `not_found` if nothing is left of the range.
-  // Until it is over, or this node stops leading, the link stays below `mbit` (resend_limit.h).
+  // Until it is over, the link stays below `mbit` (resend_limit.h).
   Result<Range> resend(std::string_view code, std::optional<double> mbit = {});
 
   bool outbox_writable() const;
