@@ -35,7 +35,7 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   if (made.hiccup_turn > 0s)
     carousel("live spans", budget.seal_interval(), made.hiccup_turn, shares.hiccup);
   carousel("sealed spans", made.window, shares.turn, shares.sealed);
-  if (const uint32_t copies = shares.pace.last_chance_copies; copies > 0) {
+  if (const uint32_t copies = shares.pace.last_chance_copies; shares.last_chance > 0) {
     carousel("last chance", plan.last_chance(), plan.last_chance() / copies, shares.last_chance);
   }
   if (shares.last_pass > 0) carousel("last pass", made.window, made.window, shares.last_pass);
