@@ -1,7 +1,7 @@
 // Tells a disk that cannot give back a file's bytes from a process that cannot read just now.
 #pragma once
 
-#include "base/status.h"
+#include "base/file_system.h"
 
 namespace weir {
 
@@ -15,5 +15,9 @@ bool is_bad_sector(const Status& error);
 inline bool is_damage(const Status& error) {
   return absl::IsDataLoss(error) || is_bad_sector(error);
 }
+
+// For a small file with a checksum, whose contents a peer can supply. With a bad sector it reads as
+// empty, and so fails that checksum as any damaged file does.
+Result<std::string> read_replicated_file(FileSystem& fs, const std::string& path);
 
 }  // namespace weir

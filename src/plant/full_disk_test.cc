@@ -134,7 +134,8 @@ TEST_F(FullDisk, KnownBugAFloodHoldsUpEveryWriterUntilItsFilesMayGo) {
     for (int line = 0; line < 1000; ++line) {
       lines += fmt::format("flood v={}i {}\n", scheduler.random() >> 1, ++time_ns);
     }
-    leader().plant->write(encode_entry(leader().plant->parse(lines, {})->batch), [](auto) {});
+    leader().plant->write(encode_entry(leader().plant->parse(lines, {})->batch),
+                          [](const Status&) {});
     scheduler.run_for(100ms);
   }
   std::string lines;
