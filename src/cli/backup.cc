@@ -134,7 +134,8 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, restored,
                                                        host->name(), host->data_folder()));
   for (const auto& [source, report] : reports) {
-    fmt::print("{}: {} files, {} bytes\n", source, report.files_copied, report.bytes_copied);
+    fmt::print("{}: {} files, {} bytes{}\n", source, report.files_copied, report.bytes_copied,
+               report.files_copied == 0 ? "; the backup has nothing of it" : "");
     for (const std::string& path : report.damaged) fmt::print("  left out as damaged: {}\n", path);
   }
   fmt::print(

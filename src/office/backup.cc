@@ -60,7 +60,7 @@ void ChainBackup::prepare(Office& office, const std::string& source,
 // One directory serves all chains, so it must suit those that this node does not write.
 Status ChainBackup::check_directory(FileSystem& fs, const BackupFolder& folder,
                                     const Directory& saved) const {
-  const std::set<std::string> sources = folder.sources();
+  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
   if (!sources.empty() && !are_of_one_office(directory_, saved)) {
     return refused("{} holds the backup of another office; back up to an empty folder",
                    folder.path());

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/hash.h"
+#include "base/name.h"
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/state_file.h"
 #include "office/replica/replica_set.h"
@@ -62,12 +63,18 @@ std::vector<std::string> BackupFolder::names_in(const std::string& folder) const
   return fs_->list(folder).value_or(std::vector<std::string>());
 }
 
-std::set<std::string> BackupFolder::sources() const {
+Result<std::set<std::string>> BackupFolder::sources() const {
   std::set<std::string> sources;
-  for (std::string name : names_in(ReplicaSet::chains_folder(path_))) {
+  const Result<std::vector<std::string>> names = fs_->list(ReplicaSet::chains_folder(path_));
+  if (absl::IsNotFound(names.status())) return sources;
+  WEIR_TRY(names.status());
+  for (std::string name : *names) {
     while (name.ends_with(kTemporarySuffix)) name.resize(name.size() - kTemporarySuffix.size());
+    if (!check_name(name).ok()) continue;
     const Result<BackupOutline> outline = outline_backup(*fs_, chain(name));
-    if (outline.ok() && outline->has_spans) sources.insert(name);
+    if (absl::IsNotFound(outline.status())) continue;
+    WEIR_TRY(outline.status());
+    if (outline->has_spans) sources.insert(name);
   }
   return sources;
 }

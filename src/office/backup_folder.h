@@ -36,7 +36,7 @@ class BackupFolder {
 
   std::string chain(const std::string& source) const;
   // Those that have a chain here, whatever the directory says.
-  std::set<std::string> sources() const;
+  Result<std::set<std::string>> sources() const;
 
   std::string earlier(const std::string& source) const { return path_ + "/earlier/" + source; }
   std::set<std::string> sources_with_asides() const;

@@ -29,7 +29,8 @@ Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFo
   for (const auto& [source, record] : directory.sources) {
     if (!is_aside) checks.try_emplace(folder.chain(source));
   }
-  for (const std::string& source : folder.sources()) {
+  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
+  for (const std::string& source : sources) {
     BackupCheck& check = checks[folder.chain(source)];
     if (directory.sources.contains(source)) continue;
     check.faults.push_back(fmt::format("the backup's directory does not know {}", source));
@@ -98,7 +99,8 @@ Result<Directory> directory_in_backup(FileSystem& fs, const std::string& path,
                    fmt::join(directory.members(), ", "), node);
   }
   bool changed = false;
-  for (const std::string& source : folder.sources()) {
+  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
+  for (const std::string& source : sources) {
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     // Release 0.2.0 could leave a chain beside a directory from before its enrolment.
     const auto [record, added] = directory.sources.try_emplace(
@@ -135,8 +137,11 @@ Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const s
     return refused("{} is not empty: it holds another directory", data_folder);
   }
   std::map<std::string, BackupReport> reports;
-  for (const std::string& source : folder.sources()) {
-    if (!directory.sources.at(source).placement.is_replica(node)) continue;
+  WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
+  for (const auto& [source, record] : directory.sources) {
+    if (!record.placement.is_replica(node)) continue;
+    reports.try_emplace(source);
+    if (!sources.contains(source)) continue;
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
     WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));

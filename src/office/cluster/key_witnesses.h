@@ -4,7 +4,7 @@
 // have it. So a node may take that source's files while it is in step with a quorum, or with most
 // of those replicas: either would have told it. A node needs Roster::kDownAfter to notice that it
 // has lost touch, and the revocation waits that out. A node that was frozen for some of that time
-// trusts only the reports that answer one of its own from after it woke.
+// trusts only the reports that answer one of its own from after it woke, or from the last 3 s.
 #pragma once
 
 #include "office/cluster/directory.h"

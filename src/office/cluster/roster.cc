@@ -6,7 +6,7 @@ void Roster::tick(Duration now) {
   const Duration absent = now - now_ - kAbsentAfter;
   now_ = now;
   if (absent <= 0s) return;
-  woke_before_ = own_sequence_ + 1;
+  woke_before_ = sent_at_.empty() ? 0 : sent_at_.rbegin()->first + 1;
   started_ += absent;
   for (auto& [node, entry] : entries_) entry.heard += absent;
 }
@@ -25,10 +25,20 @@ std::map<NodeName, uint64_t> Roster::echoes() const {
   return echoes;
 }
 
+void Roster::note_own_report(uint64_t sequence) {
+  sent_at_[sequence] = now_;
+  if (std::ssize(sent_at_) > kDownAfter / kReportEvery) sent_at_.erase(sent_at_.begin());
+}
+
 bool Roster::is_heard_since_waking(const NodeName& node) const {
-  if (clock_ != nullptr && clock_->now() - now_ > kAbsentAfter) return false;
   const auto entry = entries_.find(node);
-  return entry != entries_.end() && entry->second.echo >= woke_before_;
+  if (entry == entries_.end()) return false;
+  const uint64_t echo = entry->second.echo;
+  const Duration now = clock_ == nullptr ? now_ : clock_->now();
+  if (now - now_ <= kAbsentAfter && echo >= woke_before_) return true;
+  // After a short pause, an answer to an earlier report is still young enough.
+  const auto sent = sent_at_.find(echo);
+  return sent != sent_at_.end() && now - sent->second < kDownAfter;
 }
 
 uint64_t Roster::latest_directory_version() const {

@@ -21,13 +21,14 @@ class Roster {
   // Time in which this node did not run is nobody else's silence.
   void tick(Duration now);
   // Notes that a report of this node's with that number is about to go out.
-  void note_own_report(uint64_t sequence) { own_sequence_ = sequence; }
+  void note_own_report(uint64_t sequence);
   // Ignores a report that was overtaken. `echo` is the number of this node's last report that the
   // other had.
   void record(const NodeName& node, NodeReport report, uint64_t echo = 0);
   // By node, the number of its last report.
   std::map<NodeName, uint64_t> echoes() const;
-  // Whether its last report was written since this node last stood still.
+  // False if this node has stood still, and that node's last report may therefore be much older
+  // than it seems.
   bool is_heard_since_waking(const NodeName& node) const;
   // Among the nodes that are up.
   uint64_t latest_directory_version() const;
@@ -69,7 +70,7 @@ class Roster {
   const Runtime* clock_ = nullptr;
   Duration started_;
   Duration now_;
-  uint64_t own_sequence_ = 0;
+  std::map<uint64_t, Duration> sent_at_;  // this node's last reports, by number
   uint64_t woke_before_ = 0;  // the number of this node's first report since it stood still
   std::map<NodeName, Entry> entries_;
   std::map<NodeName, Duration> lagging_since_;

@@ -5,6 +5,7 @@
 
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/status/damage_alarm.h"
 
 namespace weir::office {
 namespace {
@@ -189,6 +190,9 @@ ChainView chain_view(const std::string& source, const SourceRecord& record,
   }
   if (std::optional<Alarm> alarm = unreadable_alarm(source, record.placement, roster)) {
     chain.report.alarms.push_back({*std::move(alarm)});
+  }
+  if (std::optional<ChainAlarm> alarm = damage_alarm(source, record.placement, roster)) {
+    chain.report.alarms.push_back(*std::move(alarm));
   }
   if (chain.report.state == ChainState::silent && chain.report.alarms.empty()) {
     chain.report.alarms.push_back(

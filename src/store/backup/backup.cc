@@ -6,6 +6,7 @@
 #include "store/backup/files.h"
 #include "store/backup/present.h"
 #include "store/lineage/history.h"
+#include "store/upkeep/retention_control.h"
 #include "store/write/merge_plan.h"
 
 namespace weir {
@@ -329,6 +330,7 @@ struct Backup::State {
   // the rest of that era.
   Status write_all() {
     WEIR_TRY(choose_what_to_forget());
+    WEIR_TRY(RetentionControl::remember_in_backup(*fs, folder, thinned_by));
     for (size_t index = 0; index < eras.size(); ++index) {
       WEIR_TRY(write_era(index));
       if (index < breaks.size() && index >= known_breaks.size()) {
@@ -348,6 +350,7 @@ struct Backup::State {
   std::vector<LineageBreak> breaks;
   std::vector<EraCopy> eras;
   std::optional<EraPosition> unthinned;
+  std::vector<RetentionSetting> thinned_by;
 
   // Of the write in progress.
   FileSystem* fs = nullptr;
@@ -385,6 +388,7 @@ Backup::Backup(OfficeStore& store)
     }
   }
   const size_t working = store.history().working_era();
+  state_->thinned_by = store.retention_control().settings_so_far();
   state_->unthinned = first_to_thin(store.history());
   state_->extent = {working, state_->eras[working].applied.position()};
 }
@@ -423,6 +427,9 @@ Result<BackupReport> Backup::write(FileSystem& fs, const std::string& folder,
   const bool begins_again =
       state.has_other_eras() || state.has_rows_past_a_break() || (aside && state.is_cut_off());
   WEIR_TRY(begins_again ? state.begin_again() : state.write_all());
+  for (const std::string& path : state.report.set_aside) {
+    WEIR_TRY(RetentionControl::remember_in_backup(fs, path, state.thinned_by));
+  }
   return state.report;
 }
 

@@ -57,6 +57,30 @@ TEST_F(RareBackupTest, NoRestoreShowsAValueWhoseCorrectionWasMissed) {
   }
 }
 
+TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention) {
+  const auto restart_with = [&](const RetentionSetting& setting) {
+    node.options.retention_rules = setting.rules;
+    node.options.retention_awaited = true;
+    node.power_cycle();
+    RetentionControl& control = node.store->retention_control();
+    control.heed({control.report()}, 1);
+    world.scheduler.run_for(5s);
+  };
+  restart_with({.rules = {{"a *", 5s}}});
+  chain.add_seals(20);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  restart_with({});
+  ASSERT_NE(node.store->snapshot()->erasure(), 0);
+  must(back_up());
+  restore();
+  const size_t rows = node.table().size();
+  restart_with({.rules = {{"b *", 5s}}});
+  EXPECT_EQ(node.table().size(), rows);
+  restart_with({});
+  EXPECT_NE(node.store->snapshot()->erasure(), 0);
+}
+
 TEST_F(RareBackupTest, AReplicaThatHasYetToThinOlderFilesWritesNone) {
   const RetentionSetting setting{.rules = {{"a *", 10s}}};
   StoreOptions thinning = office_options();

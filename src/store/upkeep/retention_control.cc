@@ -41,9 +41,13 @@ Duration oldest_age(const History& history) {
 }
 
 // Nothing in the files can tell the old setting from a typo that is close to it.
-std::optional<RetentionRecord> assumed_record(const History& history) {
-  if (!has_rows(history)) return std::nullopt;
-  return RetentionRecord{.unproven = setting_of(history.context().options)};
+std::optional<RetentionRecord> first_record(const History& history,
+                                            std::optional<RetentionRecord> saved) {
+  const bool is_backups = saved && saved->unproven == RetentionSetting{};
+  if (!is_backups && (saved || !has_rows(history))) return saved;
+  RetentionRecord assumed = saved.value_or(RetentionRecord{});
+  assumed.unproven = setting_of(history.context().options);
+  return assumed;
 }
 
 // A rule that may now pick other series than when it was put in force must be confirmed again.
@@ -75,12 +79,25 @@ Result<std::optional<RetentionRecord>> RetentionControl::load(FileSystem& fs,
   return std::nullopt;
 }
 
+Status RetentionControl::remember_in_backup(FileSystem& fs, const std::string& folder,
+                                            const std::vector<RetentionSetting>& settings) {
+  WEIR_ASSIGN(const std::optional<RetentionRecord> saved, load(fs, folder));
+  RetentionRecord record = saved.value_or(RetentionRecord{.unproven = RetentionSetting{}});
+  const size_t known = record.earlier.size();
+  for (const RetentionSetting& setting : settings) {
+    if (setting.rules.empty() || std::ranges::count(record.earlier, setting) > 0) continue;
+    record.earlier.push_back(setting);
+  }
+  if (record.earlier.size() == known) return ok();
+  return publish_file(fs, path_in(folder), kFraming.wrap(wire::encode(record)));
+}
+
 RetentionControl::RetentionControl(History& history, std::optional<RetentionRecord> record,
                                    std::string node)
     : history_(history),
       node_(std::move(node)),
       saved_(std::move(record)),
-      vote_(setting_of(history.context().options), saved_ ? saved_ : assumed_record(history)) {
+      vote_(setting_of(history.context().options), first_record(history, saved_)) {
   tell_snapshots();
 }
 
@@ -120,11 +137,15 @@ void RetentionControl::follow() {
 }
 
 // Before the first record, files may have been thinned by this node's own settings.
-void RetentionControl::tell_snapshots() {
+std::vector<RetentionSetting> RetentionControl::settings_so_far() const {
   const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
   std::vector<RetentionSetting> settings = record.earlier;
   settings.insert(settings.end(), {record.setting, vote_.own()});
-  history_.snapshots().set_earlier_retention(std::move(settings));
+  return settings;
+}
+
+void RetentionControl::tell_snapshots() {
+  history_.snapshots().set_earlier_retention(settings_so_far());
 }
 
 // Expiry does not wait for this, since on a full disk it must come first.

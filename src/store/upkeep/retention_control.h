@@ -17,6 +17,11 @@ class RetentionControl {
   // Blocks on the disk. Empty if the file is missing or damaged.
   static Result<std::optional<RetentionRecord>> load(FileSystem& fs, const std::string& folder);
 
+  // Blocks on the disk. Adds `settings` to those that a backup remembers as having thinned files.
+  // They come back with a restore, but none comes into force.
+  static Status remember_in_backup(FileSystem& fs, const std::string& folder,
+                                   const std::vector<RetentionSetting>& settings);
+
   // A store with rows and no `record` was upgraded or restored. It erases nothing until a peer's
   // record has come, or the setting has been confirmed.
   RetentionControl(storage::History& history, std::optional<RetentionRecord> record,
@@ -25,6 +30,8 @@ class RetentionControl {
 
   const storage::RetentionVote& vote() const { return vote_; }
   RetentionReport report() const;
+  // All that may have thinned this store's files.
+  std::vector<RetentionSetting> settings_so_far() const;
   // As RetentionVote::count. Call it regularly.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
   // `refused` unless the replicas agree on `setting`. The caller has audited it.
