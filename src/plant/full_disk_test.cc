@@ -35,6 +35,7 @@ class FullDisk : public Substation {
 
 TEST_F(FullDisk, TimeWithoutALeaderCountsAgainstNoFile) {
   write_for(10s);
+  scheduler.run_for(2s);
   Node& survivor = leader();
   for (Node& node : nodes) {
     if (&node != &survivor) stop(node);
@@ -47,6 +48,7 @@ TEST_F(FullDisk, TimeWithoutALeaderCountsAgainstNoFile) {
 TEST_F(FullDisk, NorDoesItAddToAStallWithinTheBudget) {
   for (Node& node : nodes) node.diode_stalled = true;
   write_for(8s);
+  scheduler.run_for(2s);  // for the last seal, which frees some of the log
   for (Node& node : nodes) node.machine.pause_for(1min);
   for (Node& node : nodes) cramp(node);
   scheduler.run_for(1min + 4s);
@@ -163,6 +165,7 @@ TEST_F(FullDisk, TheLeadGoesToTheNodeThatKeepsMostThoughAllHaveDroppedSomething)
 TEST_F(FullDisk, NoRangeIsCalledDroppedWhileItIsStillThere) {
   for (Node& node : nodes) node.diode_stalled = true;
   write_for(30s);
+  scheduler.run_for(2s);
   Node& node = follower();
   cramp(node);
   node.machine.disk.faults.full_under = "ledger";

@@ -24,7 +24,11 @@ PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
   environment_.transport.listen(kChannel, lifetime_.guard(receive));
 }
 
-void PeerReports::broadcast(const NodeReport& own) {
+void PeerReports::broadcast(NodeReport own) {
+  own.stamp = {run_, environment_.runtime.now()};
+  for (const auto& [peer, heard] : heard_) {
+    if (heard.report) own.echoes[peer] = heard.report->stamp;
+  }
   const std::string message = wire::encode(own);
   for (const NodeName& peer : peers_) environment_.transport.send(peer, kChannel, message);
 }
@@ -33,6 +37,15 @@ const NodeReport* PeerReports::fresh(const NodeName& peer) const {
   const auto heard = heard_.find(peer);
   if (heard == heard_.end() || !heard->second.report || silence(peer) > kFreshFor) return nullptr;
   return &*heard->second.report;
+}
+
+const NodeReport* PeerReports::current(const NodeName& peer) const {
+  const NodeReport* report = fresh(peer);
+  if (report == nullptr) return nullptr;
+  const auto echo = report->echoes.find(environment_.transport.self());
+  const bool is_current = echo != report->echoes.end() && echo->second.run == run_ &&
+                          environment_.runtime.now() - echo->second.at < kFreshFor;
+  return is_current ? report : nullptr;
 }
 
 bool PeerReports::all_deny(bool NodeReport::* flag) const {

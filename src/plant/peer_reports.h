@@ -14,6 +14,12 @@ namespace weir {
 // The URLs from which each peer has reported in the last 3 s.
 using Sightings = std::map<NodeName, std::vector<std::string>>;
 
+// When a report left, by its sender's monotonic clock in one run of its process.
+struct ReportStamp {
+  uint64_t run = 0;
+  Duration at{};
+};
+
 struct NodeReport {
   std::string version;
   std::string url;                     // tells a node from the heir of its name
@@ -35,6 +41,9 @@ struct NodeReport {
   uint64_t refused_lines = 0;
   uint64_t evicted_spans = 0;
   std::vector<Alarm> alarms;
+  // Filled in as it leaves.
+  ReportStamp stamp;
+  std::map<NodeName, ReportStamp> echoes;  // of each peer's newest
 };
 
 class PeerReports {
@@ -48,9 +57,12 @@ class PeerReports {
               std::function<bool(const NodeName&, const NodeReport&)> heard);
 
   const std::vector<NodeName>& peers() const { return peers_; }
-  void broadcast(const NodeReport& own);
+  void broadcast(NodeReport own);
   // The newest report of `peer`, unless it has been silent for 3 s.
   const NodeReport* fresh(const NodeName& peer) const;
+  // The same, if it is known to have been made in the last 3 s. A fresh one may have waited in a
+  // socket while this node was frozen.
+  const NodeReport* current(const NodeName& peer) const;
   // Whether some peer has a fresh report, and no such report has `flag` set.
   bool all_deny(bool NodeReport::* flag) const;
   // A peer that is in step, and has the file that ends at `last`. Null if there is none.
@@ -76,6 +88,7 @@ class PeerReports {
   Environment environment_;
   std::vector<NodeName> peers_;
   Duration started_at_;
+  uint64_t run_ = environment_.runtime.random();
   std::map<NodeName, Heard> heard_;
   Lifetime lifetime_;
 };

@@ -113,7 +113,7 @@ bool Plant::knows_registers() const {
 bool Plant::hears_leader() const {
   const PeerReports& reports = replica_->reports();
   const auto leads = [&](const NodeName& peer) {
-    const NodeReport* report = reports.fresh(peer);
+    const NodeReport* report = reports.current(peer);
     return report != nullptr && report->role == LogRole::leader;
   };
   return replica_->log().holds_lease() || std::ranges::any_of(reports.peers(), leads);
@@ -149,7 +149,7 @@ Result<bool> Plant::override_gate(const std::string& actor) {
     if (report->registers.set_at(token) > replica_->registers().set_at(token)) {
       return forbidden("{} knows that the token '{}' has been revoked or replaced", peer, actor);
     }
-    vouched_for = true;
+    vouched_for = vouched_for || reports.current(peer) != nullptr;
   }
   if (!vouched_for) {
     overriders_.insert(actor);

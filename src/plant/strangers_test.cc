@@ -71,6 +71,17 @@ TEST_F(Strangers, AReplacedMachineAnswersNoGateAndHidesNoDeath) {
   EXPECT_THAT(other.plant->health().nodes_down, testing::ElementsAre(old.machine.self()));
 }
 
+TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {
+  Node& frozen = follower();
+  scheduler.run_for(2s);
+  ASSERT_TRUE(frozen.plant->hears_leader());
+  frozen.machine.pause_for(10s);
+  scheduler.run_for(2s);
+  network.isolate(frozen.machine.self());
+  scheduler.run_for(8s + 100ms);
+  EXPECT_FALSE(frozen.plant->hears_leader());
+}
+
 TEST_F(Strangers, AnOverrideByATokenWhoseRevocationTheNodeMissedDoesNothing) {
   Node& lone = follower();
   Node& witness = leader();
