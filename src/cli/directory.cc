@@ -112,7 +112,8 @@ const Command kNewLineage("source new-lineage",
 
 const Command kDismissFork("source dismiss-fork", "Go on with a forked chain's old history",
                            [](Arguments& arguments) {
-                             return Request(arguments).source().reason().post("dismiss-fork");
+                             return Request(arguments).source().reason().accept().post(
+                                 "dismiss-fork");
                            });
 
 }  // namespace

@@ -133,6 +133,19 @@ class World {
     return outcome->value_or(unavailable("no outcome"));
   }
 
+  // As if that replica alone had taken all that the plant has sent.
+  void give_history_to(const NodeName& name) {
+    for (const SpanPtr& span : plant().history()) {
+      office(name).replica("s01")->store().offer(*span->bytes(), [](const auto&) {});
+      run_for(10ms);
+    }
+  }
+  // After a loss of data that no replica was spared.
+  void forget_reads() {
+    seen_.clear();
+    hashes_.clear();
+  }
+
   void run_for(Duration length) { scheduler.run_for(length); }
   template <class Condition>
   bool eventually(Condition condition, Duration limit = 30s) {

@@ -282,8 +282,12 @@ void Chain::answer_alarms(const office::ChainView& chain) {
     // One plant is left. If the office still hears its own history, it is on that plant's already.
     const std::optional<office::Successor>& next = chain.report.successor;
     const bool keep = next && (next->contested || next->may_be_own);
+    // What is held is given up only for a rival, or once a dismissal has not helped.
+    const bool gives_up_held = !keep || std::exchange(dismissed_, true);
     office_.command({keep ? "dismiss-fork" : "new-lineage",
-                     {{"source", source_}, {"reason", "the plant was restored"}}});
+                     {{"source", source_},
+                      {"reason", "the plant was restored"},
+                      {"accept", gives_up_held ? "held-data" : ""}}});
     run_.run_for(kOperatorPatience);
   }
   if (fate_ == Fate::within_budget && !waited_too_long_) return;

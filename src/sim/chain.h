@@ -81,6 +81,7 @@ class Chain {
   Boundary shown_last_;
   bool has_shown_rows_ = false;
   bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
+  bool dismissed_ = false;
   bool break_allowed_ = false;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "store/lineage/history.h"
+#include "store/read/snapshot_parts.h"
 
 namespace weir {
 
@@ -20,6 +21,27 @@ void add_to_runs(Range range, std::vector<Range>& runs) {
   }
 }
 
+std::optional<Position> first_held_seal_in(const Era& era) {
+  const Era::Entries& entries = era.entries();
+  for (auto next = entries.upper_bound(era.applied().position()); next != entries.end(); ++next) {
+    if (next->second.stored.file) return next->second.stored.range().after;
+  }
+  return std::nullopt;
+}
+
+// The last end of a seal at or before `position` that a held span shows, or 0.
+Position held_seal_by(const Era& era, Position position) {
+  const Era::Entries& entries = era.entries();
+  Position seal;
+  for (auto next = entries.upper_bound(era.applied().position());
+       next != entries.end() && next->second.stored.range().after <= position; ++next) {
+    const Stored& stored = next->second.stored;
+    if (stored.file) seal = stored.range().after;
+    if (stored.header().closes_seal() && next->first <= position) seal = next->first;
+  }
+  return seal;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<OfficeStore>> OfficeStore::open(Environment environment,
@@ -30,8 +52,13 @@ Result<std::unique_ptr<OfficeStore>> OfficeStore::open(Environment environment,
 }
 
 bool OfficeStore::wants(Range range, SpanKind kind) const {
-  return history().newest().era().wants(range, kind);
+  if (history().is_above_ceiling(range)) return false;
+  const SpanIngester& taker =
+      kind == SpanKind::live ? history().newest() : *history().taker_of(range);
+  return taker.era().wants(range, kind);
 }
+
+void OfficeStore::set_ceiling(std::optional<Position> ceiling) { history().set_ceiling(ceiling); }
 
 void OfficeStore::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
   history().offer(std::move(bytes), std::move(done));
@@ -47,19 +74,72 @@ bool OfficeStore::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
 }
 
 std::optional<Position> OfficeStore::first_held_seal() const {
-  const Era::Entries& entries = history().newest().era().entries();
-  for (auto next = entries.upper_bound(applied().position); next != entries.end(); ++next) {
-    if (next->second.stored.file) return next->second.stored.range().after;
-  }
-  return std::nullopt;
+  return first_held_seal_in(history().newest().era());
 }
 
-void OfficeStore::drop_held() {
-  for (const auto& ingester : history().ingesters()) {
-    ingester->drop_held([this](const Status& status) {
-      if (!status.ok()) history().context().disk_failure = status;
-    });
+absl::AnyInvocable<Position()> OfficeStore::held_seal_shared_with(
+    std::vector<Landmark> landmarks) const {
+  struct Candidate {
+    Landmark landmark;
+    Stored stored;
+    Position seal;
+  };
+  const Era& era = history().newest().era();
+  std::vector<Candidate> candidates;
+  std::ranges::sort(landmarks, std::greater());
+  for (const Landmark& landmark : landmarks) {
+    const auto found = era.entries().lower_bound(landmark.position);
+    if (landmark.position <= era.reach() || found == era.entries().end()) continue;
+    const Stored& stored = found->second.stored;
+    if (stored.range().after > landmark.position) continue;
+    candidates.push_back({landmark, stored, held_seal_by(era, landmark.position)});
   }
+  return [candidates = std::move(candidates)] {
+    for (const auto& [landmark, stored, seal] : candidates) {
+      const Result<std::vector<Boundary>> own = all_boundaries(stored);
+      if (own.ok() && std::ranges::count(*own, landmark, &Boundary::landmark) > 0) return seal;
+    }
+    return Position{};
+  };
+}
+
+void OfficeStore::drop_held(Position from) {
+  history().newest().drop_held(
+      [this](const Status& status) {
+        if (!status.ok()) history().context().disk_failure = status;
+      },
+      from);
+}
+
+std::optional<EarlierGap> OfficeStore::earlier_gap() const {
+  const size_t working = history().working_era();
+  if (working == breaks().size()) return std::nullopt;
+  const Era& era = history().ingesters()[working]->era();
+  const Boundary end{.position = breaks()[working].old_last};
+  std::vector<Gap> gaps = era.gaps(end);
+  if (gaps.empty()) gaps.push_back({era.applied().boundary, end});  // it waits for the journal
+  return EarlierGap{.era = working,
+                    .lineage = era.lineage(),
+                    .gaps = std::move(gaps),
+                    .offset = history().shown(working, Position{}).value,
+                    .resumes_after = first_held_seal_in(era).value_or(end.position)};
+}
+
+Position OfficeStore::shared_with_newest(size_t era) const {
+  return history().shared_with_newest(era);
+}
+
+std::vector<std::string> OfficeStore::folders_made_from(size_t era) const {
+  const auto folder_of_era = [this](size_t index) {
+    return history().context().options.folder + "/" +
+           era_folder_name(index, index == 0 ? nullptr : &breaks()[index - 1]);
+  };
+  std::vector<std::string> folders;
+  for (size_t later = breaks().size(); later > era; --later) {
+    folders.push_back(folder_of_era(later) + "/resolved");
+  }
+  folders.push_back(folder_of_era(era));
+  return folders;
 }
 
 std::optional<bool> OfficeStore::check_seal(Range range, uint64_t row_checksum) {
@@ -106,6 +186,14 @@ Holdings OfficeStore::holdings() const {
 EraPosition OfficeStore::complete_through() const {
   const size_t working = history().working_era();
   return {working, history().ingesters()[working]->era().applied().position()};
+}
+
+uint64_t OfficeStore::hash_at_position() const {
+  return history().ingesters()[history().working_era()]->era().applied().boundary.hash;
+}
+
+Position OfficeStore::shown_in(size_t era, Position plant_position) const {
+  return history().shown(era, plant_position);
 }
 
 bool OfficeStore::lacks(const Holdings& peer) const {

@@ -8,6 +8,15 @@
 
 namespace weir {
 
+// The holes in an era that a break has ended. Reads stop at the first.
+struct EarlierGap {
+  uint64_t era = 0;
+  uint64_t lineage = 0;
+  std::vector<Gap> gaps;   // not empty; at the era's end, only the position of `last` is known
+  uint64_t offset = 0;     // from its plant positions to shown ones
+  Position resumes_after;  // where the nearest held sealed span begins, or else the era ends
+};
+
 class OfficeStore final : public Store {
  public:
   // As Store::recover, so call it before the loop starts or on a lane.
@@ -16,6 +25,9 @@ class OfficeStore final : public Store {
 
   // Whether a span of this range would add or repair anything. Lets a packet be dropped unread.
   bool wants(Range range, SpanKind kind) const;
+
+  // While it is set, no span that ends after it is wanted. Peers' spans are still taken.
+  void set_ceiling(std::optional<Position> ceiling);
 
   // Verifies untrusted `bytes` on a lane, judges them and stores them. After `apply`, `applied`
   // has passed the span; after `hold`, a sealed span is on disk. Errors are `corrupt`, `too_new`,
@@ -33,8 +45,19 @@ class OfficeStore final : public Store {
   // Where the nearest held sealed span begins: the first place to go on from, past a lost range.
   std::optional<Position> first_held_seal() const;
 
-  // Forgets and removes all held spans, as when they may be from a history that was ruled out.
-  void drop_held();
+  // For a lane: gives the last held end of a seal at or before one of `landmarks` that a held span
+  // has too, or 0. The history of those landmarks then has all that the store lacks up to there.
+  absl::AnyInvocable<Position()> held_seal_shared_with(std::vector<Landmark> landmarks) const;
+
+  // Forgets and removes the newest lineage's held spans that begin at or after `from`. They may be
+  // the only copy, so this takes an operator's ruling.
+  void drop_held(Position from = {});
+
+  std::optional<EarlierGap> earlier_gap() const;
+  // Up to here, the plant that is followed now has the history of that earlier era too.
+  Position shared_with_newest(size_t era) const;
+  // What to remove, once the store is closed, so that this era is fetched again.
+  std::vector<std::string> folders_made_from(size_t era) const;
 
   // Compares a plant's row checksum with this store's own seal of the range. Empty if there is
   // none to compare (yet, or any more). A mismatch raises an alarm, and the file is not read again.
@@ -53,6 +76,8 @@ class OfficeStore final : public Store {
   Holdings holdings() const;
   // Their `era` and `applied`, without that walk.
   EraPosition complete_through() const;
+  uint64_t hash_at_position() const;
+  Position shown_in(size_t era, Position plant_position) const;
   // Whether a peer with these holdings has something that this store lacks.
   bool lacks(const Holdings& peer) const;
 

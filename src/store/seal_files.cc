@@ -25,8 +25,9 @@ SealFiles::SealFiles(OfficeStore& store, Listener listener) : store_(store) {
 SealFiles::~SealFiles() { store_.history().context().file_added = nullptr; }
 
 bool SealFiles::wants(Range range) const {
+  if (store_.history().is_above_ceiling(range)) return false;
+  if (store_.wants(range, SpanKind::sealed)) return true;
   const Era& era = store_.history().newest().era();
-  if (era.wants(range, SpanKind::sealed)) return true;
   const auto last = era.entries().find(range.last);
   return range.after >= era.sealed().position() && range.last <= era.applied().position() &&
          last != era.entries().end() && !last->second.stored.file;
@@ -39,7 +40,8 @@ bool SealFiles::seal_is_due() const {
 
 void SealFiles::offer(const std::string& path, Range range, By by, Callback<Result<Verdict>> done) {
   History& history = store_.history();
-  SpanIngester& ingester = history.newest();
+  SpanIngester* const taker = history.taker_of(range);
+  SpanIngester& ingester = taker != nullptr ? *taker : history.newest();
   history.context().runtime.offload(
       history.context().lanes.install[0],
       [folder = ingester.folder(), path, by] {

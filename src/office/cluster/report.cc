@@ -31,8 +31,11 @@ std::string_view name_of(LagBasis basis) {
 
 std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>& reports) {
   const auto knowledge = [](const Successor& successor) {
+    const uint64_t kept_by_skipping =
+        successor.past_gap ? UINT64_MAX - successor.past_gap->new_after.value : 0;
     return std::tuple(successor.contested, !successor.may_be_own, successor.retired_epochs.size(),
-                      successor.facts.shared_through);
+                      successor.facts.shared_through, !successor.resend_code.empty(),
+                      kept_by_skipping);
   };
   std::optional<Successor> best;
   for (const ReplicaReport* report : reports) {

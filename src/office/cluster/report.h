@@ -84,6 +84,11 @@ struct Successor {
   bool parting_unseen = false;  // it may have parted in a range that has expired or was given up
   bool plant_has_gap = false;   // so that a resend would make the break needless
   bool contested = false;       // the old history is still being sent as well
+  std::optional<uint64_t> splits_era;  // if it gives up a gap in this earlier era
+  // Two ways to keep what a forked chain holds behind a gap: the rival's code for that gap, if it
+  // has it, and the break that gives the gap up.
+  std::string resend_code;
+  std::optional<LineageBreak> past_gap;
 };
 
 // A chain as one replica sees it.
@@ -110,7 +115,9 @@ struct ChainReport {
 struct ReplicaReport {
   ReplicaState state = ReplicaState::gated;
   uint64_t placement_version = 0;
-  Position position;  // shown
+  Position position;               // shown
+  uint64_t hash = 0;               // at that position
+  std::vector<uint64_t> old_ends;  // as OldEnds::hashes
   Holdings holdings;
   Wants wants;
   bool copies_later = false;      // it is the third copy (replica/third_copy.h)
@@ -121,6 +128,7 @@ struct ReplicaReport {
   uint64_t stored_bytes = 0;
   RetentionReport retention;
   std::optional<Fork> fork;
+  Position fills_through;     // as ForkWatch::shared_gap_end
   std::vector<Alarm> alarms;  // about this copy, not the chain
   ChainReport chain;
 };

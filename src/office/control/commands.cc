@@ -196,11 +196,28 @@ class Planner {
     return open;
   }
 
+  // From the first to the last shown position that any replica holds behind a gap.
+  std::optional<Range> held_in(const SourceRecord& source) const {
+    std::optional<Range> held;
+    for (const NodeName& node : source.placement.replicas) {
+      const ReplicaReport* report = roster_.replica_on(node, argument("source"));
+      if (report == nullptr || report->holdings.era != source.breaks.size()) continue;
+      const uint64_t offset = report->position - report->holdings.applied;
+      for (const Range& run : report->holdings.held) {
+        if (run.after <= report->holdings.applied) continue;  // it only waits for the disk
+        const Range shown{run.after + offset, run.last + offset};
+        held = {std::min(held.value_or(shown).after, shown.after),
+                std::max(held.value_or(shown).last, shown.last)};
+      }
+    }
+    return held;
+  }
+
   Result<std::string> new_lineage() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
     const std::string name = argument("source");
-    const std::optional<Successor> successor = successor_among(open);
+    std::optional<Successor> successor = successor_among(open);
     if (!successor) {
       return refused("{} is neither halted nor forked, or no plant has been heard to follow", name);
     }
@@ -211,14 +228,32 @@ class Planner {
           "again if the fork comes back",
           name);
     }
-    WEIR_ASSIGN(const std::string accepted, accept(risks_of(*successor, name), argument("accept")));
+    const std::optional<Range> held = successor->rival ? held_in(*source) : std::nullopt;
+    const bool gap_first = held && successor->past_gap && is_named(kOldGap, argument("accept"));
+    if (gap_first) {
+      successor = Successor{.facts = *successor->past_gap,
+                            .plant_has_gap = !successor->resend_code.empty()};
+    }
+    std::vector<Risk> risks = risks_of(*successor, name);
+    if (gap_first) {
+      risks.push_back({std::string(kOldGap)});
+    } else if (held) {
+      risks.push_back(held_data_risk(*successor, name, *held));
+    }
+    if (successor->splits_era && open.size() < source->placement.replicas.size()) {
+      risks.push_back({"absent-replica", fmt::format("a replica of {} is not open, and may have "
+                                                     "the range that this gives up for good",
+                                                     name)});
+    }
+    WEIR_ASSIGN(const std::string accepted, accept(risks, argument("accept")));
     source->retired_epochs.insert(successor->retired_epochs.begin(),
                                   successor->retired_epochs.end());
     LineageBreak facts = successor->facts;
     facts.wall_ns = wall_ns_;
     facts.actor = command_.actor;
     facts.reason = argument("reason");
-    source->pending_break = BreakRecord{.facts = facts, .followed = successor->rival};
+    source->pending_break = BreakRecord{
+        .facts = facts, .followed = successor->rival, .splits_era = successor->splits_era};
     if (successor->rival) source->retired_epochs.erase(newest_epoch(*successor->rival));
     ++source->placement.version;
     return fmt::format("{} goes on with lineage {:016x} after its position {}{}: {}", name,
@@ -239,7 +274,11 @@ class Planner {
     if (!forked) return refused("{} is not forked", argument("source"));
     ++source->rulings;
     ++source->placement.version;
-    return fmt::format("{} keeps its history: {}", argument("source"), argument("reason"));
+    const bool drops_held = is_named(kHeldData, argument("accept"));
+    if (drops_held) source->held_dropped_by = source->rulings;
+    return fmt::format("{} keeps its history{}: {}", argument("source"),
+                       drops_held ? fmt::format(", accepting {}", kHeldData) : "",
+                       argument("reason"));
   }
 
   Result<std::string> change_token() {

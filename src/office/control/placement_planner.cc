@@ -5,6 +5,7 @@
 #include "office/cluster/balance.h"
 #include "office/cluster/disk_room.h"
 #include "office/cluster/quorum.h"
+#include "office/lineage/earlier_gap.h"
 
 namespace weir::office {
 namespace {
@@ -138,16 +139,25 @@ class PlacementPlanner {
     }
     const bool agreed = std::ranges::all_of(open, [&](const ReplicaReport* replica) {
       return replica->placement_version == source.placement.version && replica->at_rest &&
-             replica->position == open.front()->position;
+             replica->position == open.front()->position && replica->hash == open.front()->hash;
     });
     if (open.size() < source.placement.majority() || !agreed) return std::nullopt;
 
     SourceRecord next = source;
     next.pending_break.reset();
+    BreakRecord record = *source.pending_break;
+    const Holdings& holdings = open.front()->holdings;
+    if (holdings.era != record.splits_era.value_or(source.breaks.size()) ||
+        (record.splits_era && holdings.applied >= record.facts.new_after)) {
+      return change(name, std::move(next),
+                    event("new-lineage dropped",
+                          fmt::format("the gaps of {} have changed since the ruling", name)));
+    }
     ++next.rulings;
-    BreakRecord& record = next.breaks.emplace_back(*source.pending_break);
-    record.facts.old_last = open.front()->holdings.applied;
+    record.facts.old_last = holdings.applied;
+    record.facts.old_hash = open.front()->hash;
     record.ended_at = open.front()->position;
+    add_break(next, std::move(record));
     return change(name, std::move(next));
   }
 

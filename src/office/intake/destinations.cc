@@ -25,12 +25,16 @@ Destinations Destinations::of(const std::string& source, const SourceRecord& rec
         report->state != ReplicaState::leaving && report->state != ReplicaState::failed;
     // A replica that lags may not see the fork itself.
     found.forked |= report->fork && report->fork->rulings >= record.rulings;
+    found.fills_through = std::max(found.fills_through, report->fills_through);
   }
   return found;
 }
 
 bool Destinations::wanted_by(const Destination& destination, const PacketLabel& packet) const {
-  if (forked) return false;
+  const auto fills = [this](const Term& term) { return term.span.range.last <= fills_through; };
+  if (forked && (packet.kind() == SpanKind::live || std::ranges::none_of(packet.terms, fills))) {
+    return false;
+  }
   if (packet.kind() == SpanKind::live) return destination.wants_live(packet.terms[0].span.range);
   return destination.takes_sealed && destination.wants.wants(packet);
 }

@@ -17,7 +17,8 @@ struct Destination {
 
 struct Destinations {
   std::vector<Destination> up;
-  bool forked = false;  // then none takes any packet
+  bool forked = false;  // then none takes any packet, but sealed ones up to `fills_through`
+  Position fills_through;
 
   static Destinations of(const std::string& source, const SourceRecord& record,
                          const Roster& roster);

@@ -207,7 +207,8 @@ void Intake::route(const JobPtr& job) {
     return turn_away(
         job, unavailable("no replica of {} is up, or can be reached from this node", source));
   }
-  if (job->destinations.forked && job->head.manifest.standing == Standing::exported) {
+  if (job->destinations.forked && job->destinations.fills_through == Position{} &&
+      job->head.manifest.standing == Standing::exported) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
   if (job->asks_if_stored()) return finish(*job, check_stored(*job, record));

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "link/format/resend_code.h"
 #include "office/cluster/requests.h"
 #include "office/lineage/succession.h"
 
@@ -72,6 +73,7 @@ void ForkWatch::tick() {
     if (!own_search_.finding()->parting.from_newest) return;
     const Manifest manifest = own_search_.finding()->manifest;
     declare(another_way(manifest));
+    if (newest_epoch(furthest_) == newest_epoch(manifest)) furthest_ = {};
     own_.reset();
     rival_.reset();
     note_rival(manifest);
@@ -85,7 +87,9 @@ void ForkWatch::note_rival(const Manifest& manifest) {
   rival_heard_at_ = runtime_.now();
   if (!fork_ || fork_->rival_epochs.size() >= kRivalEpochsMax) return;
   for (const uint64_t epoch : foreign_epochs(store_, manifest)) {
-    if (std::ranges::count(fork_->rival_epochs, epoch) == 0) fork_->rival_epochs.push_back(epoch);
+    // The store lacks the epochs that began in a gap, or after it.
+    if (is_own(epoch) || std::ranges::count(fork_->rival_epochs, epoch) > 0) continue;
+    fork_->rival_epochs.push_back(epoch);
   }
 }
 
@@ -100,10 +104,14 @@ void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
 void ForkWatch::heed_rulings() {
   if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
   if (rulings_ >= record_.rulings) return;
+  const bool gave_up_a_gap = !record_.breaks.empty() && !record_.breaks.back().followed;
+  // Until the store has the history that was chosen, only this tells it from a third. Past a gap,
+  // only this knows the epochs from before it.
+  if (!gave_up_a_gap || rulings_ + 1 != record_.rulings) {
+    furthest_ =
+        record_.breaks.empty() ? Descent() : record_.breaks.back().followed.value_or(Descent());
+  }
   rulings_ = record_.rulings;
-  // Until the store has the history that was chosen, only this tells it from a third.
-  furthest_ =
-      record_.breaks.empty() ? Descent() : record_.breaks.back().followed.value_or(Descent());
   own_.reset();
   rival_.reset();
   own_search_.forget();
@@ -118,16 +126,46 @@ void ForkWatch::heed_store() {
   });
 }
 
+bool ForkWatch::is_own(uint64_t epoch) const {
+  const auto has_it = [epoch](const std::vector<Epoch>& epochs) {
+    return std::ranges::count(epochs, epoch, &Epoch::id) > 0;
+  };
+  return has_it(furthest_.epochs) || has_it(store_.epochs());
+}
+
+std::optional<Position> ForkWatch::shared_gap_end() const {
+  const std::optional<PartingSearch::Finding>& found = rival_search_.finding();
+  const Position applied = store_.applied().position;
+  if (!fork_ || !rival_ || !found || found->held_seal <= applied || found->parting.apart) {
+    return std::nullopt;
+  }
+  // Then the held span is the rival's own.
+  const auto parts_earlier = [&](const Epoch& epoch) {
+    return epoch.first > applied && epoch.first <= found->held_seal && !is_own(epoch.id);
+  };
+  if (std::ranges::any_of(found->manifest.epochs, parts_earlier)) return std::nullopt;
+  return found->held_seal;
+}
+
 std::optional<Successor> ForkWatch::successor() const {
   // A rival that parted just before a gap passes for the chain's own, until a span shows it.
   const std::optional<PartingSearch::Finding>& found =
       (rival_ ? rival_search_ : own_search_).finding();
   if (!fork_ || !found) return std::nullopt;
-  Successor successor = successor_of_fork(store_, found->manifest, found->parting,
-                                          rival_ ? manifests_.newest() : std::nullopt);
+  std::vector<Epoch> old_epochs;
+  if (rival_) old_epochs = manifests_.newest() ? manifests_.newest()->epochs : furthest_.epochs;
+  Successor successor = successor_of_fork(store_, found->manifest, found->parting, old_epochs);
   if (!rival_) {
     successor.may_be_own = knows_epoch_of(store_, found->manifest);
     return successor;
+  }
+  if (const std::optional<Position> end = shared_gap_end();
+      end && rival_->kept_after.position <= store_.applied().position) {
+    Range missing{store_.applied().position, store_.applied().position};
+    for (const Gap& gap : store_.gaps()) {
+      if (gap.last.position <= *end) missing.last = gap.last.position;
+    }
+    successor.resend_code = resend_code(store_.source(), rival_->lineage, missing);
   }
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;

@@ -34,8 +34,8 @@ class ForkWatch {
         fork_(std::move(memory.fork)),
         rulings_(memory.rulings),
         furthest_(std::move(memory.furthest)),
-        own_search_(runtime, store),
-        rival_search_(runtime, store) {}
+        own_search_(runtime, store, PartingSearch::Among::applied),
+        rival_search_(runtime, store, PartingSearch::Among::applied_and_held) {}
 
   // Declares a fork for a rival.
   Claim judge(const Manifest& manifest);
@@ -51,6 +51,11 @@ class ForkWatch {
 
   const std::optional<Fork>& fork() const { return fork_; }
   ForkMemory memory() const { return {fork_, rulings_, furthest_}; }
+  // Whether the chain's own history is known to have this epoch.
+  bool is_own(uint64_t epoch) const;
+  // If the rival parted only in what is held behind a gap: how far it has the chain's own history.
+  // The gap may be filled up to there, whichever history is chosen.
+  std::optional<Position> shared_gap_end() const;
   // Empty without a fork, or until a plant has been heard and its landmarks checked.
   std::optional<Successor> successor() const;
 

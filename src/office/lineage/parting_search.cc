@@ -31,18 +31,21 @@ void PartingSearch::look(const Manifest& manifest, Task found) {
     landmarks.push_back(finding_->parting.shared);
     landmarks.push_back(*finding_->parting.apart);
   }
+  auto held_seal =
+      store_.held_seal_shared_with(among_ == Among::applied ? std::vector<Landmark>() : landmarks);
   runtime_.offload(
       kLane,
-      [snapshot = store_.snapshot(), lineage = manifest.lineage, landmarks = std::move(landmarks)] {
-        return snapshot->parting_from(lineage, landmarks);
+      [snapshot = store_.snapshot(), manifest = manifest, landmarks = std::move(landmarks),
+       held_seal = std::move(held_seal)]() mutable -> Result<Finding> {
+        WEIR_ASSIGN(const Parting parting, snapshot->parting_from(manifest.lineage, landmarks));
+        return Finding{std::move(manifest), parting, held_seal()};
       },
-      lifetime_.guard(
-          [this, manifest = manifest, found = std::move(found)](Result<Parting> parting) mutable {
-            next_look_at_ = runtime_.now() + kLookEvery;
-            if (!parting.ok()) return;  // the store mends the file
-            finding_ = {std::move(manifest), *parting};
-            if (found) found();
-          }));
+      lifetime_.guard([this, found = std::move(found)](Result<Finding> finding) mutable {
+        next_look_at_ = runtime_.now() + kLookEvery;
+        if (!finding.ok()) return;  // the store mends the file
+        finding_ = *std::move(finding);
+        if (found) found();
+      }));
 }
 
 void PartingSearch::take_over(PartingSearch& other) {

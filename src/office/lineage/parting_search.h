@@ -13,9 +13,13 @@ class PartingSearch {
   struct Finding {
     Manifest manifest;
     Parting parting;
+    Position held_seal;  // as OfficeStore::held_seal_shared_with, if that was asked for
   };
 
-  PartingSearch(Runtime& runtime, const OfficeStore& store) : runtime_(runtime), store_(store) {}
+  enum class Among : uint8_t { applied, applied_and_held };
+
+  PartingSearch(Runtime& runtime, const OfficeStore& store, Among among)
+      : runtime_(runtime), store_(store), among_(among) {}
 
   // Reads the disk, so it does nothing while another look is under way or has just been taken.
   void look(const Manifest& manifest, Task found);
@@ -30,6 +34,7 @@ class PartingSearch {
  private:
   Runtime& runtime_;
   const OfficeStore& store_;
+  Among among_;
   std::optional<Finding> finding_;
   Duration next_look_at_ = Duration::min();
   Lifetime lifetime_;

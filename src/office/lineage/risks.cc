@@ -33,13 +33,33 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
   return risks;
 }
 
+Risk held_data_risk(const Successor& successor, const std::string& source, Range held) {
+  std::string warning = fmt::format(
+      "{} holds data behind a gap, in positions {} to {}. It may be the only copy, and this would "
+      "delete it",
+      source, held.after + 1, held.last);
+  if (!successor.resend_code.empty()) {
+    warning += fmt::format(
+        ". To keep it, run `weir resend {}` at the plant, and rule again once that has arrived",
+        successor.resend_code);
+  } else if (successor.past_gap) {
+    warning += fmt::format(
+        ". To keep it, first give up the gap with --accept {}, and then rule again", kOldGap);
+  }
+  return {std::string(kHeldData), std::move(warning)};
+}
+
+bool is_named(std::string_view risk, const std::string& names) {
+  const std::set<std::string> named = absl::StrSplit(names, ',');
+  return named.contains(std::string(risk));
+}
+
 Result<std::string> accept(const std::vector<Risk>& risks, const std::string& names) {
-  const std::set<std::string> accepted = absl::StrSplit(names, ',');
   std::vector<std::string> needed;
   std::string warnings;
   for (const Risk& risk : risks) {
     needed.push_back(risk.name);
-    if (!accepted.contains(risk.name)) warnings += fmt::format("{}: {}. ", risk.name, risk.warning);
+    if (!is_named(risk.name, names)) warnings += fmt::format("{}: {}. ", risk.name, risk.warning);
   }
   std::string all = fmt::format("{}", fmt::join(needed, ","));
   if (warnings.empty()) return all;

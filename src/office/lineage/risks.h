@@ -10,7 +10,14 @@ struct Risk {
   std::string warning;
 };
 
+inline constexpr std::string_view kHeldData = "held-data";
+inline constexpr std::string_view kOldGap = "old-gap";
+
 std::vector<Risk> risks_of(const Successor& successor, const std::string& source);
+// Of following a rival while a replica holds `held` behind a gap, in shown positions.
+Risk held_data_risk(const Successor& successor, const std::string& source, Range held);
+
+bool is_named(std::string_view risk, const std::string& names);
 
 // `names` are separated by commas. Gives those that were needed, or a refusal with the warning of
 // each risk that they leave out.

@@ -97,11 +97,12 @@ bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest) {
 }
 
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const std::optional<Manifest>& old) {
+                            const std::vector<Epoch>& old_epochs) {
   Successor successor{.facts = {.lineage = rival.lineage,
                                 .new_after = std::max(parting.seal, rival.kept_after.position),
                                 .shared_through = parting.shared.position,
-                                .shared_era = parting.era},
+                                .shared_era = parting.era,
+                                .log_time = rival.log_time},
                       .rival = descent_of(rival)};
   if (!rival.epochs.empty() &&
       std::ranges::count(store.lineages(), rival.lineage, &LineageExtent::lineage) > 0) {
@@ -111,12 +112,16 @@ Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, con
       parting.unseen_after.value_or(kNoEnd) < successor.facts.doubted_through;
 
   std::vector<Epoch> left_behind = store.epochs();
-  if (old) std::ranges::copy(old->epochs, std::back_inserter(left_behind));
+  std::ranges::copy(old_epochs, std::back_inserter(left_behind));
   // The rival's earlier epochs may be among these. Its files of those times are replays anyway.
   for (const Epoch& epoch : left_behind) {
     if (rival.epochs.empty() || epoch != rival.epochs.back()) {
       successor.retired_epochs.push_back(epoch.id);
     }
+  }
+  if (const std::optional<Position> seal = store.first_held_seal();
+      seal > store.applied().position) {
+    successor.past_gap = {.lineage = store.lineage(), .new_after = *seal};
   }
   return successor;
 }

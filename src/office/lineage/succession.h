@@ -15,10 +15,10 @@ std::vector<uint64_t> foreign_epochs(const OfficeStore& store, const Manifest& m
 // Whether some history in the store has the epoch that the plant is in.
 bool knows_epoch_of(const OfficeStore& store, const Manifest& manifest);
 
-// For a plant with another history, given what its landmarks show. `old` is the last manifest
-// heard of the store's own, if any.
+// For a plant with another history, given what its landmarks show. `old_epochs` are those
+// that have been heard of the store's own.
 Successor successor_of_fork(const OfficeStore& store, const Manifest& rival, const Parting& parting,
-                            const std::optional<Manifest>& old);
+                            const std::vector<Epoch>& old_epochs);
 
 // For the same plant, past a gap.
 Successor successor_of_gap(const OfficeStore& store, const Manifest& newest);

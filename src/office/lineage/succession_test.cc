@@ -62,10 +62,11 @@ void expect_shows_all_of(World& world, const test_store::Table& saved) {
 }
 
 // Gives the break. The plant's samples rewrite those that the old history has for the same times.
-LineageBreak expect_new_lineage_loses_nothing(World& world) {
+LineageBreak expect_new_lineage_loses_nothing(
+    World& world, const std::map<std::string, std::string>& ruling = kRuling) {
   EXPECT_TRUE(world.eventually([&] { return world.read().ok(); }));
   test_store::Table kept = test_store::table_of(world.read().value().snapshot);
-  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", ruling).ok(); }));
   const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   EXPECT_TRUE(world.catches_up());
   expect_shows_all_of(world, saved);
@@ -196,7 +197,7 @@ TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFol
   std::map<std::string, std::string> forced = kRuling;
   forced["accept"] = "needless-loss";
   EXPECT_FALSE(world.run("new-lineage", forced).ok());
-  forced["accept"] = "same-history";
+  forced["accept"] = "same-history,held-data";
   const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
   ASSERT_TRUE(world.reaches(ChainState::halted));
@@ -268,7 +269,9 @@ TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {
 
   world.start_plant("s01", original).idle = true;
   EXPECT_TRUE(world.reaches(ChainState::forked));
-  expect_new_lineage_loses_nothing(world);
+  std::map<std::string, std::string> dropping_the_copy = kRuling;
+  dropping_the_copy["accept"] = "held-data";
+  expect_new_lineage_loses_nothing(world, dropping_the_copy);
   EXPECT_TRUE(world.reaches(ChainState::live));
 }
 
@@ -462,7 +465,10 @@ TEST(Fork, ADamagedFileThatOnlyOneReplicaHasDoesNotBlockTheRuling) {
   world.run_for(3s);
   ASSERT_GT(world.office("o1").replica("s01")->store().position(), shown);
 
-  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  // The peers hold the sound spans that follow the damage.
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "held-data";
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", forced).ok(); }));
   EXPECT_TRUE(world.catches_up());
   EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last, shown);
   EXPECT_TRUE(world.eventually([&] { return world.read_on("o1").ok(); }));

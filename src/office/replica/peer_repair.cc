@@ -71,11 +71,10 @@ void PeerRepair::pull(const NodeName& peer, const Holdings& holdings) {
     if (status.ok()) return static_cast<void>(needs_.erase(peer));
     failed_at_[peer] = runtime_.now();
     log::debug("copying {} from {}: {}", store_.source(), peer, message_of(status));
-    const Holdings own = store_.holdings();
-    if (!absl::IsFailedPrecondition(status) || theirs <= std::pair(own.era, own.applied)) return;
-    // What a peer has applied outweighs what is only held here.
-    if (own.held.empty()) contradicting_.insert(peer);
-    store_.drop_held();
+    const EraPosition own = store_.complete_through();
+    if (absl::IsFailedPrecondition(status) && theirs > std::pair(own.era, own.position)) {
+      contradicting_.insert(peer);
+    }
   };
   pulling_from_ = peer;
   pulled_at_ = runtime_.now();

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "office/cluster/state_file.h"
 #include "office/lineage/succession.h"
+#include "store/lineage/inserted_breaks.h"
 #include "store/upkeep/retention_control.h"
 
 namespace weir::office {
@@ -21,7 +22,8 @@ std::string memory_path(const std::string& folder) { return folder + "/replica";
 }  // namespace
 
 Result<Replica::Disk> Replica::load(Environment environment, const std::string& source,
-                                    const std::string& folder, const ChainOptions& options) {
+                                    const std::string& folder, const ChainOptions& options,
+                                    const std::vector<BreakRecord>& breaks) {
   StoreOptions store_options = options.store;
   store_options.source = source;
   store_options.folder = store_folder(folder);
@@ -31,6 +33,7 @@ Result<Replica::Disk> Replica::load(Environment environment, const std::string& 
   Disk disk{.folder = folder};
   WEIR_TRY(environment.fs.make_folder(folder));
   WEIR_ASSIGN(disk.memory, load_state<ReplicaMemory>(environment.fs, memory_path(folder)));
+  WEIR_TRY(storage::adopt_inserted_breaks(environment.fs, store_options.folder, facts_of(breaks)));
   WEIR_ASSIGN(disk.store, OfficeStore::open(environment, store_options));
   return disk;
 }
@@ -57,6 +60,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
       manifests_(options.transit, std::move(disk.memory.hearing)),
       forks_(node.environment.runtime, *store_, record_, manifests_, std::move(disk.memory.forks)),
       replays_(node.environment.runtime, *store_, record_),
+      old_ends_(node.environment.runtime, *store_, record_, [this] { store_changed(); }),
       diagnosis_(options.silence, now()),
       gated_since_(now()) {
   store_->on_change([this] { store_changed(); });
@@ -69,7 +73,7 @@ Replica::~Replica() { node_.exchange.detach(store_->source()); }
 
 ReplicaState Replica::state() const {
   const Placement& placement = record_.placement;
-  if (dissent_.is_outvoted()) return ReplicaState::diverged;
+  if (dissent_.is_outvoted() || wrong_era()) return ReplicaState::diverged;
   if (!placement.is_replica(self())) return ReplicaState::joining;
   if (placement.move && placement.move->stopped && placement.move->leaving == self()) {
     return ReplicaState::leaving;
@@ -78,7 +82,7 @@ ReplicaState Replica::state() const {
 }
 
 bool Replica::is_frozen() const {
-  return record_.pending_break || store_->breaks().size() != record_.breaks.size();
+  return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed();
 }
 
 void Replica::adopt(SourceRecord record) {
@@ -88,10 +92,10 @@ void Replica::adopt(SourceRecord record) {
     gate_.close();
     gated_since_ = now();
   }
-  // What was heard or held before a ruling may be of the history that it set aside.
+  // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
-    if (record.breaks.size() == record_.breaks.size()) store_->drop_held();
+    if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   record_ = std::move(record);
   installer_.receiver().set_generation(record_.rulings);
@@ -104,21 +108,11 @@ void Replica::adopt(SourceRecord record) {
 }
 
 void Replica::update_pause() {
-  installer_.receiver().pause(forked_ || record_.awaited || is_frozen() ||
+  fills_through_ = is_between_lineages() ? std::nullopt : forks_.shared_gap_end();
+  store_->set_ceiling(fills_through_);
+  installer_.receiver().pause((forked_ && !fills_through_) || record_.awaited ||
+                              is_between_lineages() || wrong_era() ||
                               state() == ReplicaState::leaving);
-}
-
-void Replica::start_next_lineage() {
-  const size_t made = store_->breaks().size();
-  if (made >= record_.breaks.size() || std::exchange(starting_lineage_, true)) return;
-  // What is held beyond the old history's end belongs to it, unless only a gap is skipped.
-  if (record_.breaks[made].followed) store_->drop_held();
-  store_->start_lineage(
-      made, record_.breaks[made].facts, lifetime_.guard([this](const Status& started) {
-        starting_lineage_ = false;
-        if (started.ok()) return update_pause();
-        log::warning("new lineage of {}: {}", store_->source(), message_of(started));
-      }));
 }
 
 void Replica::store_changed() {
@@ -132,8 +126,11 @@ void Replica::store_changed() {
       heard && store_->contradicts(heard->lineage, heard->epochs, heard->head)) {
     manifests_.start_over(true);
   }
-  if (!is_frozen()) manifests_.applied(store_->applied(), node_.environment.runtime.wall_ns());
-  gate_.advance();
+  if (!is_between_lineages()) {
+    manifests_.applied(newest_shown(), node_.environment.runtime.wall_ns());
+    old_ends_.look();
+  }
+  if (old_ends_.are_right()) gate_.advance();
   quorum_read_.advance();
 }
 
@@ -143,7 +140,7 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
   heed_retention();
-  if (!is_frozen()) forks_.tick();
+  if (!is_between_lineages()) forks_.tick();
   heed_peers();
   start_next_lineage();
   if (node_.roster.queued_bytes(store_->source(), self()) > 0) {
@@ -154,8 +151,11 @@ void Replica::tick(bool may_open, bool node_is_busy) {
   // A peer that is behind should get the plant's own files, and the disk has better things to do.
   installer_.receiver().hold_compaction(node_is_busy || is_catching_up() || third_copy_.exists());
   mend();
-  chain_report_ = diagnosis_.examine(facts_for_diagnosis());
+  const Diagnosis::Facts facts = facts_for_diagnosis();
+  chain_report_ = diagnosis_.examine(facts);
   chain_report_.successor = successor();
+  earlier_gap_.examine(*store_, manifests_.newest(), facts.peer_is_ahead || !is_open(), now(),
+                       chain_report_);
   if (now() - remembered_at_ >= kRememberEvery) remember();
 }
 
@@ -200,19 +200,19 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
   if (manifest.standing == Standing::leading) {
     store_->expect_proofread_spans(manifest.health.node_count > 1);
     manifests_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
-                     store_->applied());
+                     newest_shown());
   }
   return true;
 }
 
 void Replica::take(LiveDelivery delivery) {
   if (delivery.waited) installer_.receiver().expect_late_packets();
-  if (is_frozen() || replays_.is_behind()) return;
+  if (is_between_lineages() || replays_.is_behind()) return;
   const uint64_t epoch = delivery.origin.epoch;
   const Landmark head = delivery.origin.head;
   replays_.check(epoch, head,
                  [this, delivery = std::move(delivery)](const Result<bool>& replay) mutable {
-                   if (replay.value_or(true) || is_frozen()) return;
+                   if (replay.value_or(true) || is_between_lineages()) return;
                    const bool own = hear(delivery.manifest, delivery.file_bytes);
                    heed_peers();
                    if (own) installer_.receiver().take_live(delivery.packets);
@@ -228,7 +228,11 @@ void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> don
                    if (installer_.receiver().paused()) {
                      return done(refused("{} is stopped, and takes no spans", store_->source()));
                    }
+                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
+                     return done(unavailable("the sender of these spans has not been heard yet"));
+                   }
                    last_origin_ = origin;
+                   earlier_gap_.note_packets(*store_, packets.labels);
                    installer_.receiver().take(std::move(packets), std::move(done));
                  });
 }

@@ -7,7 +7,9 @@
 #include "office/cluster/roll_call.h"
 #include "office/cluster/roster.h"
 #include "office/intake/deliveries.h"
+#include "office/lineage/earlier_gap.h"
 #include "office/lineage/fork_watch.h"
+#include "office/lineage/old_ends.h"
 #include "office/lineage/replay_sieve.h"
 #include "office/replica/diagnosis.h"
 #include "office/replica/dissent.h"
@@ -51,7 +53,8 @@ class Replica final : QuorumRead::Reader {
   static std::string store_folder(const std::string& folder) { return folder + "/store"; }
   // Blocks, so it runs on kDiskLane.
   static Result<Disk> load(Environment environment, const std::string& source,
-                           const std::string& folder, const ChainOptions& options);
+                           const std::string& folder, const ChainOptions& options,
+                           const std::vector<BreakRecord>& breaks);
 
   // `record` must name this node as a holder, here and in `adopt`.
   Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord record);
@@ -73,16 +76,18 @@ class Replica final : QuorumRead::Reader {
   Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
   Status force_gate();
-  // Whether both peers are open on one history and this copy holds another. No read ever showed
-  // the difference, so the copy is best removed.
-  bool must_start_over() const { return dissent_.is_outvoted_for_good(now()); }
-  // Whether the store has given up files, and must be opened again to stand where it now does.
-  bool must_reopen() const { return lone_damage_.was_given_up(); }
+  // What to remove and fetch again, once this object is gone. That is all, if both peers are open
+  // on one history and this copy holds another: no read ever showed the difference. Or it is an
+  // earlier era that is wrong here, and right at a peer.
+  std::vector<std::string> wrong_folders() const;
+  // Whether the store has given up files or must number its eras anew. It is then opened again, to
+  // stand where it now does.
+  bool must_reopen() const;
 
   // Between any two tasks:
   // - its node is one of the chain's holders, and it is open only as one of its replicas;
   // - it shows no less than it has stored as files, and has applied nothing beyond a gap;
-  // - it takes no span while its chain is stopped by a fork.
+  // - it takes no span while its chain is stopped by a fork, but for a gap that the rival shares.
   void check_invariants() const;
   ReplicaReport report() const;
   void report(Metrics& metrics) const;
@@ -108,7 +113,15 @@ class Replica final : QuorumRead::Reader {
 
   void store_changed();
   void update_pause();
+  bool is_between_lineages() const;
   void start_next_lineage();
+  Boundary newest_shown() const;
+  std::optional<size_t> wrong_era() const;
+  std::vector<const ReplicaReport*> peers_with_these_breaks() const;
+  bool has_peer_with(size_t era) const;
+  bool old_ends_are_disputed() const;
+  std::optional<Alarm> lineage_alarm() const;
+  bool awaits_manifest_of(uint64_t epoch);
   Diagnosis::Facts facts_for_diagnosis() const;
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes);
@@ -134,7 +147,9 @@ class Replica final : QuorumRead::Reader {
   ManifestTracker manifests_;
   ForkWatch forks_;
   ReplaySieve replays_;
+  OldEnds old_ends_;
   Diagnosis diagnosis_;
+  EarlierGapWatch earlier_gap_;
   ChainReport chain_report_;
 
   Origin last_origin_;
@@ -142,6 +157,8 @@ class Replica final : QuorumRead::Reader {
   Duration gated_since_;
   bool starting_lineage_ = false;
   bool forked_ = false;
+  std::optional<Position> fills_through_;
+  std::map<uint64_t, Duration> unheard_epochs_;  // since when their packets have been coming
   Duration remembered_at_{};
   std::string remembered_;
   Lifetime lifetime_;

@@ -24,6 +24,7 @@ Alarm gate_alarm(const std::string& source, const NodeName& self, const Gate& ga
 std::vector<Alarm> Replica::alarms() const {
   std::vector<Alarm> alarms = store_->alarms();
   std::ranges::copy(installer_.alarms(), std::back_inserter(alarms));
+  if (std::optional<Alarm> alarm = lineage_alarm()) alarms.push_back(*std::move(alarm));
   const std::string& source = store_->source();
   if (state() != ReplicaState::gated || now() - gated_since_ < kGateAlarmAfter) return alarms;
   if (!gate_.silent_peers().empty()) alarms.push_back(gate_alarm(source, self(), gate_));
@@ -69,7 +70,7 @@ void Replica::check_invariants() const {
   WEIR_CHECK(store_->floor().position <= store_->sealed().position &&
              store_->sealed().position <= applied);
   for (const Gap& gap : store_->gaps()) WEIR_CHECK(gap.after.position >= applied);
-  WEIR_CHECK(!forked_ || installer_.receiver().paused());
+  WEIR_CHECK(!forked_ || fills_through_ || installer_.receiver().paused());
 }
 
 ReplicaReport Replica::report() const {
@@ -77,6 +78,8 @@ ReplicaReport Replica::report() const {
   return {.state = state(),
           .placement_version = record_.placement.version,
           .position = store_->position(),
+          .hash = store_->hash_at_position(),
+          .old_ends = old_ends_.hashes(),
           .holdings = store_->holdings(),
           .wants = installer_.receiver().wants(),
           .copies_later = third_copy_.is_this(),
@@ -87,6 +90,7 @@ ReplicaReport Replica::report() const {
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
           .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
+          .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
           .chain = chain_report_};
 }

@@ -131,9 +131,11 @@ void ReplicaSet::tick(bool directory_is_current) {
     } else {
       failing_since_.try_emplace(source, now);
     }
-    if (slot.replica && slot.replica->must_start_over()) {
-      log::warning("this copy of {} differs from both others, and is fetched again", source);
-      slot = {.start_empty = true, .closed_at = now};
+    std::vector<std::string> wrong;
+    if (slot.replica) wrong = slot.replica->wrong_folders();
+    if (!wrong.empty()) {
+      log::warning("{} holds another history of {}, and is fetched again", wrong.back(), source);
+      slot = {.wrong_folders = std::move(wrong), .closed_at = now};
     } else if (slot.replica && slot.replica->must_reopen()) {
       slot = {.closed_at = now};
     } else if (slot.replica) {
@@ -155,9 +157,10 @@ void ReplicaSet::open(const std::string& source, Slot& slot) {
   node_.environment.runtime.offload(
       Replica::kDiskLane,
       [environment = node_.environment, source, folder = folder_for(source),
-       options = options_for(source), empty = slot.start_empty]() -> Result<Replica::Disk> {
-        if (empty) WEIR_TRY(environment.fs.remove(folder));
-        return Replica::load(environment, source, folder, options);
+       options = options_for(source), breaks = directory_.sources.at(source).breaks,
+       wrong = slot.wrong_folders]() -> Result<Replica::Disk> {
+        for (const std::string& path : wrong) WEIR_TRY(environment.fs.remove(path));
+        return Replica::load(environment, source, folder, options, breaks);
       },
       [this, source, &slot](Result<Replica::Disk> disk) {
         slot = {.failure = disk.status(), .closed_at = node_.environment.runtime.now()};

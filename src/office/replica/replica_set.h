@@ -35,8 +35,8 @@ class ReplicaSet final : public OwnReplicas {
     bool busy = false;  // its folder is being opened or removed
     Status failure;
     bool removed = false;
-    bool start_empty = false;
-    std::optional<Duration> closed_at;  // or failed to open
+    std::vector<std::string> wrong_folders;  // to remove before it is opened
+    std::optional<Duration> closed_at;       // or failed to open
     std::optional<Duration> unneeded_since;
   };
 

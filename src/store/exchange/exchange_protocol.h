@@ -72,6 +72,8 @@ struct Request {
   uint64_t id = 0;
   uint64_t era = 0;
   std::variant<Next, ChunkOf, Suspect> body;
+  // The puller's breaks (lineage/inserted_breaks.h), which say what its number of an era means.
+  std::vector<uint64_t> break_ids;
 };
 
 struct Nothing {};
@@ -92,8 +94,16 @@ struct LiveSpans {
   std::vector<SharedBytes> spans;
   Position last;
 };
+// How many rows retention has left in an applied file.
+struct RowsLeft {
+  uint64_t era = 0;
+  Range range;
+  uint64_t row_count = 0;
+};
 struct Listing {
   std::vector<Item> items;  // in order
+  // If one of them is thinned: all files before that one (thinning.h).
+  std::vector<RowsLeft> earlier;
 };
 
 using Answer = std::variant<Nothing, Later, Gone, Failure, Break, LiveSpans, Listing>;

@@ -3,6 +3,8 @@
 #include <algorithm>
 
 #include "base/wire.h"
+#include "store/exchange/thinning.h"
+#include "store/lineage/inserted_breaks.h"
 
 namespace weir::storage::exchange {
 namespace {
@@ -60,7 +62,8 @@ void Pull::ask_next() {
             .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
             .needs = needs()};
   awaited_id_ = environment_.runtime.random();
-  const Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
+  Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
+  std::ranges::transform(history_.breaks(), std::back_inserter(request.break_ids), id_of);
   send_again(request.id, wire::encode(request), environment_.runtime.now() + kSilenceMax);
 }
 
@@ -136,9 +139,11 @@ void Pull::take(LiveSpans live) {
   };
   const auto progress = std::make_shared<Progress>(Progress{live.spans.size(), ok(), then_next()});
   for (SharedBytes& bytes : live.spans) {
+    const Result<SpanPtr> span = Span::open(bytes);
+    const Position last = span.ok() ? (*span)->header().last.position : live.last;
     ingester().offer(std::move(bytes), peer_applied_,
-                     lifetime_.guard([this, progress](const Result<Verdict>& verdict) {
-                       progress->status.Update(status_of(verdict));
+                     lifetime_.guard([this, progress, last](const Result<Verdict>& verdict) {
+                       progress->status.Update(status_of(verdict, last));
                        if (--progress->left == 0) progress->done(progress->status);
                      }));
   }
@@ -147,6 +152,10 @@ void Pull::take(LiveSpans live) {
 void Pull::take(Listing listing) {
   if (listing.items.empty()) return finish(corrupt("{} listed nothing", goal_.peer));
   if (goal_.compacted && listing.items.front().range != *goal_.compacted) return take(Nothing{});
+  if (const std::vector<EraSpan> stale = less_thinned_than(history_, listing.earlier);
+      !stale.empty() && !goal_.compacted) {
+    return fetch_again(stale);
+  }
   download_ = std::make_unique<Download>(
       environment_, flow_,
       Download::Route{goal_.peer, history_.context().options.source, era_, ingester().folder()},
@@ -157,6 +166,18 @@ void Pull::take(Listing listing) {
                            status.ok() && !goal_.compacted ? ask_next() : finish(status);
                          }});
   download_->start();
+}
+
+// As damage, they are not read meanwhile, and come before anything later.
+void Pull::fetch_again(const std::vector<EraSpan>& stale) {
+  if (std::ranges::any_of(stale, [](const EraSpan& span) { return !span.stored.file; })) {
+    return finish(unavailable("{} has thinned a seal that is not yet a file here", goal_.peer));
+  }
+  for (const auto& [era, stored] : stale) history_.ingesters()[era]->condemn(stored);
+  era_ = stale.front().era;
+  passed_ = {};
+  // The files must be gone for good before a later one lands.
+  environment_.runtime.offload(history_.context().lanes.files, [] { return ok(); }, then_next());
 }
 
 // The diode may have brought it since it was listed.
@@ -178,7 +199,7 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
           const Request request{history_.context().options.source, 0, era_, Suspect{range}};
           environment_.transport.send(goal_.peer, kRequestChannel, wire::encode(request));
         }
-        done(status_of(verdict));
+        done(status_of(verdict, range.last));
       });
   if (!fetched.draft) {
     ingester().offer(share(std::move(fetched.bytes)), peer_applied_, std::move(judged));
@@ -191,9 +212,11 @@ void Pull::install(const Item& item, Fetched fetched, Callback<Status> done) {
   }
 }
 
-Status Pull::status_of(const Result<Verdict>& verdict) const {
+Status Pull::status_of(const Result<Verdict>& verdict, Position last) const {
   if (!verdict.ok()) return at(fmt::format("a span from {}", goal_.peer), verdict.status());
   if (*verdict != Verdict::fork) return ok();
+  if (last > peer_applied_)
+    return unavailable("what {} holds beyond a gap does not fit", goal_.peer);
   return refused("{} holds another history of {}", goal_.peer, history_.context().options.source);
 }
 

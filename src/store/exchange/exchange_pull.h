@@ -1,6 +1,7 @@
 #pragma once
 
 #include "store/exchange/download.h"
+#include "store/exchange/thinning.h"
 #include "store/lineage/history.h"
 
 namespace weir::storage::exchange {
@@ -42,9 +43,11 @@ class Pull {
   void take(Break next);
   void take(LiveSpans live);
   void take(Listing listing);
+  void fetch_again(const std::vector<EraSpan>& stale);
   bool wants(const Item& item) const;
   void install(const Item& item, Fetched fetched, Callback<Status> done);
-  Status status_of(const Result<Verdict>& verdict) const;
+  // `refused` only if the two have applied different histories.
+  Status status_of(const Result<Verdict>& verdict, Position last) const;
 
   Environment environment_;
   History& history_;

@@ -2,6 +2,8 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "store/exchange/thinning.h"
+#include "store/lineage/inserted_breaks.h"
 
 namespace weir::storage::exchange {
 namespace {
@@ -65,6 +67,11 @@ auto reader_of_bytes(SharedBytes bytes) {
 }  // namespace
 
 void Server::serve(const NodeName& from, const Request& request) {
+  for (size_t index = 0; index < std::min(request.break_ids.size(), history_.breaks().size());
+       ++index) {
+    if (request.break_ids[index] == id_of(history_.breaks()[index])) continue;
+    return reply(from, request, Failure{"it has other lineage breaks"});
+  }
   const Next* next = std::get_if<Next>(&request.body);
   if (next && next->breaks < history_.breaks().size()) {
     return reply(from, request, Break{next->breaks, history_.breaks()[next->breaks]});
@@ -89,7 +96,17 @@ void Server::sweep() {
 
 Answer Server::answer_next(size_t era, const Next& next) {
   const Era& spans = history_.ingesters()[era]->era();
-  if (spans.floor().position() <= next.applied) return first_for(spans, next.needs);
+  if (spans.floor().position() <= next.applied) {
+    Answer answer = first_for(spans, next.needs);
+    auto* listing = std::get_if<Listing>(&answer);
+    const auto is_thinned = [&](const Item& item) {
+      return stored_at(spans, item.range)->header().expired_checksum != 0;
+    };
+    if (listing && std::ranges::any_of(listing->items, is_thinned)) {
+      listing->earlier = rows_before_thinned(history_, {era, listing->items.back().range.last});
+    }
+    return answer;
+  }
   // An older ledger will do while it is of use, or a slow puller might never finish one.
   const auto known = ledgers_.find(era);
   if (known != ledgers_.end() && known->second.bytes &&

@@ -11,11 +11,26 @@ std::shared_ptr<SegmentFolder> folder_of_era(FileSystem& fs, const StoreOptions&
   return std::make_shared<SegmentFolder>(fs, options.folder + "/" + era_folder_name(era, facts));
 }
 
+// Another history may also begin beyond the old one's end, if its plant has expired the rest.
+bool goes_on_past_a_gap(const LineageBreak& facts) {
+  return facts.skips_a_gap() && facts.log_time == 0ns;
+}
+
+// The live spans that are held from `from` on. They have no file to hand down.
+std::vector<SharedBytes> live_spans_held(const Era& era, Position from) {
+  std::vector<SharedBytes> spans;
+  for (auto next = era.entries().upper_bound(from); next != era.entries().end(); ++next) {
+    const Stored& stored = next->second.stored;
+    if (!stored.file && stored.range().after >= from) spans.push_back(*stored.span->bytes());
+  }
+  return spans;
+}
+
 // Spans that were held beyond a skipped gap are the new era's first. Safe to repeat.
 Status hand_down(FileSystem& fs, const StoreOptions& options,
                  const std::vector<LineageBreak>& breaks, size_t era) {
   const LineageBreak& facts = breaks[era - 1];
-  if (facts.new_after <= facts.old_last) return ok();
+  if (!goes_on_past_a_gap(facts)) return ok();
   return folder_of_era(fs, options, breaks, era)
       ->inherit(*folder_of_era(fs, options, breaks, era - 1), facts.new_after);
 }
@@ -123,10 +138,36 @@ void History::add_break(uint64_t breaks_before, LineageBreak facts, Callback<Sta
           [this, facts = std::move(facts), done = std::move(done)](Result<Opened> opened) mutable {
             breaking_ = false;
             if (!opened.ok()) return done(opened.status());
+            std::vector<SharedBytes> live;
+            if (goes_on_past_a_gap(facts)) live = live_spans_held(newest().era(), facts.new_after);
             begin_era(*std::move(opened), &facts);
+            for (SharedBytes& span : live) {
+              newest().offer(std::move(span), Position{}, [](const Result<Verdict>&) {});
+            }
             announce_change();
             done(ok());
           }));
+}
+
+Position History::shared_with_newest(size_t era) const {
+  Position shared{UINT64_MAX};
+  for (const LineageBreak& facts : std::span(breaks_).subspan(era)) {
+    if (facts.lineage != ingesters_[era]->era().lineage()) return {};
+    if (goes_on_past_a_gap(facts)) continue;
+    if (facts.shared_era < era) return {};
+    shared = std::min(shared, facts.shared_through);
+  }
+  return shared;
+}
+
+SpanIngester* History::taker_of(Range range) const {
+  if (is_above_ceiling(range)) return nullptr;
+  const size_t working = working_era();
+  const Era& era = ingesters_[working]->era();
+  const bool fills =
+      era.end() && range.after < *era.end() && range.last <= shared_with_newest(working) &&
+      era.wants(range, SpanKind::sealed) && !newest().era().wants(range, SpanKind::sealed);
+  return fills ? ingesters_[working].get() : &newest();
 }
 
 // Up to the end of the stretch nothing in the era tells the two histories apart, and beyond it the
@@ -144,7 +185,13 @@ void History::offer(SpanIngester& ingester, Draft draft, Range range, SpanIngest
   screen([file = draft.file] { return Span::open(file); },
          [this, &ingester, draft, range,
           done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {
-           if (&ingester != &newest()) refusal = Verdict::discard;
+           if (&ingester != taker_of(range)) refusal = Verdict::discard;
+           // A conflict in an earlier era says nothing against the history that is followed now.
+           if (&ingester != &newest()) {
+             done = [done = std::move(done)](const Result<Verdict>& verdict) mutable {
+               done(verdict.ok() && *verdict == Verdict::fork ? Verdict::discard : verdict);
+             };
+           }
            if (!refusal) return ingester.offer_seal(std::move(draft), range, std::move(done));
            context_.runtime.on_lane(context_.lanes.files, [folder = ingester.folder(), draft] {
              folder->discard(draft);
@@ -224,11 +271,18 @@ std::optional<size_t> History::last_doubting(size_t era, Position plant_position
   return std::nullopt;
 }
 
+// The log time at which the era's history was chosen. Giving up a gap chooses none.
+Duration History::ruled_at(size_t era) const {
+  while (era > 1 && goes_on_past_a_gap(breaks_[era - 1])) --era;
+  return breaks_[era - 1].log_time;
+}
+
 // Each lineage has a log time of its own, so an age adds up the eras since. After a fork, an era
-// may begin with times that an earlier one has counted already.
+// may begin with times that an earlier one has counted already, or that passed before the ruling.
 Duration History::age_of(size_t era, const SpanHeader& header) const {
   const auto passed_since = [this](size_t index, Duration since) {
     const Era& spans = ingesters_[index]->era();
+    if (index > 0) since = std::max(since, ruled_at(index));
     for (const auto& earlier : std::span(ingesters_).first(index)) {
       if (earlier->era().lineage() != spans.lineage()) continue;
       since = std::max(since, earlier->era().applied().boundary.log_time);

@@ -48,6 +48,15 @@ class History {
   SnapshotMaker& snapshots() const { return snapshots_; }
   bool take_was_read() { return snapshots_.take_was_read(); }
 
+  // Up to here, the history that the newest era follows is known to be that of `era` as well.
+  Position shared_with_newest(size_t era) const;
+  // The era that takes the plant's sealed span of this range: the newest, unless it fills a gap in
+  // an earlier one. Null beyond the ceiling.
+  SpanIngester* taker_of(Range range) const;
+  // While it is set, no span from the plant that ends after it is wanted.
+  void set_ceiling(std::optional<Position> ceiling) { ceiling_ = ceiling; }
+  bool is_above_ceiling(Range range) const { return range.last > ceiling_.value_or(range.last); }
+
   // To the newest era. A span that would lead it back into the history that it left is a fork.
   // One that might is not taken while that history is incomplete, damaged or unreadable.
   void offer(SharedBytes bytes, SpanIngester::Done done);
@@ -66,6 +75,7 @@ class History {
   void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
               Callback<std::optional<Result<Verdict>>> then);
   void announce_change();
+  Duration ruled_at(size_t era) const;
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;
 
   StoreContext context_;
@@ -74,6 +84,7 @@ class History {
   std::vector<std::shared_ptr<ResolvedSpans>> resolved_;
   std::vector<uint64_t> offsets_;  // by era, from plant positions to shown ones
   bool breaking_ = false;
+  std::optional<Position> ceiling_;
   std::vector<std::function<void()>> listeners_;
   bool announcing_ = false;
   mutable SnapshotMaker snapshots_{*this};

@@ -213,9 +213,11 @@ void Era::drop_held(Position last) {
   ++version_;
 }
 
-void Era::drop_all_held() {
-  erase_inside(entries_, {reach(), Position{UINT64_MAX}});
-  if (reach() == origin_) lineage_ = given_lineage_;
+void Era::drop_all_held(Position from) {
+  const Entry* straddling = covering({from, from + 1});
+  if (straddling && straddling->stored.range().after < from) from = straddling->stored.range().last;
+  erase_inside(entries_, {std::max(reach(), from), Position{UINT64_MAX}});
+  if (entries_.empty() && applied_.position() == origin_) lineage_ = given_lineage_;
   ++version_;
 }
 

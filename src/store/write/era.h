@@ -110,8 +110,9 @@ class Era {
   void mark_readable(const Stored& stored);
   // Drops the span that ends at `last`, unless it is applied.
   void drop_held(Position last);
-  // Drops all beyond `reach`, and with them a lineage that only they had claimed.
-  void drop_all_held();
+  // Drops those beyond `reach` that begin at or after `from`, and a lineage that only they had
+  // claimed.
+  void drop_all_held(Position from = {});
 
   // Without names, which take long to copy: see `ids`. `floor` is `floor()` or ends an applied
   // span.

@@ -135,9 +135,9 @@ Callback<Result<Candidate>> SpanIngester::then_admit(Position vouched, Done done
 }
 
 // The files go at once and durably, ahead of any journal write, or recovery might prefer them.
-void SpanIngester::drop_held(Callback<Status> done) {
+void SpanIngester::drop_held(Callback<Status> done, Position from) {
   settle();
-  era_.drop_all_held();
+  era_.drop_all_held(from);
   std::vector<std::string> paths;
   for (const auto& file : era_.take_retired()) paths.push_back(file->path());
   context_.runtime.offload(

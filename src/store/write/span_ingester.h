@@ -43,7 +43,8 @@ class SpanIngester {
 
   // For a file that is known to be wrong: it is never read again, even after a restart.
   void condemn(const Stored& stored);
-  void drop_held(Callback<Status> done);
+  // Those that begin at or after `from`.
+  void drop_held(Callback<Status> done, Position from = {});
   // Frees `bytes` of a full disk, if the held files that end after `last` have that much.
   void evict_held_files(Position last, uint64_t bytes);
   void close(Position end) { era_.close(end); }

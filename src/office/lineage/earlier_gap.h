@@ -1,0 +1,29 @@
+// A hole before a lineage break, as after a restore from a backup that lacks a file. Reads stop
+// there, however current the newest era is. So it decides the chain's state.
+#pragma once
+
+#include "office/cluster/directory.h"
+#include "store/office_store.h"
+
+namespace weir::office {
+
+class EarlierGapWatch {
+ public:
+  // Puts the store's earlier gap into `report`, with its alarm and successor once nothing is
+  // filling it. `newest` is the last manifest of the plant that is followed.
+  void examine(const OfficeStore& store, const std::optional<Manifest>& newest, bool awaits_peers,
+               Duration now, ChainReport& report);
+  // The plant's seal in which the histories parted is of no use. Its label tells where it begins.
+  void note_packets(const OfficeStore& store, const std::vector<PacketLabel>& labels);
+
+ private:
+  std::optional<Range> parting_seal_;
+  Position position_;
+  std::optional<Duration> stuck_since_;
+};
+
+std::vector<LineageBreak> facts_of(const std::vector<BreakRecord>& breaks);
+// Adds the break to the source: at the end, or in the era that it splits.
+void add_break(SourceRecord& source, BreakRecord record);
+
+}  // namespace weir::office

@@ -1,0 +1,132 @@
+// Offices that lack a file from before a lineage break, as after a restore.
+#include "office/test_world.h"
+#include "store/disk/span_file.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr uint64_t kSealPositionsMax = 100;
+
+class EarlierGapTest : public testing::Test {
+ protected:
+  // The plant is restored from half way, and followed.
+  EarlierGapTest() {
+    world.run_for(40s);
+    const std::vector<SpanPtr> backup = world.plant().history();
+    parted = world.plant().store().applied().position;
+    world.run_for(40s);
+    world.plant().stop();
+    world.start_plant("s01", backup);
+    EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+    EXPECT_TRUE(world.catches_up());
+    world.plant().idle = true;
+    world.run_for(60s);  // until its repeats no longer reach the old history
+    const SnapshotPtr before = world.read().value().snapshot;
+    old_last = before->breaks().at(0).facts.old_last;
+    shown = test_store::table_of(before);
+  }
+
+  // Restarts all nodes without their files of era 0 at `position`. Gives what those covered.
+  Range lose_files_at(Position position) {
+    Range lost{position, position};
+    for (const NodeName& node : world.up()) world.crash(node);
+    for (const NodeName node : {"o1", "o2", "o3"}) {
+      fake::Disk::Image image = world.machine(node).disk.image();
+      std::erase_if(image, [&](const auto& file) {
+        const std::string& path = file.first;
+        if (path.find("/era-0/") == std::string::npos) return false;
+        const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+        if (!name) return true;
+        if (!name->range.covers({position - 1, position})) return false;
+        lost = {std::min(lost.after, name->range.after), std::max(lost.last, name->range.last)};
+        return true;
+      });
+      world.machine(node).disk.restore(image);
+      world.start(node);
+    }
+    world.forget_reads();
+    return lost;
+  }
+
+  void expect_halts_with(const std::string& code) {
+    ASSERT_TRUE(world.reaches(ChainState::halted));
+    world.run_for(2s);
+    EXPECT_THAT(world.alarm_codes(), Contains(code));
+    EXPECT_FALSE(world.chain().report.gaps.empty());
+    const PinnedSource pinned = world.read().value();
+    EXPECT_EQ(pinned.status.state, "halted");
+    EXPECT_LE(pinned.status.complete_through_ns.value_or(0), pinned.snapshot->last().wall_ns);
+  }
+
+  void expect_all_is_back_but(Range lost) {
+    ASSERT_TRUE(world.catches_up());
+    ASSERT_TRUE(world.reaches(ChainState::live));
+    for (const NodeName& node : world.up()) {
+      ASSERT_TRUE(world.eventually([&] { return world.read_on(node).ok(); }));
+      const test_store::Table now = test_store::table_of(world.read_on(node).value().snapshot);
+      for (const auto& [sample, write] : shown) {
+        if (lost.covers({write.position - 1, write.position})) continue;
+        ASSERT_TRUE(now.contains(sample)) << write;
+        ASSERT_EQ(now.at(sample), write);
+      }
+    }
+    EXPECT_THAT(world.alarm_codes(), IsEmpty());
+  }
+
+  World world{{.nodes = 3}};
+  Position parted;
+  Position old_last;
+  test_store::Table shown;
+};
+
+TEST_F(EarlierGapTest, ThePartThatThePlantSharesIsResentAndOnlyTheRestIsGivenUp) {
+  const Range lost = lose_files_at(Position{parted.value / 3});
+  ASSERT_GT(lost.last, parted);
+  expect_halts_with("gap_unsent");
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("needless-loss"));
+  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  expect_all_is_back_but({parted - kSealPositionsMax, lost.last});
+}
+
+TEST_F(EarlierGapTest, OneThatThePlantNeverHadIsGivenUpAndAllAfterItIsKept) {
+  const Range lost = lose_files_at(old_last - (old_last - parted) / 4);
+  expect_halts_with("gap_lost");
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  expect_all_is_back_but(lost);
+
+  const std::vector<ShownBreak> breaks = world.read().value().snapshot->breaks();
+  ASSERT_EQ(breaks.size(), 2);
+  EXPECT_EQ(breaks[1].facts.old_last, old_last);
+  world.restart_from("o2", {});
+  expect_all_is_back_but(lost);
+}
+
+TEST_F(EarlierGapTest, TheLostEndOfAnEraIsGivenUp) {
+  const Range lost = lose_files_at(old_last);
+  expect_halts_with("gap_lost");
+  ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  expect_all_is_back_but(lost);
+}
+
+TEST_F(EarlierGapTest, AReplicaThatMissesTheRulingNumbersItsErasAnewLater) {
+  const Range lost = lose_files_at(old_last - (old_last - parted) / 4);
+  expect_halts_with("gap_lost");
+  world.crash("o1");
+  world.run_for(6s);
+  std::map<std::string, std::string> forced = kRuling;
+  EXPECT_THAT(message_of(world.run("new-lineage", forced).status()), HasSubstr("absent-replica"));
+  forced["accept"] = "absent-replica";
+  ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
+  world.run_for(6s);
+  world.start("o1");
+  expect_all_is_back_but(lost);
+}
+
+}  // namespace
+}  // namespace weir::office

@@ -1,0 +1,192 @@
+// What waits behind a gap may be the only copy, so no ruling deletes it unasked.
+#include <absl/strings/str_split.h>
+
+#include "office/test_world.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+
+class HeldData : public testing::Test {
+ protected:
+  HeldData() {
+    world.run_for(3s);
+    early = world.plant().history();
+  }
+
+  void halt_at_a_gap(bool with_election = false) {
+    world.link().loss = 1;
+    world.run_for(10s);
+    if (with_election) replace_plant(world.plant().history());
+    world.run_for(30s);
+    world.link().loss = 0;
+    ASSERT_TRUE(world.reaches(ChainState::halted));
+    after_gap = world.plant().store().applied().position;
+    world.run_for(10s);
+  }
+
+  // Gives what the plant that stops had saved.
+  test_store::Table replace_plant(std::vector<SpanPtr> past) {
+    world.plant().idle = true;
+    world.run_for(200ms);
+    const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
+    world.plant().stop();
+    world.start_plant("s01", past);
+    return saved;
+  }
+
+  Status rule(const std::string& verb, const std::string& accept = "") {
+    std::map<std::string, std::string> arguments = kRuling;
+    arguments["accept"] = accept;
+    return world.run(verb, arguments).status();
+  }
+
+  std::string refusal() {
+    EXPECT_TRUE(world.reaches(ChainState::forked));
+    world.run_for(4s);
+    return message_of(rule("new-lineage"));
+  }
+
+  void catch_up_by_the_runbook() {
+    world.run_for(5s);
+    for (const ChainAlarm& alarm : world.chain().report.alarms) {
+      if (!alarm.resend_code.empty())
+        EXPECT_TRUE(world.plant().sender().resend(alarm.resend_code).ok());
+    }
+    ASSERT_TRUE(world.catches_up());
+  }
+
+  void expect_shows(const test_store::Table& saved, Position after) {
+    const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+    ASSERT_GT(saved.rbegin()->second.position, after);
+    for (const auto& [sample, write] : saved) {
+      ASSERT_TRUE(write.position <= after || shown.contains(sample)) << write;
+    }
+  }
+
+  std::optional<Position> first_held_on(const NodeName& node) {
+    return world.office(node).replica("s01")->store().first_held_seal();
+  }
+
+  World world{{.nodes = 3}};
+  std::vector<SpanPtr> early;
+  Position after_gap;
+};
+
+TEST_F(HeldData, ARestoredPlantFillsTheGapBeforeTheRulingAndNothingIsLost) {
+  halt_at_a_gap();
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(5s);
+  const test_store::Table saved = replace_plant(backup);
+  // Until its repeats no longer reach the gap.
+  world.link().loss = 1;
+  world.run_for(60s);
+  world.link().loss = 0;
+  const std::string said = refusal();
+  ASSERT_THAT(said, HasSubstr("--accept held-data"));
+  const std::vector<std::string> quoted = absl::StrSplit(said, '`');
+  ASSERT_EQ(quoted.size(), 3) << said;
+  ASSERT_TRUE(world.plant().sender().resend(quoted[1].substr(strlen("weir resend "))).ok());
+
+  ASSERT_TRUE(world.eventually([&] { return rule("new-lineage").ok(); }));
+  catch_up_by_the_runbook();
+  expect_shows(saved, {});
+}
+
+TEST_F(HeldData, ItOutlastsARebuiltPlantIfTheGapIsGivenUpFirst) {
+  halt_at_a_gap();
+  const test_store::Table saved = replace_plant({});
+  ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
+  ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+  world.run_for(2s);
+  ASSERT_EQ(refusal(), "");
+  catch_up_by_the_runbook();
+  expect_shows(saved, after_gap);
+}
+
+TEST_F(HeldData, ItOutlastsAPlantThatWasRestoredFromBeforeTheGap) {
+  halt_at_a_gap();
+  const test_store::Table saved = replace_plant(early);
+  ASSERT_THAT(refusal(), HasSubstr("--accept old-gap"));
+  ASSERT_EQ(rule("new-lineage", "old-gap"), ok());
+  world.run_for(2s);
+  ASSERT_EQ(refusal(), "");
+  catch_up_by_the_runbook();
+  expect_shows(saved, after_gap);
+}
+
+TEST_F(HeldData, ItGoesIfTheRiskIsAccepted) {
+  halt_at_a_gap();
+  replace_plant({});
+  ASSERT_THAT(refusal(), HasSubstr("--accept held-data"));
+  ASSERT_EQ(rule("new-lineage", "held-data"), ok());
+  catch_up_by_the_runbook();
+  EXPECT_THAT(world.any().office_audit().back().detail, HasSubstr("accepting held-data"));
+}
+
+TEST_F(HeldData, ADismissalKeepsItUnlessToldOtherwise) {
+  halt_at_a_gap();
+  const std::vector<SpanPtr> original = world.plant().history();
+  const std::optional<Position> held = first_held_on("o1");
+  ASSERT_TRUE(held);
+  for (const char* accept : {"", "held-data"}) {
+    replace_plant(early);
+    ASSERT_TRUE(world.reaches(ChainState::forked));
+    world.run_for(1s);
+    world.plant().stop();
+    world.run_for(1s);
+    ASSERT_EQ(rule("dismiss-fork", accept), ok());
+    world.run_for(3s);
+    EXPECT_EQ(first_held_on("o1"), *accept == 0 ? held : std::nullopt);
+    world.start_plant("s01", original).idle = true;
+    world.run_for(3s);
+  }
+}
+
+TEST_F(HeldData, ADismissalSparesTheEpochThatTheRealPlantBeganInTheGap) {
+  halt_at_a_gap(true);
+  const std::vector<SpanPtr> copy = world.plant().history();
+  world.run_for(2s);
+  TestPlant& original = world.plant();
+  TestPlant& clone = world.start_plant("s01", copy);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  clone.stop();
+  world.run_for(1s);
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(15s);
+  ASSERT_NE(world.chain().report.state, ChainState::forked);
+  for (const ChainAlarm& alarm : world.chain().report.alarms) {
+    ASSERT_TRUE(original.sender().resend(alarm.resend_code).ok());
+  }
+  EXPECT_TRUE(world.reaches(ChainState::live));
+}
+
+TEST_F(HeldData, AReplicaThatStrayedOntoAClonesHistoryCostsItsPeersNothing) {
+  world.network.isolate("o1");
+  world.link().divert = [this](const SharedBytes& file) { world.deliver(file, "o2"); };
+  world.run_for(500ms);
+  halt_at_a_gap();
+  world.plant().stop();
+  world.run_for(1s);
+  const std::optional<Position> held = first_held_on("o2");
+  ASSERT_TRUE(held);
+
+  world.link().loss = 1;
+  world.start_plant("s01", early);
+  world.run_for(10s);
+  world.plant().stop();
+  world.give_history_to("o1");
+  const auto position_on = [&](const NodeName& node) {
+    return world.office(node).replica("s01")->store().position();
+  };
+  ASSERT_GT(position_on("o1"), position_on("o2"));
+  world.network.faults.cut.clear();
+  world.run_for(15s);
+  EXPECT_EQ(first_held_on("o2"), held);
+}
+
+}  // namespace
+}  // namespace weir::office

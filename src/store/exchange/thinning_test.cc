@@ -1,0 +1,37 @@
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+// `b` has only the first of two writes to a sample. `a` has erased both, by a rule that is gone.
+void expect_no_replaced_value_comes_back(size_t seals_between) {
+  World world;
+  Chain chain(1);
+  StoreOptions with_rule = office_options();
+  with_rule.retention_rules = {{"brief *", 5s}};
+  Node a(world, "a", with_rule);
+  Node b(world, "b");
+  chain.add({.writes = {{"brief", 1, ValueType::integer, 111}, {"kept", 1}}, .closes_seal = true});
+  chain.add_seals(seals_between);
+  b.offer(chain.sealed);
+  chain.add({.writes = {{"brief", 1, ValueType::integer, 222}}, .closes_seal = true});
+  chain.add_seals(4);
+  a.offer(chain.live);
+  world.scheduler.run_for(5s);
+  ASSERT_FALSE(a.table().contains({"brief", 1}));
+
+  EXPECT_EQ(b.pull("a"), ok());
+  EXPECT_EQ(b.table(), a.table());
+  b.power_cycle();
+  EXPECT_EQ(b.table(), a.table());
+  EXPECT_FALSE(b.alarmed("span_damaged"));
+}
+
+TEST(Thinning, AStoreTakesAPeersEarlierFilesAlongWithItsThinnedOne) {
+  expect_no_replaced_value_comes_back(0);
+}
+
+TEST(Thinning, ItDoesSoThoughItHasCompactedMore) { expect_no_replaced_value_comes_back(14); }
+
+}  // namespace
+}  // namespace weir::test_store
