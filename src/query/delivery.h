@@ -14,6 +14,7 @@ struct Delivered {
   std::optional<int64_t> complete_through_ns;
   std::optional<int64_t> now_ns;    // unless there is a mark
   std::optional<uint64_t> erasure;  // with `as_of`
+  std::optional<uint64_t> history;  // the same, unless the mark is of an earlier release
 };
 
 // `here_ns` is the statement's time, by its worker's clock.

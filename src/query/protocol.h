@@ -9,7 +9,7 @@
 namespace weir {
 
 // A worker upgrades a request for this path on a peer port. The last part is the version.
-inline constexpr const char* kScanPath = "/scan/2";
+inline constexpr const char* kScanPath = "/scan/3";
 
 // Random for each worker, which gives it as the parameter `worker` of that request.
 using WorkerId = std::string;
@@ -32,6 +32,8 @@ struct ScanRequest {
   std::optional<uint64_t> erasure;
   // Of the selection's series, as in Names, if its ids are another catalog's. Pages keep those ids.
   std::optional<std::string> names;
+  // With the `as_of` of a mark that has it: the PinReply's `history` when that was taken.
+  std::optional<uint64_t> history;
 };
 
 // The series whose db, key, field, measurement and tags are each in their list, where there is one.
@@ -103,6 +105,7 @@ struct PinReply {
   Names names;
   std::vector<SeriesId> scanned;  // by the early scan
   DirectoryStates directories;    // as in PinnedSource
+  uint64_t history = 0;           // differs if `position` was reached by another way
 };
 
 // The scan whose pages follow that reply. An error if none does.

@@ -5,6 +5,8 @@
 #include <algorithm>
 
 #include "base/await.h"
+#include "base/hash.h"
+#include "base/wire.h"
 #include "query/delivery.h"
 #include "query/name_transfer.h"
 #include "query/numbering.h"
@@ -38,9 +40,27 @@ bool needs_lease(const PinRequest& request, const PinReply& reply) {
   return !request.is_only_scan || (reply.scanned.empty() && !matches_nothing);
 }
 
+// The log's hash covers one lineage, and each break says what is read of those before it.
+uint64_t history_of(const Snapshot& snapshot) {
+  uint64_t sum = checksum(wire::encode(snapshot.last().landmark()));
+  for (const ShownBreak& shown : snapshot.breaks()) {
+    const LineageBreak& facts = shown.facts;
+    sum = checksum(wire::encode(std::pair(Range{facts.old_last, facts.new_after}, facts.wall_ns)),
+                   sum);
+  }
+  return sum / 2;  // positive as a BIGINT
+}
+
 Status scan_into(PageSink& sink, SnapshotPtr snapshot, ScanRequest& request) {
   if (request.as_of) {
     WEIR_ASSIGN(snapshot, snapshot->as_of(*request.as_of));
+  }
+  if (request.history && *request.history != history_of(*snapshot)) {
+    return refused(
+        "the mark is of another history than this site has at position {}, or that has expired. "
+        "After a restore, a mark holds only where it was taken, and only if that site still has "
+        "what it marked",
+        snapshot->position());
   }
   if (request.erasure) {
     WEIR_ASSIGN(snapshot, snapshot->guarded_since(*request.erasure));
@@ -144,7 +164,8 @@ PinReply ScanService::describe(const Snapshot& snapshot, const PinRequest& reque
                  .series_count = snapshot.series_count(),
                  .registered = snapshot.registered(),
                  .erasure = snapshot.erasure(),
-                 .catalog_id = catalog_id_of(snapshot)};
+                 .catalog_id = catalog_id_of(snapshot),
+                 .history = history_of(snapshot)};
   if (request.names) reply.names = names_of(request.source, snapshot, *request.names);
   reply.scanned = series_to_scan_early(request, reply);
   return reply;

@@ -46,7 +46,7 @@ void add_chain(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
                   status.lag_s ? Value::DOUBLE(*status.lag_s) : Value(),
                   status.lag_basis.empty() ? Value() : Value(status.lag_basis),
                   number(facts.series_count), number(facts.registered), number(facts.breaks.size()),
-                  number(facts.erasure)});
+                  number(facts.erasure), number(facts.history)});
 }
 
 void add_breaks(Query&, RemoteSnapshot& snapshot, std::vector<Row>& rows) {
@@ -132,7 +132,8 @@ void register_info_tables(ExtensionLoader& loader) {
        {"series", whole},
        {"registered", whole},
        {"breaks", whole},
-       {"erasure", whole}});
+       {"erasure", whole},
+       {"history", whole}});
   add("read_lineage_breaks", add_breaks,
       {{"position", whole}, {"time", time}, {"actor", text}, {"reason", text}});
   add("read_audit", add_audit,

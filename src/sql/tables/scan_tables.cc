@@ -19,9 +19,9 @@ constexpr Duration kDefaultTolerance = 1min;
 constexpr Duration kToleranceMax = 1h;
 constexpr Duration kMeteringStep = 15min;
 
-// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[~ERASURE] for each source, with
-// commas between, then a slash and check digits. Without those, a mark that was cut at a comma
-// would silently leave sources out.
+// What mark() gives: SOURCE:POSITION:REGISTERED:COMPLETE_THROUGH_NS[~ERASURE]@HISTORY for each
+// source, with commas between, then a slash and check digits. Without those, a mark that was cut at
+// a comma would silently leave sources out.
 Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   const std::string entries = text.substr(0, text.rfind('/'));
   MD5Context digest;
@@ -31,11 +31,13 @@ Result<std::map<std::string, Delivered>> parse_mark(const std::string& text) {
   }
   std::map<std::string, Delivered> mark;
   for (const absl::string_view entry : absl::StrSplit(entries, ',')) {
-    const std::pair<std::string, std::string> halves = absl::StrSplit(entry, '~');
+    const std::pair<std::string, std::string> named = absl::StrSplit(entry, '@');
+    const std::pair<std::string, std::string> halves = absl::StrSplit(named.first, '~');
     const std::vector<std::string> parts = absl::StrSplit(halves.first, ':');
     Delivered& delivered = mark[parts[0]];
     delivered.erasure = 0;
     if (parts.size() < 3 || parts.size() > 4 ||
+        (!named.second.empty() && !absl::SimpleAtoi(named.second, &delivered.history.emplace())) ||
         (!halves.second.empty() && !absl::SimpleAtoi(halves.second, &*delivered.erasure)) ||
         !absl::SimpleAtoi(parts[2], &delivered.registered.emplace()) ||
         !absl::SimpleAtoi(parts[1], &delivered.as_of.emplace().value) ||

@@ -75,7 +75,8 @@ Result<ScanRequest> plan_source(ClientContext& context, const ScanUse& use, cons
                       .selection = filters.select(context, *view.names, view.series_count()),
                       .kind = use.kind.value_or(SampleScan{}),
                       .registered = delivered.registered,
-                      .erasure = delivered.erasure};
+                      .erasure = delivered.erasure,
+                      .history = delivered.history};
   WEIR_TRY(fit_to_delivery(delivered, request.kind, request.selection));
   return request;
 }
@@ -169,7 +170,11 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
       continue;
     }
     const Selection whole = std::exchange(request->selection, {});
-    if (whole.series.empty()) continue;
+    if (whole.series.empty()) {
+      // The mark's history may have had the series, and only a replica can tell if this is it.
+      if (request->history) shared->parts.push_back({view, *std::move(request)});
+      continue;
+    }
     const size_t threads = (query.threads() - 1) / sources.size() + 1;
     for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
       shared->parts.push_back({view, *request});

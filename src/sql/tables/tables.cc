@@ -30,7 +30,8 @@ CREATE VIEW audit AS FROM read_audit();
 CREATE MACRO mark() AS (
   SELECT entries || '/' || left(md5(entries), 8) FROM (
     SELECT string_agg(concat_ws(':', source, position, registered, complete_through_ns)
-                      || if(erasure = 0, '', '~' || erasure), ',' ORDER BY source)
+                      || if(erasure = 0, '', '~' || erasure) || '@' || history,
+                      ',' ORDER BY source)
     FROM chains) AS listed(entries));
 )sql";
 

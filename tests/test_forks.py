@@ -1,0 +1,114 @@
+"""What a restored or rebuilt plant leaves behind: marks, and replicas of release 0.2.0."""
+
+import shutil
+
+from harness import BINARY, ROOT, wait_until, weir
+
+RELEASED = ROOT / "build/released/0.2.0/weir"
+VALUES = "SELECT value FROM samples WHERE key = 'm' ORDER BY time"
+
+
+def with_all_stopped(nodes, act):
+    for node in nodes:
+        node.kill()
+    for node in nodes:
+        act(node)
+    for node in nodes:
+        node.start()
+
+
+def rule(cluster):
+    cluster.wait_for_state("s01", "forked")
+    words = ("source", "new-lineage", "s01", "--reason", "restored", *cluster.office[0].target)
+    wait_until(lambda: weir(*words), "a ruling")
+
+
+def test_a_mark_of_another_history_is_refused(cluster, tmp_path):
+    plant = cluster.substations[0]
+    at_plant, at_office = plant.nodes[0], cluster.office[0]
+
+    def mark_of(node):
+        return wait_until(lambda: node.sql("SELECT mark()"))["rows"][0][0]
+
+    def query(mark, key="m"):
+        return f"SELECT value FROM read_samples(as_of := '{mark}') WHERE key = '{key}'"
+
+    def assert_refused(node, statement):
+        def answer():
+            reply = node.post("/sql", statement)
+            return reply.status != 503 and reply
+
+        reply = wait_until(answer)
+        assert reply.status >= 400 and "another history" in reply.text, reply.text
+
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    monday = mark_of(at_plant)
+    with_all_stopped(plant.nodes, lambda node: node.back_up(tmp_path / node.name))
+    plant.write("m value=2 1\ntuesday value=1 1")
+    tuesday = mark_of(at_plant)
+    cluster.wait_current(plant)
+
+    with_all_stopped(plant.nodes, lambda node: node.restore(tmp_path / node.name))
+    plant.write("m value=3 1")
+    rule(cluster)
+    tuesday_position = int(tuesday.split(":")[1])
+    while int(mark_of(at_plant).split(":")[1]) <= tuesday_position:
+        plant.write("filler value=1")
+    wednesday = mark_of(at_plant)
+    cluster.wait_for_rows(VALUES, [[3]])
+    cluster.wait_current(plant)
+
+    assert wait_until(lambda: at_plant.sql(query(monday)))["rows"] == [[1]]
+    assert cluster.rows(query(monday)) == [[1]]
+    assert cluster.rows(query(tuesday)) == [[2]]
+    assert cluster.rows(query(mark_of(at_office))) == [[3]]
+    assert_refused(at_plant, query(tuesday))
+    assert_refused(at_plant, query(tuesday, "tuesday"))
+    assert_refused(at_office, query(wednesday))
+
+
+def test_replicas_that_release_0_2_0_left_with_the_wrong_history_are_mended(start_cluster):
+    cluster = start_cluster(binary=RELEASED)
+    plant = cluster.substations[0]
+    plant.write("m value=1 1")
+    cluster.wait_current(plant)
+    with_all_stopped(plant.nodes, lambda node: node.wipe())
+    plant.write("m value=2 2")
+    rule(cluster)
+    cluster.wait_for_rows(VALUES, [[1], [2]])
+    old_end = cluster.chain()["breaks"][0]["ended_at"]
+    while at_most(plant, old_end):
+        plant.write("filler value=1")
+    cluster.wait_current(plant)
+    right, *wrong = cluster.replicas()
+    for node in wrong:
+        wait_until(lambda node=node: position_on(cluster, node) > 2 * old_end, "its new era")
+
+    def take_the_new_history_for_the_old(node):
+        store = node.data / "chains/s01/store"
+        if node in wrong:
+            shutil.rmtree(store / "era-0")
+            shutil.copytree(next(store.glob("era-1-*")), store / "era-0")
+        node.command[0] = str(BINARY)
+
+    with_all_stopped(cluster.office, take_the_new_history_for_the_old)
+    wait_until(lambda: states_of(cluster) == ["open"] * 3, "three open replicas")
+    right.kill()
+    assert cluster.rows(VALUES) == [[1], [2]]
+
+
+def at_most(plant, position):
+    return (
+        wait_until(lambda: plant.nodes[0].sql("SELECT position FROM chains"))["rows"][0][0]
+        <= position
+    )
+
+
+def position_on(cluster, node):
+    details = cluster.chain()["replica_details"]
+    return next(replica["position"] for replica in details if replica["node"] == node.name)
+
+
+def states_of(cluster):
+    return [replica["state"] for replica in cluster.chain()["replica_details"]]
