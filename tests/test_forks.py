@@ -107,7 +107,7 @@ def at_most(plant, position):
 
 def position_on(cluster, node):
     details = cluster.chain()["replica_details"]
-    return next(replica["position"] for replica in details if replica["node"] == node.name)
+    return next(replica["applied"] for replica in details if replica["node"] == node.name)
 
 
 def states_of(cluster):
