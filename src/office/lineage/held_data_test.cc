@@ -28,7 +28,7 @@ class HeldData : public testing::Test {
   }
 
   // Gives what the plant that stops had saved.
-  test_store::Table replace_plant(std::vector<SpanPtr> past) {
+  test_store::Table replace_plant(const std::vector<SpanPtr>& past) {
     world.plant().idle = true;
     world.run_for(200ms);
     const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
