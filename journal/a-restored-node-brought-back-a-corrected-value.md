@@ -6,7 +6,9 @@ restored from a backup showed the value that had been corrected.
 **Cause.** The node kept its own early file, and fetched the later, thinned one. Only the rules in force would have thinned the early one too.
 
 **Fix.** A listing with a thinned file carries the row counts of the peer's files before it. The puller treats those of its own that have more
-rows as damaged, and fetches them first. This needs no knowledge of any rule.
+rows as damaged, and fetches them first, oldest first. This needs no knowledge of any rule.
+
+**What failed.** Condemning those files at once made reads fail meanwhile, as simulator seed 10001 showed. They are now read until they are replaced.
 
 **Rejected.** Thinning by the earlier settings would erase rows that the peers still have, since those rows have aged since.
 

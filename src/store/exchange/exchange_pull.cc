@@ -11,6 +11,11 @@ namespace {
 
 constexpr Duration kAskAgainAfter = 20ms;
 
+bool is_applied(const SpanIngester& ingester, const Stored& stored) {
+  const auto found = ingester.era().entries().find(stored.range().last);
+  return found != ingester.era().entries().end() && found->second.stored.span == stored.span;
+}
+
 }  // namespace
 
 Pull::Pull(Environment environment, History& history, PeerFlow& flow, Goal goal,
@@ -152,9 +157,17 @@ void Pull::take(LiveSpans live) {
 void Pull::take(Listing listing) {
   if (listing.items.empty()) return finish(corrupt("{} listed nothing", goal_.peer));
   if (goal_.compacted && listing.items.front().range != *goal_.compacted) return take(Nothing{});
-  if (const std::vector<EraSpan> stale = less_thinned_than(history_, listing.earlier);
-      !stale.empty() && !goal_.compacted) {
-    return fetch_again(stale);
+  if (outdated_ && !is_applied(*history_.ingesters()[fetched_again_.first], *outdated_)) {
+    return remove_outdated();
+  }
+  if (const std::optional<RowsLeft> stale = first_less_thinned(history_, listing.earlier);
+      stale && !goal_.compacted) {
+    if (stale->era != era_ || !is_asked_for(*stale)) return fetch_again(*stale);
+    // One file at a time, since readers go on meanwhile.
+    std::erase_if(listing.items,
+                  [&](const Item& item) { return !item.range.overlaps(stale->range); });
+    if (listing.items.empty())
+      return finish(unavailable("{} cannot send its thinned file", goal_.peer));
   }
   download_ = std::make_unique<Download>(
       environment_, flow_,
@@ -168,16 +181,43 @@ void Pull::take(Listing listing) {
   download_->start();
 }
 
-// As damage, they are not read meanwhile, and come before anything later.
-void Pull::fetch_again(const std::vector<EraSpan>& stale) {
-  if (std::ranges::any_of(stale, [](const EraSpan& span) { return !span.stored.file; })) {
-    return finish(unavailable("{} has thinned a seal that is not yet a file here", goal_.peer));
+bool Pull::is_asked_for(const RowsLeft& stale) const {
+  return std::ranges::any_of(needs(),
+                             [&](const Need& need) { return need.range.overlaps(stale.range); });
+}
+
+// Files that count as damaged are wanted again, and are read until their replacement has come.
+void Pull::fetch_again(const RowsLeft& stale) {
+  SpanIngester& owner = *history_.ingesters()[stale.era];
+  const Era::Entries& entries = owner.era().entries();
+  std::vector<Stored> files;
+  for (auto next = entries.upper_bound(stale.range.after);
+       next != entries.end() && next->first <= stale.range.last; ++next) {
+    files.push_back(next->second.stored);
   }
-  for (const auto& [era, stored] : stale) history_.ingesters()[era]->condemn(stored);
-  era_ = stale.front().era;
+  const std::pair place(stale.era, stale.range.last);
+  if (!std::ranges::all_of(files, [](const Stored& stored) { return stored.file != nullptr; }) ||
+      std::exchange(fetched_again_, place) >= place) {
+    return finish(unavailable("{} has thinned rows that cannot be replaced here yet", goal_.peer));
+  }
+  owner.change([&](Era& era) {
+    for (const Stored& file : files) era.mark_damaged(file);
+  });
+  if (files.size() == 1) outdated_ = files.front();
+  era_ = stale.era;
   passed_ = {};
-  // The files must be gone for good before a later one lands.
-  environment_.runtime.offload(history_.context().lanes.files, [] { return ok(); }, then_next());
+  ask_next();
+}
+
+// A start prefers a file to the smaller ones that replaced it. So it goes before a later one lands.
+void Pull::remove_outdated() {
+  environment_.runtime.offload(
+      history_.context().lanes.files,
+      [folder = history_.ingesters()[fetched_again_.first]->folder(),
+       path = std::exchange(outdated_, std::nullopt)->file->path()] {
+        return folder->remove({path});
+      },
+      then_next());
 }
 
 // The diode may have brought it since it was listed.

@@ -43,7 +43,9 @@ class Pull {
   void take(Break next);
   void take(LiveSpans live);
   void take(Listing listing);
-  void fetch_again(const std::vector<EraSpan>& stale);
+  bool is_asked_for(const RowsLeft& stale) const;
+  void fetch_again(const RowsLeft& stale);
+  void remove_outdated();
   bool wants(const Item& item) const;
   void install(const Item& item, Fetched fetched, Callback<Status> done);
   // `refused` only if the two have applied different histories.
@@ -57,6 +59,8 @@ class Pull {
   size_t era_ = 0;
   Position passed_;  // everything that the peer had up to here has been offered
   Position peer_applied_;
+  std::pair<uint64_t, Position> fetched_again_;  // the era and end of the last such files
+  std::optional<Stored> outdated_;               // the one, if smaller files may replace it
   std::optional<uint64_t> awaited_id_;
   std::unique_ptr<Download> download_;
   Lifetime lifetime_;

@@ -20,8 +20,8 @@ std::vector<RowsLeft> rows_before_thinned(const History& history, EraPosition th
 }
 
 // Either side may have compacted more, so rows are summed up to each end that the two share.
-std::vector<EraSpan> less_thinned_than(const History& history, std::span<const RowsLeft> theirs) {
-  std::vector<EraSpan> found;
+std::optional<RowsLeft> first_less_thinned(const History& history,
+                                           std::span<const RowsLeft> theirs) {
   std::optional<RowsLeft> run;
   for (const RowsLeft& file : theirs) {
     if (file.era >= history.ingesters().size()) break;
@@ -33,19 +33,17 @@ std::vector<EraSpan> less_thinned_than(const History& history, std::span<const R
     if (file.range.last > era.applied().position()) continue;
     if (file.range.last > era.floor().position() && !entries.contains(file.range.last)) continue;
 
-    std::vector<EraSpan> own;
     uint64_t row_count = 0;
     for (auto next = entries.upper_bound(run->range.after);
          next != entries.end() && next->first <= run->range.last; ++next) {
+      // A file that begins below the peer's floor has no counterpart to take its place.
+      if (next->second.stored.range().after < run->range.after) break;
       row_count += next->second.stored.header().row_count;
-      if (!next->second.damaged) own.push_back({file.era, next->second.stored});
     }
-    // A file that begins below the peer's floor has no counterpart to take its place.
-    const bool alike = !own.empty() && own.front().stored.range().after >= run->range.after;
-    if (alike && row_count > run->row_count) std::ranges::move(own, std::back_inserter(found));
+    if (row_count > run->row_count) return run;
     run.reset();
   }
-  return found;
+  return std::nullopt;
 }
 
 }  // namespace weir::storage::exchange

@@ -13,12 +13,8 @@ namespace weir::storage::exchange {
 // The applied files before the last thinned one that ends at or before `through`, in order.
 std::vector<RowsLeft> rows_before_thinned(const History& history, EraPosition through);
 
-struct EraSpan {
-  size_t era = 0;
-  Stored stored;
-};
-
-// The sound applied spans that have more rows than a peer's files of the same positions.
-std::vector<EraSpan> less_thinned_than(const History& history, std::span<const RowsLeft> theirs);
+// The first applied positions at which the store has more rows than a peer's files.
+std::optional<RowsLeft> first_less_thinned(const History& history,
+                                           std::span<const RowsLeft> theirs);
 
 }  // namespace weir::storage::exchange

@@ -20,7 +20,16 @@ void expect_no_replaced_value_comes_back(size_t seals_between) {
   world.scheduler.run_for(5s);
   ASSERT_FALSE(a.table().contains({"brief", 1}));
 
-  EXPECT_EQ(b.pull("a"), ok());
+  // Every moment is a prefix of the history, whether thinned or not.
+  const Position before = b.store->position();
+  std::optional<Status> pulled;
+  b.exchange->pull("s01", "a", std::nullopt, [&](const Status& status) { pulled = status; });
+  const auto is_done = [&] {
+    EXPECT_TRUE(b.store->position() == before || !b.table().contains({"brief", 1}));
+    return pulled.has_value();
+  };
+  ASSERT_TRUE(world.scheduler.run_until(is_done, 1min));
+  EXPECT_EQ(*pulled, ok());
   EXPECT_EQ(b.table(), a.table());
   b.power_cycle();
   EXPECT_EQ(b.table(), a.table());
