@@ -400,6 +400,7 @@ def test_the_kinds_of_statement_that_grafana_sends(url):
     assert psql(url, "SELECT extversion FROM pg_extension WHERE extname = 'timescaledb'") == ""
     assert "samples" in psql(url, tables).split()
     assert psql(url, columns).split() == COLUMNS
+    assert "at replicas" in psql(url, f"EXPLAIN {panel}")
     assert psql(url, panel) == "1782999900.0|0.30000000000000004\n"
 
 
@@ -442,7 +443,7 @@ def test_answer_from_a_silent_source_comes_with_a_notice(cluster):
         ("'abc' NOT SIMILAR TO 'a.c' AND 'abc' SIMILAR TO 'a' || '_[c%]'", "t"),
         ("'5%' SIMILAR TO '_#%' ESCAPE '#'", "t"),
         ("float '16777217' = 16777217 AND numeric '0.12345' = 0.12345::dec", "t"),
-        ("extract(second FROM timestamptz '2024-05-01 12:00:56.789Z')", "56.789"),
+        ("extract(second FROM timestamptz '2024-05-01 12:00:56.789Z')", "56.789000"),
         ("'a' = ANY('{}') OR NOT 1 <> ALL('{}')", "f"),
         (r"'power_kw' LIKE 'power\_%'", "t"),
         (r"'powerXkw' NOT ILIKE 'POWER' || '\_%'::text AND true", "t"),

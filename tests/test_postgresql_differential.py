@@ -163,6 +163,21 @@ def test_times(compare, zone):
     compare(cases, zone)
 
 
+@pytest.mark.parametrize("step", ["0.02", "0.1", "0.2", "0.007", "1", "300"])
+def test_samples_on_the_edges_of_grafanas_buckets(compare, step):
+    samples = """(SELECT '2024-05-01 12:00:00Z'::timestamptz + n * interval '20 ms' AS t
+        FROM generate_series(0, 499) n) samples"""
+    epoch = "extract(epoch FROM t)"
+    bucket, gap = f"floor({epoch}/{step})*{step}", f"{epoch} - lag({epoch}) OVER (ORDER BY t)"
+    compare(
+        [
+            (f"SELECT count(*) FROM {samples} GROUP BY {bucket} ORDER BY min(t)",),
+            (f"SELECT {epoch} * 1000, {gap} > 0.02 FROM {samples}",),
+            (f"SELECT count(*) FROM {samples} WHERE mod(extract(second FROM t), {step}) = 0",),
+        ]
+    )
+
+
 def test_other_forms(compare):
     compare(
         [
@@ -173,6 +188,8 @@ def test_other_forms(compare):
             ("SELECT current_setting(%s::varchar), current_setting('nothing', true)", "TimeZone"),
             ("SELECT count(*) FROM pg_enum",),
             ("SELECT 1 AS pg_enum",),
+            ("SELECT extract(epoch FROM interval '14 months -3 days 0.25 seconds')",),
+            ("SELECT extract(epoch FROM date '2024-05-01'), extract(epoch FROM time '1:2:3.5')",),
             ("SELECT typname FROM pg_type t LEFT JOIN pg_enum ON false WHERE t.oid = 25",),
             ("SELECT 3 * %s, 1.5::float8 * %s", "2", "0.1"),
             ("SELECT '2024-05-01 +02'::timestamptz",),

@@ -39,10 +39,19 @@ std::string widen_types(const std::string& query) {
   });
 }
 
-// DuckDB's own function serves the units that have no fraction, and the replicas can group by it.
-bool is_whole_unit(const Word& word) {
-  const std::string unit = absl::AsciiStrToLower(word.value());
-  return !unit.starts_with('s') && !unit.starts_with("ms") && !unit.starts_with("millis");
+// Null for the units that have no fraction, which DuckDB's own function serves.
+const char* exact_function_for(const Word& word) {
+  static const std::map<std::string, const char*> kFunctions = [] {
+    std::map<std::string, const char*> all{{"epoch", "exact_epoch"}};
+    for (const char* unit : {"s", "sec", "secs", "second", "seconds"}) all[unit] = "exact_seconds";
+    for (const char* unit :
+         {"ms", "msec", "msecs", "msecond", "mseconds", "millisecond", "milliseconds"}) {
+      all[unit] = "exact_milliseconds";
+    }
+    return all;
+  }();
+  const auto found = kFunctions.find(absl::AsciiStrToLower(word.value()));
+  return found != kFunctions.end() ? found->second : nullptr;
 }
 
 std::string convert_calls(const std::string& query) {
@@ -53,11 +62,13 @@ std::string convert_calls(const std::string& query) {
       return {3, fmt::format("from_hex('{})", rest[0].text.substr(3))};
     }
     if (rest.size() < 4 || !rest[1].is("(")) return {};
-    if (rest[0].is("extract") && rest[3].is("from") && !is_whole_unit(rest[2])) {
-      return {4, fmt::format("exact_date_part({},", quote(rest[2].value(), '\''))};
+    const char* exact =
+        is_any(rest[0], {"extract", "date_part"}) ? exact_function_for(rest[2]) : nullptr;
+    if (rest[0].is("extract") && rest[3].is("from") && exact != nullptr) {
+      return {4, fmt::format("{}(", exact)};
     }
     const bool is_plain = is_any(rest[2], {"[", "array"}) ||
-                          (is_string(rest[2]) && rest[3].is(",") && is_whole_unit(rest[2]));
+                          (is_string(rest[2]) && rest[3].is(",") && exact == nullptr);
     return rest[0].is("date_part") && !is_plain ? Replacement{1, "exact_date_part"} : Replacement{};
   });
 }

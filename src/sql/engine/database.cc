@@ -11,6 +11,7 @@
 #include "sql/engine/containment.h"
 #include "sql/engine/fractions.h"
 #include "sql/engine/postgresql.h"
+#include "sql/engine/quotients.h"
 #include "sql/engine/runner.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
@@ -254,6 +255,7 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
                                        kJoinKeysMax));
     declare_volatility(loader);
     mend_calendar_functions(loader);
+    mend_quotients(loader);
     mend_aggregates(*state->database->instance);
     mend_casts(state->database->instance->config);
     register_argument_checks(loader);

@@ -158,6 +158,14 @@ TEST_F(ExactnessTest, ADoubleAndItsDigitsAreCastToEachOther) {
       "[500]");
 }
 
+TEST_F(ExactnessTest, AQuotientOfDecimalsIsTheNearestDouble) {
+  EXPECT_EQ(run("SELECT 0.3 / 0.1, -7 / 0.07, 1.5 / 0, 1.5 / NULL, 0.3::DOUBLE / 0.1"),
+            R"([3.0,-100.0,"Infinity",null,2.9999999999999996])");
+  EXPECT_EQ(run("WITH c AS NOT MATERIALIZED (SELECT range * 0.1 / 0.1 AS q FROM range(9)) "
+                "SELECT count(*) FROM c a JOIN c b ON a.q = floor(b.q)"),
+            "[9]");
+}
+
 TEST_F(ExactnessTest, SortingChangesNoValue) {
   hold({real("feeder", 1, -0.0), real("feeder", 2, 0.0)});
   EXPECT_EQ(run("SELECT time_ns, value, [value], to_hours(48) FROM samples WHERE source = 's01' "

@@ -56,6 +56,34 @@ void similar_to_escape(DataChunk& arguments, ExpressionState&, Vector& out) {
       });
 }
 
+std::optional<hugeint_t> micros_in(timestamp_t time) {
+  return Timestamp::IsFinite(time) ? std::optional<hugeint_t>(time.value) : std::nullopt;
+}
+
+// A year has 365.25 days, and any further month 30.
+std::optional<hugeint_t> micros_in(interval_t length) {
+  const int64_t hours = int64_t{length.months / 12} * 8766 +
+                        (int64_t{length.months % 12} * Interval::DAYS_PER_MONTH + length.days) * 24;
+  return hugeint_t(hours) * Interval::MICROS_PER_HOUR + length.micros;
+}
+
+std::optional<hugeint_t> micros_in(dtime_t clock) { return clock.micros; }
+
+// Of more than 18 digits, so that DuckDB lets a product grow.
+template <class Given>
+ScalarFunction exact_epoch(const LogicalType& type) {
+  return {
+      {type}, LogicalType::DECIMAL(24, 6), [](DataChunk& arguments, ExpressionState&, Vector& out) {
+        UnaryExecutor::ExecuteWithNulls<Given, hugeint_t>(
+            arguments.data[0], out, arguments.size(),
+            [](Given given, ValidityMask& valid, idx_t row) {
+              const std::optional<hugeint_t> micros = micros_in(given);
+              if (!micros) valid.SetInvalid(row);
+              return micros.value_or(0);
+            });
+      }};
+}
+
 bool is_series(const ParsedExpression& expression) {
   return expression.GetExpressionClass() == ExpressionClass::FUNCTION &&
          expression.Cast<FunctionExpression>().function_name == "generate_series";
@@ -99,6 +127,13 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   }
   loader.RegisterFunction(std::move(overloads));
 
+  ScalarFunctionSet epochs("exact_epoch");
+  epochs.AddFunction(exact_epoch<timestamp_t>(LogicalType::TIMESTAMP));
+  epochs.AddFunction(exact_epoch<timestamp_t>(LogicalType::TIMESTAMP_TZ));
+  epochs.AddFunction(exact_epoch<interval_t>(LogicalType::INTERVAL));
+  epochs.AddFunction(exact_epoch<dtime_t>(LogicalType::TIME));
+  loader.RegisterFunction(std::move(epochs));
+
   ScalarFunction& truncate =
       overload_of(loader, "date_trunc", {LogicalType::VARCHAR, LogicalType::TIMESTAMP});
   static const bind_scalar_function_t kBindAsDate = truncate.bind;
@@ -123,6 +158,8 @@ CREATE MACRO exact_date_part(unit, moment) AS CASE
     THEN date_part('microseconds', moment) / 1e3
   WHEN lower(unit) = 'epoch' THEN epoch(moment)
   ELSE date_part(coalesce(unit, 'year'), if(unit IS NULL, NULL, moment)) END;
+CREATE MACRO exact_seconds(moment) AS date_part('microseconds', moment) * 0.000001;
+CREATE MACRO exact_milliseconds(moment) AS date_part('microseconds', moment) * 0.001;
 CREATE MACRO setting_in(settings, name) AS coalesce(
     settings[lower(name)], error('unrecognized configuration parameter "' || name || '"')),
   (settings, name, missing_ok) AS if(missing_ok, settings[lower(name)], coalesce(

@@ -5,6 +5,7 @@
 //     like_pattern(p)    a LIKE pattern for use with ESCAPE '\'
 //     similar_to_escape(p [, escape])    the regular expression for a SIMILAR TO pattern
 //     exact_date_part(unit, t)           a double, in which seconds keep their fraction
+//     exact_epoch(t), exact_seconds(t), exact_milliseconds(t)    decimals, as `extract` gives
 //     setting_in(settings, name [, missing_ok])    current_setting, given a map of them all
 //
 // For PostgreSQL's clients, `date_trunc` of a timestamp is also a timestamp, and not a date.

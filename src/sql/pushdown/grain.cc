@@ -102,8 +102,10 @@ class Refiner {
   // Grafana groups by floor(extract(epoch FROM time) / seconds).
   bool cut_epoch(const Expression& quotient) {
     const auto* division = arguments_of(quotient, "/");
+    if (division == nullptr) division = arguments_of(quotient, "exact_quotient");
     if (division == nullptr) return false;
     const auto* epoch = arguments_of(*division->front(), "epoch");
+    if (epoch == nullptr) epoch = arguments_of(*division->front(), "exact_epoch");
     const auto* part = arguments_of(*division->front(), "date_part");
     const Value* part_name = part != nullptr ? constant_of(*part->front()) : nullptr;
     if (part_name != nullptr && part_name->ToString() == "epoch") epoch = part;

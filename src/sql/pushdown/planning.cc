@@ -4,6 +4,7 @@
 #include <duckdb/optimizer/optimizer.hpp>
 #include <duckdb/optimizer/optimizer_extension.hpp>
 #include <duckdb/optimizer/rule/date_trunc_simplification.hpp>
+#include <duckdb/optimizer/rule/regex_optimizations.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 #include <duckdb/planner/operator/logical_comparison_join.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
@@ -66,10 +67,12 @@ void carry_sorted_columns(LogicalOperator& plan) {
   }
 }
 
-// It turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next midnight.
+// The first turns `date_trunc('day', t) <= d` into `t <= d + 1 day`, which takes in the next
+// midnight. The second turns a regular expression into a LIKE, wherever its anchors stand.
 void drop_faulty_rules(Optimizer& optimizer) {
   std::erase_if(optimizer.rewriter.rules, [](const unique_ptr<Rule>& rule) {
-    return dynamic_cast<const DateTruncSimplificationRule*>(rule.get()) != nullptr;
+    return dynamic_cast<const DateTruncSimplificationRule*>(rule.get()) != nullptr ||
+           dynamic_cast<const RegexOptimizationRule*>(rule.get()) != nullptr;
   });
 }
 

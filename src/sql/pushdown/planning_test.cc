@@ -104,6 +104,12 @@ TEST_F(PlanningTest, AScanWithAListKeepsItsOrder) {
   }
 }
 
+TEST_F(PlanningTest, AnAnchorCountsWhereItStands) {
+  EXPECT_EQ(
+      run("SELECT regexp_matches(t, 'a^'), regexp_matches(t, '^^') FROM (VALUES ('ab')) v(t)"),
+      "[false,true]");
+}
+
 TEST_F(PlanningTest, AnAsofLeftJoinKeepsItsRowsIfNothingCanMatch) {
   hold_quarter_hours();
   EXPECT_EQ(run("SELECT count(*), count(b.value) FROM samples a ASOF LEFT JOIN (FROM samples WHERE "

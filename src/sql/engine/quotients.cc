@@ -1,0 +1,81 @@
+#include "sql/engine/quotients.h"
+
+#include <cmath>
+#include <duckdb/common/types/decimal.hpp>
+#include <duckdb/function/function_binder.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
+
+#include "sql/engine/overloads.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/literals.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr const char* kName = "exact_quotient";
+
+long double widened(hugeint_t units) {
+  return static_cast<long double>(__int128{units.upper} << 64 | units.lower);
+}
+
+void divide(DataChunk& arguments, ExpressionState&, Vector& result) {
+  const int shift = DecimalType::GetScale(arguments.data[1].GetType()) -
+                    DecimalType::GetScale(arguments.data[0].GetType());
+  const long double up = widened(Hugeint::POWERS_OF_TEN[std::max(shift, 0)]);
+  const long double down = widened(Hugeint::POWERS_OF_TEN[std::max(-shift, 0)]);
+  BinaryExecutor::Execute<hugeint_t, hugeint_t, double>(
+      arguments.data[0], arguments.data[1], result, arguments.size(),
+      [&](hugeint_t dividend, hugeint_t divisor) {
+        return static_cast<double>(widened(dividend) * up / (widened(divisor) * down));
+      });
+}
+
+// Both get units of 128 bits.
+unique_ptr<FunctionData> bind(ClientContext&, ScalarFunction& function,
+                              vector<ExpressionPtr>& operands) {
+  for (size_t index = 0; index < operands.size(); ++index) {
+    const LogicalType& type = operands[index]->return_type;
+    const bool is_decimal = type.id() == LogicalTypeId::DECIMAL;
+    function.arguments[index] =
+        is_decimal && type.InternalType() == PhysicalType::INT128
+            ? type
+            : LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL,
+                                   is_decimal ? DecimalType::GetScale(type) : 0);
+  }
+  return nullptr;
+}
+
+// Null leaves the division of doubles as it is.
+ExpressionPtr bind_division(FunctionBindExpressionInput& input) {
+  vector<ExpressionPtr> operands;
+  bool has_decimal = false;
+  for (const ExpressionPtr& operand : input.children) {
+    if (!is_implicit_cast(*operand)) return nullptr;
+    const LogicalType& type = operand->Cast<BoundCastExpression>().child->return_type;
+    if (type.id() != LogicalTypeId::DECIMAL && !type.IsIntegral()) return nullptr;
+    has_decimal = has_decimal || type.id() == LogicalTypeId::DECIMAL;
+  }
+  if (!has_decimal) return nullptr;
+  for (ExpressionPtr& operand : input.children) {
+    operands.push_back(std::move(operand->Cast<BoundCastExpression>().child));
+  }
+  ErrorData error;
+  ExpressionPtr quotient =
+      FunctionBinder(input.context)
+          .BindScalarFunction(DEFAULT_SCHEMA, kName, std::move(operands), error);
+  if (!quotient) error.Throw();
+  return quotient;
+}
+
+}  // namespace
+
+void mend_quotients(ExtensionLoader& loader) {
+  loader.RegisterFunction(ScalarFunction(kName, {LogicalType::ANY, LogicalType::ANY},
+                                         LogicalType::DOUBLE, divide, bind));
+  overload_of(loader, "/", {LogicalType::DOUBLE, LogicalType::DOUBLE}).bind_expression =
+      bind_division;
+}
+
+}  // namespace weir
