@@ -11,6 +11,9 @@ back by up to a heartbeat between one replica and the next, and with a clock tha
 their times, so a majority knows whatever a read gave. That also makes one slow clock at the office harmless. A time that both sides' clocks
 later put in the future is dropped, or a maximum would keep it for ever.
 
+The first version took the end of what is shown from the snapshot. Just after a ruling that bears the ruling's time, and a storm of the history checker
+caught the overstatement. It now comes from the earlier lineages' own last boundaries.
+
 **Left.** The time is not synced to disk. If both replicas of a read restart while the plant is idle and its link is down, it falls back to
 the last write. Queries are then refused or give NULL, and none is wrong.
 

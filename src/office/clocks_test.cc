@@ -66,6 +66,7 @@ TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
   for (const NodeName& name : world.replicas()) world.restart(name);
   world.run_for(5s);
   EXPECT_GE(through_ns(world.read()), before.snapshot->last().wall_ns);
+  EXPECT_LE(through_ns(world.read()), through_ns(before));
 }
 
 }  // namespace

@@ -196,6 +196,16 @@ Position OfficeStore::shown_in(size_t era, Position plant_position) const {
   return history().shown(era, plant_position);
 }
 
+std::optional<int64_t> OfficeStore::earlier_lineages_wall_ns() const {
+  std::optional<int64_t> wall_ns;
+  for (size_t index = 0; index < breaks().size() && index <= history().working_era(); ++index) {
+    const Era& era = history().ingesters()[index]->era();
+    if (era.applied().position() == era.origin()) continue;
+    wall_ns = std::max(wall_ns, std::optional(era.applied().boundary.wall_ns));
+  }
+  return wall_ns;
+}
+
 bool OfficeStore::lacks(const Holdings& peer) const {
   const size_t working = history().working_era();
   if (peer.breaks > breaks().size() || peer.era > working) return true;

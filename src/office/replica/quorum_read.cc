@@ -43,10 +43,9 @@ void QuorumRead::finish(uint64_t id, Result<PinnedSource> outcome) {
   if (!read) return;
   failure_ = message_of(outcome.status());
   // No replica has heard a file, as after a restore. Only the history itself can tell.
-  if (outcome.ok() && !outcome->status.complete_through_ns &&
-      outcome->snapshot->position() > Position{}) {
+  if (outcome.ok() && !outcome->status.complete_through_ns && outcome->status.plant_wall_ns) {
     outcome->status.complete_through_ns =
-        std::min(outcome->snapshot->last().wall_ns, runtime_.wall_ns());
+        std::min(*outcome->status.plant_wall_ns, runtime_.wall_ns());
   }
   if (read.mapped().done) read.mapped().done(std::move(outcome));
 }

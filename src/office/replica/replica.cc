@@ -291,22 +291,23 @@ PinnedSource Replica::pin_own() const {
   ChainState state = forked_ ? ChainState::forked : chain_report_.state;
   // Not left to the next tick: reads turn to whichever replica still says "live".
   if (diagnosis_.is_long_silent(manifests_, now())) state = std::max(state, ChainState::silent);
-  SnapshotPtr snapshot = store_->snapshot();
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
                       .complete_through_ns = manifests_.complete_through_ns(),
                       .plant_wall_ns = manifests_.plant_wall_ns()};
   // What is heard is about the newest lineage, which may not yet have begun to show.
-  if (const Boundary last = snapshot->last(); last.hash != store_->applied().hash) {
-    const std::optional<int64_t> shown_ns =
-        std::min(last.wall_ns, node_.environment.runtime.wall_ns());
-    status.complete_through_ns = std::max(status.complete_through_ns, shown_ns);
+  if (const std::optional<int64_t> earlier_ns = store_->earlier_lineages_wall_ns()) {
+    status.plant_wall_ns = std::max(status.plant_wall_ns, earlier_ns);
+    if (std::optional<int64_t>& through_ns = status.complete_through_ns) {
+      through_ns =
+          std::max(*through_ns, std::min(*earlier_ns, node_.environment.runtime.wall_ns()));
+    }
   }
   if (const Result<Duration> lag = manifests_.lag(now()); lag.ok()) {
     status.lag_s = to_seconds(*lag);
     status.lag_basis = name_of(manifests_.lag_basis());
   }
-  return {std::move(status), std::move(snapshot)};
+  return {std::move(status), store_->snapshot()};
 }
 
 // A newer placement is on its way here with the next reports, and the sender asks again.
