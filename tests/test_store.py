@@ -7,7 +7,8 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until, weir
-from test_upgrade import RELEASED, released, upgrade
+from harness.releases import FIRST
+from test_upgrade import upgrade
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -219,7 +220,9 @@ def test_a_rare_backup_restores_no_value_that_was_corrected(start_cluster, tmp_p
 
 @pytest.mark.parametrize("side", ["office", "plant"])
 def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_cluster, side):
-    cluster = start_cluster(settings=SMALL_BUDGET | {f"{side}.retention": "12d"}, binary=RELEASED)
+    cluster = start_cluster(
+        settings=SMALL_BUDGET | {f"{side}.retention": "12d"}, binary=FIRST.program
+    )
     plant = cluster.substations[0]
     plant.write("\n".join(f"old v={time} {time}" for time in range(100)))
     cluster.wait_current(plant)
@@ -241,7 +244,7 @@ def test_a_typo_made_with_the_upgrade_erases_nothing_when_it_comes_due(start_clu
 
 def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluster, tmp_path):
     rule = {"office.retention": "old *=3s"}
-    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=RELEASED)
+    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
     plant, office = cluster.substations[0], cluster.office[0]
     plant.write("old v=1 1\nm v=100 1")
     cluster.wait_current(plant)
@@ -257,7 +260,7 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
             cluster.wait_current(plant)
     cluster.wait_for_state("s01", "forked")
     ruling = ("source", "new-lineage", "s01", "--reason", "restored", *office.target)
-    wait_until(lambda: released(*ruling), "a ruling")
+    wait_until(lambda: FIRST(*ruling), "a ruling")
     query = "SELECT value FROM samples WHERE key IN ('old', 'm') ORDER BY time"
     wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [[110], [2]], "expiry")
 

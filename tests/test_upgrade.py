@@ -1,13 +1,12 @@
-"""Against the last release's real program, which tools/build-released builds."""
+"""Against each release's real program, which tools/build-released builds."""
 
-import subprocess
 import time
 
 import pytest
 
-from harness import BINARY, ROOT, free_hosts, site_nodes, wait_until, weir
+from harness import BINARY, free_hosts, site_nodes, wait_until, weir
+from harness.releases import FIRST, RELEASES
 
-RELEASED = ROOT / "build/released/0.1.0/weir"
 BUDGET = {"budget.outage": "30s", "budget.catch_up": "3s"}
 BY_HAND = "FROM samples WHERE db = '' ORDER BY key, field, time_ns"
 TABLES = [
@@ -18,15 +17,7 @@ TABLES = [
 ]
 
 
-@pytest.fixture(scope="module", autouse=True)
-def released_program():
-    assert RELEASED.exists(), "run tools/build-released first, as `make test` does"
-
-
-def released(*arguments):
-    done = subprocess.run([RELEASED, *map(str, arguments)], capture_output=True, text=True)
-    assert done.returncode == 0, done.stderr
-    return done
+each_release = pytest.mark.parametrize("released", RELEASES, ids=repr)
 
 
 def upgrade(nodes):
@@ -63,8 +54,11 @@ def wait_until_sound(cluster):
     wait_until(sound, "a cluster without alarms")
 
 
-def test_the_released_folders_open_whole_with_outages_in_them(start_cluster, start_load, tmp_path):
-    cluster = start_cluster(settings=BUDGET, binary=RELEASED)
+@each_release
+def test_the_released_folders_open_whole_with_outages_in_them(
+    released, start_cluster, start_load, tmp_path
+):
+    cluster = start_cluster(settings=BUDGET, binary=released.program)
     plant, office = cluster.substations[0], cluster.office[0]
     load = start_load(plant, rate=5000)
     plant.write('m,id=a f=0.1,i=-7i,u=7u,b=t,s="ö" 1\nm,id=b f=2 1\nm,id=c f=3 1')
@@ -122,9 +116,10 @@ def test_the_released_folders_open_whole_with_outages_in_them(start_cluster, sta
     assert [cluster.rows(query) for query in TABLES] == tables
 
 
-def test_an_upgraded_office_takes_the_released_plants_files(start_cluster, start_load):
+@each_release
+def test_an_upgraded_office_takes_the_released_plants_files(released, start_cluster, start_load):
     settings = {"budget.outage": "8s", "budget.catch_up": "2s", "budget.loss": 0.05}
-    cluster = start_cluster(settings=settings, binary=RELEASED)
+    cluster = start_cluster(settings=settings, binary=released.program)
     plant = cluster.substations[0]
     load = start_load(plant, rate=5000)
     plant.faults(drop=0.02)
@@ -140,12 +135,13 @@ def test_an_upgraded_office_takes_the_released_plants_files(start_cluster, start
     wait_until(lambda: released("resend", code, *plant.nodes[0].target), "a resend")
     load.stop()
     load.check(cluster)
-    assert cluster.chain()["plant"]["version"] == "0.1.0"
+    assert cluster.chain()["plant"]["version"] == released.version
 
 
-def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_load):
+@each_release
+def test_an_upgraded_plant_does_not_send_its_history_again(released, start_cluster, start_load):
     cluster = start_cluster(
-        settings={"budget.outage": "5s", "budget.catch_up": "2s"}, binary=RELEASED
+        settings={"budget.outage": "5s", "budget.catch_up": "2s"}, binary=released.program
     )
     plant = cluster.substations[0]
     load = start_load(plant, rate=100_000, duration="5s", incompressible=True)
@@ -165,8 +161,9 @@ def test_an_upgraded_plant_does_not_send_its_history_again(start_cluster, start_
     wait_until_sound(cluster)
 
 
-def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
-    cluster = start_cluster(settings=BUDGET, binary=RELEASED)
+@each_release
+def test_plant_and_office_can_be_rolled_back(released, start_cluster, tmp_path):
+    cluster = start_cluster(settings=BUDGET, binary=released.program)
     plant, query = cluster.substations[0], f"SELECT value {BY_HAND}"
     plant.write("m value=1 1")
     cluster.wait_current(plant)
@@ -181,8 +178,10 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
         node.wipe()
         (node.folder / "access").unlink()
     for node in cluster.office:
-        released("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
-        node.command[0] = str(RELEASED)
+        keep = () if released is FIRST else ("--keep", "demo,s01")
+        config = ("--config", node.folder / "weir.toml")
+        released("restore", tmp_path / "backup", "--confirm", *keep, *config)
+        node.command[0] = str(released.program)
         node.start()
     cluster.wait_for_rows(query, [[1], [2]])
 
@@ -196,7 +195,7 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
     for node in plant.nodes:
         node.restore(tmp_path / node.name)
     for node in plant.nodes:
-        node.command[0] = str(RELEASED)
+        node.command[0] = str(released.program)
         node.start()
     plant.write("m value=4 4")
     cluster.wait_for_state("s01", "forked")
@@ -205,16 +204,18 @@ def test_plant_and_office_can_be_rolled_back(start_cluster, tmp_path):
     cluster.wait_for_rows(query, [[1], [2], [3], [4]])
 
 
-def test_mixed_nodes_refuse_each_other_and_say_why(start_cluster):
-    cluster = start_cluster(binary=RELEASED)
+@each_release
+def test_mixed_nodes_refuse_each_other_and_say_why(released, start_cluster):
+    cluster = start_cluster(binary=released.program)
     plant = cluster.substations[0]
     plant.write("m value=1 1")
     for upgraded, *older in (cluster.office, plant.nodes):
         upgrade([upgraded])
         wait_until(lambda: "mixed_releases" in upgraded.get("/status").text, "the alarm")
         # A node learns of it by calling the upgraded one, and a follower may never do that.
+        words = "Mixed releases" if released is FIRST else "alarm mixed_releases"
         wait_until(
-            lambda: any("Mixed releases" in node.log.read_text() for node in older),
+            lambda: any(words in node.log.read_text() for node in older),
             "an older node's log line",
         )
         assert upgraded.post("/sql", f"SELECT value {BY_HAND}").status == 503
@@ -226,11 +227,11 @@ def test_mixed_nodes_refuse_each_other_and_say_why(start_cluster):
 
 @pytest.mark.parametrize("began_with, grew_to", [(1, 1), (2, 2), (1, 3)])
 def test_a_small_released_office_opens(tmp_path, start_cluster, began_with, grew_to):
-    cluster = start_cluster(binary=RELEASED)
+    cluster = start_cluster(binary=FIRST.program)
     plant, site, hosts = cluster.substations[0], tmp_path / "office", free_hosts(3).split(",")
     init = ("init", "office", "--dir", site, "--data", tmp_path / "data", "--plaintext")
     init += ("--source", "s01=" + cluster.chain()["keys"][0])
-    released(*init, "--hosts", ",".join(hosts[:began_with]))
+    FIRST(*init, "--hosts", ",".join(hosts[:began_with]))
     for node in cluster.office:
         node.kill()
 
@@ -240,7 +241,7 @@ def test_a_small_released_office_opens(tmp_path, start_cluster, began_with, grew
             node.start()
 
     cluster.office = []
-    start_new_nodes(RELEASED)
+    start_new_nodes(FIRST.program)
     first = cluster.office[0]
     plant.relay.restart(
         *("--set", f"relay.deliver={first.http}"),
@@ -249,14 +250,12 @@ def test_a_small_released_office_opens(tmp_path, start_cluster, began_with, grew
     plant.write("m value=1 1")
     cluster.wait_current(plant)
     if grew_to > began_with:
-        released(*init, "--update", "--hosts", ",".join(hosts))
-        start_new_nodes(RELEASED)
+        FIRST(*init, "--update", "--hosts", ",".join(hosts))
+        start_new_nodes(FIRST.program)
         for number, node in enumerate(cluster.office[1:], 2):
             peer = f"http://127.0.0.1:{int(node.http.rpartition(':')[2]) + 1}"
             addresses = ("--peer-url", peer, "--http", node.http)
-            wait_until(
-                lambda: released("node", "add", f"office{number}", *addresses, *first.target)
-            )
+            wait_until(lambda: FIRST("node", "add", f"office{number}", *addresses, *first.target))
         wait_until(lambda: first.replica_states() == ["open"] * 3, "three replicas")
 
     if grew_to == 2:
