@@ -12,7 +12,7 @@ chains from one node's status, which may be stale.
 tries the next. The list of chains comes from a node that has passed the roll call. While a node copies, the command pings it, and
 gives up after 15 s of silence. `weir retention` picks its replica in the same way.
 
-Going on to another node made a new danger: the frozen one may wake and write too. So each try leaves a new word in the folder, and a
+A node that was given up on may still write: a second tester showed that with a reset connection. So each try leaves a new word in the folder, and a
 node checks the word before each change. One change can still slip through, if the node froze between the check and the change.
 
 **Cost.** A chain that no query can read is no longer backed up. A stuck replica costs 3 s, and a freshly frozen one 17 s.

@@ -12,9 +12,13 @@ backup's sources, and looked each word up among all kinds.
 dropped, so that one restored node revokes nothing in a sound office. Otherwise all that it does not name is revoked everywhere. The list
 covers the settings' sources. A word that names two things is refused.
 
+A second tester found that a machine's note was merged whatever office it was from, and that all offices that began under 0.1.0 trusted
+each other's notes. Such a note now counts at a restore only if the node has the backup's address and all its changes, and an empty node
+drops it when it joins a running office. Two such offices at the same addresses can still be mistaken, if one's changes include the other's.
+
 A node that stayed away until after that can still bring a token that was both added and revoked after the backup, if it saw only the
 first.
 
 **Cost.** If fewer than a quorum have their notes, tokens made after the backup must be made again.
 
-**Tests.** `Access.OneNoteThatMissedARevocation*`, `Access.ASourceThatOnlyTheSettingsName*` and `Access.AWordThatNames*`.
+**Tests.** `Access.OneNoteThatMissedARevocation*`, `ASourceThatOnlyTheSettingsName*`, `AWordThatNames*`, `AnUpgradedOffice*` and `AMachineOfAnotherOffice*`.

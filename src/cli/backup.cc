@@ -96,8 +96,15 @@ Result<office::DirectoryCopy::Opened> safe_directory(const Host& host, const std
   FileSystem& fs = posix_file_system();
   WEIR_ASSIGN(office::Directory directory, office::directory_in_backup(fs, folder, host.name()));
   WEIR_ASSIGN(const auto options, office::OfficeOptions::from(host.settings(), host.config()));
+  const auto own = options.seed.nodes.find(host.name());
+  const bool has_moved =
+      own != options.seed.nodes.end() && own->second.url != directory.nodes.at(host.name()).url;
   WEIR_ASSIGN(const bool remembers,
-              office::remembers_revocations(fs, options.access_file, directory));
+              office::remembers_revocations(fs, options.access_file, directory, has_moved));
+  WEIR_ASSIGN(const std::set<std::string> chains, office::BackupFolder(fs, folder).sources());
+  for (const auto& [source, record] : directory.sources) {
+    if (!chains.contains(source)) fmt::print("The backup has nothing of {}.\n", source);
+  }
   if (remembers && keep.empty()) {
     fmt::print("What was revoked after this backup stays revoked, as {} has noted it.\n",
                options.access_file);
@@ -110,9 +117,8 @@ Result<office::DirectoryCopy::Opened> safe_directory(const Host& host, const std
   WEIR_ASSIGN(office::Access listed, print_access(host, directory, options.seed));
   WEIR_ASSIGN(office::KeptAccess kept, office::keep_only(directory, std::move(listed), keep));
 
-  const auto own = options.seed.nodes.find(host.name());
-  if (!remembers && own != options.seed.nodes.end() &&
-      own->second.url != directory.nodes.at(host.name()).url) {
+  kept.has_own_note = remembers;
+  if (!remembers && has_moved) {
     fmt::print("{} has a new address, so it takes the others' from its settings too.\n",
                host.name());
     for (const NodeName& node : office::move_office(directory, options.seed)) {
@@ -134,8 +140,7 @@ Status restore(const Result<Settings>& settings, const std::string& folder, cons
   WEIR_ASSIGN(const auto reports, office::restore_node(posix_file_system(), folder, restored,
                                                        host->name(), host->data_folder()));
   for (const auto& [source, report] : reports) {
-    fmt::print("{}: {} files, {} bytes{}\n", source, report.files_copied, report.bytes_copied,
-               report.files_copied == 0 ? "; the backup has nothing of it" : "");
+    fmt::print("{}: {} files, {} bytes\n", source, report.files_copied, report.bytes_copied);
     for (const std::string& path : report.damaged) fmt::print("  left out as damaged: {}\n", path);
   }
   fmt::print(

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/hash.h"
 #include "net/http_client.h"
 
 namespace weir {
@@ -11,20 +12,55 @@ namespace {
 // Bonded ports and tunnels give each flow one of their paths, by a hash. Of two paths, six flows
 // miss one 3% of the time (journal/intake.md).
 constexpr size_t kBulkLinksMax = 6;
+constexpr Duration kAskTimeout = 2s;
+constexpr Duration kAskAgainAfter = 300ms;
 
 }  // namespace
 
 TcpTransport::TcpTransport(NodeName self, Runtime& runtime, HttpServer& server,
                            Credentials credentials)
-    : self_(std::move(self)), runtime_(runtime), credentials_(std::move(credentials)) {
+    : self_(std::move(self)),
+      process_(to_hex(secure_random(8))),
+      runtime_(runtime),
+      credentials_(std::move(credentials)) {
   server.route("GET", "/messages", Role::admin, [this](const HttpRequest& request) {
     // With a wrong address in a config, one node could otherwise count as two in a quorum.
     if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
-    return HttpResponse{.upgrade = [this, from = request.parameter("from"),
-                                    channel = request.parameter("channel")](Socket& socket) {
-      receive(socket, from, channel);
-    }};
+    const Caller caller{request.parameter("from"), request.parameter("process"),
+                        request.parameter("channel")};
+    return HttpResponse{.upgrade = [this, caller](Socket& socket) { receive(socket, caller); }};
   });
+  server.route("GET", "/process", Role::admin, [this](const HttpRequest& request) {
+    if (request.parameter("to") != self_) return error_response(refused("this is {}", self_));
+    return HttpResponse{.body = process_};
+  });
+}
+
+void TcpTransport::shut_out_copies(std::string_view open_channel) {
+  const std::lock_guard lock(mutex_);
+  open_channel_ = open_channel;
+}
+
+bool TcpTransport::admits(Caller& caller) {
+  std::unique_lock lock(mutex_);
+  if (!open_channel_) return true;
+  const bool is_open = caller.channel == open_channel_;
+  const auto known = destinations_.find(caller.name);
+  if (known == destinations_.end()) return is_open;
+  if (known->second.process == caller.process) return true;
+  if (monotonic_now() < caller.ask_at) return is_open && !caller.is_copy;
+  const std::string url = known->second.url;
+  lock.unlock();
+  const Result<std::string> process =
+      HttpClient(credentials_)
+          .fetch({.url = url + "/process?to=" + url_escape(caller.name), .timeout = kAskTimeout});
+  caller.ask_at = monotonic_now() + kAskAgainAfter;
+  if (!process.ok()) return is_open && !caller.is_copy;
+  caller.is_copy = *process != caller.process;
+  lock.lock();
+  const auto still = destinations_.find(caller.name);
+  if (still != destinations_.end() && still->second.url == url) still->second.process = *process;
+  return !caller.is_copy;
 }
 
 void TcpTransport::send(const NodeName& to, std::string_view channel, std::string message) {
@@ -46,7 +82,7 @@ void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_v
   const std::lock_guard lock(mutex_);
   const auto destination = destinations_.find(to);
   if (destination == destinations_.end()) return;
-  auto& [url, channels] = destination->second;
+  auto& [url, process, channels] = destination->second;
   auto found = channels.find(channel);
   if (found == channels.end()) found = channels.try_emplace(std::string(channel)).first;
   auto& links = found->second;
@@ -57,8 +93,9 @@ void TcpTransport::send_over(size_t links_max, const NodeName& to, std::string_v
     return (*link)->unsent_bytes() >= bytes_min;
   };
   if (links.empty() || (links.size() < links_max && are_all_busy())) {
-    const std::string target = fmt::format("/messages?from={}&to={}&channel={}", url_escape(self_),
-                                           url_escape(to), url_escape(channel));
+    const std::string target =
+        fmt::format("/messages?from={}&process={}&to={}&channel={}", url_escape(self_), process_,
+                    url_escape(to), url_escape(channel));
     link = links.insert(links.end(), std::make_unique<PeerLink>(PeerLink::Options{
                                          url, target, credentials_, kQueueBytesMax / links_max}));
   }
@@ -93,7 +130,9 @@ std::vector<Alarm> TcpTransport::alarms() const {
   return {};
 }
 
-void TcpTransport::receive(Socket& socket, const NodeName& from, const std::string& channel) {
+void TcpTransport::receive(Socket& socket, Caller caller) {
+  const NodeName from = caller.name;
+  const std::string channel = caller.channel;
   // While the loop is this far behind, reading stops, and the sender's queue takes the strain.
   constexpr size_t kUnhandledBytesMax = size_t{16} << 20;
   constexpr size_t kTaskBytes = 256;
@@ -102,6 +141,7 @@ void TcpTransport::receive(Socket& socket, const NodeName& from, const std::stri
   while (true) {
     Result<std::string> message = read_peer_message(socket);
     if (!message.ok()) return;
+    if (!admits(caller)) continue;
     const size_t bytes = message->size() + kTaskBytes;
     *unhandled_bytes += bytes;
     runtime_.dispatch([=, this, message = *std::move(message)]() mutable {

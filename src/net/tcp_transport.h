@@ -14,31 +14,46 @@ namespace weir {
 // The real Transport: PeerLinks for each peer and channel, arriving through the peer port.
 class TcpTransport final : public Transport {
  public:
-  // Adds its route to `server`. Both `server` and `runtime` must stop before this is destroyed.
+  // Adds its routes to `server`. Both `server` and `runtime` must stop before this is destroyed.
   TcpTransport(NodeName self, Runtime& runtime, HttpServer& server, Credentials credentials);
 
   const NodeName& self() const override { return self_; }
   void send(const NodeName& to, std::string_view channel, std::string message) override;
   void send_bulk(const NodeName& to, std::string_view channel, std::string message) override;
   void listen(std::string_view channel, Handler handler) override;
+  void shut_out_copies(std::string_view open_channel) override;
   void locate(const NodeName& peer, const std::string& url) override;
   std::vector<Alarm> alarms() const override;
 
  private:
   struct Destination {
     std::string url;
+    std::string process;  // that last answered there
     std::map<std::string, std::vector<std::unique_ptr<PeerLink>>, std::less<>> links;  // by channel
   };
 
+  // The other end of an incoming connection.
+  struct Caller {
+    NodeName name;
+    std::string process;
+    std::string channel;
+    Duration ask_at{};  // no sooner, at its name's address
+    bool is_copy = false;
+  };
+
+  // Blocks.
+  bool admits(Caller& caller);
   void send_over(size_t links_max, const NodeName& to, std::string_view channel,
                  std::string message);
-  void receive(Socket& socket, const NodeName& from, const std::string& channel);
+  void receive(Socket& socket, Caller caller);
   void deliver(const NodeName& from, const std::string& channel, std::string message);
 
   const NodeName self_;
+  const std::string process_;  // random
   Runtime& runtime_;
   const Credentials credentials_;
   mutable std::mutex mutex_;
+  std::optional<std::string> open_channel_;
   std::map<NodeName, Destination> destinations_;
   std::map<std::string, std::shared_ptr<Handler>, std::less<>> handlers_;
 };

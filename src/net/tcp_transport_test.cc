@@ -52,6 +52,30 @@ TEST(TcpTransport, SmallAndLargeMessagesArriveInOrder) {
   EXPECT_TRUE(b.done.get_future().get() == expected);
 }
 
+TEST(TcpTransport, ACopyOfAPeerIsNotHeardAndAStrangerOnlyOnTheOpenChannel) {
+  Station real("a");
+  Station copy("a");
+  Station stranger("c");
+  Station b("b");
+  b.transport.shut_out_copies("open");
+  b.transport.locate("a", real.url());
+  std::promise<void> greeted;
+  b.transport.listen("open", [&](const NodeName& from, const std::string&) {
+    EXPECT_EQ(from, "c");
+    greeted.set_value();
+  });
+  for (Station* station : {&real, &copy, &stranger}) station->transport.locate("b", b.url());
+  for (Station* station : {&copy, &stranger}) {
+    station->transport.send("b", "test", "false");
+    station->transport.send("b", "open", "hello");
+  }
+  greeted.get_future().wait();
+  std::this_thread::sleep_for(300ms);  // for what must not come
+  real.transport.send("b", "test", "true");
+  real.transport.send("b", "test", "end");
+  EXPECT_EQ(b.done.get_future().get(), std::vector<std::string>{"a:true"});
+}
+
 TEST(TcpTransport, BulkMessagesAllArriveThoughTheyQueue) {
   constexpr int kMessages = 24;
   Station a("a");

@@ -5,7 +5,8 @@
 namespace weir::office {
 namespace {
 
-// A node that was frozen in mid-backup may wake after another has taken over. So each change to the
+// A node that was frozen in mid-backup may wake after another has taken over, and one
+// whose connection broke goes on. So each change to the
 // folder first looks whether this run is still the newest.
 class FencedFileSystem final : public FileSystem {
  public:
@@ -15,8 +16,10 @@ class FencedFileSystem final : public FileSystem {
   Status check() const { return folder_.check_mark(word_); }
 
   Result<std::shared_ptr<File>> open(const std::string& path, OpenMode mode) override {
-    if (mode != OpenMode::read) WEIR_TRY(check());
-    return fs_.open(path, mode);
+    if (mode == OpenMode::read) return fs_.open(path, mode);
+    WEIR_TRY(check());
+    WEIR_ASSIGN(std::shared_ptr<File> file, fs_.open(path, mode));
+    return std::make_shared<FencedFile>(std::move(file), *this);
   }
   Result<std::vector<std::string>> list(const std::string& folder) override {
     return fs_.list(folder);
@@ -41,6 +44,30 @@ class FencedFileSystem final : public FileSystem {
   Result<DiskSpace> space(const std::string& folder) override { return fs_.space(folder); }
 
  private:
+  class FencedFile final : public File {
+   public:
+    FencedFile(std::shared_ptr<File> file, const FencedFileSystem& fence)
+        : file_(std::move(file)), fence_(fence) {}
+
+    Status read_into(uint64_t offset, char* out, size_t size) const override {
+      return file_->read_into(offset, out, size);
+    }
+    Status write(uint64_t offset, std::string_view bytes) override {
+      WEIR_TRY(fence_.check());
+      return file_->write(offset, bytes);
+    }
+    Status truncate(uint64_t size) override {
+      WEIR_TRY(fence_.check());
+      return file_->truncate(size);
+    }
+    Status sync() override { return file_->sync(); }
+    Result<uint64_t> size() const override { return file_->size(); }
+
+   private:
+    std::shared_ptr<File> file_;
+    const FencedFileSystem& fence_;
+  };
+
   FileSystem& fs_;
   BackupFolder folder_;
   std::string word_;

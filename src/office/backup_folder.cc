@@ -98,7 +98,7 @@ Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
   const std::vector<std::string> taken = names_in(earlier(source));
   const BackupContents noted = contents().value_or(BackupContents{});
   for (size_t number = taken.size() + 1;; ++number) {
-    const BackupFolder aside(*fs_, fmt::format("{}/{}", earlier(source), number));
+    BackupFolder aside(*fs_, fmt::format("{}/{}", earlier(source), number));
     if (std::ranges::count(taken, fmt::to_string(number)) > 0 ||
         noted.chains.contains(aside.chain(source).substr(path_.size() + 1))) {
       continue;
@@ -137,6 +137,7 @@ Status BackupFolder::note_contents(const std::string& source, bool with_asides) 
 
 bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain) {
   std::vector<LineageBreak> known;
+  known.reserve(record.breaks.size());
   for (const BreakRecord& one : record.breaks) known.push_back(one.facts);
   return !chain.breaks || includes_breaks(known, *chain.breaks);
 }

@@ -139,9 +139,7 @@ Result<std::map<std::string, BackupReport>> restore_node(FileSystem& fs, const s
   std::map<std::string, BackupReport> reports;
   WEIR_ASSIGN(const std::set<std::string> sources, folder.sources());
   for (const auto& [source, record] : directory.sources) {
-    if (!record.placement.is_replica(node)) continue;
-    reports.try_emplace(source);
-    if (!sources.contains(source)) continue;
+    if (!record.placement.is_replica(node) || !sources.contains(source)) continue;
     WEIR_ASSIGN(const BackupOutline chain, outline_backup(fs, folder.chain(source)));
     const std::string to = ReplicaSet::chains_folder(data_folder) + "/" + source;
     WEIR_ASSIGN(reports[source], restore_backup(fs, chain.folder, Replica::store_folder(to)));

@@ -55,6 +55,7 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
       disk_(environment, options_.data_folder),
       boot_(environment.runtime.random()) {
+  environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
     DirectoryLog* log = seated_log();
@@ -194,8 +195,10 @@ void Office::receive_report(const NodeName& from, std::string_view message) {
   auto& [report, copy, sender, echoes] = *received;
   const bool counts = directory_.hear(from, std::move(copy));
   // An empty or old disk may know none of the office's present nodes, or not where they are now.
-  if (report.directory_version > directory().version && report.unheard.contains(self()) &&
-      directory_.peers().kinship_with(from) == Kinship::kin &&
+  // One that has long been part of an office goes to no stranger, which may be of a copy.
+  const bool may_be_lost = !roll_call_.state().vouched_for || directory().audit.empty();
+  if (may_be_lost && report.directory_version > directory().version &&
+      report.unheard.contains(self()) && directory_.peers().kinship_with(from) == Kinship::kin &&
       (!sender.founder || !nodes_.contains(from))) {
     guides_.insert(from);
     environment_.transport.locate(from, sender.url);

@@ -23,6 +23,8 @@ struct Counted {
 
 struct Access {
   static constexpr std::string_view kMagic = "WEIROACC";
+  // Every office that began under release 0.1.0 has this origin.
+  static constexpr uint64_t kSharedOrigin = 1;
 
   // Random, from the office's first start. It tells whether a machine's copy and a backup are of
   // one office. 0 until then.

@@ -196,6 +196,44 @@ TEST(Access, AWordThatNamesATokenAndASourceMustSayWhich) {
   EXPECT_THAT(gone.keys, IsEmpty());
 }
 
+TEST(Access, AnUpgradedOfficeTakesNoOtherUpgradedOfficesNoteForItsOwn) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  ASSERT_EQ(add_token(world, "eve"), ok());
+  Directory backup = world.any().directory();
+  backup.access.origin = Access::kSharedOrigin;
+  fake::Disk& disk = world.machine("o1").disk;
+  ASSERT_EQ(save_state(disk, "/access", backup.access), ok());
+  EXPECT_TRUE(remembers_revocations(disk, "/access", backup, false).value());
+  EXPECT_FALSE(remembers_revocations(disk, "/access", backup, true).value());
+
+  world.crash("o1");
+  const Access other{Access::kSharedOrigin, {}, {{"s01", {9, {World::key_of("test")}}}}};
+  ASSERT_EQ(save_state(disk, "/access", other), ok());
+  EXPECT_FALSE(remembers_revocations(disk, "/access", backup, false).value());
+  const KeptAccess kept = keep_only(backup, list_access(backup, {}, {}), {"eve", "s01"}).value();
+  restore(world, "o1", backup, true, kept);
+  world.start("o1");
+  world.run_for(3s);
+  EXPECT_THAT(world.any().directory().sources.at("s01").keys, ElementsAre(World::key_of("s01")));
+}
+
+TEST(Access, AMachineOfAnotherOfficeThatJoinsOnAnEmptyDiskBringsNoToken) {
+  for (const uint64_t origin : {Access::kSharedOrigin, uint64_t{77}}) {
+    World world({.nodes = 3});
+    world.run_for(3s);
+    world.crash("o3");
+    world.machine("o3").disk.restore({});
+    const Access other{origin, {{"trainee", {1, make_token("trainee", Role::admin)->record}}}};
+    ASSERT_EQ(save_state(world.machine("o3").disk, "/access", other), ok());
+    world.start("o3");
+    world.run_for(5s);
+    for (const NodeName& node : world.up()) {
+      EXPECT_THAT(world.office(node).directory().tokens, IsEmpty()) << node;
+    }
+  }
+}
+
 TEST(Access, AListOfVersion1Opens) {
   const auto kept = load_state<KeptAccess>(posix_file_system(), golden_path("office-kept-1.bin"));
   EXPECT_THAT(kept->names, ElementsAre("token:ada"));

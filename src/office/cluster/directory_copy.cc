@@ -47,8 +47,10 @@ Result<DirectoryCopy::Opened> DirectoryCopy::open(FileSystem& fs, const OfficeOp
   Directory& directory = opened.directory;
   WEIR_ASSIGN(const std::optional<Directory> growth, grown(directory, options.seed));
   WEIR_ASSIGN(const Access note, load_state<Access>(fs, options.access_file));
-  if (!is_of_another_office(note, directory.access)) directory.merge_access(note);
   WEIR_ASSIGN(KeptAccess kept, load_state<KeptAccess>(fs, kept_path_in(options.data_folder)));
+  if (kept.names.empty() ? !is_of_another_office(note, directory.access) : kept.has_own_note) {
+    directory.merge_access(note);
+  }
   if (kept.names.empty()) return opened;
   // A lone node needs nobody's word to take a file.
   if (directory.seats.size() == 1 && !growth) {
@@ -82,9 +84,11 @@ void DirectoryCopy::offer(const Directory& directory) {
   if (kinship == Kinship::foreign) return;
   const bool newer = kinship == Kinship::kin && directory.version > newest_.version;
   Access known = newest_.access;
-  if (newer && newest_.version == 0 && is_of_another_office(known, directory.access)) {
-    // An office that was emptied may have been founded again by a machine that had no note.
-    known = directory.audit.empty() ? Access{0, known.tokens, known.keys} : Access{};
+  // A node on an empty disk has only its machine's note, which may be from another office. It
+  // counts all the same if this node has seen the office founded, with no directory anywhere.
+  if (newer && newest_.version == 0 &&
+      (is_of_another_office(known, directory.access) || known.origin == Access::kSharedOrigin)) {
+    known = current_ && directory.audit.empty() ? Access{0, known.tokens, known.keys} : Access{};
   }
   if (newer) newest_ = directory;
   newest_.merge_access(newer ? known : directory.access);

@@ -75,8 +75,6 @@ namespace {
 
 constexpr std::string_view kMagic = "WEIRODIR";
 constexpr uint32_t kVersion = 3;
-// All nodes and backups of an upgraded office must arrive at the same one.
-constexpr uint64_t kOriginOfVersion1 = 1;
 
 // The log's entries have no version, so each format adds its kinds to those of the last.
 using StoredEntry = std::variant<version_2::Patch, version_2::Directory, Patch, Directory>;
@@ -135,7 +133,7 @@ Directory upgrade(const version_1::Directory& old) {
                       .seated_at = old.seated_at,
                       .tokens = old.tokens,
                       .audit = old.audit,
-                      .access = {.origin = kOriginOfVersion1}};
+                      .access = {.origin = Access::kSharedOrigin}};
   for (const auto& [name, node] : old.nodes) {
     directory.nodes[name] = {node.url, node.http, node.draining, node.founder};
   }

@@ -50,9 +50,14 @@ Access KeptAccess::revocations(const Access& access) const {
 }
 
 Result<bool> remembers_revocations(FileSystem& fs, const std::string& access_file,
-                                   const Directory& backup) {
-  WEIR_ASSIGN(const Access remembered, load_state<Access>(fs, access_file));
-  return remembered.origin != 0 && remembered.origin == backup.access.origin;
+                                   const Directory& backup, bool has_moved) {
+  WEIR_ASSIGN(Access note, load_state<Access>(fs, access_file));
+  if (note.origin == 0 || note.origin != backup.access.origin) return false;
+  if (note.origin != Access::kSharedOrigin) return true;
+  // That origin proves nothing. But this office's machine has its address, and all of its changes.
+  const uint64_t digest = note.digest();
+  note.merge(backup.access);
+  return !has_moved && note.digest() == digest;
 }
 
 std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }

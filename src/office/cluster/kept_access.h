@@ -16,14 +16,16 @@ struct KeptAccess {
 
   std::set<std::string> names;  // "token:NAME", "key:ID", or "source:NAME" for all its keys
   Access listed;                // what the operator chose from
+  bool has_own_note = false;    // whether the machine's access file is known to be this office's
 
   // The changes that leave `access` granting only what is named.
   Access revocations(const Access& access) const;
 };
 
-// Whether that access file is of the office whose backup this is.
+// Whether this machine's access file is of the office whose backup this is. `has_moved` says that
+// the backup has another address for its node.
 Result<bool> remembers_revocations(FileSystem& fs, const std::string& access_file,
-                                   const Directory& backup);
+                                   const Directory& backup, bool has_moved);
 
 // What works under `backup`: `tokens`, which include the tokens file's, its sources' keys, and
 // those of the sources that only the settings in `seed` name.

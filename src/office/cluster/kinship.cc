@@ -8,9 +8,6 @@
 namespace weir::office {
 namespace {
 
-// Every office that began under release 0.1.0 has this origin.
-constexpr uint64_t kSharedOrigin = 1;
-
 bool share_a_key(const Directory& one, const Directory& other) {
   return std::ranges::any_of(one.sources, [&](const auto& source) {
     const auto theirs = other.sources.find(source.first);
@@ -26,7 +23,7 @@ bool may_be_of_one_office(const Pedigree& one, const Pedigree& other) {
   // it a new one.
   if (one.origin == 0 || other.origin == 0) return true;
   if (both_audited && one.first_event == other.first_event) return true;
-  return one.origin == other.origin && (one.origin != kSharedOrigin || !both_audited);
+  return one.origin == other.origin && (one.origin != Access::kSharedOrigin || !both_audited);
 }
 
 }  // namespace
@@ -66,7 +63,7 @@ Kinship kinship_of(const Directory& one, const Directory& other) {
 bool are_of_one_office(const Directory& one, const Directory& other) {
   if (kinship_of(one, other) == Kinship::foreign) return false;
   const bool proved =
-      one.access.origin != kSharedOrigin || (!one.audit.empty() && !other.audit.empty());
+      one.access.origin != Access::kSharedOrigin || (!one.audit.empty() && !other.audit.empty());
   return proved || one.sources.empty() || other.sources.empty() || share_a_key(one, other);
 }
 
