@@ -4,6 +4,7 @@ import contextlib
 import shutil
 import socket
 import time
+from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import urlsplit
 
 import pytest
@@ -11,6 +12,8 @@ import pytest
 from harness import small_volume, wait_until, weir
 from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
+from harness.program import BINARY
+from test_upgrade import RELEASED
 
 COUNT = "SELECT count(*) FROM samples"
 
@@ -100,6 +103,81 @@ def test_a_renewed_admin_token_works_though_the_first_was_revoked(tmp_path):
         plant.start()
         assert "ada" in wait_until(lambda: node.get("/admin/tokens").ok().json())
         assert node.get("/admin/tokens", token=revoked).status == 401
+
+
+def at_once(*calls):
+    with ThreadPoolExecutor(len(calls)) as pool:
+        return list(pool.map(lambda call: call(), calls))
+
+
+def test_of_two_changes_of_tokens_that_exclude_each_other_one_at_most_succeeds(tmp_path):
+    with LonePlant(tmp_path) as plant:
+        plant.start()
+        one, other = plant.followers()
+        for node in plant.nodes:
+            wait_until(lambda: node.sql(COUNT), "every node")
+        for number in range(5):
+            path = f"/admin/tokens?name=t{number}&role=read"
+            answers = at_once(lambda: one.post(path), lambda: other.post(path))
+            assert sum(answer.status == 200 for answer in answers) <= 1
+
+        add_ada = "/admin/tokens?name=ada&role=admin"
+        tokens = [one.token, wait_until(lambda: one.post(add_ada).ok()).json()["token"]]
+        at_once(
+            lambda: one.request("DELETE", "/admin/tokens?name=admin", token=tokens[0]),
+            lambda: other.request("DELETE", "/admin/tokens?name=ada", token=tokens[1]),
+        )
+        wait_until(lambda: any(one.get("/admin/tokens", token=t).status == 200 for t in tokens))
+
+
+def copy_disks(plant, folder):
+    for node in plant.nodes:
+        node.kill()
+    for node in plant.nodes:
+        shutil.copytree(node.data, folder / node.name)
+
+
+def put_disks_back(plant, folder):
+    for node in plant.nodes:
+        node.wipe()
+    for node in plant.nodes:
+        shutil.copytree(folder / node.name, node.data, dirs_exist_ok=True)
+
+
+@pytest.mark.parametrize("missed_by", ["an earlier release", "a node that was away"])
+def test_a_restore_revives_no_token_whose_secret_a_node_never_saw_go(tmp_path, missed_by):
+    upgrades = missed_by == "an earlier release"
+    first = RELEASED if upgrades else BINARY
+    with LonePlant(tmp_path, {"budget.catch_up": "4s"}, first) as plant:
+        plant.start()
+        away, node, _ = plant.nodes
+        wait_until(lambda: node.sql(COUNT), "the node")
+        secret = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
+        copy_disks(plant, tmp_path / "copy")
+        plant.start()
+        if not upgrades:
+            away.wipe()
+        wait_until(lambda: node.request("DELETE", "/admin/tokens?name=rtu").status in (204, 404))
+        revoked_at = node.status()["committed"]
+
+        def is_trimmed():
+            plant.write("m v=1")
+            running = plant.nodes if upgrades else plant.nodes[1:]
+            return all(each.status()["log_first"] > revoked_at for each in running)
+
+        wait_until(is_trimmed, "a checkpoint")
+        for each in plant.nodes:
+            each.kill()
+            each.command[0] = str(BINARY)
+        plant.start()
+        wait_until(lambda: away.sql(COUNT), "the node")
+        put_disks_back(plant, tmp_path / "copy")
+        plant.start()
+        for each in plant.nodes:
+            wait_until(lambda: each.sql(COUNT), "the node")
+            assert each.post("/write", "m v=1", token=secret).status in (401, 503)
+        renewed = node.post("/admin/tokens?name=rtu&role=write").ok().json()["token"]
+        wait_until(lambda: away.post("/write", "m v=1", token=renewed).status == 204)
 
 
 @known_bug("a write that a proxy has held back undoes a later one that was acknowledged")

@@ -1,7 +1,5 @@
 #include "node/token_routes.h"
 
-#include <algorithm>
-
 namespace weir {
 namespace {
 
@@ -10,7 +8,7 @@ Result<std::string> add_token(const TokenTable& tokens, const CommitToken& commi
   const std::string name = request.parameter("name");
   WEIR_ASSIGN(const Role role, parse_role(request.parameter("role")));
   WEIR_ASSIGN(const NewToken token, make_token(name, role));
-  if (tokens.find(name)) return refused("there is already a token named '{}'", name);
+  WEIR_TRY(check_token_change(tokens, name, token.record));
   WEIR_TRY(commit(request.principal, name, token.record));
   return token.secret;
 }
@@ -18,16 +16,30 @@ Result<std::string> add_token(const TokenTable& tokens, const CommitToken& commi
 Status revoke_token(const TokenTable& tokens, const CommitToken& commit,
                     const HttpRequest& request) {
   const std::string name = request.parameter("name");
-  if (!tokens.find(name)) return not_found("there is no token named '{}'", name);
-  if (std::ranges::none_of(tokens.list(), [&](const Principal& other) {
-        return other.role == Role::admin && other.name != name;
-      })) {
-    return refused("'{}' is the last admin token; add another first", name);
-  }
+  WEIR_TRY(check_token_change(tokens, name, std::nullopt));
   return commit(request.principal, name, std::nullopt);
 }
 
 }  // namespace
+
+std::vector<std::string> admins_besides(const TokenTable& tokens, const std::string& name) {
+  std::vector<std::string> names;
+  for (const Principal& other : tokens.list()) {
+    if (other.role == Role::admin && other.name != name) names.push_back(other.name);
+  }
+  return names;
+}
+
+Status check_token_change(const TokenTable& tokens, const std::string& name,
+                          const std::optional<TokenRecord>& record) {
+  if (record)
+    return tokens.find(name) ? refused("there is already a token named '{}'", name) : ok();
+  if (!tokens.find(name)) return not_found("there is no token named '{}'", name);
+  if (admins_besides(tokens, name).empty()) {
+    return refused("'{}' is the last admin token; add another first", name);
+  }
+  return ok();
+}
 
 void mount_token_routes(Host& host, const CommitToken& commit) {
   const TokenTable& tokens = host.tokens();

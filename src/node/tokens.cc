@@ -111,6 +111,18 @@ void TokenTable::bar_revoked(std::set<std::string> hashes,
   combine();
 }
 
+void TokenTable::bar(const std::string& item) {
+  const std::lock_guard lock(mutex_);
+  if (!barred_.insert(item).second) return;
+  if (barred_grown_) barred_grown_(barred_);
+  combine();
+}
+
+std::set<std::string> TokenTable::barred() const {
+  const std::lock_guard lock(mutex_);
+  return barred_;
+}
+
 void TokenTable::bar_replaced(const TokenChanges& earlier) {
   if (!barred_grown_) return;
   const size_t before = barred_.size();

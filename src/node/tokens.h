@@ -61,6 +61,9 @@ class TokenTable {
   // `grown` gets all such hashes whenever there is a new one.
   void bar_revoked(std::set<std::string> hashes,
                    std::function<void(const std::set<std::string>&)> grown);
+  // Adds to those. An item that is no hash is merely kept with them.
+  void bar(const std::string& item);
+  std::set<std::string> barred() const;
 
   std::optional<Principal> authenticate(const std::string& secret) const;
   std::optional<TokenRecord> find(const std::string& name) const;

@@ -11,6 +11,7 @@ namespace {
 namespace json = boost::json;
 
 constexpr const char* kOverridePath = "/admin/override";
+constexpr const char* kReplacePath = "/admin/replace";
 
 json::object range_json(const Range& range) {
   return {{"first", range.after.value + 1}, {"last", range.last.value}};
@@ -78,9 +79,10 @@ class Admin {
     return respond(ask(runtime_, [&plant = plant_] { return status_json(plant); }));
   }
 
-  // Every request needs a quorum in any case, except the override, which is for want of one.
+  // Every request needs a quorum in any case, except two that may be for want of one. The plant
+  // asks a peer about the tokens of those.
   Status confirm(const HttpRequest& request) {
-    if (request.path == kOverridePath) return ok();
+    if (request.path == kOverridePath || request.path == kReplacePath) return ok();
     return at("this node cannot tell whether your token has been revoked",
               await<Status>(runtime_, kOutcomeTimeout, [&plant = plant_](auto reply) {
                 plant.refresh_registers(std::move(reply));
@@ -88,7 +90,7 @@ class Admin {
   }
 
   HttpResponse resend(const HttpRequest& request) {
-    const Result<std::string> leader = leader_url();
+    const Result<std::string> leader = leader_url(host_, plant_);
     if (!leader.ok()) return error_response(leader.status());
     const Result<HttpResponse> answer =
         HttpClient(host_.peer_credentials())
@@ -159,14 +161,6 @@ class Admin {
   }
 
  private:
-  Result<std::string> leader_url() {
-    return await<Result<std::string>>(runtime_, kOutcomeTimeout, [this](auto reply) {
-      const NodeName leader = plant_.replica().log().status().leader;
-      if (leader.empty()) return reply(unavailable("the plant has no leader"));
-      reply(peer_url(host_, plant_, leader));
-    });
-  }
-
   Host& host_;
   Runtime& runtime_;
   Plant& plant_;
@@ -182,9 +176,14 @@ Status save_act(Runtime& runtime, Plant& plant, const Act& act, Asker asker) {
                        });
 }
 
-std::string peer_url(const Host& host, const Plant& plant, const NodeName& node) {
-  const auto peer = std::ranges::find(host.peers(), node, &Peer::name);
-  return plant.replaced_url(node).value_or(peer != host.peers().end() ? peer->url : "");
+Result<std::string> leader_url(Host& host, Plant& plant) {
+  return await<Result<std::string>>(host.environment().runtime, kOutcomeTimeout,
+                                    [&plant](auto reply) {
+                                      const NodeName leader = plant.replica().log().status().leader;
+                                      if (leader.empty())
+                                        return reply(unavailable("the plant has no leader"));
+                                      reply(plant.url_of(leader));
+                                    });
 }
 
 void mount_admin_routes(Host& host, Plant& plant) {
@@ -195,7 +194,7 @@ void mount_admin_routes(Host& host, Plant& plant) {
   http.route("POST", "/resend", Role::admin, std::bind_front(&Admin::resend, admin));
   http.route("GET", "/export", Role::admin, std::bind_front(&Admin::export_range, admin));
   http.route("POST", kOverridePath, Role::admin, std::bind_front(&Admin::override_gate, admin));
-  http.route("POST", "/admin/replace", Role::admin, std::bind_front(&Admin::replace, admin));
+  http.route("POST", kReplacePath, Role::admin, std::bind_front(&Admin::replace, admin));
   host.peer_http().route("POST", "/plant/resend", Role::admin,
                          std::bind_front(&Admin::resend_as_leader, admin));
 

@@ -44,7 +44,7 @@ Result<PlantOptions> read_plant_options(const Settings& settings, const NodeConf
   }
   for (const Peer& peer : node.peers) {
     options.replica.log.voters.push_back(peer.name);
-    if (peer.name == node.name) options.own_url = peer.url;
+    options.peer_urls[peer.name] = peer.url;
   }
   WEIR_ASSIGN(options.sender, SenderOptions::from(settings, posix_file_system(), node.name));
   // The link keeps that much in any case, so a shorter budget too must wait to be confirmed.

@@ -27,6 +27,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       environment_(environment),
       options_(std::move(options)),
       replica_(std::move(replica)),
+      addresses_(environment, options_.replica.folder + "/addresses", options_.peer_urls),
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
@@ -136,10 +137,8 @@ void Plant::resend(const std::string& actor, const std::string& code, std::optio
       });
 }
 
-// A revocation is on two nodes, so on this one or on any peer. An override can do nothing until a
-// peer is heard, and so loses no time by waiting for that peer's word.
-Result<bool> Plant::override_gate(const std::string& actor) {
-  WEIR_TRY(replica_->log().check_override());
+// A revocation is on two nodes, so on this one or on any peer.
+Result<bool> Plant::is_vouched_for(const std::string& actor) const {
   const PeerReports& reports = replica_->reports();
   const std::string token = std::string(kTokenPrefix) + actor;
   bool vouched_for = reports.peers().empty();
@@ -151,6 +150,13 @@ Result<bool> Plant::override_gate(const std::string& actor) {
     }
     vouched_for = vouched_for || reports.current(peer) != nullptr;
   }
+  return vouched_for;
+}
+
+// An override can do nothing until a peer is heard, and so loses no time by waiting for its word.
+Result<bool> Plant::override_gate(const std::string& actor) {
+  WEIR_TRY(replica_->log().check_override());
+  WEIR_ASSIGN(const bool vouched_for, is_vouched_for(actor));
   if (!vouched_for) {
     overriders_.insert(actor);
     return false;
@@ -173,6 +179,8 @@ void Plant::retry_overrides() {
 }
 
 void Plant::act_until_saved(const Act& act) {
+  const auto& values = replica_->registers().values;
+  if (act.note && values.at(act.note->name).bytes != act.note->value) return;  // overtaken
   this->act(act, [this, act](const Status& saved) {
     if (saved.ok()) return;
     environment_.runtime.after(1s, lifetime_.guard([this, act] { act_until_saved(act); }));
@@ -190,11 +198,22 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
   }
   if (const Status gone = replica_->reports().check_only_at(node, url); !gone.ok())
     return done(gone);
-  act({actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
-       Note{std::string(kPeerPrefix) + node, url}},
-      [this, done = std::move(done)](const Status& saved) mutable {
-        saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
-      });
+  const Result<bool> vouched_for = is_vouched_for(actor);
+  if (!vouched_for.ok()) return done(vouched_for.status());
+  if (!*vouched_for) {
+    return done(unavailable("this node cannot tell whether your token has been revoked"));
+  }
+  const Note address{std::string(kPeerPrefix) + node, url};
+  const Act replacement{actor, "replace", fmt::format("{} is now at {}", node, url), std::nullopt,
+                        address};
+  if (!is_in_step()) {
+    replica_->presume(address);
+    act_until_saved(replacement);
+    return replica_->save_registers(std::move(done));
+  }
+  act(replacement, [this, done = std::move(done)](const Status& saved) mutable {
+    saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
+  });
 }
 
 // A starting node applies nothing until it has heard its peers, so neither their addresses nor a
@@ -203,12 +222,6 @@ void Plant::keep_registers() {
   replica_->save_registers([this](const Status& saved) {
     if (!saved.ok()) environment_.runtime.after(1s, lifetime_.guard([this] { keep_registers(); }));
   });
-}
-
-std::optional<std::string> Plant::replaced_url(const NodeName& node) const {
-  const auto& values = replica_->registers().values;
-  const auto url = values.find(std::string(kPeerPrefix) + node);
-  return url == values.end() ? std::nullopt : std::optional(url->second.bytes);
 }
 
 // ---- The sender's host ----
@@ -269,7 +282,7 @@ void Plant::register_changed(const std::string& name, const std::string& value) 
   } else if (name == kHeldUpRegister) {
     held_up_.restore(value);
   } else if (name.starts_with(kPeerPrefix)) {
-    environment_.transport.locate(name.substr(kPeerPrefix.size()), value);
+    addresses_.replaced(name.substr(kPeerPrefix.size()), replica_->registers().set_at(name), value);
     keep_registers();
   } else if (register_listener_) {
     if (name.starts_with(kTokenPrefix)) overriders_.erase(name.substr(kTokenPrefix.size()));

@@ -14,6 +14,7 @@
 #include "link/send/sender.h"
 #include "plant/disk_room.h"
 #include "plant/held_up_clock.h"
+#include "plant/peer_addresses.h"
 #include "plant/replica.h"
 #include "plant/site_clock.h"
 #include "plant/write_request.h"
@@ -30,7 +31,7 @@ struct PlantOptions {
   uint64_t series_max = 1'000'000;
   uint64_t name_bytes_max = kNameBytesMaxByDefault;
   uint64_t headroom_bytes_max = uint64_t{16} << 20;  // a day of ticks and notes (headroom.h)
-  std::string own_url;                               // of this node's peer port, by its own config
+  std::map<NodeName, std::string> peer_urls;         // of each node, this one too, by its config
 };
 
 // Of the writes that came to this node since it started. Any thread may count.
@@ -73,11 +74,12 @@ class Plant final : private SenderHost {
   // takes effect, or lapses, when one is.
   Result<bool> override_gate(const std::string& actor);
   // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
+  // Without a leader the news goes by the nodes' reports, and into the log once there is one.
   void replace(const std::string& actor, const NodeName& node, const std::string& url,
                Callback<Status> done);
 
-  // Where `replace` last put `node`, if it did.
-  std::optional<std::string> replaced_url(const NodeName& node) const;
+  // Where `node` has its peer port now.
+  std::string url_of(const NodeName& node) const { return addresses_.url_of(node); }
   // The peers that are in step, and have files that this node has dropped ahead of the retention.
   // The one that keeps most comes first.
   std::vector<NodeName> peers_that_keep_more() const;
@@ -116,6 +118,7 @@ class Plant final : private SenderHost {
   void write_came();
   void role_changed(LogRole role);
   void register_changed(const std::string& name, const std::string& value);
+  Result<bool> is_vouched_for(const std::string& actor) const;
   void retry_overrides();
   void act_until_saved(const Act& act);
   void keep_registers();
@@ -142,6 +145,7 @@ class Plant final : private SenderHost {
   Environment environment_;  // with `clock_` as its runtime
   PlantOptions options_;
   std::unique_ptr<Replica> replica_;
+  PeerAddresses addresses_;
   Sender sender_;
   const Catalog& catalog_;
   NameCensus names_;

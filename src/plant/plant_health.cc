@@ -22,6 +22,15 @@ std::vector<NodeName> Plant::nodes_down() const {
 
 std::vector<Alarm> Plant::own_alarms() const {
   std::vector<Alarm> alarms = replica_->alarms();
+  const auto waits = std::ranges::find(alarms, "log_gate_waiting", &Alarm::code);
+  for (const NodeName& peer : replica_->log().status().waiting_for) {
+    const NodeReport* report = replica_->reports().fresh(peer);
+    if (waits == alarms.end() || report == nullptr || report->url == url_of(peer)) continue;
+    waits->action = fmt::format(
+        "It is looked for at {1}, and runs at {2}. If that is its present "
+        "machine, run `weir replace {0} {2}` here.",
+        peer, url_of(peer), report->url);
+  }
   if (evicted_needed_ && environment_.runtime.now() - *evicted_at_ < kEvictionAlarmFor) {
     alarms.push_back({"spans_evicted",
                       fmt::format("positions {} to {} were dropped, for a full disk or for damage, "
@@ -67,8 +76,9 @@ std::vector<Alarm> Plant::alarms() const {
 }
 
 NodeReport Plant::own_report() const {
+  const NodeName& self = environment_.transport.self();
   return {.version = std::string(version()),
-          .url = options_.own_url,
+          .url = options_.peer_urls.contains(self) ? options_.peer_urls.at(self) : "",
           .sightings = replica_->reports().sightings(),
           .lineage = replica_->store().lineage(),
           .role = role(),

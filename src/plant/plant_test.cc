@@ -100,7 +100,7 @@ TEST_F(Substation, ANewAddressOutlivesABlackoutAndIsKnownBehindTheGate) {
   for (Node* node : {&asked, &other}) stop(*node);
   start(other);
   ASSERT_EQ(other.plant->role(), LogRole::gated);
-  EXPECT_EQ(other.plant->replaced_url(dead.machine.self()), "http://new");
+  EXPECT_EQ(other.plant->url_of(dead.machine.self()), "http://new");
 }
 
 TEST_F(Substation, AWinnerOfElectionsThatCannotCommitStillSendsItsHealth) {

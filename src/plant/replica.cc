@@ -222,6 +222,11 @@ void Replica::apply_to_registers(Position position, const PlantEntry& decoded) {
   }
 }
 
+void Replica::presume(const Note& note) {
+  registers_.set(note.name, {registers_.set_at(note.name) + 1, note.value});
+  register_changed(note.name, note.value);
+}
+
 void Replica::register_changed(const std::string& name, const std::string& value) {
   if (name.starts_with(kSealPrefix)) return agreement_.overruled(name, value);
   if (name.starts_with(kPeerPrefix)) {

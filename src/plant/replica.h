@@ -65,6 +65,9 @@ class Replica final : private ReplicatedLog::Application {
   void read(Callback<Result<SnapshotPtr>> done);
   // `task` runs once every tick closed so far is in the store.
   void when_stored(Task task);
+  // Sets a register ahead of the entry that will. It outranks the last such entry, and no later
+  // one.
+  void presume(const Note& note);
   // Writes the registers to the checkpoint now, and not only at the next seal.
   void save_registers(Callback<Status> done) { save_checkpoint(offered_, std::move(done)); }
 

@@ -21,8 +21,8 @@ void mount_delete_route(Host& host, Plant& plant);
 // /admin/retention.
 void mount_retention_route(Host& host, Plant& plant);
 
-// On the loop: where `node` has its peer port now.
-std::string peer_url(const Host& host, const Plant& plant, const NodeName& node);
+// Blocks. Where the leader has its peer port.
+Result<std::string> leader_url(Host& host, Plant& plant);
 
 // Blocks until `act` is saved, or has expired.
 Status save_act(Runtime& runtime, Plant& plant, const Act& act, Asker asker = {});

@@ -1,11 +1,7 @@
 #include "plant/service.h"
 
 #include <ranges>
-#include <thread>
 
-#include "base/await.h"
-#include "base/wire.h"
-#include "node/token_routes.h"
 #include "plant/config.h"
 #include "plant/routes.h"
 
@@ -20,18 +16,17 @@ Result<std::unique_ptr<PlantService>> PlantService::mount(Host& host) {
   mount_admin_routes(host, plant);
   mount_delete_route(host, plant);
   mount_retention_route(host, plant);
-  mount_token_routes(host, std::bind_front(&PlantService::commit_token, service.get()));
-  plant.start(std::bind_front(&PlantService::register_changed, service.get()));
+  plant.start(std::bind_front(&TokenKeeper::register_changed, &service->tokens_));
   return service;
 }
 
 std::vector<SourceLocation> PlantService::locate() const {
   SourceLocation location{plant_->options().replica.source};
-  location.replicas.push_back({host_.name(), peer_url(host_, *plant_, host_.name())});
+  location.replicas.push_back({host_.name(), plant_->url_of(host_.name())});
   const PeerReports& reports = plant_->replica().reports();
   for (const NodeName& peer : reports.peers()) {
     if (reports.fresh(peer) == nullptr) continue;
-    location.replicas.push_back({peer, peer_url(host_, *plant_, peer)});
+    location.replicas.push_back({peer, plant_->url_of(peer)});
   }
   // A query goes where the history is longest.
   const std::vector<NodeName> keepers = plant_->peers_that_keep_more();
@@ -45,8 +40,8 @@ std::vector<SourceLocation> PlantService::locate() const {
 uint64_t PlantService::confirm_sources(Callback<Status> done) {
   if (plant_->hears_leader()) return Sources::confirm_sources(std::move(done));
   plant_->refresh_registers(
-      [this, known = token_changes_, done = std::move(done)](const Status& refreshed) mutable {
-        if (!refreshed.ok() || token_changes_ == known) return done(refreshed);
+      [this, known = tokens_.changes(), done = std::move(done)](const Status& refreshed) mutable {
+        if (!refreshed.ok() || tokens_.changes() == known) return done(refreshed);
         done(unavailable("{} has just learned that a token was changed; try again", host_.name()));
       });
   return 0;
@@ -65,45 +60,6 @@ void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>>
         {.lag_s = 0, .newest = (*snapshot)->position(), .complete_through_ns = began_ns},
         *snapshot});
   });
-}
-
-void PlantService::register_changed(const std::string& name, const std::string& value) {
-  if (!name.starts_with(kTokenPrefix)) return;
-  // A record that cannot be read grants nothing.
-  token_changes_[name.substr(kTokenPrefix.size())] =
-      wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
-  host_.tokens().set_changes(token_changes_);
-}
-
-Status PlantService::commit_token(const std::string& actor, const std::string& name,
-                                  const std::optional<TokenRecord>& record) {
-  WEIR_TRY(save_act(host_.environment().runtime, *plant_,
-                    {.actor = actor,
-                     .action = record ? "token add" : "token revoke",
-                     .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
-                     .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}}));
-  // A node that has just been cut off goes by the tokens that it has for this long.
-  if (!record && host_.peers().size() > 1) std::this_thread::sleep_for(PeerReports::kFreshFor);
-  if (record) wait_for_peers_to_know(std::string(kTokenPrefix) + name);
-  return ok();
-}
-
-// A follower may apply an entry a moment after it is saved, and would call the token unknown.
-void PlantService::wait_for_peers_to_know(const std::string& name) {
-  const auto all_know = [&replica = plant_->replica(), name] {
-    const PeerReports& reports = replica.reports();
-    return std::ranges::all_of(reports.peers(), [&](const NodeName& peer) {
-      const NodeReport* report = reports.fresh(peer);
-      return report == nullptr || report->role == LogRole::gated ||
-             report->role == LogRole::stopped ||
-             report->registers.set_at(name) >= replica.registers().set_at(name);
-    });
-  };
-  Runtime& runtime = host_.environment().runtime;
-  const Duration give_up_at = runtime.now() + PeerReports::kFreshFor;
-  while (runtime.now() < give_up_at && !ask(runtime, all_know).value_or(true)) {
-    std::this_thread::sleep_for(20ms);
-  }
 }
 
 }  // namespace weir

@@ -2,8 +2,7 @@
 #pragma once
 
 #include "node/host.h"
-#include "node/tokens.h"
-#include "plant/plant.h"
+#include "plant/token_keeper.h"
 #include "query/sources.h"
 
 namespace weir {
@@ -19,16 +18,12 @@ class PlantService final : public Sources {
   void pin(const std::string& source, Callback<Result<PinnedSource>> done) override;
 
  private:
-  PlantService(Host& host, std::unique_ptr<Plant> plant) : host_(host), plant_(std::move(plant)) {}
-
-  void register_changed(const std::string& name, const std::string& value);
-  Status commit_token(const std::string& actor, const std::string& name,
-                      const std::optional<TokenRecord>& record);
-  void wait_for_peers_to_know(const std::string& name);
+  PlantService(Host& host, std::unique_ptr<Plant> plant)
+      : host_(host), plant_(std::move(plant)), tokens_(host, *plant_) {}
 
   Host& host_;
   std::unique_ptr<Plant> plant_;
-  TokenChanges token_changes_;
+  TokenKeeper tokens_;
 };
 
 }  // namespace weir

@@ -71,6 +71,42 @@ TEST_F(Strangers, AReplacedMachineAnswersNoGateAndHidesNoDeath) {
   EXPECT_THAT(other.plant->health().nodes_down, testing::ElementsAre(old.machine.self()));
 }
 
+TEST_F(Strangers, AConfigThatChangesAfterAReplacementCountsOverIt) {
+  Node& dead = follower();
+  Node& node = leader();
+  stop(dead);
+  scheduler.run_for(5s);
+  ASSERT_EQ(replace(node, dead), ok());
+  scheduler.run_for(1s);
+  for (const auto& [configured, used] :
+       {std::pair("http://old", "http://new"), {"http://copy", "http://copy"}}) {
+    stop(node);
+    node.peers_url = configured;
+    start(node);
+    scheduler.run_for(2s);
+    EXPECT_EQ(node.plant->url_of(dead.machine.self()), used);
+  }
+}
+
+TEST_F(Strangers, NodesThatWaitAtTheirGatesAreToldOfANewAddress) {
+  write_for(1s);
+  for (Node& node : nodes) stop(node);
+  Node& heir = nodes[2];
+  heir.url = "http://new";
+  network.faults.cut = {{"a", "c"}, {"b", "c"}};
+  for (Node& node : nodes) start(node);
+  scheduler.run_for(12s);
+  EXPECT_THAT(nodes[0].plant->alarms().at(0).action,
+              testing::HasSubstr("weir replace c http://new"));
+  ASSERT_EQ(replace(nodes[0], heir), ok());
+  scheduler.run_for(1s);
+  EXPECT_EQ(nodes[1].plant->url_of(heir.machine.self()), "http://new");
+
+  network.faults.cut.clear();
+  scheduler.run_for(10s);
+  EXPECT_EQ(snapshot(heir)->audit().at(0).action, "replace");
+}
+
 TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {
   Node& frozen = follower();
   scheduler.run_for(2s);

@@ -25,6 +25,7 @@ class Substation : public testing::Test {
     std::unique_ptr<Plant> plant;
     std::map<std::string, std::string> registers;
     std::string url = "http://old";
+    std::string peers_url = "http://old";  // in its config
     bool outbox_works = true;
     bool diode_stalled = false;
     uint64_t files = 0;
@@ -55,7 +56,8 @@ class Substation : public testing::Test {
                                     .outbox = std::make_shared<CountingOutbox>(node)}};
     options.series_max = kSeriesMax;
     options.headroom_bytes_max = headroom_bytes_max;
-    options.own_url = node.url;
+    for (const NodeName& name : names) options.peer_urls[name] = node.peers_url;
+    options.peer_urls[node.machine.self()] = node.url;
     options.replica.log.voters = names;
     options.replica.log.segment_bytes = 4096;
     node.plant = Plant::open(node.machine.environment(), options).value();

@@ -1,0 +1,127 @@
+#include "plant/token_keeper.h"
+
+#include <absl/strings/numbers.h>
+
+#include <thread>
+
+#include "base/await.h"
+#include "base/wire.h"
+#include "node/token_routes.h"
+#include "plant/routes.h"
+
+namespace weir {
+namespace {
+
+constexpr const char* kChangePath = "/plant/token";
+// Followed by the hash of a secret that has been revoked.
+constexpr std::string_view kRevokedPrefix = "revoked/";
+// Followed by a token's name. It holds the hash of a secret whose revocation would be noted so.
+constexpr std::string_view kTracedPrefix = "traced/";
+
+std::string hash_of(const TokenRecord& record) { return to_hex(view_of(record.secret_hash)); }
+
+}  // namespace
+
+TokenKeeper::TokenKeeper(Host& host, Plant& plant)
+    : host_(host), runtime_(host.environment().runtime), plant_(plant) {
+  mount_token_routes(host, [this](const std::string& actor, const std::string& name,
+                                  const std::optional<TokenRecord>& record) {
+    return commit({actor, name, record});
+  });
+  host.peer_http().route("POST", kChangePath, Role::admin, [this](const HttpRequest& request) {
+    const Result<Change> change = wire::decode<Change>(request.body);
+    const Status done = change.ok() ? commit_as_leader(*change) : change.status();
+    return done.ok() ? HttpResponse{.status = 204} : error_response(done);
+  });
+}
+
+void TokenKeeper::register_changed(const std::string& name, const std::string& value) {
+  if (name.starts_with(kRevokedPrefix)) host_.tokens().bar(name.substr(kRevokedPrefix.size()));
+  if (!name.starts_with(kTokenPrefix)) return;
+  const std::string token = name.substr(kTokenPrefix.size());
+  // A record that cannot be read grants nothing.
+  changes_[token] = wire::decode<std::optional<TokenRecord>>(value).value_or(std::nullopt);
+  bar_by_name(token, changes_[token]);
+  host_.tokens().set_changes(changes_);
+}
+
+// Earlier releases kept no hash of a revoked secret. So the node also notes "NAME:POSITION" of each
+// revocation, and bars a secret of theirs that a restore brings back from before that position.
+void TokenKeeper::bar_by_name(const std::string& name, const std::optional<TokenRecord>& record) {
+  const Registers& registers = plant_.replica().registers();
+  const Position set_at = registers.set_at(std::string(kTokenPrefix) + name);
+  const std::string prefix = name + ":";
+  if (!record) return host_.tokens().bar(fmt::format("{}{}", prefix, set_at));
+  const auto traced = registers.values.find(std::string(kTracedPrefix) + name);
+  if (traced != registers.values.end() && traced->second.bytes == hash_of(*record)) return;
+  for (const std::string& barred : host_.tokens().barred()) {
+    Position revoked_at;
+    if (barred.starts_with(prefix) &&
+        absl::SimpleAtoi(barred.substr(prefix.size()), &revoked_at.value) && revoked_at > set_at) {
+      return host_.tokens().bar(hash_of(*record));
+    }
+  }
+}
+
+Status TokenKeeper::commit(const Change& change) {
+  WEIR_ASSIGN(const std::string leader, leader_url(host_, plant_));
+  WEIR_ASSIGN(const HttpResponse answer, HttpClient(host_.peer_credentials())
+                                             .call({.method = "POST",
+                                                    .url = leader + kChangePath,
+                                                    .body = wire::encode(change),
+                                                    .timeout = 4 * kOutcomeTimeout}));
+  WEIR_TRY(status_of(answer));
+  if (change.record) {
+    wait_for_peers_to_know(std::string(kTokenPrefix) + change.name);
+  } else if (host_.peers().size() > 1) {
+    // A node that has just been cut off goes by the tokens that it has for this long.
+    std::this_thread::sleep_for(PeerReports::kFreshFor);
+  }
+  return ok();
+}
+
+Status TokenKeeper::commit_as_leader(const Change& change) {
+  const std::unique_lock turn(turn_, kOutcomeTimeout);
+  if (!turn) return unavailable("too many changes of tokens at once");
+  WEIR_TRY(save(encode_entry(Tick{})));  // after which this node knows every earlier change
+  const auto& [actor, name, record] = change;
+  if (!host_.tokens().find(actor)) return forbidden("the token '{}' has been revoked", actor);
+  WEIR_TRY(check_token_change(host_.tokens(), name, record));
+  const std::optional<TokenRecord> revoked = host_.tokens().find(name);
+  if (record)
+    WEIR_TRY(save(encode_entry(Note{std::string(kTracedPrefix) + name, hash_of(*record)})));
+  WEIR_TRY(save(encode_entry(
+      Act{.actor = actor,
+          .action = record ? "token add" : "token revoke",
+          .detail = record ? fmt::format("{} ({})", name, name_of(record->role)) : name,
+          .note = Note{std::string(kTokenPrefix) + name, wire::encode(record)}})));
+  // For a node that never sees the token. The revocation stands without it.
+  if (revoked)
+    save(encode_entry(Note{std::string(kRevokedPrefix) + hash_of(*revoked)})).IgnoreError();
+  return ok();
+}
+
+Status TokenKeeper::save(SharedBytes entry) {
+  return await<Status>(runtime_, kOutcomeTimeout,
+                       [&plant = plant_, entry = std::move(entry), asked_at = runtime_.now()](
+                           auto reply) { plant.write(entry, std::move(reply), {asked_at}); });
+}
+
+// A follower may apply an entry a moment after it is saved, and would call the token unknown.
+void TokenKeeper::wait_for_peers_to_know(const std::string& name) {
+  if (!save(encode_entry(Tick{})).ok()) return;
+  const auto all_know = [&replica = plant_.replica(), name] {
+    const PeerReports& reports = replica.reports();
+    return std::ranges::all_of(reports.peers(), [&](const NodeName& peer) {
+      const NodeReport* report = reports.fresh(peer);
+      if (report == nullptr) return reports.silence(peer) > PeerReports::kFreshFor;
+      return report->registers.set_at(name) >= replica.registers().set_at(name);
+    });
+  };
+  const Duration give_up_at = runtime_.now() + PeerReports::kFreshFor;
+  while (runtime_.now() < give_up_at && !ask(runtime_, all_know).value_or(true)) {
+    std::this_thread::sleep_for(20ms);
+  }
+}
+
+}  // namespace weir

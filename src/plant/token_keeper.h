@@ -1,0 +1,44 @@
+// A plant's tokens: the changes in its registers, and the way to make one
+// (docs/internals/formats/plant-log.md).
+#pragma once
+
+#include <mutex>
+
+#include "node/host.h"
+#include "node/tokens.h"
+#include "plant/plant.h"
+
+namespace weir {
+
+class TokenKeeper {
+ public:
+  // Mounts the routes behind `weir token`.
+  TokenKeeper(Host& host, Plant& plant);
+
+  // On the loop.
+  void register_changed(const std::string& name, const std::string& value);
+  const TokenChanges& changes() const { return changes_; }
+
+ private:
+  struct Change {
+    std::string actor;
+    std::string name;
+    std::optional<TokenRecord> record;  // none revokes
+  };
+
+  void bar_by_name(const std::string& name, const std::optional<TokenRecord>& record);
+
+  // Each of these blocks.
+  Status commit(const Change& change);
+  Status commit_as_leader(const Change& change);
+  Status save(SharedBytes entry);
+  void wait_for_peers_to_know(const std::string& name);
+
+  Host& host_;
+  Runtime& runtime_;
+  Plant& plant_;
+  TokenChanges changes_;
+  std::timed_mutex turn_;  // one change at a time, from its check to its commit
+};
+
+}  // namespace weir
