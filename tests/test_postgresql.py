@@ -277,6 +277,23 @@ def test_asyncpg_pools_connections_and_passes_lists(url):
         assert [tuple(row) for row in rows] == [(NOON, 2**64 - 1)]
 
 
+def test_lists_without_a_type_hold_what_they_are_compared_with(url):
+    query = """SELECT value * $5 FROM samples WHERE time_ns = ANY($1) AND value <> ALL($2)
+        AND time = ANY($3) AND 7 = ANY($4::int[])"""
+
+    async def read():
+        connection = await asyncpg.connect(url)
+        rows = await connection.fetch(query, [1, NOON_NS], [0.1 + 0.2], [NOON], [7], 0.5)
+        await connection.close()
+        return [tuple(row) for row in rows]
+
+    assert asyncio.run(read()) == [(2.0**63,)]
+    with psycopg.connect(url) as connection:
+        texts = [f"{{{NOON_NS}}}", "{0.30000000000000004}", f'{{"{NOON}"}}', "{7}", "0.5"]
+        result = connection.pgconn.exec_params(query.encode(), [text.encode() for text in texts])
+        assert (result.error_message, result.ntuples) == (b"", 1)
+
+
 def test_the_kinds_of_statement_that_jdbc_sends(url):
     """It looks up the type of a column such as `age`, and asks each table for its keys."""
     kind = """SELECT typname, typinput = 'array_in'::regproc FROM pg_type

@@ -117,8 +117,9 @@ class Conversation {
     Tokens script(text);
     const std::string_view statement = script.next_statement();
     if (!script.next_statement().empty()) return invalid("a prepared statement holds one command");
-    find_arrays(statement, prepared.parameter_oids);
+    const std::set<size_t> open_arrays = find_arrays(statement, prepared.parameter_oids);
     WEIR_ASSIGN(prepared.statement, parse_statement(statement, executor_.allowance()));
+    WEIR_TRY(executor_.infer_arrays(prepared, open_arrays));
     WEIR_TRY(executor_.prepare(name, std::move(prepared), statement.size()));
     channel_.send('1');
     return ok();

@@ -100,6 +100,14 @@ const Rules& catalog_rules() {
   return rules;
 }
 
+// What asyncpg needs of its long query on the types of arrays. It reads a "char" as bytes.
+constexpr const char* kTypesForAsyncpg = R"(
+  SELECT t.oid, 'pg_catalog' AS ns, t.typname AS name, 'b'::BLOB AS kind, 0 AS basetype,
+    t.typelem AS elemtype, ','::BLOB AS elemdelim, 0 AS range_subtype, NULL::TEXT AS attrtypoids,
+    NULL::TEXT AS attrnames, 0 AS depth, NULL::TEXT AS basetype_name, e.typname AS elemtype_name,
+    NULL::TEXT AS range_subtype_name
+  FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem WHERE t.oid = ANY($1))";
+
 // Clients ask about these, often in syntax that DuckDB lacks. Weir has none of them, so a query
 // of that kind which fails is taken to have no rows.
 constexpr std::array kAbsentCatalogs = {
@@ -269,9 +277,28 @@ std::string decimal_type_for(std::string_view list) {
                                         : "DOUBLE";
 }
 
+// Text, if the name is none of PostgreSQL's.
+const Type& type_named(const Word& word) {
+  const Word name = word.is("int") ? Word{"int4"} : word.is("float") ? Word{"float8"} : word;
+  const auto found = std::ranges::find_if(
+      all_types(), [&](const Type& type) { return name.is(type.name) || name.is(type.long_name); });
+  return found != all_types().end() ? *found : type_for(SqlType::text);
+}
+
+// Whether the words begin with `= ANY($1)` or its like, for a parameter that has no type yet.
+bool asks_for_element_type(Words words, std::span<const Parameter> parameters) {
+  if (words.size() < 5 || !(words[1].is("any") || words[1].is("all")) || !words[4].is(")"))
+    return false;
+  const size_t index = parameter_number(words[3]) - 1;
+  return index < parameters.size() && !parameters[index].text &&
+         parameters[index].type == SqlType::unknown &&
+         parameters[index].element_type == SqlType::unknown;
+}
+
 // An array parameter reaches the engine as the text of a list.
 std::string cast_arrays(const std::string& query, std::span<const Parameter> parameters) {
   return rewrite(query, [&](Words rest) -> Replacement {
+    if (asks_for_element_type(rest, parameters)) return {2, "IN"};
     const size_t number = parameter_number(rest[0]);
     if (number == 0 || number > parameters.size()) return {};
     const SqlType element = parameters[number - 1].element_type;
@@ -285,27 +312,32 @@ std::string cast_arrays(const std::string& query, std::span<const Parameter> par
 
 }  // namespace
 
-void find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids) {
+std::set<size_t> find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids) {
+  std::set<size_t> open;
   std::array<Word, 7> near;  // two words before the parameter, and four after
   Tokens tokens(query);
   for (size_t past_end = 0; past_end < 4; past_end += near.back().text.empty() ? 1 : 0) {
     std::shift_left(near.begin(), near.end(), 1);
     near.back() = {tokens.next()};
     const size_t number = parameter_number(near[2]);
-    const bool is_array =
-        (near[3].is("::") && near[5].is("[") && near[6].is("]")) ||
-        ((near[0].is("any") || near[0].is("all")) && near[1].is("(") && near[3].is(")"));
-    if (number == 0 || !is_array) continue;
+    const bool is_cast = near[3].is("::") && near[5].is("[") && near[6].is("]");
+    const bool is_compared =
+        (near[0].is("any") || near[0].is("all")) && near[1].is("(") && near[3].is(")");
+    if (number == 0 || (!is_cast && !is_compared)) continue;
     parameter_oids.resize(std::max(parameter_oids.size(), number));
     int32_t& oid = parameter_oids[number - 1];
-    if (oid == 0) oid = type_for(SqlType::text).array_oid;
+    if (oid == 0 && is_cast) oid = type_named(near[4]).array_oid;
+    if (oid == 0) open.insert(number - 1);
   }
+  std::erase_if(open, [&](size_t index) { return parameter_oids[index] != 0; });
+  return open;
 }
 
 Translation translate(const std::string& query, std::span<const Parameter> parameters,
                       const PostgresqlSettings& settings) {
   if (auto shown = translate_show(words_of(query), settings)) return {*shown};
-  std::string plain = cast_arrays(query, parameters);
+  const bool asks_for_types = query.starts_with("WITH RECURSIVE typeinfo_tree(");
+  std::string plain = cast_arrays(asks_for_types ? kTypesForAsyncpg : query, parameters);
   plain = apply_rules(general_rules(), apply_rules(general_rules(), plain));
   plain = translate_operators(fill_in_settings(drop_schema(plain), settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);

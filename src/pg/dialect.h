@@ -1,5 +1,6 @@
 #pragma once
 
+#include <set>
 #include <span>
 #include <string>
 #include <string_view>
@@ -17,8 +18,9 @@ namespace weir::pg {
 Translation translate(const std::string& query, std::span<const Parameter> parameters,
                       const PostgresqlSettings& settings);
 
-// A parameter of no stated type is an array of text inside ANY or ALL, or if it is cast to an
-// array.
-void find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids);
+// A parameter of no stated type is an array if it is cast to one, or stands inside ANY or ALL. The
+// first kind gets its type here. Of the second this returns the indexes: describing the query
+// without a type for them gives the type of their elements.
+std::set<size_t> find_arrays(std::string_view query, std::vector<int32_t>& parameter_oids);
 
 }  // namespace weir::pg

@@ -86,6 +86,35 @@ Result<Portal*> Executor::portal(const std::string& name) {
   return &kept->value;
 }
 
+Result<std::optional<Description>> Executor::describe(const Prepared& prepared) {
+  const auto* query = std::get_if<Query>(&prepared.statement);
+  const auto* declare = std::get_if<Declare>(&prepared.statement);
+  if (query == nullptr && declare == nullptr) return std::nullopt;
+  const std::string& sql = query != nullptr ? query->sql : declare->sql;
+  Charge charge(allowance());
+  WEIR_TRY(charge.resize(prepared.parameter_oids.size() * kEntryBytes + sql.size()));
+  SqlRequest request{sql, {}, variables_.all()};
+  for (const int32_t oid : prepared.parameter_oids) {
+    WEIR_ASSIGN(request.parameters.emplace_back(), read_parameter(oid, false, std::nullopt));
+  }
+  restart_timeout();
+  WEIR_TRY(apply_time_zone());
+  return session_.describe(std::move(request));
+}
+
+Status Executor::infer_arrays(Prepared& prepared, const std::set<size_t>& indexes) {
+  if (indexes.empty()) return ok();
+  const Result<std::optional<Description>> trial = describe(prepared);
+  // A fault in the statement shows when it runs.
+  if (absl::IsCancelled(trial.status()) || absl::IsUnavailable(trial.status()))
+    return trial.status();
+  for (const size_t index : indexes) {
+    const SqlType element = trial.ok() && *trial ? (*trial)->parameters.at(index) : SqlType::text;
+    prepared.parameter_oids[index] = type_for(element).array_oid;
+  }
+  return ok();
+}
+
 Status Executor::infer_types(const std::string& name) {
   WEIR_ASSIGN(auto* kept, look_up(prepared_, "prepared statement", name));
   Prepared& prepared = kept->value;
@@ -99,19 +128,9 @@ Status Executor::infer_types(const std::string& name) {
     WEIR_ASSIGN(Portal * cursor, portal(fetch->cursor));
     return cursor->results ? promise(cursor->results->columns()) : ok();
   }
-  const auto* query = std::get_if<Query>(&prepared.statement);
-  const auto* declare = std::get_if<Declare>(&prepared.statement);
-  if (query == nullptr && declare == nullptr) return ok();
-
-  Charge charge(allowance());
-  WEIR_TRY(charge.resize(prepared.parameter_oids.size() * kEntryBytes + kept->charge.bytes()));
-  SqlRequest request{query != nullptr ? query->sql : declare->sql, {}, variables_.all()};
-  for (const int32_t oid : prepared.parameter_oids) {
-    WEIR_ASSIGN(request.parameters.emplace_back(), read_parameter(oid, false, std::nullopt));
-  }
-  restart_timeout();
-  WEIR_TRY(apply_time_zone());
-  WEIR_ASSIGN(Description description, session_.describe(std::move(request)));
+  WEIR_ASSIGN(std::optional<Description> described, describe(prepared));
+  if (!described) return ok();
+  Description& description = *described;
   const size_t count = std::max(prepared.parameter_oids.size(), description.parameters.size());
   WEIR_TRY(kept->charge.add((count - prepared.parameter_oids.size()) * sizeof(int32_t)));
   prepared.parameter_oids.resize(count);
@@ -119,7 +138,8 @@ Status Executor::infer_types(const std::string& name) {
     if (int32_t& oid = prepared.parameter_oids[i]; oid == 0)
       oid = type_for(description.parameters[i]).oid;
   }
-  return query != nullptr ? promise(std::move(description.columns)) : ok();
+  return std::holds_alternative<Query>(prepared.statement) ? promise(std::move(description.columns))
+                                                           : ok();
 }
 
 Result<const std::vector<ColumnInfo>*> Executor::columns_of(Portal& portal) {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <map>
 #include <optional>
+#include <set>
 
 #include "base/time.h"
 #include "pg/results.h"
@@ -42,6 +43,8 @@ class Executor {
   void close_prepared(const std::string& name) { prepared_.erase(name); }
   void close_portal(const std::string& name) { portals_.erase(name); }
 
+  // Makes these parameters arrays of what they are compared with, or else of text.
+  Status infer_arrays(Prepared& prepared, const std::set<size_t>& indexes);
   // Fills in the parameters' types, and the columns if the statement gives rows.
   Status infer_types(const std::string& name);
   // Null if the portal gives no rows. May start its query.
@@ -68,6 +71,8 @@ class Executor {
   };
 
   Status keep_portal(const std::string& name, Portal portal, size_t statement_bytes);
+  // Of a query, or of the one that a cursor is declared for. Nothing for other statements.
+  Result<std::optional<Description>> describe(const Prepared& prepared);
   Status apply_time_zone();
   Status start(Portal& portal, const std::string& sql);
   Status run(Portal& portal, uint64_t rows_max, const Query& query);

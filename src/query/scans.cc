@@ -1,6 +1,9 @@
 #include "query/scans.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <algorithm>
+#include <atomic>
 #include <map>
 #include <tuple>
 
@@ -11,6 +14,9 @@ namespace weir {
 namespace {
 
 constexpr size_t kDeletionRowsAtOnce = 250'000;
+constexpr size_t kFewEdges = 4096;  // more than a month of quarter hours
+
+std::atomic<size_t> edges_in_use = 0;
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const SampleScan& kind,
             PageBuilder& out) {
@@ -79,8 +85,20 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const Deletion
 
 }  // namespace
 
+size_t bucket_edges_of(const ScanKind& kind) {
+  if (const auto* trend = std::get_if<TrendScan>(&kind)) return trend->edges_ns.size();
+  const auto* energy = std::get_if<EnergyScan>(&kind);
+  return energy != nullptr ? energy->metering.edges_ns.size() : 0;
+}
+
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
                 PageSink& sink) {
+  const size_t edges = bucket_edges_of(kind);
+  const absl::Cleanup give_back = [edges] { edges_in_use -= edges; };
+  if ((edges_in_use += edges) > 4 * kBucketEdgesAtOnce && edges > kFewEdges) {
+    return unavailable(
+        "too many statements with many buckets are running: try again, or use a longer step");
+  }
   const Snapshot snapshot = pinned.reporting_to([&] { return sink.pulse(); });
   if (const auto* samples = std::get_if<SampleScan>(&kind); samples && !samples->quality) {
     return send_samples(snapshot, selection, samples->sieve, sink);

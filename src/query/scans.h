@@ -65,6 +65,12 @@ struct DeletionsScan {
 using ScanKind = std::variant<SampleScan, PartialScan, NewestScan, TrendScan, EnergyScan,
                               CorrectionsScan, DeletionsScan, EnergyTotalScan>;
 
+// A scan holds some 70 bytes for each of these, at the replica.
+size_t bucket_edges_of(const ScanKind& kind);
+// What one statement may have at once. All scans of a node may have four times as many; beyond
+// that, `run_scan` refuses those with many as unavailable. To wait instead could deadlock.
+inline constexpr size_t kBucketEdgesAtOnce = size_t{1} << 20;
+
 // Trends and energy take their time range from their edges, which must rise.
 Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKind& kind,
                 PageSink& sink);

@@ -24,10 +24,10 @@ struct Part {
 
 struct SharedScan final : GlobalTableFunctionState {
   idx_t MaxThreads() const override {
-    return ahead.empty() && !on_one_thread ? std::max<idx_t>(parts.size(), 1) : 1;
+    return ahead.empty() ? std::clamp<idx_t>(parts.size(), 1, threads_max) : 1;
   }
 
-  bool on_one_thread = false;
+  size_t threads_max = 1;
   std::vector<column_t> column_ids;
   std::vector<Part> parts;
   std::vector<std::unique_ptr<RemoteScan>> ahead;  // one for each part, or none
@@ -137,6 +137,11 @@ bool checks_each_source(const ScanUse& use) {
                                    std::holds_alternative<EnergyTotalScan>(*use.kind)));
 }
 
+size_t threads_for(const ScanUse& use, size_t threads) {
+  const size_t edges = use.kind ? bucket_edges_of(*use.kind) : 0;
+  return use.on_one_thread ? 1 : std::clamp<size_t>(kBucketEdgesAtOnce / (edges + 1), 1, threads);
+}
+
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
                                                 TableFunctionInitInput& input) {
   const auto& use = input.bind_data->Cast<ScanUse>();
@@ -151,7 +156,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
       sources_to_read(context, use, checks_each_source(use) ? use.filters : filters);
 
   auto shared = make_uniq<SharedScan>();
-  shared->on_one_thread = use.on_one_thread;
+  shared->threads_max = threads_for(use, query.threads());
   shared->column_ids = input.column_ids;
   const uint32_t cells = wanted_cells(use, shared->column_ids);
   const auto early_scan = [&](NameTable* known) {
@@ -175,7 +180,7 @@ unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,
       if (request->history) shared->parts.push_back({view, *std::move(request)});
       continue;
     }
-    const size_t threads = (query.threads() - 1) / sources.size() + 1;
+    const size_t threads = (shared->threads_max - 1) / sources.size() + 1;
     for (Selection& selection : plan_parts(whole, threads, gives_row_per_series(use))) {
       shared->parts.push_back({view, *request});
       shared->parts.back().request.selection = std::move(selection);
