@@ -7,7 +7,7 @@ By the code, an error's text, the columns' names and prepared statements had no 
 **Cause.** `sql.memory` counts only the worker. A batch was bounded in rows, and nothing that the node held for a client was counted.
 
 **Fix.** A worker cuts its batches to 1 MiB, refuses a row over 16 MiB, and shortens errors. All that a client holds in the node (its message, prepared
-statements, portals, savepoints and the batch on its way out) is charged to an `Allowance`: 64 KiB of its own, and the rest from a pool of the node.
+statements, portals, savepoints and the batch on its way out) is charged to an `Allowance`: 64 KiB of its own, and the rest from a pool of the node, half of which is only for statements that are running.
 The rows of a cursor past its time limit are freed within a second. Settings, the `NULL` text and a number's digits have limits, and the zone library is
 asked only for zones that have a file.
 

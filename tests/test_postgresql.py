@@ -294,6 +294,12 @@ def test_lists_without_a_type_hold_what_they_are_compared_with(url):
         assert (result.error_message, result.ntuples) == (b"", 1)
 
 
+def test_a_search_of_names_does_not_pass_from_one_dialect_to_the_other(shared_cluster, url):
+    query = """SELECT count(*) FROM series WHERE tags::text = '{"n":"1"}'"""
+    assert shared_cluster.office[0].sql(query)["rows"] == [[0]]
+    assert psql(url, query) == "3\n"
+
+
 def test_the_kinds_of_statement_that_jdbc_sends(url):
     """It looks up the type of a column such as `age`, and asks each table for its keys."""
     kind = """SELECT typname, typinput = 'array_in'::regproc FROM pg_type

@@ -103,15 +103,15 @@ def test_a_number_of_ten_bytes_is_not_spelled_in_a_hundred_thousand(node, sessio
     assert b"too large" in result.error_message
 
 
-def test_prepared_statements_share_a_bound_and_leave_room_for_small_ones(node, session):
+def test_prepared_statements_share_a_bound_and_leave_room_for_answers(node, session):
     statement = b"SELECT '" + b"x" * 1_000_000 + b"'"
     with contextlib.closing(psycopg.connect(node.pg)) as greedy:
         for number in range(1000):
             if greedy.pgconn.prepare(b"s%d" % number, statement).error_message:
                 break
         assert number < 300
-        assert session.execute("SELECT 1").fetchone() == (1,)
-    wait_until(lambda: node.post("/sql", "FROM range(1000000)").status == 200, "a large answer")
+        assert len(session.execute("FROM range(%s)", [100_000]).fetchall()) == 100_000
+    wait_until(lambda: not session.pgconn.prepare(b"s", statement).error_message, "room again")
 
 
 def test_refused_time_zones_are_forgotten(cluster):

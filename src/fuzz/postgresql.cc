@@ -24,8 +24,8 @@ std::vector<std::string> inputs() {
 
 const Target kPostgresql("postgresql", inputs, [](std::string_view input) {
   const std::string text(input);
-  std::atomic<size_t> common_bytes = SIZE_MAX / 2;
-  Allowance allowance(common_bytes);
+  CommonAllowance common{SIZE_MAX / 2};
+  Allowance allowance(common);
   pg::Variables variables("user");
   Tokens script(text);
   for (std::string_view statement; !(statement = script.next_statement()).empty();) {

@@ -60,7 +60,7 @@ Executor::Executor(Channel& channel, Session& session, Variables& variables,
 Status Executor::prepare(const std::string& name, Prepared prepared, size_t statement_bytes) {
   const size_t bytes = statement_bytes + prepared.parameter_oids.size() * sizeof(int32_t);
   return keep(prepared_, kPreparedMax, "prepared statement", name,
-              {std::move(prepared), Charge(allowance())}, bytes);
+              {std::move(prepared), Charge(allowance(), Charge::For::keeping)}, bytes);
 }
 
 Status Executor::bind(const std::string& name, const std::string& statement, Portal portal) {
@@ -72,8 +72,8 @@ Status Executor::keep_portal(const std::string& name, Portal portal, size_t stat
   for (const Parameter& parameter : portal.parameters) {
     bytes += kEntryBytes + (parameter.text ? parameter.text->size() : 0);
   }
-  return keep(portals_, kPortalsMax, "cursor", name, {std::move(portal), Charge(allowance())},
-              bytes);
+  return keep(portals_, kPortalsMax, "cursor", name,
+              {std::move(portal), Charge(allowance(), Charge::For::keeping)}, bytes);
 }
 
 Result<Prepared*> Executor::prepared(const std::string& name) {
@@ -199,7 +199,7 @@ Status Executor::start(Portal& portal, const std::string& sql) {
       !std::ranges::equal(*promised, cursor->columns(), {}, &ColumnInfo::type, &ColumnInfo::type)) {
     return refused("the result's types depend on the parameters' values; cast each parameter");
   }
-  Charge charge(allowance());
+  Charge charge(allowance(), Charge::For::keeping);
   WEIR_TRY(charge.resize(2 * bytes_of(cursor->columns())));
   portal.results.emplace(std::move(cursor), variables_.time_zone(), std::move(charge));
   return ok();

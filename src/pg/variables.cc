@@ -158,7 +158,7 @@ Status Variables::save(const std::string& name, Allowance& allowance) {
     ++last->count;
     return ok();
   }
-  Charge charge(allowance);
+  Charge charge(allowance, Charge::For::keeping);
   constexpr size_t kEntryBytes = 128;
   for (const Values* values : {&current_, &after_commit_}) {
     for (const auto& [unused, value] : *values) WEIR_TRY(charge.add(kEntryBytes + value.size()));

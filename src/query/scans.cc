@@ -95,7 +95,8 @@ Status run_scan(const Snapshot& pinned, const Selection& selection, const ScanKi
                 PageSink& sink) {
   const size_t edges = bucket_edges_of(kind);
   const absl::Cleanup give_back = [edges] { edges_in_use -= edges; };
-  if ((edges_in_use += edges) > 4 * kBucketEdgesAtOnce && edges > kFewEdges) {
+  const size_t all_edges = edges_in_use += edges;
+  if (all_edges > 4 * kBucketEdgesAtOnce && edges > kFewEdges) {
     return unavailable(
         "too many statements with many buckets are running: try again, or use a longer step");
   }

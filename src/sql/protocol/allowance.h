@@ -9,29 +9,40 @@
 
 namespace weir {
 
+// What all clients of a node have in common.
+struct CommonAllowance {
+  std::atomic<size_t> left_bytes;
+  // This much is only for statements that are running, since an idle client can keep the rest for
+  // as long as it likes.
+  size_t for_running_bytes = 0;
+};
+
 // One client's share. It has a little of its own, so that no other client can keep it from small
 // statements, and takes the rest from what all have in common. One thread uses it at a time.
 class Allowance {
  public:
   static constexpr size_t kOwnBytes = size_t{64} << 10;
 
-  // `common_bytes` is what is left of that, and must outlive this.
-  explicit Allowance(std::atomic<size_t>& common_bytes) : common_bytes_(common_bytes) {}
+  // `common` must outlive this.
+  explicit Allowance(CommonAllowance& common) : common_(common) {}
   Allowance(const Allowance&) = delete;
 
  private:
   friend class Charge;
 
-  std::atomic<size_t>& common_bytes_;
+  CommonAllowance& common_;
   size_t used_bytes_ = 0;
 };
 
 // Bytes of an Allowance, which are given back when it is destroyed.
 class Charge {
  public:
-  explicit Charge(Allowance& allowance) : allowance_(allowance) {}
+  enum class For : bool { running, keeping };
+
+  explicit Charge(Allowance& allowance, For use = For::running)
+      : allowance_(allowance), use_(use) {}
   Charge(Charge&& other) noexcept
-      : allowance_(other.allowance_), bytes_(std::exchange(other.bytes_, 0)) {}
+      : allowance_(other.allowance_), use_(other.use_), bytes_(std::exchange(other.bytes_, 0)) {}
   ~Charge() { resize(0).IgnoreError(); }
 
   // Growing may be refused as `unavailable`, and then changes nothing.
@@ -41,6 +52,7 @@ class Charge {
 
  private:
   Allowance& allowance_;
+  For use_;
   size_t bytes_ = 0;
 };
 

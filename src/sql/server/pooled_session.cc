@@ -9,12 +9,13 @@ constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 
 class PooledSession final : public Session {
  public:
-  PooledSession(WorkerPool& pool, std::atomic<size_t>& common_bytes, LocateSources locate)
-      : pool_(pool), allowance_(common_bytes), locate_(std::move(locate)) {}
+  PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate)
+      : pool_(pool), allowance_(common), locate_(std::move(locate)) {}
 
   Status set_time_zone(const std::string& name) override;
   void watch(std::function<Status()> may_go_on) override { may_go_on_ = std::move(may_go_on); }
   Allowance& allowance() override { return allowance_; }
+  const WorkerPool& pool() const { return pool_; }
   Result<Description> describe(SqlRequest request) override;
   Result<std::unique_ptr<Cursor>> execute(SqlRequest asked) override;
 
@@ -68,10 +69,11 @@ class Exchange {
 class WorkerCursor final : public Cursor {
  public:
   explicit WorkerCursor(PooledSession& session)
-      : exchange_(session), charge_(session.allowance()) {}
+      : pool_(session.pool()), exchange_(session), charge_(session.allowance()) {}
 
   Status open(WorkerRequest request, const Locations& sources) {
     WEIR_TRY(exchange_.begin(std::move(request), sources));
+    began_at_ = WorkerProcess::Clock::now();
     WEIR_TRY(exchange_.receive(frame_));
     WEIR_ASSIGN(head_, wire::decode<AnswerHead>(frame_.body));
     outcome_.notices = head_.notices;
@@ -86,7 +88,8 @@ class WorkerCursor final : public Cursor {
   }
 
   bool has_failed() const override {
-    return !error_.ok() || (ahead_ && !ahead_->ok()) || exchange_.was_killed();
+    return !error_.ok() || (ahead_ && !ahead_->ok()) || exchange_.was_killed() ||
+           !pool_.check_time(began_at_).ok();
   }
 
   const std::vector<ColumnInfo>& columns() const override { return head_.columns; }
@@ -96,6 +99,7 @@ class WorkerCursor final : public Cursor {
 
  private:
   Status advance() {
+    WEIR_TRY(pool_.check_time(began_at_));
     if (ahead_) {
       WEIR_ASSIGN(frame_, *std::exchange(ahead_, std::nullopt));
     } else {
@@ -127,6 +131,9 @@ class WorkerCursor final : public Cursor {
     return charge_.resize(std::max(charge_.bytes(), weight * kBytesPerWeight));
   }
 
+  const WorkerPool& pool_;
+  // The time limit also holds for rows that are at hand, or an idle client would keep them.
+  WorkerProcess::Clock::time_point began_at_;
   Exchange exchange_;
   Charge charge_;
   AnswerHead head_;
@@ -185,13 +192,14 @@ Result<std::unique_ptr<Cursor>> PooledSession::execute(SqlRequest asked) {
 }  // namespace
 
 // A batch for each worker, and one of the largest rows.
-size_t common_allowance_bytes(size_t workers) {
-  return (workers * kBatchWeightMax + kRowWeightMax) * kBytesPerWeight;
+CommonAllowance common_allowance(size_t workers) {
+  const size_t batches_bytes = workers * kBatchWeightMax * kBytesPerWeight;
+  return {batches_bytes + kRowWeightMax * kBytesPerWeight, batches_bytes};
 }
 
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, std::atomic<size_t>& common_bytes,
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
                                              LocateSources locate) {
-  return std::make_unique<PooledSession>(pool, common_bytes, std::move(locate));
+  return std::make_unique<PooledSession>(pool, common, std::move(locate));
 }
 
 }  // namespace weir

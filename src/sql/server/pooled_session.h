@@ -14,10 +14,10 @@ struct Located {
 using LocateSources = std::function<Result<Located>()>;
 
 // What all sessions of a node may hold in its memory together, with this many workers.
-size_t common_allowance_bytes(size_t workers);
+CommonAllowance common_allowance(size_t workers);
 
-// `pool` and `common_bytes` (allowance.h) must outlive the session.
-std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, std::atomic<size_t>& common_bytes,
+// `pool` and `common` must outlive the session.
+std::unique_ptr<Session> open_pooled_session(WorkerPool& pool, CommonAllowance& common,
                                              LocateSources locate);
 
 }  // namespace weir

@@ -35,12 +35,12 @@ class Service final : public SqlEngine {
         scans_(runtime_, sources, host.peer_http()),
         pool_(worker_setup(host), host.settings().get(kWorkers)),
         time_limit_(host.settings().get(kTimeLimit)),
-        common_bytes_(common_allowance_bytes(host.settings().get(kWorkers))) {}
+        common_(common_allowance(host.settings().get(kWorkers))) {}
 
   Status start() { return pool_.start(); }
 
   std::unique_ptr<Session> open_session() override {
-    return open_pooled_session(pool_, common_bytes_, [this] { return begin_locating(); });
+    return open_pooled_session(pool_, common_, [this] { return begin_locating(); });
   }
 
   Duration time_limit() const override { return time_limit_; }
@@ -75,7 +75,7 @@ class Service final : public SqlEngine {
   ScanService scans_;
   WorkerPool pool_;
   const Duration time_limit_;
-  std::atomic<size_t> common_bytes_;
+  CommonAllowance common_;
 };
 
 }  // namespace

@@ -201,10 +201,15 @@ void WorkerPool::end_unused_workers() {
   }
 }
 
+Status WorkerPool::check_time(WorkerProcess::Clock::time_point began) const {
+  if (WorkerProcess::Clock::now() - began <= setup_.time_limit) return ok();
+  return too_large("the query was stopped at its time limit of {} (sql.time_limit)",
+                   format_duration(setup_.time_limit));
+}
+
 void WorkerPool::enforce_limits(WorkerProcess& worker) const {
-  if (WorkerProcess::Clock::now() - worker.since > setup_.time_limit) {
-    worker.kill(too_large("the query was stopped at its time limit of {} (sql.time_limit)",
-                          format_duration(setup_.time_limit)));
+  if (const Status in_time = check_time(worker.since); !in_time.ok()) {
+    worker.kill(in_time);
   } else if (worker.resident_bytes() > setup_.memory_bytes) {
     worker.kill(too_large("the query was stopped at its memory limit of {} MiB (sql.memory)",
                           setup_.memory_bytes >> 20));

@@ -66,6 +66,8 @@ class WorkerPool {
   Result<std::shared_ptr<WorkerProcess>> acquire(const std::function<Status()>& may_go_on);
   // A worker that has not finished its answer is ended.
   void release(std::shared_ptr<WorkerProcess> worker, bool finished);
+  // Fails if a statement that began then is past its time limit.
+  Status check_time(WorkerProcess::Clock::time_point began) const;
 
  private:
   Status add_worker();

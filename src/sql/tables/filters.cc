@@ -213,7 +213,9 @@ std::optional<Selection> Filters::time_range() const {
 
 std::vector<SeriesId> Filters::search(ClientContext& context, NameTable& names,
                                       SeriesId count) const {
-  SeriesSearch search = names.resume({on_series_, time_zone_of(context)});
+  const std::string session =
+      time_zone_of(context) + (speaks_postgresql(context) ? " PostgreSQL" : "");
+  SeriesSearch search = names.resume({on_series_, session});
   std::vector<SeriesId> series(count - std::min(count, search.checked));
   std::iota(series.begin(), series.end(), search.checked);
   narrow_by_tag_values(on_series_, names, series);

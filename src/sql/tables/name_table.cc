@@ -173,7 +173,7 @@ void NameTable::keep_with_tag_value(std::string_view value, std::vector<SeriesId
 SeriesSearch NameTable::resume(SeriesSearch fresh) {
   const std::scoped_lock lock(mutex_);
   const auto found = std::ranges::find_if(searches_, [&](const SeriesSearch& search) {
-    return search.time_zone == fresh.time_zone &&
+    return search.session == fresh.session &&
            std::ranges::equal(search.conditions, fresh.conditions, pass_the_same);
   });
   if (found != searches_.end()) {

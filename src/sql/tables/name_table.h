@@ -29,7 +29,7 @@ using Condition = std::shared_ptr<const duckdb::Expression>;
 // Which of the first `checked` series pass some conditions on their names.
 struct SeriesSearch {
   std::vector<Condition> conditions;
-  std::string time_zone;
+  std::string session;  // what else their values depend on, such as the time zone
   SeriesId checked = 0;
   std::vector<SeriesId> passed;
 };
