@@ -110,6 +110,10 @@ class CsvSource {
         fmt::format("CSV, {} between cells, decimal {}, names on line {}, data from line {}",
                     layout_.delimiter == '\t' ? "tabs" : shown({&layout_.delimiter, 1}),
                     values.describe_decimals(), layout_.header.line, layout_.first_line));
+    for (const SampleRow& row : layout_.units) {
+      const std::string cells = fmt::format("{}", fmt::join(row.cells, " "));
+      facts.emplace_back("units", fmt::format("line {}, left out: {}", row.line, shown(cells)));
+    }
     facts.emplace_back("time", listed(names["time"]) + ": " + walk.times().describe());
     names.erase("time");
     for (const auto& [label, columns] : names) facts.emplace_back(label, listed(columns));

@@ -178,9 +178,13 @@ class FluxWalk {
 Status read_lines(const TextFile& file, const Options& options, char delimiter,
                   const SampleCounter::Visit& visit) {
   WEIR_ASSIGN(TimeReader times, TimeReader::make(options, 0, DateOrder::dmy));
-  FluxWalk walk(file, options, std::move(times), visit);
+  // The visitor's own failure, or its wish to stop, is no fault of a line.
+  Status visited;
+  const SampleCounter::Visit noting_visit = [&](const Line& line) { return visited = visit(line); };
+  FluxWalk walk(file, options, std::move(times), noting_visit);
   WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) -> Result<bool> {
     const Status status = walk.take(row);
+    WEIR_TRY(visited);
     if (!status.ok()) return invalid("line {}: {}", row.line, message_of(status));
     return true;
   }));
@@ -213,7 +217,7 @@ Result<Source> survey_flux(const TextFile& file, const Options& options, char de
   SampleCounter counter(file.file_system(), options);
   WEIR_TRY(walk([&](const Line& line) {
     preview.cover(line.time_ns);
-    return counter.add(line);
+    return at(fmt::format("line {}", line.number), counter.add(line));
   }));
   WEIR_ASSIGN(const SampleCount count, counter.finish(walk));
   if (count.clash && !options.keep_last) {

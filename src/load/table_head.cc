@@ -17,6 +17,10 @@ using Sample = std::vector<SampleRow>;
 
 constexpr size_t kSampleRowsMax = 300;
 constexpr size_t kSampleBytesMax = 16 << 20;
+// A logger may give each column's unit, its kind of mean, and its type.
+constexpr size_t kUnitRowsMax = 3;
+// A title may give the start and the end of an export, and when it was made.
+constexpr size_t kTimedTitlesMax = 3;
 
 // Rarest first: a file with semicolons may well have commas too.
 constexpr std::string_view kDelimiters = "\t;|,";
@@ -37,6 +41,11 @@ bool is_number(std::string_view cell) { return read_cell(cell).kind == CellKind:
 bool is_spelled_date(std::string_view cell) { return is_date(cell) && !is_number(cell); }
 bool is_count(std::string_view cell) { return is_date(cell) || likely_unit_ns(cell) != 0; }
 bool is_any_time(std::string_view cell) { return is_date(cell) || is_number(cell); }
+
+// More digits than a name or a unit has, even `UTC+01:00`.
+bool could_be_bad_time(std::string_view cell) {
+  return std::ranges::count_if(cell, absl::ascii_isdigit) > 4 && !names_time(cell);
+}
 
 using CellTest = bool (*)(std::string_view);
 
@@ -173,7 +182,8 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
   const size_t named_cells = time_column + 1 == width ? width - 1 : width;
   std::vector<size_t> candidates;
   for (size_t i = 0; i < first_data; ++i) {
-    if (!could_be_header(sample[i], named_cells)) continue;
+    if (!could_be_header(sample[i], named_cells) || could_be_bad_time(sample[i].cell(time_column)))
+      continue;
     // A blank line sets a title apart.
     if (i > 0 && sample[i].line > sample[i - 1].line + 1) candidates.clear();
     candidates.push_back(i);
@@ -192,7 +202,9 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
   if (candidates.size() == 1) return candidates[0];
   if (candidates.empty()) {
     // The check of each row against the header will then say what is wrong.
-    if (first_data > 0 && sample[first_data - 1].cells.size() > 1) return first_data - 1;
+    if (first_data > 0 && sample[first_data - 1].cells.size() > 1 &&
+        !could_be_bad_time(sample[first_data - 1].cell(time_column)))
+      return first_data - 1;
     return invalid("no row above line {} names the columns. Add one", sample[first_data].line);
   }
   return either(candidates[candidates.size() - 2], candidates.back());
@@ -204,8 +216,9 @@ size_t find_first_data(const Guess& guess) {
   const Sample& sample = guess.sample;
   const size_t column = guess.time_columns[0];
   size_t first = sample.size();
-  for (size_t i = 0; i < sample.size(); ++i) {
+  for (size_t i = 0, timed_rows = 0; i < sample.size() && timed_rows <= kTimedTitlesMax; ++i) {
     if (guess.is_time(sample[i].cell(column))) {
+      ++timed_rows;
       first = std::min(first, i);
       const auto numbers = std::ranges::count_if(sample[i].cells, is_number);
       if (i > 0 && numbers > (is_number(sample[i].cell(column)) ? 1 : 0)) break;
@@ -217,6 +230,29 @@ size_t find_first_data(const Guess& guess) {
     }
   }
   return first;
+}
+
+// Units are words above columns that hold no words. Any other row is data, even if its time is bad.
+bool holds_units(const SampleRow& row, const Sample& data, size_t time_column) {
+  if (could_be_bad_time(row.cell(time_column))) return false;
+  const auto is_words = [](std::string_view cell) {
+    return read_cell(cell).kind >= CellKind::quantity;
+  };
+  const auto is_value = [](std::string_view cell) {
+    const CellKind kind = read_cell(cell).kind;
+    return kind == CellKind::number || kind == CellKind::boolean;
+  };
+  bool has_unit = false;
+  bool has_other_words = false;
+  for (size_t column = 0; column < row.cells.size(); ++column) {
+    const std::string& cell = row.cells[column];
+    if (is_value(cell)) return false;
+    if (column == time_column || !is_words(cell)) continue;
+    const bool is_unit = count_rows(data, column, is_value) > count_rows(data, column, is_words);
+    has_unit |= is_unit;
+    has_other_words |= !is_unit && !plain_name(cell).empty();
+  }
+  return has_unit || !has_other_words;
 }
 
 Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
@@ -238,6 +274,16 @@ Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
 }
 
 }  // namespace
+
+bool is_rule(Cells cells) {
+  return std::ranges::all_of(cells, [](std::string_view cell) {
+    return cell.find_first_not_of("-=_*+ \x1a") == std::string_view::npos;
+  });
+}
+
+bool is_comment(Cells cells) {
+  return cells[0].starts_with("# ") || (cells.size() == 1 && cells[0].starts_with('#'));
+}
 
 std::string plain_name(std::string_view name) {
   std::string plain;
@@ -270,10 +316,14 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
         shown(head.header.cell(guess.time_columns[0])),
         shown(head.header.cell(guess.time_columns[1])));
   }
-  // A row with numbers is data even if its time is bad, and must not be dropped as one of units.
+  const Sample timed(sample.begin() + first_timed, sample.end());
   size_t first_data = header + 1;
-  while (first_data < first_timed && std::ranges::none_of(sample[first_data].cells, is_number)) {
-    ++first_data;
+  for (; first_data < first_timed; ++first_data) {
+    const SampleRow& row = sample[first_data];
+    const std::vector<std::string_view> cells(row.cells.begin(), row.cells.end());
+    if (is_rule(cells) || is_comment(cells)) continue;
+    if (head.units.size() == kUnitRowsMax || !holds_units(row, timed, head.time_column)) break;
+    head.units.push_back(row);
   }
   head.titles.assign(sample.begin(), sample.begin() + header);
   head.data.assign(sample.begin() + first_data, sample.end());

@@ -24,9 +24,14 @@ struct TableHead {
   size_t time_column = 0;
   int64_t unit_ns = 0;            // of times that are plain numbers; zero for dates
   std::vector<SampleRow> titles;  // the rows above the header
+  std::vector<SampleRow> units;   // the rows between the header and the data
 };
 
 Result<TableHead> find_table_head(const TextFile& file, const Options& options);
+
+// A line of dashes or the like, and a line that begins with `#`.
+bool is_rule(Cells cells);
+bool is_comment(Cells cells);
 
 // By name, or else by number from 1.
 std::optional<size_t> find_column(const SampleRow& header, std::string_view name);

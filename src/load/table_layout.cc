@@ -183,6 +183,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   TableLayout layout{.delimiter = head.delimiter,
                      .titles = head.titles,
                      .header = head.header,
+                     .units = head.units,
                      .first_line = head.data[0].line,
                      .time_column = head.time_column,
                      .clock_column = find_clock_column(head),

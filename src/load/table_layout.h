@@ -34,7 +34,8 @@ struct TableLayout {
   char delimiter = ',';
   std::vector<SampleRow> titles;  // the rows above the header
   SampleRow header;
-  uint64_t first_line = 0;  // of the data
+  std::vector<SampleRow> units;  // the rows between the header and the data
+  uint64_t first_line = 0;       // of the data
   size_t time_column = 0;
   std::optional<size_t> clock_column;  // if the time column has only the date
   int64_t unit_ns = 0;

@@ -14,12 +14,6 @@ namespace {
 constexpr size_t kKeyBytesMax = 128 << 20;
 constexpr size_t kTimeBytesMin = 8;
 
-bool is_rule(const Row& row) {
-  return std::ranges::all_of(row.cells, [](std::string_view cell) {
-    return cell.find_first_not_of("-=_*+ \x1a") == std::string_view::npos;
-  });
-}
-
 }  // namespace
 
 TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeReader times)
@@ -174,8 +168,7 @@ Result<size_t> TableWalk::find_key(const Row& row) {
 
 // A comment, a rule, or the header again where files were joined.
 bool TableWalk::is_decoration(const Row& row) const {
-  return row.cells[0].starts_with("# ") ||
-         (row.cells.size() == 1 && row.cells[0].starts_with('#')) || is_rule(row) ||
+  return is_comment(row.cells) || is_rule(row.cells) ||
          std::ranges::equal(row.cells, layout_.header.cells);
 }
 
@@ -197,7 +190,7 @@ void TableWalk::doubt_second_table(const Row& row) {
     doubts_.raise(Doubt::second_table,
                   "line {} names other columns than line {}. Split the file there.", row.line,
                   layout_.header.line);
-  } else if (!is_rule(row) && std::ranges::none_of(layout_.titles, equals_row)) {
+  } else if (!is_rule(row.cells) && std::ranges::none_of(layout_.titles, equals_row)) {
     new_title_line_ = row.line;
   }
 }

@@ -61,7 +61,7 @@ void append_string(std::string& out, std::string_view text) {
 }
 
 ValueRules::ValueRules(const TableLayout& layout, const Options& options)
-    : layout_(layout), options_(options), decimal_mark_(options.decimal == "comma" ? ',' : '.') {
+    : layout_(layout), options_(options), marks_(layout.delimiter, options) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (!layout.columns[i].is_field()) continue;
     Field& field = fields_.emplace_back(Field{i, layout.columns[i].role});
@@ -124,16 +124,10 @@ void ValueRules::observe_number(const Field& field, std::string_view cell, CellR
   ++tally.numbers;
   if (cell.size() >= kHugeDigitsMin && !tally.has_huge && !has_fraction(cell, reading))
     tally.has_huge = is_huge(cell);
-  if (reading.has_mark) {
-    std::string* first = reading.with_point ? &needs_point_ : &needs_comma_;
-    if (reading.with_point && reading.with_comma) {
-      first = cell.find(',') == std::string_view::npos ? &either_point_ : &either_comma_;
-    }
-    if (first->empty()) *first = fmt::format("line {}: {}", line, shown(cell));
-  }
+  marks_.observe(cell, reading, line, tally.marks);
   if (field.role != ColumnRole::integer_field) return;
   // 1,234 is whole under one mark only, which is not known yet unless the user has given it.
-  const bool comma = options_.decimal.empty() ? !reading.with_point : decimal_mark_ == ',';
+  const bool comma = options_.decimal.empty() ? !reading.with_point : options_.decimal == "comma";
   const bool unsure =
       options_.decimal.empty() && reading.has_mark && reading.with_point && reading.with_comma;
   std::string number;
@@ -145,39 +139,18 @@ void ValueRules::observe_number(const Field& field, std::string_view cell, CellR
 }
 
 void ValueRules::settle(Doubts& doubts) {
-  if (options_.decimal.empty()) {
-    settle_decimal_mark(doubts);
-  } else if (const std::string& misfit = decimal_mark_ == '.' ? needs_comma_ : needs_point_;
-             !misfit.empty()) {
-    doubts.raise(Doubt::decimal_mark,
-                 "{} is not a number under --decimal {}. If its column is not numbers, use "
-                 "--text-column or --ignore-column.",
-                 misfit, options_.decimal);
+  for (size_t i = 0; i < tallies_.size(); ++i) {
+    const std::string& column = layout_.columns[fields_[i % fields_.size()].column].name;
+    marks_.check(tallies_[i].marks, column, doubts);
   }
-}
-
-void ValueRules::settle_decimal_mark(Doubts& doubts) {
-  decimal_mark_ = needs_comma_.empty() ? '.' : ',';
-  if (needs_point_.empty() != needs_comma_.empty()) return;
-  both_marks_ = !needs_point_.empty();
-  // Where commas part the cells, a point is a decimal point.
-  const bool point_is_sure = layout_.delimiter == ',' && !both_marks_;
-  const std::string& unsure =
-      either_comma_.empty() && !point_is_sure ? either_point_ : either_comma_;
-  if (!unsure.empty()) {
-    doubts.raise(
-        Doubt::decimal_mark,
-        "{} could have a decimal mark or a thousands mark, and the other numbers do not show "
-        "which. Say so with --decimal point or --decimal comma.",
-        unsure);
-  }
+  marks_.finish(doubts);
 }
 
 bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRole role,
                               const Tally& tally) const {
   if (!tally.is_text()) {
     const size_t start = out.size();
-    if (append_number(out, cell, decimal_mark_) || (both_marks_ && append_number(out, cell, '.'))) {
+    if (marks_.append(out, cell, tally.marks)) {
       if (role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
       return true;
     }
@@ -206,11 +179,6 @@ void ValueRules::append_fields(std::string& out, const DataRow& data) const {
     out += field.prefix;
     if (!append_value(out, cell, field.role, own)) out.resize(before);
   }
-}
-
-std::string_view ValueRules::describe_decimals() const {
-  if (both_marks_) return "points and commas";
-  return decimal_mark_ == '.' ? "points" : "commas";
 }
 
 uint64_t ValueRules::stored_count(const Tally& tally) const {

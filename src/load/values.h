@@ -2,6 +2,7 @@
 #pragma once
 
 #include "load/cell.h"
+#include "load/decimal_marks.h"
 #include "load/table_walk.h"
 
 namespace weir::load {
@@ -22,7 +23,7 @@ class ValueRules {
   // Appends `name=value,...`, or nothing if the row has no sample.
   void append_fields(std::string& out, const DataRow& data) const;
 
-  std::string_view describe_decimals() const;
+  std::string_view describe_decimals() const { return marks_.describe(); }
   std::vector<uint64_t> series_hashes() const;  // sorted
   uint64_t sample_count() const;
   uint64_t dropped_count() const;  // cells that are neither empty nor stored
@@ -41,6 +42,7 @@ class ValueRules {
     bool has_huge = false;   // a whole number that a double would round
     uint64_t text_line = 0;  // of the first text
     std::string text;        // its beginning
+    DecimalMarks::Series marks;
 
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
     // other.
@@ -56,7 +58,6 @@ class ValueRules {
                     Doubts& doubts);
   void observe_number(const Field& field, std::string_view cell, CellReading reading, uint64_t line,
                       Tally& tally, Doubts& doubts);
-  void settle_decimal_mark(Doubts& doubts);
   uint64_t stored_count(const Tally& tally) const;
   bool append_value(std::string& out, std::string_view cell, ColumnRole role,
                     const Tally& tally) const;
@@ -65,13 +66,7 @@ class ValueRules {
   const Options& options_;
   std::vector<Field> fields_;
   std::vector<Tally> tallies_;  // by key, then field
-  char decimal_mark_ = '.';
-  bool both_marks_ = false;  // and each number shows which it has
-  // The first cell, with its line, that needs a decimal point, a comma, or could have either.
-  std::string needs_point_;
-  std::string needs_comma_;
-  std::string either_point_;  // such as 1.234
-  std::string either_comma_;
+  DecimalMarks marks_;
 };
 
 }  // namespace weir::load
