@@ -5,7 +5,9 @@ Each server shows a folder that the relay empties. `tools/install servers` insta
 
 import contextlib
 import getpass
+import os
 import shutil
+import signal
 import socket
 import subprocess
 from pathlib import Path
@@ -29,7 +31,7 @@ def serving(command, port):
     with subprocess.Popen(command) as server:
         try:
             wait_until(lambda: not socket.create_connection(("127.0.0.1", port)).close(), "server")
-            yield
+            yield server
         finally:
             server.terminate()
 
@@ -63,29 +65,69 @@ def ssh_key(path):
     return path.with_suffix(".pub").read_text()
 
 
-@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
-def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tmp_path):
-    cluster = start_cluster(settings=SMALL)
-    plant, port = cluster.substations[0], free_port()
-    host_key, _, other_key = (ssh_key(tmp_path / name) for name in ("host", "user", "other"))
-    (tmp_path / "sshd_config").write_text(
-        f"ListenAddress 127.0.0.1:{port}\nHostKey {tmp_path}/host\nPidFile none\n"
-        f"AuthorizedKeysFile {tmp_path}/user.pub\nStrictModes no\nPasswordAuthentication no\n"
+def sftp_server(folder, port):
+    """It takes the key `user`, and has the key `host`."""
+    (folder / "sshd_config").write_text(
+        f"ListenAddress 127.0.0.1:{port}\nHostKey {folder}/host\nPidFile none\n"
+        f"AuthorizedKeysFile {folder}/user.pub\nStrictModes no\nPasswordAuthentication no\n"
         "KbdInteractiveAuthentication no\nUsePAM no\nSubsystem sftp internal-sftp\n"
         "ForceCommand internal-sftp\nDisableForwarding yes\n"
     )
     with contextlib.suppress(PermissionError):
         Path("/run/sshd").mkdir(exist_ok=True)  # only a server that runs as root needs it
+    return serving([SSHD, "-D", "-f", folder / "sshd_config"], port)
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    host_key, _, other_key = (ssh_key(tmp_path / name) for name in ("host", "user", "other"))
     known_hosts = tmp_path / "known_hosts"
     known_hosts.write_text(f"[127.0.0.1]:{port} {other_key}")
     url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
 
-    with serving([SSHD, "-D", "-f", tmp_path / "sshd_config"], port):
+    with sftp_server(tmp_path, port):
         point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
         sends_nothing(plant)
 
         known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
         carries_load_through_a_stall(cluster, start_load)
+
+
+def descendants(pid):
+    children = []
+    for status in Path("/proc").glob("[0-9]*/status"):
+        with contextlib.suppress(OSError):  # it has ended
+            if f"\nPPid:\t{pid}\n" in status.read_text():
+                children.append(int(status.parent.name))
+    return [one for child in children for one in (child, *descendants(child))]
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+def test_a_dead_sftp_connection_is_given_up_in_seconds(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port = cluster.substations[0], free_port()
+    host_key, _ = (ssh_key(tmp_path / name) for name in ("host", "user"))
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{plant.nodes[0].folder}/outbox"
+
+    def files():
+        return sum(node.metrics()["weir_sender_files_total"] for node in plant.nodes)
+
+    with sftp_server(tmp_path, port) as server:
+        point_at(plant, outbox=url, known_hosts=known_hosts, ssh_key_file=tmp_path / "user")
+        cluster.wait_current(plant)
+        sessions = descendants(server.pid)
+        try:
+            for pid in sessions:
+                os.kill(pid, signal.SIGSTOP)
+            before = files()
+            wait_until(lambda: files() > before + 20, "files on a new connection", 60)
+        finally:
+            for pid in sessions:
+                os.kill(pid, signal.SIGKILL)
 
 
 def ftp_server(plant, folder, port, more=""):

@@ -3,6 +3,7 @@
 
 #include <array>
 
+#include "base/time.h"
 #include "link/outbox/url_outbox.h"
 #include "net/curl_upload.h"
 
@@ -10,6 +11,7 @@ namespace weir {
 namespace {
 
 constexpr size_t kListingBytesMax = 16 << 20;
+constexpr Duration kStillMax = 10s;
 
 Result<std::string> url_part(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
@@ -25,6 +27,18 @@ Result<std::string> url_part(const std::string& url, CURLUPart part) {
 size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
   listing->append(bytes, size);
   return listing->size() <= kListingBytesMax ? size : CURL_WRITEFUNC_ERROR;
+}
+
+struct Motion {
+  curl_off_t bytes = 0;
+  std::chrono::steady_clock::time_point at = std::chrono::steady_clock::now();
+};
+
+// libcurl's own limit on a low speed does not cover SFTP's commands.
+int give_up_if_still(Motion* motion, curl_off_t /*to_get*/, curl_off_t got, curl_off_t /*to_send*/,
+                     curl_off_t sent) {
+  if (got + sent != motion->bytes) *motion = {got + sent};
+  return std::chrono::steady_clock::now() - motion->at > kStillMax ? 1 : 0;
 }
 
 // One connection, kept open. The two protocols differ only in how they rename and remove.
@@ -147,9 +161,10 @@ class FileServerOutbox final : public Outbox {
     curl_easy_setopt(curl, CURLOPT_NOSIGNAL, 1L);
     curl_easy_setopt(curl, CURLOPT_CONNECTTIMEOUT, 5L);
     curl_easy_setopt(curl, CURLOPT_TIMEOUT, 120L);
-    // A connection that has died in mid-file.
-    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_LIMIT, 1L);
-    curl_easy_setopt(curl, CURLOPT_LOW_SPEED_TIME, 10L);
+    Motion motion;
+    curl_easy_setopt(curl, CURLOPT_NOPROGRESS, 0L);
+    curl_easy_setopt(curl, CURLOPT_XFERINFOFUNCTION, give_up_if_still);
+    curl_easy_setopt(curl, CURLOPT_XFERINFODATA, &motion);
     curl_easy_setopt(curl, CURLOPT_SERVER_RESPONSE_TIMEOUT, 10L);
     curl_easy_setopt(curl, CURLOPT_POSTQUOTE, list);
     curl_easy_setopt(curl, CURLOPT_ERRORBUFFER, reason.data());
@@ -158,6 +173,9 @@ class FileServerOutbox final : public Outbox {
     curl_slist_free_all(list);
 
     if (outcome == CURLE_OK) return ok();
+    if (outcome == CURLE_ABORTED_BY_CALLBACK) {
+      return unavailable("{}: nothing has moved for {}", options_.url, format_duration(kStillMax));
+    }
     const char* why = reason[0] != '\0' ? reason.data() : curl_easy_strerror(outcome);
     if (outcome == CURLE_REMOTE_DISK_FULL) return no_space("{}: {}", options_.url, why);
     if (outcome == CURLE_REMOTE_FILE_NOT_FOUND || outcome == CURLE_FTP_COULDNT_RETR_FILE) {
