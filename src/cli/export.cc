@@ -12,6 +12,7 @@ namespace weir {
 namespace {
 
 constexpr int kUploadAttempts = 120;
+constexpr int kCheckAttempts = 60;  // while the last spans are checked and synced
 
 // Splits diode files that come back to back.
 class FileSplitter {
@@ -59,7 +60,7 @@ Status export_to(const Target& plant, std::span<const std::string> words) {
                           .parameters = {{"code", code}},
                           .timeout = 0s,
                           .sink = [&](std::string_view piece) { return splitter.add(piece); }};
-  if (const Status fetched = plant.fetch(call).status(); !fetched.ok()) {
+  if (Status fetched = plant.fetch(call).status(); !fetched.ok()) {
     if (!absl::IsUnavailable(fetched)) return fetched;
     return unavailable(
         "{}. If the node has raised span_damaged, export at another, or once it has "
@@ -71,12 +72,13 @@ Status export_to(const Target& plant, std::span<const std::string> words) {
   return ok();
 }
 
-Status put(HttpClient& client, const std::string& url, const std::string& body) {
+Status put(HttpClient& client, const std::string& url, const std::string& body,
+ int attempts) {
   for (int attempt = 1;; ++attempt) {
     WEIR_ASSIGN(const HttpResponse response,
                 client.call({.method = "PUT", .url = url, .body = body, .timeout = 5min}));
     Status status = status_of(response);
-    if (!absl::IsUnavailable(status) || attempt == kUploadAttempts) return status;
+    if (!absl::IsUnavailable(status) || attempt == attempts) return status;
     std::this_thread::sleep_for(500ms);
   }
 }
@@ -89,7 +91,7 @@ Result<std::string> upload(HttpClient& client, const std::string& url, const std
   if (const auto damage = unpack(head, file, [](const PacketLabel&) { return true; }).damage) {
     return corrupt("{}; export it again", name_of(*damage));
   }
-  WEIR_TRY(put(client, url, file));
+  WEIR_TRY(put(client, url, file, kUploadAttempts));
   return head.manifest.standing == Standing::exported ? file.substr(0, head.head_bytes) : "";
 }
 
@@ -108,7 +110,7 @@ Status import_from(const Target& office, const std::string& folder) {
     if (!head->empty()) heads[name] = *std::move(head);
   }
   // The office answers a head alone by whether a replica has stored the spans that it names.
-  for (const auto& [name, head] : heads) WEIR_TRY(at(name, put(client, url_of(name), head)));
+  for (const auto& [name, head] : heads) WEIR_TRY(at(name, put(client, url_of(name), head, kCheckAttempts)));
   fmt::print("The office took {} files. `weir status` shows whether the gap has closed.\n",
              names.size());
   return ok();

@@ -1,0 +1,57 @@
+"""`weir export` and `weir import`, when something goes wrong on the way."""
+
+import base64
+import random
+
+from test_link_repair import TINY, resend_code
+
+from harness import wait_until, weir
+
+
+def halt_behind_a_large_span(cluster):
+    """The gap takes two files of an export, and a span lies in both. Returns the office's code."""
+    plant = cluster.substations[0]
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    noise = random.Random(1)
+    texts = (base64.b85encode(noise.randbytes(4000)).decode() for _ in range(6000))
+    lines = [f'log text="{text}" {time}' for time, text in enumerate(texts)]
+    for first in range(0, len(lines), 1500):
+        plant.write("\n".join(lines[first : first + 1500]))
+    written = plant.leader().status()["applied"]
+    wait_until(
+        lambda: plant.leader().status()["link"]["sending_after"] >= written, "the window", 90
+    )
+    plant.faults(mode="pass")
+    return resend_code(cluster)
+
+
+def test_an_import_fails_unless_its_spans_are_stored(start_cluster, tmp_path):
+    cluster = start_cluster(settings=TINY)
+    code, disk = halt_behind_a_large_span(cluster), tmp_path / "disk"
+    weir("export", code, disk, *cluster.substations[0].leader().target)
+    first, *others = sorted(disk.iterdir())
+    assert others
+    first.rename(tmp_path / first.name)
+
+    refused = weir("import", disk, *cluster.office[0].target, check=False, timeout=120)
+    assert refused.returncode != 0 and "import it again" in refused.stderr
+
+    (tmp_path / first.name).rename(first)
+    weir("import", disk, *cluster.office[0].target)
+    cluster.wait_for_state("s01", "live")
+
+
+def test_an_export_that_meets_a_damaged_file_has_it_repaired(start_cluster, tmp_path):
+    cluster = start_cluster(settings=TINY)
+    code, node = halt_behind_a_large_span(cluster), cluster.substations[0].followers()[0]
+    file = max(node.folder.rglob("*.span"), key=lambda file: file.stat().st_size)
+    with file.open("r+b") as opened:
+        opened.seek(file.stat().st_size // 2)
+        opened.write(b"xxxx")
+
+    def export():
+        return weir("export", code, tmp_path / "disk", *node.target, check=False)
+
+    assert "span_damaged" in export().stderr
+    wait_until(lambda: export().returncode == 0, "an export from the repaired file")
