@@ -72,8 +72,7 @@ Status export_to(const Target& plant, std::span<const std::string> words) {
   return ok();
 }
 
-Status put(HttpClient& client, const std::string& url, const std::string& body,
- int attempts) {
+Status put(HttpClient& client, const std::string& url, const std::string& body, int attempts) {
   for (int attempt = 1;; ++attempt) {
     WEIR_ASSIGN(const HttpResponse response,
                 client.call({.method = "PUT", .url = url, .body = body, .timeout = 5min}));
@@ -110,7 +109,8 @@ Status import_from(const Target& office, const std::string& folder) {
     if (!head->empty()) heads[name] = *std::move(head);
   }
   // The office answers a head alone by whether a replica has stored the spans that it names.
-  for (const auto& [name, head] : heads) WEIR_TRY(at(name, put(client, url_of(name), head, kCheckAttempts)));
+  for (const auto& [name, head] : heads)
+    WEIR_TRY(at(name, put(client, url_of(name), head, kCheckAttempts)));
   fmt::print("The office took {} files. `weir status` shows whether the gap has closed.\n",
              names.size());
   return ok();

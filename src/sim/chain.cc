@@ -14,12 +14,8 @@ constexpr Duration kLagPromised = 10s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
 
-bool has_small_budget(Chain::Fate fate) {
-  return fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
-}
-
 Budget budget_for(Run& run, Chain::Fate fate) {
-  const bool small = has_small_budget(fate);
+  const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
   return {.loss = 0.1,
           .burst = 2,
           .outage = small ? 5s : 120s,
@@ -105,8 +101,8 @@ void Chain::work() {
   plant().site().tend();
 }
 
-void Chain::regain_link(bool lossy) {
-  if (run_.now() >= link_dead_until_) crossing_.heal(lossy ? kCalmLoss : 0);
+void Chain::regain_link() {
+  if (run_.now() >= link_dead_until_) crossing_.heal(kCalmLoss);
 }
 
 void Chain::stop_writing() { last_written_ = settle_plant(); }
@@ -215,10 +211,7 @@ void Chain::require_convergence() {
   if (has_rival() && !break_allowed_) leave_one_plant();
   break_allowed_ = has_rival();
   const auto is_whole = [&](const View& view) { return shown_.has_all_of(view, *whole); };
-  // A resend that is asked for again goes more slowly. On a narrow link it then crawls.
-  const auto has_excuse = [&] {
-    return run_.scale != Scale::wide_link && (has_small_budget(fate_) || !keeps_its_budget());
-  };
+  const auto has_excuse = [&] { return run_.scale != Scale::wide_link && !keeps_its_budget(); };
   if (!office_comes_to(is_whole, kHealLimit) &&
       !(has_excuse() && office_comes_to(is_whole, kSlowLinkRemembered))) {
     return fail(has_rival() ? "the operator cannot resolve the fork"

@@ -33,7 +33,7 @@ class Chain {
   // The parts of an outage of which the plant is not told.
   void lose_link();
   void work();
-  void regain_link(bool lossy);
+  void regain_link();
   bool keeps_its_budget() { return plant().keeps_its_budget(); }
   const Budget& budget() const { return budget_; }
   bool has_shown_rows() const { return has_shown_rows_; }

@@ -205,7 +205,6 @@ void Headquarters::restart_all(bool without_kept_files) {
 
 void Headquarters::prepare_for_one_turn() {
   if (run_.chance(0.25)) restart_all(true);
-  // Before any file comes. A split in mid-turn leaves each replica other packets, and costs a turn.
   if (run_.chance(0.15)) {
     run_.note("the office's nodes cannot reach each other");
     for (const auto& node : nodes_) site_.network().isolate(node->name());
@@ -239,8 +238,14 @@ void Headquarters::struggle_for(Duration length) {
   if (held_back) slow_uploads_for(length);
   const bool overtaking = run_.chance(0.25);
   if (overtaking) site_.network().faults.bulk_spread = run_.between(0s, 3s);
+  if (site_.network().faults.cut.empty() && run_.chance(0.3)) {
+    watch_for(run_.between(0s, length));
+    run_.note("the office's nodes lose each other");
+    run_.mark("office split within a turn");
+    for (const auto& node : nodes_) site_.network().isolate(node->name());
+  }
   // A diode would repeat an upload that a restart left unanswered, and this one does not.
-  if (!site_.network().faults.cut.empty()) return watch_for(length);
+  if (!site_.network().faults.cut.empty()) return watch_for(end - run_.now());
   // What waits in a node's memory is lost with it.
   const bool packets_wait = slow || lossy || held_back || overtaking;
   if (run_.chance(0.8) && (!packets_wait || nodes_.front()->options.queue_memory_bytes == 0)) {

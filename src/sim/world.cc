@@ -53,7 +53,7 @@ class World {
     if (catching_up) {
       run_.mark("storm during a catch-up");
       work_blind(kOutageMax / 2);
-      for (Chain& chain : chains_) chain.regain_link(true);
+      for (Chain& chain : chains_) chain.regain_link();
     }
     for (Chain& chain : chains_) chain.meet_fate();
     rage(catching_up);
@@ -93,7 +93,7 @@ class World {
     run_.mark(whole ? "one turn heard" : "part of a turn heard");
     for (Chain& chain : chains_) {
       chain.listen();
-      chain.regain_link(!whole);
+      chain.regain_link();
     }
     const Duration catch_up = chains_.front().budget().catch_up;
     office_.struggle_for(whole ? catch_up : run_.between(1s, catch_up * 2 / 3));
@@ -107,7 +107,7 @@ class World {
     if (whole || run_.failed()) return;
     // The office may now have the young spans, and need them to cancel out of the old ones.
     office_.spoil_kept_files();
-    for (Chain& chain : chains_) chain.regain_link(true);
+    for (Chain& chain : chains_) chain.regain_link();
     for (Chain& chain : chains_) chain.require_convergence();
   }
 

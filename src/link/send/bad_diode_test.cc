@@ -51,6 +51,17 @@ TEST(BadDiode, OneResendAtTheRateThatTheOperatorGivesIsEnough) {
   EXPECT_EQ(resends_to_heal(link, 0.8), 1);
 }
 
+TEST(BadDiode, ResendsOfRangesThatOverlapShareTheirPasses) {
+  Link link(10, kBudget, kLiveBytesPerS);
+  link.plant.build_history(2min);
+  link.plant.start_sender();
+  for (uint64_t after = 0; after < 40; after += 2) {
+    const Range range{{after}, {after + 10}};
+    ASSERT_EQ(link.plant.sender->resend(resend_code(kSource, kLineage, range)).status(), ok());
+  }
+  EXPECT_LE(link.plant.sender->stats().resending.size(), 3);
+}
+
 TEST(BadDiode, ARateThatLeavesAResendNoRoomIsRefused) {
   Link link(4, kBudget, kLiveBytesPerS);
   link.plant.start_sender();

@@ -68,6 +68,10 @@ TEST(Overlay, ALinkThatFailsOnceATurnDoesNotStarveAnyShard) {
     const auto down = [=](Duration time) { return (time + 100 * period) % period < period / 4; };
     // The drift goes there and back in 32 turns.
     EXPECT_LE(slowest({.length = 4h, .down = down}, 1), 32 * turn) << thousandths;
+    const auto briefly = [=](Duration time) {
+      return (time + 100 * period) % period < period / 10;
+    };
+    EXPECT_LE(slowest({.length = 4h, .down = briefly}, 1), 16 * turn) << thousandths;
   }
 }
 

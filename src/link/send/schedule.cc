@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 namespace weir {
 namespace {
@@ -281,11 +282,19 @@ std::optional<PacketOrder> Schedule::next_sealed() {
 }
 
 Status Schedule::resend(Range range) {
-  if (std::ranges::count(resends_, range) == kResendPasses) return ok();
+  // A pass that is under way may have gone by a range that lies inside it. One that waits is
+  // widened, or a gap whose code keeps changing would queue up the same spans again and again.
+  size_t passes = !resends_.empty() && resends_.front() == range ? 1 : 0;
+  for (Range& waiting : resends_ | std::views::drop(1)) {
+    if (passes == kResendPasses || !waiting.overlaps(range)) continue;
+    waiting = {std::min(waiting.after, range.after), std::max(waiting.last, range.last)};
+    ++passes;
+  }
+  if (passes == kResendPasses) return ok();
   if (resends_.size() >= kResendsMax * kResendPasses) {
     return refused("{} ranges are already waiting to be sent again", kResendsMax);
   }
-  resends_.insert(resends_.end(), kResendPasses, range);
+  resends_.insert(resends_.end(), kResendPasses - passes, range);
   return ok();
 }
 

@@ -299,9 +299,9 @@ void Sender::follow() {
 Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) {
   if (!state_->loader) return refused("this node is not the one that sends");
   WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
-  const double live_bytes_per_s = state_->loader->schedule().live_bytes_per_s();
-  const double mbit_min = std::max(
-      kResendLiveMultipleMin * (live_bytes_per_s + state_->loader->head_bytes_per_s()) * 8e-6, 0.1);
+  const double live_bytes_per_s =
+      state_->loader->schedule().live_bytes_per_s() + state_->loader->head_bytes_per_s();
+  const double mbit_min = std::max(kResendLiveMultipleMin * live_bytes_per_s * 8e-6, 0.1);
   if (mbit && *mbit < mbit_min) {
     return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
                    mbit_min + 0.05);

@@ -13,7 +13,7 @@ bool Destination::wants_live(Range range) const {
 
 Destinations Destinations::of(const std::string& source, const SourceRecord& record,
                               const Roster& roster) {
-  Destinations found;
+  Destinations found{.majority = record.placement.majority()};
   for (const NodeName& node : record.placement.holders()) {
     if (roster.silent_for(node) >= Roster::kDownAfter) continue;
     Destination& destination = found.up.emplace_back(Destination{node});

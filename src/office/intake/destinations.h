@@ -17,6 +17,7 @@ struct Destination {
 
 struct Destinations {
   std::vector<Destination> up;
+  size_t majority = 1;
   bool forked = false;  // then none takes any packet, but sealed ones up to `fills_through`
   Position fills_through;
 

@@ -280,7 +280,8 @@ void Forwarder::note_taken(const Delivery& delivery) {
   if (waiting.outcome) std::exchange(waiting.outcome, nullptr)->note_fate(ok());
 }
 
-// A parcel goes once each replica that takes packets has had its turn. Any other copies the span.
+// A parcel goes once each replica that takes packets has had its turn, if those are a majority. Any
+// other copies the span.
 bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
   const std::vector<Destination>& up = chain.destinations.up;
   const auto is_served = [&](const Destination& destination) {
@@ -289,6 +290,10 @@ bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
   if (!std::ranges::all_of(up, is_served) || std::ranges::none_of(up, &Destination::takes_sealed)) {
     return false;
   }
+  // In a split, each side would be left with other packets, and none with enough to solve them.
+  const std::set<NodeName>& settled = parcel->second.settled;
+  const size_t majority = chain.destinations.majority;
+  if (parcel->second.taken && std::max(up.size(), settled.size()) < majority) return false;
   if (const Waiting& waiting = parcel->second; parcel->first < chain.forked_at) {
     if (!waiting.outcome || !waiting.outcome->sender_waits) return false;
     erase(chain, parcel, unavailable("its chain is forked"));

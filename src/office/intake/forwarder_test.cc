@@ -247,6 +247,11 @@ TEST_F(ForwarderTest, WhatIsOnTheDiskWaitsThroughARestartForAnyReplica) {
   run_for(2s);
   EXPECT_EQ(b_.packets.size(), 30 - 8);
   EXPECT_THAT(b_.packets, Each(Pair(testing::Gt(8), 1)));
+
+  // One is no majority, and may lack what went to the other side of a split.
+  a_.up = true;
+  run_for(2s);
+  EXPECT_EQ(a_.packets, b_.packets);
   EXPECT_EQ(from_.disk.used_bytes(), 0);
 }
 

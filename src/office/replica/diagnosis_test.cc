@@ -224,7 +224,9 @@ TEST(Diagnosis, AChainIsHaltedIfOnlyOneReplicaGetsPastTheGap) {
 
 TEST(Diagnosis, AChainIsHaltedIfTheOnlyReplicaPastTheGapHasDamageThere) {
   World world({.office = {.chain = {.store = {.scrub_period = 4s}}}});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
   const std::vector<NodeName> stopped = leave_one_replica_running(world);
+  world.restart("o6");  // or its queue would bring the spans again
   fake::Disk& disk = world.machine(world.replicas().front()).disk;
   for (const auto& [path, bytes] : disk.image()) {
     if (path.ends_with(".span")) disk.flip_bit(path, 4 * bytes.size());
