@@ -4,7 +4,7 @@
 // This clock runs instead: while a sender is at work, and its outbox takes nothing or has a
 // backlog. Neither runs while there is no sender, whatever stopped it.
 //
-// The leader notes it in a register (docs/internals/formats/plant-log.md). A lost note makes files
+// The leader notes it in a register (docs/internals/formats/plant-notes.md). A lost note makes files
 // count as younger.
 #pragma once
 

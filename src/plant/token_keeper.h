@@ -1,5 +1,5 @@
 // A plant's tokens: the changes in its registers, and the way to make one
-// (docs/internals/formats/plant-log.md).
+// (docs/internals/formats/plant-notes.md).
 #pragma once
 
 #include <mutex>

@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "base/test_golden.h"
+#include "fake/machine.h"
+#include "plant/held_up_clock.h"
+#include "plant/peer_addresses.h"
+
+namespace weir {
+namespace {
+
+// Returns the last note.
+std::string hold_up(HeldUpClock& clock, Duration from, Duration to) {
+  std::string note;
+  for (Duration now = from; now <= to; now += 1s) note = clock.run(now, 20s).value_or(note);
+  return note;
+}
+
+TEST(HeldUpClock, ItsNoteIsWrittenAsBefore) {
+  HeldUpClock clock;
+  EXPECT_EQ(hold_up(clock, 100s, 115s), golden("plant-held-up-1.bin"));
+}
+
+TEST(HeldUpClock, TheNextLeaderGoesOnFromTheNoteAndCountsNothingInBetween) {
+  HeldUpClock clock;
+  clock.restore(golden("plant-held-up-1.bin"));
+  clock.restore(hold_up(clock, 1000s, 1004s));
+  EXPECT_FALSE(clock.has_given_up(1s));
+  clock.restore(hold_up(clock, 1005s, 1008s));
+  EXPECT_TRUE(clock.has_given_up(102s));
+  EXPECT_FALSE(clock.has_given_up(104s));
+}
+
+TEST(PeerAddresses, ItsFileIsWrittenAndRead) {
+  fake::Scheduler scheduler(1);
+  fake::Network network(scheduler);
+  fake::Machine machine(network, "a");
+  ASSERT_EQ(machine.disk.make_folder("/data"), ok());
+  PeerAddresses first(machine.environment(), "/data/addresses", {{"c", "http://old"}});
+  first.replaced("c", Position{300}, "http://new");
+  scheduler.run_for(1s);
+  EXPECT_EQ(machine.disk.image().at("/data/addresses"), golden("plant-addresses-1.bin"));
+
+  PeerAddresses copy(machine.environment(), "/data/addresses", {{"c", "http://copy"}});
+  copy.replaced("c", Position{300}, "http://new");
+  EXPECT_EQ(copy.url_of("c"), "http://copy");
+  copy.replaced("c", Position{400}, "http://later");
+  EXPECT_EQ(copy.url_of("c"), "http://later");
+}
+
+}  // namespace
+}  // namespace weir
