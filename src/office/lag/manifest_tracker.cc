@@ -89,6 +89,10 @@ void ManifestTracker::heard(const Manifest& manifest, uint64_t file_bytes, Insta
 
 void ManifestTracker::overheard(const Manifest& manifest, Duration now) {
   if (note(manifest) == Novelty::replay || (heard_at_ && now - *heard_at_ < kSenderQuiet)) return;
+  // A file that was delayed. A node that has restarted may be behind in log time, and one with a
+  // slow clock in wall time, so it takes both to tell.
+  if (newest_ && manifest.log_time < newest_->log_time && manifest.wall_ns < newest_->wall_ns)
+    return;
   health_ = manifest.health;
   overheard_at_ = now;
   plant_has_quorum_ = manifest.standing == Standing::leading;
