@@ -1,5 +1,6 @@
 #include "store/upkeep/retention_control.h"
 
+#include "base/damage.h"
 #include "base/framing.h"
 #include "base/log.h"
 #include "base/wire.h"
@@ -65,7 +66,7 @@ RetentionRecord from_first_version(RetentionRecord record) {
 
 Result<std::optional<RetentionRecord>> RetentionControl::load(FileSystem& fs,
                                                               const std::string& folder) {
-  const Result<std::string> bytes = read_file(fs, path_in(folder));
+  const Result<std::string> bytes = read_replicated_file(fs, path_in(folder));
   if (absl::IsNotFound(bytes.status())) return std::nullopt;
   WEIR_TRY(bytes.status());
   if (const auto first = kFirstFraming.unwrap(*bytes, path_in(folder)); first.ok()) {
