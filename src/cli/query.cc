@@ -8,6 +8,7 @@
 #include "cli/command.h"
 #include "sql/engine/parquet.h"
 #include "sql/output/formats.h"
+#include "sql/output/partial_name.h"
 #include "sql/server/client.h"
 
 namespace weir {
@@ -48,7 +49,7 @@ Result<QueryOutcome> write_text(RemoteStatement statement, ResultFormat& format,
 Result<QueryOutcome> write_file(const RemoteStatement& statement, ResultFormat& format,
                                 const std::string& path) {
   const bool special = std::filesystem::is_other(path);  // a device or a pipe
-  const std::string partial = special ? path : path + ".partial";
+  const std::string partial = special ? path : partial_name(path);
   std::FILE* file = std::fopen(partial.c_str(), "wb");
   if (file == nullptr) return io_error("cannot create {}: {}", partial, strerror(errno));
   Result<QueryOutcome> outcome = write_text(statement, format, file);

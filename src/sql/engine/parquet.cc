@@ -9,6 +9,7 @@
 
 #include "base/file_system.h"
 #include "sql/engine/containment.h"
+#include "sql/output/partial_name.h"
 #include "sql/tables/conversion.h"
 
 namespace weir {
@@ -166,7 +167,7 @@ struct ParquetWriter::State {
   Status hand_over() { return !parcel || hatch->put(std::move(parcel)) ? ok() : copying.get(); }
 
   std::string path;
-  std::string partial_path = path + ".partial";
+  std::string partial_path = partial_name(path);
   std::vector<ColumnInfo> columns;
   shared_ptr<Hatch> hatch = make_shared_ptr<Hatch>();
   unique_ptr<DuckDB> database;
