@@ -253,6 +253,27 @@ def test_a_polled_sensor_that_reads_zero_is_not_held_through_its_hole(show, page
     assert page.driver.execute_script(INKED_TENTHS) == [True] * 4 + [False] * 3 + [True] * 3
 
 
+def test_a_polled_breaker_that_died_before_the_period_is_not_held(show, page):
+    show(each_second("breaker shut", ["true"] * 50) + [f"breaker shut=true {MAY_1_NS + 10**12}"])
+    page.point_at(PLOT, 0.4).click_and_hold().move_by_offset(50, 0).release().perform()
+    wait_until(lambda: "samples from 2024-05-01 00:00" not in page.text("#trend-note"), "the zoom")
+    page.wait_for("#trend-chart", "No numbers")
+
+
+@pytest.mark.parametrize("spike", [3.4028235e38, 1.7976931348623157e308])
+def test_a_huge_value_hides_neither_the_axis_nor_itself(show, page, spike):
+    show(each_second("bus volts", [230.5] * 50 + [spike] + [230.5] * 49))
+    assert len({text for text, _ in drawn(page, "labels")[0] if "e" in text}) > 1
+    assert len({round(y) for _, y in drawn(page, "lines")[0]}) == 2
+
+
+def test_a_huge_cell_is_cut_on_the_page_and_whole_in_the_file(shared_cluster, page, tmp_path):
+    open_data(page, shared_cluster.office[0])
+    run(page, "SELECT repeat('ab ', 40000) AS long", "1 row")
+    assert len(page.text("#sql-result")) < 3000
+    assert download(page, tmp_path)[1] == ["ab " * 40000]
+
+
 @pytest.mark.parametrize("step_s", [60, 3600])
 def test_three_days_show_their_dates_and_their_hole(show, page, step_s):
     end_s = 3 * 86400

@@ -6,6 +6,8 @@ import { byId, el } from "./dom.js";
 import { bytes, count, duration } from "./format.js";
 import { readRows } from "./rows.js";
 
+/** Laying out longer texts holds up the page. */
+const CELL_SHOWN_MAX = 2000;
 const SHOWN_MAX = 500;
 const CSV_BYTES_MAX = 500e6;
 const nextSignal = signalLane();
@@ -20,6 +22,12 @@ let csv;
 function textOf(cell) {
   if (cell[0] !== '"') return cell === "null" ? "" : cell;
   return cell.includes("\\") ? JSON.parse(cell) : cell.slice(1, -1);
+}
+
+/** @param {string} text */
+function shortened(text) {
+  if (text.length <= CELL_SHOWN_MAX) return text;
+  return `${text.slice(0, CELL_SHOWN_MAX)}… (${count(text.length)} characters; the CSV has all)`;
 }
 
 /** @param {string} text */
@@ -79,7 +87,9 @@ async function fetchAnswer(statement, signal) {
     byId("sql-note").textContent = `Running… ${count(rowCount)} so far.`;
   });
 
-  const lines = shown.map((row) => el("tr", ...row.map((cell) => el("td", textOf(cell)))));
+  const lines = shown.map((row) =>
+    el("tr", ...row.map((cell) => el("td", shortened(textOf(cell))))),
+  );
   byId("sql-result").replaceChildren(
     el("table", el("tr", ...columns.map((name) => el("th", name))), ...lines),
   );

@@ -8,6 +8,10 @@ const BUCKETS = 600;
 /** A pause is a hole if it is this many times the usual one, among as many on each side. */
 const HOLE_RATIO = 4;
 const NEIGHBOURS = 5;
+const EARLIER_SAMPLES = 16;
+const EARLIER_US = 86400e6;
+/** The chart library finds no ticks for an axis that reaches beyond this. */
+const HEIGHT_MAX = 1e30;
 /** Breakers and disconnectors report 0 or 1, or 0 to 3 with their in-between positions. */
 const STATE_TEXT = /^[0-3](\.0)?$/;
 
@@ -82,6 +86,28 @@ async function fetchEdges(sensor, period, signal) {
 }
 
 /**
+ * The last samples before the period, newest first, which show whether the sensor is polled.
+ * @param {string[]} sensor
+ * @param {Period} period
+ * @param {AbortSignal} signal
+ */
+async function fetchEarlier(sensor, period, signal) {
+  const { rows: inForce } = await sql(
+    `SELECT epoch_us(time) FROM values_at(${instant(period.from_us - 1)}) ${whereClause(sensor)}`,
+    signal,
+  );
+  const to_us = /** @type {number|null|undefined} */ (inForce[0]?.[0]);
+  if (typeof to_us !== "number") return [];
+  const { rows } = await sql(
+    `SELECT coalesce(int_value::VARCHAR, value::VARCHAR)
+     FROM samples ${whereClause(sensor, { from_us: to_us - EARLIER_US, to_us })}
+     ORDER BY time_ns DESC LIMIT ${EARLIER_SAMPLES}`,
+    signal,
+  );
+  return rows.map(([text]) => text);
+}
+
+/**
  * The buckets' points, with a hole wherever the sensor paused for much longer than it does nearby.
  * @param {Bucket[]} buckets
  */
@@ -112,18 +138,20 @@ function withHoles(buckets) {
  * Whether most samples repeat the one before. Such a sensor is polled, so its silence is a hole.
  * @param {Bucket[]} buckets
  * @param {number} samples
+ * @param {unknown[]} earlier the values before the period
  */
-function isPolled(buckets, samples) {
-  let repeats = 0;
+function isPolled(buckets, samples, earlier) {
+  let repeats = earlier.filter((text, index) => text === earlier[index - 1]).length;
   buckets.forEach(({ count, points }, index) => {
     if (points.every(({ text }) => text === points[0].text)) repeats += count - 1;
     if (points[0].text === buckets[index - 1]?.points[3].text) repeats += 1;
   });
-  return repeats > Math.max(2, samples / 2);
+  return repeats > Math.max(2, (samples + earlier.length) / 2);
 }
 
 /**
- * Integers that a double would round are drawn as their distance from the first.
+ * Integers that a double would round are drawn as their distance from the first, and huge floats
+ * in a larger unit.
  * @param {Point[]} points
  */
 function heightsOf(points) {
@@ -131,12 +159,17 @@ function heightsOf(points) {
   const isHuge =
     texts.every((text) => /^-?\d+$/.test(text)) && texts.some((text) => text.length > 15);
   const base = isHuge ? BigInt(texts[0]) : 0n;
+  const largest = Math.max(...texts.map((text) => Math.abs(Number(text))));
+  const unit = largest > HEIGHT_MAX ? 10 ** Math.floor(Math.log10(largest)) : 1;
   return {
     heights: points.map(({ text }) =>
-      text === null ? null : Number(isHuge ? BigInt(text) - base : text),
+      text === null ? null : Number(isHuge ? BigInt(text) - base : text) / unit,
     ),
     /** @param {number} height */
-    format: (height) => inFull(isHuge ? base + BigInt(Math.round(height)) : height),
+    format: (height) =>
+      unit > 1 && height !== 0
+        ? `${inFull(height)}e${Math.round(Math.log10(unit))}`
+        : inFull(isHuge ? base + BigInt(Math.round(height)) : height),
   };
 }
 
@@ -150,8 +183,11 @@ export async function fetchTrace(sensor, period, signal) {
   /** @type {Point[]} */
   let points = buckets.flatMap((bucket) => bucket.points);
   const samples = buckets.reduce((sum, bucket) => sum + bucket.count, 0);
-  const isWhole = points.every(({ text }) => Number.isInteger(Number(text)));
-  if (points.every(({ text }) => STATE_TEXT.test(text ?? "")) && !isPolled(buckets, samples)) {
+  const isWhole = points.every(
+    ({ text }) => Number.isInteger(Number(text)) && Math.abs(Number(text)) <= HEIGHT_MAX,
+  );
+  const mayBeState = points.every(({ text }) => STATE_TEXT.test(text ?? ""));
+  if (mayBeState && !isPolled(buckets, samples, await fetchEarlier(sensor, period, signal))) {
     // A state holds until the next sample, however long that takes.
     const [text, through_s] = await fetchEdges(sensor, period, signal);
     // With no samples to go by, a float such as 0.0 may as well be a dead sensor's last reading.
