@@ -9,6 +9,8 @@ from harness import weir
 UTC = ["--zone", "UTC"]
 T0, T1, T2, T3 = (f"2024-03-14T1{hour}:00:00Z" for hour in range(4))
 
+IN_ORDER = ["--zone", "Europe/Stockholm", "--repeated-hour", "in-order"]
+
 
 def ns(text):
     return int(datetime.datetime.fromisoformat(text).timestamp()) * 10**9
@@ -32,6 +34,15 @@ def flux(*values, kind="double", bay=7):
         "#default,_result,,,,,,\n,result,table,_time,_value,_field,_measurement,bay\n"
     )
     return head + "".join(f",,0,{t},{v},kw,meter,{bay}\n" for t, v in zip((T0, T1, T2), values))
+
+
+def autumn(header, *rows):
+    """A file of the night on which Europe's clocks went back."""
+    return "\n".join([header, *(f"2024-10-27 {row}" for row in rows), ""])
+
+
+def that_night(*clocks):
+    return [f"2024-10-27T{clock}Z" for clock in clocks]
 
 
 # A name, then the text of m.csv or files by name, the options, and the rows to be stored.
@@ -65,6 +76,99 @@ LOADED = {
         table("Time,kW,Status\nUTC+00:00,kW,text\n,Avg,", "1.5,Good"),
         [],
         series("kW", 1.5) + series("Status", "Good"),
+    ),
+    "repeated hour: two rows in one second": (
+        autumn("Time,a,b", "02:10,1,", "02:10,,2", "02:10,1,", "02:40,3,", "02:20,4,", "03:20,5,"),
+        IN_ORDER,
+        series("a", 1.0, 3.0, 4.0, 5.0, times=that_night("00:10", "00:40", "01:20", "02:20"))
+        + series("b", 2.0, times=that_night("00:10")),
+    ),
+    "repeated hour: a sensor that was silent in the first run": (
+        autumn("Time,Tag,a", "02:30,x,1", "02:00,x,2", "02:00,y,3"),
+        IN_ORDER,
+        series("a", 1.0, 2.0, key="m,Tag=x", times=that_night("00:30", "01:00"))
+        + series("a", 3.0, key="m,Tag=y", times=that_night("01:00")),
+    ),
+    "repeated hour: hourly readings, sorted by sensor": (
+        autumn("Time,Tag,a", "02:00,x,1", "02:00,x,1", "03:00,x,2", "02:00,y,3", "02:00,y,4"),
+        IN_ORDER,
+        series("a", 1.0, 1.0, 2.0, key="m,Tag=x", times=that_night("00:00", "01:00", "02:00"))
+        + series("a", 3.0, 4.0, key="m,Tag=y", times=that_night("00:00", "01:00")),
+    ),
+    "stray text: a message that begins with a number": (
+        table("Time,amps,Message", "1.5,Opened", "Bad Input,3 phase fault", "2.5,Closed"),
+        ["--stray-text", "skip"],
+        series("amps", 1.5, None, 2.5) + series("Message", "Opened", "3 phase fault", "Closed"),
+    ),
+    "stray text: a message that is a number": (
+        table("Time,Message", "Opened", "404", "Closed"),
+        ["--stray-text", "skip"],
+        series("Message", "Opened", 404.0, "Closed"),
+    ),
+    "time column: two spellings of one time": (
+        table("Date,epoch,a", f"{ns(T0) // 10**9},1"),
+        [],
+        series("a", 1.0) + series("epoch", ns(T0) / 10**9),
+    ),
+    "time column: one sensor's own": (
+        f"a Time,a,b Time,b\n{T0},1,{T2},3\n{T1},2,,\n",
+        ["--ignore-column", "a Time", "--ignore-column", "a", "--skip-bad-rows"],
+        series("b", None, None, 3.0),
+    ),
+    "clock: the column named so, and not a duration": (
+        "Time;Date;Duration;a\n10:00:00;2024-03-14;00:12:00;1\n",
+        UTC,
+        series("a", 1.0) + series("Duration", "00:12:00"),
+    ),
+    "clock: beside a date at midnight": (
+        "Date,Time,a\n2024-03-14 00:00:00,10:00,1\n3/14/2024 12:00:00 AM,11:00,2\n",
+        UTC,
+        series("a", 1.0, 2.0),
+    ),
+    "clock: one that runs through the day": (
+        "Day,When,a\n" + "".join(f"2024-03-14,1{hour}:00,1\n" for hour in range(4)),
+        UTC,
+        series("a", 1.0, 1.0, 1.0, 1.0),
+    ),
+    "clock: named by the user": (
+        "Date,From,To,a\n2024-03-14,09:00,10:00,1\n",
+        [*UTC, "--time-column", "To"],
+        series("a", 1.0) + series("From", "09:00"),
+    ),
+    "clock: ignored by the user": (
+        "Date,Downtime,a\n2024-03-14,10:30:00,1\n",
+        [*UTC, "--ignore-column", "Downtime"],
+        series("a", 1.0, times=["2024-03-14T00:00Z"]),
+    ),
+    "clock: the year first, before a month's name": (
+        "Time,a\n24-Mar-14 10:00,1\n",
+        [*UTC, "--date-order", "ymd"],
+        series("a", 1.0),
+    ),
+    "period: an offset that stays while the clock moves": (
+        "Time,a\n2024-03-14 05:00-05:00,1\n2024-03-14 06:00-05:00,2\n",
+        [],
+        series("a", 1.0, 2.0),
+    ),
+    "period: an offset that the zone has": (
+        "Time,a\n2024-03-14 03:00-07:00,1\n",
+        ["--zone", "America/Los_Angeles"],
+        series("a", 1.0),
+    ),
+    "CET: in winter, and beside CEST": (
+        autumn("Time,a", "02:30 CEST,1", "02:30 CET,2"),
+        [],
+        series("a", 1.0, 2.0, times=that_night("00:30", "01:30")),
+    ),
+    "CET: local time": (
+        autumn("Time,a", "01:00 CET,1", "01:30,2"),
+        ["--zone", "cet"],
+        series("a", 1.0, 2.0, times=["2024-10-26T23:00Z", "2024-10-26T23:30Z"]),
+    ),
+    "CET: a fixed offset": (
+        autumn("Time,a", "01:00 CET,1"),
+        ["--zone", "+01:00"],
+        series("a", 1.0, times=that_night("00:00")),
     ),
     "influx 2: several rows and types": (
         flux(1.5, 2.5, 3.5) + "\n" + flux(4, 5, kind="long", bay=8),
@@ -110,6 +214,49 @@ REFUSED = {
         [],
         ["line 2: '########'", "--skip-bad-rows"],
     ),
+    "repeated hour: newest first": (
+        autumn("Time,a", "03:00,1", "02:30,2", "02:00,3", "01:30,4"),
+        IN_ORDER,
+        ["line 3", "oldest first"],
+    ),
+    "repeated hour: only one run": (
+        autumn("Time,a", "02:00,1", "02:30,2", "03:00,3"),
+        IN_ORDER,
+        ["line 2", "--repeated-hour first or second"],
+    ),
+    "time column: counts beside dates": (
+        f"timestamp,a,received\n{ns(T0) // 10**9},1,{T3}\n",
+        [],
+        ["'timestamp' and 'received'", "--time-column"],
+    ),
+    "time column: serial dates beside dates": (
+        f"Time,a,received\n45365.5,1,{T3}\n",
+        [*UTC, "--precision", "excel"],
+        ["'Time' and 'received'", "--time-column"],
+    ),
+    "time column: each sensor has its own": (
+        "a Time,a,b Time,b\n1700000000,1,1700009000,5\n1700000060,2,,\n1700000120,3,,\n",
+        [],
+        ["'a Time' and 'b Time'", "--ignore-column"],
+    ),
+    "clock: two that could be": (
+        "Date,From,To,a\n2024-03-14,09:00,10:00,1\n",
+        UTC,
+        ["line 2: '09:00' in column 'From'", "--time-column"],
+    ),
+    "clock: a duration": ("Date,Downtime,a\n2024-03-14,10:30:00,1\n", UTC, ["'Downtime'"]),
+    "clock: with a point": ("Date;Time;a\n2024-03-14;11.20;1\n", UTC, ["line 2: '11.20'"]),
+    "clock: without its hour": ("Date,Time,a\n2024-03-14,15:30.5,1\n", UTC, ["line 2: '15:30.5'"]),
+    "clock: PM in a column of its own": ("Time,Half,a\n2024-03-14 01:00,PM,1\n", UTC, ["'Half'"]),
+    "period: peak hours": (
+        "Period,a\n2024-01-15 08:00-09:00,1\n2024-02-12 10:00-11:00,2\n",
+        [],
+        ["line 2: '2024-01-15 08:00-09:00' could be a period"],
+    ),
+    "period: an outage": ("Time,a\n2024-01-15 13:02-13:47,1\n", UTC, ["line 2", "is a period"]),
+    "period: until midnight": ("Time,a\n2024-01-15 23:00-00:00,1\n", [], ["is a period"]),
+    "CET: in summer": ("Time,a\n2024-07-15 12:00 CET,1\n", [], ["line 2", "--zone CET"]),
+    "CET: in summer, with another zone": ("Time,a\n2024-07-15 12:00 CET,1\n", UTC, ["--zone CET"]),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 

@@ -34,7 +34,8 @@ std::function<Options()> reading_options(Arguments& arguments) {
   add(&Options::decimal, "--decimal", "point or comma");
   add(&Options::delimiter, "--delimiter", "One character, or tab");
   add(&Options::header_line, "--header-line", "The line that names the columns");
-  add(&Options::time_column, "--time-column", "A name, or a number from 1");
+  add(&Options::time_column, "--time-column",
+      "The times, or the clock beside a date: a name, or a number from 1");
   add(&Options::tag_columns, "--tag-column", "A column that says whose row it is");
   add(&Options::float_columns, "--float-column", "A column of readings to store as floats");
   add(&Options::integer_columns, "--integer-column", "A column to store as integers");

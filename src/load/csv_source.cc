@@ -25,9 +25,10 @@ class CsvSource {
   // Assumes that the day comes first, and starts again if a date proves otherwise.
   Result<Preview> survey(DateOrder order) {
     order_ = order;
+    if (options_.repeated_hour == "in-order") WEIR_TRY(find_repeated_hours());
     ValueRules& values = values_.emplace(layout_, options_);
     WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order));
-    TableWalk walk(layout_, options_, std::move(times));
+    TableWalk walk(layout_, options_, std::move(times), hours_);
     Doubts& doubts = walk.doubts();
     RepeatFinder repeats(layout_, sorters_in(file_.file_system(), options_.scratch_folder));
     SensorColumnFinder sensor_columns(layout_);
@@ -41,12 +42,14 @@ class CsvSource {
     }));
     if (walk.times().needs_month_first()) return survey(DateOrder::mdy);
 
+    hours_.settle(doubts);
     values.settle(doubts);
     sensor_columns.settle(doubts);
     WEIR_ASSIGN(const auto clash, repeats.finish([this](const RepeatFinder::Visit& visit) {
       return walk_again(visit).status();
     }));
-    if (clash && !options_.keep_last && !doubts.has(Doubt::skipped_hour)) {
+    if (clash && !options_.keep_last && !doubts.has(Doubt::skipped_hour) &&
+        !doubts.has(Doubt::repeated_hour)) {
       doubts.raise(
           Doubt::repeated_time,
           "lines {} and {} give different values for the same time. If a column tells "
@@ -88,9 +91,21 @@ class CsvSource {
   }
 
  private:
+  // A row's run may show only in later rows, so this takes a reading of its own.
+  Status find_repeated_hours() {
+    hours_ = {};
+    RepeatedHours found;
+    WEIR_TRY(walk_again([&](const DataRow& data) {
+               found.observe(data);
+               return ok();
+             }).status());
+    hours_ = std::move(found);
+    return ok();
+  }
+
   Result<Doubts> walk_again(const RepeatFinder::Visit& visit) const {
     WEIR_ASSIGN(TimeReader times, TimeReader::make(options_, layout_.unit_ns, order_));
-    TableWalk walk(layout_, options_, std::move(times));
+    TableWalk walk(layout_, options_, std::move(times), hours_);
     WEIR_TRY(walk.run(file_, visit));
     return walk.doubts();
   }
@@ -124,12 +139,17 @@ class CsvSource {
       facts.emplace_back("left out", fmt::format("{} bad rows, {} cells that hold no value",
                                                  walk.skipped_rows(), values.dropped_count()));
     }
+    if (!walk.first_skipped().empty())
+      facts.emplace_back("", "the first row is " + walk.first_skipped());
+    if (const std::vector<std::string> texts = values.skipped_texts(); !texts.empty())
+      facts.emplace_back("", "texts such as " + listed(texts));
   }
 
   const TextFile& file_;
   const Options& options_;
   TableLayout layout_;
   DateOrder order_ = DateOrder::dmy;
+  RepeatedHours hours_;
   std::optional<ValueRules> values_;
 };
 

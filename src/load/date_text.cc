@@ -131,11 +131,13 @@ bool scan_half_day(Scanner& in, int& hour) {
 
 bool scan_clock(Scanner& in, DateText& date) {
   Number hour = in.number(2);
-  const bool separated = in.take(":.");
+  const std::string_view separator = in.rest().starts_with('.') ? "." : ":";
+  const bool separated = in.take(separator);
   const Number minute = in.number(2);
-  if (hour.digits == 0 || minute.digits < (separated ? 1 : 2)) return false;
+  if (hour.digits == 0 || minute.digits < (separated && separator == ":" ? 1 : 2)) return false;
   Number second;
-  if (!separated || in.take(":.")) {
+  // 15:30.5 is a spreadsheet's minutes and seconds, which have lost their hour.
+  if (!separated || in.take(separator)) {
     second = in.number(2);
     if (separated && second.digits == 0) return false;
   }
@@ -147,6 +149,7 @@ bool scan_clock(Scanner& in, DateText& date) {
   }
   if (!scan_half_day(in, hour.value) || minute.value > 59 || second.value > 59) return false;
   date.has_clock = true;
+  date.could_be_period = second.digits == 0 && in.rest().starts_with('-');
   date.second_of_day = (hour.value * 60 + minute.value) * 60 + second.value;
   // Meters end their day at 24:00.
   return hour.value < 24 || (date.second_of_day == 24 * 3600 && date.nanosecond == 0);
@@ -157,10 +160,15 @@ bool scan_clock_and_offset(Scanner& in, DateText& date) {
   in.skip(" ");
   if (in.done()) return true;
   date.offset_s = parse_offset(in.rest());
+  date.names_winter_zone = is_winter_zone(in.rest());
   return date.offset_s.has_value();
 }
 
 }  // namespace
+
+bool is_winter_zone(std::string_view text) {
+  return same_word(text, "cet") || same_word(text, "eet");
+}
 
 std::optional<int> parse_offset(std::string_view text) {
   Scanner in(text);
@@ -191,13 +199,16 @@ std::optional<DateText> parse_date_text(std::string_view text) {
   DateText date;
   if (!scan_date(in, date)) return std::nullopt;
   if (in.done()) return date;
-  const bool separated = in.take("Tt_-, ");
+  const bool is_iso = in.take("Tt");
+  const bool separated = is_iso || in.take("_-, ");
   in.skip(" ");
   if (!separated && in.rest().size() != 2 && in.rest().size() != 4 && in.rest().size() != 6)
     return std::nullopt;
   const std::string whole_hour = in.rest().size() == 2 ? std::string(in.rest()) + "00" : "";
   if (!separated && !whole_hour.empty()) in = Scanner(whole_hour);
-  return scan_clock_and_offset(in, date) ? std::optional(date) : std::nullopt;
+  if (!scan_clock_and_offset(in, date)) return std::nullopt;
+  date.could_be_period &= !is_iso;
+  return date;
 }
 
 bool is_clock_text(std::string_view text) {
@@ -208,7 +219,8 @@ bool is_clock_text(std::string_view text) {
 
 std::optional<absl::CivilDay> day_of(const DateText& date, DateOrder order) {
   auto [year, month, day] = date.parts;
-  order = date.order.value_or(order);
+  if (order != DateOrder::ymd || date.order != DateOrder::dmy || !date.short_year)
+    order = date.order.value_or(order);
   if (order != DateOrder::ymd) std::swap(year, day);
   if (order == DateOrder::mdy) std::swap(month, day);
   if (date.short_year) year += year < 69 ? 2000 : 1900;  // as POSIX has it

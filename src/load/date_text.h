@@ -19,7 +19,9 @@ struct DateText {
   bool has_clock = false;
   int second_of_day = 0;
   int nanosecond = 0;
-  std::optional<int> offset_s;  // east of UTC
+  std::optional<int> offset_s;     // east of UTC
+  bool could_be_period = false;    // 08:00-09:00, with neither seconds nor a T
+  bool names_winter_zone = false;  // CET or EET, which some programs write all year
 };
 
 // 2024-03-01T12:00:00.5+01:00, 01.03.2024 12:00, 3/1/24 12:00 PM, 01-Mar-2024, March 1, 2024,
@@ -29,10 +31,14 @@ std::optional<DateText> parse_date_text(std::string_view text);
 // Whether the text is a clock time alone, such as 12:00:05.
 bool is_clock_text(std::string_view text);
 
+// CET and EET name both an offset and a zone that has summer time.
+bool is_winter_zone(std::string_view text);
+
 // Z, UTC, +01:00, -0530, UTC+1, CET: seconds east of UTC.
 std::optional<int> parse_offset(std::string_view text);
 
-// Nothing if there is no such day. `order` applies unless the spelling has settled it.
+// Nothing if there is no such day. `order` applies unless the spelling has settled it. The year
+// of 14-Mar-24 is last unless `order` has it first.
 std::optional<absl::CivilDay> day_of(const DateText& date, DateOrder order);
 
 }  // namespace weir::load

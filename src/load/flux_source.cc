@@ -107,8 +107,10 @@ class FluxWalk {
       }
     }
     const std::string_view time = cell_of("_time");
-    const std::optional<int64_t> time_ns = times_.read(time, row.line, cursor_, doubts_);
+    const std::optional<int64_t> time_ns = times_.read(time, row.line, doubts_);
     if (!time_ns) return invalid("{} is not a time between the years 1678 and 2261", shown(time));
+    if (times_.open_hour())
+      return invalid("{} occurred twice. Export the times with their offsets", shown(time));
     if (fields.empty()) return ok();
     WEIR_ASSIGN(const std::string key_text, checked_key(std::move(key)));
     const std::string text = fmt::format("{} {} {}", key_text, fields, *time_ns);
@@ -167,7 +169,6 @@ class FluxWalk {
   const Options& options_;
   KeyParts common_key_;
   TimeReader times_;
-  TimeReader::Cursor cursor_;
   const SampleCounter::Visit& visit_;
   Doubts doubts_;
   Table table_;

@@ -25,13 +25,6 @@ constexpr size_t kTimedTitlesMax = 3;
 // Rarest first: a file with semicolons may well have commas too.
 constexpr std::string_view kDelimiters = "\t;|,";
 
-bool names_time(std::string_view name) {
-  const std::string plain = plain_name(name);
-  const auto contains = [&](const char* word) { return plain.find(word) != std::string::npos; };
-  return std::ranges::any_of(std::array{"time", "date", "datum", "zeit", "epoch"}, contains) ||
-         plain == "ts" || plain == "t" || plain.starts_with("tid");
-}
-
 bool is_date(std::string_view cell) {
   const std::optional<DateText> date = parse_date_text(cell);
   return date && (day_of(*date, DateOrder::dmy) || day_of(*date, DateOrder::mdy) ||
@@ -91,6 +84,7 @@ struct Guess {
   std::vector<size_t> time_columns;
   CellTest is_time = nullptr;
   size_t timed_rows = 0;
+  std::optional<size_t> clock_column;
 };
 
 void find_named_time_column(Guess& guess, const std::string& name) {
@@ -98,18 +92,28 @@ void find_named_time_column(Guess& guess, const std::string& name) {
   for (const SampleRow& row : guess.sample) {
     if (const std::optional<size_t> column = find_column(row, name);
         column && row.cells.size() > 1) {
-      guess.time_columns = {*column};
+      if (count_rows(guess.sample, *column, is_clock_text) >
+          count_rows(guess.sample, *column, is_any_time)) {
+        guess.clock_column = column;
+      } else {
+        guess.time_columns = {*column};
+      }
       return;
     }
   }
 }
 
-// Dates win over numbers. A number counts only under a name for time, or in the first column.
-void find_time_columns(Guess& guess) {
+// A number counts only under a name for time, or in the first column. Dates come before numbers,
+// which `check_rival_times` then looks at.
+void find_time_columns(Guess& guess, const Options& options) {
   std::vector<size_t> all;
   for (const SampleRow& row : guess.sample) {
     while (all.size() < row.cells.size()) all.push_back(all.size());
   }
+  std::erase_if(all, [&](size_t column) {
+    return std::ranges::any_of(
+        guess.sample, [&](const SampleRow& row) { return has_given_role(options, row, column); });
+  });
   std::vector<size_t> named = all;
   std::erase_if(named,
                 [&](size_t column) { return count_rows(guess.sample, column, names_time) == 0; });
@@ -126,7 +130,7 @@ void find_time_columns(Guess& guess) {
   };
   consider(is_spelled_date, all);
   consider(is_count, named);
-  consider(is_count, {0});
+  if (!all.empty() && all[0] == 0) consider(is_count, {0});
   consider(is_number, named);
 }
 
@@ -141,11 +145,8 @@ Result<Guess> best_guess(const TextFile& file, const Options& options) {
     failure = sample.status();
     if (!sample.ok()) continue;
     Guess guess{delimiter, *std::move(sample)};
-    if (options.time_column.empty()) {
-      find_time_columns(guess);
-    } else {
-      find_named_time_column(guess, options.time_column);
-    }
+    if (!options.time_column.empty()) find_named_time_column(guess, options.time_column);
+    if (options.time_column.empty() || guess.clock_column) find_time_columns(guess, options);
     if (guess.time_columns.empty()) continue;
     guess.timed_rows = count_rows(guess.sample, guess.time_columns[0], guess.is_time);
     if (guess.timed_rows * 2 > best.timed_rows * 3) best = std::move(guess);
@@ -275,6 +276,32 @@ Result<int64_t> find_unit_ns(const TableHead& head, const Options& options) {
 
 }  // namespace
 
+bool names_time(std::string_view name) {
+  const std::string plain = plain_name(name);
+  const auto contains = [&](const char* word) { return plain.find(word) != std::string::npos; };
+  return std::ranges::any_of(std::array{"time", "date", "datum", "zeit", "epoch"}, contains) ||
+         plain == "ts" || plain == "t" || plain.starts_with("tid");
+}
+
+bool has_given_role(const Options& options, const SampleRow& header, size_t column) {
+  for (const auto* names : {&options.tag_columns, &options.float_columns, &options.integer_columns,
+                            &options.text_columns, &options.ignored_columns}) {
+    for (const std::string& name : *names) {
+      if (find_column(header, name) == column) return true;
+    }
+  }
+  return false;
+}
+
+Status two_time_columns(const SampleRow& header, size_t one, size_t other) {
+  return invalid(
+      "line {}: columns {} and {} both hold times. Say which is the samples' with --time-column. "
+      "If each sensor has its own, load the file once for each, and leave out the others' columns "
+      "with --ignore-column",
+      header.line, shown(header.cell(std::min(one, other))),
+      shown(header.cell(std::max(one, other))));
+}
+
 bool is_rule(Cells cells) {
   return std::ranges::all_of(cells, [](std::string_view cell) {
     return cell.find_first_not_of("-=_*+ \x1a") == std::string_view::npos;
@@ -310,12 +337,9 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
     WEIR_ASSIGN(header, find_header(guess, first_timed));
   }
   TableHead head{guess.delimiter, sample[header], {}, guess.time_columns[0]};
-  if (guess.time_columns.size() > 1) {
-    return invalid(
-        "columns {} and {} both hold times. Say which is the samples' with --time-column",
-        shown(head.header.cell(guess.time_columns[0])),
-        shown(head.header.cell(guess.time_columns[1])));
-  }
+  head.given_clock_column = guess.clock_column;
+  if (guess.time_columns.size() > 1)
+    return two_time_columns(head.header, guess.time_columns[0], guess.time_columns[1]);
   const Sample timed(sample.begin() + first_timed, sample.end());
   size_t first_data = header + 1;
   for (; first_data < first_timed; ++first_data) {

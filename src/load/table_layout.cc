@@ -5,7 +5,7 @@
 #include <set>
 
 #include "load/cell.h"
-#include "load/date_text.h"
+#include "load/time_columns.h"
 #include "plant/line_protocol.h"
 
 namespace weir::load {
@@ -32,20 +32,6 @@ bool most_cells(const TableHead& head, size_t column, const Test& test) {
   const size_t count = std::ranges::count_if(
       head.data, [&](const SampleRow& row) { return test(row.cell(column)); });
   return count * 2 >= head.data.size();
-}
-
-std::optional<size_t> find_clock_column(const TableHead& head) {
-  const auto is_date_alone = [](std::string_view cell) {
-    const std::optional<DateText> date = parse_date_text(cell);
-    return date && !date->has_clock;
-  };
-  if (head.unit_ns != 0 || !most_cells(head, head.time_column, is_date_alone)) return std::nullopt;
-  const size_t count = head.header.cells.size();
-  for (size_t step = 1; step < count; ++step) {
-    const size_t column = (head.time_column + step) % count;
-    if (most_cells(head, column, is_clock_text)) return column;
-  }
-  return std::nullopt;
 }
 
 // A data frame's index: no name, and whole numbers that rise.
@@ -180,13 +166,15 @@ std::string on_one_line(std::string_view text) {
 
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options) {
   WEIR_ASSIGN(const TableHead head, find_table_head(file, options));
+  WEIR_TRY(check_rival_times(head, options));
+  WEIR_ASSIGN(const std::optional<size_t> clock_column, find_clock_column(head, options));
   TableLayout layout{.delimiter = head.delimiter,
                      .titles = head.titles,
                      .header = head.header,
                      .units = head.units,
                      .first_line = head.data[0].line,
                      .time_column = head.time_column,
-                     .clock_column = find_clock_column(head),
+                     .clock_column = clock_column,
                      .unit_ns = head.unit_ns,
                      .key = common_key(file.path(), options)};
   for (const std::string& name : head.header.cells) layout.columns.push_back({on_one_line(name)});
@@ -199,6 +187,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
       assign_role(layout, "--integer-column", options.integer_columns, ColumnRole::integer_field));
   WEIR_TRY(assign_role(layout, "--text-column", options.text_columns, ColumnRole::text_field));
   WEIR_TRY(assign_role(layout, "--ignore-column", options.ignored_columns, ColumnRole::ignored));
+  layout.columns.resize(std::max(layout.columns.size(), clock_column.value_or(0) + 1));
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
   if (options.tag_columns.empty()) WEIR_TRY(check_numbered_sensors(head, layout));

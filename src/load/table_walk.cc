@@ -3,10 +3,12 @@
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "base/bytes.h"
 #include "base/hash.h"
 #include "load/cell.h"
+#include "load/time_columns.h"
 
 namespace weir::load {
 namespace {
@@ -16,8 +18,9 @@ constexpr size_t kTimeBytesMin = 8;
 
 }  // namespace
 
-TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeReader times)
-    : layout_(layout), options_(options), times_(std::move(times)) {
+TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeReader times,
+                     const RepeatedHours& hours)
+    : layout_(layout), options_(options), times_(std::move(times)), hours_(hours) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);
   }
@@ -52,17 +55,21 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   last_key_ = key_index;
   Key& key = keys_[key_index];
   const std::string_view text = time_text(row);
-  const std::optional<int64_t> time_ns = times_.read(text, row.line, key.cursor, doubts_);
+  const std::optional<int64_t> time_ns = times_.read(text, row.line, doubts_);
   if (!time_ns) {
     reject(row, text.empty() ? "it has no time"
                              : shown(text) + " is not a time between the years 1678 and 2261");
     return ok();
   }
-  if (key.cursor.last_ns == TimeReader::Cursor().last_ns) doubt_sensor_names(row);
+  if (!std::exchange(key.has_rows, true)) doubt_sensor_names(row);
   doubt_quotes(row);
   new_title_line_ = 0;
-  key.cursor.last_ns = *time_ns;
-  return visit({row, key_index, key.text, *time_ns});
+  DataRow data{row, key_index, key.text, *time_ns};
+  if (const std::optional<TimeReader::RepeatedHour>& hour = times_.open_hour()) {
+    data.repeated_hour = hour->turn_s;
+    if (hours_.is_in_second_run(data)) data.time_ns += hour->length_ns;
+  }
+  return visit(data);
 }
 
 // Either would merge several sensors into one series.
@@ -110,7 +117,9 @@ std::string_view TableWalk::time_text(const Row& row) {
   if (!layout_.clock_column) return row.cell(layout_.time_column);
   // With no clock, the trailing T makes this no time, rather than midnight.
   const std::string_view clock = row.cell(*layout_.clock_column);
-  scratch_.assign(row.cell(layout_.time_column)).append(clock.empty() ? "T" : " ").append(clock);
+  scratch_.assign(without_midnight(row.cell(layout_.time_column)))
+      .append(clock.empty() ? "T" : " ")
+      .append(clock);
   return scratch_;
 }
 
@@ -198,7 +207,7 @@ void TableWalk::doubt_second_table(const Row& row) {
 void TableWalk::reject(const Row& row, std::string_view cause) {
   doubt_second_table(row);
   if (is_decoration(row)) return;
-  ++skipped_rows_;
+  if (skipped_rows_++ == 0) first_skipped_ = fmt::format("line {}: {}", row.line, cause);
   if (options_.skip_bad_rows) return;
   doubts_.raise(Doubt::bad_row,
                 "line {}: {}. Correct it, or leave such rows out with --skip-bad-rows.", row.line,

@@ -4,6 +4,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include "load/repeated_hours.h"
 #include "load/table_layout.h"
 #include "load/time_reader.h"
 
@@ -14,11 +15,13 @@ struct DataRow {
   size_t key_index = 0;  // keys are numbered in order of appearance
   std::string_view key;
   int64_t time_ns = 0;
+  std::optional<int64_t> repeated_hour;  // as TimeReader::open_hour gives its turn
 };
 
 class TableWalk {
  public:
-  TableWalk(const TableLayout& layout, const Options& options, TimeReader times);
+  TableWalk(const TableLayout& layout, const Options& options, TimeReader times,
+            const RepeatedHours& hours);
 
   // Ends early if the dates turn out to have the month first.
   Status run(const TextFile& file, const std::function<Status(const DataRow&)>& visit);
@@ -26,13 +29,15 @@ class TableWalk {
   const TimeReader& times() const { return times_; }
   Doubts& doubts() { return doubts_; }
   uint64_t skipped_rows() const { return skipped_rows_; }
+  // Its line, and why.
+  const std::string& first_skipped() const { return first_skipped_; }
 
  private:
   struct Key {
     std::string text;
     std::string cells;    // of the tags, each after its size
     size_t follower = 0;  // the key of the row after its last
-    TimeReader::Cursor cursor;
+    bool has_rows = false;
   };
 
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
@@ -49,6 +54,7 @@ class TableWalk {
   const TableLayout& layout_;
   const Options& options_;
   TimeReader times_;
+  const RepeatedHours& hours_;
   Doubts doubts_;
   std::vector<size_t> tag_columns_;
   absl::flat_hash_map<std::string, size_t> key_indexes_;   // by the tags' cells, joined
@@ -57,6 +63,7 @@ class TableWalk {
   size_t last_key_ = 0;
   size_t key_bytes_ = 0;
   uint64_t skipped_rows_ = 0;
+  std::string first_skipped_;
   uint64_t new_title_line_ = 0;  // since the last data row
   std::string scratch_;
 };

@@ -1,5 +1,7 @@
 #include "load/time_reader.h"
 
+#include <absl/strings/ascii.h>
+
 #include <charconv>
 #include <utility>
 
@@ -57,6 +59,11 @@ bool is_surely_since_1970(std::string_view count) {
   return seconds >= 1'000'000'000 && seconds < 2'200'000'000;
 }
 
+std::optional<int64_t> count_since_1970_ns(std::string_view count) {
+  const std::optional<__int128> time_ns = count_to_ns(count, likely_unit_ns(count));
+  return time_ns ? if_in_range(*time_ns) : std::nullopt;
+}
+
 Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, DateOrder order) {
   TimeReader reader;
   reader.options_ = &options;
@@ -64,10 +71,13 @@ Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, Dat
   reader.order_ = order;
   if (options.date_order == "mdy") reader.order_ = DateOrder::mdy;
   if (options.date_order == "ymd") reader.order_ = DateOrder::ymd;
-  if (const std::optional<int> offset_s = parse_offset(options.zone);
-      offset_s && options.zone != "CET" && options.zone != "EET") {
+  absl::LoadTimeZone("Europe/Brussels", &reader.winter_zones_.front());
+  absl::LoadTimeZone("Europe/Athens", &reader.winter_zones_.back());
+  const bool is_name = is_winter_zone(options.zone);
+  const std::string zone = is_name ? absl::AsciiStrToUpper(options.zone) : options.zone;
+  if (const std::optional<int> offset_s = parse_offset(zone); offset_s && !is_name) {
     reader.zone_ = absl::FixedTimeZone(*offset_s);
-  } else if (!options.zone.empty() && !absl::LoadTimeZone(options.zone, &reader.zone_.emplace())) {
+  } else if (!zone.empty() && !absl::LoadTimeZone(zone, &reader.zone_.emplace())) {
     return invalid(
         "--zone '{}' is neither a zone such as Europe/Stockholm nor an offset such as +01:00",
         options.zone);
@@ -75,9 +85,9 @@ Result<TimeReader> TimeReader::make(const Options& options, int64_t unit_ns, Dat
   return reader;
 }
 
-std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cursor cursor,
-                                        Doubts& doubts) {
-  const Place place{text, line, cursor};
+std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Doubts& doubts) {
+  const Place place{text, line};
+  open_hour_.reset();
   if (unit_ns_ != 0) return read_count(place, doubts);
   if (text != last_text_) last_parsed_ = parse_date_text(last_text_.assign(text));
   const std::optional<DateText>& date = last_parsed_;
@@ -90,21 +100,31 @@ std::optional<int64_t> TimeReader::read(std::string_view text, uint64_t line, Cu
     last_midnight_s_ = absl::CivilSecond(*day) - k1970;
   }
   const int64_t local_s = *last_midnight_s_ + date->second_of_day;
-  if (date->offset_s.value_or(0) < 0) doubt_periods(*date, place, doubts);
-  if (date->offset_s) return to_ns(local_s - *date->offset_s, date->nanosecond);
-  return local_to_ns(local_s, date->nanosecond, place, doubts);
+  if (!date->offset_s) return local_to_ns(local_s, date->nanosecond, place, doubts);
+  if (date->names_winter_zone) return read_winter_zone(*date, local_s, place, doubts);
+  periods_.observe(*date, local_s, zone_, text, line, doubts);
+  return to_ns(local_s - *date->offset_s, date->nanosecond);
 }
 
-// 01:00-02:00 reads as a time with an offset, but not beside 02:00-03:00.
-void TimeReader::doubt_periods(const DateText& date, const Place& place, Doubts& doubts) {
-  const int start_s = date.second_of_day;
-  const int end_s = -date.offset_s.value_or(0);
-  const auto [last_start_s, last_end_s] = std::exchange(last_period_s_, {start_s, end_s});
-  if (start_s < end_s && end_s - start_s == last_end_s - last_start_s &&
-      (start_s == last_end_s || end_s == last_start_s)) {
-    doubts.raise(Doubt::period, "line {}: {} is a period. Keep only its start, or its end.",
-                 place.line, shown(place.text));
+// In July, `12:00 CET` is +01:00 to some programs and local time to others.
+std::optional<int64_t> TimeReader::read_winter_zone(const DateText& date, int64_t local_s,
+                                                    const Place& place, Doubts& doubts) {
+  const int offset_s = date.offset_s.value_or(0);
+  const absl::Time fixed = absl::FromUnixSeconds(local_s - offset_s);
+  const bool is_summer = winter_zones_.at(offset_s / 3600 - 1).At(fixed).is_dst;
+  has_winter_zone_in_summer_ |= is_summer;
+  if (has_winter_zone_in_summer_ && zone_) {
+    const int own_s = zone_->At(fixed).offset;
+    if (own_s == offset_s || (is_summer && own_s == offset_s + 3600))
+      return local_to_ns(local_s, date.nanosecond, place, doubts);
   }
+  if (is_summer) {
+    doubts.raise(Doubt::zone,
+                 "line {}: {} names winter time, on a day of summer time. Use --zone {} if the "
+                 "clock follows summer time, or --zone +0{}:00 if it does not.",
+                 place.line, shown(place.text), offset_s == 3600 ? "CET" : "EET", offset_s / 3600);
+  }
+  return to_ns(local_s - offset_s, date.nanosecond);
 }
 
 std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const Place& place) {
@@ -187,16 +207,19 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
     doubts.raise(
         Doubt::repeated_hour,
         "line {}: {} occurred twice in {}, whose clocks went back then. Use --repeated-hour "
-        "in-order if the rows run through that hour twice, or else first or second; or a "
+        "in-order if the rows run through that hour twice, oldest first, or else first or second; "
+        "or a "
         "fixed offset as --zone if this clock ignores daylight saving.",
         place.line, shown(place.text), options_->zone);
   }
-  const bool is_second =
-      choice == "second" || (choice != "first" && first_ns <= place.cursor.last_ns);
-  return is_second ? to_ns(absl::ToUnixSeconds(info.post), nanosecond) : first_ns;
+  if (choice == "in-order") {
+    open_hour_ = {absl::ToUnixSeconds(info.trans), absl::ToInt64Nanoseconds(info.post - info.pre)};
+  }
+  return choice == "second" ? to_ns(absl::ToUnixSeconds(info.post), nanosecond) : first_ns;
 }
 
 void TimeReader::finish(Doubts& doubts) const {
+  periods_.finish(doubts);
   if (!short_year_date_.empty()) {
     doubts.raise(Doubt::date_order,
                  "{} could begin with the day, the month or the year. Say which with --date-order "

@@ -8,6 +8,7 @@
 #include "load/date_text.h"
 #include "load/doubts.h"
 #include "load/options.h"
+#include "load/periods.h"
 
 namespace weir::load {
 
@@ -19,13 +20,16 @@ int64_t likely_unit_ns(std::string_view count);
 // Whether that year is from 2001 to 2039. Other ways to write a time as a number, such as Windows'
 // and LabVIEW's counts or a date with a short year, give today's times a year outside these.
 bool is_surely_since_1970(std::string_view count);
+// Under its likely unit.
+std::optional<int64_t> count_since_1970_ns(std::string_view count);
 
 // For one pass over one file.
 class TimeReader {
  public:
-  // Where one series' rows have got to, which tells the two runs of a repeated hour apart.
-  struct Cursor {
-    int64_t last_ns = std::numeric_limits<int64_t>::min();
+  // An hour that occurred twice.
+  struct RepeatedHour {
+    int64_t turn_s = 0;  // when the clocks went back
+    int64_t length_ns = 0;
   };
 
   // `unit_ns` is that of times that are plain numbers, or zero if they are dates. `order` is
@@ -33,7 +37,10 @@ class TimeReader {
   static Result<TimeReader> make(const Options& options, int64_t unit_ns, DateOrder order);
 
   // Nothing if the text is no time. After raising a doubt, it still gives its best guess.
-  std::optional<int64_t> read(std::string_view text, uint64_t line, Cursor cursor, Doubts& doubts);
+  std::optional<int64_t> read(std::string_view text, uint64_t line, Doubts& doubts);
+  // Under `--repeated-hour in-order`, the hour of the last time read, if it is one. The time given
+  // was then in its first run, and the caller must choose.
+  const std::optional<RepeatedHour>& open_hour() const { return open_hour_; }
 
   // Whether a date has shown that the month comes first, and none that the day does.
   bool needs_month_first() const { return needs_month_first_; }
@@ -46,11 +53,11 @@ class TimeReader {
   struct Place {
     std::string_view text;
     uint64_t line = 0;
-    Cursor cursor;
   };
 
   std::optional<absl::CivilDay> settle_day(const DateText& date, const Place& place);
-  void doubt_periods(const DateText& date, const Place& place, Doubts& doubts);
+  std::optional<int64_t> read_winter_zone(const DateText& date, int64_t local_s, const Place& place,
+                                          Doubts& doubts);
   std::optional<int64_t> read_count(const Place& place, Doubts& doubts);
   // The zone's offset, if it holds for all of that local day.
   std::optional<int64_t> steady_offset_s(int64_t local_s);
@@ -67,12 +74,15 @@ class TimeReader {
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;
+  std::array<absl::TimeZone, 2> winter_zones_;  // CET and EET, with their summer time
+  bool has_winter_zone_in_summer_ = false;
+  std::optional<RepeatedHour> open_hour_;
+  PeriodFinder periods_;
   std::string unsure_date_;  // the first that another order reads differently, and its line
   std::string short_year_date_;
   // A long file often has a row for each sensor at one time.
   std::string last_text_;
   std::optional<DateText> last_parsed_;
-  std::pair<int, int> last_period_s_;
   // Rows come thousands to a day, and checking a date against the calendar is slow.
   DateText last_date_;
   std::optional<int64_t> last_midnight_s_;

@@ -11,6 +11,7 @@ namespace {
 
 // A double holds every whole number of fewer digits.
 constexpr size_t kHugeDigitsMin = 16;
+constexpr size_t kShownBytes = 24;
 
 // Line protocol's suffix for a whole number that fits 64 bits, else zero.
 char integer_suffix(std::string_view number) {
@@ -93,7 +94,6 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
                               Tally& tally, Doubts& doubts) {
   const CellReading reading =
       field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
-  const bool was_mixed = tally.texts > 0 && !tally.is_text();
   if (reading.kind == CellKind::number) {
     observe_number(field, cell, reading, line, tally, doubts);
   } else if (reading.kind == CellKind::boolean) {
@@ -101,22 +101,40 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
   } else if (reading.kind == CellKind::missing) {
     ++tally.missing;
   } else {
-    tally.has_quantity |= reading.kind == CellKind::quantity;
+    if (reading.kind == CellKind::quantity) ++tally.quantities;
     if (tally.texts++ == 0) {
       tally.text_line = line;
-      tally.text = shortened(cell, 24);
+      tally.text = shortened(cell, kShownBytes);
+    } else if (!tally.has_other_text) {
+      tally.has_other_text = tally.text != shortened(cell, kShownBytes);
     }
     if (cell.size() > kStringBytesMax) {
       doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", line);
     }
   }
-  if (tally.texts > 0 && !was_mixed && !tally.is_text() && options_.stray_text.empty()) {
+}
+
+void ValueRules::doubt_stray_text(const Tally& tally, std::string_view column,
+                                  Doubts& doubts) const {
+  if (tally.texts == 0 || !options_.stray_text.empty()) return;
+  if (tally.numbers > 0) {
+    doubts.raise(
+        Doubt::stray_text,
+        "line {}: '{}' in column {} is not a plain number, in a series that has numbers. "
+        "Use --stray-text skip to leave such cells out, --stray-text keep to store them as "
+        "text, or --text-column if the whole column is text.",
+        tally.text_line, tally.text, shown(column));
+  } else if (tally.quantities * 2 > tally.texts) {
     doubts.raise(Doubt::stray_text,
-                 "line {}: '{}' in column {} is not a plain number, in a series of numbers. Use "
-                 "--stray-text skip to leave such cells out, --stray-text keep to store them as "
-                 "text, or --text-column if the whole column is text.",
-                 tally.text_line, tally.text, shown(layout_.columns[field.column].name));
+                 "line {}: '{}' in column {} begins a series of numbers with units. Remove the "
+                 "units, or store them as text with --text-column or --stray-text keep.",
+                 tally.text_line, tally.text, shown(column));
   }
+}
+
+// Texts that differ and outnumber the numbers are a series of messages, and no strays.
+bool ValueRules::keeps_texts(const Tally& tally) const {
+  return options_.stray_text == "keep" || (tally.has_other_text && tally.texts > tally.numbers);
 }
 
 void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,
@@ -141,6 +159,7 @@ void ValueRules::observe_number(const Field& field, std::string_view cell, CellR
 void ValueRules::settle(Doubts& doubts) {
   for (size_t i = 0; i < tallies_.size(); ++i) {
     const std::string& column = layout_.columns[fields_[i % fields_.size()].column].name;
+    doubt_stray_text(tallies_[i], column, doubts);
     marks_.check(tallies_[i].marks, column, doubts);
   }
   marks_.finish(doubts);
@@ -159,7 +178,7 @@ bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRol
       out += is_true(cell) ? "true" : "false";
       return true;
     }
-    if (kind == CellKind::missing || options_.stray_text != "keep") return false;
+    if (kind == CellKind::missing || !keeps_texts(tally)) return false;
   }
   append_string(out, cell);
   return true;
@@ -183,7 +202,7 @@ void ValueRules::append_fields(std::string& out, const DataRow& data) const {
 
 uint64_t ValueRules::stored_count(const Tally& tally) const {
   if (tally.is_text()) return tally.texts + tally.booleans + tally.missing;
-  return tally.numbers + tally.booleans + (options_.stray_text == "keep" ? tally.texts : 0);
+  return tally.numbers + tally.booleans + (keeps_texts(tally) ? tally.texts : 0);
 }
 
 std::vector<uint64_t> ValueRules::series_hashes() const {
@@ -208,6 +227,15 @@ uint64_t ValueRules::dropped_count() const {
   return count - sample_count();
 }
 
+std::vector<std::string> ValueRules::skipped_texts() const {
+  std::vector<std::string> texts;
+  for (const Tally& tally : tallies_) {
+    if (tally.texts > 0 && !tally.is_text() && !keeps_texts(tally))
+      texts.push_back(fmt::format("'{}' on line {}", tally.text, tally.text_line));
+  }
+  return texts;
+}
+
 std::string ValueRules::describe(size_t column) const {
   const size_t field = std::ranges::find(fields_, column, &Field::column) - fields_.begin();
   const bool integers = fields_[field].role == ColumnRole::integer_field;
@@ -219,7 +247,7 @@ std::string ValueRules::describe(size_t column) const {
     const Tally& tally = tallies_[i];
     add(tally.numbers > 0, integers || tally.has_huge ? "integer" : "float");
     add(tally.booleans > 0 && !tally.is_text(), "boolean");
-    add(tally.is_text() || (tally.texts > 0 && options_.stray_text == "keep"), "text");
+    add(tally.is_text() || (tally.texts > 0 && keeps_texts(tally)), "text");
   }
   return kinds.empty() ? "empty" : fmt::format("{}", fmt::join(kinds, " and "));
 }

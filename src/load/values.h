@@ -27,6 +27,8 @@ class ValueRules {
   std::vector<uint64_t> series_hashes() const;  // sorted
   uint64_t sample_count() const;
   uint64_t dropped_count() const;  // cells that are neither empty nor stored
+  // The first text that --stray-text skip leaves out of each series, with its line.
+  std::vector<std::string> skipped_texts() const;
   // Such as "float and text".
   std::string describe(size_t column) const;
 
@@ -38,15 +40,16 @@ class ValueRules {
     uint64_t booleans = 0;
     uint64_t texts = 0;
     uint64_t missing = 0;
-    bool has_quantity = false;
-    bool has_huge = false;   // a whole number that a double would round
-    uint64_t text_line = 0;  // of the first text
-    std::string text;        // its beginning
+    uint64_t quantities = 0;      // among the texts
+    bool has_other_text = false;  // than the first
+    bool has_huge = false;        // a whole number that a double would round
+    uint64_t text_line = 0;       // of the first text
+    std::string text;             // its beginning
     DecimalMarks::Series marks;
 
     // The series' cells are all taken as they stand: `None` or `true` is then a word like any
     // other.
-    bool is_text() const { return texts > 0 && numbers == 0 && !has_quantity; }
+    bool is_text() const { return texts > 0 && numbers == 0; }
   };
   struct Field {
     size_t column = 0;
@@ -58,6 +61,8 @@ class ValueRules {
                     Doubts& doubts);
   void observe_number(const Field& field, std::string_view cell, CellReading reading, uint64_t line,
                       Tally& tally, Doubts& doubts);
+  void doubt_stray_text(const Tally& tally, std::string_view column, Doubts& doubts) const;
+  bool keeps_texts(const Tally& tally) const;
   uint64_t stored_count(const Tally& tally) const;
   bool append_value(std::string& out, std::string_view cell, ColumnRole role,
                     const Tally& tally) const;

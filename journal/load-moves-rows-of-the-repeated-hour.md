@@ -1,0 +1,17 @@
+# `--repeated-hour in-order` moved rows by an hour
+
+Found by an independent test of the clients. Two rows of one sensor in the same second sent the rest of the first run an
+hour on. A sensor that was silent in the first run had its second stored an hour early. A file that ran newest first was
+taken too.
+
+**Cause.** A row was put in the second run as soon as its time was not after its sensor's last, and nothing checked that
+the rows ran through the hour twice.
+
+**Fix.** A reading of its own finds where the clock goes back (`load/repeated_hours.h`): once in the whole file, or else
+once in each sensor's rows. An equal time counts only for a sensor with just two like rows in the hour, as hourly
+readings have. Anything else stops the load.
+
+**Cost.** One more reading of the file under that option. A sensor with one run in the hour, in a file sorted by sensor,
+now needs offsets on those rows.
+
+**Test.** `tests/test_load_cases.py`, the cases named `repeated hour`.

@@ -1,0 +1,59 @@
+#include "load/periods.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "load/cell.h"
+
+namespace weir::load {
+namespace {
+
+constexpr int kHourS = 3600;
+
+bool is_western_offset(int west_s) {
+  // Newfoundland in summer and winter, Venezuela until 2016, and the Marquesas.
+  constexpr std::array kHalfHours = {5, 7, 9, 19};
+  if (west_s % kHourS == 0) return west_s > 0 && west_s <= 12 * kHourS;
+  return std::ranges::any_of(kHalfHours, [&](int halves) { return west_s == halves * kHourS / 2; });
+}
+
+}  // namespace
+
+void PeriodFinder::observe(const DateText& date, int64_t local_s,
+                           const std::optional<absl::TimeZone>& zone, std::string_view text,
+                           uint64_t line, Doubts& doubts) {
+  const Span now{local_s, date.second_of_day, -date.offset_s.value_or(0)};
+  if (now.end_s <= 0 && !date.could_be_period) return;
+  if (const std::optional<Span> last = std::exchange(last_, now)) {
+    if (now.start_s < now.end_s && now.end_s - now.start_s == last->end_s - last->start_s &&
+        (now.start_s == last->end_s || now.end_s == last->start_s)) {
+      doubts.raise(Doubt::period, "line {}: {} is a period. Keep only its start, or its end.", line,
+                   shown(text));
+    }
+    const bool clocks_went_back = now.local_s == last->local_s && now.end_s == last->end_s + kHourS;
+    behaves_like_offset_ |=
+        clocks_went_back || (now.end_s == last->end_s && now.start_s != last->start_s);
+  }
+  if (!date.could_be_period) return;
+  if (zone && now.end_s > 0 &&
+      zone->At(absl::FromUnixSeconds(local_s + now.end_s)).offset == -now.end_s)
+    return;
+  end_min_s_ = std::min(end_min_s_, now.end_s);
+  end_max_s_ = std::max(end_max_s_, now.end_s);
+  std::string& first = is_western_offset(now.end_s) ? unconfirmed_ : no_offset_;
+  if (first.empty()) first = fmt::format("line {}: {}", line, shown(text));
+}
+
+void PeriodFinder::finish(Doubts& doubts) const {
+  if (doubts.has(Doubt::period)) return;
+  if (!no_offset_.empty()) {
+    doubts.raise(Doubt::period, "{} is a period. Keep only its start, or its end.", no_offset_);
+  } else if (!unconfirmed_.empty() && (!behaves_like_offset_ || end_max_s_ - end_min_s_ > kHourS)) {
+    doubts.raise(Doubt::period,
+                 "{} could be a period, or a time west of UTC. Of a period, keep only the start or "
+                 "the end. Else give --zone a zone that has this offset, or write the seconds.",
+                 unconfirmed_);
+  }
+}
+
+}  // namespace weir::load
