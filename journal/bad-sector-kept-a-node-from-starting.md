@@ -4,7 +4,7 @@
 
 **Cause:** Recovery set aside only files that failed their checksums.
 
-**Fix:** EIO on a read is marked as a bad sector (`base/damage.h`). Recovery treats it as damage in span files, the ledger, the journal and a plant's checkpoint. A span file stays in place until a copy replaces it.
+**Fix:** EIO on a read is marked as a bad sector (`base/damage.h`). Recovery treats it as damage in span files, the ledger, the journal, a plant's checkpoint and the small files that a peer can supply. A span file stays in place until a copy replaces it.
 The replicated log is cut only after ten failed tries, since a cut makes the node the one with an old disk. A lack of descriptors or rights is no damage.
 
 **Cost:** None.

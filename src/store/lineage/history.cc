@@ -1,5 +1,6 @@
 #include "store/lineage/history.h"
 
+#include "base/damage.h"
 #include "base/log.h"
 
 namespace weir::storage {
@@ -55,7 +56,7 @@ Result<History::Opened> open_era(FileSystem& fs, const StoreOptions& options,
 
 Result<std::vector<LineageBreak>> read_breaks(FileSystem& fs, const std::string& folder) {
   const std::string path = folder + "/" + kBreaksFileName;
-  const Result<std::string> bytes = read_file(fs, path);
+  const Result<std::string> bytes = read_replicated_file(fs, path);
   if (absl::IsNotFound(bytes.status())) return std::vector<LineageBreak>();
   WEIR_TRY(bytes.status());
   Result<std::vector<LineageBreak>> breaks = decode_breaks(*bytes);
