@@ -4,7 +4,7 @@
 
 **Cause:** Two changes for speed had replaced the copiers' decoding by a comparison of checksums.
 
-**Fix:** A follower decodes each live span, and every node decodes each merged file that it takes in place of its own spans.
+**Fix:** Each follower and each office replica decodes each live span, and every node decodes each merged file that it takes in place of its own spans. A sealed file that fills a gap is checked by its bytes; the plant's followers have decoded it.
 
 **Cost:** The processor time that those changes had saved: one decoding of each row on each copier, for each live span and each merged file.
 

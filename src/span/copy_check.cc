@@ -121,8 +121,4 @@ Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts) {
   return check_against(copy, own);
 }
 
-Status verify_proofread(const Span& span) {
-  return span.version() == 1 ? verify(span) : verify_bytes(span);
-}
-
 }  // namespace weir

@@ -35,10 +35,6 @@ Status check_seal(const Span& copy, std::span<const SpanPtr> parts,
 // In place of merging `parts` into a file. It leaves out the names.
 Status check_copied_seal(const Span& copy, std::span<const SpanPtr> parts);
 
-// As `verify`, for a span whose maker has taken the first step. Release 0.1.0 never did, so its
-// spans are decoded here.
-Status verify_proofread(const Span& span);
-
 // `refused` unless `knows` each of the span's names.
 Status check_names(const Span& copy, absl::FunctionRef<bool(const NamedSeries&)> knows);
 

@@ -64,10 +64,6 @@ void OfficeStore::offer(SharedBytes bytes, Callback<Result<Verdict>> done) {
   history().offer(std::move(bytes), std::move(done));
 }
 
-void OfficeStore::expect_proofread_spans(bool proofread) {
-  history().context().live_is_proofread = proofread;
-}
-
 bool OfficeStore::contradicts(uint64_t lineage, std::span<const Epoch> epochs,
                               const Boundary& newest) const {
   return history().newest().era().contradicts(lineage, epochs, newest);

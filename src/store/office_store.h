@@ -34,10 +34,6 @@ class OfficeStore final : public Store {
   // `invalid` (another source's), `no_space` and `io_error`. The caller bounds what is in flight.
   void offer(SharedBytes bytes, Callback<Result<Verdict>> done);
 
-  // Whether the plant decodes each live span before it sends it (span/copy_check.h). Until this
-  // says so, `offer` does.
-  void expect_proofread_spans(bool proofread);
-
   // Whether a plant that has reached `newest` through `epochs` has a history other than the
   // applied one. `epochs` are its last few, oldest first.
   bool contradicts(uint64_t lineage, std::span<const Epoch> epochs, const Boundary& newest) const;

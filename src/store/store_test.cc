@@ -40,8 +40,7 @@ TEST_F(StoreTest, RepeatsAreNotWantedAndChangeNothing) {
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
-TEST_F(StoreTest, AProofreadLiveSpanIsRefusedIfAnyByteHasChangedSince) {
-  node.office().expect_proofread_spans(true);
+TEST_F(StoreTest, ALiveSpanIsRefusedIfAnyByteHasChanged) {
   for (const SpanPtr& span : part(chain.live, 0, 4)) {
     for (size_t byte = 0; byte < span->size_bytes(); ++byte) {
       std::string bytes = *must(span->bytes());

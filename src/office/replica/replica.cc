@@ -198,7 +198,6 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
   if (claim != ForkWatch::Claim::own) return false;
   for (const SealSum& seal : manifest.seals) store_->check_seal(seal.range, seal.row_checksum);
   if (manifest.standing == Standing::leading) {
-    store_->expect_proofread_spans(manifest.health.node_count > 1);
     manifests_.heard(manifest, file_bytes, {now(), node_.environment.runtime.wall_ns()},
                      newest_shown());
   }

@@ -104,7 +104,7 @@ TEST_F(WrongMerge, ReplacesNoLiveSpans) {
   expect_nothing_lost(chain, 0);
 }
 
-TEST_F(WrongMerge, OfAPlantThatProofreadsNothingIsFoundInItsLiveSpan) {
+TEST_F(WrongMerge, OfAPlantIsFoundInItsLiveSpan) {
   const Chain chain = chain_of(1, 6);
   const std::string wrong =
       miscoded(part(chain.live, 0, 1), part(chain_of(1, 7).live, 0, 1), {.kind = SpanKind::live});

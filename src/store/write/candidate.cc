@@ -7,13 +7,9 @@
 namespace weir::storage {
 namespace {
 
-constexpr uint64_t kQuickBytesMax = 128 << 10;
-
 Status verify_arrival(const Span& span, const Candidate::Setting& setting) {
   const SpanHeader& header = span.header();
-  if (header.kind == SpanKind::live) {
-    return setting.live_is_proofread ? verify_proofread(span) : verify(span);
-  }
+  if (header.kind == SpanKind::live) return verify(span);
   // Catching up must not decode every row. Whoever sealed the span checked them, compaction will
   // again, and a repair is checked here, since the copy that it replaces may have failed that.
   return header.last.position > setting.applied ? verify_bytes(span) : verify(span);
@@ -36,14 +32,6 @@ Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Settin
   WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, setting.known.get()));
   WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
   return candidate;
-}
-
-// Rows, names and deletions are compressed, so a small span may hold any amount of them.
-bool Candidate::is_quick(const Span& span, const Setting& setting) {
-  const SpanHeader& header = span.header();
-  const bool decodes_rows = !setting.live_is_proofread || span.version() == 1 || setting.known;
-  return header.kind == SpanKind::live && !decodes_rows && span.size_bytes() <= kQuickBytesMax &&
-         header.series_after == header.series_before && header.deletion_count == 0;
 }
 
 Result<Stored> Candidate::publish(SegmentFolder& folder) const {

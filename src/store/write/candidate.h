@@ -13,12 +13,9 @@ struct Candidate {
     std::string source;
     std::shared_ptr<const IdMap> known;  // as for `read_arrival`
     Position applied;
-    bool live_is_proofread = false;  // by the plant
   };
 
   static Result<Candidate> examine(const Result<SpanPtr>& opened, const Setting& setting);
-  // Whether that takes less time than waking a lane for it, and touches no disk.
-  static bool is_quick(const Span& span, const Setting& setting);
   // Makes a sealed span a durable file.
   Result<Stored> publish(SegmentFolder& folder) const;
 

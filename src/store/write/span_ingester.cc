@@ -46,8 +46,7 @@ SpanIngester::~SpanIngester() { folder_->abandoned = true; }
 Candidate::Setting SpanIngester::setting() const {
   return {.source = context_.options.source,
           .known = era_.origin().value > 0 ? era_.ids() : nullptr,
-          .applied = era_.applied().position(),
-          .live_is_proofread = context_.live_is_proofread};
+          .applied = era_.applied().position()};
 }
 
 const Lane& SpanIngester::next_install_lane() {
@@ -60,10 +59,6 @@ void SpanIngester::offer(SharedBytes bytes, Position vouched, Done done) {
   const bool sealed = span.ok() && (*span)->header().kind == SpanKind::sealed;
   auto examine = [span, setting = setting()] { return Candidate::examine(span, setting); };
   auto examined = then_admit(vouched, std::move(done));
-  if (span.ok() && Candidate::is_quick(**span, setting())) {
-    return context_.runtime.post(
-        [examine, examined = std::move(examined)]() mutable { examined(examine()); });
-  }
   context_.runtime.offload(sealed ? next_install_lane() : context_.lanes.live, std::move(examine),
                            std::move(examined));
 }
