@@ -280,7 +280,7 @@ void Chain::answer_alarms(const office::ChainView& chain) {
     office_.command({keep ? "dismiss-fork" : "new-lineage",
                      {{"source", source_},
                       {"reason", "the plant was restored"},
-                      {"accept", gives_up_held ? "held-data" : ""}}});
+                      {"accept", gives_up_held ? "held-data,lost-start" : ""}}});
     run_.run_for(kOperatorPatience);
   }
   if (fate_ == Fate::within_budget && !waited_too_long_) return;

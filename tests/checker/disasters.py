@@ -75,5 +75,13 @@ def follow_new_lineage(source: str, office: Desk, chance: random.Random) -> None
 
     wait_until(forked, f"fork of {source}", office.patience_s)
     time.sleep(TELEPHONE_S)
-    words = ["source", "new-lineage", source, "--reason", "restored", "--accept", "held-data"]
+    words = [
+        "source",
+        "new-lineage",
+        source,
+        "--reason",
+        "restored",
+        "--accept",
+        "held-data,lost-start",
+    ]
     office.insist("new-lineage", words, chance, done="is neither halted nor forked")

@@ -19,6 +19,7 @@ bool Placement::is_replica(const NodeName& node) const {
 std::vector<NodeName> Placement::holders() const {
   std::vector<NodeName> nodes = replicas;
   if (move) nodes.push_back(move->joining);
+  if (move && !move->next_joining.empty()) nodes.push_back(move->next_joining);
   return nodes;
 }
 
@@ -26,7 +27,7 @@ size_t Directory::load_of(const NodeName& node) const {
   return std::ranges::count_if(sources, [&](const auto& source) {
     const Placement& placement = source.second.placement;
     if (placement.move && placement.move->leaving == node) return false;
-    return placement.is_replica(node) || (placement.move && placement.move->joining == node);
+    return std::ranges::count(placement.holders(), node) > 0;
   });
 }
 
@@ -93,7 +94,8 @@ bool apply(const Patch& patch, Directory& directory) {
 Placement after_move(Placement placement, const Move& move) {
   std::ranges::replace(placement.replicas, move.leaving, move.joining);
   if (!placement.is_replica(move.joining)) placement.replicas.push_back(move.joining);
-  placement.move.reset();
+  placement.move =
+      move.next_joining.empty() ? std::nullopt : std::optional(Move{move.next_joining});
   return placement;
 }
 

@@ -35,6 +35,8 @@ struct Move {
   NodeName joining;
   NodeName leaving;      // empty if the chain only gains a replica
   bool stopped = false;  // whether `leaving` must stop now
+  // Beside a lone replica, the third copies too. So the chain has two only for a moment.
+  NodeName next_joining;
 };
 
 // Its version rises with each change, and goes with every request between replicas.
@@ -44,8 +46,13 @@ struct Placement {
   std::optional<Move> move;
 
   bool is_replica(const NodeName& node) const;
-  // The replicas and any node that is joining them.
+  // The replicas and the nodes that are joining them.
   std::vector<NodeName> holders() const;
+  // Whether the joining node can pass its gate now, since every later read has a replica that
+  // stays. A lone replica's reads are on no other.
+  bool joins_by_the_gate() const {
+    return move && (move->stopped || (move->leaving.empty() && replicas.size() > 1));
+  }
   size_t majority() const { return replicas.size() / 2 + 1; }
 };
 

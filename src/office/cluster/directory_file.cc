@@ -5,6 +5,18 @@
 namespace weir::office {
 namespace version_1 {
 
+struct Move {
+  NodeName joining;
+  NodeName leaving;
+  bool stopped = false;
+};
+
+struct Placement {
+  uint64_t version = 1;
+  std::vector<NodeName> replicas;
+  std::optional<Move> move;
+};
+
 struct BreakRecord {
   UnhashedBreak facts;
   Position ended_at;
@@ -85,11 +97,14 @@ BreakRecord upgrade(const version_1::BreakRecord& old) {
 
 SourceRecord upgrade(const version_1::SourceRecord& old) {
   SourceRecord source{.keys = old.keys,
-                      .placement = old.placement,
+                      .placement = {old.placement.version, old.placement.replicas},
                       .pinned = old.pinned,
                       .rulings = old.rulings,
                       .retired_epochs = old.retired_epochs,
                       .awaited = old.awaited};
+  if (const std::optional<version_1::Move>& move = old.placement.move) {
+    source.placement.move = Move{move->joining, move->leaving, move->stopped};
+  }
   for (const version_1::BreakRecord& record : old.breaks) source.breaks.push_back(upgrade(record));
   if (old.pending_break) source.pending_break = upgrade(*old.pending_break);
   return source;
@@ -161,7 +176,8 @@ Result<Directory> load_as(FileSystem& fs, const std::string& path, uint32_t vers
 
 }  // namespace
 
-Result<Directory> load_directory(FileSystem& fs, const std::string& path, Directory fallback) {
+Result<Directory> load_directory(FileSystem& fs, const std::string& path,
+                                 const Directory& fallback) {
   Result<Directory> loaded = load_as<Directory>(fs, path, kVersion, fallback);
   if (absl::IsUnimplemented(loaded.status())) {
     loaded = load_as<version_2::Directory>(fs, path, 2, fallback);

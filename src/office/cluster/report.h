@@ -123,6 +123,7 @@ struct ReplicaReport {
   bool copies_later = false;      // it is the third copy (replica/third_copy.h)
   bool leans_on_peers = false;    // it has lately had to fetch from them what it lacked
   bool at_rest = false;           // no span is on its way into the store
+  bool passed_gate = false;       // which a joining one does before it takes its place
   std::set<NodeName> dissenters;  // the peers that hold another history
   uint64_t lineage = 0;
   uint64_t stored_bytes = 0;

@@ -24,6 +24,8 @@ struct Probe {
     uint64_t lineage = 0;
     std::vector<Epoch> epochs;
     Boundary applied;
+    // If it is open: no read that it took part in has shown more.
+    std::optional<Landmark> shown;
   };
 
   ChainRef chain;

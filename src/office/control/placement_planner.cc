@@ -40,8 +40,8 @@ class PlacementPlanner {
       if (std::optional<Patch> patch = admit(name, source)) return patch;
     }
     if (!all_have_this_version()) return std::nullopt;
-    for (const auto step : {&PlacementPlanner::finish_break, &PlacementPlanner::advance_move,
-                            &PlacementPlanner::mend}) {
+    for (const auto step : {&PlacementPlanner::place_again, &PlacementPlanner::finish_break,
+                            &PlacementPlanner::advance_move, &PlacementPlanner::mend}) {
       for (const auto& [name, source] : directory_.sources) {
         if (std::optional<Patch> patch = (this->*step)(name, source)) return patch;
       }
@@ -81,6 +81,10 @@ class PlacementPlanner {
     return !has_failed(node, name) && has_room_for(name, node, directory_, roster_);
   }
 
+  bool can_go_on_joining(const NodeName& node, const std::string& name) const {
+    return is_working(roster_, node) && !must_go(node) && can_take(node, name);
+  }
+
   // A replica that has stopped to leave cannot help to outvote one that went astray.
   bool is_disputed(const std::string& name, const Placement& placement) const {
     return std::ranges::any_of(placement.replicas, [&](const NodeName& node) {
@@ -93,9 +97,7 @@ class PlacementPlanner {
     const auto is_lost = [&](const NodeName& node) {
       return has_failed(node, name) || (!is_working(roster_, node) && must_go(node));
     };
-    if (!is_working(roster_, move.joining) || must_go(move.joining) ||
-        !can_take(move.joining, name))
-      return true;
+    if (!can_go_on_joining(move.joining, name)) return true;
     if (move.stopped) return is_disputed(name, placement);
     return !(placement.is_replica(move.leaving) && is_lost(move.leaving)) &&
            std::ranges::any_of(placement.replicas, is_lost);
@@ -123,8 +125,31 @@ class PlacementPlanner {
             .event = std::move(noted)};
   }
 
+  // A replica opens only once both peers have answered. Until the chain takes files it has nothing
+  // to lose, so it may do without one that cannot.
+  std::optional<Patch> place_again(const std::string& name, const SourceRecord& source) const {
+    if (!source.awaited || source.placement.move) return std::nullopt;
+    for (const NodeName& node : source.placement.replicas) {
+      if (is_working(roster_, node) && !has_failed(node, name)) continue;
+      SourceRecord next = source;
+      if (const std::optional<NodeName> spare = destination(name, source)) {
+        std::ranges::replace(next.placement.replicas, node, *spare);
+      } else if (source.placement.replicas.size() == kReplicasPerChain) {
+        std::erase(next.placement.replicas, node);
+      } else {
+        continue;
+      }
+      const std::string detail = fmt::format("{} begins without {}, on {}", name, node,
+                                             fmt::join(next.placement.replicas, ", "));
+      return change(name, std::move(next), event("replica moved", detail));
+    }
+    return std::nullopt;
+  }
+
   std::optional<Patch> admit(const std::string& name, const SourceRecord& source) const {
-    if (!source.awaited || !is_settled()) return std::nullopt;
+    if (!source.awaited || !is_settled() || !others_open(name, source.placement, {})) {
+      return std::nullopt;
+    }
     SourceRecord next = source;
     next.awaited = false;
     return change(name, std::move(next));
@@ -173,6 +198,40 @@ class PlacementPlanner {
                         (joining.chain.lag && *joining.chain.lag <= kNearlyCurrent));
   }
 
+  std::optional<NodeName> destination(const std::string& name, const SourceRecord& source) const {
+    const std::optional<Move>& move = source.placement.move;
+    return balance_.destination(source, [&](const NodeName& node) {
+      return can_take(node, name) && !(move && move->joining == node);
+    });
+  }
+
+  // A read of two replicas needs both. So a lone one gains two copies at once, and if one of two
+  // goes down, the copy that was to be the third takes its place.
+  std::optional<Move> revised_gain(const std::string& name, const SourceRecord& source) const {
+    const std::vector<NodeName>& replicas = source.placement.replicas;
+    Move move = *source.placement.move;
+    if (!move.leaving.empty()) return std::nullopt;
+    if (replicas.size() > 1) {
+      const auto down =
+          std::ranges::find_if_not(replicas, std::bind_front(is_working, std::cref(roster_)));
+      if (down == replicas.end() || !others_open(name, source.placement, *down))
+        return std::nullopt;
+      move.leaving = *down;
+      return move;
+    }
+    const NodeName& next = move.next_joining;
+    if (!next.empty() && can_go_on_joining(next, name)) return std::nullopt;
+    move.next_joining = destination(name, source).value_or("");
+    return move.next_joining == source.placement.move->next_joining ? std::nullopt
+                                                                    : std::optional(move);
+  }
+
+  bool has_copied(const NodeName& node, const std::string& name, const Placement& placement) const {
+    const ReplicaReport* joining = roster_.replica_on(node, name);
+    return joining != nullptr && joining->state == ReplicaState::joining &&
+           nearly_current(name, placement, *joining);
+  }
+
   std::optional<Patch> advance_move(const std::string& name, const SourceRecord& source) const {
     if (!source.placement.move || source.pending_break) return std::nullopt;
     const Move& move = *source.placement.move;
@@ -181,8 +240,23 @@ class PlacementPlanner {
       next.placement.move.reset();
       return change(name, std::move(next));
     }
+    if (const std::optional<Move> revised = revised_gain(name, source)) {
+      next.placement.move = revised;
+      return change(name, std::move(next));
+    }
     const ReplicaReport* joining = roster_.replica_on(move.joining, name);
+    // It must not take its place with a gate that a dead node could keep shut.
+    const bool passed_gate = joining != nullptr && joining->passed_gate &&
+                             joining->placement_version == source.placement.version;
+    if (move.stopped && !passed_gate && !others_open(name, source.placement, move.leaving)) {
+      next.placement.move->stopped = false;
+      return change(name, std::move(next));
+    }
     if (joining == nullptr || joining->state != ReplicaState::joining) return std::nullopt;
+    if (source.placement.joins_by_the_gate() && !passed_gate) return std::nullopt;
+    if (!move.next_joining.empty() && !has_copied(move.next_joining, name, source.placement)) {
+      return std::nullopt;
+    }
 
     const bool planned = can_hand_over(move.leaving, name);
     if (planned && move.stopped) {
@@ -223,8 +297,7 @@ class PlacementPlanner {
   std::optional<Patch> replace(const std::string& name, const SourceRecord& source,
                                const NodeName& leaving) const {
     if (!others_open(name, source.placement, leaving)) return std::nullopt;
-    const std::optional<NodeName> joining =
-        balance_.destination(source, [&](const NodeName& node) { return can_take(node, name); });
+    const std::optional<NodeName> joining = destination(name, source);
     return joining ? begin_move(name, source, {*joining, leaving}) : std::nullopt;
   }
 

@@ -47,9 +47,9 @@ std::optional<std::string> ForkWatch::evidence_against(const Manifest& manifest)
                                          : "its plant has begun again from nothing";
 }
 
-ForkWatch::Claim ForkWatch::judge(const Manifest& manifest) {
+ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
   const bool leading = manifest.standing == Standing::leading;
-  if (record_.retired_epochs.contains(newest_epoch(manifest))) {
+  if (is_set_aside || record_.retired_epochs.contains(newest_epoch(manifest))) {
     if (!is_still_sent(manifest)) return Claim::retired;
     declare("the history that was set aside is the only one being sent");
   } else if (std::optional<std::string> evidence = evidence_against(manifest)) {

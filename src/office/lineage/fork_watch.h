@@ -37,8 +37,8 @@ class ForkWatch {
         own_search_(runtime, store, PartingSearch::Among::applied),
         rival_search_(runtime, store, PartingSearch::Among::applied_and_held) {}
 
-  // Declares a fork for a rival.
-  Claim judge(const Manifest& manifest);
+  // Declares a fork for a rival. `is_set_aside` may be known though the file's epoch goes on.
+  Claim judge(const Manifest& manifest, bool is_set_aside = false);
   // Not while the store is between two lineages.
   void tick();
   void declare(std::string evidence);

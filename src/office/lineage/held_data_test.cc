@@ -117,6 +117,21 @@ TEST_F(HeldData, ItOutlastsAPlantThatWasRestoredFromBeforeTheGap) {
   expect_shows(saved, after_gap);
 }
 
+TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
+  World world({.nodes = 3, .plant_retention = 10s});
+  world.run_for(3s);
+  world.plant().stop();
+  world.start_plant("s01");
+  ASSERT_TRUE(
+      world.eventually([&] { return world.plant().store().floor().position > Position{}; }, 2min));
+  world.run_for(2s);
+  std::map<std::string, std::string> ruling = kRuling;
+  EXPECT_THAT(message_of(world.run("new-lineage", ruling).status()),
+              HasSubstr("--accept lost-start"));
+  ruling["accept"] = "lost-start";
+  EXPECT_EQ(world.run("new-lineage", ruling).status(), ok());
+}
+
 TEST_F(HeldData, ItGoesIfTheRiskIsAccepted) {
   halt_at_a_gap();
   replace_plant({});

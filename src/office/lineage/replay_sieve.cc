@@ -2,42 +2,83 @@
 
 #include <algorithm>
 
+#include "office/cluster/requests.h"
+
 namespace weir::office {
 namespace {
 
 constexpr size_t kWaitingMax = 64;
+constexpr size_t kLateHeadsMax = 1024;
 
 }  // namespace
 
-bool ReplaySieve::may_be_replay(uint64_t epoch, const Landmark& head) const {
+bool ReplaySieve::is_in_an_earlier_lineage(uint64_t epoch) const {
   if (record_.breaks.empty() || record_.retired_epochs.contains(epoch)) return false;
+  std::vector<LineageExtent> earlier = store_.lineages();
+  earlier.pop_back();
+  return std::ranges::any_of(earlier, [&](const LineageExtent& one) {
+    return std::ranges::count(one.epochs, epoch, &Epoch::id) > 0;
+  });
+}
+
+bool ReplaySieve::may_be_replay(uint64_t epoch, const Landmark& head) const {
+  if (!is_in_an_earlier_lineage(epoch)) return false;
   // An idle plant may stand where an earlier lineage has been.
   const std::optional<Descent>& followed = record_.breaks.back().followed;
   if (followed && followed->head.landmark() == head) return false;
-  std::vector<LineageExtent> earlier = store_.lineages();
-  earlier.pop_back();
-  const auto reaches_head = [&](const LineageExtent& one) { return head.position <= one.last; };
-  const auto has_epoch = [&](const LineageExtent& one) {
-    return std::ranges::count(one.epochs, epoch, &Epoch::id) > 0;
-  };
-  return std::ranges::any_of(earlier, reaches_head) && std::ranges::any_of(earlier, has_epoch);
+  return std::ranges::any_of(
+      store_.breaks(), [&](const LineageBreak& facts) { return head.position <= facts.old_last; });
 }
 
-void ReplaySieve::check(uint64_t epoch, const Landmark& head, Callback<Result<bool>> done) {
-  if (!may_be_replay(epoch, head)) return done(false);
+std::optional<Landmark> ReplaySieve::telling_landmark(const Manifest& manifest) const {
+  if (!is_in_an_earlier_lineage(newest_epoch(manifest)) || !record_.breaks.back().followed) {
+    return std::nullopt;
+  }
+  const LineageBreak& facts = record_.breaks.back().facts;
+  const auto found = std::ranges::find_if(manifest.landmarks, [&](const Landmark& landmark) {
+    return facts.doubted_through < landmark.position && landmark.position <= facts.old_last;
+  });
+  if (found == manifest.landmarks.end() || *found == cleared_) return std::nullopt;
+  return *found;
+}
+
+ReplaySieve::Kind ReplaySieve::kind_by_manifest(const Landmark& head) const {
+  const bool is_late = late_since_ == record_.rulings && std::ranges::count(late_heads_, head) > 0;
+  return is_late ? Kind::late : Kind::other;
+}
+
+void ReplaySieve::check(uint64_t epoch, const Landmark& head, std::optional<Landmark> telling,
+                        Callback<Result<Kind>> done) {
+  const bool checks_head = may_be_replay(epoch, head);
+  // Packets wait behind their manifest.
+  if (!checks_head && !telling && waiting_ == 0) return done(kind_by_manifest(head));
   ++waiting_;
   runtime_.offload(
       lane_,
-      [snapshot = store_.snapshot(), lineage = store_.lineage(), head,
-       newest_era = store_.breaks().size()]() -> Result<bool> {
-        WEIR_ASSIGN(const Parting parting, snapshot->parting_from(lineage, {head}));
-        return parting.shared == head && parting.era < newest_era;
+      [snapshot = store_.snapshot(), lineage = store_.lineage(), head, checks_head, telling,
+       newest_era = store_.breaks().size()]() -> Result<Kind> {
+        const auto is_earlier = [&](const Landmark& landmark) -> Result<bool> {
+          WEIR_ASSIGN(const Parting parting, snapshot->parting_from(lineage, {landmark}));
+          return parting.shared == landmark && parting.era < newest_era;
+        };
+        WEIR_ASSIGN(const bool is_replay, checks_head ? is_earlier(head) : false);
+        if (is_replay) return Kind::replay;
+        // If this cannot be read, a late file stops the chain, which is safe.
+        return telling && is_earlier(*telling).value_or(false) ? Kind::late : Kind::other;
       },
-      lifetime_.guard([this, done = std::move(done)](const Result<bool>& replay) mutable {
+      lifetime_.guard([this, head, telling, rulings = record_.rulings,
+                       done = std::move(done)](const Result<Kind>& kind) mutable {
         --waiting_;
         // Damage may never be mended. A refused file's packets would wait in a queue until then,
         // with all later ones behind them, and the chain would not count as halted.
-        done(absl::IsDataLoss(replay.status()) ? true : replay);
+        if (absl::IsDataLoss(kind.status())) return done(Kind::replay);
+        if (!kind.ok() || *kind == Kind::replay) return done(kind);
+        if (std::exchange(late_since_, rulings) != rulings) late_heads_.clear();
+        if (*kind == Kind::late) late_heads_.push_back(head);
+        if (late_heads_.size() > kLateHeadsMax) late_heads_.pop_front();
+        const bool had_all_eras = store_.complete_through().era == store_.breaks().size();
+        if (*kind == Kind::other && telling && had_all_eras) cleared_ = telling;
+        done(kind_by_manifest(head));
       }));
 }
 

@@ -23,6 +23,14 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
              "may undo later corrections",
              source, successor.facts.doubted_through)});
   }
+  const LineageBreak& facts = successor.facts;
+  if (successor.rival && facts.new_after > facts.shared_through) {
+    risks.push_back(
+        {"lost-start",
+         fmt::format("the plant no longer has its positions {} to {}, and {} is not known to have "
+                     "them. What it saved there is left out for good",
+                     facts.shared_through + 1, facts.new_after, source)});
+  }
   if (successor.plant_has_gap) {
     risks.push_back(
         {"needless-loss",

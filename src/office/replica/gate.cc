@@ -21,7 +21,7 @@ Probe::Reply Gate::answer_for(const OfficeStore& store) {
 }
 
 void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
-  if (open_) return;
+  if (is_open()) return;
   const auto is_known = [&](const NodeName& peer) { return peers_->contains(peer); };
   if (!peers_ || peers_->size() != peers.size() || !std::ranges::all_of(peers, is_known)) {
     close();
@@ -37,6 +37,7 @@ void Gate::probe(const ChainRef& chain, const std::vector<NodeName>& peers) {
       if (reply.ok() &&
           (!state.answer || reply->position < state.answer->position || dissents(state))) {
         state.answer = *std::move(reply);
+        if (dissents(state) && state.answer->shown != state.shared) look_up_shown(state);
       }
     };
     calls_.call(peer, Probe{chain}, kProbeTimeout, lifetime_.guard(std::move(answered)));
@@ -50,16 +51,42 @@ bool Gate::dissents(const PeerState& peer) const {
          store_.contradicts(theirs.lineage, theirs.epochs, theirs.applied);
 }
 
+void Gate::look_up_shown(PeerState& peer) {
+  if (!peer.answer->shown) return;
+  const Landmark shown = *peer.answer->shown;
+  runtime_.offload(
+      "office-witness",
+      [snapshot = store_.snapshot(), shown] { return snapshot->boundaries_at({shown.position}); },
+      lifetime_.guard([&peer, shown](const Result<std::vector<Boundary>>& own) {
+        if (own.ok() && own->front().landmark() == shown) peer.shared = shown;
+      }));
+}
+
+// No read has shown anything of the peer's that this store lacks, and none can without this one.
+bool Gate::is_outranked(const PeerState& peer) const {
+  return dissents(peer) && peer.shared && peer.shared == peer.answer->shown;
+}
+
+void Gate::open() { opened_at_ = Landmark{store_.position(), store_.hash_at_position()}; }
+
 void Gate::advance() {
-  if (open_ || !peers_) return;
-  open_ = std::ranges::all_of(*peers_, [&](const auto& entry) {
+  if (is_open() || !peers_) return;
+  const auto is_reached = [&](const auto& entry) {
     const PeerState& peer = entry.second;
     return peer.answer ? store_.position() >= peer.answer->position && !dissents(peer) : forced_;
-  });
+  };
+  const auto is_passed = [&](const auto& entry) {
+    return is_reached(entry) || is_outranked(entry.second);
+  };
+  // Two that differ from it might agree with each other.
+  if (std::ranges::all_of(*peers_, is_passed) &&
+      (peers_->empty() || std::ranges::any_of(*peers_, is_reached))) {
+    open();
+  }
 }
 
 void Gate::force() {
-  if (peers_ && silent_peers().empty() && dissenting_peers().empty()) open_ = true;
+  if (peers_ && silent_peers().empty() && dissenting_peers().empty()) open();
   forced_ = true;
   advance();
 }
@@ -68,7 +95,7 @@ void Gate::close() {
   lifetime_.renew();
   peers_.reset();
   forced_ = false;
-  open_ = false;
+  opened_at_.reset();
 }
 
 template <class Test>

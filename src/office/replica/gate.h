@@ -1,6 +1,7 @@
 // A starting replica cannot tell that its disk is old or empty. So it asks both peers how far they
 // have come, and answers no read until it has come as far as either, by the same way. If the peers
-// hold different histories, it cannot know which of them it once served, and waits.
+// hold different histories, it cannot know which of them it once served. It then waits, unless the
+// one that differs from it has been open, and has shown only what both have.
 #pragma once
 
 #include <map>
@@ -12,7 +13,8 @@ namespace weir::office {
 
 class Gate {
  public:
-  Gate(Calls& calls, const OfficeStore& store) : calls_(calls), store_(store) {}
+  Gate(Runtime& runtime, Calls& calls, const OfficeStore& store)
+      : runtime_(runtime), calls_(calls), store_(store) {}
 
   static Probe::Reply answer_for(const OfficeStore& store);
 
@@ -25,7 +27,9 @@ class Gate {
   void force();
   void close();
 
-  bool is_open() const { return open_; }
+  bool is_open() const { return opened_at_.has_value(); }
+  // Earlier reads may have shown that much.
+  const std::optional<Landmark>& opened_at() const { return opened_at_; }
   std::vector<NodeName> silent_peers() const;
   // Those that hold another history. No override passes them.
   std::vector<NodeName> dissenting_peers() const;
@@ -34,17 +38,22 @@ class Gate {
   struct PeerState {
     std::optional<Probe::Reply> answer;
     bool asking = false;
+    std::optional<Landmark> shared;  // the last `shown` of the peer that this store has too
   };
 
+  void open();
   bool dissents(const PeerState& peer) const;
+  bool is_outranked(const PeerState& peer) const;
+  void look_up_shown(PeerState& peer);
   template <class Test>
   std::vector<NodeName> peers_that(Test test) const;
 
+  Runtime& runtime_;
   Calls& calls_;
   const OfficeStore& store_;
   std::optional<std::map<NodeName, PeerState>> peers_;  // empty before the first probe
   bool forced_ = false;
-  bool open_ = false;
+  std::optional<Landmark> opened_at_;
   Lifetime lifetime_;
 };
 

@@ -106,7 +106,8 @@ void QuorumRead::hurry() {
 void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinned,
                      bool above_floor) {
   const Boundary last = pinned.snapshot->last();
-  auto answered = [this, id, peer, pinned, last, above_floor](const Result<Confirm::Reply>& reply) {
+  auto answered = [this, id, peer, pinned, last, above_floor,
+                   start = starts_[peer]](const Result<Confirm::Reply>& reply) {
     if (reply.ok() && !reply->stuck_at) note_opinion(peer, reply->agrees, last.position);
     const auto found = reads_.find(id);
     if (found == reads_.end()) return;
@@ -116,7 +117,8 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (reply.ok() && reply->stuck_at) return take_floor(id, peer, *reply, pinned.snapshot);
     if (!reply.ok() || !reply->agrees) return;  // asked again at the next tick
     // A floor is only a position, and a gated peer may have passed it on a rival's history.
-    if (!reply->open_at) return;
+    if (!reply->open_at || start != starts_[peer]) return;
+    agreed_ = std::max(agreed_, last.landmark());
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
     quickest_ = peer;
     PinnedSource confirmed = pinned;
@@ -196,6 +198,7 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
     const bool agrees =
         own->position == question.request.position && own->hash == question.request.hash;
     note_opinion(question.from, agrees, question.request.position);
+    if (agrees && question.open_at) agreed_ = std::max(agreed_, own->landmark());
     if (agrees && reader_.position() >= own->position)
       reader_.vouch(question.request.complete_through_ns);
     question.respond(Confirm::Reply{.agrees = agrees,

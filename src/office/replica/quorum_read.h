@@ -67,6 +67,12 @@ class QuorumRead {
   // Those whose hash differed from this replica's at the last comparison.
   const std::set<NodeName>& dissenters() const { return dissenters_; }
 
+  // The furthest point on which it has agreed with an open peer while open itself.
+  const Landmark& agreed() const { return agreed_; }
+  // The peer has started again. An agreement of its earlier run, still on its way, no longer
+  // counts.
+  void forget_questions_to(const NodeName& peer) { ++starts_[peer]; }
+
  private:
   struct Read {
     Callback<Result<PinnedSource>> done;  // empty for a trial
@@ -101,6 +107,8 @@ class QuorumRead {
   Runtime& runtime_;
   Calls& calls_;
   Reader& reader_;
+  Landmark agreed_;
+  std::map<NodeName, uint64_t> starts_;
   uint64_t reads_begun_ = 0;
   std::map<uint64_t, Read> reads_;
   std::list<Question> questions_;

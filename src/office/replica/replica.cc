@@ -53,7 +53,7 @@ Replica::Replica(Node node, Disk disk, const ChainOptions& options, SourceRecord
                  }),
       repair_(node.environment.runtime, node.exchange, *store_),
       third_copy_(peers_),
-      gate_(node.calls, *store_),
+      gate_(node.environment.runtime, node.calls, *store_),
       quorum_read_(node.environment.runtime, node.calls, *this),
       dissent_(peers_, quorum_read_, repair_),
       lone_damage_(*store_, peers_),
@@ -85,10 +85,30 @@ bool Replica::is_frozen() const {
   return is_between_lineages() || !old_ends_.are_right() || old_ends_are_disputed();
 }
 
+// The replicas that it is to join, or has.
+std::vector<NodeName> Replica::gate_peers() const {
+  std::vector<NodeName> nodes = peers();
+  if (!record_.placement.is_replica(self())) std::erase(nodes, record_.placement.move->leaving);
+  return nodes;
+}
+
+bool Replica::is_joining_by_the_gate() const {
+  return record_.placement.joins_by_the_gate() && record_.placement.move->joining == self();
+}
+
+// What the peers told a joining replica holds for the end of that move, and for no other.
+bool Replica::keeps_gate_under(const Placement& next) const {
+  const Placement& placement = record_.placement;
+  if (!is_joining_by_the_gate()) return false;
+  return next.version == placement.version ||
+         (next.version == placement.version + 1 &&
+          next.replicas == after_move(placement, *placement.move).replicas);
+}
+
 void Replica::adopt(SourceRecord record) {
   // A replica that was alone has made every change itself, unless its disk is old.
   const bool outgrown = peers().empty() && record.placement.version > record_.placement.version + 1;
-  if (!record_.placement.is_replica(self()) || outgrown) {
+  if ((!record_.placement.is_replica(self()) && !keeps_gate_under(record.placement)) || outgrown) {
     gate_.close();
     gated_since_ = now();
   }
@@ -135,7 +155,9 @@ void Replica::store_changed() {
 }
 
 void Replica::tick(bool may_open, bool node_is_busy) {
-  if (may_open && record_.placement.is_replica(self())) gate_.probe(chain(), peers());
+  if (may_open && (record_.placement.is_replica(self()) || is_joining_by_the_gate())) {
+    gate_.probe(chain(), gate_peers());
+  }
   store_changed();
   dissent_.tick(now());
   lone_damage_.tick(now(), forked_);
@@ -189,9 +211,10 @@ void Replica::mend() {
 }
 
 // Whether the file is of this chain's history.
-bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
+bool Replica::hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside) {
   const bool leaderless = manifest.standing == Standing::no_quorum;
-  const ForkWatch::Claim claim = leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest);
+  const ForkWatch::Claim claim =
+      leaderless ? ForkWatch::Claim::rival : forks_.judge(manifest, is_set_aside);
   if (claim == ForkWatch::Claim::rival && manifest.standing != Standing::exported) {
     manifests_.overheard(manifest, now());
   }
@@ -207,33 +230,37 @@ bool Replica::hear(const Manifest& manifest, uint64_t file_bytes) {
 void Replica::take(LiveDelivery delivery) {
   if (delivery.waited) installer_.receiver().expect_late_packets();
   if (is_between_lineages() || replays_.is_behind()) return;
-  const uint64_t epoch = delivery.origin.epoch;
-  const Landmark head = delivery.origin.head;
-  replays_.check(epoch, head,
-                 [this, delivery = std::move(delivery)](const Result<bool>& replay) mutable {
-                   if (replay.value_or(true) || is_between_lineages()) return;
-                   const bool own = hear(delivery.manifest, delivery.file_bytes);
-                   heed_peers();
-                   if (own) installer_.receiver().take_live(delivery.packets);
-                 });
+  const Origin origin = delivery.origin;
+  const std::optional<Landmark> telling = replays_.telling_landmark(delivery.manifest);
+  replays_.check(
+      origin.epoch, origin.head, telling,
+      [this, delivery = std::move(delivery)](const Result<ReplaySieve::Kind>& kind) mutable {
+        if (!kind.ok() || *kind == ReplaySieve::Kind::replay || is_between_lineages()) return;
+        const bool own =
+            hear(delivery.manifest, delivery.file_bytes, *kind == ReplaySieve::Kind::late);
+        heed_peers();
+        if (own) installer_.receiver().take_live(delivery.packets);
+      });
 }
 
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  replays_.check(origin.epoch, origin.head,
-                 [this, origin, packets = std::move(packets),
-                  done = std::move(done)](const Result<bool>& replay) mutable {
-                   if (!replay.ok()) return done(replay.status());
-                   if (*replay || record_.retired_epochs.contains(origin.epoch)) return done(ok());
-                   if (installer_.receiver().paused()) {
-                     return done(refused("{} is stopped, and takes no spans", store_->source()));
-                   }
-                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
-                     return done(unavailable("the sender of these spans has not been heard yet"));
-                   }
-                   last_origin_ = origin;
-                   earlier_gap_.note_packets(*store_, packets.labels);
-                   installer_.receiver().take(std::move(packets), std::move(done));
-                 });
+  replays_.check(
+      origin.epoch, origin.head, std::nullopt,
+      [this, origin, packets = std::move(packets),
+       done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
+        if (!kind.ok()) return done(kind.status());
+        if (*kind != ReplaySieve::Kind::other || record_.retired_epochs.contains(origin.epoch))
+          return done(ok());
+        if (installer_.receiver().paused()) {
+          return done(refused("{} is stopped, and takes no spans", store_->source()));
+        }
+        if (!forked_ && awaits_manifest_of(origin.epoch)) {
+          return done(unavailable("the sender of these spans has not been heard yet"));
+        }
+        last_origin_ = origin;
+        earlier_gap_.note_packets(*store_, packets.labels);
+        installer_.receiver().take(std::move(packets), std::move(done));
+      });
 }
 
 // And acts on a fork, whoever found it.
@@ -320,9 +347,15 @@ Status Replica::check(const NodeName& from, const ChainRef& chain) const {
                      chain.placement_version);
 }
 
-Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) const {
-  WEIR_TRY(check(from, probe.chain));
-  return Gate::answer_for(*store_);
+Result<Probe::Reply> Replica::answer(const NodeName& from, const Probe& probe) {
+  const Placement& placement = record_.placement;
+  const bool joins = placement.joins_by_the_gate() && placement.move->joining == from;
+  WEIR_TRY(check(joins ? self() : from, probe.chain));
+  quorum_read_.forget_questions_to(from);
+  Probe::Reply reply = Gate::answer_for(*store_);
+  if (is_open() && gate_.opened_at())
+    reply.shown = std::max(*gate_.opened_at(), quorum_read_.agreed());
+  return reply;
 }
 
 void Replica::answer(const NodeName& from, const Confirm& confirm,

@@ -73,7 +73,7 @@ class Replica final : QuorumRead::Reader {
   void hurry_reads() { quorum_read_.hurry(); }
   // Why the last read here failed, or empty. There is one every few seconds at least.
   const std::string& read_failure() const { return quorum_read_.failure(); }
-  Result<Probe::Reply> answer(const NodeName& from, const Probe& probe) const;
+  Result<Probe::Reply> answer(const NodeName& from, const Probe& probe);
   void answer(const NodeName& from, const Confirm& confirm, Calls::Respond<Confirm> respond);
   Status force_gate();
   // What to remove and fetch again, once this object is gone. That is all, if both peers are open
@@ -111,6 +111,10 @@ class Replica final : QuorumRead::Reader {
   ReplicaState state() const;
   Status check(const NodeName& from, const ChainRef& chain) const;
 
+  std::vector<NodeName> gate_peers() const;
+  bool is_joining_by_the_gate() const;
+  bool keeps_gate_under(const Placement& next) const;
+
   void store_changed();
   void update_pause();
   bool is_between_lineages() const;
@@ -124,7 +128,7 @@ class Replica final : QuorumRead::Reader {
   bool awaits_manifest_of(uint64_t epoch);
   Diagnosis::Facts facts_for_diagnosis() const;
   void mend();
-  bool hear(const Manifest& manifest, uint64_t file_bytes);
+  bool hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside);
   void heed_peers();
   void heed_retention();
   std::optional<Successor> successor() const;

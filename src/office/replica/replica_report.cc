@@ -85,6 +85,7 @@ ReplicaReport Replica::report() const {
           .copies_later = third_copy_.is_this(),
           .leans_on_peers = repair_.has_pulled_lately(),
           .at_rest = installer_.receiver().at_rest() && !node_.exchange.pulling(store_->source()),
+          .passed_gate = gate_.is_open(),
           .dissenters = dissent_.dissenters(),
           .lineage = store_->lineage(),
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,

@@ -27,7 +27,7 @@ ReplicaSet::ReplicaSet(Replica::Node node, const OfficeOptions& options, const D
 
 void ReplicaSet::serve() {
   node_.calls.serve<Probe>([this](const NodeName& from, const Probe& probe, auto respond) {
-    const Replica* replica = find(probe.chain.source);
+    Replica* replica = find(probe.chain.source);
     respond(replica != nullptr ? replica->answer(from, probe) : not_here(probe.chain.source));
   });
   node_.calls.serve<Confirm>([this](const NodeName& from, const Confirm& confirm, auto respond) {

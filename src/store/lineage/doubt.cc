@@ -9,6 +9,10 @@
 namespace weir::storage {
 namespace {
 
+// Past the parting, both histories have a write only if its request was under way then. A plant
+// takes or refuses a request within half of this.
+constexpr Duration kUnderWayFor = 10s;
+
 using SampleId = std::pair<SeriesId, int64_t>;  // a store id, and a time
 
 // One sample's writes since the last shared boundary, given in order: the earlier history's, then
@@ -75,6 +79,46 @@ Result<std::vector<Range>> earlier_stretches(const SnapshotParts& parts, Positio
     stretches.push_back({old.shown(old.floor.position), old.shown(end)});
   }
   return stretches;
+}
+
+// The era's first boundary in the stretch that the earlier history is known to lack.
+Result<std::optional<Boundary>> first_apart(const SnapshotParts& parts, const Doubt& doubt,
+                                            Position last) {
+  const auto before = std::make_shared<SnapshotParts>(parts);
+  before->eras.pop_back();
+  const Snapshot earlier(before);
+  Status read;
+  const auto may_be_shared = [&](const Boundary& boundary) {
+    if (boundary.position > doubt.stretch.through) return false;
+    const Result<Parting> parting =
+        earlier.parting_from(parts.eras.back().lineage, {boundary.landmark()});
+    read.Update(parting.status());
+    return parting.ok() && !parting->apart;
+  };
+  const auto end = piece_at(parts, doubt.era, last + 1);
+  const auto piece = std::partition_point(
+      piece_at(parts, doubt.era, doubt.repeated + 1), end,
+      [&](const Piece& one) { return may_be_shared(one.stored.header().last); });
+  WEIR_TRY(read);
+  if (piece == end) return std::nullopt;
+  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(piece->stored));
+  const Boundary first =
+      *std::partition_point(boundaries.begin() + 1, boundaries.end() - 1, may_be_shared);
+  WEIR_TRY(read);
+  return first.position <= doubt.stretch.through ? std::optional(first) : std::nullopt;
+}
+
+// The span's last position that may hold a repeat. Hashes place the parting to the tick.
+Result<Position> end_of_doubt(const SnapshotParts& parts, const Doubt& doubt, const Stored& span) {
+  WEIR_ASSIGN(const Position tick_end, end_of_tick(span, doubt.stretch.through));
+  if (!doubt.ends_soon || doubt.stretch.election) return tick_end;
+  WEIR_ASSIGN(const std::optional<Boundary> apart, first_apart(parts, doubt, span.range().last));
+  if (!apart) return tick_end;
+  WEIR_ASSIGN(const std::vector<Boundary> boundaries, all_boundaries(span));
+  const auto later =
+      std::ranges::upper_bound(boundaries.begin() + 1, boundaries.end(),
+                               apart->log_time + kUnderWayFor, {}, &Boundary::log_time);
+  return std::min(tick_end, std::prev(later)->position);
 }
 
 Status follow(Versions& versions, const Doubt& doubt, std::span<const Range> stretches,
@@ -164,7 +208,8 @@ std::optional<Doubt> find_doubt(SnapshotParts& parts, const LineageBreak& facts)
               .repeated = era.repeated,
               .parted = parent.shown(shared.position),
               .era_begins = parts.breaks.back().position,
-              .stretch = {.through = through}};
+              .stretch = {.through = through},
+              .ends_soon = facts.log_time != 0ns};
   if (facts.election.position > Position{}) {
     doubt.stretch.election = facts.election.position;
     doubt.stretch.elected = parts.eras.at(facts.election.era).shown(facts.election.position);
@@ -196,7 +241,7 @@ Result<StretchJudge> StretchJudge::make(const SnapshotParts& parts, const Doubt&
   StretchJudge judge;
   judge.doubt_ = doubt;
   judge.limit_ = limit;
-  WEIR_ASSIGN(judge.tick_end_, end_of_tick(span, doubt.stretch.through));
+  WEIR_ASSIGN(judge.tick_end_, end_of_doubt(parts, doubt, span));
   WEIR_ASSIGN(judge.earlier_stretches_, earlier_stretches(*since, doubt.stretch.through));
   judge.since_ = std::move(since);
   judge.progress_ = std::move(progress);

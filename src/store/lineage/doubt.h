@@ -16,6 +16,9 @@ struct Doubt {
   Position parted;      // the same, as an earlier era shows it
   Position era_begins;  // a shown position
   Stretch stretch;      // all but `resolve`
+  // Whether only the first seconds after the parting are doubted. Earlier releases judged the whole
+  // stretch, and their breaks must go on giving the answers that they gave.
+  bool ends_soon = false;
   // If set: whether a retention rule has expired this series at `parted`, and so in the stretch.
   std::function<bool(SeriesId)> expired;
 };
@@ -44,7 +47,7 @@ class StretchJudge {
 
   Doubt doubt_;
   Position limit_;
-  Position tick_end_;  // of the tick that was open where the stretch ends
+  Position tick_end_;  // later rows are new, whatever their values
   // The earlier eras from the parting on, and the stretch itself with all its rows.
   std::shared_ptr<const SnapshotParts> since_;
   std::vector<Range> earlier_stretches_;

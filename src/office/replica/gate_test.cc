@@ -1,0 +1,144 @@
+// One fault must not leave replicas waiting at their gates for each other.
+#include <gtest/gtest-spi.h>
+
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+Status enrol(World& world) {
+  return world.run("enrol", {{"source", "s02"}, {"key", World::key_of("s02")}}).status();
+}
+
+bool comes_to_answer(World& world, const std::string& source = "s01") {
+  return world.eventually([&] { return world.read(source).ok(); }, 20s);
+}
+
+const Placement& placement_of(World& world) {
+  return world.any().directory().sources.at("s01").placement;
+}
+
+TEST(Gate, ANewChainDoesWithoutANodeThatHasJustDied) {
+  for (const size_t nodes : {6, 3}) {
+    World world({.nodes = nodes});
+    world.run_for(5s);
+    const auto follows = [&](const NodeName& node) {
+      return world.any().overview().leader != node;
+    };
+    const NodeName victim = nodes == 6 ? "o5" : follows("o1") ? "o1" : "o2";
+    world.crash(victim);
+    ASSERT_EQ(enrol(world), ok());
+    ASSERT_THAT(world.replicas("s02"), testing::Contains(victim));
+    ASSERT_TRUE(comes_to_answer(world, "s02"));
+    world.start_plant("s02");
+    EXPECT_TRUE(world.catches_up("s02"));
+
+    world.start(victim);
+    EXPECT_TRUE(world.eventually([&] { return world.open_replicas("s02") == 3; }));
+  }
+}
+
+TEST(Gate, ANewChainDoesWithoutANodeThatCannotOpenIt) {
+  World world({});
+  world.run_for(5s);
+  world.machine("o5").disk.faults.capacity_bytes = 1;
+  ASSERT_EQ(enrol(world), ok());
+  EXPECT_TRUE(comes_to_answer(world, "s02"));
+}
+
+TEST(Gate, ADeathAtAnyMomentOfAMoveLeavesTheChainReadable) {
+  for (Duration wait{}; wait < 2s; wait += 100ms) {
+    World world({});
+    world.run_for(5s);
+    const std::vector<NodeName> replicas = world.replicas();
+    world.any().run({.verb = "drain-node", .arguments = {{"node", replicas[0]}}},
+                    [](const auto&) {});
+    world.run_for(wait);
+    world.crash(replicas[1]);
+    world.run_for(8s);
+    EXPECT_TRUE(comes_to_answer(world)) << wait.count();
+  }
+}
+
+TEST(Gate, ANewNodesDeathAtAnyMomentOfAGrowthLeavesTheChainReadable) {
+  for (const char* victim : {"o2", "o3"}) {
+    for (size_t steps = 0; steps < 16; ++steps) {
+      World world({.nodes = 1});
+      world.run_for(3s);
+      for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
+      for (const char* node : {"o2", "o3"}) world.start(node);
+      world.restart("o1");
+      ASSERT_TRUE(world.eventually([&] { return placement_of(world).move.has_value(); }));
+      world.run_for(steps * 100ms);
+      world.crash(victim);
+      world.run_for(8s);
+      EXPECT_TRUE(comes_to_answer(world)) << victim << " after " << steps;
+    }
+  }
+}
+
+// o3 is cut off, and takes a clone's history. The others go on with the original.
+void split_histories(World& world) {
+  world.run_for(3s);
+  world.network.isolate("o3");
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o1"); };
+  const std::vector<SpanPtr> copy = world.plant().history();
+  world.run_for(2s);
+  world.plant().stop();
+  world.run_for(1s);
+  ASSERT_TRUE(world.read_on("o1").ok());
+  world.link().loss = 1;
+  world.start_plant("s01", copy);
+  world.run_for(4s);
+  world.plant().stop();
+  world.give_history_to("o3");
+}
+
+TEST(Gate, AReplicaThatRestartsDuringAForkPassesAPeerWhoseHistoryWasNeverShown) {
+  World world({.nodes = 3});
+  split_histories(world);
+  world.restart("o2");
+  world.network.faults.cut.clear();
+  EXPECT_TRUE(comes_to_answer(world));
+  EXPECT_TRUE(world.eventually([&] { return world.read_on("o3").ok(); }));
+}
+
+// The world fails a read that shows the clone's history.
+TEST(Gate, AReplicaOnAnEmptyDiskDoesNotSideWithAHistoryThatWasNeverShown) {
+  World world({.nodes = 3});
+  split_histories(world);
+  const Boundary shown = world.read_on("o1").value().snapshot->last();
+  world.network.faults.cut = {{"o1", "o2"}, {"o2", "o1"}};
+  world.restart_from("o2", {});
+  world.run_for(8s);
+  ASSERT_GT(world.office("o2").replica("s01")->store().position(), shown.position);
+  world.network.faults.cut.clear();
+  for (int second = 0; second < 10; ++second) {
+    const Result<PinnedSource> pinned = world.read();
+    EXPECT_TRUE(!pinned.ok() || pinned->snapshot->last() == shown);
+    world.run_for(1s);
+  }
+}
+
+TEST(Gate, KnownBugTwoRestartsDuringAForkWaitForAnOperator) {
+  World world({.nodes = 3});
+  split_histories(world);
+  for (const char* node : {"o2", "o3"}) world.restart(node);
+  world.network.faults.cut.clear();
+  const bool answers = comes_to_answer(world);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
+}
+
+TEST(Gate, KnownBugADeathWhileTheThirdCopyIsBehindStopsReads) {
+  World world({});
+  world.run_for(2s);
+  world.machine("o2").disk.faults.capacity_bytes = 1;
+  world.run_for(2s);
+  ASSERT_TRUE(world.read().ok());
+  world.crash("o1");
+  const bool answers = comes_to_answer(world);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(answers), "");
+}
+
+}  // namespace
+}  // namespace weir::office
