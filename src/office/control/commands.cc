@@ -1,5 +1,7 @@
 #include "office/control/commands.h"
 
+#include <absl/strings/str_split.h>
+
 #include <algorithm>
 
 #include "base/name.h"
@@ -283,6 +285,19 @@ class Planner {
 
   Result<std::string> change_token() {
     const std::string name = argument("name");
+    // The node that took the command has checked it, but another may have come between.
+    const TokenChanges& tokens = directory_.tokens;
+    if (command_.token && tokens.contains(name) && tokens.at(name)) {
+      return refused("there is already a token named '{}'", name);
+    }
+    const std::vector<std::string> admins =
+        absl::StrSplit(argument("other_admins"), ' ', absl::SkipEmpty());
+    const auto is_revoked = [&](const std::string& admin) {
+      return tokens.contains(admin) && !tokens.at(admin);
+    };
+    if (!command_.token && !admins.empty() && std::ranges::all_of(admins, is_revoked)) {
+      return refused("'{}' is the last admin token; add another first", name);
+    }
     patch_.access.tokens[name] = next_entry(directory_.access.tokens, name, command_.token);
     if (!command_.token) return fmt::format("revoked {}", name);
     return fmt::format("added {} with the role {}", name, name_of(command_.token->role));
