@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <span>
 
 #include "query/scans.h"
 #include "span/rows.h"
@@ -12,6 +13,13 @@ namespace {
 
 // Fewer gaps may be alike by chance.
 constexpr size_t kGapsMin = 8;
+// With fewer than this, nothing at all tells a sensor from a setting.
+constexpr size_t kGapsToGuess = 2;
+// A slower pace is the period once the series has kept to it for this many gaps in a row.
+constexpr size_t kGapsOfPace = 5;
+// A tap changer has no position further from zero, and a status word takes few values.
+constexpr double kPositionMax = 40;
+constexpr size_t kStatusValuesMax = 8;
 // A measurement that is sent only when it changes is given up after this many of its longest gaps.
 constexpr int kLongestGapsHeld = 10;
 // A switch that a timer works is regular too, but no faster than this.
@@ -49,6 +57,27 @@ bool Rhythm::is_periodic() const {
   return gap_count() >= kGapsMin && size_t(std::popcount(alike_)) * 4 >= (gap_count() - 1) * 3;
 }
 
+// A trip between two polls is no new period, and neither are two late answers of a failed sensor.
+int64_t Rhythm::period_ns() const {
+  int64_t period_ns = gap_of_rank(gap_count() / 2);
+  for (size_t first = 0; first + kGapsOfPace <= gap_count(); ++first) {
+    int64_t pace_ns = kForever;
+    for (size_t steps = first; steps < first + kGapsOfPace; ++steps) {
+      pace_ns = std::min(pace_ns, gap_back(steps));
+    }
+    period_ns = std::max(period_ns, pace_ns);
+  }
+  return period_ns;
+}
+
+void Rhythm::set_floor() {
+  floor_ns_ = gap_of_rank(gap_count() / 2) / 4 * 3;
+  reach_floor_ = 0;
+  for (size_t steps = 0; steps < gap_count(); ++steps) {
+    reach_floor_ |= (gap_back(steps) >= floor_ns_ ? 1U : 0U) << steps;
+  }
+}
+
 // Each sample is a switch's position, and another than the one before.
 bool Rhythm::shows_switching() const {
   for (size_t steps = 0; steps < gap_count(); ++steps) {
@@ -68,26 +97,35 @@ bool Rhythm::shows_polling() const {
   return repeats * 4 >= gap_count() * 3;
 }
 
+// The values are those of a quantity, which never rests for long, and not those of a state.
+bool Rhythm::shows_measuring(ValueType type) const {
+  if (type == ValueType::float64) return !shows_switching();
+  std::array<double, kSamples> values{};
+  const std::span noted = std::span(values).first(gap_count() + 1);
+  for (size_t steps = 0; steps < noted.size(); ++steps) noted[steps] = back(steps).value;
+  std::ranges::sort(noted);
+  return std::max(-noted.front(), noted.back()) > kPositionMax &&
+         noted.size() - std::ranges::unique(noted).size() > kStatusValuesMax;
+}
+
 int64_t Rhythm::gap_of_rank(size_t rank) const {
   std::array<int64_t, kSamples> gaps_ns{};
   for (size_t steps = 0; steps < gap_count(); ++steps) {
-    gaps_ns[steps] = gap_between(back(steps + 1).time_ns, back(steps).time_ns);
+    gaps_ns[steps] = gap_back(steps);
   }
   std::nth_element(gaps_ns.begin(), gaps_ns.begin() + rank, gaps_ns.begin() + gap_count());
   return gaps_ns[rank];
 }
 
 int64_t Rhythm::hold_ns(ValueType type) const {
-  if (gap_count() < kGapsMin) return kForever;
-  const bool is_boolean = type == ValueType::boolean;
+  if (gap_count() < kGapsToGuess) return kForever;
   if (is_periodic()) {
+    const int64_t period = period_ns();
     // A contact that chatters is regular too, however fast.
-    if ((is_boolean || period_ns_ >= kSwitchingPeriodMinNs) && shows_switching()) return kForever;
-    // A trip and a reclosure between two polls are no new period.
-    const int64_t usual_ns = is_boolean ? gap_of_rank(gap_count() / 2) : 0;
-    return times(std::max(period_ns_, usual_ns), kPeriodsHeld);
+    const bool may_switch = type == ValueType::boolean || period >= kSwitchingPeriodMinNs;
+    return may_switch && shows_switching() ? kForever : times(period, kPeriodsHeld);
   }
-  if (type == ValueType::float64 ? shows_switching() : !shows_polling()) return kForever;
+  if (!shows_measuring(type) && !shows_polling()) return kForever;
   return std::max(times(gap_of_rank(gap_count() - 1), kLongestGapsHeld), kIrregularHoldMinNs);
 }
 

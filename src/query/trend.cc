@@ -16,11 +16,14 @@ struct Point {
   double value = 0;
 };
 
+// A value near 1e308, times a length in nanoseconds, is beyond a double.
+using Wide = long double;
+
 struct Bucket {
   uint64_t samples = 0;
   int64_t covered_ns = 0;
-  double step_area = 0;
-  double linear_area = 0;
+  Wide step_area = 0;
+  Wide linear_area = 0;
   Point min;
   Point max;
 
@@ -30,10 +33,10 @@ struct Bucket {
     ++samples;
   }
   // A value held for `length_ns`, while the line through it had the mean `linear`.
-  void cover(int64_t length_ns, double held, double linear) {
+  void cover(int64_t length_ns, Wide held, Wide linear) {
     covered_ns += length_ns;
-    step_area += held * static_cast<double>(length_ns);
-    linear_area += linear * static_cast<double>(length_ns);
+    step_area += held * static_cast<Wide>(length_ns);
+    linear_area += linear * static_cast<Wide>(length_ns);
   }
 };
 
@@ -92,7 +95,7 @@ class TrendFold final : public SeriesFold {
       const int64_t gap_ns = rows.time_ns[row] - held.time_ns;
       if (kind_.hold_ns ? gap_ns > *kind_.hold_ns : !rhythm_.surely_holds(gap_ns)) break;
       const Point point{rows.time_ns[row], value_as_double(rows.type[row], rows.bits[row])};
-      bucket.cover(gap_ns, held.value, (held.value + point.value) / 2);
+      bucket.cover(gap_ns, held.value, (Wide{held.value} + point.value) / 2);
       bucket.count(point);
       rhythm_.note(point.time_ns, point.value);
       held = point;
@@ -124,9 +127,9 @@ class TrendFold final : public SeriesFold {
   Status reach(const Point& point) {
     WEIR_TRY(expire_before(point.time_ns));
     const bool sloped = held_ && point.time_ns <= kind_.horizon_ns;
-    WEIR_TRY(advance(
-        point.time_ns,
-        sloped ? (point.value - held_->value) / elapsed_ns(held_->time_ns, point.time_ns) : 0));
+    WEIR_TRY(advance(point.time_ns, sloped ? (Wide{point.value} - held_->value) /
+                                                 elapsed_ns(held_->time_ns, point.time_ns)
+                                           : 0));
     if (in_period() && point.time_ns >= edges_[index_]) bucket_.count(point);
     held_ = point;
     return ok();
@@ -140,7 +143,7 @@ class TrendFold final : public SeriesFold {
   }
 
   // Carries the held value to `time_ns`, and emits the buckets that end by then.
-  Status advance(int64_t time_ns, double slope) {
+  Status advance(int64_t time_ns, Wide slope) {
     for (; in_period(); ++index_) {
       const int64_t to_ns = std::min({time_ns, edges_[index_ + 1], kind_.horizon_ns});
       const int64_t from_ns = held_ ? std::max(held_->time_ns, edges_[index_]) : to_ns;
@@ -161,8 +164,9 @@ class TrendFold final : public SeriesFold {
     const bool sampled = bucket.samples > 0;
     return out_.add_row(
         series_, edges_[index_],
-        {Cell::of(bucket.samples), covered > 0 ? Cell::of(bucket.step_area / covered) : Cell{},
-         covered > 0 ? Cell::of(bucket.linear_area / covered) : Cell{},
+        {Cell::of(bucket.samples),
+         covered > 0 ? Cell::of(static_cast<double>(bucket.step_area / covered)) : Cell{},
+         covered > 0 ? Cell::of(static_cast<double>(bucket.linear_area / covered)) : Cell{},
          Cell::of(covered / elapsed_ns(edges_[index_], edges_[index_ + 1])),
          Cell::when(sampled, bucket.min.value), Cell::when(sampled, bucket.min.time_ns),
          Cell::when(sampled, bucket.max.value), Cell::when(sampled, bucket.max.time_ns)});

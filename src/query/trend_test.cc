@@ -1,5 +1,8 @@
 #include <gtest/gtest.h>
 
+#include <ranges>
+
+#include "query/test_pages.h"
 #include "query/test_replica.h"
 
 namespace weir::test_query {
@@ -181,6 +184,60 @@ TEST(Trend, ASilentSensorLosesCoverageAndASwitchKeepsItsState) {
   EXPECT_EQ(held_s([&](int64_t n) { return state(every(1, n), n % 2); }), 35 * kDayS);
   const auto tripped = [&](int64_t n) { return n < 3 ? -n * kSecondNs / 10 : every(900, n - 2); };
   EXPECT_EQ(held_s([&](int64_t n) { return state(tripped(n), n % 2 == 1 || n > 2); }), 2700);
+}
+
+// For how many seconds a series has a value after its last sample, given the gaps that lead to it.
+double held_after(std::vector<std::pair<int, double>> counts_and_gaps_s,
+                  const std::function<Write(int64_t time_ns, int before)>& sample) {
+  test_store::Tick tick{.writes = {sample(0, 0)}};
+  int64_t time_ns = 0;
+  for (auto [count, gap_s] : counts_and_gaps_s | std::views::reverse) {
+    while (count-- > 0) {
+      time_ns -= std::llround(gap_s * kSecondNs);
+      tick.writes.push_back(sample(time_ns, static_cast<int>(tick.writes.size())));
+    }
+  }
+  Chain chain(1);
+  chain.add(tick);
+  return covered(Holding(chain), 0, 1'000'000, 1).at(0);
+}
+
+Write amps(int64_t time_ns, int before) { return real("m", time_ns, 100.5 + before); }
+
+TEST(Trend, AFewGapsThatAreAlikeAreNoNewPeriod) {
+  EXPECT_EQ(held_after({{40, 10}, {1, 1}, {2, 0.04}}, amps), 30);
+  EXPECT_EQ(held_after({{40, 10}, {20, 0.04}}, amps), 30);
+  EXPECT_EQ(held_after({{40, 1}, {2, 3600}}, amps), 3);
+  EXPECT_EQ(held_after({{40, 1}, {5, 60}}, amps), 180);
+  EXPECT_EQ(held_after({{40, 60}, {30, 1}}, amps), 3);
+}
+
+TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
+  EXPECT_EQ(held_after({{4, 10}}, amps), 86400);
+  const std::vector<std::pair<int, double>> uneven{{1, 5},  {1, 90}, {1, 20},  {1, 300}, {1, 7},
+                                                   {1, 60}, {1, 9},  {1, 200}, {1, 30},  {1, 100}};
+  const auto integers = [&](const auto& value) {
+    return held_after(uneven,
+                      [&](int64_t time_ns, int n) { return whole("m", time_ns, value(n)); });
+  };
+  EXPECT_EQ(integers([](int n) { return 400 + 7 * n; }), 86400);
+  // A tap changer, and a status word.
+  EXPECT_EQ(integers([](int n) { return 17 + n; }), 1'000'000);
+  EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
+}
+
+TEST(Trend, TheMeansOfHugeValuesAreFinite) {
+  Chain chain(1);
+  chain.add({.writes = {real("m", 0, 1.5e308), real("m", kSecondNs, 1.5e308),
+                        real("m", 2 * kSecondNs, -1.5e308)}});
+  CollectedPages pages;
+  const TrendScan scan{.edges_ns = {0, 2 * kSecondNs}, .horizon_ns = INT64_MAX};
+  ASSERT_EQ(run_scan(*Holding(chain).snapshot(), {.series = {0}}, scan, pages), ok());
+  const auto cell = [&](size_t index) {
+    return std::bit_cast<double>(pages.all.at(0).cells[index].bits[0]);
+  };
+  EXPECT_DOUBLE_EQ(cell(TrendScan::mean), 1.5e308);
+  EXPECT_DOUBLE_EQ(cell(TrendScan::mean_linear), 0.75e308);
 }
 
 TEST(Trend, ABucketHasTheSameCoverageInEveryPeriodThatHoldsIt) {
