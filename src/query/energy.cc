@@ -20,7 +20,8 @@ struct Slot {
 
 class Ledger {
  public:
-  explicit Ledger(const Metering& metering) : metering_(metering), edges_(metering.edges_ns) {}
+  Ledger(const Metering& metering, const EnergyLimit& limit)
+      : metering_(metering), limit_(limit), edges_(metering.edges_ns) {}
 
   void book(const MeterHistory& history) {
     slots_.assign(edges_.size() + 1, {});
@@ -83,14 +84,14 @@ class Ledger {
     if (!is_read_at(index - 1) || !is_read_at(index)) flags |= kGap;
     // Each step was checked, but an interval may have many.
     const int64_t from_ns = start != nullptr ? start->time_ns : edges_[index - 1];
-    const bool too_much =
-        slot.energy > INT64_MAX ||
-        (metering_.energy_max != 0 &&
-         static_cast<double>(slot.energy) > stated_max(metering_, from_ns, slot.last->time_ns));
+    const bool too_much = slot.energy > INT64_MAX ||
+                          (limit_.is_stated() && static_cast<double>(slot.energy) >
+                                                     limit_.between(from_ns, slot.last->time_ns));
     return too_much && (flags & kRiseUnknown) == 0 ? flags | kJump : flags;
   }
 
   const Metering& metering_;
+  const EnergyLimit& limit_;
   const std::vector<int64_t>& edges_;
   std::vector<Slot> slots_;  // and one more, for all that comes after the period
 };
@@ -99,9 +100,10 @@ class Ledger {
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyScan& kind,
             PageBuilder& out) {
-  Ledger ledger(kind.metering);
+  const EnergyLimit limit(kind.metering, 1, kind.metering.edges_ns);
+  Ledger ledger(kind.metering, limit);
   const auto bill = [&](MeterHistory& history) {
-    check_readings(history.readings, kind.metering, 1);
+    check_readings(history, kind.metering, limit, 1);
     ledger.book(history);
     return ledger.emit(history.series, out);
   };

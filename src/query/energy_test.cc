@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "query/energy_limit.h"
 #include "query/test_meter.h"
 
 namespace weir::test_query {
@@ -152,6 +153,141 @@ TEST(Energy, EveryZeroAfterAResetIsAReading) {
     tick.writes.push_back(whole("m", minute * kMinuteNs, 0));
   }
   for (const Interval& interval : Meter(tick).intervals(0, 2)) EXPECT_EQ(interval.readings, 15);
+}
+
+TEST(Energy, AResetThatRestsAtZeroIsNoRollover) {
+  const auto resets = [](int at) {
+    return at < 10 ? 900'000 + at * 2000 : std::max(at - 200, 0) * 2000;
+  };
+  EXPECT_EQ(meter_of(400, resets).total(0, 300, {.modulus = 1'000'000}).amount, std::nullopt);
+  const auto turns = [](int at) {
+    return at >= 10 && at < 70 ? 0 : (900'000 + at * 2000) % 1'000'000;
+  };
+  EXPECT_EQ(meter_of(400, turns).total(0, 300, {.modulus = 1'000'000}).amount, 600'000);
+}
+
+// Read every quarter hour, but not between quarters 10 and `resumed`.
+test_store::Tick turning(int resumed, int64_t modulus) {
+  test_store::Tick tick;
+  for (int at = -96; at <= 900; ++at) {
+    if (at > 10 && at < resumed) continue;
+    tick.writes.push_back(whole("m", at * kQuarterNs, (300'000 + at * 2000) % modulus));
+  }
+  return tick;
+}
+
+TEST(Energy, ASilenceThatHadTimeForAWholeTurnProvesNothing) {
+  const Metering metering{.modulus = 1'000'000};
+  EXPECT_EQ(Meter(turning(200, 1'000'000)).total(0, 800, metering).amount, 1'600'000);
+  EXPECT_THAT(Meter(turning(540, 1'000'000)).total(0, 800, metering).reason,
+              HasSubstr("whole turn"));
+  // The register reads the same on both sides of this one.
+  const Meter exactly(turning(510, 1'000'000));
+  EXPECT_EQ(exactly.total(0, 100, metering).flags, "gap");
+  EXPECT_EQ(exactly.intervals(509, 510, metering).at(0).line(), "? gap,turn");
+}
+
+TEST(Energy, ATotalKeepsToTheLimitInEachQuarterHour) {
+  test_store::Tick tick;
+  for (int minute = 0; minute <= 600; ++minute) {
+    const int extra = std::clamp(minute - 300, 0, 15);
+    tick.writes.push_back(whole("m", minute * kMinuteNs, 7000 + minute * 100 + extra));
+  }
+  EXPECT_EQ(Meter(tick).total(0, 40, {.energy_max = 1515}).amount, 60'015);
+  EXPECT_EQ(Meter(tick).total(0, 40, {.energy_max = 1514}).flags, "jump");
+  EXPECT_EQ(Meter(tick).total(0, 20, {.energy_max = 1500}).amount, 30'000);
+}
+
+TEST(Energy, ALongMonthIsOneStep) {
+  constexpr int64_t kDayNs = 96 * kQuarterNs;
+  const Metering metering{.tolerance_ns = kMinuteNs, .energy_max = 10, .step_ns = 30 * kDayNs};
+  const std::vector<int64_t> edges_ns{0, 31 * kDayNs, 59 * kDayNs, 90 * kDayNs};
+  const EnergyLimit limit(metering, 1, edges_ns);
+  EXPECT_EQ(limit.between(0, 31 * kDayNs), 10);
+  EXPECT_EQ(limit.between(59 * kDayNs - kMinuteNs, 90 * kDayNs + kMinuteNs), 10);
+  EXPECT_EQ(limit.between(0, 32 * kDayNs), 20);
+  EXPECT_EQ(limit.between(-30 * kDayNs, 90 * kDayNs), 40);
+}
+
+// Read every minute, with a serial number each midnight that is 2 from day 5 on.
+Meter exchanged_at(int exchange_minute, int64_t offset) {
+  test_store::Tick tick;
+  for (int minute = 0; minute < 9 * 1440; ++minute) {
+    const int64_t value = 900'000 + minute * 10 + (minute > exchange_minute ? offset : 0);
+    tick.writes.push_back(whole("m", minute * kMinuteNs, value));
+    if (minute % 1440 == 0) {
+      tick.writes.push_back(whole("m serial", minute * kMinuteNs, minute < 5 * 1440 ? 1 : 2));
+    }
+  }
+  return Meter(tick);
+}
+
+TEST(Energy, AnExchangeIsWhereTheRegisterBreaksOrElseAnywhereSinceTheLastOldNumber) {
+  const Metering metering{.serial_field = "serial"};
+  const Meter hidden = exchanged_at(4 * 1440 + 60, 0);
+  EXPECT_EQ(hidden.total(96, 4 * 96, metering).flags, "ok");
+  EXPECT_EQ(hidden.total(96, 4 * 96 + 1, metering).flags, "exchange");
+  EXPECT_EQ(hidden.total(5 * 96, 7 * 96, metering).flags, "ok");
+  const Meter early = exchanged_at(4 * 1440 + 60, -500'000);
+  EXPECT_EQ(early.total(96, 4 * 96 + 4, metering).flags, "ok");
+  EXPECT_EQ(early.total(96, 4 * 96 + 5, metering).flags, "exchange");
+  EXPECT_EQ(early.total(5 * 96 - 1, 7 * 96, metering).flags, "ok");
+  EXPECT_EQ(exchanged_at(5 * 1440 - 60, -500'000).total(96, 4 * 96 + 1, metering).flags, "ok");
+}
+
+TEST(Energy, AStandInThatIsNeverReadIsAnExchange) {
+  for (const bool reads_zero : {false, true}) {
+    test_store::Tick tick;
+    for (int at = 0; at <= 300; ++at) {
+      const bool away = at > 100 && at < 200;
+      const int64_t value = away ? 0 : 900'000 + 500 * (at < 200 ? at : at - 99);
+      if (!away || reads_zero) tick.writes.push_back(whole("m", at * kQuarterNs, value));
+      tick.writes.push_back(whole("m serial", at * kQuarterNs, away ? 2 : 1));
+    }
+    EXPECT_THAT(Meter(tick).total(0, 300, {.serial_field = "serial"}).reason, HasSubstr("serial"));
+  }
+}
+
+TEST(Energy, AFirstSerialNumberThatEndsASilenceMayBeANewMeters) {
+  test_store::Tick tick = turning(200, INT64_MAX);
+  tick.writes.push_back(whole("m serial", 200 * kQuarterNs, 2));
+  EXPECT_EQ(Meter(tick).total(0, 800, {.serial_field = "serial"}).flags, "exchange");
+  tick.writes.back().time_ns = 300 * kQuarterNs;
+  EXPECT_EQ(Meter(tick).total(0, 800, {.serial_field = "serial"}).amount, 1'600'000);
+}
+
+TEST(Energy, AFastMetersNearestReadingClosesBesideAGlitch) {
+  constexpr int kEdgeS = 4 * 900;
+  // The glitch's first and last second and its value, and the nearest good second.
+  for (const auto& [first, last, wild, nearest] : std::vector<std::array<int, 4>>{
+           {-300, 1, 0, 2}, {-300, 1, 1421, 2}, {-2, 50, 99'000'000, -3}}) {
+    test_store::Tick tick;
+    for (int second = -kEdgeS; second <= kEdgeS; ++second) {
+      const int64_t value = second >= first && second <= last ? wild : 9'000'000 + second * 1000;
+      tick.writes.push_back(whole("m", (kEdgeS + second) * test_store::kSecondNs, value));
+    }
+    EXPECT_EQ(Meter(tick).total(0, 4).amount, (kEdgeS + nearest) * 1000) << wild;
+    EXPECT_EQ(Meter(tick).total(4, 8).amount, (kEdgeS - nearest) * 1000) << wild;
+  }
+}
+
+TEST(Energy, ABusyMeterThatStopsWaitsUntilItMovesOrHasStoodForThreeWeeks) {
+  const auto stops = [](int at) { return 200'000 + std::min(at, 80) * 500; };
+  EXPECT_EQ(meter_of(120, stops).total(0, 96).flags, "stuck");
+  EXPECT_EQ(meter_of(120, stops).total(0, 80).amount, 40'000);
+  EXPECT_EQ(meter_of(2200, stops).total(0, 96).amount, 40'000);
+  const auto resumes = [&](int at) { return stops(at) + std::max(at - 119, 0) * 500; };
+  EXPECT_EQ(meter_of(120, resumes).total(0, 96).amount, 40'000);
+  const auto rests_each_night = [](int at) {
+    return 200'000 + ((at + 96) / 96 * 48 + std::min((at + 96) % 96, 48)) * 500;
+  };
+  EXPECT_EQ(meter_of(96, rests_each_night).total(0, 96).amount, 24'000);
+}
+
+TEST(Energy, TwoBadReadingsThatFitEachOtherDoNotEndAHistory) {
+  const auto garbage = [](int at) { return at < 95 ? 900'000 + at * 500 : (at - 95) * 1421; };
+  EXPECT_EQ(meter_of(96, garbage).intervals(95, 96).at(0).line(), "? suspect");
+  EXPECT_EQ(meter_of(99, garbage).intervals(95, 96).at(0).line(), "1421 ok");
 }
 
 // With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.

@@ -22,9 +22,9 @@ std::string spell(const Reading& reading) {
   return fmt::format("{} at {}", spell_amount(reading.value), format_wall(reading.time_ns));
 }
 
-std::string explain_step(const Reading& from, const Reading& to) {
+std::string explain(uint16_t flag, const Reading& from, const Reading& to) {
   const std::string step = fmt::format("from {} to {}", spell(from), spell(to));
-  switch (to.flags) {
+  switch (flag) {
     case kExchange:
       return fmt::format("the serial number changed as the register went {}", step);
     case kReset:
@@ -35,8 +35,12 @@ std::string explain_step(const Reading& from, const Reading& to) {
     case kJump:
       return fmt::format("the register rose by more than energy_max, {}", step);
     case kStuck:
-      return fmt::format("the register may be stuck: it stood still {}, next to a fall or a leap",
-                         step);
+      return fmt::format(
+          "the register may be stuck: it stood still {}, next to a fall or a leap, or for far "
+          "longer than it has before",
+          step);
+    case kTurn:
+      return fmt::format("the register may have made a whole turn unseen as it went {}", step);
     default:
       return fmt::format(
           "the register went {}, which does not fit the meter's other readings: a "
@@ -47,8 +51,8 @@ std::string explain_step(const Reading& from, const Reading& to) {
 
 class Bill {
  public:
-  Bill(MeterHistory& history, const Metering& metering)
-      : metering_(metering), readings_(history.readings) {
+  Bill(MeterHistory& history, const Metering& metering, const EnergyLimit& limit)
+      : metering_(metering), limit_(limit), readings_(history.readings) {
     for (size_t slot = 1; slot < metering.edges_ns.size(); ++slot) flags_ |= history.left_out[slot];
     for (const Reading& reading : readings_) {
       if (reading.time_ns >= start_ns() && reading.time_ns <= stop_ns()) {
@@ -59,6 +63,7 @@ class Bill {
     first_ = reading_at(start_ns(), "start");
     last_ = reading_at(stop_ns(), "end");
     if (first_ != nullptr && last_ != nullptr) add_up();
+    if (reason_.empty() && limit_.is_stated()) check_limit();
   }
 
   Status emit(SeriesId series, PageBuilder& out) const {
@@ -80,6 +85,7 @@ class Bill {
  private:
   int64_t start_ns() const { return metering_.edges_ns.front(); }
   int64_t stop_ns() const { return metering_.edges_ns.back(); }
+  Amount modulus() const { return Amount{metering_.modulus} * kFraction; }
 
   void withhold(uint16_t flag, const std::string& reason) {
     (reason_ += reason_.empty() ? "" : "; ") += reason;
@@ -109,18 +115,39 @@ class Bill {
   }
 
   void add_up() {
-    const Amount modulus = Amount{metering_.modulus} * kFraction;
     for (const Reading* from = first_; from < last_; ++from) {
       const Reading& to = from[1];
       if ((to.flags & kRiseUnknown) != 0 && (flags_ & to.flags) == 0) {
-        withhold(to.flags, explain_step(*from, to));
+        withhold(to.flags, explain(to.flags, *from, to));
       }
       flags_ |= to.flags;
-      total_ += rise_between(*from, to, modulus);
+      total_ += rise_between(*from, to, modulus());
+    }
+  }
+
+  // Each step was checked, but a quarter hour may have many. Between any two readings, the meter
+  // may take the limit once for each of the period's quarter hours that the time between touches.
+  void check_limit() {
+    const auto quarters_to = [&](const Reading& reading, Amount extra_ns) {
+      const Amount time_ns = std::clamp(reading.time_ns, start_ns(), stop_ns());
+      return (time_ns - start_ns() + extra_ns) / metering_.step_ns;
+    };
+    const Reading* from = first_;  // the earlier reading that leaves the least room
+    Amount rise = 0;               // since then
+    for (const Reading* to = first_ + 1; to <= last_; ++to) {
+      rise += rise_between(to[-1], *to, modulus());
+      const Amount begun = quarters_to(*from, 0);
+      const Amount touched = std::max<Amount>(quarters_to(*to, metering_.step_ns - 1) - begun, 1);
+      if (rise > touched * limit_.per_step()) return withhold(kJump, explain(kJump, *from, *to));
+      if (rise < (quarters_to(*to, 0) - begun) * limit_.per_step()) {
+        from = to;
+        rise = 0;
+      }
     }
   }
 
   const Metering& metering_;
+  const EnergyLimit& limit_;
   std::vector<Reading>& readings_;
   const Reading* first_ = nullptr;
   const Reading* last_ = nullptr;
@@ -133,9 +160,10 @@ class Bill {
 
 Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTotalScan& kind,
             PageBuilder& out) {
+  const EnergyLimit limit(kind.metering, kFraction);
   const auto bill = [&](MeterHistory& history) {
-    check_readings(history.readings, kind.metering, kFraction);
-    return Bill(history, kind.metering).emit(history.series, out);
+    check_readings(history, kind.metering, limit, kFraction);
+    return Bill(history, kind.metering, limit).emit(history.series, out);
   };
   return read_meters(snapshot, selection, kind.metering, kFraction, bill, out);
 }

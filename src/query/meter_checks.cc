@@ -1,121 +1,17 @@
 #include "query/meter_checks.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
+
+#include "query/meter_load.h"
 
 namespace weir {
 namespace {
 
-// A rise may be this many times the meter's peak, and more while there are few steps to go by.
-constexpr double kPeakRatio = 4;
-constexpr double kFewStepsRatio = 100;  // divided by their number
-// Through a silence, a meter is believed to have run at no more than this many times its peak.
-constexpr double kSilenceRatio = 1.5;
-// The peak is the load that this many other steps reach too, so that no leap vouches for itself.
-constexpr size_t kWitnesses = 2;
 // A meter that is otherwise idle may creep by this many of its last digit.
 constexpr int kCreep = 10;
-// How far from a fall, in changes of value, the readings that may explain it are looked for.
-constexpr size_t kNearChanges = 12;
 // A glitch may last for any time, but not count like a meter: that would be a temporary one.
 constexpr size_t kGlitchStretchesMax = 8;
 constexpr size_t kGlitchRisesMax = 3;
-
-using Readings = std::vector<Reading*>;
-
-double elapsed_ns(const Reading& from, const Reading& to) {
-  return static_cast<double>(static_cast<uint64_t>(to.time_ns) - from.time_ns);
-}
-
-bool is_exchange(const Reading& from, const Reading& to) {
-  return from.serial != 0 && from.serial != to.serial;
-}
-
-// Either side of a fall may be the wrong one. For the fall into `readings[fall]`, this visits each
-// nearest pair around it that `fits` together, which makes all between them the wrong ones.
-template <class Fits, class Visit>
-void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit) {
-  absl::InlinedVector<size_t, kNearChanges> later;
-  for (size_t at = fall; at < readings.size() && later.size() < kNearChanges; ++at) {
-    if (at == fall || readings[at]->value != readings[at - 1]->value) later.push_back(at);
-  }
-  for (size_t at = fall, changes = 0; at-- > 0 && changes < kNearChanges && !later.empty();) {
-    if (at + 1 < fall && readings[at]->value == readings[at + 1]->value) continue;
-    ++changes;
-    const auto fit =
-        std::ranges::find_if(later, [&](size_t to) { return fits(*readings[at], *readings[to]); });
-    if (fit != later.end()) visit(at, *fit);
-    later.erase(fit, later.end());
-  }
-}
-
-// Without zeros, and without any reading that a fall puts in doubt.
-Readings orderly(std::span<Reading> all) {
-  Readings readings;
-  for (Reading& reading : all) {
-    if (reading.value != 0) readings.push_back(&reading);
-  }
-  Readings kept = readings;
-  for (size_t at = 1; at < readings.size(); ++at) {
-    if (readings[at]->value >= readings[at - 1]->value) continue;
-    explain_fall(
-        readings, at, [](const Reading& from, const Reading& to) { return from.value <= to.value; },
-        [&](size_t from, size_t to) { std::fill(&kept[from + 1], &kept[to], nullptr); });
-  }
-  std::erase(kept, nullptr);
-  return kept;
-}
-
-// What a meter has shown that it can take.
-struct Load {
-  double peak_per_ns = 0;
-  double spacing_ns = Duration(1min).count();  // between readings; a shorter step counts as this
-  double ratio = kPeakRatio + kFewStepsRatio;
-
-  double at_peak(const Reading& from, const Reading& to) const {
-    return peak_per_ns * std::max(elapsed_ns(from, to), spacing_ns);
-  }
-};
-
-// As a register reads when its bus gives no answer: 65535, 4294967295 and so on.
-bool is_all_ones(Amount count) {
-  const auto bits = static_cast<uint64_t>(count);
-  return bits >= UINT16_MAX && (bits & (bits + 1)) == 0;
-}
-
-Load learn_load(std::span<Reading> all, Amount unit) {
-  constexpr size_t kManyReadings = 10;
-  const Readings readings = orderly(all);
-  // Nothing beyond the first and the last could have shown them up.
-  const size_t ends = readings.size() >= kManyReadings ? 1 : 0;
-  std::vector<std::pair<double, double>> rises;  // time, amount
-  size_t steps = 0;
-  size_t falls = 0;
-  for (size_t at = 1 + ends; at + ends < readings.size(); ++at) {
-    const Reading& from = *readings[at - 1];
-    const Reading& to = *readings[at];
-    if (is_exchange(from, to)) continue;
-    (to.value < from.value ? falls : steps) += to.count;
-    if (to.value > from.value && !is_all_ones(to.value / unit)) {
-      rises.emplace_back(elapsed_ns(from, to), static_cast<double>(to.value - from.value));
-    }
-  }
-  Load load;
-  // A fall that is still here may undo a leap that was far before it.
-  const size_t rank = std::min(kWitnesses + falls, steps / 2);
-  if (rank >= rises.size()) return load;
-  const auto middle = rises.begin() + (rises.size() - 1) / 2;
-  std::ranges::nth_element(rises, middle);
-  load.spacing_ns = std::max(load.spacing_ns, middle->first);
-  const auto rate = [&](const auto& rise) {
-    return rise.second / std::max(rise.first, load.spacing_ns);
-  };
-  std::ranges::nth_element(rises, rises.begin() + rank, std::greater(), rate);
-  load.peak_per_ns = rate(rises[rank]);
-  load.ratio = kPeakRatio + kFewStepsRatio / static_cast<double>(steps);
-  return load;
-}
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -134,13 +30,17 @@ struct Stretch {
 
 class Checker {
  public:
-  Checker(std::span<Reading> all, const Metering& metering, uint64_t fraction)
-      : metering_(metering), fraction_(fraction), modulus_(Amount{metering.modulus} * fraction) {
+  Checker(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
+          uint64_t fraction)
+      : limit_(limit),
+        exchanges_(history.exchanges),
+        modulus_(Amount{metering.modulus} * fraction) {
+    std::vector<Reading>& all = history.readings;
     const Amount unit = Amount{metering.scale} * fraction;
     const bool whole = std::ranges::all_of(
         all, [&](const Reading& reading) { return unit == 1 || reading.value % unit == 0; });
     creep_ = kCreep * (whole ? unit : std::max<Amount>(unit / 1000, 1));
-    load_ = learn_load(all, unit);
+    load_ = learn_load(history, unit, modulus_);
     for (Reading& reading : all) readings_.push_back(&reading);
   }
 
@@ -152,31 +52,46 @@ class Checker {
       if (value(at) < value(at - 1)) readings_[at]->flags = kRollover;
     }
     for (size_t next = 1; next < stretches.size(); ++next) name_break(stretches[next].first);
+    for (const Exchange& exchange : exchanges_) place(exchange, stretches);
     for (size_t next = 1; next < stretches.size(); ++next) {
       doubt_around(stretches[next - 1], stretches[next]);
+    }
+    if (!stretches.empty()) {
+      doubt_last_stretch(stretches);
+      doubt_last_standstill(stretches.back());
+    }
+    for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
+      if (may_hide_turn(at)) doubt_step(at, kTurn);
     }
   }
 
  private:
   Amount value(size_t at) const { return readings_[at]->value; }
 
-  // A fall counts as a roll-over only from the register's top tenth to its bottom tenth.
-  bool wraps(const Reading& from, const Reading& to) const {
-    return from.value < modulus_ && from.value * 10 >= modulus_ * 9 && to.value >= 0 &&
-           to.value * 10 <= modulus_;
-  }
-
   double rise_max(const Reading& from, const Reading& to) const {
-    if (metering_.energy_max != 0) {
-      return stated_max(metering_, from.time_ns, to.time_ns) * static_cast<double>(fraction_);
-    }
-    const double burst = load_.peak_per_ns * load_.spacing_ns * (load_.ratio - kSilenceRatio);
-    return std::max(kSilenceRatio * load_.at_peak(from, to) + burst, static_cast<double>(creep_));
+    if (limit_.is_stated()) return limit_.between(from.time_ns, to.time_ns);
+    return std::max(load_.rise_max(from, to, load_.ratio), static_cast<double>(creep_));
   }
 
   bool continues(const Reading& from, const Reading& to) const {
-    const Amount rise = to.value - from.value + (wraps(from, to) ? modulus_ : 0);
-    return rise >= 0 && !is_exchange(from, to) && static_cast<double>(rise) <= rise_max(from, to);
+    const Amount rise = to.value - from.value + (wraps(from, to, modulus_) ? modulus_ : 0);
+    return rise >= 0 && static_cast<double>(rise) <= rise_max(from, to);
+  }
+
+  // Whether the step to this reading had time for a whole turn more than it shows.
+  bool may_hide_turn(size_t at) const {
+    const Reading& from = *readings_[at - 1];
+    const Reading& to = *readings_[at];
+    // A meter that was seen to stand still at this very value has not been round to it again.
+    if (from.value == to.value && (to.count > 1 || (at > 1 && value(at - 2) == to.value) ||
+                                   (at + 1 < readings_.size() && value(at + 1) == to.value))) {
+      return false;
+    }
+    // A month's `energy_max` may be several turns, which no meter makes between any two readings.
+    const double likely =
+        std::max(load_.rise_max(from, to, kPeakRatio), limit_.evenly(elapsed_ns(from, to)));
+    return static_cast<double>(rise_between(from, to, modulus_) + modulus_) <=
+           std::min(likely, rise_max(from, to));
   }
 
   void ignore_between(size_t from, size_t to) {
@@ -190,14 +105,15 @@ class Checker {
   }
 
   // Zero is the commonest glitch, so it takes less to show one up: the meter goes on from where it
-  // was, and could hardly have come so far again after a reset. At a roll-over, nothing tells.
+  // was, and could hardly have come so far again after a reset. If it could have rolled over by the
+  // first zero, a reset there would give the same amount.
   void drop_stray_zeros() {
     for (size_t from = 0, to = 1; to < readings_.size(); ++to) {
       if (value(to) == 0 && value(from) > 0) continue;
       const Reading& before = *readings_[from];
       const Reading& after = *readings_[to];
       if (to > from + 1 && continues(before, after) &&
-          (wraps(before, after) ||
+          ((wraps(before, after, modulus_) && continues(before, *readings_[from + 1])) ||
            static_cast<double>(after.value) > 2 * load_.at_peak(*readings_[to - 1], after))) {
         ignore_between(from, to);
       }
@@ -246,10 +162,7 @@ class Checker {
       const Stretch& skipped = kept[kept.size() - count];
       Stretch& before = kept[kept.size() - count - 1];
       between.absorb(skipped);
-      if (between.weight > weight_max || between.rises > kGlitchRisesMax ||
-          is_exchange(*readings_[skipped.first], resumed)) {
-        return false;
-      }
+      if (between.weight > weight_max || between.rises > kGlitchRisesMax) return false;
       const bool outweighed = between.weight <= std::min(before.weight, next.weight) ||
                               std::min(before.rises, next.rises) > kGlitchRisesMax;
       if (!outweighed || !continues(*readings_[before.last], resumed)) continue;
@@ -263,26 +176,53 @@ class Checker {
 
   void name_break(size_t at) {
     Reading& reading = *readings_[at];
-    if (is_exchange(*readings_[at - 1], reading)) {
-      reading.flags = kExchange;
-    } else if (reading.value < value(at - 1)) {
+    if (reading.value < value(at - 1)) {
       reading.flags = kReset;
     } else {
-      reading.flags = metering_.energy_max != 0 ? kJump : kSuspect;
+      reading.flags = limit_.is_stated() ? kJump : kSuspect;
     }
+  }
+
+  // An exchange nearly always breaks the register, so one break in its time tells where it was,
+  // unless a silence hides it. Otherwise it may lie in any of those steps.
+  void place(const Exchange& exchange, const std::vector<Stretch>& stretches) {
+    const auto time_of = [](const Reading* reading) { return reading->time_ns; };
+    const size_t first = std::max<size_t>(
+        std::ranges::upper_bound(readings_, exchange.after_ns, {}, time_of) - readings_.begin(), 1);
+    const size_t end = std::min<size_t>(
+        std::ranges::lower_bound(readings_, exchange.by_ns, {}, time_of) - readings_.begin() + 1,
+        readings_.size());
+    if (first >= end) return;
+    const auto broken = std::ranges::lower_bound(stretches, first, {}, &Stretch::first);
+    const bool is_placed =
+        std::ranges::lower_bound(stretches, end, {}, &Stretch::first) - broken == 1;
+    if (exchange.certain && is_placed) readings_[broken->first]->flags = kExchange;
+    for (size_t at = first; at < end; ++at) {
+      if ((exchange.certain && !is_placed) || ends_silence(at)) doubt_step(at, kExchange);
+    }
+  }
+
+  bool ends_silence(size_t at) const {
+    const Reading& to = *readings_[at];
+    return to.count == 1 && to.value != value(at - 1) &&
+           elapsed_ns(*readings_[at - 1], to) > kSilenceSpacings * load_.spacing_ns;
+  }
+
+  void doubt_step(size_t at, MeterFlag flag) {
+    if ((readings_[at]->flags & kRiseUnknown) == 0) readings_[at]->flags = flag;
   }
 
   // The readings [first, end) may be wrong, and so may every step to or from one.
   void doubt(size_t first, size_t end, MeterFlag flag = kSuspect) {
     for (size_t at = first; first < end && at <= end && at < readings_.size(); ++at) {
-      if ((readings_[at]->flags & kRiseUnknown) == 0) readings_[at]->flags = flag;
+      doubt_step(at, flag);
     }
   }
 
   void doubt_around(const Stretch& before, const Stretch& after) {
     const Reading& from = *readings_[before.last];
     const Reading& to = *readings_[after.first];
-    if (is_exchange(from, to)) return;
+    if (to.flags == kExchange) return;
     // A value that came with a great change and never moved may be a stuck glitch.
     if (to.value < from.value || to.value > 2 * from.value) {
       if (after.rises == 0) doubt(after.first, after.last + 1, kStuck);
@@ -308,24 +248,45 @@ class Checker {
     if (continues(*readings_[frozen], to)) doubt(frozen + 1, after.first, kStuck);
   }
 
-  const Metering& metering_;
-  const uint64_t fraction_;
+  // A few readings after the last break are a glitch if the meter comes back, which it still may.
+  void doubt_last_stretch(const std::vector<Stretch>& stretches) {
+    const Stretch& last = stretches.back();
+    if (last.rises <= kGlitchRisesMax && readings_[last.first]->flags != kExchange &&
+        std::ranges::max(stretches, {}, &Stretch::weight).weight >
+            2 * last.weight + kGlitchRisesMax) {
+      doubt(last.first, last.last + 1);
+    }
+  }
+
+  // A meter that now stands still for much longer than it ever did may yet catch up.
+  void doubt_last_standstill(const Stretch& stretch) {
+    if (stretch.rises < kWorkingChanges) return;
+    size_t changed = stretch.first;
+    double pause_max_ns = load_.spacing_ns * 2;
+    for (size_t at = changed + 1; at <= stretch.last; ++at) {
+      if (value(at) == value(changed)) continue;
+      pause_max_ns = std::max(pause_max_ns, elapsed_ns(*readings_[changed], *readings_[at - 1]));
+      changed = at;
+    }
+    const double pause_ns = elapsed_ns(*readings_[changed], *readings_[stretch.last]);
+    if (pause_ns > 2 * pause_max_ns && pause_ns < static_cast<double>(kIdleReachNs)) {
+      doubt(changed + 1, stretch.last + 1, kStuck);
+    }
+  }
+
+  const EnergyLimit& limit_;
+  const std::span<const Exchange> exchanges_;
   const Amount modulus_;
   Amount creep_ = 0;
-  Load load_;
+  MeterLoad load_;
   Readings readings_;  // those not yet found to be stray
 };
 
 }  // namespace
 
-double stated_max(const Metering& metering, int64_t from_ns, int64_t to_ns) {
-  const Amount length_ns = Amount{to_ns} - from_ns - Amount{metering.tolerance_ns} * 2;
-  const Amount steps = std::max<Amount>((length_ns + metering.step_ns - 1) / metering.step_ns, 1);
-  return static_cast<double>(metering.energy_max) * static_cast<double>(steps);
-}
-
-void check_readings(std::span<Reading> readings, const Metering& metering, uint64_t fraction) {
-  Checker(readings, metering, fraction).run();
+void check_readings(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
+                    uint64_t fraction) {
+  Checker(history, metering, limit, fraction).run();
 }
 
 }  // namespace weir

@@ -7,19 +7,19 @@
 //
 // The meter went on from 5020 as if 1421 had never been, so that is a glitch and is ignored. It did
 // not come back from the other two breaks, so what it took across them is unknown.
+//
+// A step within a stretch is unknown too if the readings fit a second amount: the register had time
+// for one more whole turn, or the serial number may have changed in it.
 #pragma once
 
-#include <span>
-
+#include "query/energy_limit.h"
 #include "query/meter_history.h"
 
 namespace weir {
 
-// Sets the flags of `readings`, which `read_meters` gave for the same `metering` and `fraction`.
-void check_readings(std::span<Reading> readings, const Metering& metering, uint64_t fraction);
-
-// What `metering.energy_max` allows between readings at these times, in scaled units.
-double stated_max(const Metering& metering, int64_t from_ns, int64_t to_ns);
+// Sets the flags of the readings, which `read_meters` gave for the same `metering` and `fraction`.
+void check_readings(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
+                    uint64_t fraction);
 
 // From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
 inline Amount rise_between(const Reading& from, const Reading& to, Amount modulus) {

@@ -1,8 +1,11 @@
 #include "query/meter_history.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <utility>
 
 #include "span/rows.h"
 
@@ -18,9 +21,7 @@ constexpr size_t kReadingsMax = size_t{4} << 20;
 // On each side of the period, the search starts with an hour and widens eightfold. It ends once it
 // has seen the meter at work, or after three weeks in which the meter showed anything but zero.
 constexpr int64_t kFirstReachNs = Duration(1h).count();
-constexpr int64_t kIdleReachNs = Duration(21 * 24h).count();
 constexpr size_t kWorkingReadings = 200;
-constexpr size_t kWorkingChanges = 16;
 constexpr uint64_t kIdleReadings = 8;
 constexpr size_t kSideReadingsMax = 2048;
 // Their sides are held together: at most 25 MB.
@@ -49,6 +50,29 @@ std::optional<Amount> amount_of(ValueType type, uint64_t bits, uint64_t scale, u
 
 enum class Side : uint8_t { before, within, after };
 
+// Tells a leap from a meter's ordinary steps before its load is known. A glitch departs by several
+// minutes' load, so a step that is no more than one minute's rise is not into or out of one.
+class Pace {
+ public:
+  // Whether the step to this reading is a leap. Readings must come in time order.
+  bool leaps_to(const Reading& reading) {
+    const int64_t minute = reading.time_ns / kThinningNs;
+    if (std::exchange(minute_, minute) != minute) {
+      rises_ = {rises_[1], last_ - minute_start_};
+      minute_start_ = last_;
+    }
+    // The lesser of two minutes, since one may have had a leap itself.
+    const Amount rise = reading.value - std::exchange(last_, reading.value);
+    return rise > std::max<Amount>(std::min(rises_[0], rises_[1]), 0);
+  }
+
+ private:
+  int64_t minute_ = INT64_MIN;
+  Amount last_ = 0;
+  Amount minute_start_ = 0;
+  std::array<Amount, 2> rises_{};
+};
+
 // Turns the samples of one range of time into readings, a series at a time.
 class ReadingFold final : public SeriesFold {
  public:
@@ -62,9 +86,6 @@ class ReadingFold final : public SeriesFold {
         visit_(visit) {}
 
   Status run(const Snapshot& snapshot, const Selection& range, PageBuilder& out) {
-    if (!metering_.serial_field.empty()) {
-      WEIR_ASSIGN(serials_, read_identity(snapshot, range, {}, metering_.serial_field, out));
-    }
     if (metering_.quality) {
       WEIR_ASSIGN(qualities_, read_quality(snapshot, range, {}, *metering_.quality, out));
     }
@@ -75,7 +96,8 @@ class ReadingFold final : public SeriesFold {
     history_.series = series;
     history_.readings.clear();
     if (side_ == Side::within) history_.left_out.assign(edges_.size() + 1, 0);
-    serial_ = serials_.of(series);
+    pace_ = {};
+    leapt_ = false;
     quality_ = qualities_.of(series);
     slot_ = side_ == Side::after ? edges_.size() : 0;
   }
@@ -87,7 +109,7 @@ class ReadingFold final : public SeriesFold {
       const bool good = !metering_.quality || quality_.state_at(time_ns) == kGoodQuality;
       const auto value = amount_of(rows.type[row], rows.bits[row], metering_.scale, fraction_);
       if (good && value) {
-        append({.value = *value, .time_ns = time_ns, .serial = serial_.state_at(time_ns)});
+        append({.value = *value, .time_ns = time_ns});
       } else if (side_ == Side::within) {
         history_.left_out[slot_] |= good ? kUnreadable : kBadQuality;
       }
@@ -105,8 +127,14 @@ class ReadingFold final : public SeriesFold {
  private:
   void append(Reading reading) {
     std::vector<Reading>& readings = history_.readings;
-    if (side_ == Side::after && readings.size() >= kSideReadingsMax) return;
-    if (readings.size() >= 2 && adds_nothing(readings.end()[-2], readings.back(), reading)) {
+    const bool leaps = pace_.leaps_to(reading);
+    const bool beside_leap = std::exchange(leapt_, leaps) || leaps;
+    // Far after the period, stray zeros must not crowd out the end of a standstill.
+    if (side_ == Side::after && readings.size() >= kSideReadingsMax / 2 && reading.value == 0)
+      return;
+    if ((side_ == Side::after && readings.size() >= kSideReadingsMax) ||
+        (readings.size() >= 2 && adds_nothing(readings.end()[-2], readings.back(), reading) &&
+         !(beside_leap && is_near_edge(readings.back())))) {
       reading.count += readings.back().count;
       readings.back() = reading;
       return;
@@ -117,15 +145,25 @@ class ReadingFold final : public SeriesFold {
 
   bool adds_nothing(const Reading& first, const Reading& middle, const Reading& last) const {
     if (first.value > middle.value || middle.value > last.value) return false;
-    if (first.serial != middle.serial || middle.serial != last.serial) return false;
     if (slot_ > 0 && first.time_ns <= edges_[slot_ - 1]) return false;
     return first.value == last.value || first.time_ns / kThinningNs == last.time_ns / kThinningNs;
   }
 
+  // If its neighbour is a glitch, such a reading may be the one that closes the period.
+  bool is_near_edge(const Reading& reading) const {
+    const auto is_near = [&](int64_t edge_ns) {
+      const Amount apart_ns = Amount{reading.time_ns} - edge_ns;
+      return std::max(apart_ns, -apart_ns) <= metering_.tolerance_ns;
+    };
+    return (slot_ > 0 && is_near(edges_[slot_ - 1])) ||
+           (slot_ < edges_.size() && is_near(edges_[slot_]));
+  }
+
+  // The furthest stays too, so that a break in between still shows.
   void keep_nearest() {
     std::vector<Reading>& readings = history_.readings;
     if (side_ != Side::before || readings.size() <= kSideReadingsMax) return;
-    readings.erase(readings.begin(), readings.end() - kSideReadingsMax);
+    readings.erase(readings.begin() + 1, readings.end() - kSideReadingsMax);
   }
 
   const Metering& metering_;
@@ -133,23 +171,30 @@ class ReadingFold final : public SeriesFold {
   const uint64_t fraction_;
   const Side side_;
   const Visit visit_;
-  SiblingFields serials_;
   SiblingFields qualities_;
 
   MeterHistory history_;
-  SiblingCursor serial_;
+  Pace pace_;
+  bool leapt_ = false;  // to the last reading
   SiblingCursor quality_;
   size_t slot_ = 0;  // the first edge that is not before the last sample
 };
 
-bool shows_enough(const std::vector<Reading>& side, int64_t reach_ns) {
-  size_t changes = 0;
-  uint64_t not_zero = 0;
-  for (size_t index = 0; index < side.size(); ++index) {
-    changes += index > 0 && side[index].value != side[index - 1].value ? 1 : 0;
-    not_zero += side[index].value != 0 ? side[index].count : 0;
+// How far the register got, in changes of value. A detour from which it came back does not count.
+size_t progress_of(const std::vector<Reading>& side) {
+  absl::flat_hash_map<uint64_t, size_t> progress_at;  // by the value's lower bits
+  size_t progress = 0;
+  for (const Reading& reading : side) {
+    if (reading.value == 0) continue;
+    progress = progress_at.try_emplace(reading.value, progress + 1).first->second;
   }
-  return (side.size() >= kWorkingReadings && changes >= kWorkingChanges) ||
+  return progress;
+}
+
+bool shows_enough(const std::vector<Reading>& side, int64_t reach_ns) {
+  uint64_t not_zero = 0;
+  for (const Reading& reading : side) not_zero += reading.value != 0 ? reading.count : 0;
+  return (side.size() >= kWorkingReadings && progress_of(side) > kWorkingChanges) ||
          (reach_ns >= kIdleReachNs && not_zero >= kIdleReadings);
 }
 
@@ -165,6 +210,18 @@ Result<Sides> read_side(const Snapshot& snapshot, Selection range, const Meterin
                  window.readings.end());
     return ok();
   };
+  // An exchange that may lie on either side of the edge is looked for in all of its time.
+  const int64_t edge_ns = side == Side::before ? range.from_ns : range.to_ns;
+  WEIR_ASSIGN(const SiblingFields serials,
+              read_serials(snapshot, {range.series, edge_ns, edge_ns}, {}, metering, out));
+  const auto is_done = [&](SeriesId series, int64_t reach_ns) {
+    const auto is_beyond = [&](const Exchange& exchange) {
+      return exchange.certain && (side == Side::before ? exchange.after_ns < range.from_ns
+                                                       : exchange.by_ns > range.to_ns);
+    };
+    return shows_enough(sides[series], reach_ns) &&
+           std::ranges::none_of(exchanges_of(serials, series, metering), is_beyond);
+  };
   const int64_t until_ns = side == Side::before ? INT64_MIN : metering.horizon_ns;
   for (int64_t reach_ns = kFirstReachNs; !range.series.empty();
        reach_ns = std::min(reach_ns, INT64_MAX / 8) * 8) {
@@ -178,18 +235,33 @@ Result<Sides> read_side(const Snapshot& snapshot, Selection range, const Meterin
       range.to_ns = std::min(until_ns, add_saturating(range.to_ns, reach_ns));
     }
     WEIR_TRY(ReadingFold(metering, fraction, side, gather).run(snapshot, range, out));
-    std::erase_if(range.series,
-                  [&](SeriesId series) { return shows_enough(sides[series], reach_ns); });
+    std::erase_if(range.series, [&](SeriesId series) { return is_done(series, reach_ns); });
   }
   return sides;
+}
+
+// The series and time of each side's furthest reading.
+Neighbours reach_of(const Sides& before, const Sides& after) {
+  Neighbours reach;
+  const auto add = [](Rows& rows, SeriesId series, const Reading& reading) {
+    rows.series.push_back(series);
+    rows.time_ns.push_back(reading.time_ns);
+  };
+  for (const auto& [series, side] : before) {
+    if (!side.empty()) add(reach.before, series, side.front());
+  }
+  for (const auto& [series, side] : after) {
+    if (!side.empty()) add(reach.after, series, side.back());
+  }
+  return reach;
 }
 
 }  // namespace
 
 std::string spell_flags(uint16_t flags) {
-  static constexpr std::array kNames{"missing",    "gap",      "rollover",    "stray_zero",
-                                     "reset",      "exchange", "jump",        "suspect",
-                                     "unreadable", "glitch",   "bad_quality", "stuck"};
+  static constexpr std::array kNames{"missing",     "gap",   "rollover", "stray_zero", "reset",
+                                     "exchange",    "jump",  "suspect",  "unreadable", "glitch",
+                                     "bad_quality", "stuck", "turn"};
   if (flags == 0) return "ok";
   std::string text;
   for (size_t bit = 0; bit < kNames.size(); ++bit) {
@@ -210,7 +282,10 @@ Status read_meters(const Snapshot& snapshot, const Selection& selection, const M
     meters.to_ns = add_saturating(metering.edges_ns.back(), metering.tolerance_ns);
     WEIR_ASSIGN(Sides before, read_side(snapshot, meters, metering, fraction, Side::before, out));
     WEIR_ASSIGN(Sides after, read_side(snapshot, meters, metering, fraction, Side::after, out));
+    WEIR_ASSIGN(const SiblingFields serials,
+                read_serials(snapshot, meters, reach_of(before, after), metering, out));
     const auto join = [&](MeterHistory& history) {
+      history.exchanges = exchanges_of(serials, history.series, metering);
       const std::vector<Reading>& earlier = before[history.series];
       const std::vector<Reading>& later = after[history.series];
       history.readings.insert(history.readings.begin(), earlier.begin(), earlier.end());

@@ -5,7 +5,7 @@
 #include <absl/functional/function_ref.h>
 
 #include "query/energy.h"
-#include "query/sibling_fields.h"
+#include "query/meter_exchanges.h"
 
 namespace weir {
 
@@ -26,9 +26,14 @@ enum MeterFlag : uint16_t {
   kGlitch = 1 << 9,
   kBadQuality = 1 << 10,
   kStuck = 1 << 11,
+  kTurn = 1 << 12,
 };
 inline constexpr uint16_t kStray = kStrayZero | kGlitch;  // a reading with one of these is ignored
-inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kStuck;
+inline constexpr uint16_t kRiseUnknown = kReset | kExchange | kJump | kSuspect | kStuck | kTurn;
+
+// A meter has been seen at work after this many changes, and is idle after a standstill this long.
+inline constexpr size_t kWorkingChanges = 16;
+inline constexpr int64_t kIdleReachNs = Duration(21 * 24h).count();
 
 // "ok", or the names with commas between.
 std::string spell_flags(uint16_t flags);
@@ -36,16 +41,16 @@ std::string spell_flags(uint16_t flags);
 struct Reading {
   Amount value = 0;
   int64_t time_ns = 0;
-  SiblingState serial = 0;
   uint64_t count = 1;  // with the readings just before it that were thinned out
   uint16_t flags = 0;  // of the reading, and of the step that leads to it
 };
 
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
-// standstill. Both sides of every edge, fall and change of serial number stay.
+// standstill. Both sides of every edge and fall stay, and of every leap near an edge.
 struct MeterHistory {
   SeriesId series = 0;
   std::vector<Reading> readings;  // in time order
+  std::vector<Exchange> exchanges;
   // kUnreadable and kBadQuality, for samples that gave no reading. Entry i is for the times up to
   // and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;

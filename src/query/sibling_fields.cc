@@ -6,13 +6,14 @@
 #include <algorithm>
 #include <bit>
 #include <map>
+#include <utility>
 
 #include "base/hash.h"
 
 namespace weir {
 namespace {
 
-constexpr size_t kChangesMax = size_t{4} << 20;  // 64 MiB
+constexpr size_t kChangesMax = size_t{4} << 20;  // 96 MiB
 constexpr SiblingState kPoorQuality = 2;
 
 using StateOfText = absl::FunctionRef<SiblingState(const std::string&)>;
@@ -38,11 +39,15 @@ class ChangeFold final : public SeriesFold {
   ChangeFold(SiblingFields& siblings, StateOfText state_of)
       : siblings_(siblings), state_of_(state_of) {}
 
-  void begin(SeriesId series) override { changes_ = &siblings_.changes[series]; }
+  void begin(SeriesId series) override {
+    changes_ = &siblings_.changes[series];
+    last_ns_ = SiblingChange::kNone;
+  }
   Status end() override { return ok(); }
 
   Status add(const Rows& rows, size_t begin, size_t end) override {
     for (size_t row = begin; row < end; ++row) {
+      const int64_t previous_ns = std::exchange(last_ns_, rows.time_ns[row]);
       if (row > begin && rows.type[row] == rows.type[row - 1] &&
           rows.bits[row] == rows.bits[row - 1]) {
         continue;
@@ -53,7 +58,7 @@ class ChangeFold final : public SeriesFold {
         return too_large("a quality or serial field changes more than {} times: narrow the query",
                          kChangesMax);
       }
-      changes_->push_back({rows.time_ns[row], state});
+      changes_->push_back({rows.time_ns[row], state, previous_ns});
     }
     return ok();
   }
@@ -62,6 +67,7 @@ class ChangeFold final : public SeriesFold {
   SiblingFields& siblings_;
   StateOfText state_of_;
   std::vector<SiblingChange>* changes_ = nullptr;
+  int64_t last_ns_ = SiblingChange::kNone;
   size_t count_ = 0;
 };
 
@@ -96,7 +102,8 @@ std::map<int, Selection> plan_reads(const SiblingFields& siblings, const Selecti
 
 Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& selection,
                                     const Neighbours& neighbours, std::string_view field,
-                                    StateOfText state_of, PageBuilder& out) {
+                                    StateOfText state_of, std::optional<int64_t> look_until_ns,
+                                    PageBuilder& out) {
   SiblingFields siblings;
   for (const SeriesId series : selection.series) {
     SeriesView name = snapshot.catalog().name(series);
@@ -107,7 +114,7 @@ Result<SiblingFields> read_siblings(const Snapshot& snapshot, const Selection& s
   }
   ChangeFold fold(siblings, state_of);
   for (const auto& [size, read] : plan_reads(siblings, selection, neighbours)) {
-    WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, {}, out));
+    WEIR_ASSIGN(Neighbours in_force, neighbours_of(snapshot, read, look_until_ns, out));
     WEIR_TRY(fold_series(snapshot, read, std::move(in_force), fold, out));
   }
   return siblings;
@@ -127,14 +134,14 @@ Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& se
   const auto judge = [&](const std::string& text) {
     return fnmatch(filter.good.c_str(), text.c_str(), 0) == 0 ? kGoodQuality : kPoorQuality;
   };
-  return read_siblings(snapshot, selection, neighbours, filter.field, judge, out);
+  return read_siblings(snapshot, selection, neighbours, filter.field, judge, {}, out);
 }
 
 Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
                                     const Neighbours& neighbours, const std::string& field,
-                                    PageBuilder& out) {
+                                    int64_t look_until_ns, PageBuilder& out) {
   const auto identify = [](const std::string& text) { return checksum(text) | 1; };
-  return read_siblings(snapshot, selection, neighbours, field, identify, out);
+  return read_siblings(snapshot, selection, neighbours, field, identify, look_until_ns, out);
 }
 
 }  // namespace weir

@@ -15,8 +15,11 @@ using SiblingState = uint64_t;
 inline constexpr SiblingState kGoodQuality = 1;
 
 struct SiblingChange {
+  static constexpr int64_t kNone = INT64_MIN;
+
   int64_t time_ns = 0;
   SiblingState state = 0;
+  int64_t previous_ns = kNone;  // of the sample before, if that was read
 };
 
 // Walks one sibling forward in time.
@@ -56,9 +59,9 @@ struct SiblingFields {
 Result<SiblingFields> read_quality(const Snapshot& snapshot, const Selection& selection,
                                    const Neighbours& neighbours, const QualityFilter& filter,
                                    PageBuilder& out);
-// States differ where values do.
+// States differ where values do. This also reads the next sample, if it comes by `look_until_ns`.
 Result<SiblingFields> read_identity(const Snapshot& snapshot, const Selection& selection,
                                     const Neighbours& neighbours, const std::string& field,
-                                    PageBuilder& out);
+                                    int64_t look_until_ns, PageBuilder& out);
 
 }  // namespace weir

@@ -1,0 +1,35 @@
+// What `energy_max` allows a register to rise between two times.
+#pragma once
+
+#include <span>
+
+#include "query/meter_history.h"
+
+namespace weir {
+
+class EnergyLimit {
+ public:
+  // Each interval between `steps_ns` counts as one step, even a day of 25 hours or a month of 31
+  // days. Elsewhere a step lasts `metering.step_ns`. Amounts are `fraction` times the scaled ones.
+  EnergyLimit(const Metering& metering, uint64_t fraction, std::span<const int64_t> steps_ns = {})
+      : metering_(metering),
+        steps_ns_(steps_ns),
+        per_step_(Amount{metering.energy_max} * fraction) {}
+
+  bool is_stated() const { return per_step_ != 0; }
+  Amount per_step() const { return per_step_; }
+  // Between readings at these times. All that a step allows may be taken in any part of it.
+  double between(int64_t from_ns, int64_t to_ns) const;
+  // In this time, if the meter took what a step allows evenly.
+  double evenly(double length_ns) const;
+
+ private:
+  // The time on a scale where all steps are equally long.
+  Amount even_ns(Amount time_ns) const;
+
+  const Metering& metering_;
+  const std::span<const int64_t> steps_ns_;
+  const Amount per_step_;
+};
+
+}  // namespace weir
