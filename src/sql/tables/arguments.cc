@@ -45,14 +45,49 @@ Result<int64_t> read_count(const std::string& digits) {
   return time_ns;
 }
 
+// As in 2024-10-01.
+bool is_bare_date(const std::string& text) {
+  return text.size() == 10 && text[4] == '-' && text[7] == '-';
+}
+
 Result<interval_t> length_of(ClientContext& context, const Value& value) {
   if (value.type().id() == LogicalTypeId::VARCHAR) WEIR_TRY(check_length_text(value.ToString()));
   return cast_value(context, value, LogicalType::INTERVAL).GetValue<interval_t>();
 }
 
+constexpr int64_t kDayMicros = Interval::MICROS_PER_DAY;
+
+// What the session's clocks show at this instant, as microseconds since 1970.
+int64_t local_micros(ClientContext& context, int64_t micros) {
+  return cast_value(context, Value::TIMESTAMPTZ(timestamp_tz_t(micros)), LogicalType::TIMESTAMP)
+      .GetValueUnsafe<int64_t>();
+}
+
+date_t local_date(ClientContext& context, int64_t micros) {
+  return Timestamp::GetDate(timestamp_t(local_micros(context, micros)));
+}
+
+// Where clocks change at midnight, a day may begin at 01:00, or at the first of two midnights.
+Value start_of_day(ClientContext& context, date_t day) {
+  Value midnight = cast_value(context, Value::DATE(day), LogicalType::TIMESTAMP_TZ);
+  if (!Date::IsFinite(day)) return midnight;
+  const int64_t before = midnight.GetValueUnsafe<int64_t>() - 1;
+  const int64_t into_day = local_micros(context, before) - day.days * kDayMicros;
+  return into_day < 0 ? midnight : Value::TIMESTAMPTZ(timestamp_tz_t(before - into_day));
+}
+
+// The day that begins at this instant, if one does.
+std::optional<date_t> day_beginning_at(ClientContext& context, int64_t time_ns) {
+  const int64_t micros = floor_micros(time_ns);
+  const date_t day = local_date(context, micros);
+  if (time_ns % 1000 != 0 || local_date(context, micros - 1) == day) return {};
+  return day;
+}
+
 // Days and months are those of the session's time zone, so DuckDB adds them.
-Result<Value> add_steps(ClientContext& context, const Value& start, interval_t step,
-                        int64_t count) {
+// From the start of `first_day`, whole days lead to the start of another.
+Result<Value> add_steps(ClientContext& context, const Value& start, std::optional<date_t> first_day,
+                        interval_t step, int64_t count) {
   int64_t micros = 0;
   interval_t sum;
   if (__builtin_mul_overflow(step.months, count, &sum.months) ||
@@ -62,6 +97,7 @@ Result<Value> add_steps(ClientContext& context, const Value& start, interval_t s
     return invalid("the step is too long");
   }
   if (step.months == 0 && step.days == 0) return Value::TIMESTAMPTZ(timestamp_tz_t(micros));
+  if (first_day && step.micros == 0) return start_of_day(context, Interval::Add(*first_day, sum));
   vector<ExpressionPtr> operands;
   operands.push_back(make_uniq<BoundConstantExpression>(start));
   operands.push_back(make_uniq<BoundConstantExpression>(Value::INTERVAL(sum)));
@@ -86,6 +122,10 @@ Result<int64_t> CallArguments::time_ns(size_t index) const {
   const std::string text(absl::StripAsciiWhitespace(given.ToString()));
   const bool is_digits = !text.empty() && text.find_first_not_of("0123456789", 1) == text.npos;
   if (given.type().IsNumeric() || is_digits) return read_count(text);
+  if (type == LogicalTypeId::DATE || (type == LogicalTypeId::VARCHAR && is_bare_date(text))) {
+    const Value day = cast_value(context_, given, LogicalType::DATE);
+    return nanoseconds_of(start_of_day(context_, day.GetValue<date_t>()), 0);
+  }
   if (type != LogicalTypeId::VARCHAR && type != LogicalTypeId::TIMESTAMP_NS) {
     return nanoseconds_of(cast_value(context_, given, LogicalType::TIMESTAMP_TZ), 0);
   }
@@ -104,10 +144,11 @@ Result<std::vector<int64_t>> CallArguments::edges_ns(interval_t step) const {
   if (stop_ns <= start_ns) return invalid("the period must end after it starts");
   const Value start = Value::TIMESTAMPTZ(timestamp_tz_t(floor_micros(start_ns)));
   const int64_t nanos = (start_ns % 1000 + 1000) % 1000;
+  const std::optional<date_t> first_day = day_beginning_at(context_, start_ns);
   std::vector<int64_t> edges{start_ns};
   while (edges.back() < stop_ns) {
     if (edges.size() > kBucketsMax) return too_large("more than {} buckets", kBucketsMax);
-    WEIR_ASSIGN(const Value edge, add_steps(context_, start, step, edges.size()));
+    WEIR_ASSIGN(const Value edge, add_steps(context_, start, first_day, step, edges.size()));
     WEIR_ASSIGN(const int64_t edge_ns, nanoseconds_of(edge, nanos));
     if (edge_ns <= edges.back()) return invalid("the step must be positive");
     edges.push_back(std::min(edge_ns, stop_ns));
