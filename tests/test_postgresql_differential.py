@@ -188,6 +188,8 @@ def test_other_forms(compare):
             ("SELECT current_setting(%s::varchar), current_setting('nothing', true)", "TimeZone"),
             ("SELECT count(*) FROM pg_enum",),
             ("SELECT 1 AS pg_enum",),
+            ("SELECT date '2024-05-01' = %s", "2024-05-01T10:00:00.000+02:00"),
+            ("SELECT date_trunc('month', date '2024-05-07') < '2024-05-01 12:00:00'",),
             ("SELECT extract(epoch FROM interval '14 months -3 days 0.25 seconds')",),
             ("SELECT extract(epoch FROM date '2024-05-01'), extract(epoch FROM time '1:2:3.5')",),
             ("SELECT typname FROM pg_type t LEFT JOIN pg_enum ON false WHERE t.oid = 25",),

@@ -9,7 +9,7 @@ namespace weir::pg {
 namespace {
 
 constexpr size_t kPreparedMax = 1024;
-constexpr size_t kPortalsMax = 64;
+constexpr size_t kPortalsMax = 1024;  // asyncpg leaves each one open until the transaction ends
 
 // For a name, a parameter or a column, beside its text.
 constexpr size_t kEntryBytes = 64;

@@ -108,9 +108,10 @@ TEST_F(ExactnessTest, AParameterIsNotRoundedToFitWhatItMeets) {
   EXPECT_FALSE(holds("int_value * 0.1 = $1", {"230.06"}));
   EXPECT_TRUE(holds("$1::DECIMAL(5, 1) = 230.1", {"230.06"}));
   EXPECT_TRUE(holds("hour(time) > $1", {"11.5", SqlType::int64}));
-  for (const SqlType type : {SqlType::unknown, SqlType::date}) {
-    EXPECT_TRUE(holds("time::DATE < $1", {"2024-05-01 06:00:00", type}));
-  }
+  EXPECT_TRUE(holds("time::DATE = $1", {"2024-05-01 00:00:00"}));
+  EXPECT_TRUE(holds("time::DATE = $1::DATE", {"2024-05-01 06:00:00"}));
+  EXPECT_THAT(refusal("FROM samples WHERE time::DATE < $1", {{"2024-05-01 06:00:00"}}),
+              HasSubstr("would lose its clock"));
   for (const char* statement :
        {"FROM samples WHERE int_value * 0.1 > '230.06'", "SELECT '[1, 2.5]'::INT[]",
         "FROM samples WHERE time_ns < '1714564800000000000.4'",

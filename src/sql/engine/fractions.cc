@@ -12,7 +12,6 @@
 #include "sql/tables/conversion.h"
 #include "sql/tables/expressions.h"
 #include "sql/tables/literals.h"
-#include "sql/tables/time_text.h"
 
 namespace weir {
 namespace {
@@ -39,8 +38,7 @@ bool is_untyped(const Parameter& parameter) {
 }
 
 bool could_be_rounded(const Parameter& parameter) {
-  return is_untyped(parameter) && parameter.text &&
-         (decimals_in(*parameter.text) > 0 || is_past_midnight(*parameter.text));
+  return is_untyped(parameter) && parameter.text && decimals_in(*parameter.text) > 0;
 }
 
 // Binds the statement on trial, and shows each cast of a parameter that is `wanted`. A parameter is
@@ -53,9 +51,7 @@ void visit_casts_of_parameters(ClientContext& context, const WorkerRequest& requ
   Planner planner(context);
   for (size_t index = 0; Parameter parameter : request.parameters) {
     if (wanted(parameter)) {
-      parameter.text = is_past_midnight(parameter.text.value_or(""))
-                           ? fmt::format("2000-01-01 00:00:00.5{:05}", index)
-                           : fmt::format("0.5{:05}", index);
+      parameter.text = fmt::format("0.5{:05}", index);
       index_of_probe[*parameter.text] = index;
     }
     planner.parameter_data[std::to_string(++index)] =
@@ -124,18 +120,14 @@ void widen_joins(ClientContext& context, LogicalOperator& plan) {
 }  // namespace
 
 WorkerRequest with_exact_parameters(ClientContext& context, WorkerRequest request) {
-  std::map<size_t, SqlType> exact;
-  visit_casts_of_parameters(
-      context, request, could_be_rounded, [&](size_t index, const Expression& cast) {
-        const LogicalType& type = cast.return_type;
-        const bool is_time = is_past_midnight(*request.parameters[index].text);
-        if (is_time && type == LogicalType::DATE && is_implicit_cast(cast)) {
-          exact[index] = SqlType::timestamptz;
-        } else if (!is_time && (type.IsIntegral() || type.id() == LogicalTypeId::DECIMAL)) {
-          exact[index] = SqlType::numeric;
-        }
-      });
-  for (const auto& [index, type] : exact) request.parameters[index].type = type;
+  std::set<size_t> numbers;
+  visit_casts_of_parameters(context, request, could_be_rounded,
+                            [&](size_t index, const Expression& cast) {
+                              const LogicalType& type = cast.return_type;
+                              if (type.IsIntegral() || type.id() == LogicalTypeId::DECIMAL)
+                                numbers.insert(index);
+                            });
+  for (const size_t index : numbers) request.parameters[index].type = SqlType::numeric;
   return request;
 }
 

@@ -2,7 +2,7 @@
 // it:
 //
 // - A parameter without a type is rounded to fit an integer or a decimal, so that
-//   `int_value * $1` with 0.001 would be 0. A date takes its clock.
+//   `int_value * $1` with 0.001 would be 0.
 // - So is a text from a row, so that `tags['kv'] = 10` would hold for '10.4'.
 // - An integer is rounded to the seven digits of a four-byte float.
 #pragma once

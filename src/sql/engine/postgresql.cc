@@ -134,13 +134,14 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   epochs.AddFunction(exact_epoch<dtime_t>(LogicalType::TIME));
   loader.RegisterFunction(std::move(epochs));
 
-  ScalarFunction& truncate =
-      overload_of(loader, "date_trunc", {LogicalType::VARCHAR, LogicalType::TIMESTAMP});
-  static const bind_scalar_function_t kBindAsDate = truncate.bind;
-  truncate.bind = [](ClientContext& context, ScalarFunction& function,
-                     vector<unique_ptr<Expression>>& arguments) {
-    return speaks_postgresql(context) ? nullptr : kBindAsDate(context, function, arguments);
-  };
+  for (const LogicalTypeId type : {LogicalType::TIMESTAMP, LogicalType::DATE}) {
+    ScalarFunction& truncate = overload_of(loader, "date_trunc", {LogicalType::VARCHAR, type});
+    static const bind_scalar_function_t kBindAsDate = truncate.bind;  // the same for both
+    truncate.bind = [](ClientContext& context, ScalarFunction& function,
+                       vector<unique_ptr<Expression>>& arguments) {
+      return speaks_postgresql(context) ? nullptr : kBindAsDate(context, function, arguments);
+    };
+  }
 }
 
 // In a LIKE pattern, a backslash escapes only `_`, `%` and itself. Any other stays a backslash, so

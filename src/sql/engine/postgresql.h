@@ -8,7 +8,7 @@
 //     exact_epoch(t), exact_seconds(t), exact_milliseconds(t)    decimals, as `extract` gives
 //     setting_in(settings, name [, missing_ok])    current_setting, given a map of them all
 //
-// For PostgreSQL's clients, `date_trunc` of a timestamp is also a timestamp, and not a date.
+// For PostgreSQL's clients, `date_trunc` also never gives a date.
 #pragma once
 
 #include <duckdb.hpp>

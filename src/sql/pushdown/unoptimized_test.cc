@@ -1,5 +1,6 @@
 // Random statements give the same rows from Weir as from a plain DuckDB that holds copies of the
 // tables and optimizes nothing. Unlike `expect_same_as_plain`, this also sees DuckDB's own faults.
+#include <absl/strings/match.h>
 #include <gmock/gmock.h>
 
 #include <duckdb/main/extension/extension_loader.hpp>
@@ -161,8 +162,11 @@ TEST_F(UnoptimizedTest, RandomStatementsGiveTheSameRows) {
                     expand("<statement>", random));
     const std::string expected = ask_plain(statement);
     if (expected.starts_with("error")) continue;
+    const Result<std::string> rows = try_run(statement);
+    if (absl::StrContains(message_of(rows.status()), "would lose its clock")) continue;
     ++answered;
-    EXPECT_EQ(run(statement), fmt::format(R"(["{}"])", expected)) << time_zone << ": " << statement;
+    EXPECT_EQ(rows.value_or(message_of(rows.status())), fmt::format(R"(["{}"])", expected))
+        << time_zone << ": " << statement;
   }
   EXPECT_GT(answered, kStatements * 8 / 10);
 }

@@ -7,7 +7,6 @@
 #include "sql/output/spelling.h"
 #include "sql/tables/literals.h"
 #include "sql/tables/name_table.h"
-#include "sql/tables/time_text.h"
 
 namespace weir {
 namespace {
@@ -118,8 +117,6 @@ Value parameter_value(ClientContext& context, const Parameter& parameter) {
   if (parameter.type == SqlType::numeric ||
       (type.IsIntegral() && decimals_in(*parameter.text) > 0)) {
     type = numeric_type(*parameter.text);
-  } else if (parameter.type == SqlType::date && is_past_midnight(*parameter.text)) {
-    type = LogicalType::TIMESTAMP_TZ;
   }
   if (const Status clear = check_time_text(*parameter.text, type); !clear.ok()) {
     throw BinderException("%s", message_of(clear));

@@ -79,6 +79,12 @@ Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
       !cast.try_cast && (of_text || of_number) ? value_of(context, *cast.child) : std::nullopt;
   if (!given) return ok();
   WEIR_TRY(check_time_text(given->ToString(), cast.return_type));
+  // PostgreSQL drops the clock too, and its drivers count on that.
+  if (cast.return_type == LogicalType::DATE && is_implicit_cast(cast) &&
+      !speaks_postgresql(context) && is_past_midnight(given->ToString())) {
+    return invalid("'{}' meets a date, and would lose its clock: cast it to DATE or to TIMESTAMPTZ",
+                   given->ToString());
+  }
   return check_rounding(cast, given->ToString());
 }
 

@@ -60,7 +60,9 @@ Result<TimeText> read_time_text(const std::string& text) {
 
 bool is_past_midnight(const std::string& text) {
   const Result<TimeText> time = read_time_text(text);
-  return time.ok() && (time->nanos > 0 || time->to_the_second.find(" 00:00:00") == text.npos);
+  if (!time.ok()) return false;
+  const std::string clock = time->to_the_second.substr(time->to_the_second.find(' '));
+  return time->nanos > 0 || !(clock.starts_with(" 00:00:00") || clock.starts_with(" 0:00:00"));
 }
 
 Status check_time_literal(const std::string& text) {
