@@ -3,6 +3,7 @@
 import shutil
 
 from harness import free_hosts, site_nodes, wait_until, weir
+from harness.known import expect, known_bug
 
 SMALL_BUDGET = {"budget.outage": "5s", "budget.catch_up": "2s"}
 
@@ -79,3 +80,30 @@ def test_an_office_whose_nodes_had_moved_is_restored_at_new_addresses(tmp_path):
     finally:
         for node in old + new:
             node.kill()
+
+
+@known_bug("a plant that is restored without its `revoked` files takes a revoked token again")
+def test_a_plant_that_is_restored_on_new_machines_revives_no_token(cluster, tmp_path):
+    plant = cluster.substations[0]
+    target = plant.nodes[0].target
+    secret = weir("token", "add", "eve", "--role", "write", *target).stdout.strip()
+    for node in plant.nodes:
+        wait_until(lambda: node.post("/write", "a b=1 1", token=secret).status == 204, "the token")
+    for node in plant.nodes:
+        node.back_up(tmp_path / node.name)
+    for node in plant.nodes:
+        node.start()
+    wait_until(lambda: weir("token", "revoke", "eve", *target), "the revocation")
+
+    for node in plant.nodes:
+        node.restore(tmp_path / node.name)
+        (node.folder / "revoked").unlink(missing_ok=True)
+    for node in plant.nodes:
+        node.start()
+    plant.write("a b=2 2")
+
+    def verdict():
+        status = plant.leader().post("/write", "a b=3 3", token=secret).status
+        return status < 500 and status
+
+    expect(wait_until(verdict, "a verdict") == 401, "the revoked token writes")

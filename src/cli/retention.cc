@@ -35,10 +35,9 @@ Status review(const Target& target, const std::vector<std::string>& sources, boo
   for (const json::value& chain : chains) {
     const std::string source = source_of(chain);
     if (!sources.empty() && std::ranges::count(sources, source) == 0) continue;
-    const Target::Call call{
-        .method = "POST",
-        .path = "/admin/retention",
-        .parameters = {{"source", source}, {"confirm", fmt::to_string(confirm)}}};
+    Target::Call call{.method = "POST",
+                      .path = "/admin/retention",
+                      .parameters = {{"source", source}, {"confirm", fmt::to_string(confirm)}}};
     outcome.Update(at(source, ask_a_replica(target.credentials, chain, [&] { return call; })));
   }
   return outcome;

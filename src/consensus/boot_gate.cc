@@ -47,6 +47,10 @@ void BootGate::judge(const Point& own_synced, bool overridden) {
     if (enough(std::ranges::max(highest, own_synced, {}, &Point::rank), overridden)) {
       floor_ = highest;
       asking_ = false;
+    } else if (predecessor_ && waiting_for().size() == 1) {
+      floor_ = std::ranges::max(highest, predecessor_->last, {}, &Point::rank);
+      highest_term_ = std::max(highest_term_, predecessor_->term);
+      asking_ = false;
     }
   }
   open_ = heard() && own_synced.rank() >= floor_->rank();

@@ -36,6 +36,9 @@ class BootGate {
   void hear(const NodeName& peer, uint64_t nonce, const Answer& answer);
   // That answer came from a machine that has been replaced.
   void forget(const NodeName& peer) { answers_.erase(peer); }
+  // The last state of the voter whose place this one has taken, which stands in for one silent
+  // peer.
+  void inherit(const Answer& predecessor) { predecessor_ = predecessor; }
   // Whether both peers are of one history, and this node of another.
   bool is_outvoted() const;
   // The floor may be an entry that was never committed and is gone, so ask again now and then.
@@ -52,6 +55,7 @@ class BootGate {
   uint64_t nonce_;
   bool asking_ = true;
   std::map<NodeName, Answer> answers_;
+  std::optional<Answer> predecessor_;
   Term highest_term_;
   std::optional<Point> floor_;
   bool open_ = false;

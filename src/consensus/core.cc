@@ -185,6 +185,11 @@ void Core::override_gate() {
   judge_gate();
 }
 
+void Core::inherit(const BootGate::Answer& predecessor) {
+  gate_.inherit(predecessor);
+  judge_gate();
+}
+
 void Core::send(const NodeName& to, decltype(Message::body) body) {
   outbox_.push_back({to, {term_, std::move(body)}});
 }

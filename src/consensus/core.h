@@ -71,6 +71,7 @@ class Core {
   Status hand_over(const NodeName& successor);
   Status check_override() const;
   void override_gate();
+  void inherit(const BootGate::Answer& predecessor);
 
   const Group& group() const { return group_; }
   const EntryLog& log() const { return log_; }

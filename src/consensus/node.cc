@@ -250,6 +250,18 @@ Status ReplicatedLog::Node::override_gate() {
   return ok();
 }
 
+std::optional<std::string> ReplicatedLog::Node::testament() const {
+  if (!core_ || stopped_ || !core_->gate().is_open()) return std::nullopt;
+  return wire::encode(std::pair(core_->term(), core_->log().last()));
+}
+
+void ReplicatedLog::Node::inherit(std::string_view testament) {
+  const auto last = wire::decode<std::pair<raft::Term, raft::Point>>(testament);
+  if (!core_ || !last.ok()) return;
+  core_->inherit({last->first, last->second});
+  wake();
+}
+
 // Events that are already queued get in first, and so share one round of messages and one sync.
 void ReplicatedLog::Node::wake() {
   if (std::exchange(awake_, true)) return;

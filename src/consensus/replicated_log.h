@@ -103,6 +103,12 @@ class ReplicatedLog {
   // What that would answer.
   Status check_override() const;
 
+  // For a voter that hands its name to another machine: how far it had come. It must have sent its
+  // last message. Empty if it cannot vouch for its own disk.
+  std::optional<std::string> testament() const;
+  // For that machine, and only before its first restart: the gate then needs just one peer.
+  void inherit(std::string_view testament);
+
   LogRole role() const;
   // Whether this node leads, and a quorum said so too lately to have elected another. A paused or
   // cut-off node may think that it leads for longer. Fit for saying how fresh something is; what

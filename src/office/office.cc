@@ -46,6 +46,8 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
       partners_(environment.transport, directory_.peers()),
       calls_(among_partners(), "office"),
       exchange_(environment),
+      boot_(environment.runtime.random()),
+      seat_(self(), boot_, calls_, directory_.get(), std::bind_front(&Office::make_log, this)),
       roll_call_(environment, calls_, directory_, roster_),
       replicas_({environment, calls_, exchange_, roster_, roll_call_}, options_, directory_.get()),
       intake_(environment, roster_,
@@ -53,12 +55,11 @@ Office::Office(Environment environment, OfficeOptions options, DirectoryCopy::Op
                options_.queue_memory_bytes, &replicas_}),
       too_new_(environment, options_.data_folder + "/too-new", options_.too_new_bytes_max, intake_),
       landing_(environment, options_.landing, std::bind_front(&Office::take, this)),
-      disk_(environment, options_.data_folder),
-      boot_(environment.runtime.random()) {
+      disk_(environment, options_.data_folder) {
   environment.transport.shut_out_copies(kReportChannel);
   environment.transport.listen(kReportChannel, std::bind_front(&Office::receive_report, this));
   calls_.serve<OfficeCommand>([this](const NodeName&, OfficeCommand command, auto respond) {
-    DirectoryLog* log = seated_log();
+    DirectoryLog* log = seat_.log();
     if (log == nullptr) return respond(unavailable("the office's directory has a new leader"));
     log->run(std::move(command), std::move(respond));
   });
@@ -82,8 +83,7 @@ void Office::tick() {
   publish_readers(false);
   directory_.tick();
   roll_call_.advance();
-  take_seat();
-  if (DirectoryLog* log = seated_log()) log->tick();
+  seat_.tick(directory_.is_current());
   if (ticks_ % kTicksPerDiskCheck == 0) disk_.check();
   if (++ticks_ % kTicksPerSurvey == 0) lag_history_.observe(overview(), now);
 }
@@ -121,14 +121,9 @@ void Office::publish_readers(bool directory_is_new) {
   }
 }
 
-DirectoryLog* Office::seated_log() const { return log_ && log_->seated() ? log_.get() : nullptr; }
-
-void Office::take_seat() {
-  if (log_ && !log_->seated()) return log_.reset();
-  const std::optional<NodeName> seat = directory().seat_of(self());
-  if (log_ || !seat || !directory_.is_current()) return;
-  log_ = std::make_unique<DirectoryLog>(
-      among_partners(), options_, *seat, directory(), roster_,
+std::unique_ptr<DirectoryLog> Office::make_log(const NodeName& seat) {
+  return std::make_unique<DirectoryLog>(
+      among_partners(), options_, seat, directory(), roster_,
       [this](const Directory& committed) { directory_.offer(committed); });
 }
 
@@ -140,7 +135,7 @@ bool Office::is_deaf(const NodeName& node) {
 }
 
 void Office::send_report() {
-  const DirectoryLog* log = seated_log();
+  const DirectoryLog* log = seat_.log();
   NodeReport report{.boot = boot_,
                     .sequence = ticks_ + 1,
                     .version = std::string(version()),
@@ -330,7 +325,7 @@ void Office::open_gate(const std::string& source, const std::string& actor,
 }
 
 Result<std::string> Office::open_directory_gate(const std::string& actor) {
-  DirectoryLog* log = seated_log();
+  DirectoryLog* log = seat_.log();
   WEIR_ASSIGN(const bool excused, directory_.excuse_silent_nodes());
   if (!excused) {
     const Status opened = log != nullptr ? log->override_gate()

@@ -15,7 +15,7 @@
 #include "office/cluster/readers.h"
 #include "office/cluster/report_pace.h"
 #include "office/cluster/roll_call.h"
-#include "office/control/directory_log.h"
+#include "office/control/seat.h"
 #include "office/intake/landing.h"
 #include "office/intake/too_new_files.h"
 #include "office/replica/replica_set.h"
@@ -87,8 +87,7 @@ class Office final : public Sources {
   void directory_changed();
   void publish_readers(bool directory_is_new);
   void take(Intake::Offer offer);
-  DirectoryLog* seated_log() const;
-  void take_seat();
+  std::unique_ptr<DirectoryLog> make_log(const NodeName& seat);
   bool is_deaf(const NodeName& node);
   void send_report();
   void receive_report(const NodeName& from, std::string_view message);
@@ -111,7 +110,8 @@ class Office final : public Sources {
   Readers readers_;
   std::atomic<Locations> published_;
   std::function<void(const Directory&)> directory_listener_;
-  std::unique_ptr<DirectoryLog> log_;
+  uint64_t boot_;
+  Seat seat_;
   RollCall roll_call_;
   ReplicaSet replicas_;
   Intake intake_;
@@ -121,7 +121,6 @@ class Office final : public Sources {
   LagHistory lag_history_;
   std::map<NodeName, int64_t> deaf_for_ticks_;
   Duration client_seen_at_ = Duration::min();
-  uint64_t boot_;
   uint64_t ticks_ = 0;
 };
 

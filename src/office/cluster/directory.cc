@@ -79,6 +79,8 @@ bool apply(const Patch& patch, Directory& directory) {
   const Electorate before = directory.electorate();
   overwrite(patch.nodes, directory.nodes);
   overwrite(patch.seats, directory.seats);
+  for (const auto& [seat, holder] : patch.seats) directory.heirs.erase(seat);
+  overwrite(patch.heirs, directory.heirs);
   for (const auto& [seat, holder] : patch.seats) directory.seated_at[seat] = directory.version;
   overwrite(patch.sources, directory.sources);
   directory.merge_access(patch.access);

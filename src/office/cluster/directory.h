@@ -87,6 +87,13 @@ struct Electorate {
   bool operator==(const Electorate&) const = default;
 };
 
+// Who had a seat before its present holder, and which process of that holder took it over.
+struct Heir {
+  NodeName former;
+  uint64_t former_tenure = 0;
+  uint64_t boot = 0;
+};
+
 struct Directory {
   uint64_t version = 0;  // 0 until the settings of one node have been agreed on
   std::map<NodeName, NodeRecord> nodes;
@@ -99,6 +106,7 @@ struct Directory {
   Access access;  // outranks `tokens` and each source's keys
   // Those of versions that a quorum of stale nodes could still go by.
   std::vector<Electorate> earlier;
+  std::map<NodeName, Heir> heirs;  // by seat (control/seat.h)
 
   // How many chains the node holds or is about to.
   size_t load_of(const NodeName& node) const;
@@ -123,6 +131,7 @@ struct Patch {
   Access access;
   bool settles_electorate = false;  // no quorum can go by an earlier one any more
   std::optional<AuditEvent> event;
+  std::map<NodeName, Heir> heirs;  // for those in `seats`
 };
 
 // An entry of the directory's log.

@@ -210,6 +210,11 @@ void DirectoryLog::work() {
   if (!patch) patch = next_chore(adopted_, roster_, options_.replace_after);
   if (!patch) return;
   if (patch->event) patch->event->wall_ns = runtime_.wall_ns();
+  for (const auto& [seat, holder] : patch->seats) {
+    if (const NodeReport* report = roster_.report_of(holder)) {
+      patch->heirs[seat] = {adopted_.seats.at(seat), adopted_.tenure_of(seat), report->boot};
+    }
+  }
   propose(*patch, ignore);
 }
 

@@ -54,6 +54,8 @@ class DirectoryLog final : ReplicatedLog::Application {
   // it is settled by then (quorum.h, key_witnesses.h), though it stays in force.
   void run(OfficeCommand command, Calls::Respond<OfficeCommand> done);
   Status override_gate() { return log_.override_gate(); }
+  std::optional<std::string> testament() const { return log_.testament(); }
+  void inherit(std::string_view testament) { log_.inherit(testament); }
 
   bool seated() const { return transport_.seated(); }
   bool votes() const;
