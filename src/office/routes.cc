@@ -1,5 +1,7 @@
 #include "office/routes.h"
 
+#include <fmt/ranges.h>
+
 #include <mutex>
 
 #include "base/await.h"
@@ -147,9 +149,14 @@ void mount_office(Host& host, Office& office) {
   host.http().route("POST", kBackupPath, Role::admin, [&](const HttpRequest& request) {
     return say(back_up(host.environment(), office, request));
   });
-  mount_token_routes(host, [&runtime, &office](const std::string& actor, const std::string& name,
-                                               const std::optional<TokenRecord>& record) {
-    return run(runtime, office, {"token", {{"name", name}}, record, actor}).status();
+  mount_token_routes(host, [&](const std::string& actor, const std::string& name,
+                               const std::optional<TokenRecord>& record) {
+    std::vector<std::string> admins = admins_besides(host.tokens(), name);
+    admins.resize(std::min<size_t>(admins.size(), 15));  // to fit an argument
+    const std::string other_admins = fmt::format("{}", fmt::join(admins, " "));
+    return run(runtime, office,
+               {"token", {{"name", name}, {"other_admins", other_admins}}, record, actor})
+        .status();
   });
 
   office.watch_directory(
