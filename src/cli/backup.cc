@@ -1,6 +1,7 @@
 #include <absl/strings/str_split.h>
 
 #include <filesystem>
+#include <thread>
 
 #include "base/hash.h"
 #include "cli/chains.h"
@@ -56,7 +57,8 @@ Status verify(const std::string& folder) {
   const std::string scratch =
       std::filesystem::temp_directory_path(failure) / ("weir-verify-" + to_hex(secure_random(8)));
   if (failure) return refused("there is no temporary folder: {}. Set TMPDIR", failure.message());
-  const auto checks = office::verify_office_backup(fs, folder, scratch);
+  const auto checks = office::verify_office_backup(
+      fs, folder, scratch, std::max(1U, std::thread::hardware_concurrency() / 2));
   fs.remove(scratch).IgnoreError();
   WEIR_TRY(checks.status());
   bool sound = true;

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <boost/asio/post.hpp>
 #include <boost/asio/thread_pool.hpp>
-#include <thread>
 
 #include "office/cluster/directory_copy.h"
 #include "office/cluster/kinship.h"
@@ -68,9 +67,10 @@ bool take_breaks_of_chain(const std::vector<LineageBreak>& breaks, SourceRecord&
 
 Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
                                                                 const std::string& folder,
-                                                                const std::string& scratch) {
+                                                                const std::string& scratch,
+                                                                size_t thread_count) {
   WEIR_ASSIGN(auto checks, survey(fs, BackupFolder(fs, folder)));
-  boost::asio::thread_pool threads(std::max(1U, std::thread::hardware_concurrency() / 2));
+  boost::asio::thread_pool threads(thread_count);
   std::vector<Status> refusals(checks.size());
   size_t number = 0;
   for (auto& [path, check] : checks) {

@@ -10,7 +10,8 @@ namespace weir::office {
 // Reads all of a backup, and of what it has set aside, several chains at a time. By chain folder.
 Result<std::map<std::string, BackupCheck>> verify_office_backup(FileSystem& fs,
                                                                 const std::string& folder,
-                                                                const std::string& scratch);
+                                                                const std::string& scratch,
+                                                                size_t thread_count);
 
 // The directory in a backup, which must know of `node`, made to agree with the backup's chains.
 Result<Directory> directory_in_backup(FileSystem& fs, const std::string& folder,

@@ -31,7 +31,7 @@ class OfficeBackupTest : public testing::Test {
 
   std::vector<std::string> faults() {
     std::vector<std::string> all;
-    for (const auto checks = verify_office_backup(volume, "/backup", "/scratch").value();
+    for (const auto checks = verify_office_backup(volume, "/backup", "/scratch", 1).value();
          const auto& [path, check] : checks) {
       all.insert(all.end(), check.faults.begin(), check.faults.end());
     }
