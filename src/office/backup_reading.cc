@@ -56,6 +56,7 @@ bool take_breaks_of_chain(const std::vector<LineageBreak>& breaks, SourceRecord&
       return is_same_break(facts, record.facts);
     });
     records.push_back(known == source.breaks.end() ? BreakRecord{facts, facts.old_last} : *known);
+    records.back().facts = facts;  // which number the eras as the chain does
   }
   source.breaks = std::move(records);
   source.pending_break.reset();

@@ -40,6 +40,17 @@ TEST(StateFile, ADirectoryOfVersion2AndItsAccessFileOpen) {
   EXPECT_EQ(access.tokens.at("ada").value->role, Role::read);
 }
 
+TEST(StateFile, ADirectoryOfVersion3Opens) {
+  const auto directory =
+      load_directory(posix_file_system(), golden_path("office-directory-3.bin"), {}).value();
+  const SourceRecord& source = directory.sources.at("s01");
+  EXPECT_EQ(source.breaks.at(0).facts.old_hash, 6);
+  EXPECT_EQ(source.breaks.at(0).splits_era, 0);
+  EXPECT_EQ(source.held_dropped_by, 1);
+  EXPECT_EQ(source.placement.move.value().next_joining, "o3");
+  EXPECT_EQ(directory.heirs.at("o1").boot, 5);
+}
+
 TEST(StateFile, LogEntriesOfVersion2AndOfThisOneAreToldApart) {
   constexpr size_t kFrameBytes = 20;
   const std::string old = "\x01" + golden("office-directory-2.bin").substr(kFrameBytes);

@@ -6,6 +6,7 @@
 #include "store/backup/files.h"
 #include "store/backup/present.h"
 #include "store/lineage/history.h"
+#include "store/lineage/inserted_breaks.h"
 #include "store/upkeep/retention_control.h"
 #include "store/write/merge_plan.h"
 
@@ -315,8 +316,9 @@ struct Backup::State {
     for (const LostFile& lost : present->recovered.lost) {
       if (!aside || lost.range.last <= reach) WEIR_TRY(fs->remove(lost.path));
     }
-    for (const std::vector<Stored>& run : unbroken_runs(
-             present->inside({present->reach_with_journal(reach), Position{UINT64_MAX}}))) {
+    // All of an era is beyond a gap if an earlier one has any.
+    const Position whole = index > extent.era ? Position{} : present->reach_with_journal(reach);
+    for (const auto& run : unbroken_runs(present->inside({whole, Position{UINT64_MAX}}))) {
       held.push_back({index, {run.front().range().after, run.back().range().last}});
     }
     return present->journal.trim(reach);
@@ -402,8 +404,7 @@ void Backup::close_folder() {
 }
 
 bool is_same_break(const LineageBreak& one, const LineageBreak& other) {
-  return std::tie(one.old_last, one.lineage, one.new_after, one.wall_ns) ==
-         std::tie(other.old_last, other.lineage, other.new_after, other.wall_ns);
+  return id_of(one) == id_of(other);
 }
 
 bool includes_breaks(std::span<const LineageBreak> all, std::span<const LineageBreak> some) {
