@@ -2,6 +2,7 @@
 
 #include "base/damage.h"
 #include "base/log.h"
+#include "store/lineage/late_file.h"
 
 namespace weir::storage {
 namespace {
@@ -193,12 +194,27 @@ void History::offer(SpanIngester& ingester, Draft draft, Range range, SpanIngest
                done(verdict.ok() && *verdict == Verdict::fork ? Verdict::discard : verdict);
              };
            }
-           if (!refusal) return ingester.offer_seal(std::move(draft), range, std::move(done));
+           if (!refusal) return offer_thinned_alike(ingester, draft, range, std::move(done));
            context_.runtime.on_lane(context_.lanes.files, [folder = ingester.folder(), draft] {
              folder->discard(draft);
            });
            done(*std::move(refusal));
          });
+}
+
+void History::offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
+                                  SpanIngester::Done done) {
+  std::optional<PastThinning> past = PastThinning::after(*this, ingester, range);
+  if (!past) return ingester.offer_seal(draft, range, std::move(done));
+  context_.runtime.offload(
+      context_.lanes.install[0],
+      [past = *std::move(past), folder = ingester.folder(), draft] {
+        return past.apply(*folder, draft);
+      },
+      lifetime_.guard([&ingester, done = std::move(done)](Result<Draft> thinned) mutable {
+        if (!thinned.ok()) return done(thinned.status());
+        ingester.offer(*std::move(thinned), Position{}, std::move(done));
+      }));
 }
 
 // Gives the outcome for a span that the newest era must not even see.

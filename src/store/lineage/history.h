@@ -74,6 +74,8 @@ class History {
   void begin_era(Opened opened, const LineageBreak* facts);
   void screen(absl::AnyInvocable<Result<SpanPtr>()> open,
               Callback<std::optional<Result<Verdict>>> then);
+  void offer_thinned_alike(SpanIngester& ingester, const Draft& draft, Range range,
+                           SpanIngester::Done done);
   void announce_change();
   Duration ruled_at(size_t era) const;
   std::optional<size_t> last_doubting(size_t era, Position plant_position) const;

@@ -147,6 +147,8 @@ std::vector<RetentionSetting> RetentionControl::settings_so_far() const {
 
 void RetentionControl::tell_snapshots() {
   history_.snapshots().set_earlier_retention(settings_so_far());
+  const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
+  (history_.context().retention_so_far = record.earlier).push_back(record.setting);
 }
 
 // Expiry does not wait for this, since on a full disk it must come first.

@@ -42,6 +42,7 @@ struct StoreContext {
   // Set while a peer compacts for this store: fetches its file of a range of an era, in place of
   // the files there. `not_found` if the peer has yet to make it.
   std::function<void(size_t era, Range, Callback<Status>)> copy_compacted;
+  std::vector<RetentionSetting> retention_so_far;  // the settings that are or were in force
   bool compaction_held = false;
   // How long that, or copying, may hold compaction back on end.
   Duration compaction_delay_max = 30min;

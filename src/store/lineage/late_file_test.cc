@@ -1,0 +1,51 @@
+#include "store/seal_files.h"
+#include "store/test_node.h"
+#include "store/upkeep/retention_control.h"
+
+namespace weir::test_store {
+namespace {
+
+// As a replica of one does at each tick.
+void follow_own_settings(Node& node) {
+  RetentionControl& control = node.store->retention_control();
+  control.heed({control.report()}, 1);
+}
+
+TEST(LateFile, AResentFileIsThinnedByARuleThatHasSinceBeenTakenOut) {
+  World world;
+  Chain chain(1);
+  StoreOptions options = office_options();
+  options.compact = false;
+  options.retention_rules = {{"brief *", 5s}, {"lasting *", 60s}};
+  Node node(world, "a", options);
+  follow_own_settings(node);
+  chain.add(
+      {.writes = {{"brief", 1, ValueType::integer, 111}, {"lasting", 1}}, .closes_seal = true});
+  chain.add({.writes = {{"brief", 1, ValueType::integer, 222}}, .closes_seal = true});
+  chain.add_seals(4);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+
+  node.options.retention_rules = {};
+  node.start();
+  follow_own_settings(node);
+  chain.add_seals(40);
+  node.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  const Table before = node.table();
+  ASSERT_FALSE(before.contains({"brief", 1}));
+  ASSERT_TRUE(before.contains({"lasting", 1}));
+
+  ASSERT_EQ(node.machine.disk.remove(node.span_files().front()), ok());
+  node.start();
+  ASSERT_EQ(publish_file(node.machine.disk, "data/resent", **chain.sealed[0]->bytes()), ok());
+  SealFiles files(node.office(), [](const SpanPtr&, const std::string&) {});
+  const auto verdict = world.wait<Result<Verdict>>([&](const auto& done) {
+    files.offer("data/resent", range_of(chain.sealed[0]), SealFiles::By::link, done);
+  });
+  ASSERT_EQ(must(verdict), Verdict::apply);
+  EXPECT_EQ(node.table(), before);
+}
+
+}  // namespace
+}  // namespace weir::test_store
