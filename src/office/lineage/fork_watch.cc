@@ -91,6 +91,14 @@ void ForkWatch::note_rival(const Manifest& manifest) {
     if (is_own(epoch) || std::ranges::count(fork_->rival_epochs, epoch) > 0) continue;
     fork_->rival_epochs.push_back(epoch);
   }
+  // The rival goes on in an epoch that the chain's own history has left. The store has all of that
+  // epoch that is its own, so it needs no more files from then.
+  const uint64_t newest = newest_epoch(manifest);
+  if (std::ranges::count(store_.epochs(), newest, &Epoch::id) > 0 &&
+      std::ranges::count(fork_->rival_epochs, newest) == 0) {
+    fork_->rival_epochs.push_back(newest);
+  }
+  heed_store();
 }
 
 void ForkWatch::declare(std::string evidence) {
@@ -120,10 +128,7 @@ void ForkWatch::heed_rulings() {
 }
 
 void ForkWatch::heed_store() {
-  if (!fork_) return;
-  std::erase_if(fork_->rival_epochs, [this](uint64_t id) {
-    return std::ranges::count(store_.epochs(), id, &Epoch::id) > 0;
-  });
+  if (fork_ && !store_.epochs().empty()) std::erase(fork_->rival_epochs, store_.epochs().back().id);
 }
 
 bool ForkWatch::is_own(uint64_t epoch) const {

@@ -48,6 +48,32 @@ TEST(ReplaySieve, IfOnlyTheOldHistoryGoesOnTheForkComesBack) {
   EXPECT_TRUE(world.catches_up());
 }
 
+// The office has followed the restored plant unawares, so here it is the original that is
+// dismissed.
+TEST(ReplaySieve, ADismissedHistoryThatStayedInASharedEpochForksTheChainOnlyOnce) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  std::vector<SharedBytes> late;
+  world.link().divert = [&](const SharedBytes& file) { late.push_back(file); };
+  world.run_for(5s);
+  world.plant().stop();
+  world.link().divert = nullptr;
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.catches_up());
+
+  world.deliver(late.back());
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("dismiss-fork", kRuling).ok(); }));
+  for (const SharedBytes& file : late) {
+    world.deliver(file);
+    world.run_for(1ms);
+  }
+  world.run_for(5s);
+  EXPECT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_TRUE(world.catches_up());
+}
+
 TEST(ReplaySieve, KnownBugAResumedPlantThatWritesNothingIsNotSeenToHaveForked) {
   World world({.nodes = 3});
   world.run_for(8s);

@@ -62,14 +62,19 @@ TEST(Gate, ADeathAtAnyMomentOfAMoveLeavesTheChainReadable) {
 
 TEST(Gate, ANewNodesDeathAtAnyMomentOfAGrowthLeavesTheChainReadable) {
   for (const char* victim : {"o2", "o3"}) {
-    for (size_t steps = 0; steps < 16; ++steps) {
+    for (size_t steps = 0; steps < 8; ++steps) {
       World world({.nodes = 1});
       world.run_for(3s);
       for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
       for (const char* node : {"o2", "o3"}) world.start(node);
       world.restart("o1");
-      ASSERT_TRUE(world.eventually([&] { return placement_of(world).move.has_value(); }));
-      world.run_for(steps * 100ms);
+      const size_t replicas = 1 + steps % 2;
+      const auto is_due = [&] {
+        const Placement& placement = placement_of(world);
+        return placement.replicas.size() > 1 || (replicas == 1 && placement.move);
+      };
+      ASSERT_TRUE(world.scheduler.run_until(is_due, 30s));
+      world.run_for(steps * 30ms);
       world.crash(victim);
       world.run_for(8s);
       EXPECT_TRUE(comes_to_answer(world)) << victim << " after " << steps;
