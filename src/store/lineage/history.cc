@@ -183,7 +183,8 @@ void History::offer(SharedBytes bytes, SpanIngester::Done done) {
          });
 }
 
-void History::offer(SpanIngester& ingester, Draft draft, Range range, SpanIngester::Done done) {
+void History::offer(SpanIngester& ingester, const Draft& draft, Range range,
+                    SpanIngester::Done done) {
   screen([file = draft.file] { return Span::open(file); },
          [this, &ingester, draft, range,
           done = std::move(done)](std::optional<Result<Verdict>> refusal) mutable {

@@ -63,7 +63,7 @@ class History {
 
   // The same for a sealed span of `range` in a draft of `ingester`, which this call takes over. It
   // may take the place of applied live spans: see SpanIngester::offer_seal.
-  void offer(SpanIngester& ingester, Draft draft, Range range, SpanIngester::Done done);
+  void offer(SpanIngester& ingester, const Draft& draft, Range range, SpanIngester::Done done);
 
   // Durably adds break number `breaks_before`, unless it is there already.
   void add_break(uint64_t breaks_before, LineageBreak facts, Callback<Status> done);

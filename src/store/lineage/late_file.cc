@@ -60,8 +60,7 @@ std::optional<PastThinning> PastThinning::after(const History& history,
 
 Result<Draft> PastThinning::apply(SegmentFolder& folder, const Draft& whole) const {
   Result<Draft> thinned = folder.begin_draft();
-  const Status written =
-      thinned.ok() ? write_thinned(*this, whole, *thinned->file) : thinned.status();
+  Status written = thinned.ok() ? write_thinned(*this, whole, *thinned->file) : thinned.status();
   folder.discard(whole);
   if (written.ok()) return thinned;
   if (thinned.ok()) folder.discard(*thinned);
