@@ -5,8 +5,11 @@
 **Cause:** Recovery set aside only files that failed their checksums.
 
 **Fix:** EIO on a read is marked as a bad sector (`base/damage.h`). Recovery treats it as damage in span files, the ledger, the journal, a plant's checkpoint and the small files that a peer can supply. A span file stays in place until a copy replaces it.
-The replicated log is cut only after ten failed tries, since a cut makes the node the one with an old disk. A lack of descriptors or rights is no damage.
+A lack of descriptors or rights is no damage.
 
-**Cost:** None.
+The first version cut the replicated log after ten failed tries. A second independent test then failed the reads of all three nodes for 8 s, and every saved write was gone.
+Now a node cuts only while both peers answer that their logs are whole. And EIO counts as a bad sector only if a new file beside it can be written and read, and the read then fails again.
 
-**Test:** `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`.
+**Cost:** A sync for each read that gives EIO. A node with a bad sector in its log waits while a peer is down.
+
+**Test:** `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`, `Substation.ReadsThatFailForAWhileOnTwoNodesLoseNoWrite`, `test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone`.

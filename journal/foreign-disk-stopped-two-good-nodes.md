@@ -5,7 +5,8 @@
 **Cause:** The gate and the vote compared only terms and positions.
 
 **Fix:** Messages and reports carry the lineage. A stranger never passes its gate, and stops once both peers agree against it. To the others it is an empty disk, and its addresses are not taken.
+A second independent test showed the bug again with a disk that had sealed no file, and so had no lineage. Such a node now takes it from its log's first entry, once a later proposal shows that to be committed.
 
-**Cost:** A node learns its lineage from its first sealed file, so a disk that has run for under a minute in all is not recognised.
+**Cost:** None.
 
-**Test:** `Strangers.OnlyTheNodeOnAnotherPlantsDiskStops`.
+**Test:** `Sealed/ForeignDisk.*`.

@@ -9,6 +9,8 @@ That alone would leave a full plant down for good. So writes get 503 while a qua
 
 The first version took the allowed hold-up from the sender's stretched catch-up time. In a stall the link's measured rate is nil, so that time is no measure. The configured budget is used instead, and a backlog that moves gets one more outage budget.
 
+The clock also rests while the outbox fails beside a full disk, which it may be on. At first "full" meant no room for writes, and a second independent test then blocked writes for good with a diode's server that was down. It now means fuller than the node's own writes can make it.
+
 **Cost:** 16 MiB of each disk. Writes stop up to 256 MiB earlier. A full disk frees its first file after 8 h 30 min of sending, not 8 h 20 min of any time. A program that also takes the headroom still stops the plant, but no file ages meanwhile.
 
-**Test:** `FullDisk.TimeWithoutALeaderCountsAgainstNoFile` and the three after it; `test_a_plant_with_full_disks_refuses_writes_and_goes_on_answering`.
+**Test:** `FullDisk.TimeWithoutALeaderCountsAgainstNoFile` and the four after it; `test_a_plant_with_full_disks_refuses_writes_and_goes_on_answering`.

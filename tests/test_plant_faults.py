@@ -12,8 +12,8 @@ import pytest
 from harness import small_volume, wait_until, weir
 from harness.known import expect, known_bug
 from harness.lone_plant import LonePlant
-from harness.program import BINARY
-from test_upgrade import RELEASED
+from harness.program import BINARY, ROOT, preloadable
+from harness.releases import FIRST
 
 COUNT = "SELECT count(*) FROM samples"
 
@@ -105,6 +105,26 @@ def test_a_renewed_admin_token_works_though_the_first_was_revoked(tmp_path):
         assert node.get("/admin/tokens", token=revoked).status == 401
 
 
+def test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone(tmp_path):
+    library = preloadable(ROOT / "tests/harness/failing_reads.c", tmp_path)
+    with LonePlant(tmp_path, {"budget.catch_up": "4s"}) as plant:
+        plant.start()
+        plant.write("m v=1 1")
+        node = plant.followers()[0]
+        wait_until(lambda: node.status()["log_first"] > 2, "a checkpoint")
+        node.kill()
+
+        node.start(wait=False, env={"LD_PRELOAD": str(library), "FAILING_READS": str(node.data)})
+        wait_until(node.exit_code, "a refusal to start")
+        assert "Input/output error" in node.log_tail(3)
+        node.kill()
+
+        file = min(node.data.rglob("*.span"))
+        node.start(env={"LD_PRELOAD": str(library), "FAILING_READS": str(file)})
+        wait_until(lambda: not file.exists(), "a peer's copy")
+        assert wait_until(lambda: node.sql(COUNT))["rows"] == [[1]]
+
+
 def at_once(*calls):
     with ThreadPoolExecutor(len(calls)) as pool:
         return list(pool.map(lambda call: call(), calls))
@@ -147,7 +167,7 @@ def put_disks_back(plant, folder):
 @pytest.mark.parametrize("missed_by", ["an earlier release", "a node that was away"])
 def test_a_restore_revives_no_token_whose_secret_a_node_never_saw_go(tmp_path, missed_by):
     upgrades = missed_by == "an earlier release"
-    first = RELEASED if upgrades else BINARY
+    first = FIRST.program if upgrades else BINARY
     with LonePlant(tmp_path, {"budget.catch_up": "4s"}, first) as plant:
         plant.start()
         away, node, _ = plant.nodes

@@ -5,7 +5,7 @@
 
 namespace weir {
 
-// Marks the error of a read that the device failed (EIO), as on a bad sector.
+// Marks the error of a read that the device failed (EIO) while the rest of the disk works.
 Status as_bad_sector(Status error);
 
 // Unlike wrong bytes, a bad sector may be readable later. So a copy may be fetched in its place,

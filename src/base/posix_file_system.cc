@@ -21,6 +21,20 @@ Status failure(std::string_view action, const std::string& path, int code = errn
   return io_error("{}", text);
 }
 
+// Whether a new file in `folder` can be written, synced and read back from the device.
+bool disk_works(const std::string& folder) {
+  std::string path = fmt::format("{}/XXXXXX{}", folder, kTemporarySuffix);
+  const int descriptor = ::mkostemps(path.data(), kTemporarySuffix.size(), O_CLOEXEC);
+  if (descriptor < 0) return false;
+  ::unlink(path.c_str());
+  char byte = 1;
+  const bool works = ::pwrite(descriptor, &byte, 1, 0) == 1 && ::fdatasync(descriptor) == 0 &&
+                     ::posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED) == 0 &&
+                     ::pread(descriptor, &byte, 1, 0) == 1;
+  ::close(descriptor);
+  return works;
+}
+
 class PosixFile : public File {
  public:
   PosixFile(int descriptor, std::string path) : descriptor_(descriptor), path_(std::move(path)) {}
@@ -31,7 +45,13 @@ class PosixFile : public File {
     for (size_t done = 0; done < size;) {
       const ssize_t got =
           TEMP_FAILURE_RETRY(::pread(descriptor_, out + done, size - done, offset + done));
-      if (got < 0 && errno == EIO) return as_bad_sector(failure("read", path_));
+      if (got < 0 && errno == EIO) {
+        // An outage of the whole disk gives the same error, and may end at any moment.
+        const Status error = failure("read", path_);
+        const bool is_local = disk_works(folder_of(path_)) &&
+                              ::pread(descriptor_, out + done, size - done, offset + done) < 0;
+        return is_local ? as_bad_sector(error) : error;
+      }
       if (got < 0) return failure("read", path_);
       if (got == 0) return corrupt("{} ends before byte {}", path_, offset + size);
       done += got;

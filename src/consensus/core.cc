@@ -20,6 +20,7 @@ Core::Core(Group group, Tuning tuning, const Stored& stored, uint64_t seed)
       random_(seed),
       log_(stored.base, stored.heads),
       gate_(group_, random_()),
+      was_cut_(stored.was_cut),
       term_(std::max(stored.term, log_.last().term)),
       vote_(group_.self),
       stored_{stored.term, stored.base.position} {
@@ -57,7 +58,8 @@ void Core::probe() {
 void Core::receive(const NodeName& from, Message message) {
   if (!group_.is_voter(from)) return;
   if (const auto* probe = std::get_if<Probe>(&message.body)) {
-    return send(from, ProbeReply{probe->nonce, log_.last(), leads()});
+    const bool whole = gate_.is_open() || (!was_cut_ && log_.last().position > Position{});
+    return send(from, ProbeReply{probe->nonce, log_.last(), leads(), whole});
   }
   if (const auto* reply = std::get_if<ProbeReply>(&message.body)) {
     // Its lease may rest on an answer that this node gave just before it restarted.

@@ -16,6 +16,7 @@ struct Stored {
   Term term;
   Point base;
   std::vector<EntryHead> heads;
+  bool was_cut = false;  // at damage, just now
 };
 
 // What the disk must hold next: its entries up to `after`, then `entries`. It may be repeated.
@@ -137,6 +138,7 @@ class Core {
   EntryLog log_;
   BootGate gate_;
   Outbox outbox_;
+  bool was_cut_;
   uint64_t ticks_ = 0;
   uint64_t lineage_ = 0;
   bool ailing_ = false;

@@ -17,6 +17,7 @@ struct ProbeReply {
   uint64_t nonce = 0;
   Point last;
   bool leads = false;
+  bool whole = false;  // it has no reason to think that its disk has lost anything
 };
 
 struct VoteRequest {

@@ -11,6 +11,7 @@ namespace {
 static_assert(2 * ReplicatedLog::kPayloadBytesMax <= Transport::kMessageBytesMax);
 
 constexpr int kReopenTicks = 10;
+constexpr int kUnreadableOpensMax = 10;
 // Lets a leader pass its intact entries on before it cuts its log.
 constexpr int kRepairDelayTicks = 40;
 
@@ -19,6 +20,14 @@ raft::Group group_of(const NodeName& self, std::vector<NodeName> voters) {
   WEIR_CHECK(std::ranges::count(voters, self) == 1);
   std::ranges::sort(voters);
   return {self, std::move(voters)};
+}
+
+// Nothing is proposed to a leader before its opening is committed, and with it all earlier entries.
+uint64_t first_epoch_of(const raft::Stored& stored) {
+  const auto is_proposal = [](const raft::EntryHead& head) { return head.proposal.proposer != 0; };
+  const bool is_known =
+      stored.base.position == Position{} && std::ranges::any_of(stored.heads, is_proposal);
+  return is_known ? stored.heads.front().epoch : 0;
 }
 
 size_t payload_bytes_of(const raft::Message& message) {
@@ -66,8 +75,15 @@ void ReplicatedLog::Node::start(LogMark snapshot) {
 
 void ReplicatedLog::Node::open(bool cut_at_damage) {
   drop_core();
+  // A read may fail for a while, and on several nodes at once, with no byte harmed. So this node
+  // gives its log up only while it would be the one node with an old disk.
+  const bool gives_up = has_peers() && unreadable_.opens >= kUnreadableOpensMax &&
+                        unreadable_.whole_peers.size() == 2;
   environment_.runtime.offload(
-      lane_, [storage = storage_, cut_at_damage] { return storage->open(cut_at_damage); },
+      lane_,
+      [storage = storage_, cut_at_damage, gives_up] {
+        return storage->open(cut_at_damage, gives_up);
+      },
       core_lifetime_.guard([this, cut_at_damage](const Result<raft::Storage::Opened>& opened) {
         on_opened(cut_at_damage, opened);
       }));
@@ -80,6 +96,13 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
     return stop({"log_damaged", "the only copy of the log is damaged: " + message_of(disk_error_),
                  "Restore the data folder, or override to drop the damaged entry and all later."});
   }
+  unreadable_ = {.opens = is_bad_sector(disk_error_) ? unreadable_.opens + 1 : 0};
+  if (unreadable_.opens > 0) {
+    unreadable_.nonce = environment_.runtime.random();
+    for (const NodeName& peer : group_.other_voters()) {
+      transmit({peer, {{}, raft::Probe{unreadable_.nonce}}});
+    }
+  }
   if (!opened.ok()) {
     return environment_.runtime.after(
         kReopenTicks * options_.tick,
@@ -89,6 +112,7 @@ void ReplicatedLog::Node::on_opened(bool cut_at_damage,
     ++repairs_;
     log::warning("dropped the log from its damage on: {}", message_of(opened->damage));
   }
+  first_epoch_ = first_epoch_of(opened->stored);
   core_.emplace(group_,
                 raft::Tuning{options_.tick, options_.vote_out_after, options_.append_bytes_max,
                              options_.idle_heartbeat_ticks},
@@ -157,14 +181,21 @@ void ReplicatedLog::Node::tick() {
 void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) {
   count_ticks();
   wake();
-  if (!core_) return;
   Result<raft::Message> message = wire::decode<raft::Message>(bytes);
   if (!message.ok()) {
     ++bad_messages_;
     return;
   }
   message->replaced_at.resize(replaced_at_.size());
-  core_->set_lineage(application_.lineage());
+  if (!core_) {
+    const auto* reply = std::get_if<raft::ProbeReply>(&message->body);
+    if (reply != nullptr && reply->nonce == unreadable_.nonce && reply->whole &&
+        is_from_known_machines(from, *message)) {
+      unreadable_.whole_peers.insert(from);
+    }
+    return;
+  }
+  core_->set_lineage(application_.lineage(first_epoch_));
   if (!core_->is_stranger(*message) && !is_from_known_machines(from, *message)) return;
   // Only a leader sends these. Any other may be from its next life, whose clock is another.
   const auto& body = message->body;
@@ -394,8 +425,8 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
 void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
   constexpr size_t kHeadBytes = 192;
   outgoing.message.sent_at = environment_.runtime.now();
-  outgoing.message.log_time_lead = core_->log_time_lead();
-  outgoing.message.lineage = application_.lineage();
+  outgoing.message.log_time_lead = core_ ? core_->log_time_lead() : 0ns;
+  outgoing.message.lineage = application_.lineage(first_epoch_);
   outgoing.message.replaced_at = replaced_at_;
   const auto& body = outgoing.message.body;
   const bool bulky =

@@ -110,6 +110,15 @@ class ReplicatedLog::Node {
   std::optional<LogMark> catch_up_target_;
   Duration retry_at_{};  // of a failed load or catch-up
 
+  // While a bad sector keeps the log from opening.
+  struct Unreadable {
+    int opens = 0;
+    uint64_t nonce = 0;              // of the probe since the last of them
+    std::set<NodeName> whole_peers;  // by their answers
+  };
+  Unreadable unreadable_;
+  uint64_t first_epoch_ = 0;  // see Application::lineage
+
   Status disk_error_;
   std::optional<Duration> repair_at_;  // the log is damaged, and will be cut then
   std::optional<Alarm> stopped_;

@@ -58,8 +58,9 @@ class ReplicatedLog {
     virtual void role_changed(LogRole /*role*/) {}
 
     // Names the history that the applied state belongs to; 0 if that is not known. A node whose
-    // disk is of another history than its peers' does not pass the gate.
-    virtual uint64_t lineage() const { return 0; }
+    // disk is of another history than its peers' does not pass the gate. `first_epoch` is that of
+    // entry 1, if the log had it at the start and it is committed, and otherwise 0.
+    virtual uint64_t lineage(uint64_t /*first_epoch*/) const { return 0; }
   };
 
   ReplicatedLog(Environment environment, Options options, Application& application);

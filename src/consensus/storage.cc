@@ -8,8 +8,6 @@ namespace weir::raft {
 namespace {
 
 constexpr Framing<uint32_t> kFraming{"WRFT", 1};
-// A cut makes this node the one with an old disk, which a passing error is not worth.
-constexpr int kBadOpensMax = 10;
 
 // Splits a record into its head and payload.
 Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
@@ -22,20 +20,14 @@ Result<std::pair<EntryHead, std::string_view>> parse(std::string_view record) {
 
 }  // namespace
 
-Result<Storage::Opened> Storage::open(bool cut_at_damage) {
-  Result<Opened> opened = try_open(cut_at_damage);
-  bad_opens_ = is_bad_sector(opened.status()) ? bad_opens_ + 1 : 0;
-  return opened;
-}
-
-Result<Storage::Opened> Storage::try_open(bool cut_at_damage) {
+Result<Storage::Opened> Storage::open(bool cut_at_damage, bool cut_at_bad_sector) {
   failed_ = true;
   Opened opened;
   WEIR_TRY(fs_.make_folder(folder_));
   // A process that was killed may have left a state that a power cut would still undo.
   WEIR_TRY(fs_.sync_folder(folder_));
   Result<State> state = read_state();
-  const bool given_up = is_bad_sector(state.status()) && bad_opens_ >= kBadOpensMax;
+  const bool given_up = is_bad_sector(state.status()) && cut_at_bad_sector;
   if ((absl::IsDataLoss(state.status()) || given_up) && cut_at_damage) {
     opened.damage = state.status();
     WEIR_TRY(write_state({}));
@@ -43,12 +35,13 @@ Result<Storage::Opened> Storage::try_open(bool cut_at_damage) {
   }
   WEIR_ASSIGN(state_, std::move(state));
   opened.stored = {state_.term, state_.base};
-  WEIR_TRY(open_records(cut_at_damage, opened));
+  WEIR_TRY(open_records(cut_at_damage, cut_at_bad_sector, opened));
+  opened.stored.was_cut = !opened.damage.ok();
   failed_ = false;
   return opened;
 }
 
-Status Storage::open_records(bool cut_at_damage, Opened& opened) {
+Status Storage::open_records(bool cut_at_damage, bool cut_at_bad_sector, Opened& opened) {
   std::vector<EntryHead>& heads = opened.stored.heads;
   const Point& base = state_.base;
   const auto visit = [&](uint64_t number, std::string_view record) -> Status {
@@ -64,7 +57,7 @@ Status Storage::open_records(bool cut_at_damage, Opened& opened) {
                      [file = std::move(file)]() mutable { file.reset(); });
   };
   const RecordLog::Options options{folder_ + "/entries", segment_bytes_, cut_at_damage, retire,
-                                   cut_at_damage && bad_opens_ >= kBadOpensMax};
+                                   cut_at_bad_sector};
   WEIR_ASSIGN(records_, RecordLog::open(fs_, options, visit));
   opened.damage.Update(records_->damage());
 

@@ -21,8 +21,8 @@ class Storage {
         segment_bytes_(segment_bytes) {}
 
   // Damage is `corrupt`, unless `cut_at_damage`. What is left after a cut is simply an old disk.
-  // A bad sector counts as damage once it has failed ten calls in a row.
-  Result<Opened> open(bool cut_at_damage);
+  // A bad sector counts as damage only with `cut_at_bad_sector` too.
+  Result<Opened> open(bool cut_at_damage, bool cut_at_bad_sector = false);
   // Durable on return. May be tried again after an error; after `corrupt`, `open` first.
   Status write(const Write& write);
   // Reads the payloads that are null.
@@ -36,10 +36,9 @@ class Storage {
     bool operator==(const State&) const = default;
   };
 
-  Result<Opened> try_open(bool cut_at_damage);
   Result<State> read_state() const;
   Status write_state(const State& state);
-  Status open_records(bool cut_at_damage, Opened& opened);
+  Status open_records(bool cut_at_damage, bool cut_at_bad_sector, Opened& opened);
   Status try_write(const Write& write);
 
   Runtime& runtime_;
@@ -49,7 +48,6 @@ class Storage {
   State state_;
   std::unique_ptr<RecordLog> records_;  // numbered by position
   bool failed_ = false;
-  int bad_opens_ = 0;  // in a row, that met a bad sector
 };
 
 }  // namespace weir::raft

@@ -41,12 +41,17 @@ void DiskRoom::measure(Duration log_time) {
   young_files_.drop_before(log_time - kept_for_);
   back_fills_.drop_before(runtime_.now() - kMeasuredWithin);
   saved_.drop_before(runtime_.now() - kMeasuredWithin);
+  for (auto& [last, dropped] : dropped_) {
+    if (!dropped.file.expired()) dropped.held_at = runtime_.now();
+  }
+  std::erase_if(dropped_, [&](const auto& one) {
+    return one.second.held_at < runtime_.now() - kMeasuredWithin;
+  });
 
-  const DiskSpace disk = store_.stats().disk;
-  if (disk.free_bytes < reserve_of(disk) / 8) {
+  if (is_exhausted()) {
     headroom_.give_back();
   } else if (fits_write(0)) {
-    headroom_.take(disk);
+    headroom_.take(store_.stats().disk);
   }
 }
 
@@ -59,7 +64,20 @@ uint64_t DiskRoom::bytes_to_free() const {
   if (stats.disk.total_bytes == 0) return 0;  // not measured yet
   const uint64_t reserve = reserve_of(stats.disk);
   const uint64_t wanted = std::max(reserve, owed_bytes(stats) + reserve / 2);
-  return wanted - std::min(wanted, stats.disk.free_bytes);
+  uint64_t coming = stats.disk.free_bytes;
+  for (const auto& [last, dropped] : dropped_) {
+    if (last <= store_.floor().position) coming += dropped.bytes;
+  }
+  return wanted - std::min(wanted, coming);
+}
+
+void DiskRoom::note_dropped(const SpanPtr& file) {
+  dropped_[file->header().last.position] = {file, file->size_bytes(), runtime_.now()};
+}
+
+bool DiskRoom::is_exhausted() const {
+  const DiskSpace disk = store_.stats().disk;
+  return disk.free_bytes < reserve_of(disk) / 8;
 }
 
 bool DiskRoom::fits_write(uint64_t entry_bytes) const {

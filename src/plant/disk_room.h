@@ -13,6 +13,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "link/plan/budget.h"
 #include "plant/headroom.h"
@@ -33,6 +34,11 @@ class DiskRoom {
   // How much of the oldest history should go.
   uint64_t bytes_to_free() const;
 
+  // A file that has been dropped frees its room only once no reader has it.
+  void note_dropped(const SpanPtr& file);
+
+  // Whether the disk is fuller than this node's own writes would make it.
+  bool is_exhausted() const;
   bool fits_write(uint64_t entry_bytes) const;
   bool fits_back_fill(uint64_t entry_bytes) const;
   // Each counts an entry until the store's view of the disk has caught up with it: one that this
@@ -50,6 +56,12 @@ class DiskRoom {
     uint64_t bytes = 0;
   };
 
+  struct Dropped {
+    std::weak_ptr<const Span> file;
+    uint64_t bytes = 0;
+    Duration held_at{};  // when a reader was last seen to have it
+  };
+
   // What is measured as free, but is spoken for.
   uint64_t owed_bytes(const StoreStats& stats) const;
 
@@ -58,9 +70,10 @@ class DiskRoom {
   Headroom headroom_;
   Duration kept_for_;
   Position counted_through_;
-  Window young_files_;  // by log time
-  Window back_fills_;   // by this node's clock
-  Window saved_;        // likewise
+  Window young_files_;                   // by log time
+  Window back_fills_;                    // by this node's clock
+  std::map<Position, Dropped> dropped_;  // by their ends
+  Window saved_;                         // by this node's clock
 };
 
 }  // namespace weir

@@ -13,11 +13,11 @@ class FullDisk : public Substation {
  protected:
   FullDisk() { headroom_bytes_max = 20'000; }
 
-  // Another program takes all that is free.
-  static void fill(Node& node) {
+  // Another program takes the room.
+  static void fill(Node& node, uint64_t free_bytes = 0) {
     fake::Disk& disk = node.machine.disk;
     ASSERT_EQ(publish_file(disk, "/data/other", std::string(1 << 20, 'x')), ok());
-    disk.faults.capacity_bytes = disk.used_bytes();
+    disk.faults.capacity_bytes = disk.used_bytes() + free_bytes;
   }
   static void cramp(Node& node) {
     node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() * 21 / 20;
@@ -63,8 +63,47 @@ TEST_F(FullDisk, NorDoesAnOutboxThatFailsWithTheDisks) {
     fill(node);
     node.outbox_works = false;
   }
+  scheduler.run_for(3s);
+  for (Node& node : nodes) {
+    node.machine.disk.faults.capacity_bytes = node.machine.disk.used_bytes() + 12'000;
+  }
   scheduler.run_for(1min);
   for (const Node& node : nodes) EXPECT_EQ(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, AnOutboxThatFailsByItselfIsAnOutageLikeAnyOther) {
+  for (Node& node : nodes) node.outbox_works = false;
+  write_for(8s);
+  scheduler.run_for(2s);
+  for (Node& node : nodes) fill(node, 20'000);
+  scheduler.run_for(2s);
+  ASSERT_NE(leader().plant->takes_writes(), ok());
+  scheduler.run_for(20s);
+  for (const Node& node : nodes) EXPECT_GT(floor_of(node), Position{});
+}
+
+TEST_F(FullDisk, FilesThatAQueryHoldsAreNotDroppedInVainAgainAndAgain) {
+  write_for(2min);
+  scheduler.run_for(40s);
+  Node& node = follower();
+  SnapshotPtr held = snapshot(node);
+  const uint64_t bytes = store_of(node).stats().file_bytes;
+  cramp(node);
+  scheduler.run_for(1min);
+  held.reset();
+  scheduler.run_for(10s);
+  EXPECT_GT(floor_of(node), Position{});
+  EXPECT_GT(store_of(node).stats().file_bytes, bytes * 3 / 4);
+}
+
+TEST_F(FullDisk, ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart) {
+  write_for(10s);
+  Node& node = follower();
+  store_of(node).evict_oldest();
+  scheduler.run_for(2s);
+  for (Node& each : nodes) stop(each);
+  for (Node& each : nodes) start(each);
+  EXPECT_FALSE(scheduler.run_until([&] { return node.plant->check_keeps_most().ok(); }, 10s));
 }
 
 TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {
@@ -206,6 +245,24 @@ TEST_F(FullDisk, ADamagedLastCopyIsCalledLostOnceTheOfficeHasAllBeforeIt) {
   resend_after(second.after);
   EXPECT_EQ(keeper.plant->lost_through().value_or(Boundary{}).position, second.last);
   EXPECT_EQ(floor_of(keeper), Position{});
+}
+
+TEST_F(Substation, ReadsThatFailForAWhileOnTwoNodesLoseNoWrite) {
+  Node& spared = follower();
+  stop(spared);
+  ASSERT_EQ(write(leader(), "m", 1, 1), ok());
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    node.machine.disk.faults.reads_fail_as_bad_sectors = true;
+    node.machine.disk.faults.read_fails = [fails = &node != &spared](const std::string& path,
+                                                                     auto) {
+      return fails && path.ends_with(".log");
+    };
+    start(node);
+  }
+  scheduler.run_for(30s);
+  for (Node& node : nodes) node.machine.disk.faults = {};
+  EXPECT_EQ(read(spared), saved);
 }
 
 // The file stays unreadable for as long as it has the same bytes, as a bad sector does.

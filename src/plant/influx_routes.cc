@@ -124,7 +124,7 @@ class WriteHandler {
     const std::string db = database_of(request);
     const WriteOptions options{.db = db,
                                .unit_ns = unit_ns,
-                               .now_ns = plant_.wall_ns(),
+                               .now_ns = plant_.stamp_ns(),
                                .cannot_split = drops_large_batches(request)};
     Result<ParsedWrite> parsed = plant_.parse(body, options);
     while (options.cannot_split && absl::IsOutOfRange(parsed.status())) {

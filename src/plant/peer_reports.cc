@@ -18,6 +18,7 @@ PeerReports::PeerReports(Environment environment, std::vector<NodeName> peers,
     Result<NodeReport> report = wire::decode<NodeReport>(message);
     if (!report.ok() || !heard_.contains(from) || !heard(from, *report)) return;
     Heard& peer = heard_[from];
+    if (report->reads || fresh(from) == nullptr) peer.read_at = environment_.runtime.now();
     peer.at = peer.at_by_url[report->url] = environment_.runtime.now();
     peer.report = *std::move(report);
   };
@@ -46,6 +47,14 @@ const NodeReport* PeerReports::current(const NodeName& peer) const {
   const bool is_current = echo != report->echoes.end() && echo->second.run == run_ &&
                           environment_.runtime.now() - echo->second.at < kFreshFor;
   return is_current ? report : nullptr;
+}
+
+bool PeerReports::is_awaited(const NodeName& peer) const {
+  return fresh(peer) == nullptr && silence(peer) <= kFreshFor;
+}
+
+bool PeerReports::has_read_lately(const NodeName& peer) const {
+  return environment_.runtime.now() - heard_.at(peer).read_at < 5s;
 }
 
 bool PeerReports::all_deny(bool NodeReport::* flag) const {

@@ -63,6 +63,11 @@ class PeerReports {
   // The same, if it is known to have been made in the last 3 s. A fresh one may have waited in a
   // socket while this node was frozen.
   const NodeReport* current(const NodeName& peer) const;
+  // Whether `peer` has yet to report, and this node has listened for under 3 s.
+  bool is_awaited(const NodeName& peer) const;
+  // Whether `peer` could answer a query within the last 5 s, or has been heard for less than that.
+  // An election or a restart is shorter.
+  bool has_read_lately(const NodeName& peer) const;
   // Whether some peer has a fresh report, and no such report has `flag` set.
   bool all_deny(bool NodeReport::* flag) const;
   // A peer that is in step, and has the file that ends at `last`. Null if there is none.
@@ -81,6 +86,7 @@ class PeerReports {
  private:
   struct Heard {
     Duration at{};
+    Duration read_at{};
     std::optional<NodeReport> report;
     std::map<std::string, Duration> at_by_url;
   };

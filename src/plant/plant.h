@@ -55,6 +55,7 @@ class Plant final : private SenderHost {
   // From any thread. Fills in the limits of `options`.
   Result<ParsedWrite> parse(std::string_view body, WriteOptions options);
   int64_t wall_ns() const { return clock_->wall_ns(); }
+  int64_t stamp_ns() const { return clock_->stamp_ns(); }
   WriteCounters& counters() { return counters_; }
   const PlantOptions& options() const { return options_; }
 
@@ -83,6 +84,8 @@ class Plant final : private SenderHost {
   // The peers that are in step, and have files that this node has dropped ahead of the retention.
   // The one that keeps most comes first.
   std::vector<NodeName> peers_that_keep_more() const;
+  // `unavailable` if there is such a peer, or may be.
+  Status check_keeps_most() const;
   Replica& replica() const { return *replica_; }
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
@@ -134,6 +137,7 @@ class Plant final : private SenderHost {
   void evict_if_full();
   std::vector<Range> damage_beyond_repair() const;
   void evict_if_beyond_repair();
+  bool has_evicted() const;
   void yield_if_evicted();
 
   // plant_health.cc

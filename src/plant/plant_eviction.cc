@@ -15,11 +15,12 @@ constexpr Duration kYieldPatience = 5s;
 
 }  // namespace
 
-// An outbox that fails beside a full disk may be on that disk, and then the link is not to blame.
+// An outbox that fails beside an exhausted disk may be on that disk, and then the link is not to
+// blame.
 void Plant::time_hold_ups() {
   const SenderStats link = sender_.stats();
   const bool held_up = link.stalled || link.sent < replica_->store().sealed().position;
-  const bool can_send = sending_ && (sender_.outbox_writable() || disk_room_.fits_write(0));
+  const bool can_send = sending_ && (sender_.outbox_writable() || !disk_room_.is_exhausted());
   if (!held_up || !can_send) return held_up_.rest();
   // A backlog that is leaving may be that of an outage within the budget, so it gets as long again.
   const Budget& budget = options_.sender.budget;
@@ -45,6 +46,7 @@ void Plant::evict(std::span<const SpanPtr> files, std::string_view why) {
   evicting_needed_.clear();
   for (const SpanPtr& file : files) {
     const Range range = range_of(file->header());
+    disk_room_.note_dropped(file);
     if (range.last > sending_after) evicting_needed_.push_back(range);
   }
   log::warning("{}; dropping positions up to {}", why, files.back()->header().last.position);
@@ -126,16 +128,35 @@ std::optional<Boundary> Plant::lost_through() const {
   return file.empty() ? std::nullopt : std::optional(file.front()->header().last);
 }
 
-std::vector<NodeName> Plant::peers_that_keep_more() const {
+// As opposed to expired.
+bool Plant::has_evicted() const {
   const Boundary& floor = replica_->store().floor();
   const Duration keep = replica_->store().retention().keep;
-  if (keep > 0s && log_time() - floor.log_time >= keep) return {};  // expired, not evicted
+  return floor.position > Position{} && (keep == 0s || log_time() - floor.log_time < keep);
+}
+
+Status Plant::check_keeps_most() const {
+  if (const std::vector<NodeName> peers = peers_that_keep_more(); !peers.empty()) {
+    return unavailable("it has dropped files that {} still has", peers.front());
+  }
+  const PeerReports& reports = replica_->reports();
+  for (const NodeName& peer : reports.peers()) {
+    if (has_evicted() && reports.is_awaited(peer)) {
+      return unavailable("it has dropped files that {} may still have", peer);
+    }
+  }
+  return ok();
+}
+
+std::vector<NodeName> Plant::peers_that_keep_more() const {
+  if (!has_evicted()) return {};
+  const Boundary& floor = replica_->store().floor();
   const PeerReports& reports = replica_->reports();
   std::vector<NodeName> peers = reports.peers();
   std::erase_if(peers, [&](const NodeName& peer) {
     const NodeReport* report = reports.fresh(peer);
     return report == nullptr || report->floor.position >= floor.position ||
-           report->sealed < floor.position || !report->reads;
+           report->sealed < floor.position || !reports.has_read_lately(peer);
   });
   std::ranges::stable_sort(
       peers, {}, [&](const NodeName& peer) { return reports.fresh(peer)->floor.position; });

@@ -239,7 +239,8 @@ void Replica::register_changed(const std::string& name, const std::string& value
 // outrank every later note. Addresses are taken from anyone, since finding a leader may need them.
 // Another plant's disk, and a machine that has been replaced, are not listened to at all.
 bool Replica::hear(const NodeName& peer, const NodeReport& report) {
-  if (report.lineage != 0 && lineage() != 0 && report.lineage != lineage()) return false;
+  const uint64_t own = store_->lineage();
+  if (report.lineage != 0 && own != 0 && report.lineage != own) return false;
   const std::string address = std::string(kPeerPrefix) + peer;
   if (report.registers.set_at(address) < registers_.set_at(address)) return false;
   merge_registers(report.role == LogRole::leader ? report.registers : report.registers.addresses());

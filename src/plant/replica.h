@@ -103,7 +103,9 @@ class Replica final : private ReplicatedLog::Application {
   void proposal_came(const NodeName& from, std::string_view payload) override;
   bool is_routine(std::string_view payload) const override;
   void role_changed(LogRole role) override;
-  uint64_t lineage() const override { return store_->lineage(); }
+  uint64_t lineage(uint64_t first_epoch) const override {
+    return store_->lineage() != 0 ? store_->lineage() : first_epoch;
+  }
 
   void span_appended(const Span& span, SpanMaker::Offer offer);
   void note_disagreement(const Status& difference);

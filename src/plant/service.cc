@@ -49,9 +49,7 @@ uint64_t PlantService::confirm_sources(Callback<Status> done) {
 
 void PlantService::pin(const std::string& source, Callback<Result<PinnedSource>> done) {
   if (source != plant_->options().replica.source) return done(not_found("no such source here"));
-  if (const std::vector<NodeName> peers = plant_->peers_that_keep_more(); !peers.empty()) {
-    return done(unavailable("it has dropped files that {} still has", peers.front()));
-  }
+  if (const Status whole = plant_->check_keeps_most(); !whole.ok()) return done(whole);
   // The read returns all that was saved before it began, however old its last boundary is.
   const int64_t began_ns = plant_->wall_ns();
   plant_->read([began_ns, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {

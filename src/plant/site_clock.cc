@@ -52,6 +52,13 @@ int64_t SiteClock::wall_ns() const {
   return agree(own_ns, median_ns) ? own_ns : median_ns;
 }
 
+int64_t SiteClock::stamp_ns() const {
+  std::unique_lock lock(mutex_);
+  const bool has_median = clocks_.size() == peers_.size();
+  lock.unlock();
+  return has_median ? wall_ns() : own_.wall_ns();
+}
+
 void SiteClock::tell_peers() {
   const int64_t own_ns = own_.wall_ns();
   for (const NodeName& peer : peers_) transport_.send(peer, kChannel, wire::encode(own_ns));

@@ -20,6 +20,9 @@ class SiteClock final : public Runtime {
   void start() { tell_peers(); }
 
   int64_t wall_ns() const override;
+  // For lines without a time, which nothing corrects later. It takes both peers to outvote this
+  // node.
+  int64_t stamp_ns() const;
 
   Duration now() const override { return own_.now(); }
   uint64_t random() override { return own_.random(); }

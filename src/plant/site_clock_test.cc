@@ -49,6 +49,17 @@ TEST_F(ThreeClocks, ADeadPeerStillOutvotesAWrongClock) {
   EXPECT_NEAR(error_s(1), 0, 0.1);
 }
 
+TEST_F(ThreeClocks, OnePeerAloneDoesNotStampAnothersLines) {
+  machines[2]->kill();
+  step_clock(1, 1h);
+  machines[0]->kill();
+  clocks[0] =
+      std::make_unique<SiteClock>(machines[0]->environment(), std::vector<NodeName>{"a", "b", "c"});
+  clocks[0]->start();
+  scheduler.run_for(5s);
+  EXPECT_EQ(clocks[0]->stamp_ns(), machines[0]->wall_ns());
+}
+
 TEST_F(ThreeClocks, AllThatAreSetTogetherAreFollowed) {
   for (size_t node = 0; node < 3; ++node) step_clock(node, -1h);
   scheduler.run_for(3s);

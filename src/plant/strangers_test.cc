@@ -17,7 +17,14 @@ class Strangers : public Substation {
   }
 };
 
-TEST_F(Strangers, OnlyTheNodeOnAnotherPlantsDiskStops) {
+// Whether the other plant has sealed a file.
+class ForeignDisk : public Substation, public testing::WithParamInterface<bool> {};
+INSTANTIATE_TEST_SUITE_P(Sealed, ForeignDisk, testing::Bool());
+
+TEST_P(ForeignDisk, StopsOnlyItsOwnNode) {
+  for (Node& node : nodes) {
+    if (!GetParam()) node.machine.disk.faults.full_under = "/store/";
+  }
   for (int election = 0; election < 4; ++election) {
     write_for(2s);
     Node& node = leader();
@@ -28,6 +35,7 @@ TEST_F(Strangers, OnlyTheNodeOnAnotherPlantsDiskStops) {
   const fake::Disk::Image foreign = nodes[0].machine.disk.image();
   saved.clear();
   for (Node& node : nodes) {
+    node.machine.disk.faults = {};
     node.machine.disk.restore({});
     start(node);
   }

@@ -114,7 +114,7 @@ void TokenKeeper::wait_for_peers_to_know(const std::string& name) {
     const PeerReports& reports = replica.reports();
     return std::ranges::all_of(reports.peers(), [&](const NodeName& peer) {
       const NodeReport* report = reports.fresh(peer);
-      if (report == nullptr) return reports.silence(peer) > PeerReports::kFreshFor;
+      if (report == nullptr) return !reports.is_awaited(peer);
       return report->registers.set_at(name) >= replica.registers().set_at(name);
     });
   };
