@@ -6,6 +6,7 @@
 
 **Cause.** The last value of a key won.
 
-**Fix.** A list that is set twice on one command line is refused, as it is in a file. A single value may still be overridden.
+**Fix.** `weir init` refuses a retention that is set twice. Refusing every repeated list on every command line was tried first, and broke scripts that
+override one on purpose. At a node's start, a retention that shortens waits for its confirmation anyway.
 
-**Test.** `AListThatIsSetTwiceIsRefused` in `settings_test.cc`.
+**Test.** `test_init_refuses_a_retention_that_is_set_twice`.

@@ -73,3 +73,9 @@ def test_updating_a_site_makes_no_secret_anew(tmp_path, missing):
     done = weir(*init, "--dir", tmp_path, "--update", check=False)
     assert done.returncode == 1 and missing in done.stderr
     assert (tmp_path / "plant1" / missing).read_text() == in_use
+
+
+def test_init_refuses_a_retention_that_is_set_twice(tmp_path):
+    rules = ("--set", "office.retention=meter*=10y", "--set", "office.retention=90d")
+    done = weir("init", "office", "--hosts", "o1,o2,o3", "--dir", tmp_path, *rules, check=False)
+    assert done.returncode == 1 and "given twice" in done.stderr

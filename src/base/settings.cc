@@ -170,18 +170,11 @@ Result<Settings> Settings::load(const std::string& path,
     const SettingSpec* spec = find_spec(key);
     take(key, spec != nullptr ? text_of_node(*node, *spec) : std::string());
   }
-  std::set<std::string> given;
   for (const std::string& assignment : overrides) {
     const size_t split = assignment.find('=');
     if (split == std::string::npos) return invalid("--set {}: expected KEY=VALUE", assignment);
-    const std::string key = assignment.substr(0, split);
-    // The second would silently replace the first, where it was probably meant to add to it.
-    const SettingSpec* spec = find_spec(key);
-    if (!given.insert(key).second && spec != nullptr && spec->is_list) {
-      return invalid("--set {} is given twice: give all its items at once, as A,B", key);
-    }
-    settings.lines_.erase(key);
-    take(key, assignment.substr(split + 1));
+    settings.lines_.erase(assignment.substr(0, split));
+    take(assignment.substr(0, split), assignment.substr(split + 1));
   }
   if (!mistakes.empty()) return invalid("{}", fmt::join(mistakes, "\n"));
   return settings;

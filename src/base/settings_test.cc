@@ -48,11 +48,6 @@ TEST(Settings, AListOnTheCommandLineIsRefusedWhereOneValueBelongs) {
               HasSubstr("no brackets"));
 }
 
-TEST(Settings, AListThatIsSetTwiceIsRefused) {
-  EXPECT_THAT(message_of(Settings::load("", {"shape.places=/a", "shape.places=/b"}).status()),
-              HasSubstr("given twice"));
-}
-
 TEST(Settings, WhatIsUnambiguousIsTaken) {
   EXPECT_EQ(load_line(R"(place = ["/a,b"])")->get(kPlace), "/a,b");
   EXPECT_EQ(load_line(R"(place = "[::1]:80")")->get(kPlace), "[::1]:80");

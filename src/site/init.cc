@@ -75,7 +75,12 @@ Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) 
     node.settings["node.data"] = options.data_folder + "/" + node.name;
     for (const std::string& assignment : options.overrides) {
       const size_t split = assignment.find('=');
-      node.settings[assignment.substr(0, split)] = assignment.substr(split + 1);
+      const std::string key = assignment.substr(0, split);
+      // A second rule was probably meant to join the first, whose rows would be erased without it.
+      if (key.ends_with(".retention") && node.settings.contains(key)) {
+        return invalid("--set {} is given twice: give all its rules at once, as A,B", key);
+      }
+      node.settings[key] = assignment.substr(split + 1);
     }
     plan.nodes.push_back(std::move(node));
   }
