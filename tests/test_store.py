@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 
 from harness import wait_until, weir
+from harness.known import expect, known_bug
 from harness.releases import FIRST
 from test_upgrade import upgrade
 
@@ -278,3 +279,15 @@ def test_a_released_store_keeps_its_lineage_break_and_its_retention(start_cluste
     assert cluster.rows("SELECT new_value FROM corrections WHERE key = 'm'") == [[110]]
     assert "to 'old *' 3s, the rest for ever" in admin(office, "retention", "s01", "--confirm")
     assert cluster.rows(query) == [[110], [2]]
+
+
+@known_bug("rows that 0.1.0 had hidden but not erased show again until the retention is confirmed")
+def test_rows_that_the_first_release_had_hidden_stay_gone_after_the_upgrade(start_cluster):
+    rule = {"office.retention": "old *=3s", "budget.catch_up": "1h"}
+    cluster = start_cluster(settings=rule, binary=FIRST.program)
+    plant, query = cluster.substations[0], "SELECT value FROM samples WHERE key = 'old'"
+    plant.write("old v=1 1")
+    cluster.wait_current(plant)
+    wait_until(lambda: plant.write("clock v=1") or cluster.rows(query) == [], "expiry")
+    upgrade(cluster.office)
+    expect(cluster.rows(query) == [], "the expired row is back")

@@ -113,6 +113,16 @@ class Replicas {
       if (!era.entries().empty() && kept.last > kept.after) {
         kept.after = std::min(kept.after, era.entries().begin()->second.stored.range().after);
       }
+      // What has expired is not shown, even before it is erased.
+      for (const auto& [last, entry] : era.entries()) {
+        const Duration keep = node.options.retention;
+        if (keep == 0s || last > kept.last || history.age_of(index, entry.stored.header()) < keep)
+          break;
+        const bool ends_era = last == kept.last && index < history.working_era();
+        if (!entry.stored.file && !entry.stored.header().closes_seal() && !ends_era) continue;
+        expected.clear();
+        kept.after = last;
+      }
       chains_[index].play(kept, expected, history.shown(index, Position{}).value);
     }
     const SnapshotPtr snapshot = node.store->snapshot();

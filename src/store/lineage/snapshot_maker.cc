@@ -61,9 +61,9 @@ SnapshotPtr SnapshotMaker::snapshot() {
   parts->last.position = history_.position();
   add_lapses(*parts);
   add_erasures(*parts);
-  if (!memo_ || rewrites != memo_rewrites_) memo_ = std::make_shared<NewestMemo>();
-  memo_rewrites_ = rewrites;
-  if (parts->lapses.empty()) parts->memo = memo_;
+  const std::pair state(rewrites, parts->erasure);
+  if (std::exchange(memo_state_, state) != state || !memo_) memo_ = std::make_shared<NewestMemo>();
+  parts->memo = memo_;
   return snapshot_ = std::make_shared<const Snapshot>(std::move(parts));
 }
 
@@ -138,13 +138,24 @@ EraView SnapshotMaker::view_of(size_t era) const {
   return view;
 }
 
+// Spans that stand in for a damaged file are as old as that file.
 Duration SnapshotMaker::age_of(const Piece& piece) const {
-  return history_.age_of(piece.era, piece.stored.header());
+  const Era::Entries& entries = history_.ingesters()[piece.era]->era().entries();
+  const auto whole = entries.lower_bound(piece.stored.range().last);
+  return history_.age_of(piece.era,
+                         (whole != entries.end() ? whole->second.stored : piece.stored).header());
 }
 
 size_t SnapshotMaker::count_as_old_as(const PieceList& pieces, Duration age) const {
   const auto is_as_old = [&](const Piece& piece) { return age_of(piece) >= age; };
-  return std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
+  size_t count = std::ranges::partition_point(pieces, is_as_old) - pieces.begin();
+  // Whole seals only, or rows would come back when their live spans became one younger file.
+  while (count > 0 && !pieces[count - 1].stored.file &&
+         !pieces[count - 1].stored.header().closes_seal() &&
+         (count == pieces.size() || pieces[count].era == pieces[count - 1].era)) {
+    --count;
+  }
+  return count;
 }
 
 // For the last era of `parts`.
@@ -177,11 +188,15 @@ void SnapshotMaker::add_stretch(SnapshotParts& parts, uint64_t& stages) {
   stretch_work_.emplace_back([resolver] { resolver->resolve_files(); });
 }
 
-// Files are thinned oldest first, but a peer may supply a later one that is thinned already. So
-// until all are, readers hide what has expired.
+bool SnapshotMaker::hides_expired_rows() const {
+  return retention_known_ || !history_.context().options.retention_awaited;
+}
+
+// Each replica erases in its own time, and a peer may supply a file that is thinned already. So
+// readers hide whatever has expired by the snapshot's position, and all replicas answer alike.
 void SnapshotMaker::add_lapses(SnapshotParts& parts) {
   const StoreOptions& options = history_.context().options;
-  if (options.retention_rules.empty() || options.retention_awaited) return;
+  if (!hides_expired_rows()) return;
   const RetentionSetting setting{options.retention, options.retention_rules};
   std::vector<std::pair<size_t, uint64_t>> ends;
   for (const Duration age : lengths_in(setting)) {
@@ -239,16 +254,20 @@ void SnapshotMaker::add_erasures(SnapshotParts& parts) const {
 
   const StoreOptions& options = history_.context().options;
   const RetentionSetting own{options.retention, options.retention_rules};
-  add_erasures_by(own, options.retention_awaited ? files_.thinned_count : SIZE_MAX, parts);
+  if (hides_expired_rows()) {
+    add_erasures_by(own, SIZE_MAX, parts);
+  } else if (!own.rules.empty()) {
+    add_erasures_by(own, files_.thinned_count, parts);
+  }
   for (const RetentionSetting& setting : earlier_retention_) {
-    if (setting != own) add_erasures_by(setting, files_.thinned_count, parts);
+    if (setting != own && !setting.rules.empty())
+      add_erasures_by(setting, files_.thinned_count, parts);
   }
 }
 
 // In no more than the first `count_max` pieces.
 void SnapshotMaker::add_erasures_by(const RetentionSetting& setting, size_t count_max,
                                     SnapshotParts& parts) const {
-  if (setting.rules.empty()) return;
   for (const Duration age : lengths_in(setting)) {
     const size_t count = std::min(count_as_old_as(parts.pieces, age), count_max);
     if (count == 0) continue;

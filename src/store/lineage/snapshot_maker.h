@@ -23,6 +23,8 @@ class SnapshotMaker {
   void set_earlier_retention(std::vector<RetentionSetting> settings) {
     earlier_retention_ = std::move(settings);
   }
+  // Whether the store's options are known to be in force, though it may not erase by them yet.
+  void set_retention_known(bool known) { retention_known_ = known; }
 
   // For a lane: resolves the files of doubted stretches before a reader has to, and removes the
   // copies that are no longer needed. Null in a store without a doubted stretch.
@@ -47,6 +49,7 @@ class SnapshotMaker {
   Duration age_of(const Piece& piece) const;
   size_t count_as_old_as(const PieceList& pieces, Duration age) const;
   void add_stretch(SnapshotParts& parts, uint64_t& stages);
+  bool hides_expired_rows() const;
   void add_lapses(SnapshotParts& parts);
   void add_hidden(const Piece& piece, std::vector<HiddenAhead>& hidden) const;
   void add_erased(SnapshotParts& parts, size_t era, const Mark& through,
@@ -57,11 +60,12 @@ class SnapshotMaker {
 
   const History& history_;
   std::vector<RetentionSetting> earlier_retention_;
+  bool retention_known_ = false;
   Files files_;
   SnapshotPtr snapshot_;
   std::vector<std::function<void()>> stretch_work_;  // for `snapshot_`
   std::shared_ptr<NewestMemo> memo_;
-  uint64_t memo_rewrites_ = 0;
+  std::pair<uint64_t, uint64_t> memo_state_;  // the rewrites and the erasure that it is for
   std::shared_ptr<std::atomic<bool>> was_read_ = std::make_shared<std::atomic<bool>>(false);
 };
 

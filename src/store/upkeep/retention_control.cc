@@ -149,6 +149,9 @@ void RetentionControl::tell_snapshots() {
   history_.snapshots().set_earlier_retention(settings_so_far());
   const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
   (history_.context().retention_so_far = record.earlier).push_back(record.setting);
+  // This node's own settings must agree, or its record may be that of an old disk.
+  history_.snapshots().set_retention_known(vote_.in_force() && !record.unproven &&
+                                           record.setting == vote_.own());
 }
 
 // Expiry does not wait for this, since on a full disk it must come first.

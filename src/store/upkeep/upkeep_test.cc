@@ -166,6 +166,7 @@ TEST(Upkeep, APowerCutAtAnyStepOfExpiryLeavesAWholeSuffix) {
     node.machine.disk.faults.changes_until_frozen = step;
     world.scheduler.run_for(3s);
     node.machine.disk.faults = {};
+    node.options.retention = 0s;  // so that reads show all that is left
     node.power_cycle();
     Table expected;
     chain.play({node.store->floor().position, chain.last().position}, expected);
