@@ -19,6 +19,6 @@ The older model of [billing.md](billing.md) had no part in that, but for the rul
 | Troubles in a history | Billable totals | Withheld by 0.2.0 | Withheld now | Wrong totals or intervals now |
 |---|---|---|---|---|
 | 0 | 25,000 | 2 | 3 | 0 |
-| 1 | 16,702 | 55 | 70 | 0 |
+| 1 | 16,702 | 55 | 71 | 0 |
 | 2 | 11,609 | 245 | 275 | 0 |
-| 5 | 5,027 | 437 | 446 | 0 |
+| 5 | 5,027 | 437 | 449 | 0 |

@@ -5,7 +5,9 @@
   with only `stray_zero`.
 - **Cause:** Each fall to zero and each return counted as the meter at work, so the search after the period ended before
   the catch-up.
-- **Fix:** Only progress counts, and not a detour from which the register came back. Far after the period, zeros no
-  longer use up the room for readings.
+- **Fix:** Only progress counts, and not a detour from which the register came back. The room for readings after the
+  period is spread over the time searched, so a fast meter's glitches cannot use it up.
+- **On the way:** A first fix ignored zeros far from the period, but other glitches still used up the room.
 - **Cost:** Such a meter is read for longer.
-- **Test:** `freeze_with_zeros` in `energy_registers_test.cc`.
+- **Test:** `Energy.GlitchesDoNotCrowdOutTheEndOfAFastMetersFreeze`, and
+  `freeze_with_zeros` in `energy_registers_test.cc`.

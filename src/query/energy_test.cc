@@ -290,6 +290,36 @@ TEST(Energy, TwoBadReadingsThatFitEachOtherDoNotEndAHistory) {
   EXPECT_EQ(meter_of(99, garbage).intervals(95, 96).at(0).line(), "1421 ok");
 }
 
+TEST(Energy, AStandstillThatEndsInASilenceMayHaveCaughtUpInIt) {
+  test_store::Tick tick;
+  for (int at = -96; at <= 600; ++at) {
+    const int shown = at > 80 && at <= 120 ? 80 : at;
+    if (at <= 120 || at >= 300)
+      tick.writes.push_back(whole("m", at * kQuarterNs, 200'000 + shown * 500));
+  }
+  EXPECT_EQ(Meter(tick).total(0, 96).flags, "stuck");
+  EXPECT_EQ(Meter(tick).total(0, 80).amount, 40'000);
+}
+
+// Read every 10 seconds, from a day before quarter 0 until five days after.
+Meter fast_meter_of(const std::function<int64_t(int poll)>& register_at) {
+  test_store::Tick tick;
+  for (int poll = -8640; poll <= 5 * 8640; ++poll) {
+    tick.writes.push_back(whole("m", poll * kMinuteNs / 6, register_at(poll)));
+  }
+  return Meter(tick);
+}
+
+TEST(Energy, GlitchesDoNotCrowdOutTheEndOfAFastMetersFreeze) {
+  for (const int64_t wild : {0, 65535}) {
+    const Meter meter = fast_meter_of([&](int poll) {
+      if (poll < -360 || poll > 9000) return int64_t{900'000} + poll * 10;
+      return poll % 2 != 0 ? wild : 900'000 - 3600;
+    });
+    EXPECT_THAT(meter.total(-48, 0).flags, HasSubstr("stuck")) << wild;
+  }
+}
+
 // With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.
 test_store::Tick troubled_meter(Chain& chain) {
   const auto one_in = [&](uint64_t count) { return chain.random() % count == 0; };

@@ -56,10 +56,8 @@ class Checker {
     for (size_t next = 1; next < stretches.size(); ++next) {
       doubt_around(stretches[next - 1], stretches[next]);
     }
-    if (!stretches.empty()) {
-      doubt_last_stretch(stretches);
-      doubt_last_standstill(stretches.back());
-    }
+    if (!stretches.empty()) doubt_last_stretch(stretches);
+    for (const Stretch& stretch : stretches) doubt_standstill(stretch);
     for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
       if (may_hide_turn(at)) doubt_step(at, kTurn);
     }
@@ -258,19 +256,23 @@ class Checker {
     }
   }
 
-  // A meter that now stands still for much longer than it ever did may yet catch up.
-  void doubt_last_standstill(const Stretch& stretch) {
+  // A meter that stands still for much longer than it otherwise does may be frozen. If the end of
+  // that was not seen, it may have caught up in the silence, or may yet.
+  void doubt_standstill(const Stretch& stretch) {
     if (stretch.rises < kWorkingChanges) return;
-    size_t changed = stretch.first;
-    double pause_max_ns = load_.spacing_ns * 2;
-    for (size_t at = changed + 1; at <= stretch.last; ++at) {
-      if (value(at) == value(changed)) continue;
-      pause_max_ns = std::max(pause_max_ns, elapsed_ns(*readings_[changed], *readings_[at - 1]));
-      changed = at;
+    Stretch longest;
+    double longest_ns = 0;
+    double others_ns = load_.spacing_ns * 2;
+    for (size_t first = stretch.first, last = first; last <= stretch.last; first = ++last) {
+      while (last < stretch.last && value(last + 1) == value(first)) ++last;
+      const double pause_ns = elapsed_ns(*readings_[first], *readings_[last]);
+      others_ns = std::max(others_ns, std::min(pause_ns, longest_ns));
+      if (pause_ns > longest_ns) longest = {first, last};
+      longest_ns = std::max(longest_ns, pause_ns);
     }
-    const double pause_ns = elapsed_ns(*readings_[changed], *readings_[stretch.last]);
-    if (pause_ns > 2 * pause_max_ns && pause_ns < static_cast<double>(kIdleReachNs)) {
-      doubt(changed + 1, stretch.last + 1, kStuck);
+    if (longest_ns <= 2 * others_ns || longest_ns >= static_cast<double>(kIdleReachNs)) return;
+    if (longest.last + 1 == readings_.size() || ends_silence(longest.last + 1)) {
+      doubt(longest.first + 1, longest.last + 1, kStuck);
     }
   }
 

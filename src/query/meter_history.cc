@@ -86,6 +86,7 @@ class ReadingFold final : public SeriesFold {
         visit_(visit) {}
 
   Status run(const Snapshot& snapshot, const Selection& range, PageBuilder& out) {
+    range_ns_ = Amount{range.to_ns} - range.from_ns;
     if (metering_.quality) {
       WEIR_ASSIGN(qualities_, read_quality(snapshot, range, {}, *metering_.quality, out));
     }
@@ -129,18 +130,27 @@ class ReadingFold final : public SeriesFold {
     std::vector<Reading>& readings = history_.readings;
     const bool leaps = pace_.leaps_to(reading);
     const bool beside_leap = std::exchange(leapt_, leaps) || leaps;
-    // Far after the period, stray zeros must not crowd out the end of a standstill.
-    if (side_ == Side::after && readings.size() >= kSideReadingsMax / 2 && reading.value == 0)
+    if (is_crowded()) {
+      readings.back() = reading;
       return;
-    if ((side_ == Side::after && readings.size() >= kSideReadingsMax) ||
-        (readings.size() >= 2 && adds_nothing(readings.end()[-2], readings.back(), reading) &&
-         !(beside_leap && is_near_edge(readings.back())))) {
+    }
+    if (readings.size() >= 2 && adds_nothing(readings.end()[-2], readings.back(), reading) &&
+        !(beside_leap && is_near_edge(readings.back()))) {
       reading.count += readings.back().count;
       readings.back() = reading;
       return;
     }
     readings.push_back(reading);
     if (readings.size() >= 2 * kSideReadingsMax) keep_nearest();
+  }
+
+  // After the period, half the room goes to the nearest readings. The rest is spread evenly over
+  // the range, so that it shows how a standstill ended however many glitches came before.
+  bool is_crowded() const {
+    const std::vector<Reading>& readings = history_.readings;
+    return side_ == Side::after && readings.size() >= kSideReadingsMax / 2 &&
+           Amount{readings.back().time_ns} - readings.end()[-2].time_ns <
+               range_ns_ / (kSideReadingsMax / 2);
   }
 
   bool adds_nothing(const Reading& first, const Reading& middle, const Reading& last) const {
@@ -172,6 +182,7 @@ class ReadingFold final : public SeriesFold {
   const Side side_;
   const Visit visit_;
   SiblingFields qualities_;
+  Amount range_ns_ = 0;
 
   MeterHistory history_;
   Pace pace_;

@@ -70,7 +70,8 @@ MeterLoad learn_load(MeterHistory& history, Amount unit, Amount modulus) {
     const Reading& to = *readings[at];
     if (to.value != from.value) changed = at;
     if (at <= ends || is_exchange(history.exchanges, *readings[at - 1], to)) continue;
-    (to.value < from.value ? falls : steps) += to.count;
+    falls += to.value < from.value ? 1 : 0;
+    steps += to.value < from.value ? 0 : to.count;
     if (to.value > from.value && !is_all_ones(to.value / unit)) {
       rises.push_back({static_cast<double>(to.value - from.value), elapsed_ns(from, to),
                        elapsed_ns(*readings[at - 1], to)});
