@@ -145,7 +145,10 @@ def test_two_sensors_files_do_not_overwrite_each_other(tmp_path):
     assert done.returncode == 1 and "other.csv fill the same series" in done.stderr
     weir("preview", *overlapping)
     weir("preview", *overlapping, "--measurement=m", "--keep-last")
-    weir("preview", tmp_path / "one.csv", tmp_path / "next.csv", "--measurement=m")
+    meeting = [tmp_path / "one.csv", tmp_path / "next.csv"]
+    assert "different values" in weir("preview", *meeting, "--measurement=m", check=False).stderr
+    meeting[1].write_text("time,a\n1700000002,one\n1700000004,next\n")
+    weir("preview", *meeting, "--measurement=m")
     for file in overlapping:
         file.write_text(f"time,a\n1700000000,{file.stem}\n")
     assert weir("preview", *overlapping, "--measurement=m", check=False).returncode == 1

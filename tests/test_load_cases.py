@@ -36,6 +36,16 @@ def flux(*values, kind="double", bay=7):
     return head + "".join(f",,0,{t},{v},kw,meter,{bay}\n" for t, v in zip((T0, T1, T2), values))
 
 
+def pivot(groups):
+    """`groups` marks the measurement and the bay."""
+    return (
+        f"#group,false,false,false,{groups},false,false\n"
+        "#datatype,string,long,dateTime:RFC3339,string,string,double,string\n"
+        "#default,_result,,,,,,\n,result,table,_time,_measurement,bay,kw,quality\n"
+        f",,0,{T0},meter,7,1.5,good\n"
+    )
+
+
 def autumn(header, *rows):
     """A file of the night on which Europe's clocks went back."""
     return "\n".join([header, *(f"2024-10-27 {row}" for row in rows), ""])
@@ -170,6 +180,69 @@ LOADED = {
         ["--zone", "+01:00"],
         series("a", 1.0, times=that_night("00:00")),
     ),
+    "short rows: no cell for an empty comment, and no last line end": (
+        table("Time,a,Comment", "1", "2,new", "3", "4").rstrip(),
+        [],
+        series("a", 1.0, 2.0, 3.0, 4.0) + series("Comment", None, "new"),
+    ),
+    "short rows: a cut one is skipped": (
+        table("Time,a,b", "100,2", "1").rstrip(),
+        ["--skip-bad-rows"],
+        series("a", 100.0) + series("b", 2.0),
+    ),
+    "names: a column that is blank throughout": (
+        table("Time,Meter,Channel,Value", "#1,,5"),
+        [],
+        series("Value", 5.0, key="m,Meter=#1"),
+    ),
+    "second table: the same header and units again, and a remark": (
+        f"Time,a\n,kW\n{T0},1\n# restarted\n{T1},2\nTime,a\n,kW\n{T2},3\n",
+        [],
+        series("a", 1.0, 2.0, 3.0),
+    ),
+    "files: they meet at one value": (
+        {"jan.csv": table("Time,a", "1", "2"), "feb.csv": f"Time,a\n{T1},2.0\n{T2},3\n"},
+        ["--measurement", "m"],
+        series("a", 1.0, 2.0, 3.0),
+    ),
+    "huge: a whole number with a decimal zero": (
+        table("Time,a", "9007199254740993.0"),
+        [],
+        series("a", 9007199254740993),
+    ),
+    "influx 1: fields with the names of tags": (
+        f"name,tags,time,signal,device,value\nups,site=a,{ns(T0)},-71,SMT ,1.5\n",
+        [],
+        series("signal", -71.0, key="ups,site=a")
+        + series("device", "SMT ", key="ups,site=a")
+        + series("value", 1.5, key="ups,site=a"),
+    ),
+    "influx 1: no tags": (
+        f"name,time,hz\ngrid,{ns(T0)},50.5\n",
+        [],
+        series("hz", 50.5, key="grid"),
+    ),
+    "influx 1: a tag that ends in a space": (
+        f"name,tags,time,a\nm,t=x,{ns(T0)},1\nm,t=x\\ ,{ns(T1)},2\n",
+        [],
+        series("a", 1.0, key="m,t=x") + series("a", None, 2.0, key="m,t=x\\ "),
+    ),
+    "influx 2: a tag called table, and spaces": (
+        flux("a ", kind="string", bay="7 ").replace(",bay", ",table"),
+        [],
+        series("kw", "a ", key="meter,table=7\\ "),
+    ),
+    "influx 2: a pivot": (
+        pivot("true,true"),
+        [],
+        series("kw", 1.5, key="meter,bay=7") + series("quality", "good", key="meter,bay=7"),
+    ),
+    "influx 2: a regrouped pivot, with its tags named": (
+        pivot("false,false"),
+        ["--tag-column=bay", "--measurement=meter"]
+        + [f"--ignore-column={name}" for name in (1, "table", "_measurement")],
+        series("kw", 1.5, key="meter,bay=7") + series("quality", "good", key="meter,bay=7"),
+    ),
     "influx 2: several rows and types": (
         flux(1.5, 2.5, 3.5) + "\n" + flux(4, 5, kind="long", bay=8),
         [],
@@ -257,6 +330,110 @@ REFUSED = {
     "period: until midnight": ("Time,a\n2024-01-15 23:00-00:00,1\n", [], ["is a period"]),
     "CET: in summer": ("Time,a\n2024-07-15 12:00 CET,1\n", [], ["line 2", "--zone CET"]),
     "CET: in summer, with another zone": ("Time,a\n2024-07-15 12:00 CET,1\n", UTC, ["--zone CET"]),
+    "quotes: rows without the last cell": (
+        table("Time,a,Comment", '1,"new pipe', "2", "3", '4,valve 3"'),
+        [],
+        ["line 2: a quote in column 'Comment'"],
+    ),
+    "quotes: padded cells, and carriage returns": (
+        f'Tag, Time, a, Comment\rA, {T0}, 1, "new\rA, {T1}, 2, 3"\r',
+        [],
+        ["line 2: a quote in column 'Comment'"],
+    ),
+    "quotes: before the time": (
+        f'Comment,Time,a\n"new,{T0},1\n3",{T1},2\n',
+        [],
+        ["line 2: a quote in column 'Comment'"],
+    ),
+    "names: merged cells": (
+        table("Time,Device,Sensor,Value", "A,t,1", ",t,2", "B,t,3"),
+        [],
+        ["line 3: column 'Device' names no sensor"],
+    ),
+    "names: rounded": (table("Time,Meter,Value", "7.35999e+17,1"), [], ["line 2", "rounded"]),
+    "names: NULL": (table("Time,Meter,Value", "NULL,1"), [], ["line 2: 'NULL'", "--tag-column"]),
+    "names: a row that is commented out": (
+        f"Meter,Time,Value\nM1,{T0},1\n#M1,{T1},2\n",
+        [],
+        ["line 3: '#M1'"],
+    ),
+    "names: plus and minus": (
+        table("Time,Direction,kWh", "+,8000", "-,10", "+,8001", "-,11"),
+        [],
+        ["'+' on line 2 and '-' on line 3", "--tag-column"],
+    ),
+    "field name: a backslash before a space": (
+        {"a.csv": table("Time,a", "1"), "b.csv": table("Time,C:\\ free", "2")},
+        [],
+        ["b.csv: line 1", "backslash"],
+    ),
+    "files: they meet at two values": (
+        {"feb.csv": f"Time,a\n{T1},5.5\n{T2},3\n", "jan.csv": table("Time,a", "1", "0.1")},
+        ["--measurement", "m"],
+        ["feb.csv: m a=5.5", "jan.csv: m a=0.1", "--keep-last"],
+    ),
+    "files: two exports of InfluxDB 2": (
+        {"north.csv": flux(1, 2), "south.csv": flux(3, 4)},
+        [],
+        ["south.csv fill the same series", "--tag"],
+    ),
+    "influx 2: a regrouped pivot": (pivot("false,false"), [], ["line 5: column 'bay'", "group()"]),
+    "influx 2: a pivot regrouped by one tag": (pivot("false,true"), [], ["column 'quality'"]),
+    "short rows: the file was cut": (
+        table("Time,a,b", "100,2", "1").rstrip(),
+        [],
+        ["line 3: the file ends in the middle"],
+    ),
+    "short rows: cut in its time": (
+        "a,Time\n1,1700000000\n2,17000",
+        [],
+        ["line 3: the file ends in the middle"],
+    ),
+    "short rows: a cell is missing": (
+        table("Time,a,b", "1,230", "230", "3,230", "4,230"),
+        [],
+        ["line 3: it has 2 cells"],
+    ),
+    "short rows: line protocol cut in its time": (
+        {"m.lp": f"m a=1 {ns(T0)}\nm a=2 {ns(T1) // 10}"},
+        [],
+        ["line 2: the file ends in the middle"],
+    ),
+    "line protocol: two units of time": (
+        {"m.lp": f"m a=1 1700000000\nm a=2 {ns(T1)}\n"},
+        [],
+        ["line 1", "another unit"],
+    ),
+    "second table: named in comments": (
+        f"Time,a\n# North\n{T0},1\n# South\n{T1},2\n",
+        [],
+        ["line 4 begins another table"],
+    ),
+    "second table: named as the title is": (
+        f"Meter A\nTime,a\n{T0},1\nMeter B\n{T1},2\n",
+        ["--skip-bad-rows"],
+        ["line 4 begins another table"],
+    ),
+    "second table: swapped columns under an unnamed time": (
+        f",a,b\n{T0},1,2\n,b,a\n{T1},2,1\n",
+        ["--skip-bad-rows"],
+        ["line 3 names other columns"],
+    ),
+    "second table: other units": (
+        f"Time,a\n,kW\n{T0},1000\nTime,a\n,MW\n{T1},1\n",
+        ["--skip-bad-rows"],
+        ["line 5 gives other units"],
+    ),
+    "second table: another retention policy": (
+        {
+            "m.lp": "".join(
+                f"# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:{policy}\nm a=1 {ns(T0)}\n"
+                for policy in ("raw", "means")
+            )
+        },
+        [],
+        ["line 6", "'d/means'", "--db"],
+    ),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 
@@ -293,6 +470,16 @@ def test_a_file_is_stored_as_it_reads(load, name):
     # By their spelling, so that 1, 1.0 and True differ.
     assert sorted(map(repr, rows)) == sorted(map(repr, expected))
     assert f"Saved {len(expected)} samples" in done.stdout
+
+
+def test_the_default_policy_is_no_part_of_a_dbs_name(shared_cluster, tmp_path):
+    node = shared_cluster.substations[0].leader()
+    node.post("/api/v2/write?bucket=scada/autogen", f"m a=1 {ns(T0)}").ok()
+    (tmp_path / "m.csv").write_text(table("Time,a", "2"))
+    weir("load", tmp_path / "m.csv", "--db", "scada/autogen", *node.target)
+    assert node.sql("SELECT db, value FROM samples WHERE db LIKE 'scada%'")["rows"] == [
+        ["scada", 2]
+    ]
 
 
 @pytest.mark.parametrize("name", REFUSED)

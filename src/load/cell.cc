@@ -155,6 +155,12 @@ CellReading read_cell(std::string_view cell) {
           cell.find_first_of(".,") != std::string_view::npos};
 }
 
+bool is_rounded(std::string_view cell) {
+  const size_t exponent = cell.find_first_of("eE");
+  return exponent != std::string_view::npos && cell[exponent + 1] != '-' &&
+         (cell[exponent + 1] == '+' || cell.find_first_of(".,") != std::string_view::npos);
+}
+
 bool is_true(std::string_view cell) { return equals_word(cell, "true"); }
 
 std::string shortened(std::string_view text, size_t size) {

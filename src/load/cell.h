@@ -31,6 +31,9 @@ CellReading read_cell(std::string_view cell);
 // one under this decimal mark.
 bool append_number(std::string& out, std::string_view cell, char decimal_mark);
 
+// For a cell of kind number: whether it is a long one that has lost its end, as 7.35999E+17 has.
+bool is_rounded(std::string_view cell);
+
 // For a cell of kind boolean.
 bool is_true(std::string_view cell);
 

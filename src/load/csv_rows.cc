@@ -33,6 +33,7 @@ struct RowBatch {
   struct End {
     uint64_t line = 0;
     size_t cell = 0;
+    bool is_unended = false;
   };
   std::string bytes;              // the cells, joined
   std::vector<size_t> cell_ends;  // in `bytes`
@@ -46,19 +47,24 @@ struct RowBatch {
   size_t whole_bytes() const { return whole_cells() == 0 ? 0 : cell_ends[whole_cells() - 1]; }
 };
 
-Result<bool> visit_batch(const RowBatch& batch,
+Result<bool> visit_batch(const RowBatch& batch, Padding padding,
                          const std::function<Result<bool>(const Row&)>& visit) {
   std::vector<std::string_view> cells;
+  std::vector<std::string_view> padded;
   size_t cell = 0;
   size_t begin = 0;
   for (const RowBatch::End& row : batch.row_ends) {
     cells.clear();
+    padded.clear();
     for (; cell < row.cell; begin = batch.cell_ends[cell++]) {
-      cells.push_back(trimmed({batch.bytes.data() + begin, batch.cell_ends[cell] - begin}));
+      const std::string_view whole(batch.bytes.data() + begin, batch.cell_ends[cell] - begin);
+      cells.push_back(trimmed(whole));
+      if (padding == Padding::kept) padded.push_back(whole);
     }
+    const size_t width = cells.size();
     while (!cells.empty() && cells.back().empty()) cells.pop_back();
     if (cells.empty()) continue;
-    WEIR_ASSIGN(const bool wants_more, visit({row.line, cells}));
+    WEIR_ASSIGN(const bool wants_more, visit({row.line, cells, width, row.is_unended, padded}));
     if (!wants_more) return false;
   }
   return true;
@@ -66,9 +72,11 @@ Result<bool> visit_batch(const RowBatch& batch,
 
 class RowParser {
  public:
-  RowParser(char delimiter, Stage<RowBatch>& visitor) : delimiter_(delimiter), visitor_(visitor) {
+  RowParser(char delimiter, Padding padding, Stage<RowBatch>& visitor)
+      : delimiter_(delimiter), visitor_(visitor) {
     WEIR_CHECK(csv_init(&parser_, CSV_REPALL_NL) == 0);
     csv_set_delim(&parser_, delimiter);
+    if (padding == Padding::kept) csv_set_space_func(&parser_, [](unsigned char) { return 0; });
     csv_set_blk_size(&parser_, 64 << 10);
   }
   RowParser(const RowParser&) = delete;
@@ -97,6 +105,7 @@ class RowParser {
   // libcsv's own check for an open quote needs its strict mode, which would refuse `5" pipe`. But
   // a newline ends any row unless a quote is open.
   Status finish() {
+    is_at_end_ = true;
     WEIR_TRY(take("\n").status());
     return ended_a_row_ ? ok() : invalid("line {} opens a quote that is never closed", line_);
   }
@@ -132,6 +141,7 @@ class RowParser {
       end = std::min(line.find(delimiter_, begin), line.size());
       batch_.add_cell(line.substr(begin, end - begin));
     }
+    if (line.ends_with(delimiter_)) batch_.add_cell("");
     batch_.row_ends.push_back({line_++, batch_.cell_ends.size()});
     return true;
   }
@@ -148,7 +158,7 @@ class RowParser {
     const std::string_view bytes = std::string_view(batch_.bytes).substr(batch_.whole_bytes());
     const bool completes_crlf =
         after_return_ && terminator == '\n' && batch_.whole_cells() == batch_.cell_ends.size();
-    batch_.row_ends.push_back({line_, batch_.cell_ends.size()});
+    batch_.row_ends.push_back({line_, batch_.cell_ends.size(), is_at_end_});
     line_ += count_newlines(bytes) + (completes_crlf ? 0 : 1);
     after_return_ = terminator == '\r';
   }
@@ -160,19 +170,31 @@ class RowParser {
   uint64_t line_ = 1;
   bool after_return_ = false;
   bool ended_a_row_ = false;
+  bool is_at_end_ = false;
 };
 
 }  // namespace
 
 Status read_rows(const TextFile& file, char delimiter,
-                 const std::function<Result<bool>(const Row&)>& visit) {
-  Stage<RowBatch> visitor([&](const RowBatch& batch) { return visit_batch(batch, visit); });
-  RowParser parser(delimiter, visitor);
+                 const std::function<Result<bool>(const Row&)>& visit, Padding padding) {
+  Stage<RowBatch> visitor(
+      [&](const RowBatch& batch) { return visit_batch(batch, padding, visit); });
+  RowParser parser(delimiter, padding, visitor);
   Status parsed = file.read([&](std::string_view text) { return parser.take(text); });
   if (parsed.ok()) parsed = parser.finish();
   // A fault further on does not concern a visitor that has had enough.
   WEIR_ASSIGN(const bool wants_more, visitor.wait());
   return wants_more ? parsed : ok();
+}
+
+Padding padding_at(const TextFile& file, char delimiter, uint64_t line) {
+  bool is_bare = false;
+  const auto look = [&](const Row& row) {
+    is_bare = std::ranges::equal(row.cells, row.padded.first(row.cells.size()));
+    return row.line < line;
+  };
+  return read_rows(file, delimiter, look, Padding::kept).ok() && is_bare ? Padding::kept
+                                                                         : Padding::dropped;
 }
 
 }  // namespace weir::load

@@ -57,6 +57,8 @@ class FluxWalk {
     if (table_.header.cells.empty()) return ok();
     if (row.cells.size() > table_.header.cells.size())
       return invalid("it has more cells than line {} names", table_.header.line);
+    if (row.is_unended && row.width < table_.header.cells.size())
+      return invalid("the file ends in the middle of this row");
     return take_record(row);
   }
 
@@ -80,6 +82,9 @@ class FluxWalk {
     const auto cell_at = [&](size_t column) {
       return row.cell(column).empty() ? table_.defaults.cell(column) : row.cell(column);
     };
+    const auto text_at = [&](size_t column) {
+      return row.cell(column).empty() ? cell_at(column) : row.text(column);
+    };
     const auto cell_of = [&](std::string_view name) {
       return cell_at(std::ranges::find(names, name) - names.begin());
     };
@@ -89,21 +94,29 @@ class FluxWalk {
     for (size_t column = 0; column < names.size(); ++column) {
       const std::string& name = names[column];
       const std::string_view cell = cell_at(column);
-      if (cell.empty() || name.empty() || name == "table" || name == "_start" || name == "_stop" ||
-          name == "_time" || (name == "_field" && !is_pivoted))
+      // A tag may be called `table` or `result` too.
+      const bool is_first = std::ranges::find(names, name) == names.begin() + column;
+      if (cell.empty() || name.empty() || (name == "table" && is_first) || name == "_start" ||
+          name == "_stop" || name == "_time" || (name == "_field" && !is_pivoted))
         continue;
       const std::string_view type = table_.types.cell(column);
-      if (name == "result") {
+      if (name == "result" && is_first) {
         WEIR_TRY(check_result(cell));
       } else if (name == "_measurement" && options_.measurement.empty()) {
-        key.measurement = on_one_line(cell);
+        key.measurement = on_one_line(text_at(column));
       } else if (name == "_value") {
-        const std::string_view field = cell_of("_field");
-        WEIR_TRY(append_field(fields, field.empty() ? name : field, type, cell));
-      } else if (is_tag(column, is_pivoted)) {
-        key.tags.push_back({on_one_line(name), on_one_line(cell)});
+        const std::string_view field = text_at(std::ranges::find(names, "_field") - names.begin());
+        WEIR_TRY(append_field(fields, field.empty() ? name : field, type, cell, text_at(column)));
+      } else if (name == "_measurement" || is_tag(column, is_pivoted)) {
+        key.tags.push_back({on_one_line(name), on_one_line(text_at(column))});
+      } else if (type == "string" && !has_own_groups()) {
+        return invalid(
+            "column {} could be a tag or a field, since the query has regrouped its pivot. Export "
+            "it without group(); or read it as a plain CSV file, and name its tags with "
+            "--tag-column",
+            shown(name));
       } else {
-        WEIR_TRY(append_field(fields, name, type, cell));
+        WEIR_TRY(append_field(fields, name, type, cell, text_at(column)));
       }
     }
     const std::string_view time = cell_of("_time");
@@ -120,14 +133,25 @@ class FluxWalk {
     return visit_(line_);
   }
 
+  bool is_grouped_by(size_t column) const {
+    return plain_name(table_.groups.cell(column)) == "true";
+  }
+
   // A query that ends in `group()` marks no column as a tag, but its tags are still there.
   bool is_tag(size_t column, bool is_pivoted) const {
-    if (table_.groups.cell(column) == "true" || table_.groups.cell(column) == "TRUE") return true;
     const std::string_view type = table_.types.cell(column);
-    if (!is_pivoted) return type.empty() || type == "string";
-    const bool is_grouped = std::ranges::any_of(
-        table_.groups.cells, [](const std::string& cell) { return plain_name(cell) == "true"; });
-    return !is_grouped && type == "string";
+    return is_grouped_by(column) || (!is_pivoted && (type.empty() || type == "string"));
+  }
+
+  // Whether the table is still grouped as InfluxDB stores it, which is by every tag.
+  bool has_own_groups() const {
+    bool has_any = false;
+    for (size_t column = 0; column < table_.header.cells.size(); ++column) {
+      const std::string& name = table_.header.cells[column];
+      if ((name == "_measurement" || name == "_start") && !is_grouped_by(column)) return false;
+      has_any |= is_grouped_by(column);
+    }
+    return has_any;
   }
 
   Status check_result(std::string_view name) {
@@ -140,7 +164,7 @@ class FluxWalk {
   }
 
   Status append_field(std::string& out, std::string_view name, std::string_view type,
-                      std::string_view cell) const {
+                      std::string_view cell, std::string_view text) const {
     if (type.empty()) type = likely_type(cell);
     std::string value;
     if (type == "double" || type == "long" || type == "unsignedLong") {
@@ -158,8 +182,9 @@ class FluxWalk {
         return invalid("{} is neither true nor false", shown(cell));
       value = is_true(cell) ? "true" : "false";
     } else {
-      append_string(value, cell);
+      append_string(value, text);
     }
+    if (name.find('\\') != std::string_view::npos) WEIR_TRY(check_field_name(on_one_line(name)));
     if (!out.empty()) out += ',';
     append_escaped_name(out, on_one_line(name));
     out.append("=").append(value);
@@ -183,12 +208,13 @@ Status read_lines(const TextFile& file, const Options& options, char delimiter,
   Status visited;
   const SampleCounter::Visit noting_visit = [&](const Line& line) { return visited = visit(line); };
   FluxWalk walk(file, options, std::move(times), noting_visit);
-  WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) -> Result<bool> {
+  const auto take = [&](const Row& row) -> Result<bool> {
     const Status status = walk.take(row);
     WEIR_TRY(visited);
     if (!status.ok()) return invalid("line {}: {}", row.line, message_of(status));
     return true;
-  }));
+  };
+  WEIR_TRY(read_rows(file, delimiter, take, padding_at(file, delimiter, 1)));
   return walk.finish();
 }
 
@@ -227,6 +253,7 @@ Result<Source> survey_flux(const TextFile& file, const Options& options, char de
         "their tags; if the later row is a correction, use --keep-last",
         count.clash->first, count.clash->second);
   }
+  preview.series = counter.series_hashes();
   preview.samples = count.kept;
   preview.repeated = count.repeated;
   preview.facts = {{"format", "InfluxDB 2's annotated CSV"},

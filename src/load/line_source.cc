@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <absl/strings/match.h>
 
 #include "load/cell.h"
@@ -18,22 +19,32 @@ constexpr size_t kWindowBytes = kUntrustedBytes + (256 << 10);
 
 // A string may hold newlines, so only the parser knows where a line ends. It is given a window of
 // the file, and trusted for the lines that begin more than a line's limit before the window's end.
+// `visit_comments` gets what stands between lines.
 Status read_lines(const TextFile& file, int64_t unit_ns,
-                  const std::function<Status(const Line&)>& visit) {
+                  const std::function<Status(const Line&)>& visit,
+                  const std::function<void(std::string_view)>& visit_comments = nullptr) {
   std::string window;
   uint64_t lines_before = 0;
   const auto drain = [&](bool at_end) {
     const char* trusted_end = window.data() + window.size() - (at_end ? 0 : kUntrustedBytes);
     size_t done = window.rfind('\n') + 1;
     LineReader reader(window, unit_ns, kNoTimeNs);
+    const char* passed = window.data();
+    const auto pass_to = [&](const char* end) {
+      if (visit_comments && end > passed + 2) visit_comments({passed, end});
+      passed = end;
+    };
     for (Line line; reader.next(line);) {
+      pass_to(line.source.data());
       if (line.source.data() >= trusted_end) {
         done = line.source.data() - window.data();
         break;
       }
       line.number += lines_before;
+      passed = line.source.end();
       WEIR_TRY(visit(line));
     }
+    pass_to(window.data() + done);
     if (done == 0 && !at_end) return invalid("line {}: it is longer than 1 MiB", lines_before + 1);
     lines_before += count_newlines({window.data(), done});
     window.erase(0, done);
@@ -45,6 +56,51 @@ Status read_lines(const TextFile& file, int64_t unit_ns,
     return true;
   }));
   return drain(true);
+}
+
+// `influx_inspect export` names the database and the retention policy only in comments.
+class ExportContext {
+ public:
+  void take_comments(std::string_view text) {
+    for (size_t i = 0; i < kMarks.size(); ++i) {
+      const size_t at = text.rfind(kMarks[i]);
+      if (at == std::string_view::npos) continue;
+      const std::string_view rest = text.substr(at + kMarks[i].size());
+      now_[i] = rest.substr(0, rest.find_first_of("\r\n"));
+      absl::StripAsciiWhitespace(&now_[i]);
+    }
+  }
+
+  // For each line.
+  Status check() {
+    if (!first_) first_ = now_;
+    if (*first_ == now_) return ok();
+    return invalid(
+        "it belongs to {}, and the lines above to {}. Split the file at the CONTEXT comment, and "
+        "load each part with its own --db",
+        shown(now_[0] + "/" + now_[1]), shown((*first_)[0] + "/" + (*first_)[1]));
+  }
+
+ private:
+  static constexpr std::array<std::string_view, 2> kMarks = {"# CONTEXT-DATABASE:",
+                                                             "# CONTEXT-RETENTION-POLICY:"};
+  std::array<std::string, 2> now_;
+  std::optional<std::array<std::string, 2>> first_;
+};
+
+// What a cut file's last line looks like: its time has lost digits.
+Status check_last_line(const TextFile& file, uint64_t number, int64_t time_ns, int64_t least_ns) {
+  if (time_ns < 0 || time_ns > least_ns / 4) return ok();
+  bool is_ended = false;
+  WEIR_TRY(file.read([&](std::string_view text) {
+    if (!text.empty()) is_ended = text.ends_with('\n');
+    return true;
+  }));
+  if (is_ended) return ok();
+  return invalid(
+      "line {}: the file ends in the middle of its time, which reads as {}. Remove the line, "
+      "or end it if it is whole",
+      number, format_wall(time_ns));
 }
 
 Status check_line(const Line& line, SampleCounter& counter) {
@@ -93,13 +149,28 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   WEIR_ASSIGN(const int64_t unit_ns, parse_precision(options.precision));
   Preview preview;
   SampleCounter counter(file.file_system(), options);
-  WEIR_TRY(read_lines(file, unit_ns, [&](const Line& line) {
-    if (const Status status = check_line(line, counter); !status.ok()) {
+  ExportContext context;
+  uint64_t last_number = 0;
+  int64_t last_ns = 0;
+  int64_t least_before_ns = 0;
+  std::string other_unit;  // the first line whose time seems to have one
+  const auto take = [&](const Line& line) {
+    Status status = check_line(line, counter);
+    if (status.ok()) status = context.check();
+    if (!status.ok())
       return invalid("line {}: {}: {}", line.number, message_of(status), shown(line.source));
-    }
+    if (options.precision.empty() && line.time_ns < kLikelyNsMin && other_unit.empty() &&
+        is_surely_since_1970(fmt::format_int(line.time_ns).c_str()))
+      other_unit = fmt::format("line {}: the time {}", line.number, line.time_ns);
+    least_before_ns = last_number == 0 ? 0 : preview.first_ns;
+    last_number = line.number;
+    last_ns = line.time_ns;
     preview.cover(line.time_ns);
     return ok();
-  }));
+  };
+  WEIR_TRY(
+      read_lines(file, unit_ns, take, [&](std::string_view text) { context.take_comments(text); }));
+  if (least_before_ns > 0) WEIR_TRY(check_last_line(file, last_number, last_ns, least_before_ns));
   WEIR_ASSIGN(const SampleCount count, counter.finish([&](const SampleCounter::Visit& visit) {
     return read_lines(file, unit_ns, visit);
   }));
@@ -110,6 +181,12 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
         "read as nanoseconds, its newest time, {}, is {}. Give the times' unit with --precision "
         "s, ms, us or ns",
         preview.last_ns, format_wall(preview.last_ns));
+  }
+  if (!other_unit.empty()) {
+    return invalid(
+        "{} seems to have another unit than the others. Correct it, or give the unit of all with "
+        "--precision",
+        other_unit);
   }
   preview.facts.emplace_back("format", "line protocol, times in " +
                                            (options.precision.empty() ? "ns" : options.precision));

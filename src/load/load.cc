@@ -5,11 +5,14 @@
 #include "load/sample_counter.h"
 #include "load/source.h"
 #include "load/uploader.h"
+#include "plant/bucket.h"
 
 namespace weir::load {
 namespace {
 
 constexpr size_t kLanes = 4;
+// A request has a minute. Four first ones fit in that on a line of 10 kbit/s.
+constexpr Uploader::Pace kPace{.first_bytes = 16 << 10, .brisk = 10s};
 constexpr size_t kPreviewLines = 2;
 constexpr size_t kPreviewLineBytes = 160;
 
@@ -81,10 +84,36 @@ Status check_labels(const Input& earlier, const Input& later) {
   return ok();
 }
 
+Result<SampleCount> count_together(const std::vector<const Input*>& inputs,
+                                   const Options& options) {
+  std::vector<const Source*> sources;
+  sources.reserve(inputs.size());
+  for (const Input* input : inputs) sources.push_back(&input->source);
+  return count_samples(sources, posix_file_system(), options);
+}
+
+Status refuse_clash(const std::vector<const Input*>& inputs, RepeatFinder::Lines clash) {
+  std::string lines;
+  uint64_t number = 0;
+  for (const Input* input : inputs) {
+    WEIR_TRY(input->source.convert([&](std::string_view line) {
+      ++number;
+      if (number == clash.first || number == clash.second) {
+        lines += fmt::format("  {}: {}\n", input->file->path(), shortened(line, kPreviewLineBytes));
+      }
+      return ok();
+    }));
+  }
+  return invalid(
+      "Two files give different values for the same series and time:\n{}Remove the wrong row; or "
+      "name the right file last, and use --keep-last.\nNothing was written.",
+      lines);
+}
+
 // Files that may give the same series and time are counted again, together.
 Result<SampleCount> count_all(const std::vector<Input>& inputs, const Options& options) {
   SampleCount total;
-  std::vector<const Source*> overlapping;
+  std::vector<const Input*> overlapping;
   for (const Input& input : inputs) {
     const Preview& own = input.source.preview;
     const auto overlaps = [&](const Input& other_input) {
@@ -93,15 +122,22 @@ Result<SampleCount> count_all(const std::vector<Input>& inputs, const Options& o
              (own.series.empty() || other.series.empty() || share_series(own, other));
     };
     if (std::ranges::any_of(inputs, overlaps)) {
-      overlapping.push_back(&input.source);
+      overlapping.push_back(&input);
     } else {
       total.kept += own.samples;
       total.repeated += own.repeated;
     }
   }
-  WEIR_ASSIGN(const SampleCount shared, count_samples(overlapping, posix_file_system(), options));
+  WEIR_ASSIGN(SampleCount shared, count_together(overlapping, options));
   total.kept += shared.kept;
   total.repeated += shared.repeated;
+  if (!shared.clash || options.keep_last) return total;
+  // In line protocol a later line is meant to replace an earlier one.
+  const auto is_lines = [](const Input* input) { return input->source.preview.series.empty(); };
+  if (std::erase_if(overlapping, is_lines) > 0) {
+    WEIR_ASSIGN(shared, count_together(overlapping, options));
+  }
+  if (shared.clash) return refuse_clash(overlapping, *shared.clash);
   return total;
 }
 
@@ -135,8 +171,8 @@ Status upload(const std::vector<Input>& inputs, const std::vector<Uploader::Post
   uint64_t total_bytes = 0;
   for (const Input& input : inputs) total_bytes += input.file->size_bytes();
   Progress progress("loading", total_bytes);
-  Uploader uploader(posts, patience,
-                    [&](const Status& cause) { progress.show_wait(message_of(cause)); });
+  Uploader uploader(
+      posts, patience, [&](const Status& cause) { progress.show_wait(message_of(cause)); }, kPace);
   uint64_t done_bytes = 0;
   for (const Input& input : inputs) {
     input.file->on_progress([&](uint64_t bytes) { progress.show(done_bytes + bytes); });
@@ -159,9 +195,10 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
                   const Destination& destination) {
   const auto started = std::chrono::steady_clock::now();
   HttpClient client(destination.credentials);
-  const HttpCall write{.method = "POST",
-                       .url = destination.url + "/write?db=" + url_escape(destination.db),
-                       .timeout = 60s};
+  const HttpCall write{
+      .method = "POST",
+      .url = destination.url + "/write?db=" + url_escape(db_of_bucket(destination.db)),
+      .timeout = 60s};
   // An empty write shows a wrong address or token at once, not after a long survey and many tries.
   const Result<HttpResponse> probe = client.call(write);
   WEIR_TRY(at(destination.url, probe.status()));
@@ -190,6 +227,7 @@ Status load_files(const std::vector<std::string>& paths, const Options& options,
 
 Status preview_files(const std::vector<std::string>& paths, const Options& options, bool as_lines) {
   WEIR_ASSIGN(const std::vector<Input> inputs, survey_files(paths, options, !as_lines));
+  WEIR_TRY(count_all(inputs, options).status());
   if (!as_lines) return ok();
   const auto print = [](std::string_view batch) {
     const bool written = std::fwrite(batch.data(), 1, batch.size(), stdout) == batch.size();

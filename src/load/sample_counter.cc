@@ -48,14 +48,24 @@ Result<SampleCount> SampleCounter::finish(const Walk& walk) {
   return SampleCount{series_indexes_.size(), given_ - repeated, repeated, clash};
 }
 
+std::vector<uint64_t> SampleCounter::series_hashes() const {
+  std::vector<uint64_t> hashes;
+  hashes.reserve(series_indexes_.size());
+  for (const auto& [hash, index] : series_indexes_) hashes.push_back(hash);
+  std::ranges::sort(hashes);
+  return hashes;
+}
+
 Result<SampleCount> count_samples(const std::vector<const Source*>& sources, FileSystem& fs,
                                   const Options& options) {
   const auto walk = [&](const SampleCounter::Visit& visit) {
     Line line;
+    uint64_t count = 0;
     for (const Source* source : sources) {
       WEIR_TRY(source->convert([&](std::string_view text) {
         if (!LineReader(text, 1, 0).next(line) || line.fault != nullptr)
           return invalid("it has changed since it was checked");
+        line.number = ++count;
         return visit(line);
       }));
     }

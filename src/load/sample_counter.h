@@ -29,6 +29,7 @@ class SampleCounter {
   // Refuses a line whose names a plant would refuse.
   Status add(const Line& line);
   Result<SampleCount> finish(const Walk& walk);
+  std::vector<uint64_t> series_hashes() const;  // sorted
 
  private:
   // Gives each sample as a row of one cell, whose key is its series.
@@ -41,7 +42,8 @@ class SampleCounter {
   uint64_t given_ = 0;
 };
 
-// Counts by converting the sources, once or more.
+// Counts by converting the sources, once or more. A clash has the numbers of their lines, counted
+// from 1 through all of them.
 Result<SampleCount> count_samples(const std::vector<const Source*>& sources, FileSystem& fs,
                                   const Options& options);
 

@@ -109,18 +109,26 @@ void SensorColumnFinder::observe(const DataRow& data) {
     First& first = firsts_[place++];
     if (watched.holds_readings) continue;
     const std::string_view cell = data.row.cell(watched.column);
-    if (cell.empty() || cell == first.cell) continue;
+    if (cell.empty()) continue;
+    if (cell == first.cell) {
+      ++watched.word_rows;
+      continue;
+    }
     const CellReading reading = read_cell(cell);
+    const auto placed = [&] { return fmt::format("{} on line {}", shown(cell), data.row.line); };
+    if (reading.kind == CellKind::missing && watched.missing_rows++ == 0)
+      watched.missing = placed();
     if (reading.kind == CellKind::number) {
       // A data frame writes 7 as 7.0, and a spreadsheet rounds a long number to 7.35999E+17.
-      const bool is_whole =
-          !reading.has_mark || cell.ends_with(".0") || cell.find("E+") != std::string_view::npos;
+      const bool is_whole = !reading.has_mark || cell.ends_with(".0") || is_rounded(cell);
       watched.holds_readings = !watched.may_be_numbered || !is_whole;
     } else if (reading.kind < CellKind::quantity || is_in(plain_name(cell), kStateWords) ||
                is_clock_text(cell)) {
       continue;
     }
     if (first.line == 0) {
+      ++watched.word_rows;
+      if (watched.word.empty() && reading.kind != CellKind::number) watched.word = placed();
       const uint64_t series = checksum(layout_.columns[watched.column].name, checksum(data.key));
       first = {series, data.row.line, std::string(cell)};
     } else if (watched.change.empty()) {
@@ -132,11 +140,19 @@ void SensorColumnFinder::observe(const DataRow& data) {
 
 void SensorColumnFinder::settle(Doubts& doubts) const {
   for (const Watched& watched : watched_) {
-    if (watched.holds_readings || watched.change.empty()) continue;
+    if (watched.holds_readings) continue;
+    std::string change = watched.change;
+    // Two sensors have about as many rows each.
+    const auto [fewer, more] = std::minmax(watched.word_rows, watched.missing_rows);
+    const bool are_two =
+        (fewer > 1 && more <= 2 * fewer) || (fewer > 0 && watched.word.starts_with("'+'"));
+    if (change.empty() && !watched.word.empty() && are_two)
+      change = fmt::format("{} and {}", watched.word, watched.missing);
+    if (change.empty()) continue;
     doubts.raise(Doubt::sensor_column,
                  "column {} holds {}. If it says whose row it is, name it with --tag-column. If it "
                  "is a reading, use --text-column or --integer-column; else --ignore-column.",
-                 shown(layout_.columns[watched.column].name), watched.change);
+                 shown(layout_.columns[watched.column].name), change);
   }
   if (!doubts.has(Doubt::sensor_column)) by_behaviour_.settle(doubts);
 }

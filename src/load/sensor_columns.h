@@ -27,6 +27,11 @@ class SensorColumnFinder {
     bool may_be_numbered = false;
     bool holds_readings = false;
     std::string change;  // the first, in words
+    // `-`, `NA` and `None` mostly mark an empty cell, but may be names too.
+    uint64_t word_rows = 0;
+    uint64_t missing_rows = 0;
+    std::string word;  // these two are the first, with their lines
+    std::string missing;
   };
   struct First {
     uint64_t series = 0;

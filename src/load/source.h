@@ -24,7 +24,7 @@ struct Preview {
 
   // How the file was read: pairs of a label and a line of text.
   std::vector<std::pair<std::string, std::string>> facts;
-  std::vector<uint64_t> series;      // sorted hashes of their names, if the loader made those up
+  std::vector<uint64_t> series;      // sorted hashes of their names; none for line protocol
   std::map<uint64_t, Label> labels;  // by a hash of key and column
   uint64_t samples = 0;              // that a plant will keep
   uint64_t repeated = 0;             // further samples, which a later row replaces

@@ -47,7 +47,7 @@ Result<Sample> read_sample(const TextFile& file, char delimiter, uint64_t header
   size_t bytes = 0;
   WEIR_TRY(read_rows(file, delimiter, [&](const Row& row) {
     if (row.line < header_line) return true;
-    sample.push_back({row.line, {row.cells.begin(), row.cells.end()}});
+    sample.push_back({row.line, {row.cells.begin(), row.cells.end()}, row.width});
     for (const std::string_view cell : row.cells) bytes += cell.size() + sizeof(std::string);
     return sample.size() < kSampleRowsMax && (bytes < kSampleBytesMax || sample.size() < 4);
   }));
@@ -340,14 +340,22 @@ Result<TableHead> find_table_head(const TextFile& file, const Options& options) 
   head.given_clock_column = guess.clock_column;
   if (guess.time_columns.size() > 1)
     return two_time_columns(head.header, guess.time_columns[0], guess.time_columns[1]);
-  const Sample timed(sample.begin() + first_timed, sample.end());
+  Sample timed;
+  std::ranges::copy_if(sample, std::back_inserter(timed), [&](const SampleRow& row) {
+    return guess.is_time(row.cell(head.time_column));
+  });
   size_t first_data = header + 1;
   for (; first_data < first_timed; ++first_data) {
     const SampleRow& row = sample[first_data];
     const std::vector<std::string_view> cells(row.cells.begin(), row.cells.end());
-    if (is_rule(cells) || is_comment(cells)) continue;
+    if (is_rule(cells)) continue;
+    if (is_comment(cells)) {
+      head.captions.push_back(row);
+      continue;
+    }
     if (head.units.size() == kUnitRowsMax || !holds_units(row, timed, head.time_column)) break;
     head.units.push_back(row);
+    if (cells.size() == 1) head.captions.push_back(row);
   }
   head.titles.assign(sample.begin(), sample.begin() + header);
   head.data.assign(sample.begin() + first_data, sample.end());

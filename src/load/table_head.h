@@ -11,6 +11,7 @@ namespace weir::load {
 struct SampleRow {
   uint64_t line = 0;
   std::vector<std::string> cells;
+  size_t width = 0;  // as a Row has it
 
   std::string_view cell(size_t column) const {
     return column < cells.size() ? std::string_view(cells[column]) : "";
@@ -26,6 +27,7 @@ struct TableHead {
   int64_t unit_ns = 0;                       // of times that are plain numbers; zero for dates
   std::vector<SampleRow> titles;             // the rows above the header
   std::vector<SampleRow> units;              // the rows between the header and the data
+  std::vector<SampleRow> captions;           // the comments there, and rows of one cell
 };
 
 Result<TableHead> find_table_head(const TextFile& file, const Options& options);

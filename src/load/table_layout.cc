@@ -65,7 +65,8 @@ void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& co
 }
 
 // InfluxDB 1 exports `name,tags,time,...`: the measurement, then tags as line protocol lists them.
-void find_influx_columns(const TableHead& head, const Options& options,
+// Its command line leaves out `tags` if there are none. False for any other table.
+bool find_influx_columns(const TableHead& head, const Options& options,
                          std::vector<Column>& columns) {
   const auto plain = [](const Column& column) { return plain_name(column.name); };
   const auto tags = std::ranges::find(columns, "tags", plain);
@@ -73,10 +74,28 @@ void find_influx_columns(const TableHead& head, const Options& options,
   const auto is_list = [](std::string_view cell) {
     return cell.empty() || cell.find('=') != std::string_view::npos;
   };
-  if (tags == columns.end() || !most_cells(head, tags - columns.begin(), is_list)) return;
-  tags->role = ColumnRole::tag_list;
-  if (name == columns.end()) return;
+  if (tags != columns.end() && most_cells(head, tags - columns.begin(), is_list)) {
+    tags->role = ColumnRole::tag_list;
+  } else if (head.header.cell(0) != "name" || head.header.cell(1) != "time" || head.unit_ns != 1) {
+    return false;
+  }
+  if (name == columns.end()) return false;
   name->role = options.measurement.empty() ? ColumnRole::measurement : ColumnRole::tag;
+  return true;
+}
+
+// Many files leave out the empty cells at a row's end, above all an empty comment. In one that
+// does not, a short row was cut, or has its values in the wrong columns.
+size_t find_width_min(const TableHead& head, size_t width) {
+  constexpr size_t kRowsMin = 4;
+  const size_t short_count = std::ranges::count_if(
+      head.data, [&](const SampleRow& row) { return row.cells.size() > 1 && row.width < width; });
+  const bool ends_in_numbers = most_cells(head, width - 1, [](std::string_view cell) {
+    return read_cell(cell).kind == CellKind::number;
+  });
+  const bool are_rare =
+      head.data.size() >= kRowsMin && short_count <= std::max<size_t>(1, head.data.size() / 10);
+  return ends_in_numbers && are_rare ? width : 0;
 }
 
 Status assign_role(TableLayout& layout, std::string_view option,
@@ -120,9 +139,10 @@ Status check_names(const TableLayout& layout) {
       return invalid("line {}: the name {} is used twice. Rename one, or use --ignore-column {}",
                      layout.header.line, shown(column.name), i + 1);
     }
-    if (column.name.ends_with('\\') || column.name.size() > kNameBytesMax / 4) {
-      return invalid("line {}: the name {} is too long, or ends in a backslash", layout.header.line,
-                     shown(column.name));
+    if (!column.is_field()) continue;
+    if (const Status status = check_field_name(column.name); !status.ok()) {
+      return invalid("line {}: {}. Rename it, or use --ignore-column {}", layout.header.line,
+                     message_of(status), i + 1);
     }
   }
   if (std::ranges::none_of(layout.columns, &Column::is_field)) {
@@ -156,6 +176,21 @@ Result<std::string> checked_key(KeyParts parts) {
   return key;
 }
 
+Status check_field_name(std::string_view name) {
+  std::string text = "m ";
+  append_escaped_name(text, name);
+  text += "=1 1";
+  Line line;
+  LineReader(text, 1, 0).next(line);
+  if (line.fault == nullptr && line.fields.size() == 1 &&
+      unescape_field(line.fields[0].name) == name && name.size() <= kNameBytesMax / 4)
+    return ok();
+  return invalid(
+      "the name {} is too long, or has a backslash at its end or before a space, a comma, a quote "
+      "or =",
+      shown(name));
+}
+
 std::string on_one_line(std::string_view text) {
   std::string line;
   for (const char letter : text) {
@@ -172,6 +207,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
                      .titles = head.titles,
                      .header = head.header,
                      .units = head.units,
+                     .captions = head.captions,
                      .first_line = head.data[0].line,
                      .time_column = head.time_column,
                      .clock_column = clock_column,
@@ -179,8 +215,11 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
                      .key = common_key(file.path(), options)};
   for (const std::string& name : head.header.cells) layout.columns.push_back({on_one_line(name)});
   layout.columns.resize(std::max(layout.columns.size(), head.time_column + 1));
-  guess_roles(head, options.tag_columns.empty(), layout.columns);
-  find_influx_columns(head, options, layout.columns);
+  layout.width_min = find_width_min(head, layout.columns.size());
+  const bool is_influx = find_influx_columns(head, options, layout.columns);
+  if (is_influx) layout.padding = padding_at(file, head.delimiter, head.header.line);
+  const bool guesses_tags = options.tag_columns.empty() && !is_influx;
+  guess_roles(head, guesses_tags, layout.columns);
   WEIR_TRY(assign_role(layout, "--tag-column", options.tag_columns, ColumnRole::tag));
   WEIR_TRY(assign_role(layout, "--float-column", options.float_columns, ColumnRole::float_field));
   WEIR_TRY(
@@ -190,7 +229,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.columns.resize(std::max(layout.columns.size(), clock_column.value_or(0) + 1));
   layout.columns[layout.time_column].role = ColumnRole::time;
   if (layout.clock_column) layout.columns[*layout.clock_column].role = ColumnRole::time;
-  if (options.tag_columns.empty()) WEIR_TRY(check_numbered_sensors(head, layout));
+  if (guesses_tags) WEIR_TRY(check_numbered_sensors(head, layout));
   WEIR_TRY(check_names(layout));
   return layout;
 }

@@ -34,13 +34,16 @@ struct TableLayout {
   char delimiter = ',';
   std::vector<SampleRow> titles;  // the rows above the header
   SampleRow header;
-  std::vector<SampleRow> units;  // the rows between the header and the data
-  uint64_t first_line = 0;       // of the data
+  std::vector<SampleRow> units;  // as a TableHead has these two
+  std::vector<SampleRow> captions;
+  uint64_t first_line = 0;  // of the data
   size_t time_column = 0;
   std::optional<size_t> clock_column;  // if the time column has only the date
   int64_t unit_ns = 0;
   std::vector<Column> columns;
-  KeyParts key;  // what every row's key has
+  KeyParts key;          // what every row's key has
+  size_t width_min = 0;  // a row with fewer cells has lost some
+  Padding padding = Padding::dropped;
 };
 
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options);
@@ -49,6 +52,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
 KeyParts common_key(const std::string& path, const Options& options);
 // Refuses parts that line protocol cannot spell.
 Result<std::string> checked_key(KeyParts parts);
+Status check_field_name(std::string_view name);
 
 // Line protocol has no escape for a line break in a name, so it becomes a space.
 std::string on_one_line(std::string_view text);

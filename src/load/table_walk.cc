@@ -1,5 +1,6 @@
 #include "load/table_walk.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <algorithm>
@@ -14,28 +15,36 @@ namespace weir::load {
 namespace {
 
 constexpr size_t kKeyBytesMax = 128 << 20;
-constexpr size_t kTimeBytesMin = 8;
+constexpr size_t kTimeBytesMin = 7;  // a serial date and a cell
 
 }  // namespace
 
 TableWalk::TableWalk(const TableLayout& layout, const Options& options, TimeReader times,
                      const RepeatedHours& hours)
-    : layout_(layout), options_(options), times_(std::move(times)), hours_(hours) {
+    : layout_(layout),
+      options_(options),
+      times_(std::move(times)),
+      hours_(hours),
+      namings_(layout.columns.size()) {
   for (size_t i = 0; i < layout.columns.size(); ++i) {
     if (layout.columns[i].names_series()) tag_columns_.push_back(i);
   }
 }
 
 Status TableWalk::run(const TextFile& file, const std::function<Status(const DataRow&)>& visit) {
-  WEIR_TRY(read_rows(file, layout_.delimiter, [&](const Row& row) -> Result<bool> {
+  file_ = &file;
+  const auto take_row = [&](const Row& row) -> Result<bool> {
     if (row.line >= layout_.first_line) WEIR_TRY(take(row, visit));
     return !times_.needs_month_first();
-  }));
+  };
+  WEIR_TRY(read_rows(file, layout_.delimiter, take_row, layout_.padding));
   times_.finish(doubts_);
+  doubt_blank_names();
   return ok();
 }
 
 Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&)>& visit) {
+  doubt_quotes(row);
   if (row.cells.size() > layout_.columns.size()) {
     reject(row, fmt::format("it has {} cells, but line {} names only {}", row.cells.size(),
                             layout_.header.line, layout_.columns.size()));
@@ -61,9 +70,12 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
                              : shown(text) + " is not a time between the years 1678 and 2261");
     return ok();
   }
+  if (const std::optional<std::string> cut = find_cut(row, text)) {
+    reject(row, *cut);
+    return ok();
+  }
   if (!std::exchange(key.has_rows, true)) doubt_sensor_names(row);
-  doubt_quotes(row);
-  new_title_line_ = 0;
+  second_tables_.observe_data(doubts_);
   DataRow data{row, key_index, key.text, *time_ns};
   if (const std::optional<TimeReader::RepeatedHour>& hour = times_.open_hour()) {
     data.repeated_hour = hour->turn_s;
@@ -72,40 +84,92 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
   return visit(data);
 }
 
-// Either would merge several sensors into one series.
-void TableWalk::doubt_sensor_names(const Row& row) {
-  if (tag_columns_.empty() || !options_.tag_columns.empty()) return;
-  const auto is_empty = [&](size_t column) { return row.cell(column).empty(); };
-  if (std::ranges::all_of(tag_columns_, is_empty)) {
-    doubts_.raise(Doubt::sensor_name,
-                  "line {}: column {} names no sensor. Fill it in, or use --tag-column if such "
-                  "rows are a series of their own.",
-                  row.line, shown(layout_.columns[tag_columns_[0]].name));
+// Why the row seems to have lost its end, or a cell, if it does.
+std::optional<std::string> TableWalk::find_cut(const Row& row, std::string_view time) {
+  const size_t columns = layout_.columns.size();
+  const bool has_earlier = width_min_ != SIZE_MAX;
+  if (row.is_unended) {
+    const size_t time_end = std::max(layout_.time_column, layout_.clock_column.value_or(0)) + 1;
+    if (row.width < std::min(width_min_, columns) ||
+        (has_earlier && row.width == time_end && time.size() < time_bytes_min_))
+      return "the file ends in the middle of this row";
+    if (file_->has_grown()) return "this row was still being written";
   }
+  if (row.width < layout_.width_min) {
+    return fmt::format("it has {} cells, where the other rows have {}", row.width, columns);
+  }
+  width_min_ = std::min(width_min_, row.width);
+  time_bytes_min_ = std::min(time_bytes_min_, time.size());
+  return std::nullopt;
+}
+
+// Each of these would merge several sensors into one series.
+void TableWalk::doubt_sensor_names(const Row& row) {
+  if (!options_.tag_columns.empty()) return;
   for (const size_t column : tag_columns_) {
     const std::string_view cell = row.cell(column);
-    if (cell.find("E+") == std::string_view::npos || read_cell(cell).kind != CellKind::number)
-      continue;
-    doubts_.raise(Doubt::sensor_name,
-                  "line {}: {} is a sensor's number that a spreadsheet has rounded. Export it as "
-                  "text, or use --tag-column if that is its name.",
-                  row.line, shown(cell));
+    Naming& naming = namings_[column];
+    naming.has_name |= !cell.empty();
+    if (cell.empty() && naming.blank_line == 0) naming.blank_line = row.line;
+    if (layout_.columns[column].role != ColumnRole::tag) continue;
+    const CellKind kind = read_cell(cell).kind;
+    if (kind == CellKind::number && is_rounded(cell)) {
+      doubts_.raise(Doubt::sensor_name,
+                    "line {}: {} is a sensor's number that a spreadsheet has rounded. Export it as "
+                    "text, or use --tag-column if that is its name.",
+                    row.line, shown(cell));
+    } else if (kind == CellKind::missing ||
+               (cell.size() > 1 && cell[0] == '#' && !absl::ascii_isdigit(cell[1]))) {
+      doubts_.raise(Doubt::sensor_name,
+                    "line {}: {} in column {} stands for no name, or begins a comment. Correct or "
+                    "remove the row, or use --tag-column if that is the sensor's name.",
+                    row.line, shown(cell), shown(layout_.columns[column].name));
+    }
   }
 }
 
-// Two stray quotes make one cell of the rows between them.
-void TableWalk::doubt_quotes(const Row& row) {
-  for (size_t column = 0; column < row.cells.size(); ++column) {
-    const std::string_view cell = row.cells[column];
-    if (cell.size() < kTimeBytesMin || layout_.columns[column].role == ColumnRole::text_field)
+// A column that is blank throughout does no harm beside one that has names.
+void TableWalk::doubt_blank_names() {
+  const bool has_names = std::ranges::any_of(namings_, &Naming::has_name);
+  for (const size_t column : tag_columns_) {
+    const Naming& naming = namings_[column];
+    if (naming.blank_line == 0 || (has_names && !naming.has_name) ||
+        layout_.columns[column].role == ColumnRole::tag_list)
       continue;
-    const size_t end = cell.find('\n');
-    if (end == std::string_view::npos) continue;
-    const std::string next_line(cell.substr(end + 1, cell.find('\n', end + 1) - end - 1));
-    const std::vector<std::string> cells = absl::StrSplit(next_line, layout_.delimiter);
-    if (cells.size() <= std::max<size_t>({column, layout_.time_column, 1})) continue;
-    const std::string& time = cells[layout_.time_column];
-    if (!parse_date_text(time) && likely_unit_ns(time) == 0) continue;
+    doubts_.raise(Doubt::sensor_name,
+                  "line {}: column {} names no sensor. Fill it in, or use --tag-column if such "
+                  "rows are a series of their own.",
+                  naming.blank_line, shown(layout_.columns[column].name));
+  }
+}
+
+bool TableWalk::looks_like_time(std::string_view cell, const Row& row) const {
+  if (layout_.unit_ns == 0) return parse_date_text(cell).has_value();
+  const auto digits = [](std::string_view count) {
+    return std::min(count.find_first_not_of("0123456789"), count.size());
+  };
+  return read_cell(cell).kind == CellKind::number && digits(cell) > 0 &&
+         digits(cell) == digits(row.cell(layout_.time_column));
+}
+
+// Two stray quotes make one cell of the rows between them. It then has a line with several cells,
+// one of them a time.
+void TableWalk::doubt_quotes(const Row& row) {
+  for (size_t column = 0; column < std::min(row.cells.size(), layout_.columns.size()); ++column) {
+    const std::string_view cell = row.cells[column];
+    if (cell.size() < kTimeBytesMin || layout_.columns[column].role == ColumnRole::text_field ||
+        (cell.find('\n') == std::string_view::npos && cell.find('\r') == std::string_view::npos))
+      continue;
+    const auto holds_row = [&](absl::string_view line) {
+      const std::vector<std::string> cells = absl::StrSplit(line, layout_.delimiter);
+      return cells.size() > 1 && std::ranges::any_of(cells, [&](std::string inner) {
+               absl::StripAsciiWhitespace(&inner);
+               return looks_like_time(inner, row);
+             });
+    };
+    const std::vector<std::string> lines =
+        absl::StrSplit(std::string(cell), absl::ByAnyChar("\r\n"));
+    if (std::ranges::none_of(lines, holds_row)) continue;
     doubts_.raise(Doubt::open_quote,
                   "line {}: a quote in column {} runs on into the next row. Close it, or use "
                   "--text-column if that is all one text.",
@@ -126,14 +190,14 @@ std::string_view TableWalk::time_text(const Row& row) {
 bool TableWalk::has_key(const Row& row, const Key& key) const {
   ByteReader cells(key.cells);
   return std::ranges::all_of(tag_columns_,
-                             [&](size_t column) { return cells.sized() == row.cell(column); });
+                             [&](size_t column) { return cells.sized() == row.text(column); });
 }
 
 Result<std::string> TableWalk::key_of(const Row& row) const {
   KeyParts parts = layout_.key;
   for (const size_t index : tag_columns_) {
     const Column& column = layout_.columns[index];
-    std::string cell = on_one_line(row.cell(index));
+    std::string cell = on_one_line(row.text(index));
     if (cell.empty()) continue;
     if (column.role == ColumnRole::measurement) {
       parts.measurement = std::move(cell);
@@ -155,7 +219,7 @@ Result<std::string> TableWalk::key_of(const Row& row) const {
 
 Result<size_t> TableWalk::find_key(const Row& row) {
   scratch_.clear();
-  for (const size_t column : tag_columns_) ByteWriter(scratch_).sized(row.cell(column));
+  for (const size_t column : tag_columns_) ByteWriter(scratch_).sized(row.text(column));
   const auto [entry, added] = key_indexes_.try_emplace(scratch_, keys_.size());
   if (!added) return entry->second;
 
@@ -177,35 +241,11 @@ Result<size_t> TableWalk::find_key(const Row& row) {
 
 // A comment, a rule, or the header again where files were joined.
 bool TableWalk::is_decoration(const Row& row) const {
-  return is_comment(row.cells) || is_rule(row.cells) ||
-         std::ranges::equal(row.cells, layout_.header.cells);
-}
-
-// Joined exports are one table only if they have the same columns, and titles that say the same:
-// a title may be all that names the meter.
-void TableWalk::doubt_second_table(const Row& row) {
-  const std::string_view time_name = layout_.header.cell(layout_.time_column);
-  const auto equals_row = [&](const SampleRow& other) {
-    return std::ranges::equal(row.cells, other.cells);
-  };
-  if (equals_row(layout_.header)) {
-    if (new_title_line_ == 0 || layout_.titles.empty()) return;
-    doubts_.raise(Doubt::second_table,
-                  "line {} begins another table under a title of its own. If it is another "
-                  "sensor's, split the file and load each part with its own --tag; else remove "
-                  "the title.",
-                  new_title_line_);
-  } else if (!time_name.empty() && std::ranges::find(row.cells, time_name) != row.cells.end()) {
-    doubts_.raise(Doubt::second_table,
-                  "line {} names other columns than line {}. Split the file there.", row.line,
-                  layout_.header.line);
-  } else if (!is_rule(row.cells) && std::ranges::none_of(layout_.titles, equals_row)) {
-    new_title_line_ = row.line;
-  }
+  return is_comment(row.cells) || is_rule(row.cells) || second_tables_.repeats_head(row);
 }
 
 void TableWalk::reject(const Row& row, std::string_view cause) {
-  doubt_second_table(row);
+  second_tables_.observe_other(row, doubts_);
   if (is_decoration(row)) return;
   if (skipped_rows_++ == 0) first_skipped_ = fmt::format("line {}: {}", row.line, cause);
   if (options_.skip_bad_rows) return;

@@ -5,6 +5,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "load/repeated_hours.h"
+#include "load/second_tables.h"
 #include "load/table_layout.h"
 #include "load/time_reader.h"
 
@@ -39,13 +40,19 @@ class TableWalk {
     size_t follower = 0;  // the key of the row after its last
     bool has_rows = false;
   };
+  struct Naming {
+    bool has_name = false;
+    uint64_t blank_line = 0;
+  };
 
   Status take(const Row& row, const std::function<Status(const DataRow&)>& visit);
   bool has_key(const Row& row, const Key& key) const;
   Result<std::string> key_of(const Row& row) const;
   Result<size_t> find_key(const Row& row);
   void doubt_sensor_names(const Row& row);
-  void doubt_second_table(const Row& row);
+  void doubt_blank_names();
+  std::optional<std::string> find_cut(const Row& row, std::string_view time);
+  bool looks_like_time(std::string_view cell, const Row& row) const;
   void doubt_quotes(const Row& row);
   std::string_view time_text(const Row& row);
   bool is_decoration(const Row& row) const;
@@ -64,7 +71,12 @@ class TableWalk {
   size_t key_bytes_ = 0;
   uint64_t skipped_rows_ = 0;
   std::string first_skipped_;
-  uint64_t new_title_line_ = 0;  // since the last data row
+  SecondTableFinder second_tables_{layout_};
+  std::vector<Naming> namings_;  // by column
+  const TextFile* file_ = nullptr;
+  // These two are the least of the data rows so far.
+  size_t width_min_ = SIZE_MAX;
+  size_t time_bytes_min_ = SIZE_MAX;
   std::string scratch_;
 };
 

@@ -34,6 +34,11 @@ Result<TextFile> TextFile::open(FileSystem& fs, const std::string& path, std::st
   return text;
 }
 
+bool TextFile::has_grown() const {
+  const auto file = fs_->open(path_, OpenMode::read);
+  return file.ok() && (*file)->size().value_or(0) > size_bytes_;
+}
+
 Status TextFile::read(const Visit& visit) const {
   Stage<std::string> visitor([&](const std::string& piece) { return visit(piece); });
   Status converted = convert([&](std::string& piece) { return visitor.hand_over(piece); });

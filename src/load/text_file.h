@@ -22,6 +22,9 @@ class TextFile {
   // have thousands.
   Status read(const Visit& visit) const;
 
+  // Whether something is still writing it.
+  bool has_grown() const;
+
   FileSystem& file_system() const { return *fs_; }
   const std::string& path() const { return path_; }
   uint64_t size_bytes() const { return size_bytes_; }

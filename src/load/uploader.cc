@@ -1,13 +1,16 @@
 #include "load/uploader.h"
 
+#include <algorithm>
 #include <numeric>
 #include <thread>
+#include <utility>
 
 namespace weir::load {
 namespace {
 
 // Large enough to hide a round trip and a sync, small enough not to hold up live writes.
 constexpr size_t kBatchBytes = 2 << 20;
+constexpr Duration kFirstPause = 50ms;
 
 // Of a line's key, whatever the order of its tags.
 size_t byte_sum_of_key(std::string_view line) {
@@ -22,13 +25,14 @@ size_t byte_sum_of_key(std::string_view line) {
 }  // namespace
 
 Uploader::Uploader(const std::vector<Post>& posts, Duration patience,
-                   std::function<void(const Status&)> on_wait)
-    : patience_(patience), on_wait_(std::move(on_wait)) {
+                   std::function<void(const Status&)> on_wait, Pace pace)
+    : pace_(pace), patience_(patience), on_wait_(std::move(on_wait)) {
   for (const Post& post : posts) {
-    lanes_.emplace_back([this, post](const Batch& batch) -> Result<bool> {
-      WEIR_TRY(send_lines(post, batch, 0, batch.line_starts.size()));
-      return true;
-    });
+    lanes_.emplace_back(
+        [this, post, request_bytes = pace.first_bytes](const Batch& batch) mutable -> Result<bool> {
+          WEIR_TRY(send(post, batch, request_bytes));
+          return true;
+        });
   }
 }
 
@@ -52,25 +56,45 @@ Status Uploader::flush() {
   return ok();
 }
 
-Status Uploader::send_lines(const Post& post, const Batch& batch, size_t first, size_t end) const {
+Status Uploader::send(const Post& post, const Batch& batch, size_t& request_bytes) const {
+  using Clock = std::chrono::steady_clock;
   const std::vector<uint32_t>& starts = batch.line_starts;
-  const size_t end_byte = end < starts.size() ? starts[end] : batch.text.size();
-  Status status =
-      send(post, std::string_view(batch.text).substr(0, end_byte).substr(starts[first]));
-  if (!absl::IsOutOfRange(status) || end - first == 1) return status;
-  const size_t middle = std::midpoint(first, end);
-  WEIR_TRY(send_lines(post, batch, first, middle));
-  return send_lines(post, batch, middle, end);
-}
-
-Status Uploader::send(const Post& post, std::string_view text) const {
-  const auto deadline = std::chrono::steady_clock::now() + patience_;
-  for (Duration pause = 50ms;; pause = std::min<Duration>(2 * pause, 2s)) {
+  // Where the halves of requests that were too large end.
+  std::vector<size_t> ends = {starts.size()};
+  auto deadline = Clock::now() + patience_;
+  Duration pause = kFirstPause;
+  for (size_t first = 0; first < starts.size();) {
+    if (first == ends.back()) ends.pop_back();
+    const size_t end =
+        std::partition_point(starts.begin() + first + 1, starts.begin() + ends.back(),
+                             [&](size_t start) { return start - starts[first] < request_bytes; }) -
+        starts.begin();
+    const size_t end_byte = end < starts.size() ? starts[end] : batch.text.size();
+    const std::string_view text =
+        std::string_view(batch.text).substr(0, end_byte).substr(starts[first]);
+    const auto began = Clock::now();
     Status status = post(text);
-    if (!absl::IsUnavailable(status) || std::chrono::steady_clock::now() >= deadline) return status;
-    on_wait_(status);
-    std::this_thread::sleep_for(pause);
+    const auto took = Clock::now() - began;
+    if (took > 2 * pace_.brisk) {
+      request_bytes = std::max(text.size() / 2, std::min(pace_.first_bytes, request_bytes));
+    } else if (status.ok() && took < pace_.brisk) {
+      request_bytes = std::max(request_bytes, 2 * text.size());
+    }
+
+    if (status.ok()) {
+      first = end;
+      deadline = Clock::now() + patience_;
+      pause = kFirstPause;
+    } else if (absl::IsOutOfRange(status) && end - first > 1) {
+      ends.push_back(std::midpoint(first, end));
+    } else if (absl::IsUnavailable(status) && Clock::now() < deadline) {
+      on_wait_(status);
+      std::this_thread::sleep_for(std::exchange(pause, std::min<Duration>(2 * pause, 2s)));
+    } else {
+      return status;
+    }
   }
+  return ok();
 }
 
 }  // namespace weir::load

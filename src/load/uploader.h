@@ -18,10 +18,17 @@ class Uploader {
   // the batch was saved after all. After `too_large` it is sent in halves.
   using Post = std::function<Status(std::string_view batch)>;
 
+  // A request must not outlast its timeout on a slow line. So a lane's first is small, and it
+  // doubles its requests while they are brisk, and halves them when they take twice that time.
+  struct Pace {
+    size_t first_bytes;
+    Duration brisk;
+  };
+
   // One lane for each of `posts`. Gives up on a batch after `patience`. `on_wait` hears why a batch
   // is about to be tried again. The functions are called on other threads.
   Uploader(const std::vector<Post>& posts, Duration patience,
-           std::function<void(const Status&)> on_wait);
+           std::function<void(const Status&)> on_wait, Pace pace = {SIZE_MAX, 1min});
 
   Status add(std::string_view line);
   // Returns once all that was added is saved.
@@ -41,10 +48,10 @@ class Uploader {
     Batch filling;
   };
 
-  // Of the lines from `first` up to `end`.
-  Status send_lines(const Post& post, const Batch& batch, size_t first, size_t end) const;
-  Status send(const Post& post, std::string_view text) const;
+  // `request_bytes` is the lane's own, and lasts from batch to batch.
+  Status send(const Post& post, const Batch& batch, size_t& request_bytes) const;
 
+  Pace pace_;
   Duration patience_;
   std::function<void(const Status&)> on_wait_;
   std::deque<Lane> lanes_;

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <thread>
+
 namespace weir::load {
 namespace {
 
@@ -40,6 +42,27 @@ TEST(Uploader, HalvesABatchThatIsTooLargeButNeverALine) {
   EXPECT_EQ(saved, (std::vector<std::string>{"m s=\"a\nb\" 1\n", "m v=2 2\nm v=3 3\n"}));
   ASSERT_EQ(uploader.add("m v=4444444444444 4"), ok());
   EXPECT_TRUE(absl::IsOutOfRange(uploader.flush()));
+}
+
+TEST(Uploader, FindsASizeOfRequestThatASlowLineCarriesInTime) {
+  std::string saved;
+  const auto post = [&](std::string_view request) {
+    if (request.size() > 40'000) {
+      std::this_thread::sleep_for(30ms);
+      return unavailable("timed out");
+    }
+    saved += request;
+    return ok();
+  };
+  Uploader uploader({post}, 1min, [](const Status&) {}, {.first_bytes = 1000, .brisk = 10ms});
+  std::string sent;
+  for (int i = 0; i < 300; ++i) {
+    const std::string line = fmt::format("m {:998}", i);
+    sent += line + "\n";
+    ASSERT_EQ(uploader.add(line), ok());
+  }
+  ASSERT_EQ(uploader.flush(), ok());
+  EXPECT_TRUE(saved == sent);
 }
 
 TEST(Uploader, AKeyKeepsToOneLaneHoweverItsTagsAreOrdered) {

@@ -1,5 +1,6 @@
 #include "load/values.h"
 
+#include <bit>
 #include <charconv>
 #include <utility>
 
@@ -41,6 +42,16 @@ bool has_fraction(std::string_view cell, CellReading reading) {
          cell.find(reading.with_point ? '.' : ',') != std::string_view::npos;
 }
 
+// 9007199254740993.0 is, but not 9007199254740994.0, which a double holds and may well have
+// written.
+bool is_huge_with_zero(std::string_view cell) {
+  if (!cell.ends_with(".0") && !cell.ends_with(",0")) return false;
+  uint64_t whole = 0;
+  const char* digits = cell.begin() + (cell[0] == '-' ? 1 : 0);
+  return std::from_chars(digits, cell.end(), whole).ptr == cell.end() - 2 && whole != 0 &&
+         std::bit_width(whole >> std::countr_zero(whole)) > 53;
+}
+
 }  // namespace
 
 bool is_huge(std::string_view cell) {
@@ -79,8 +90,12 @@ void ValueRules::observe(const DataRow& data, Doubts& doubts) {
     Tally& own = *tally++;
     const std::string_view cell = data.row.cell(field.column);
     if (cell.empty()) continue;
-    if (own.name_hash == 0) own.name_hash = checksum(field.prefix, checksum(data.key));
-    line_bytes += field.prefix.size() + cell.size();
+    if (own.name_hash == 0)
+      own.name_hash = checksum(layout_.columns[field.column].name, checksum(data.key));
+    const size_t size = data.row.text(field.column).size();
+    line_bytes += field.prefix.size() + size;
+    if (size > kStringBytesMax)
+      doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", data.row.line);
     observe_cell(field, cell, data.row.line, own, doubts);
   }
   // Escapes can double a text.
@@ -107,9 +122,6 @@ void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_
       tally.text = shortened(cell, kShownBytes);
     } else if (!tally.has_other_text) {
       tally.has_other_text = tally.text != shortened(cell, kShownBytes);
-    }
-    if (cell.size() > kStringBytesMax) {
-      doubts.raise(Doubt::bad_value, "line {}: a text is longer than 64 KiB.", line);
     }
   }
 }
@@ -140,8 +152,8 @@ bool ValueRules::keeps_texts(const Tally& tally) const {
 void ValueRules::observe_number(const Field& field, std::string_view cell, CellReading reading,
                                 uint64_t line, Tally& tally, Doubts& doubts) {
   ++tally.numbers;
-  if (cell.size() >= kHugeDigitsMin && !tally.has_huge && !has_fraction(cell, reading))
-    tally.has_huge = is_huge(cell);
+  if (cell.size() >= kHugeDigitsMin && !tally.has_huge)
+    tally.has_huge = has_fraction(cell, reading) ? is_huge_with_zero(cell) : is_huge(cell);
   marks_.observe(cell, reading, line, tally.marks);
   if (field.role != ColumnRole::integer_field) return;
   // 1,234 is whole under one mark only, which is not known yet unless the user has given it.
@@ -165,12 +177,13 @@ void ValueRules::settle(Doubts& doubts) {
   marks_.finish(doubts);
 }
 
-bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRole role,
+bool ValueRules::append_value(std::string& out, const Row& row, const Field& field,
                               const Tally& tally) const {
+  const std::string_view cell = row.cell(field.column);
   if (!tally.is_text()) {
     const size_t start = out.size();
     if (marks_.append(out, cell, tally.marks)) {
-      if (role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
+      if (field.role == ColumnRole::integer_field || tally.has_huge) make_integer(out, start);
       return true;
     }
     const CellKind kind = read_cell(cell).kind;
@@ -180,7 +193,7 @@ bool ValueRules::append_value(std::string& out, std::string_view cell, ColumnRol
     }
     if (kind == CellKind::missing || !keeps_texts(tally)) return false;
   }
-  append_string(out, cell);
+  append_string(out, row.text(field.column));
   return true;
 }
 
@@ -196,7 +209,7 @@ void ValueRules::append_fields(std::string& out, const DataRow& data) const {
     const size_t before = out.size();
     if (before > start) out += ',';
     out += field.prefix;
-    if (!append_value(out, cell, field.role, own)) out.resize(before);
+    if (!append_value(out, data.row, field, own)) out.resize(before);
   }
 }
 

@@ -64,8 +64,7 @@ class ValueRules {
   void doubt_stray_text(const Tally& tally, std::string_view column, Doubts& doubts) const;
   bool keeps_texts(const Tally& tally) const;
   uint64_t stored_count(const Tally& tally) const;
-  bool append_value(std::string& out, std::string_view cell, ColumnRole role,
-                    const Tally& tally) const;
+  bool append_value(std::string& out, const Row& row, const Field& field, const Tally& tally) const;
 
   const TableLayout& layout_;
   const Options& options_;

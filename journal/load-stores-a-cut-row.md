@@ -1,0 +1,15 @@
+# `weir load` stored the cut number of a cut file
+
+Found by an independent test of the clients. A register fell from 1234563.5 to 123 in the last row of a file that was
+still being copied. A short row in mid-file shifted its values, and a cut line of line protocol landed in 1970.
+
+**Cause.** Only too many cells made a bad row, and the reader forgot empty cells at a row's end.
+
+**Fix.** A row now knows its width and whether it was ended. An unended row is bad if it is narrower than all before it,
+if its time is last and shorter than all before it, or if the file has grown since. Any short row is bad where nearly
+all rows are whole and end in a number. Refusing every unended or short row was rejected, since both are common. So a
+finished file that was cut inside a row's last value still cannot be told from a whole one.
+
+**Cost.** A file that leaves out its last delimiter in only a few rows is refused.
+
+**Test.** `tests/test_load_cases.py`, the cases named `short rows`.
