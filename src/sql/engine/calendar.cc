@@ -96,7 +96,23 @@ void check_zones(ScalarFunction& overload, size_t index) {
   };
 }
 
-// Binding chooses the function that reads zones, if the format has one.
+// As DuckDB's cast does (casts.h), it would keep the zone of one text for the next that has none.
+void parse_each_alone(ScalarFunction& overload) {
+  overload.function = [together = overload.function](DataChunk& arguments, ExpressionState& state,
+                                                     Vector& result) {
+    for (idx_t row = 0; row < arguments.size(); ++row) {
+      DataChunk one;
+      one.InitializeEmpty(arguments.GetTypes());
+      one.Slice(arguments, SelectionVector(row, 1), 1);
+      Vector time(result.GetType(), 1);
+      together(one, state, time);
+      result.SetValue(row, time.GetValue(0));
+    }
+    if (arguments.AllConstant()) result.SetVectorType(VectorType::CONSTANT_VECTOR);
+  };
+}
+
+// Binding chooses the function that reads zones, if a format has one.
 template <bool kTries>
 void check_zones_in_formats(ScalarFunction& overload) {
   static const bind_scalar_function_t kBind = overload.bind;
@@ -105,6 +121,9 @@ void check_zones_in_formats(ScalarFunction& overload) {
     const std::optional<Value> format = value_of(context, *arguments[1]);
     unique_ptr<FunctionData> bound = kBind(context, function, arguments);
     if (format && format->ToString().ends_with(" %Z")) check_zones(function, 0);
+    if (format && format->type().IsNested() && format->ToString().find("%Z") != std::string::npos) {
+      parse_each_alone(function);
+    }
     return bound;
   };
 }
@@ -127,8 +146,10 @@ void mend_calendar_functions(ExtensionLoader& loader) {
         check_zones(overload, zone - overload.arguments.begin());
     }
   }
-  check_zones_in_formats<false>(overload_of(loader, "strptime", {unit, unit}));
-  check_zones_in_formats<true>(overload_of(loader, "try_strptime", {unit, unit}));
+  for (const LogicalType& formats : {unit, LogicalType::LIST(unit)}) {
+    check_zones_in_formats<false>(overload_of(loader, "strptime", {unit, formats}));
+    check_zones_in_formats<true>(overload_of(loader, "try_strptime", {unit, formats}));
+  }
   overload_of(loader, "-", {instant, instant}).function = [](DataChunk& arguments, ExpressionState&,
                                                              Vector& result) {
     BinaryExecutor::Execute<timestamp_t, timestamp_t, interval_t>(

@@ -48,6 +48,9 @@ TEST_F(ExactnessTest, TheZoneOfOneTextDoesNotPassToTheNext) {
   EXPECT_EQ(run("SELECT t::TIMESTAMPTZ FROM (VALUES ('2024-05-01 12:00:00 Europe/Stockholm'), "
                 "(NULL), ('2024-05-01 15:00:00'), ('2024-05-02 +02')) v(t)"),
             R"(["2024-05-01T10:00:00Z"],[null],["2024-05-01T15:00:00Z"],["2024-05-01T22:00:00Z"])");
+  EXPECT_EQ(run("SELECT strptime(t, ['%d.%m.%Y %Z', '%d.%m.%Y']) FROM (VALUES ('1.5.2024 "
+                "Asia/Tokyo'), (NULL), ('2.5.2024')) v(t)"),
+            R"(["2024-04-30T15:00:00Z"],[null],["2024-05-02T00:00:00Z"])");
 }
 
 TEST_F(ExactnessTest, AComputedTimeArgumentKeepsItsNanoseconds) {
