@@ -55,6 +55,21 @@ TEST(OutboxGauge, AFewStalledUploadsDoNotSlowTheNextMinutes) {
   EXPECT_GT(link.allowed(), Uploads::kWantedBytesPerS);
 }
 
+TEST(OutboxGauge, NorDoStallsThatFollowOneSlowUpload) {
+  Uploads link;
+  const auto upload = [&](int files, Duration each) {
+    for (int i = 0; i < files; ++i) link.upload([&](double) { return each; });
+  };
+  upload(100, 16ms);
+  for (int stall = 0; stall < 6; ++stall) {
+    upload(1, 80ms);
+    upload(2, 220ms);
+    upload(10, 16ms);
+  }
+  upload(140, 16ms);
+  EXPECT_GT(link.allowed(), Uploads::kWantedBytesPerS);
+}
+
 TEST(OutboxGauge, UploadsThatGrowSlowerShowTheLinksRate) {
   constexpr double kLinkBytesPerS = 12.5e6;
   Uploads link;
