@@ -70,9 +70,9 @@ def time_left_error(forecasts: list[tuple[float, float | None]], took_s: float) 
     """The worst error of the forecast end from a tenth of the way on, as a share of the time left.
     The last fifth counts as a fifth, since the status is polled."""
     errors = [
-        abs(at + (left or 0) - took_s) / max(took_s - at, took_s / 5)
+        abs(at + left - took_s) / max(took_s - at, took_s / 5)
         for at, left in forecasts
-        if at >= took_s / 10
+        if at >= took_s / 10 and left is not None
     ]
     return max(errors, default=0)
 

@@ -14,6 +14,7 @@ constexpr Duration kLastingQueue = 2s;
 // From the last packet until its span has been solved, checked, synced and reported.
 constexpr Duration kInstalling = 1s;
 constexpr Duration kStalledAfterMin = 3s;
+constexpr Duration kSteadyForMin = 3s;
 
 Duration bounded(double seconds) { return from_seconds(std::min(seconds, 1e9)); }
 
@@ -63,10 +64,33 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
 
   if (result.left && *result.left > 0s) {
     result.progress = to_seconds(elapsed()) / to_seconds(elapsed() + *result.left);
-  } else if (missing_max_ > 0s) {
-    result.progress = 1 - to_seconds(result.missing) / to_seconds(missing_max_);
+  } else {
+    result.progress = share_done();
   }
   return result;
+}
+
+CatchUp CatchUpMeter::forecast(std::optional<Duration> pass) {
+  CatchUp result = estimate(pass);
+  if (!result.left) return result;
+  const Duration now = entries_.back().now;
+  const Duration end = now + *result.left;
+  ends_.emplace_back(now, end);
+  const Duration judged = std::clamp<Duration>(elapsed() / 10, kSteadyForMin, kRemembered);
+  while (ends_.front().first < now - judged) ends_.pop_front();
+  const bool steady = std::ranges::all_of(ends_, [&](const auto& earlier) {
+    return abs(earlier.second - end) <= std::max(*result.left / 10, kInstalling);
+  });
+  // An office's rate follows the other chains and the network, which nothing here foresees.
+  if (steady && !result.office_is_slower) return result;
+  result.left.reset();
+  result.progress = share_done();
+  return result;
+}
+
+double CatchUpMeter::share_done() const {
+  if (missing_max_ <= 0s) return 0;
+  return 1 - to_seconds(entries_.back().missing) / to_seconds(missing_max_);
 }
 
 std::optional<Duration> CatchUpMeter::link_time_left(std::optional<Duration> pass) const {

@@ -29,6 +29,9 @@ class CatchUpMeter {
   void observe(const Reading& reading);
   // `pass` is how long the link needs from the first reading, if the plant says so.
   CatchUp estimate(std::optional<Duration> pass) const;
+  // The same, but with a time left only where that can be relied on: the link sets it, and the end
+  // that it names has stood still of late. Call it after each reading.
+  CatchUp forecast(std::optional<Duration> pass);
 
  private:
   struct Entry : Reading {
@@ -36,6 +39,7 @@ class CatchUpMeter {
   };
 
   Duration elapsed() const { return entries_.back().now - first_.now; }
+  double share_done() const;
   bool is_held_back() const;
   bool is_installing() const;
   std::optional<Duration> link_time_left(std::optional<Duration> pass) const;
@@ -45,9 +49,10 @@ class CatchUpMeter {
   Entry first_;
   std::deque<Entry> entries_;  // of the last two minutes
   Duration missing_max_{};
-  Duration taken_at_{};   // when it last took a packet
-  Duration lacked_at_{};  // when it last lacked a shard
-  Duration gained_at_{};  // when less was last missing
+  std::deque<std::pair<Duration, Duration>> ends_;  // when each was forecast, and for when
+  Duration taken_at_{};                             // when it last took a packet
+  Duration lacked_at_{};                            // when it last lacked a shard
+  Duration gained_at_{};                            // when less was last missing
 };
 
 }  // namespace weir::office

@@ -50,6 +50,11 @@ std::map<Duration, CatchUp> forecast(Stream stream, double bytes_per_s) {
     reading.has_queue = has_come(500ms);
     meter.observe(reading);
     forecasts[reading.now] = meter.estimate(stream.healing.expected);
+    const std::optional<Duration> shown = meter.forecast(stream.healing.expected).left;
+    // Where the link is the limit, the figure is there for all but the last seconds.
+    if (bytes_per_s >= 1e9 && reading.now > 1min && forecasts[reading.now].left > 20s) {
+      EXPECT_NE(shown, std::nullopt) << format_duration(reading.now);
+    }
   }
   return forecasts;
 }
@@ -122,6 +127,33 @@ TEST(CatchUpMeter, TheTimeThatAThirdCopyWasHeldBackIsNoPartOfItsRate) {
   reading.copies_later = false;
   run_for(8s, 1'150'000);
   EXPECT_NEAR(to_seconds(meter.estimate(20s).left.value()), 100, 1);
+}
+
+TEST(CatchUpMeter, NoTimeLeftIsShownOnceItsEndKeepsMoving) {
+  CatchUpMeter meter;
+  for (uint64_t second = 0; second <= 115; ++second) {
+    const uint64_t taken_bytes = std::min<uint64_t>(second, 99) * 1'000'000;
+    meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes});
+    const CatchUp shown = meter.forecast(120s);
+    EXPECT_EQ(shown.left, 121s - second * 1s);
+  }
+  for (uint64_t second = 116; second <= 140; ++second) {
+    meter.observe({second * 1s, 1h, 1'000'000, 99'000'000});
+    const CatchUp shown = meter.forecast(120s);
+    if (second >= 123) {
+      EXPECT_EQ(shown.left, std::nullopt) << second;
+    }
+  }
+}
+
+TEST(CatchUpMeter, NoneIsShownWhileTheOfficeIsTheLimit) {
+  CatchUpMeter meter;
+  for (uint64_t second = 0; second <= 20; ++second) {
+    const uint64_t taken_bytes = second * 1'000'000;
+    meter.observe({second * 1s, 1h, 100'000'000 - taken_bytes, taken_bytes, true});
+  }
+  EXPECT_TRUE(meter.forecast(10s).office_is_slower);
+  EXPECT_EQ(meter.forecast(10s).left, std::nullopt);
 }
 
 TEST(CatchUpMeter, WithNothingStatedItGoesByWhatHasArrived) {

@@ -154,7 +154,9 @@ void Diagnosis::track(const std::vector<Gap>& gaps, const Facts& facts, bool sil
 std::optional<ChainAlarm> Diagnosis::halt_alarm(const std::vector<Gap>& gaps,
                                                 const Facts& facts) const {
   const std::optional<Manifest>& manifest = facts.hearing.newest();
-  if (gaps.empty() || !manifest || facts.awaits_peers()) return std::nullopt;
+  if (gaps.empty() || facts.awaits_peers()) return std::nullopt;
+  // A replica that has started since the last file came must not take the halt for ended.
+  if (!manifest) return facts.peers_halt;
   const KeptBudget& budget = manifest->budget;
   const bool too_small =
       manifest->resending.empty() &&
@@ -232,7 +234,7 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
                            .taken_bytes = facts.taken_bytes,
                            .has_queue = facts.queued_bytes > 0,
                            .copies_later = facts.copies_later});
-  return progress_.meter.estimate(link_time(gaps.front(), *facts.hearing.newest()));
+  return progress_.meter.forecast(link_time(gaps.front(), *facts.hearing.newest()));
 }
 
 LinkReport Diagnosis::link_report(const Facts& facts) const {

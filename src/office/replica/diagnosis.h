@@ -21,7 +21,8 @@ class Diagnosis {
     uint64_t queued_bytes = 0;  // have crossed the diode, and wait in the office for this replica
     uint64_t taken_bytes = 0;   // running total of the sealed packets that it has worked through
     bool peer_is_ahead = false;
-    bool copies_later = false;  // it is the third copy (replica/third_copy.h)
+    bool copies_later = false;             // it is the third copy (replica/third_copy.h)
+    std::optional<ChainAlarm> peers_halt;  // of a peer that has halted where this replica stands
 
     bool awaits_peers() const { return peer_is_ahead || copies_later; }
   };

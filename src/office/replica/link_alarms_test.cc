@@ -67,6 +67,23 @@ TEST(LinkAlarms, AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks) {
   EXPECT_EQ(world.plant().sender().resend(code).status(), ok());
 }
 
+TEST(LinkAlarms, AHaltAndItsCodeOutlastARollingRestartWhileTheDiodeIsDead) {
+  World world({});
+  world.run_for(3s);
+  lose_all_for(world, 3 * kSmallBudget.outage);
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  world.run_for(10s);
+  world.link().loss = 1;
+  world.run_for(5s);
+  const std::string code = world.chain().report.alarms.at(0).resend_code;
+  for (const NodeName& node : world.replicas()) {
+    world.restart(node);
+    world.run_for(5s);
+  }
+  ASSERT_EQ(world.chain().report.state, ChainState::halted);
+  EXPECT_EQ(world.chain().report.alarms.at(0).resend_code, code);
+}
+
 TEST(LinkAlarms, ASignedFileBringsNothingThatJsonCannotHold) {
   const auto read = [](const Manifest& manifest) {
     return read_head_unverified(write_head("s01", manifest, std::array{TestPlant::key_of("s01")}));

@@ -50,6 +50,14 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
     return report.position > store_->position() &&
            std::ranges::none_of(report.holdings.damaged, blocks);
   };
+  std::optional<ChainAlarm> peers_halt;
+  for (const NodeName& peer : peers()) {
+    const ReplicaReport* report = node_.roster.replica_on(peer, source);
+    if (report != nullptr && report->chain.state == ChainState::halted &&
+        report->position == store_->position() && !report->chain.alarms.empty()) {
+      peers_halt = report->chain.alarms.front();
+    }
+  }
   return {.store = *store_,
           .hearing = manifests_,
           .fork = forks_.fork(),
@@ -59,7 +67,8 @@ Diagnosis::Facts Replica::facts_for_diagnosis() const {
           .queued_bytes = node_.roster.queued_bytes(source, self()),
           .taken_bytes = installer_.receiver().taken_bytes(),
           .peer_is_ahead = std::ranges::any_of(peers(), is_ahead),
-          .copies_later = third_copy_.is_this()};
+          .copies_later = third_copy_.is_this(),
+          .peers_halt = std::move(peers_halt)};
 }
 
 void Replica::check_invariants() const {
