@@ -16,6 +16,7 @@ import pytest
 
 from harness import free_hosts, wait_until, weir
 from harness.hanging_diode import HangingDiode
+from harness.process import children_of
 
 SSHD = Path("/usr/sbin/sshd")
 VSFTPD = Path("/usr/sbin/vsftpd")
@@ -96,12 +97,7 @@ def test_sftp_carries_files_only_to_the_known_host(start_cluster, start_load, tm
 
 
 def descendants(pid):
-    children = []
-    for status in Path("/proc").glob("[0-9]*/status"):
-        with contextlib.suppress(OSError):  # it has ended
-            if f"\nPPid:\t{pid}\n" in status.read_text():
-                children.append(int(status.parent.name))
-    return [one for child in children for one in (child, *descendants(child))]
+    return [one for child in children_of(pid) for one in (child, *descendants(child))]
 
 
 @pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")

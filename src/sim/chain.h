@@ -34,6 +34,7 @@ class Chain {
   void lose_link();
   void work();
   void regain_link();
+  bool has_lost_too_much() const { return crossing_.loss_since_healed() > budget_.loss; }
   bool keeps_its_budget() { return plant().keeps_its_budget(); }
   const Budget& budget() const { return budget_; }
   bool has_shown_rows() const { return has_shown_rows_; }

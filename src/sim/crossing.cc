@@ -158,6 +158,13 @@ void Crossing::heal(double drop) {
   unmounted_.clear();
   volume_.faults = {};
   diode_.set_faults({.seed = diode_.faults().seed, .drop = drop, .burst = 2}, run_.now());
+  when_healed_ = diode_.stats();
+}
+
+double Crossing::loss_since_healed() const {
+  const DiodeStats now = diode_.stats();
+  return static_cast<double>(now.files_lost - when_healed_.files_lost) /
+         static_cast<double>(std::max<uint64_t>(now.files_in - when_healed_.files_in, 1));
 }
 
 }  // namespace weir::sim

@@ -31,6 +31,8 @@ class Crossing {
   void spare_writers() { crash_next_writer_ = false; }
   // Leaves only this share of files lost, in bursts.
   void heal(double drop);
+  // The share of files that it has really lost since then.
+  double loss_since_healed() const;
 
  private:
   class Mount;
@@ -42,6 +44,7 @@ class Crossing {
   Deliver deliver_;
   fake::Disk volume_;
   Diode diode_;
+  DiodeStats when_healed_;
   bool never_deletes_;
   std::set<std::string> names_taken_;
   std::set<std::string> unmounted_;

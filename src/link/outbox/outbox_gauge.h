@@ -24,8 +24,8 @@ class OutboxGauge {
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
   void begin_file(Duration now);
-  // A file that took from `began` to `now` to write. Behind a backlog, live spans wait at the
-  // office anyway, so a short queue costs nothing and keeps the link full.
+  // A file that took from `began` to `now` to write. Behind a backlog or a resend, live spans wait
+  // at the office anyway, so a short queue costs nothing and keeps the link full.
   void wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began, Duration now);
   // Takes a listing, once a tick. Returns the files to remove: those that the diode passed over
   // long ago, or that one which never deletes has had its time to read.

@@ -43,7 +43,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   earn(gauge, elapsed);
 
   FileRoom room(gauge.file_bytes_max());
-  Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.has_backlog()};
+  Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.office_waits()};
   while (!ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any())) &&
          room.take(cost_bytes(ready_.front()))) {
     if (reserved_.any()) reserved_.spend(cost_bytes(ready_.front()));
@@ -64,8 +64,7 @@ void Loader::earn(const OutboxGauge& gauge, Duration elapsed) {
   const double share = without_heads(allowance, head_bytes_per_s()) / allowance;
   gauge.grant(link_.allowance, elapsed, share);
   link_.allowance.forgive_beyond(static_cast<double>(plan_.file_bytes_max));
-  const bool reserves = schedule_.has_backlog() || schedule_.is_resending();
-  gauge.grant(reserved_, elapsed, reserves ? kReservedShare * share : 0);
+  gauge.grant(reserved_, elapsed, schedule_.office_waits() ? kReservedShare * share : 0);
   const double file_bytes = allowance * to_seconds(std::max(elapsed, plan_.tick));
   ready_bytes_max_ =
       static_cast<uint64_t>(std::min<double>(kFilesReady * file_bytes + 1, plan_.file_bytes_max));

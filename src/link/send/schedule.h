@@ -35,8 +35,8 @@ class Schedule {
   bool is_resending() const { return !resends_.empty(); }
   double live_bytes_per_s() const { return live_bytes_per_s_; }
 
-  // Whether sealed spans are leaving for the first time, which they do at the full link rate.
-  bool has_backlog() const { return backlog_.has_value(); }
+  // Whether a backlog or a resend is leaving, behind which the office shows no live span anyway.
+  bool office_waits() const { return backlog_ || is_resending(); }
   uint64_t unsent_bytes() const;
   // How many times longer than the budget a catch-up would take, at the rate that packets leave.
   double stretch() const;
