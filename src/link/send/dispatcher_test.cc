@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "fake/machine.h"
+#include "link/send/live_feed.h"
 #include "link/test_key.h"
 
 namespace weir {
@@ -65,6 +66,16 @@ class TwoConnections : public testing::Test {
   std::shared_ptr<Connection> second = std::make_shared<Connection>(counters);
   std::optional<Dispatcher> dispatcher;
 };
+
+TEST(FileRoom, TheLabelsOfAFullFileFitInItsHead) {
+  const SpanLabel span{{{1ULL << 40}, {1ULL << 41}}, SpanKind::sealed, ~0ULL, 1000, ~0ULL, 32, 32};
+  Manifest manifest;
+  for (FileRoom room(kFileBytesMax); room.take(span.shard_bytes, kTermsMax);) {
+    PacketLabel& label = manifest.packets.emplace_back();
+    for (uint32_t shard = 0; shard < kTermsMax; ++shard) label.terms.push_back({span, 0, shard});
+  }
+  EXPECT_LT(write_head("s01", manifest, std::array{test_key("s01")}).size(), kHeadBytesMax);
+}
 
 TEST_F(TwoConnections, FilesPassAStalledUploadWhichSlowsNothing) {
   run_ticks(1);

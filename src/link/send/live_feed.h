@@ -16,18 +16,19 @@ class FileRoom {
   explicit FileRoom(uint64_t bytes) : bytes_(bytes) {}
 
   // Takes the room for a packet, if there is any. An empty file takes a packet of any size.
-  bool take(uint64_t cost_bytes) {
-    if ((cost_bytes > bytes_ && packets_ > 0) || packets_ == kPacketsMax) return false;
+  bool take(uint64_t cost_bytes, size_t terms = 1) {
+    if ((cost_bytes > bytes_ && terms_ > 0) || terms_ + terms > kTermsInFileMax) return false;
     bytes_ -= std::min(cost_bytes, bytes_);
-    ++packets_;
+    terms_ += terms;
     return true;
   }
 
  private:
-  static constexpr uint32_t kPacketsMax = 4096;  // their labels must fit in kHeadBytesMax
+  // Their labels take half of the largest head at most.
+  static constexpr size_t kTermsInFileMax = kHeadBytesMax / 2 / kLabelBytes;
 
   uint64_t bytes_;
-  uint32_t packets_ = 0;
+  size_t terms_ = 0;
 };
 
 // What the link may still carry.

@@ -45,7 +45,7 @@ Cargo Loader::load(const OutboxGauge& gauge) {
   FileRoom room(gauge.file_bytes_max());
   Cargo cargo{.live = schedule_.fill_live(room, link_), .in_backlog = schedule_.office_waits()};
   while (!ready_.empty() && (link_.any() || (link_.rate.any() && reserved_.any())) &&
-         room.take(cost_bytes(ready_.front()))) {
+         room.take(cost_bytes(ready_.front()), ready_.front().label.terms.size())) {
     if (reserved_.any()) reserved_.spend(cost_bytes(ready_.front()));
     link_.spend(cost_bytes(ready_.front()));
     ready_bytes_ -= cost_bytes(ready_.front());

@@ -13,6 +13,7 @@ constexpr size_t kRecentStretches = 10;
 // Loss by chance spares a whole stretch now and then, and a cap never does.
 constexpr double kOverloadFactor = 1.25;
 constexpr size_t kOverloadedStretchesMin = 5;
+constexpr uint64_t kWholeRunMin = 8;
 
 constexpr size_t kLostRunsKept = 64;
 constexpr Duration kLostRunLife = 1h;
@@ -68,10 +69,14 @@ void DiodeLimits::advance(const Newest& next, uint64_t file_bytes) {
   const uint64_t least_through = last.bytes_through + file_bytes;
   const bool counted = next.bytes_through > file_bytes && next.bytes_through >= least_through;
   const uint64_t lost_bytes = counted && files > 1 ? next.bytes_through - least_through : 0;
+  // A diode that drops the excess lets few files through in a row. One that flaps has no such
+  // limit.
+  const bool by_a_cap = whole_run_ < kWholeRunMin;
+  whole_run_ = files > 1 ? 0 : whole_run_ + 1;
   open_.add({.sending = next.log_time - last.log_time,
              .arriving = next.arrived_at - last.arrived_at,
              .sent_files = files,
-             .sent_bytes = lost_bytes + file_bytes});
+             .sent_bytes = (by_a_cap ? lost_bytes : 0) + file_bytes});
   if (lost_bytes == 0) return;
   lost_.push_front({.at = next.arrived_at, .mean_bytes = lost_bytes / (files - 1)});
   if (lost_.size() > kLostRunsKept) lost_.pop_back();

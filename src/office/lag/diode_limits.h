@@ -71,6 +71,7 @@ class DiodeLimits {
   void close_stretch();
 
   std::optional<Newest> newest_;
+  uint64_t whole_run_ = 0;  // files since the last lost one
   Stretch open_;
   std::deque<Stretch> stretches_;  // newest first
   std::optional<Traffic> overload_;

@@ -16,6 +16,7 @@ constexpr Duration kUnsentGrace = 1s;
 // The files that waited through a stall arrive late too, but all at once.
 constexpr Duration kBehindAlarmAfter = 5s;
 constexpr Duration kPickUpMax = 60s;
+constexpr Duration kTickMax = 10s;
 
 Range range_of(const Gap& gap) { return {gap.after.position, gap.last.position}; }
 
@@ -247,10 +248,12 @@ LinkReport Diagnosis::link_report(const Facts& facts) const {
           .bytes_per_second = loss.bytes_per_second(facts.now)};
 }
 
-// A diode that polls is quiet between its rounds.
+// A diode that polls is quiet between its rounds, and a plant may write few files.
 Duration Diagnosis::silence_max(const ManifestTracker& hearing) const {
   const std::optional<Manifest>& manifest = hearing.newest();
-  return silence_ + (manifest ? std::min(manifest->budget.pick_up, kPickUpMax) : 0s);
+  if (!manifest) return silence_;
+  return std::max(silence_, 3 * std::min(manifest->budget.tick, kTickMax)) +
+         std::min(manifest->budget.pick_up, kPickUpMax);
 }
 
 bool Diagnosis::is_long_silent(const ManifestTracker& hearing, Duration now) const {

@@ -6,6 +6,8 @@ namespace {
 
 using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::Not;
 
 void lose_all_for(World& world, Duration length) {
   world.link().loss = 1;
@@ -34,6 +36,18 @@ TEST(LinkAlarms, ADiodeThatFlapsLosesFilesButOneOutageIsNoLoss) {
   }
   EXPECT_NEAR(world.chain().report.link.loss, 0.45, 0.1);
   EXPECT_THAT(world.alarm_codes(), Contains("loss_over_budget"));
+  EXPECT_THAT(world.chain().report.alarms.at(0).alarm.action, Not(HasSubstr("link.mbit")));
+}
+
+TEST(LinkAlarms, APlantThatWritesAFileEveryTenSecondsIsNotSilentBetweenThem) {
+  World world({});
+  rewrite(world, [](Manifest& manifest) {
+    manifest.packets.clear();
+    manifest.budget.tick = 10s;
+  });
+  world.run_for(5s);
+  lose_all_for(world, 12s);
+  EXPECT_NE(world.chain().report.state, ChainState::silent);
 }
 
 TEST(LinkAlarms, ADiodeIsSaidToWorkOnlyWhileFilesCome) {
