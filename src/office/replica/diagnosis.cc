@@ -96,15 +96,14 @@ ChainAlarm silence_alarm(const std::string& source, const ManifestTracker& heari
              fmt::format("{}'s plant has no quorum, and saves no writes", source),
              "Bring the plant's other nodes back. Its diode works."}};
   }
-  return {
-      {"silent",
-       hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
-                                      to_the_second(hearing.newest()->wall_ns))
-                        : fmt::format("nothing has been heard from {}", source),
-       fmt::format(
-           "Check the diode, the plant's outbox, and this office's counts of rejected "
-           "files.{}",
-           hearing.plant_has_quorum() ? "" : " The plant had no quorum when it was last heard.")}};
+  std::string action =
+      "Check the diode, the plant's outbox, and this office's counts of rejected files.";
+  if (!hearing.plant_has_quorum()) action += " The plant had no quorum when it was last heard.";
+  return {{"silent",
+           hearing.newest() ? fmt::format("nothing new from {} since plant time {}", source,
+                                          to_the_second(hearing.newest()->wall_ns))
+                            : fmt::format("nothing has been heard from {}", source),
+           std::move(action)}};
 }
 
 void add_plant_alarms(const std::string& source, ChainReport& report) {
