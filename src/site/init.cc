@@ -61,7 +61,7 @@ Result<SitePlan> plan_site(const InitOptions& options, const std::string& role) 
   }
   // A new secret would replace the one that the nodes use, in the only copies that are left.
   for (const std::string secret : {"cluster.secret", role == "plant" ? "link.key" : ""}) {
-    if (!options.update || secret.empty()) continue;
+    if (!options.update || role == "relay" || secret.empty()) continue;
     if (present.ok() && std::ranges::count(*present, secret) > 0) continue;
     return refused("{} has no {} to keep. Check --dir, or copy that file back from a node's folder",
                    options.folder, secret);
