@@ -76,6 +76,12 @@ def test_a_wide_answer_passes_through_the_node_in_small_pieces(node):
             assert sum(map(len, iter(lambda: client.recv(MIB), b""))) > 2048 * 6 * 20000
 
 
+@pytest.mark.parametrize("name", ["timezone", "TimeZone", "time-zone", "tz"])
+def test_a_misspelt_zone_is_refused_and_not_ignored(node, name):
+    response = node.post(f"/sql?{name}=Europe/Oslo", "SELECT current_date")
+    assert response.status == 400 and "time_zone" in response.text
+
+
 def test_wide_rows_keep_their_values_and_order(node):
     rows = node.sql("SELECT range, repeat('x', range), MAP {'a': 'b'} FROM range(3000)")["rows"]
     assert rows == [[n, "x" * n, {"a": "b"}] for n in range(3000)]

@@ -1,5 +1,7 @@
 #include "sql/server/http_route.h"
 
+#include <absl/strings/ascii.h>
+
 #include "sql/output/formats.h"
 
 namespace weir {
@@ -58,7 +60,19 @@ Result<std::unique_ptr<ResultFormat>> format_of(const HttpRequest& request) {
   return invalid("format must be json or batches");
 }
 
+// Any other unknown name is harmless, but this one would have days cut in UTC without a word.
+Status check_spelling_of_zone(const HttpRequest& request) {
+  for (const auto& [name, unused] : request.query) {
+    const std::string lower = absl::AsciiStrToLower(name);
+    if (name != "time_zone" && (lower == "tz" || lower.ends_with("zone"))) {
+      return invalid("the zone is given as time_zone, not as {:.40}", name);
+    }
+  }
+  return ok();
+}
+
 Result<HttpResponse> respond(SqlEngine& engine, const HttpRequest& request) {
+  WEIR_TRY(check_spelling_of_zone(request));
   auto answer = std::make_shared<Answer>(Answer{.session = engine.open_session()});
   WEIR_ASSIGN(answer->format, format_of(request));
   answer->session->watch([abandoned = request.abandoned] {
