@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "query/energy_limit.h"
 #include "query/test_meter.h"
@@ -318,6 +319,23 @@ TEST(Energy, GlitchesDoNotCrowdOutTheEndOfAFastMetersFreeze) {
     });
     EXPECT_THAT(meter.total(-48, 0).flags, HasSubstr("stuck")) << wild;
   }
+}
+
+// Its readings are just those of a house that was left empty.
+TEST(Energy, KnownBugAMeterThatHasBeenBrokenForThreeWeeksIsBilled) {
+  const auto breaks = [](int at) { return 200'000 + std::min(at, 80) * 500; };
+  const double billed = meter_of(2200, breaks).total(0, 96).amount.value_or(96 * 500);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 500), "billed");
+}
+
+// Only the longer period shows that the meter takes as much again.
+TEST(Energy, KnownBugWhetherALoadIsSuspectDependsOnThePeriod) {
+  const Meter meter = meter_of(2000, [](int at) {
+    return 200'000 + at * 100 + (at > 0 ? 5000 : 0) + std::clamp(at - 1500, 0, 9) * 5000;
+  });
+  const std::string alone = meter.intervals(0, 1).at(0).line();
+  const std::string among_others = meter.intervals(0, 2000).at(0).line();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alone, among_others), "suspect");
 }
 
 // With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.

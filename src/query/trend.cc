@@ -117,6 +117,10 @@ class TrendFold final : public SeriesFold {
   // Ends the held value if it does not last until `time_ns`.
   Status expire_before(int64_t time_ns) {
     if (!held_) return ok();
+    int64_t gap_ns = 0;
+    if (!kind_.hold_ns && !__builtin_sub_overflow(time_ns, held_->time_ns, &gap_ns) &&
+        rhythm_.surely_holds(gap_ns))
+      return ok();
     const int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns(held_type_);
     if (time_ns <= add_saturating(held_->time_ns, hold_ns)) return ok();
     WEIR_TRY(advance(held_->time_ns + hold_ns, 0));

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <ranges>
@@ -224,6 +225,12 @@ TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
   // A tap changer, and a status word.
   EXPECT_EQ(integers([](int n) { return 17 + n; }), 1'000'000);
   EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
+}
+
+// Its samples are just those of a setting that was changed once.
+TEST(Trend, KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver) {
+  const double held_s = held_after({{1, 10}}, amps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(held_s, 86400), "held_s");
 }
 
 TEST(Trend, TheMeansOfHugeValuesAreFinite) {
