@@ -10,6 +10,7 @@ from selenium.webdriver.support.select import Select
 
 from harness import BINARY, wait_until
 from harness.browser import open_page
+from harness.known import expect, known_bug
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -381,3 +382,11 @@ def test_a_chain_that_is_behind_or_alarmed_is_not_green(shared_cluster, page):
         page.driver.execute_script(change, {"state": state, "alarms": alarms})
         page.wait_for("#chain-rows .pill.bad", f"{state}, alarm")
         page.wait_for("#headline.bad", "s02")
+
+
+@known_bug("the console's CSV writes minus infinity as a text, with an apostrophe")
+def test_the_file_has_minus_infinity_as_it_is(shared_cluster, page, tmp_path):
+    open_data(page, shared_cluster.office[0])
+    run(page, "SELECT '-infinity'::DOUBLE AS lowest", "1 row")
+    [cell] = download(page, tmp_path)[1]
+    expect(cell == "-Infinity", cell)

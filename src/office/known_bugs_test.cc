@@ -1,0 +1,64 @@
+// Known issues of the office. In each test, the check that the bug fails is expected to fail.
+#include <gtest/gtest-spi.h>
+
+#include "office/test_world.h"
+
+namespace weir::office {
+namespace {
+
+World::Options keeping_20s() {
+  return {.nodes = 3, .adjust = [](const NodeName&, OfficeOptions& options) {
+            options.chain.store.retention = 20s;
+          }};
+}
+
+Position floor_of(World& world) {
+  return world.office("o1").replica("s01")->store().floor().position;
+}
+
+TEST(KnownBug, TheRowsOfAnIdlePlantNeverExpire) {
+  World world(keeping_20s());
+  world.run_for(10s);
+  world.plant().idle = true;
+  world.run_for(60s);
+  ASSERT_EQ(world.chain().report.state, ChainState::live);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(floor_of(world), Position{}), "floor_of");
+}
+
+TEST(KnownBug, TheRowsOfAFullOfficeStopAgeingSoRetentionFreesNothing) {
+  World world(keeping_20s());
+  world.run_for(10s);
+  for (const NodeName& name : world.up()) {
+    fake::Disk& disk = world.machine(name).disk;
+    disk.faults.capacity_bytes = disk.used_bytes();
+  }
+  world.run_for(60s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(floor_of(world), Position{}), "floor_of");
+}
+
+TEST(KnownBug, AShorterRetentionCannotBeConfirmedWhileTwoVotersAreFull) {
+  World world({.nodes = 3});
+  world.run_for(5s);
+  const std::map<std::string, std::string> change = {{"change", "s01 erases 1 row"}};
+  ASSERT_EQ(world.run("retention", change).status(), ok());
+  for (const char* name : {"o1", "o2"}) {
+    fake::Disk& disk = world.machine(name).disk;
+    disk.faults.capacity_bytes = disk.used_bytes();
+  }
+  world.run_for(10s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(world.run("retention", change).status(), ok()), "retention");
+}
+
+TEST(KnownBug, AFastPlantClockHidesASteadyDelayFromTheLag) {
+  World world({.nodes = 3});
+  world.link().delay = 30s;
+  world.plant().machine().wall_origin_ns += Duration(30s).count();
+  world.run_for(60s);
+  const ChainReport report = world.chain().report;
+  ASSERT_TRUE(report.lag);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_TRUE(report.lag >= 29s || report.lag_basis == LagBasis::least_delay), "lag_basis");
+}
+
+}  // namespace
+}  // namespace weir::office

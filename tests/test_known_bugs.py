@@ -1,0 +1,90 @@
+"""Those of the README's known issues that have no better place. Each is expected to fail."""
+
+import contextlib
+import queue
+import time
+
+from test_monitoring import webhook
+from test_store import SMALL_BUDGET, span_files
+from test_upgrade import upgrade
+
+from harness import wait_until
+from harness.clocks import Clocks
+from harness.known import expect, known_bug
+from harness.lone_plant import LonePlant
+from harness.releases import FIRST
+
+DAY_NS = 86400 * 10**9
+
+
+@known_bug("a sample that is saved while a whole plant's clocks are days slow is never `latest`")
+def test_a_whole_plant_that_was_days_slow_hides_nothing_from_latest(tmp_path):
+    with LonePlant(tmp_path / "plant") as plant:
+        plant.start()
+        clocks = Clocks(plant.nodes, tmp_path)
+        plant.write(f"breaker closed=1 {time.time_ns()}")
+        assert plant.leader().sql("SELECT value FROM latest")["rows"] == [[1]]
+
+        def set_all(ahead_s):
+            clocks.set(plant.nodes, ahead_s)
+            through = "SELECT complete_through_ns / 1e9 FROM chains"
+            for node in plant.nodes:
+                wait_until(
+                    lambda: abs(node.sql(through)["rows"][0][0] - time.time() - ahead_s) < 600
+                )
+
+        set_all(-2 * 86400)
+        plant.write(f"breaker closed=0 {time.time_ns()}")
+        assert plant.leader().sql("SELECT count(*) FROM samples")["rows"] == [[2]]
+        set_all(0)
+        latest = plant.leader().sql("SELECT value FROM latest")["rows"]
+        expect(latest == [[0]], f"latest is {latest}")
+
+
+@known_bug("a mark of 0.1.0 answers without a forecast that 0.1.0 erased")
+def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
+    rule = {"office.retention": "forecast *=5s"}
+    cluster = start_cluster(settings=SMALL_BUDGET | rule, binary=FIRST.program)
+    plant, next_month_ns = cluster.substations[0], time.time_ns() + 30 * DAY_NS
+    plant.write(f"forecast v=1 {next_month_ns}")
+    cluster.wait_current(plant)
+    [[mark]] = cluster.rows("SELECT mark()")
+
+    def has_erased(node):
+        plant.write("clock v=1")
+        files = sorted(span_files(node))
+        return len(files) > 3 and not any(path.name.endswith("-0.span") for path in files[:3])
+
+    for node in cluster.replicas():
+        wait_until(lambda: has_erased(node), "expiry")
+    upgrade(cluster.office)
+    cluster.wait_current(plant)
+    query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
+    answer = wait_until(lambda: (a := cluster.office[0].post("/sql", query)).status != 503 and a)
+    expect(answer.status != 200 or answer.json()["rows"] == [[1]], answer.text)
+
+
+@known_bug("an alarm that a restart ends is never resolved at the webhook")
+def test_the_webhook_hears_the_end_of_an_alarm_that_a_restart_mends(tmp_path):
+    with webhook() as (url, notices):
+        with LonePlant(tmp_path, {"alarms.webhook": url, "plant.series_max": 10}) as plant:
+            plant.start()
+            plant.write("\n".join(f"m,id={number} v=1" for number in range(10)))
+            while (notice := notices.get(timeout=60))["code"] != "series_limit":
+                pass
+            node = next(node for node in plant.nodes if node.name == notice["node"])
+            node.restart("--set", "plant.series_max=1000")
+            wait_until(lambda: node.get("/health").status == 200, "its return")
+            ended = False
+            with contextlib.suppress(queue.Empty):
+                while not ended:
+                    notice = notices.get(timeout=10)
+                    ended = (notice["code"], notice["state"]) == ("series_limit", "resolved")
+            expect(ended, "no notice of its end")
+
+
+@known_bug("a text with bare quotes, as InfluxDB's DataFrameClient sends it, is refused")
+def test_a_text_with_bare_quotes_is_saved_as_by_influxdb(shared_cluster):
+    node = shared_cluster.substations[0].leader()
+    answer = node.post("/write", 'event text="relay "K1" tripped",amps=7 1')
+    expect(answer.status == 204, answer.text)
