@@ -1,4 +1,6 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
+#include <gtest/gtest-spi.h>
+
 #include "query/scans.h"
 #include "query/test_pages.h"
 #include "store/test_node.h"
@@ -70,6 +72,29 @@ TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
   EXPECT_TRUE(passes({{0, 1, 2}, kLaterNs}));
   marked = node.store->snapshot()->erasure();
   EXPECT_TRUE(passes({{0, 1, 2}}));
+}
+
+// The mark is taken while a rule hides rows that are still on disk. They show again until a
+// restarted node has learned the rule, or for good if the rule is lifted.
+TEST_F(MarksTest, KnownBugRowsThatWereHiddenAtTheMarkComeBack) {
+  const auto rows_unless_refused = [&]() -> std::optional<size_t> {
+    CollectedPages pages;
+    const SnapshotPtr snapshot = must(node.store->snapshot()->guarded_since(marked));
+    if (!run_scan(*snapshot, {{0}}, SampleScan{}, pages).ok()) return {};
+    size_t rows = 0;
+    for (const Page& page : pages.all) rows += page.size();
+    return rows;
+  };
+  keep({.rules = {{"a *", 10s}}}, 0s);
+  marked = node.store->snapshot()->erasure();
+  const size_t at_the_mark = rows_unless_refused().value_or(0);
+  ASSERT_GT(at_the_mark, 0);
+  node.start();
+  const size_t restarted = rows_unless_refused().value_or(at_the_mark);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted, at_the_mark), "restarted");
+  keep({}, 0s);
+  const size_t lifted = rows_unless_refused().value_or(at_the_mark);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lifted, at_the_mark), "lifted");
 }
 
 TEST_F(MarksTest, AValueInForceMustStillBeThere) {
