@@ -6,6 +6,9 @@
 
 **Fix.** A file of a pile stays until the ruling, and so does what was queued before the fork.
 
+**What failed on the way.** The simulator then found forks that no ruling ended, in three of 13,000 seeds. A test then showed one way to that. A copy that was resumed with its memory has the chain's own epoch, so its files are not set aside,
+and the pile forked the chain again after each dismissal. A pile now waits for one ruling. If the chain forks again while it is taken in, the rest goes as before.
+
 **Cost.** A pile's heads are read again and again until the ruling.
 
-**Test.** `Pile.InALandingFolderWaitsForTheRulingOnAFork`.
+**Tests.** `Pile.InALandingFolderWaitsForTheRulingOnAFork`, `Pile.ThatForksItsChainAgainDoesSoOnlyOnce`.

@@ -57,7 +57,10 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
   if (chain.destinations.forked) {
     chain.forked_at = chain.forked_at.value_or(chain.numbered);
   } else if (std::exchange(chain.forked_at, std::nullopt)) {
-    for (auto& [number, waiting] : chain.parcels) waiting.settled.clear();
+    for (auto& [number, waiting] : chain.parcels) {
+      waiting.settled.clear();
+      waiting.outlasted_a_fork = true;
+    }
     for (auto& [node, feed] : chain.feeds) feed.next = 0;
   }
 }
@@ -294,7 +297,8 @@ bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
   const std::set<NodeName>& settled = parcel->second.settled;
   const size_t majority = chain.destinations.majority;
   if (parcel->second.taken && std::max(up.size(), settled.size()) < majority) return false;
-  if (const Waiting& waiting = parcel->second; parcel->first < chain.forked_at) {
+  if (const Waiting& waiting = parcel->second;
+      parcel->first < chain.forked_at && !waiting.outlasted_a_fork) {
     if (!waiting.outcome || !waiting.outcome->sender_waits) return false;
     erase(chain, parcel, unavailable("its chain is forked"));
     return true;

@@ -69,6 +69,7 @@ class Forwarder {
     Duration since{};
     bool taken = false;  // by any replica
     bool was_set_aside = false;
+    bool outlasted_a_fork = false;            // and so may be the cause of the next
     std::set<NodeName> settled;               // have taken it, want none of it, or had no room
     std::map<NodeName, std::string> no_room;  // why not
     std::set<NodeName> in_flight;

@@ -18,6 +18,7 @@ constexpr size_t kDeferringMax = 256;
 constexpr Duration kLandingFor = 2s;
 constexpr Duration kCutOffShownFor = 5s;
 constexpr Duration kStrangerShownFor = 1min;
+constexpr Duration kPileRemembered = 1min;
 constexpr Duration kDiodeWaitMax = 3s;
 constexpr size_t kDetailBytesMax = 300;
 
@@ -50,6 +51,7 @@ struct Intake::Job {
   // in the queue, or gets the span from its peer.
   bool backlogged = false;
   bool cut_off = false;
+  bool awaits_ruling = false;
   std::optional<Rejection> damage;
   Status unread;
 
@@ -212,11 +214,24 @@ void Intake::route(const JobPtr& job) {
     return finish(*job, unavailable("{} takes nothing until its fork has been ruled on", source));
   }
   if (job->asks_if_stored()) return finish(*job, check_stored(*job, record));
+  job->awaits_ruling = job->patient() && awaits_ruling(*job, record);
   deferred_.at(source).note(job->destinations);
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);
   });
+}
+
+// What a forked chain does not take may be all that is left of the history that wins. But a pile
+// that outlasts the ruling and meets another fork may be its cause, and would be so for ever.
+bool Intake::awaits_ruling(const Job& job, const SourceRecord& record) {
+  if (job.head.manifest.standing == Standing::exported) return false;
+  const Duration now = environment_.runtime.now();
+  Pile& pile = piles_[job.head.source];
+  if (now - std::exchange(pile.seen_at, now) > kPileRemembered) pile.forked_after.reset();
+  if (!job.destinations.forked) return false;
+  if (!pile.forked_after) pile.forked_after = record.rulings;
+  return pile.forked_after == record.rulings;
 }
 
 // A replica that has taken a packet may still drop it, for lack of room or in a crash.
@@ -282,12 +297,9 @@ void Intake::send_bulk(const JobPtr& job) {
       if (!job->patient()) finish(*job, ok());
     };
     Callback<Status> taken;
-    // What a forked chain does not take may be all that is left of the history that wins.
-    const bool awaits_ruling =
-        job->destinations.forked && job->head.manifest.standing != Standing::exported;
     if (job->patient()) {
-      taken = [this, job, awaits_ruling](const Status& fate) {
-        finish(*job, awaits_ruling ? unavailable("its chain is forked") : fate);
+      taken = [this, job](const Status& fate) {
+        finish(*job, job->awaits_ruling ? unavailable("its chain is forked") : fate);
       };
     }
     forwarder_.send(job->origin(), std::move(packets), std::move(queued), std::move(taken));

@@ -71,6 +71,11 @@ class Intake {
  private:
   struct Job;
   using JobPtr = std::shared_ptr<Job>;
+  // A chain's files that wait in `deferred/` or in a landing folder.
+  struct Pile {
+    Duration seen_at{};
+    std::optional<uint64_t> forked_after;  // how many rulings there were when it met a fork
+  };
 
   bool is_cut_off_from(const std::string& source) const;
   bool knows_keys(const SourceRecord& record) const;
@@ -78,6 +83,7 @@ class Intake {
   void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
+  bool awaits_ruling(const Job& job, const SourceRecord& record);
   static Status check_stored(const Job& job, const SourceRecord& record);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);
   void send_live(const JobPtr& job, const std::vector<Packet>& packets);
@@ -88,6 +94,7 @@ class Intake {
   const Roster& roster_;
   ParkedFiles::Options deferral_;                    // with the folder of all chains
   std::map<std::string, DeferredUploads> deferred_;  // by source
+  std::map<std::string, Pile> piles_;                // by source
   Forwarder forwarder_;
   DiodeQueues diodes_;
   const Directory* directory_ = nullptr;

@@ -67,6 +67,36 @@ TEST(Pile, InALandingFolderWaitsForTheRulingOnAFork) {
   EXPECT_GE(world.read().value().snapshot->position() + 10, written);
 }
 
+// A copy that was resumed with its memory has the chain's own epoch, so no ruling sets it aside.
+TEST(Pile, ThatForksItsChainAgainDoesSoOnlyOnce) {
+  World world({.office = kWithLanding});
+  world.run_for(3s);
+  const std::vector<SpanPtr> image = world.plant().history();
+  world.run_for(1s);
+  world.link().loss = 1;
+  world.plant().stop();
+  world.run_for(1s);
+  const size_t first = world.link().sent.size();
+  world.start_plant("s01", image, TestPlant::Start::with_memory);
+  world.run_for(25s);
+  world.plant().stop();
+  for (size_t file = first; file < world.link().sent.size(); ++file) {
+    land(world, fmt::format("{:08}", file), *world.link().sent[file]);
+  }
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+
+  const std::map<std::string, std::string> ruling{
+      {"source", "s01"}, {"reason", "a clone"}, {"accept", "held-data"}};
+  for (int rulings = 0; rulings < 2 && world.chain().report.state == ChainState::forked;
+       ++rulings) {
+    world.run_for(5s);
+    ASSERT_EQ(world.run("dismiss-fork", ruling).status(), ok());
+    world.run_for(5s);
+  }
+  EXPECT_NE(world.chain().report.state, ChainState::forked);
+  EXPECT_EQ(landed(world).size(), 0);
+}
+
 TEST(Import, TheHeadOfAnExportedFileAsksWhetherItsSpansAreStored) {
   World world({});
   world.run_for(3s);
