@@ -185,8 +185,13 @@ void Intake::route(const JobPtr& job) {
   if (job->head.rejection && (in_touch || job->head.rejection != Rejection::unknown_key)) {
     return finish(*job, ok());
   }
-  // A node that has just started, or is fetching a newer directory, will know in a moment.
-  if (!in_touch && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
+  // A node that has just started, or is fetching a newer directory, will know in a moment. And
+  // the replicas of a new office open only once they have its directory.
+  const auto is_opening = [&](const NodeName& node) {
+    return roster_.is_up(node) && roster_.replica_on(node, found->first) == nullptr;
+  };
+  const bool too_early = !in_touch || std::ranges::all_of(record.placement.replicas, is_opening);
+  if (too_early && now - job->offered_at < Roster::kDownAfter && !is_cut_off_from(source)) {
     return environment_.runtime.after(Roster::kReportEvery, [this, job] { verify(job); });
   }
   if (job->size < job->head.file_bytes && !job->asks_if_stored())

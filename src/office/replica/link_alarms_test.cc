@@ -29,7 +29,7 @@ TEST(LinkAlarms, ADiodeThatFlapsLosesFilesButOneOutageIsNoLoss) {
   world.run_for(5s);
   lose_all_for(world, 2500ms);
   world.run_for(5s);
-  EXPECT_LT(world.chain().report.link.loss, 0.05);  // with the outage it would be a fifth
+  EXPECT_EQ(world.chain().report.link.loss, 0);
   for (int flap = 0; flap < 12; ++flap) {
     lose_all_for(world, 2500ms);
     world.run_for(2500ms);
