@@ -5,6 +5,7 @@
 
 #include "base/await.h"
 #include "base/wall.h"
+#include "plant/bucket.h"
 #include "plant/client_watch.h"
 #include "plant/deletion.h"
 #include "plant/line_protocol.h"
@@ -55,11 +56,21 @@ Result<DeleteRequest> read_request(const HttpRequest& request) {
       {request.parameter("db"), key, request.parameter("field")}, from_ns, until_ns};
 }
 
+// A collector's bucket `scada/autogen` is the db `scada`, but a db may really have that name.
+std::string db_meant(const std::string& name, const Snapshot& snapshot) {
+  std::string db = db_of_bucket(name);
+  for (SeriesId id = 0; db != name && id < snapshot.series_count(); ++id) {
+    if (snapshot.catalog().name(id).db == name) return name;
+  }
+  return db;
+}
+
 Result<json::object> delete_range(Runtime& runtime, Plant& plant, const HttpRequest& http) {
-  WEIR_ASSIGN(const DeleteRequest request, read_request(http));
+  WEIR_ASSIGN(DeleteRequest request, read_request(http));
   WEIR_ASSIGN(const SnapshotPtr snapshot,
               await<Result<SnapshotPtr>>(runtime, kOutcomeTimeout,
                                          [&plant](auto reply) { plant.read(std::move(reply)); }));
+  request.pattern.db = db_meant(request.pattern.db, *snapshot);
   WEIR_ASSIGN(const DeletePlan plan, plan_deletion(*snapshot, request));
   const bool deletes = http.parameter("confirm") == "true" && !plan.deletion.series.empty();
   if (deletes) {
