@@ -25,6 +25,8 @@ struct SpanExchange::State {
     std::unique_ptr<exchange::Server> server;
     std::unique_ptr<exchange::Pull> pull;
     bool repairing = false;
+    // The peers with which it has yet to compare what it had thinned at its start.
+    std::set<NodeName> unsurveyed;
     // Apart from `pull`, so that a large file delays no gap.
     std::unique_ptr<exchange::Pull> compacted_pull;
 
@@ -100,7 +102,7 @@ struct SpanExchange::State {
     }
     Attached& chain = found->second;
     // Every pull repairs too.
-    if (chain.pull) chain.pull->finish(ok());
+    if (chain.pull) chain.pull->finish(absl::CancelledError("another pull has begun"));
     begin(chain, std::move(goal), std::move(done));
   }
 
@@ -109,14 +111,25 @@ struct SpanExchange::State {
         lifetime.guard([done = std::move(done), status]() mutable { done(status); }));
   }
 
+  void repaired(const std::string& source, const NodeName& peer, const Status& status) {
+    const auto found = attached.find(source);
+    if (found == attached.end() || absl::IsCancelled(status)) return;
+    if (status.ok()) {
+      found->second.unsurveyed.erase(peer);
+    } else if (found->second.store->stats().damaged_spans > 0) {
+      log::warning("cannot repair {} yet: {}", source, message_of(status));
+    }
+  }
+
   void repair() {
     for (auto& [source, chain] : attached) {
       chain.server->sweep();
-      if (chain.pull || chain.peers.empty() || chain.store->stats().damaged_spans == 0) continue;
+      if (chain.pull || chain.peers.empty()) continue;
+      if (chain.store->stats().damaged_spans == 0 && chain.unsurveyed.empty()) continue;
       const NodeName& peer = chain.peers[environment.runtime.random() % chain.peers.size()];
-      begin(chain, {.peer = peer, .repair_only = true}, [source = source](const Status& status) {
-        if (!status.ok()) log::warning("cannot repair {} yet: {}", source, message_of(status));
-      });
+      const bool surveys = chain.unsurveyed.contains(peer);
+      begin(chain, {.peer = peer, .repair_only = true, .surveys = surveys},
+            std::bind_front(&State::repaired, this, source, peer));
     }
     environment.runtime.after(kRepairEvery, lifetime.guard([this] { repair(); }));
   }
@@ -156,11 +169,17 @@ void SpanExchange::attach(Store& store, std::vector<NodeName> peers) {
   if (found != state_->attached.end() && found->second.store != &store) detach(store.source());
   State::Attached& chain = state_->attached[store.source()];
   chain.store = &store;
-  if (!chain.server) {
-    chain.server = std::make_unique<exchange::Server>(state_->environment, store.history());
-  }
   chain.peers = std::move(peers);
   std::erase(chain.peers, state_->environment.transport.self());
+  if (!chain.server) {
+    chain.server = std::make_unique<exchange::Server>(state_->environment, store.history());
+    // An earlier release may have put a peer's thinned files behind whole ones of its own.
+    if (store.history().context().options.journal && exchange::has_thinned_file(store.history())) {
+      chain.unsurveyed = {chain.peers.begin(), chain.peers.end()};
+    }
+  }
+  std::erase_if(chain.unsurveyed,
+                [&](const NodeName& peer) { return std::ranges::count(chain.peers, peer) == 0; });
   state_->choose_compactor(chain);
 }
 

@@ -55,6 +55,7 @@ struct Next {
   uint64_t breaks = 0;
   Position applied;
   std::vector<Need> needs;  // in order
+  bool surveys = false;     // if nothing meets them, a listing of no items says what is thinned
 };
 
 struct ChunkOf {

@@ -65,7 +65,8 @@ void Pull::ask_next() {
       !goal_.repair_only && !goal_.copies_seals && !goal_.compacted && !era.complete();
   Next next{.breaks = history_.breaks().size(),
             .applied = takes_ledger ? era.applied().position() : Position{UINT64_MAX},
-            .needs = needs()};
+            .needs = needs(),
+            .surveys = goal_.surveys};
   awaited_id_ = environment_.runtime.random();
   Request request{history_.context().options.source, *awaited_id_, era_, std::move(next)};
   std::ranges::transform(history_.breaks(), std::back_inserter(request.break_ids), id_of);
@@ -155,7 +156,9 @@ void Pull::take(LiveSpans live) {
 }
 
 void Pull::take(Listing listing) {
-  if (listing.items.empty()) return finish(corrupt("{} listed nothing", goal_.peer));
+  if (listing.items.empty() && !goal_.surveys) {
+    return finish(corrupt("{} listed nothing", goal_.peer));
+  }
   if (goal_.compacted && listing.items.front().range != *goal_.compacted) return take(Nothing{});
   if (outdated_ && !is_applied(*history_.ingesters()[fetched_again_.first], *outdated_)) {
     return remove_outdated();
@@ -169,6 +172,7 @@ void Pull::take(Listing listing) {
     if (listing.items.empty())
       return finish(unavailable("{} cannot send its thinned file", goal_.peer));
   }
+  if (listing.items.empty()) return take(Nothing{});
   download_ = std::make_unique<Download>(
       environment_, flow_,
       Download::Route{goal_.peer, history_.context().options.source, era_, ingester().folder()},

@@ -16,7 +16,8 @@ class Pull {
     bool copies_seals = false;  // of the live spans up to `through`
     // If set, only the peer's file of just this range is taken, in place of the files there.
     std::optional<Range> compacted;
-    size_t era = 0;  // to begin with
+    size_t era = 0;        // to begin with
+    bool surveys = false;  // also takes the files that the peer has thinned more
   };
 
   // `done` is called once, last thing, and may destroy this object.

@@ -98,6 +98,9 @@ Answer Server::answer_next(size_t era, const Next& next) {
   const Era& spans = history_.ingesters()[era]->era();
   if (spans.floor().position() <= next.applied) {
     Answer answer = first_for(spans, next.needs);
+    if (next.surveys && std::holds_alternative<Nothing>(answer)) {
+      return Listing{.earlier = rows_before_thinned(history_, {era, spans.sealed().position()})};
+    }
     auto* listing = std::get_if<Listing>(&answer);
     const auto is_thinned = [&](const Item& item) {
       return stored_at(spans, item.range)->header().expired_checksum != 0;

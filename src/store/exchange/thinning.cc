@@ -2,6 +2,14 @@
 
 namespace weir::storage::exchange {
 
+bool has_thinned_file(const History& history) {
+  return std::ranges::any_of(history.ingesters(), [](const auto& ingester) {
+    return std::ranges::any_of(ingester->era().entries(), [](const auto& entry) {
+      return entry.second.stored.header().expired_checksum != 0;
+    });
+  });
+}
+
 std::vector<RowsLeft> rows_before_thinned(const History& history, EraPosition through) {
   std::vector<RowsLeft> files;
   size_t before_thinned = 0;

@@ -10,6 +10,8 @@
 
 namespace weir::storage::exchange {
 
+bool has_thinned_file(const History& history);
+
 // The applied files before the last thinned one that ends at or before `through`, in order.
 std::vector<RowsLeft> rows_before_thinned(const History& history, EraPosition through);
 

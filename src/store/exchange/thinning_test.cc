@@ -40,6 +40,28 @@ TEST(Thinning, AStoreTakesAPeersEarlierFilesAlongWithItsThinnedOne) {
   expect_no_replaced_value_comes_back(0);
 }
 
+TEST(Thinning, AStoreThatAlreadyHasSuchAMixtureIsMendedAfterItsStart) {
+  World world;
+  Chain chain(1);
+  StoreOptions with_rule = office_options();
+  with_rule.retention_rules = {{"brief *", 5s}};
+  Node a(world, "a", with_rule);
+  Node b(world, "b");
+  for (const uint64_t value : {111, 222}) {
+    chain.add({.writes = {{"brief", 1, ValueType::integer, value}}, .closes_seal = true});
+  }
+  chain.add_seals(4);
+  a.offer(chain.sealed);
+  world.scheduler.run_for(5s);
+  b.offer(chain.sealed[0]);
+  for (const SpanPtr& thinned : a.store->spans_after(end_of(chain.sealed[0]))) b.offer(thinned);
+  ASSERT_EQ(b.table().at({"brief", 1}).bits, 111);
+
+  b.start();
+  world.scheduler.run_for(5s);
+  EXPECT_EQ(b.table(), a.table());
+}
+
 TEST(Thinning, ItDoesSoThoughItHasCompactedMore) { expect_no_replaced_value_comes_back(14); }
 
 }  // namespace
