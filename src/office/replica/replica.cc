@@ -188,9 +188,11 @@ bool Replica::is_catching_up() const {
 }
 
 void Replica::mend() {
-  if (third_copy_.gives_way()) return node_.exchange.abandon(store_->source());
+  // A stopped chain's queues do not move, and a ruling waits for the replicas to be level.
+  const bool stopped = forked_ || record_.pending_break;
+  if (third_copy_.gives_way() && !stopped) return node_.exchange.abandon(store_->source());
   // What waits in a queue for this replica would cross the network twice.
-  const bool backlogged = installer_.receiver().filling_after() &&
+  const bool backlogged = !stopped && installer_.receiver().filling_after() &&
                           node_.roster.queued_bytes(store_->source(), self()) > 0;
   if (state() == ReplicaState::leaving || backlogged) return;
   std::map<NodeName, PeerRepair::Peer> holdings;
@@ -203,7 +205,7 @@ void Replica::mend() {
     holdings[peer] = {report->holdings, report->state == ReplicaState::open,
                       node_.roster.silent_for(peer)};
     // Held spans may be of two histories and never fit, and a ruling waits for pulls to end.
-    if (forked_ || record_.pending_break) holdings[peer].holdings.held.clear();
+    if (stopped) holdings[peer].holdings.held.clear();
   }
   const Duration while_filling = quorum_read_.is_awaited() ? kAwaitedPatience : kCatchUpPatience;
   repair_.tick(holdings,
