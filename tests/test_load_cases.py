@@ -1,30 +1,13 @@
 """Small files through the real `weir load` into a real plant: the rows stored, or the refusal."""
 
-import datetime
-
 import pytest
 
 from harness import weir
+from harness.known import expect, known_bug
+from harness.loading import T0, T1, T2, T3, UTC, check_loaded, load, ns, series, table
 
-UTC = ["--zone", "UTC"]
-T0, T1, T2, T3 = (f"2024-03-14T1{hour}:00:00Z" for hour in range(4))
-
+MINUTES = [f"2024-03-14T10:{minute:02}Z" for minute in range(30)]
 IN_ORDER = ["--zone", "Europe/Stockholm", "--repeated-hour", "in-order"]
-
-
-def ns(text):
-    return int(datetime.datetime.fromisoformat(text).timestamp()) * 10**9
-
-
-def series(field, *values, key="m", times=(T0, T1, T2, T3)):
-    """The rows of one series. None is no sample."""
-    return [(key, field, ns(t), value) for t, value in zip(times, values) if value is not None]
-
-
-def table(header, *rows, delimiter=","):
-    """A file whose first column holds T0, T1 and so on."""
-    lines = [f"{time}{delimiter}{row}" for time, row in zip((T0, T1, T2, T3), rows)]
-    return "\n".join([header, *lines, ""])
 
 
 def flux(*values, kind="double", bay=7):
@@ -76,6 +59,17 @@ LOADED = {
         table("Time,Wh,kW", '"12,345","1,234.5"'),
         [],
         series("Wh", 12345.0) + series("kW", 1234.5),
+    ),
+    "decimals: thousands beside many decimals": (
+        "Time,Wh,kW\n" + "".join(f'{t},"12,345",{i}.5\n' for i, t in enumerate(MINUTES)),
+        [],
+        series("Wh", *[12345.0] * 30, times=MINUTES)
+        + series("kW", *(i + 0.5 for i in range(30)), times=MINUTES),
+    ),
+    "time column: a date, a clock and the same as a count": (
+        f"Date,Time,epoch\n2024-03-14,10:00,{ns(T0) // 10**9}\n",
+        UTC,
+        series("epoch", ns(T0) / 10**9),
     ),
     "decimals: an address as text": (
         table("Time,Address,Hz", "192.168.100.101,49.987"),
@@ -267,6 +261,11 @@ REFUSED = {
         [],
         ["line 2: '1,234'", "--decimal"],
     ),
+    "decimals: a slip among the readings": (
+        table("Time;kWh", "1,234", "2.5", "12,075", delimiter=";"),
+        [],
+        ["line 2: '1,234'", "--decimal"],
+    ),
     "decimals: a list of phases": (
         table("Time,Hz,Phases", "49.987,", '50.012,"1,2"'),
         [],
@@ -387,7 +386,12 @@ REFUSED = {
     "short rows: cut in its time": (
         "a,Time\n1,1700000000\n2,17000",
         [],
-        ["line 3: the file ends in the middle"],
+        ["line 3: '17000' seems cut"],
+    ),
+    "short rows: cut in its last number": (
+        table("Time,kWh", "1234561.5", "1234562.5", "1234563.5", "123").rstrip(),
+        [],
+        ["line 5: '123' seems cut"],
     ),
     "short rows: a cell is missing": (
         table("Time,a,b", "1,230", "230", "3,230", "4,230"),
@@ -438,38 +442,9 @@ REFUSED = {
 }
 
 
-@pytest.fixture
-def load(shared_cluster, tmp_path, request):
-    """Loads files into a db of the test's own. Gives the finished process and the db's rows."""
-    plant, db = shared_cluster.substations[0], tmp_path.name + str(abs(hash(request.node.name)))
-
-    def run(files, options):
-        files = files if isinstance(files, dict) else {"m.csv": files}
-        for name, text in files.items():
-            (tmp_path / name).write_bytes(text if isinstance(text, bytes) else text.encode())
-        node = plant.leader()
-        paths = [tmp_path / name for name in files]
-        done = weir("load", *paths, *options, *node.target, "--db", db, check=False)
-        columns = "key, field, time_ns, type, value, int_value, text_value"
-        rows = []
-        for *place, kind, value, whole, text in node.sql(
-            f"SELECT {columns} FROM samples WHERE db = '{db}'"
-        )["rows"]:
-            kinds = {"float": float(value or 0), "string": text, "boolean": bool(whole)}
-            rows.append((*place, kinds.get(kind, whole)))
-        return done, rows
-
-    return run
-
-
 @pytest.mark.parametrize("name", LOADED)
-def test_a_file_is_stored_as_it_reads(load, name):
-    files, options, expected = LOADED[name]
-    done, rows = load(files, options)
-    assert done.returncode == 0, done.stderr
-    # By their spelling, so that 1, 1.0 and True differ.
-    assert sorted(map(repr, rows)) == sorted(map(repr, expected))
-    assert f"Saved {len(expected)} samples" in done.stdout
+def test_a_file_is_stored_as_it_reads(shared_cluster, tmp_path, name):
+    check_loaded(shared_cluster.substations[0], tmp_path, *LOADED[name])
 
 
 def test_the_default_policy_is_no_part_of_a_dbs_name(shared_cluster, tmp_path):
@@ -483,8 +458,18 @@ def test_the_default_policy_is_no_part_of_a_dbs_name(shared_cluster, tmp_path):
 
 
 @pytest.mark.parametrize("name", REFUSED)
-def test_an_unclear_file_stops_the_load_before_it_writes(load, name):
+def test_an_unclear_file_stops_the_load_before_it_writes(shared_cluster, tmp_path, name):
     files, options, words = REFUSED[name]
-    done, rows = load(files, options)
+    done, rows = load(shared_cluster.substations[0], tmp_path, files, options)
     assert (done.returncode, rows) == (1, [])
     assert [word for word in words if word not in done.stderr] == [], done.stderr
+
+
+@known_bug("two sensors with like readings, numbered in a column of an unknown name, are merged")
+def test_numbered_sensors_that_follow_each_other_are_not_merged(shared_cluster, tmp_path):
+    rows = "".join(
+        f"{t},{17 if i < 15 else 42},230.{i * 37 % 100:02}\n" for i, t in enumerate(MINUTES)
+    )
+    done, stored = load(shared_cluster.substations[0], tmp_path, "Time,Obj,U\n" + rows, [])
+    keys = {key for key, *_ in stored}
+    expect(done.returncode == 1 or len(keys) == 2, f"stored under {keys}")

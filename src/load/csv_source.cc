@@ -125,6 +125,11 @@ class CsvSource {
         fmt::format("CSV, {} between cells, decimal {}, names on line {}, data from line {}",
                     layout_.delimiter == '\t' ? "tabs" : shown({&layout_.delimiter, 1}),
                     values.describe_decimals(), layout_.header.line, layout_.first_line));
+    if (!layout_.titles.empty()) {
+      const std::string cells = fmt::format("{}", fmt::join(layout_.titles[0].cells, " "));
+      facts.emplace_back("titles",
+                         fmt::format("{} left out, from {}", layout_.titles.size(), shown(cells)));
+    }
     for (const SampleRow& row : layout_.units) {
       const std::string cells = fmt::format("{}", fmt::join(row.cells, " "));
       facts.emplace_back("units", fmt::format("line {}, left out: {}", row.line, shown(cells)));

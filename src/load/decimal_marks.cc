@@ -1,6 +1,7 @@
 #include "load/decimal_marks.h"
 
 #include <algorithm>
+#include <bit>
 
 #include "base/hash.h"
 
@@ -25,7 +26,8 @@ void DecimalMarks::observe(std::string_view cell, CellReading reading, uint64_t 
   const bool is_address = !reading.with_point && options_.decimal.empty() && could_be_address(cell);
   if (is_address || (reading.with_point && reading.with_comma)) {
     series.has_address |= is_address;
-    series.has_unclear_comma |= cell.find(',') != std::string_view::npos;
+    (cell.find(',') != std::string_view::npos ? series.has_unclear_comma
+                                              : series.has_unclear_point) = true;
     if (series.unclear_line > 0) return;
     series.unclear_line = line;
     series.unclear_cell = cell;
@@ -34,11 +36,15 @@ void DecimalMarks::observe(std::string_view cell, CellReading reading, uint64_t 
   (reading.with_point ? series.needs_point : series.needs_comma) = true;
   Evidence& evidence = reading.with_point ? point_ : comma_;
   if (evidence.first.empty()) evidence.first = fmt::format("line {}: {}", line, shown(cell));
-  evidence.has_both =
-      evidence.has_both || (cell.find(reading.with_point ? ',' : '.') != std::string_view::npos &&
-                            cell.find(reading.with_point ? '.' : ',') != std::string_view::npos);
-  if (evidence.is_firm) return;
-  const auto hash = static_cast<uint32_t>(checksum(cell) | 1);
+  if (cell.find(reading.with_point ? ',' : '.') != std::string_view::npos) {
+    series.has_groups = true;
+    evidence.has_both |= cell.find(reading.with_point ? '.' : ',') != std::string_view::npos;
+  }
+  if (evidence.is_ample) return;
+  const uint64_t whole_hash = checksum(cell);
+  series.hash_bits |= uint64_t{1} << whole_hash % 64;
+  evidence.is_ample = std::popcount(series.hash_bits) > 12;
+  const auto hash = static_cast<uint32_t>(whole_hash | 1);
   for (uint32_t& known : series.first_hashes) {
     if (known == 0) known = hash;
     if (known == hash) return;
@@ -48,15 +54,19 @@ void DecimalMarks::observe(std::string_view cell, CellReading reading, uint64_t 
 
 char DecimalMarks::mark_of(const Series& series) const {
   if (!options_.decimal.empty()) return options_.decimal == "comma" ? ',' : '.';
-  if (series.needs_point != series.needs_comma) return series.needs_point ? '.' : ',';
+  if (series.needs_point != series.needs_comma) {
+    const bool makes_thousands =
+        series.needs_point ? series.has_unclear_comma : series.has_unclear_point;
+    if (series.has_groups || !makes_thousands) return series.needs_point ? '.' : ',';
+  }
   if (series.has_address || (!point_.first.empty() && !comma_.first.empty())) return '\0';
-  if (point_.has_both) return '.';
-  if (comma_.has_both) return ',';
-  // Less than that never makes a reading a thousand times larger. Commas part the cells where
-  // decimals have points, and semicolons where they have commas.
+  // Commas part the cells where decimals have points, and semicolons where they have commas.
+  if (point_.has_both || (point_.is_ample && delimiter_ == ',')) return '.';
+  if (comma_.has_both || (comma_.is_ample && delimiter_ == ';')) return ',';
+  // Less than that never makes a reading a thousand times larger.
   if (series.has_unclear_comma) {
     const bool is_shown = comma_.is_firm || (delimiter_ == ';' && !comma_.first.empty());
-    return is_shown && series.unclear_cell.find(',') != std::string::npos ? ',' : '\0';
+    return is_shown && !series.has_unclear_point ? ',' : '\0';
   }
   return point_.is_firm || (delimiter_ == ',' && comma_.first.empty()) ? '.' : '\0';
 }

@@ -1,7 +1,8 @@
 // Decides what the mark in `1,234` or `1.234` is: a decimal mark, or one between thousands.
 //
-// A series' own numbers decide for it. If none of them tells, the rest of the file may, but only on
-// firm evidence that nothing contradicts: `2.1` in another column may well be a version.
+// A series' own numbers come first, and then the rest of the file. Evidence counts only if nothing
+// contradicts it, and it takes more to make a mark one of thousands: `2.1` may be a version or a
+// slip.
 #pragma once
 
 #include <array>
@@ -18,8 +19,11 @@ class DecimalMarks {
   struct Series {
     bool needs_point = false;
     bool needs_comma = false;
-    bool has_address = false;                // such as 192.168.100.101
-    bool has_unclear_comma = false;          // such as 1,234
+    bool has_address = false;        // such as 192.168.100.101
+    bool has_unclear_comma = false;  // such as 1,234
+    bool has_unclear_point = false;
+    bool has_groups = false;  // a number that is clear has thousands marks
+    uint64_t hash_bits = 0;   // one for each number that needs one mark, to count different ones
     std::array<uint32_t, 2> first_hashes{};  // of its first different numbers that need one mark
     uint64_t unclear_line = 0;
     std::string unclear_cell;
@@ -41,6 +45,7 @@ class DecimalMarks {
   struct Evidence {
     std::string first;      // the first number that needs it, with its line
     bool is_firm = false;   // three different numbers of one series need it
+    bool is_ample = false;  // more than a dozen do
     bool has_both = false;  // a number has it after thousands marks, as 1,234.5 does
   };
 

@@ -103,9 +103,9 @@ class FluxWalk {
       if (name == "result" && is_first) {
         WEIR_TRY(check_result(cell));
       } else if (name == "_measurement" && options_.measurement.empty()) {
-        key.measurement = on_one_line(text_at(column));
+        key.measurement = on_one_line(cell);
       } else if (name == "_value") {
-        const std::string_view field = text_at(std::ranges::find(names, "_field") - names.begin());
+        const std::string_view field = cell_of("_field");
         WEIR_TRY(append_field(fields, field.empty() ? name : field, type, cell, text_at(column)));
       } else if (name == "_measurement" || is_tag(column, is_pivoted)) {
         key.tags.push_back({on_one_line(name), on_one_line(text_at(column))});

@@ -201,8 +201,8 @@ std::string on_one_line(std::string_view text) {
 
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options) {
   WEIR_ASSIGN(const TableHead head, find_table_head(file, options));
-  WEIR_TRY(check_rival_times(head, options));
   WEIR_ASSIGN(const std::optional<size_t> clock_column, find_clock_column(head, options));
+  WEIR_TRY(check_rival_times(head, clock_column, options));
   TableLayout layout{.delimiter = head.delimiter,
                      .titles = head.titles,
                      .header = head.header,

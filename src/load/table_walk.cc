@@ -70,7 +70,7 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
                              : shown(text) + " is not a time between the years 1678 and 2261");
     return ok();
   }
-  if (const std::optional<std::string> cut = find_cut(row, text)) {
+  if (const std::optional<std::string> cut = find_cut(row)) {
     reject(row, *cut);
     return ok();
   }
@@ -85,21 +85,30 @@ Status TableWalk::take(const Row& row, const std::function<Status(const DataRow&
 }
 
 // Why the row seems to have lost its end, or a cell, if it does.
-std::optional<std::string> TableWalk::find_cut(const Row& row, std::string_view time) {
+std::optional<std::string> TableWalk::find_cut(const Row& row) {
   const size_t columns = layout_.columns.size();
-  const bool has_earlier = width_min_ != SIZE_MAX;
+  const std::string_view last = row.cell(columns - 1);
   if (row.is_unended) {
-    const size_t time_end = std::max(layout_.time_column, layout_.clock_column.value_or(0)) + 1;
-    if (row.width < std::min(width_min_, columns) ||
-        (has_earlier && row.width == time_end && time.size() < time_bytes_min_))
-      return "the file ends in the middle of this row";
+    if (row.width < std::min(width_min_, columns)) return "the file ends in the middle of this row";
+    // Times are all about as long. It takes a few rows to show that of numbers.
+    const bool is_time = layout_.columns.back().role == ColumnRole::time;
+    const bool is_number =
+        layout_.columns.back().is_field() && read_cell(last).kind == CellKind::number;
+    if (row.width == columns && last.size() < last_cell_bytes_min_ &&
+        (is_time ? last_cells_ > 0 : is_number && last_cells_ >= 3)) {
+      return fmt::format("{} seems cut, since it is shorter than all above it and lacks a line end",
+                         shown(last));
+    }
     if (file_->has_grown()) return "this row was still being written";
   }
   if (row.width < layout_.width_min) {
     return fmt::format("it has {} cells, where the other rows have {}", row.width, columns);
   }
   width_min_ = std::min(width_min_, row.width);
-  time_bytes_min_ = std::min(time_bytes_min_, time.size());
+  if (!last.empty()) {
+    ++last_cells_;
+    last_cell_bytes_min_ = std::min(last_cell_bytes_min_, last.size());
+  }
   return std::nullopt;
 }
 
@@ -198,9 +207,9 @@ Result<std::string> TableWalk::key_of(const Row& row) const {
   for (const size_t index : tag_columns_) {
     const Column& column = layout_.columns[index];
     std::string cell = on_one_line(row.text(index));
-    if (cell.empty()) continue;
+    if (row.cell(index).empty()) continue;
     if (column.role == ColumnRole::measurement) {
-      parts.measurement = std::move(cell);
+      parts.measurement = on_one_line(row.cell(index));
     } else if (column.role == ColumnRole::tag) {
       parts.tags.push_back({column.name, std::move(cell)});
     } else {

@@ -51,7 +51,7 @@ class TableWalk {
   Result<size_t> find_key(const Row& row);
   void doubt_sensor_names(const Row& row);
   void doubt_blank_names();
-  std::optional<std::string> find_cut(const Row& row, std::string_view time);
+  std::optional<std::string> find_cut(const Row& row);
   bool looks_like_time(std::string_view cell, const Row& row) const;
   void doubt_quotes(const Row& row);
   std::string_view time_text(const Row& row);
@@ -74,9 +74,10 @@ class TableWalk {
   SecondTableFinder second_tables_{layout_};
   std::vector<Naming> namings_;  // by column
   const TextFile* file_ = nullptr;
-  // These two are the least of the data rows so far.
+  // These are of the data rows so far.
   size_t width_min_ = SIZE_MAX;
-  size_t time_bytes_min_ = SIZE_MAX;
+  uint64_t last_cells_ = 0;  // in the last column, and not empty
+  size_t last_cell_bytes_min_ = SIZE_MAX;
   std::string scratch_;
 };
 

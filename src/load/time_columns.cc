@@ -142,7 +142,7 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
   std::vector<size_t> clocks;
   std::vector<size_t> named;
   for (size_t column = 0; column < head.header.cells.size(); ++column) {
-    if (!is_open(head, options, column)) continue;
+    if (!is_open(head, options, column) || mostly(head, column, is_surely_since_1970)) continue;
     if (mostly(head, column, is_clock_text)) clocks.push_back(column);
     if (names_clock(head.header.cell(column)) && mostly(head, column, [](auto) { return true; }))
       named.push_back(column);
@@ -170,8 +170,18 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
       first_cell(clocks[0]));
 }
 
-Status check_rival_times(const TableHead& head, const Options& options) {
+Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
+                         const Options& options) {
   if (!options.time_column.empty()) return ok();
+  if (clock_column) {
+    TableHead joined = head;
+    for (SampleRow& row : joined.data) {
+      if (head.time_column >= row.cells.size()) continue;
+      std::string& day = row.cells[head.time_column];
+      day = fmt::format("{} {}", without_midnight(day), row.cell(*clock_column));
+    }
+    return check_rival_times(joined, std::nullopt, options);
+  }
   for (size_t column = 0; column < head.header.cells.size(); ++column) {
     if (is_open(head, options, column) && is_rival(head, options, column))
       return two_time_columns(head.header, head.time_column, column);

@@ -10,7 +10,8 @@ namespace weir::load {
 Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Options& options);
 
 // Refuses a table in which another column could as well hold the samples' times.
-Status check_rival_times(const TableHead& head, const Options& options);
+Status check_rival_times(const TableHead& head, std::optional<size_t> clock_column,
+                         const Options& options);
 
 // The day of `2024-07-14 00:00:00`, as databases write a date. Any other text is left whole.
 std::string_view without_midnight(std::string_view text);
