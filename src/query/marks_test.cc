@@ -1,6 +1,4 @@
 // A scan as of a mark repeats its answer, or is refused if it reaches into what has been erased.
-#include <gtest/gtest-spi.h>
-
 #include "query/scans.h"
 #include "query/test_pages.h"
 #include "store/test_node.h"
@@ -76,11 +74,11 @@ TEST_F(MarksTest, AfterExpiryOnlyLaterTimesOrANewerMarkPass) {
 
 // The mark is taken while a rule hides rows that are still on disk. They show again until a
 // restarted node has learned the rule, or for good if the rule is lifted.
-TEST_F(MarksTest, KnownBugRowsThatWereHiddenAtTheMarkComeBack) {
+TEST_F(MarksTest, RowsThatWereHiddenAtTheMarkDoNotComeBack) {
   const auto rows_unless_refused = [&]() -> std::optional<size_t> {
     CollectedPages pages;
-    const SnapshotPtr snapshot = must(node.store->snapshot()->guarded_since(marked));
-    if (!run_scan(*snapshot, {{0}}, SampleScan{}, pages).ok()) return {};
+    const Result<SnapshotPtr> snapshot = node.store->snapshot()->guarded_since(marked);
+    if (!snapshot.ok() || !run_scan(**snapshot, {{0}}, SampleScan{}, pages).ok()) return {};
     size_t rows = 0;
     for (const Page& page : pages.all) rows += page.size();
     return rows;
@@ -91,10 +89,10 @@ TEST_F(MarksTest, KnownBugRowsThatWereHiddenAtTheMarkComeBack) {
   ASSERT_GT(at_the_mark, 0);
   node.start();
   const size_t restarted = rows_unless_refused().value_or(at_the_mark);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(restarted, at_the_mark), "restarted");
+  EXPECT_EQ(restarted, at_the_mark);
   keep({}, 0s);
   const size_t lifted = rows_unless_refused().value_or(at_the_mark);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(lifted, at_the_mark), "lifted");
+  EXPECT_EQ(lifted, at_the_mark);
 }
 
 TEST_F(MarksTest, AValueInForceMustStillBeThere) {

@@ -77,6 +77,11 @@ bool Snapshot::had_series(SeriesId id, SeriesId registered) const {
 uint64_t Snapshot::erasure() const { return parts_->erasure; }
 
 Result<SnapshotPtr> Snapshot::guarded_since(uint64_t marked) const {
+  // Rows that were only hidden may be back. Once some are erased, the guard reaches far past those.
+  if (marked != 0 && erasure() == 0) {
+    return refused(
+        "retention had taken out rows when the mark was taken, and this copy has them all");
+  }
   auto parts = std::make_shared<SnapshotParts>(*parts_);
   if (marked != erasure()) {
     WEIR_ASSIGN(parts->guard, ErasedRows::of(*parts_));
