@@ -9,6 +9,6 @@ A second independent test got a short answer just after a restart. The node now 
 
 While the only node that has the rows is down, the others answer without them. Refusing then would stop all queries for as long as one node is dead, over rows that the manual lets a full disk drop.
 
-**Cost:** One node may serve all of a plant's scans.
+**Cost:** One node may serve all of a plant's scans. When it dies, the others refuse queries for up to 3 s.
 
 **Test:** `test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have`, `FullDisk.NoRangeIsCalledDroppedWhileItIsStillThere`, `FullDisk.ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart`.

@@ -85,9 +85,9 @@ struct Message {
                Forward, TakeOver>
       body;
   // The rest is filled in as the message leaves.
-  Duration sent_at{};                 // on the sender's monotonic clock
-  Duration log_time_lead{};           // of a leader: how far log time is ahead of that clock
-  uint64_t lineage = 0;               // as Application::lineage
+  Duration sent_at{};                     // on the sender's monotonic clock
+  std::optional<Duration> log_time_lead;  // of a leader: how far log time is ahead of that clock
+  uint64_t lineage = 0;                   // as Application::lineage
   std::vector<Position> replaced_at;  // by voter, as far as the sender knows (see note_replaced)
 };
 

@@ -203,7 +203,7 @@ void ReplicatedLog::Node::receive(const NodeName& from, std::string_view bytes) 
       (std::holds_alternative<raft::Heartbeat>(body) ||
        std::holds_alternative<raft::Append>(body) || std::holds_alternative<raft::Commit>(body))) {
     leader_clock_.hear(message->term, message->sent_at, environment_.runtime.now());
-    leaders_log_time_lead_ = message->log_time_lead;
+    leaders_log_time_lead_ = message->log_time_lead.value_or(leaders_log_time_lead_);
   }
   if (const auto* forward = std::get_if<raft::Forward>(&body); forward && core_->leads()) {
     application_.proposal_came(from, *forward->payload);
@@ -425,7 +425,7 @@ void ReplicatedLog::Node::load(Entries entries, Callback<Entries> done) {
 void ReplicatedLog::Node::transmit(raft::Outgoing outgoing) {
   constexpr size_t kHeadBytes = 192;
   outgoing.message.sent_at = environment_.runtime.now();
-  outgoing.message.log_time_lead = core_ ? core_->log_time_lead() : 0ns;
+  if (core_ && core_->leads()) outgoing.message.log_time_lead = core_->log_time_lead();
   outgoing.message.lineage = application_.lineage(first_epoch_);
   outgoing.message.replaced_at = replaced_at_;
   const auto& body = outgoing.message.body;

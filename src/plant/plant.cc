@@ -179,8 +179,6 @@ void Plant::retry_overrides() {
 }
 
 void Plant::act_until_saved(const Act& act) {
-  const auto& values = replica_->registers().values;
-  if (act.note && values.at(act.note->name).bytes != act.note->value) return;  // overtaken
   this->act(act, [this, act](const Status& saved) {
     if (saved.ok()) return;
     environment_.runtime.after(1s, lifetime_.guard([this, act] { act_until_saved(act); }));
@@ -208,7 +206,8 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
                         address};
   if (!is_in_step()) {
     replica_->presume(address);
-    act_until_saved(replacement);
+    // Only the audit waits for the log. An address that waited there could undo its correction.
+    act_until_saved({actor, replacement.action, replacement.detail});
     return replica_->save_registers(std::move(done));
   }
   act(replacement, [this, done = std::move(done)](const Status& saved) mutable {

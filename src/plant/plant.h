@@ -75,7 +75,7 @@ class Plant final : private SenderHost {
   // takes effect, or lapses, when one is.
   Result<bool> override_gate(const std::string& actor);
   // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
-  // Without a leader the news goes by the nodes' reports, and into the log once there is one.
+  // Without a leader the news goes by the nodes' reports, and is audited once there is one.
   void replace(const std::string& actor, const NodeName& node, const std::string& url,
                Callback<Status> done);
 

@@ -12,7 +12,10 @@ constexpr Framing<uint16_t> kFraming{"WEIRCKPT", 1};
 
 bool Registers::set(const std::string& name, const Value& value) {
   Value& held = values[name];
-  if (value.position <= held.position) return false;
+  // Two nodes may each have presumed an address (Replica::presume), and must come to agree.
+  const bool wins_tie =
+      name.starts_with(kPeerPrefix) && value.position == held.position && value.bytes > held.bytes;
+  if (value.position <= held.position && !wins_tie) return false;
   held = value;
   return true;
 }

@@ -1,4 +1,6 @@
 // A plant's dealings with disks, machines and tokens that are not its own, or no longer are.
+#include <gtest/gtest-spi.h>
+
 #include "plant/test_substation.h"
 
 namespace weir::test_substation {
@@ -6,9 +8,9 @@ namespace {
 
 class Strangers : public Substation {
  protected:
-  Status replace(Node& asked, const Node& dead) {
+  Status replace(Node& asked, const Node& dead, const std::string& url = "http://new") {
     return outcome_of<Status>([&](auto done) {
-      asked.plant->replace("admin", dead.machine.self(), "http://new", std::move(done));
+      asked.plant->replace("admin", dead.machine.self(), url, std::move(done));
     });
   }
   Node& third(const Node& one, const Node& other) {
@@ -113,6 +115,45 @@ TEST_F(Strangers, NodesThatWaitAtTheirGatesAreToldOfANewAddress) {
   network.faults.cut.clear();
   scheduler.run_for(10s);
   EXPECT_EQ(snapshot(heir)->audit().at(0).action, "replace");
+}
+
+TEST_F(Strangers, AMistypedAddressDoesNotUndoItsCorrectionOnceThereIsALeader) {
+  write_for(1s);
+  for (Node& node : nodes) stop(node);
+  start(nodes[0]);
+  start(nodes[1]);
+  scheduler.run_for(5s);
+  ASSERT_EQ(replace(nodes[0], nodes[2], "http://typo"), ok());
+  scheduler.run_for(1s);
+  ASSERT_EQ(replace(nodes[1], nodes[2]), ok());
+  nodes[2].url = "http://new";
+  start(nodes[2]);
+  scheduler.run_for(1s);
+  const auto is_mistyped = [](const Node& node) {
+    return node.plant->url_of("c") == "http://typo";
+  };
+  const Position corrected_at = nodes[1].plant->replica().registers().set_at("peer/c");
+  EXPECT_FALSE(scheduler.run_until([&] { return std::ranges::any_of(nodes, is_mistyped); }, 20s));
+  EXPECT_EQ(snapshot(leader())->audit().size(), 2);
+  // No entry has set it, so the order of the two in the log does not matter.
+  EXPECT_EQ(corrected_at, Position{2});
+  EXPECT_EQ(leader().plant->replica().registers().set_at("peer/c"), corrected_at);
+}
+
+// Its config is the later word, but an empty disk cannot say so.
+TEST_F(Strangers, KnownBugAnEmptiedNodePrefersAnOldReplacementToItsConfig) {
+  Node& moved = follower();
+  Node& emptied = third(moved, leader());
+  stop(moved);
+  scheduler.run_for(5s);
+  ASSERT_EQ(replace(leader(), moved), ok());
+  stop(emptied);
+  emptied.machine.disk.restore({});
+  emptied.peers_url = "http://later";
+  start(emptied);
+  scheduler.run_for(2s);
+  const std::string url = emptied.plant->url_of(moved.machine.self());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(url, "http://later"), "http://new");
 }
 
 TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {

@@ -29,6 +29,9 @@ TokenKeeper::TokenKeeper(Host& host, Plant& plant)
     return commit({actor, name, record});
   });
   host.peer_http().route("POST", kChangePath, Role::admin, [this](const HttpRequest& request) {
+    if (runtime_.now() - request.arrived_at > kOutcomeTimeout) {
+      return error_response(unavailable("the change waited too long, and was not made"));
+    }
     const Result<Change> change = wire::decode<Change>(request.body);
     const Status done = change.ok() ? commit_as_leader(*change) : change.status();
     return done.ok() ? HttpResponse{.status = 204} : error_response(done);

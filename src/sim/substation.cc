@@ -95,6 +95,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
     run.pick(nodes_)->options.replica.retention = 1s;
   }
   site_.restore_all(backup.images);
+  watch_floors();
 }
 
 Substation::~Substation() {
@@ -128,25 +129,24 @@ void Substation::time_the_senders() {
   if (led_for_before_.empty() || last > led_for_before_.rbegin()->first) {
     led_for_before_[last] = led_for_;
   }
-  // A whole leadership may fit into a long step.
   const Duration step = run_.now() - timed_at_.value_or(0s);
-  if (std::exchange(was_led_, is_led) || is_led || step > 500ms) led_for_ += step;
+  if (std::exchange(was_led_, is_led) || is_led) led_for_ += step;
   timed_at_ = run_.now();
 }
 
 // A file may go only once it has had a sender for longer than any outage within the budget.
-void Substation::check_floor(const Node& node) {
-  const Position floor = node.plant->replica().store().floor().position;
-  if (floor == Position{} || restored_) return;
+void Substation::watch_floors() {
+  run_.at(run_.now() + 200ms, lifetime_.guard([this] { watch_floors(); }));
   time_the_senders();
-  const auto made = led_for_before_.lower_bound(floor);
+  const std::multiset<Position> all = floors();
+  if (restored_ || all.empty() || *all.rbegin() == Position{}) return;
+  const auto made = led_for_before_.lower_bound(*all.rbegin());
   if (made == led_for_before_.end() || led_for_ - made->second >= outage_) return;
-  run_.require(violation("{}: P1: position {} is gone after {:.1f} s with a sender", node.name(),
-                         floor, to_seconds(led_for_ - made->second)));
+  run_.require(violation("P1: position {} is gone after {:.1f} s with a sender", *all.rbegin(),
+                         to_seconds(led_for_ - made->second)));
 }
 
 void Substation::check(const Node& node) {
-  check_floor(node);
   node.plant->check_invariants();
   const Replica& replica = node.plant->replica();
   const auto succeeds = [&](const auto& other) {
@@ -169,7 +169,6 @@ void Substation::make_request() {
     return node->running() && node->plant->role() == LogRole::leader;
   };
   if (std::ranges::count_if(nodes_, sends) > 1) run_.mark("deposed sender");
-  time_the_senders();
   for (const auto& node : nodes_) {
     if (node->running()) check(*node);
   }
@@ -246,7 +245,6 @@ void Substation::read(Node& node, Callback<const View&> seen) {
     if (!view.ok()) return run_.require(at(node.name(), view.status()));
     run_.note("{}: shows position {}", node.name(), view->position);
     run_.mark("plant read");
-    check_floor(node);
     const Origin origin{.skips = floor > Position{} && run_.now() >= eviction_age_};
     if (origin.skips) run_.mark("plant read after an eviction");
     if (origin.skips && !site_.has_filled_disk()) {

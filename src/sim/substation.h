@@ -49,7 +49,7 @@ class Substation {
   class Node;
 
   void time_the_senders();
-  void check_floor(const Node& node);
+  void watch_floors();
   void check(const Node& node);
   void write_or_retry(Node& node, RequestId id, const Effects& effects);
   void write(Node& node, RequestId id, Effects effects, Callback<> saved);
@@ -73,6 +73,7 @@ class Substation {
   std::shared_ptr<int> awaited_ = std::make_shared<int>();  // each open request holds a share
   std::map<Position, Views> views_;  // by the floor of the node that showed them
   Lifetime retries_;
+  Lifetime lifetime_;
 };
 
 }  // namespace weir::sim
