@@ -9,7 +9,8 @@ A lack of descriptors or rights is no damage.
 
 The first version cut the replicated log after ten failed tries. A second independent test then failed the reads of all three nodes for 8 s, and every saved write was gone.
 Now a node cuts only while both peers answer that their logs are whole. And EIO counts as a bad sector only if a new file beside it can be written and read, and the read then fails again.
+An unreadable checkpoint is read again each second, and is not written over until a peer or the log has supplied its registers.
 
 **Cost:** A sync for each read that gives EIO. A node with a bad sector in its log waits while a peer is down.
 
-**Test:** `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`, `Substation.ReadsThatFailForAWhileOnTwoNodesLoseNoWrite`, `test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone`.
+**Test:** `Files/BadSector.*`, `BadSector.InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen`, `Substation.ReadsThatFailForAWhileOnTwoNodesLoseNoWrite`, `Substation.CheckpointsThatCannotBeReadForAWhileLoseNoRegister`, `test_a_bad_sector_is_mended_and_a_disk_that_reads_nothing_is_left_alone`.

@@ -265,6 +265,26 @@ TEST_F(Substation, ReadsThatFailForAWhileOnTwoNodesLoseNoWrite) {
   EXPECT_EQ(read(spared), saved);
 }
 
+TEST_F(Substation, CheckpointsThatCannotBeReadForAWhileLoseNoRegister) {
+  ASSERT_EQ(act(leader(), {.note = Note{"token", "valid"}}), ok());
+  write_for(10s);
+  for (Node& node : nodes) stop(node);
+  for (Node& node : nodes) {
+    node.machine.disk.faults.reads_fail_as_bad_sectors = true;
+    node.machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
+      return path.ends_with("/checkpoint");
+    };
+    start(node);
+  }
+  scheduler.run_for(30s);
+  for (Node& node : nodes) node.machine.disk.faults = {};
+  write_for(5s);
+  for (Node& node : nodes) {
+    EXPECT_EQ(node.registers["token"], "valid");
+    EXPECT_THAT(node.plant->alarms(), testing::IsEmpty());
+  }
+}
+
 // The file stays unreadable for as long as it has the same bytes, as a bad sector does.
 class BadSector : public Substation, public testing::WithParamInterface<std::string> {};
 

@@ -16,17 +16,6 @@ constexpr uint64_t kUnmergedBytesMax = uint64_t{128} << 20;
 // An idle plant's log still grows with notes and reads, and only a seal lets it be trimmed.
 constexpr uint64_t kIdleEntriesMax = 4096;
 
-// Without a good one, the node replays its log or catches up from a peer.
-Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path, bool has_peers) {
-  const Result<std::string> bytes = read_file(fs, path);
-  if (absl::IsNotFound(bytes.status())) return Checkpoint{};
-  Result<Checkpoint> checkpoint = bytes.ok() ? decode_checkpoint(*bytes) : bytes.status();
-  const bool unreadable = has_peers && is_bad_sector(checkpoint.status());
-  if (!absl::IsDataLoss(checkpoint.status()) && !unreadable) return checkpoint;
-  log::warning("{}: {}", path, message_of(checkpoint.status()));
-  return Checkpoint{};
-}
-
 std::vector<NodeName> others(std::vector<NodeName> names, const NodeName& self) {
   std::erase(names, self);
   return names;
@@ -40,16 +29,19 @@ Result<std::unique_ptr<Replica>> Replica::open(Environment environment, ReplicaO
   // log is about to be trimmed up to it.
   WEIR_TRY(environment.fs.sync_folder(options.folder));
   options.log.folder = options.folder + "/log";
-  WEIR_ASSIGN(Checkpoint checkpoint, load_checkpoint(environment.fs, options.checkpoint_path(),
-                                                     options.log.voters.size() > 1));
+  Result<Checkpoint> checkpoint = load_checkpoint(environment.fs, options.checkpoint_path());
+  const bool is_unread = is_bad_sector(checkpoint.status()) && options.log.voters.size() > 1;
+  if (!is_unread) WEIR_TRY(checkpoint.status());
   WEIR_ASSIGN(auto store, PlantStore::open(environment, {.source = options.source,
                                                          .folder = options.folder + "/store",
                                                          .seal_lanes = options.seal_lanes,
                                                          .retention = options.retention,
                                                          .retention_awaited = true,
                                                          .scrub_period = options.scrub_period}));
-  return std::unique_ptr<Replica>(
-      new Replica(environment, std::move(options), std::move(store), std::move(checkpoint)));
+  std::unique_ptr<Replica> replica(new Replica(environment, std::move(options), std::move(store),
+                                               std::move(checkpoint).value_or(Checkpoint{})));
+  replica->checkpoint_unread_ = is_unread;
+  return replica;
 }
 
 Replica::Replica(Environment environment, ReplicaOptions options, std::unique_ptr<PlantStore> store,
@@ -98,6 +90,7 @@ void Replica::start(Listener listener) {
   offers_.listen([this](SpanMaker::Offer offer) {
     if (log_.role() == LogRole::follower) spans_.offer(std::move(offer));
   });
+  if (checkpoint_unread_) read_checkpoint_again();
   log_.start(checkpointed_);
   log_.trim(checkpointed_.position);
   checkpoint_if_due();

@@ -65,8 +65,7 @@ class Replica final : private ReplicatedLog::Application {
   void read(Callback<Result<SnapshotPtr>> done);
   // `task` runs once every tick closed so far is in the store.
   void when_stored(Task task);
-  // Sets a register ahead of the entry that will. It outranks the last such entry, and no later
-  // one.
+  // Sets an address without the log. It outranks the last entry that did, and no later one.
   void presume(const Note& note);
   // Writes the registers to the checkpoint now, and not only at the next seal.
   void save_registers(Callback<Status> done) { save_checkpoint(offered_, std::move(done)); }
@@ -122,6 +121,10 @@ class Replica final : private ReplicatedLog::Application {
   int64_t seal_period_at(Duration log_time) const;
   void regulate();
   LogMark sealed_mark() const;
+  static Result<Checkpoint> load_checkpoint(FileSystem& fs, const std::string& path);
+  void read_checkpoint_again();
+  // Whether the checkpoint could not be read, and may be the only one to have the registers.
+  bool awaits_checkpoint() const { return checkpoint_unread_ && registers_.through == Position{}; }
   void checkpoint_if_due();
   void save_checkpoint(LogMark sealed, Callback<Status> done);
 
@@ -145,6 +148,7 @@ class Replica final : private ReplicatedLog::Application {
   Status unreadable_;    // an entry of a later release, at which applying has stopped
   Status checkpoint_failure_;
   Status disagreement_;  // the latest span that differed from this node's rows
+  bool checkpoint_unread_ = false;
   bool checkpointing_ = false;
   bool paused_ = false;
   bool catching_up_ = false;  // from its first try until the state machine restarts

@@ -11,6 +11,34 @@ constexpr Duration kCostlyPullPatience = 30s;
 
 LogMark Replica::sealed_mark() const { return {store_->sealed().position, store_->sealed().hash}; }
 
+// With a damaged one, the node replays its log or catches up from a peer.
+Result<Checkpoint> Replica::load_checkpoint(FileSystem& fs, const std::string& path) {
+  const Result<std::string> bytes = read_file(fs, path);
+  if (absl::IsNotFound(bytes.status())) return Checkpoint{};
+  WEIR_TRY(bytes.status());
+  Result<Checkpoint> checkpoint = decode_checkpoint(*bytes);
+  if (!absl::IsDataLoss(checkpoint.status())) return checkpoint;
+  log::warning("{}: {}", path, message_of(checkpoint.status()));
+  return Checkpoint{};
+}
+
+void Replica::read_checkpoint_again() {
+  if (!awaits_checkpoint()) return;
+  environment_.runtime.offload(
+      "checkpoint",
+      [&fs = environment_.fs, path = options_.checkpoint_path()] {
+        return load_checkpoint(fs, path);
+      },
+      lifetime_.guard([this](const Result<Checkpoint>& checkpoint) {
+        if (checkpoint.ok()) {
+          checkpoint_unread_ = false;
+          return merge_registers(checkpoint->registers);
+        }
+        checkpoint_failure_ = checkpoint.status();
+        environment_.runtime.after(1s, lifetime_.guard([this] { read_checkpoint_again(); }));
+      }));
+}
+
 void Replica::checkpoint_if_due() {
   const Position sealed = store_->sealed().position;
   if (checkpointing_ || sealed <= checkpointed_.position || registers_.through < sealed) return;
@@ -25,6 +53,7 @@ void Replica::checkpoint_if_due() {
 }
 
 void Replica::save_checkpoint(LogMark sealed, Callback<Status> done) {
+  if (awaits_checkpoint()) return done(unavailable("the checkpoint cannot be read"));
   offered_ = sealed;
   environment_.runtime.offload(
       "checkpoint",
@@ -91,7 +120,7 @@ void Replica::finish_catch_up(LogMark target, Callback<Result<LogMark>> done) {
   const bool may_come =
       registers_.through < target.position && ask_around_for_registers(target.position);
   if (registers_.through < target.position) {
-    if (may_come) {
+    if (may_come || awaits_checkpoint()) {
       return done(unavailable("no peer has told of its registers at {}", target.position));
     }
     log::error("no node has its checkpoint: check for tokens that were revoked before position {}",
