@@ -206,13 +206,25 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
                         address};
   if (!is_in_step()) {
     replica_->presume(address);
-    // Only the audit waits for the log. An address that waited there could undo its correction.
-    act_until_saved({actor, replacement.action, replacement.detail});
+    audit_replacement(actor, node, url);
     return replica_->save_registers(std::move(done));
   }
   act(replacement, [this, done = std::move(done)](const Status& saved) mutable {
     saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
   });
+}
+
+// Only the audit waits for the log. An address that waited there could undo its correction.
+void Plant::audit_replacement(const std::string& actor, const NodeName& node,
+                              const std::string& url) {
+  if (!is_in_step()) {
+    return environment_.runtime.after(
+        1s, lifetime_.guard([=, this] { audit_replacement(actor, node, url); }));
+  }
+  const std::string now_at = url_of(node);
+  act_until_saved({actor, "replace",
+                   fmt::format("{} is now at {}{}", node, now_at,
+                               now_at == url ? "" : ", in place of " + url)});
 }
 
 // A starting node applies nothing until it has heard its peers, so neither their addresses nor a

@@ -124,6 +124,7 @@ class Plant final : private SenderHost {
   Result<bool> is_vouched_for(const std::string& actor) const;
   void retry_overrides();
   void act_until_saved(const Act& act);
+  void audit_replacement(const std::string& actor, const NodeName& node, const std::string& url);
   void keep_registers();
   void keep_house();
   bool is_in_step() const;

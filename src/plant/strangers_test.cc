@@ -134,7 +134,11 @@ TEST_F(Strangers, AMistypedAddressDoesNotUndoItsCorrectionOnceThereIsALeader) {
   };
   const Position corrected_at = nodes[1].plant->replica().registers().set_at("peer/c");
   EXPECT_FALSE(scheduler.run_until([&] { return std::ranges::any_of(nodes, is_mistyped); }, 20s));
-  EXPECT_EQ(snapshot(leader())->audit().size(), 2);
+  EXPECT_THAT(
+      snapshot(leader())->audit(),
+      testing::AllOf(testing::SizeIs(2),
+                     testing::Each(testing::Field(&AuditEvent::detail,
+                                                  testing::StartsWith("c is now at http://new")))));
   // No entry has set it, so the order of the two in the log does not matter.
   EXPECT_EQ(corrected_at, Position{2});
   EXPECT_EQ(leader().plant->replica().registers().set_at("peer/c"), corrected_at);
