@@ -2,9 +2,12 @@
 
 import contextlib
 import queue
+import subprocess
 import time
 
+import pytest
 from test_monitoring import webhook
+from test_postgresql import psql
 from test_store import SMALL_BUDGET, span_files
 from test_upgrade import upgrade
 
@@ -88,3 +91,24 @@ def test_a_text_with_bare_quotes_is_saved_as_by_influxdb(shared_cluster):
     node = shared_cluster.substations[0].leader()
     answer = node.post("/write", 'event text="relay "K1" tripped",amps=7 1')
     expect(answer.status == 204, answer.text)
+
+
+@known_bug("over PostgreSQL, some forms answer as in DuckDB, or fail")
+@pytest.mark.parametrize(
+    "statement, answer",
+    [
+        ("SELECT 7 / 2", "3"),
+        ("SELECT 1e-12::float8::numeric > 0", "t"),
+        ("SELECT INTERVAL (n) HOUR FROM (VALUES (0.5), (0.5)) t(n) LIMIT 1", "00:30:00"),
+        ("SELECT count(*) FROM series WHERE field = 'v' AND tags->>'bay' = '7'", "1"),
+        ("SET TimeZone = 'GMT+05:30'", "SET"),
+        ("COPY (SELECT '=1+1') TO STDOUT (FORMAT csv)", "'=1+1"),
+    ],
+)
+def test_a_statement_means_what_a_user_of_postgresql_expects(shared_cluster, statement, answer):
+    plant, url = shared_cluster.substations[0], shared_cluster.office[0].pg
+    plant.write("feeder,bay=7 v=1 1")
+    shared_cluster.wait_current(plant)
+    assert psql(url, "SELECT count(*) FROM series WHERE tags['bay'] = '7'") == "1\n"
+    done = subprocess.run(["psql", "-XAt", url, "-c", statement], capture_output=True, text=True)
+    expect(done.stdout.strip() == answer, done.stdout + done.stderr)

@@ -10,12 +10,14 @@ import shutil
 import signal
 import socket
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
 
 from harness import free_hosts, wait_until, weir
 from harness.hanging_diode import HangingDiode
+from harness.known import expect, known_bug
 from harness.process import children_of
 
 SSHD = Path("/usr/sbin/sshd")
@@ -220,3 +222,25 @@ def test_all_data_passes_an_http_upload_that_hangs(cluster, start_load, tmp_path
         load.check(cluster)
         assert diode.upload_still_hangs()
         assert plant.leader().status()["term"] == term
+
+
+@pytest.mark.skipif(not SSHD.exists(), reason="needs openssh-server")
+@known_bug("on a server, `link.remove_after` removes files that a stopped diode has not read")
+def test_no_file_is_removed_unread_from_a_server(start_cluster, tmp_path):
+    cluster = start_cluster(settings=SMALL)
+    plant, port, outbox = cluster.substations[0], free_port(), tmp_path / "unread"
+    outbox.mkdir()
+    host_key, _ = (ssh_key(tmp_path / name) for name in ("host", "user"))
+    known_hosts = tmp_path / "known_hosts"
+    known_hosts.write_text(f"[127.0.0.1]:{port} {host_key}")
+    url = f"sftp://{getpass.getuser()}@127.0.0.1:{port}{outbox}"
+    login = {"known_hosts": known_hosts, "ssh_key_file": tmp_path / "user"}
+
+    with sftp_server(tmp_path, port):
+        point_at(plant, outbox=url, remove_after="2s", **login)
+        unread = wait_until(lambda: list(outbox.glob("*.weir")), "a file")
+        deadline = time.monotonic() + 60
+        while time.monotonic() < deadline:
+            expect(all(path.exists() for path in unread), "a file went that nobody had read")
+            unread += outbox.glob("*.weir")
+            time.sleep(0.5)
