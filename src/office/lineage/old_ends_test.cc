@@ -1,6 +1,7 @@
 #include "office/lineage/old_ends.h"
 
 #include "office/test_world.h"
+#include "store/disk/span_file.h"
 #include "store/test_node.h"
 
 namespace weir::office {
@@ -32,6 +33,19 @@ Boundary lead_o3_astray(World& world, Duration astray_for) {
   return old_end;
 }
 
+// Leaves that node down.
+void copy_the_chain_of_o3_to(World& world, const NodeName& node) {
+  world.crash(node);
+  fake::Disk::Image image = world.machine(node).disk.image();
+  const auto is_of_chain = [](const auto& file) {
+    return file.first.find("/chains/") != std::string::npos;
+  };
+  std::erase_if(image, is_of_chain);
+  std::ranges::copy_if(world.machine("o3").disk.image(), std::inserter(image, image.end()),
+                       is_of_chain);
+  world.machine(node).disk.restore(image);
+}
+
 void expect_only_shows(World& world, const NodeName& node, const Boundary& old_end) {
   Result<PinnedSource> pinned = unavailable("not read");
   ASSERT_TRUE(world.eventually([&] { return (pinned = world.read_on(node)).ok(); }));
@@ -49,19 +63,47 @@ TEST(OldEnds, OneRightReplicaMendsTwoWrongOnes) {
   for (const Duration astray_for : {2s, 10s}) {
     World world({.nodes = 3});
     const Boundary old_end = lead_o3_astray(world, astray_for);
-    world.crash("o2");
-    fake::Disk::Image image = world.machine("o2").disk.image();
-    const auto is_of_chain = [](const auto& file) {
-      return file.first.find("/chains/") != std::string::npos;
-    };
-    std::erase_if(image, is_of_chain);
-    std::ranges::copy_if(world.machine("o3").disk.image(), std::inserter(image, image.end()),
-                         is_of_chain);
-    world.machine("o2").disk.restore(image);
+    copy_the_chain_of_o3_to(world, "o2");
     world.start("o2");
     world.start("o3");
     for (const NodeName& node : world.up()) expect_only_shows(world, node, old_end);
   }
+}
+
+TEST(OldEnds, IfAllAreWrongNoneAnswersAndTheRunbookLeadsOut) {
+  World world({.nodes = 3});
+  lead_o3_astray(world, 10s);
+  const Position parted = world.read().value().snapshot->breaks().at(0).facts.shared_through;
+  const std::vector<NodeName> nodes{"o1", "o2", "o3"};
+  for (const char* node : {"o1", "o2"}) copy_the_chain_of_o3_to(world, node);
+  for (const NodeName& node : nodes) world.start(node);
+  world.run_for(10s);
+  EXPECT_FALSE(world.read().ok());
+  EXPECT_THAT(world.alarm_codes(), testing::Contains("old_history_wrong"));
+
+  for (const NodeName& node : nodes) world.crash(node);
+  world.forget_reads();
+  for (const NodeName& node : nodes) {
+    fake::Disk::Image image = world.machine(node).disk.image();
+    std::erase_if(image, [&](const auto& file) {
+      const std::string& path = file.first;
+      const auto name = storage::SpanFileName::parse(path.substr(path.rfind('/') + 1));
+      return path.find("/era-0/") != std::string::npos && (!name || name->range.last > parted);
+    });
+    world.machine(node).disk.restore(image);
+    world.start(node);
+  }
+  const auto follows_the_alarms = [&] {
+    world.run_for(5s);
+    for (const ChainAlarm& alarm : world.chain().report.alarms) {
+      if (!alarm.resend_code.empty())
+        world.plant().sender().resend(alarm.resend_code).IgnoreError();
+      if (alarm.alarm.code == "gap_lost") world.run("new-lineage", kRuling).IgnoreError();
+    }
+    return world.read().ok() && world.chain().report.state == ChainState::live;
+  };
+  ASSERT_TRUE(world.eventually(follows_the_alarms, 90s));
+  EXPECT_TRUE(world.catches_up());
 }
 
 // Breaks of earlier releases have no hash.

@@ -82,6 +82,22 @@ TEST(Gate, ANewNodesDeathAtAnyMomentOfAGrowthLeavesTheChainReadable) {
   }
 }
 
+TEST(Gate, EmptyNodesUnderTheNamesOfTwoLostVotersBringAChainBack) {
+  for (const size_t nodes : {3, 5}) {
+    World world({.nodes = nodes});
+    world.run_for(5s);
+    ASSERT_TRUE(world.catches_up());
+    for (const char* node : {"o1", "o2"}) {
+      ASSERT_TRUE(placement_of(world).is_replica(node) && world.any().directory().seat_of(node));
+      world.crash(node);
+    }
+    world.run_for(10s);
+    for (const char* node : {"o1", "o2"}) world.restart_from(node, {});
+    EXPECT_TRUE(world.catches_up()) << nodes;
+    EXPECT_TRUE(world.eventually([&] { return enrol(world).ok(); })) << nodes;
+  }
+}
+
 // o3 is cut off, and takes a clone's history. The others go on with the original.
 void split_histories(World& world) {
   world.run_for(3s);
