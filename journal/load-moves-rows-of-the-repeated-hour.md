@@ -11,6 +11,9 @@ the rows ran through the hour twice.
 once in each sensor's rows. An equal time counts only for a sensor with just two like rows in the hour, as hourly
 readings have. Anything else stops the load.
 
+A first version took any step back for the turn, so a row logged a minute late moved all later ones. A step of five
+minutes or less is now no turn.
+
 **Cost.** One more reading of the file under that option. A sensor with one run in the hour, in a file sorted by sensor,
 now needs offsets on those rows.
 

@@ -93,6 +93,13 @@ LOADED = {
         series("a", 1.0, 2.0, key="m,Tag=x", times=that_night("00:30", "01:00"))
         + series("a", 3.0, key="m,Tag=y", times=that_night("01:00")),
     ),
+    "repeated hour: a late row, and sensors with one row each": (
+        autumn("Time,Tag,a", "01:50,x,1", "02:40,y,2", "02:39,x,3", "02:20,z,4"),
+        IN_ORDER,
+        series("a", 1.0, 3.0, key="m,Tag=x", times=["2024-10-26T23:50Z", "2024-10-27T00:39Z"])
+        + series("a", 2.0, key="m,Tag=y", times=that_night("00:40"))
+        + series("a", 4.0, key="m,Tag=z", times=that_night("01:20")),
+    ),
     "repeated hour: hourly readings, sorted by sensor": (
         autumn("Time,Tag,a", "02:00,x,1", "02:00,x,1", "03:00,x,2", "02:00,y,3", "02:00,y,4"),
         IN_ORDER,
@@ -438,6 +445,37 @@ REFUSED = {
         [],
         ["line 6", "'d/means'", "--db"],
     ),
+    "first rows: a bad row is no header": (
+        table("When,Status\n\n#VALUE!,Open", "Closed"),
+        [],
+        ["line 3: '#VALUE!'"],
+    ),
+    "first rows: nor is one that speaks of a date": (
+        f"When,Status\n{T0},Open\nno date,Open\n{T1},Closed\n",
+        [],
+        ["line 3: 'no date'"],
+    ),
+    "first rows: a state beside a bad reading": (
+        table("Time,a,Status\n,Bad Input,Open", "1,Open"),
+        [],
+        ["line 2: it has no time"],
+    ),
+    "repeated hour: the next sensor's rows begin": (
+        autumn("Time,Tag,a", "02:10,x,1", "02:40,x,2", "02:20,y,3", "03:20,y,4"),
+        IN_ORDER,
+        ["line 2", "oldest first"],
+    ),
+    "repeated hour: a row was only logged late": (
+        autumn("Time,a", "01:50,1", "02:10,2", "02:09,3", "02:30,4", "03:20,5"),
+        IN_ORDER,
+        ["line 3", "oldest first"],
+    ),
+    "period: one end, in another zone": (
+        "Time,a\n2024-01-15 07:00-09:00,1\n2024-01-16 08:00-09:00,2\n",
+        ["--zone", "Europe/Stockholm"],
+        ["line 2", "could be a period"],
+    ),
+    "period: after a T": ("Time,a\n2024-01-15T13:02-13:47,1\n", [], ["line 2", "is a period"]),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 

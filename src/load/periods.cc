@@ -34,13 +34,16 @@ void PeriodFinder::observe(const DateText& date, int64_t local_s,
     behaves_like_offset_ |=
         clocks_went_back || (now.end_s == last->end_s && now.start_s != last->start_s);
   }
-  if (!date.could_be_period) return;
-  if (zone && now.end_s > 0 &&
-      zone->At(absl::FromUnixSeconds(local_s + now.end_s)).offset == -now.end_s)
-    return;
+  const bool is_real = is_western_offset(now.end_s);
+  if (!date.could_be_period && now.end_s <= 12 * kHourS && now.end_s % (kHourS / 4) == 0) return;
+  if (is_real && zone) {
+    const int zone_s = zone->At(absl::FromUnixSeconds(local_s + now.end_s)).offset;
+    if (zone_s == -now.end_s) return;
+    contradicts_zone_ |= *zone != absl::UTCTimeZone();
+  }
   end_min_s_ = std::min(end_min_s_, now.end_s);
   end_max_s_ = std::max(end_max_s_, now.end_s);
-  std::string& first = is_western_offset(now.end_s) ? unconfirmed_ : no_offset_;
+  std::string& first = is_real ? unconfirmed_ : no_offset_;
   if (first.empty()) first = fmt::format("line {}: {}", line, shown(text));
 }
 
@@ -48,7 +51,8 @@ void PeriodFinder::finish(Doubts& doubts) const {
   if (doubts.has(Doubt::period)) return;
   if (!no_offset_.empty()) {
     doubts.raise(Doubt::period, "{} is a period. Keep only its start, or its end.", no_offset_);
-  } else if (!unconfirmed_.empty() && (!behaves_like_offset_ || end_max_s_ - end_min_s_ > kHourS)) {
+  } else if (!unconfirmed_.empty() &&
+             (contradicts_zone_ || !behaves_like_offset_ || end_max_s_ - end_min_s_ > kHourS)) {
     doubts.raise(Doubt::period,
                  "{} could be a period, or a time west of UTC. Of a period, keep only the start or "
                  "the end. Else give --zone a zone that has this offset, or write the seconds.",

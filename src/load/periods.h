@@ -29,6 +29,7 @@ class PeriodFinder {
   int end_min_s_ = INT_MAX;
   int end_max_s_ = 0;
   bool behaves_like_offset_ = false;
+  bool contradicts_zone_ = false;  // one other than UTC
   // These two are the first such cell, with its line.
   std::string unconfirmed_;
   std::string no_offset_;

@@ -3,6 +3,12 @@
 #include "load/table_walk.h"
 
 namespace weir::load {
+namespace {
+
+// Rows that are less out of order than this were only logged late.
+constexpr int64_t kLateNsMax = int64_t{5} * 60 * 1'000'000'000;
+
+}  // namespace
 
 void RepeatedHours::observe(const DataRow& data) {
   Step now{data.time_ns, data.repeated_hour};
@@ -16,20 +22,23 @@ void RepeatedHours::observe(const DataRow& data) {
 
 void RepeatedHours::follow(size_t owner, std::optional<Step>& before, const Step& now,
                            uint64_t line) {
-  const bool goes_back = before && now.time_ns < before->time_ns;
+  const bool goes_back = before && now.time_ns < before->time_ns - __int128{kLateNsMax};
   const bool stays = before && before->hour == now.hour;
   if (goes_back && !stays && before->hour) passages_[{owner, *before->hour}].is_disordered = true;
   if (now.hour) {
     Passage& passage = passages_[{owner, *now.hour}];
     if (!stays) {
       passage.is_disordered |= goes_back || passage.rows > 0;
+      passage.is_credible = before.has_value();
     } else if (goes_back) {
       passage.is_disordered |= passage.back_line > 0;
       passage.back_line = line;
-    } else if (now.time_ns == before->time_ns && now.filled == before->filled) {
+    } else if (now.time_ns <= before->time_ns && now.filled == before->filled) {
       passage.repeat_line = line;
     }
     if (passage.rows++ == 0) passage.first_line = line;
+    if (stays && goes_back && owner != kWholeFile)
+      passages_[{kWholeFile, *now.hour}].is_credible = true;
   }
   before = now;
 }
@@ -39,7 +48,8 @@ uint64_t RepeatedHours::turn_line(size_t key_index, int64_t hour) const {
     const auto found = passages_.find({owner, hour});
     if (found == passages_.end() || found->second.is_disordered) continue;
     const Passage& passage = found->second;
-    if (passage.back_line > 0) return passage.back_line;
+    if (passage.back_line > 0 && (owner == key_index || passage.is_credible))
+      return passage.back_line;
     // The clock of hourly readings never goes back: it shows one time twice.
     if (owner == key_index && passage.rows == 2) return passage.repeat_line;
   }

@@ -36,8 +36,11 @@ class RepeatedHours {
     uint64_t first_line = 0;
     uint64_t rows = 0;
     uint64_t back_line = 0;    // where the clock goes back
-    uint64_t repeat_line = 0;  // where a row fills the cells of the row before, at the same time
+    uint64_t repeat_line = 0;  // where a row fills the cells of the row before, at about its time
     bool is_disordered = false;
+    // For the whole file: rows lead up to the hour, or one sensor's clock goes back too. Otherwise
+    // the clock may have gone back because the next sensor's rows began.
+    bool is_credible = false;
   };
   static constexpr size_t kWholeFile = SIZE_MAX;
 

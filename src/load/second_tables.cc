@@ -53,6 +53,14 @@ bool SecondTableFinder::names_columns(const Row& row) const {
 // The first rows had a line of their own below the header, or this one is worded like a title.
 bool SecondTableFinder::is_new_caption(const Row& row) const {
   if (row.cells.size() > 1 && !is_comment(row.cells)) return false;
+  const auto says_the_same = [&](const SampleRow& title) {
+    const auto bare = [](std::string_view text) {
+      return text.substr(std::min(text.find_first_not_of("# "), text.size()));
+    };
+    return row.cells.size() == 1 && title.cells.size() == 1 &&
+           bare(title.cells[0]) == bare(row.cells[0]);
+  };
+  if (std::ranges::any_of(layout_.titles, says_the_same)) return false;
   const std::string word = first_word(row.cells[0]);
   return !layout_.captions.empty() ||
          std::ranges::any_of(layout_.titles, [&](const SampleRow& title) {

@@ -35,8 +35,10 @@ bool is_spelled_date(std::string_view cell) { return is_date(cell) && !is_number
 bool is_count(std::string_view cell) { return is_date(cell) || likely_unit_ns(cell) != 0; }
 bool is_any_time(std::string_view cell) { return is_date(cell) || is_number(cell); }
 
-// More digits than a name or a unit has, even `UTC+01:00`.
+// More digits than a name or a unit has, even `UTC+01:00`; or a spreadsheet's `#####` or `#REF!`.
 bool could_be_bad_time(std::string_view cell) {
+  if (cell.starts_with('#') && (cell.ends_with("###") || cell.ends_with('!') || cell == "#N/A"))
+    return true;
   return std::ranges::count_if(cell, absl::ascii_isdigit) > 4 && !names_time(cell);
 }
 
@@ -212,7 +214,8 @@ Result<size_t> find_header(const Guess& guess, size_t first_data) {
 }
 
 // The first row with a time, unless a header follows it: then it was a title, such as an export's
-// date. Below another row, a time with a number beside it is no title.
+// date. Below another row, a time is no title if it has a number beside it, or comes first of
+// several cells, where a title has its label.
 size_t find_first_data(const Guess& guess) {
   const Sample& sample = guess.sample;
   const size_t column = guess.time_columns[0];
@@ -222,6 +225,8 @@ size_t find_first_data(const Guess& guess) {
       ++timed_rows;
       first = std::min(first, i);
       const auto numbers = std::ranges::count_if(sample[i].cells, is_number);
+      if (i > 0 && column == 0 && sample[i].cells.size() > 1 && sample[i - 1].cells.size() > 1)
+        break;
       if (i > 0 && numbers > (is_number(sample[i].cell(column)) ? 1 : 0)) break;
     } else if (names_time(sample[i].cell(column))) {
       const bool is_first_header =
@@ -250,6 +255,8 @@ bool holds_units(const SampleRow& row, const Sample& data, size_t time_column) {
     if (is_value(cell)) return false;
     if (column == time_column || !is_words(cell)) continue;
     const bool is_unit = count_rows(data, column, is_value) > count_rows(data, column, is_words);
+    const auto has_it = [&](const SampleRow& other) { return other.cell(column) == cell; };
+    if (!plain_name(cell).empty() && std::ranges::any_of(data, has_it)) return false;
     has_unit |= is_unit;
     has_other_words |= !is_unit && !plain_name(cell).empty();
   }

@@ -21,6 +21,13 @@ bool names_clock(std::string_view name) {
   return std::ranges::find(kClockNames, plain) != kClockNames.end();
 }
 
+// These name a clock only if no other column could be one.
+bool hints_at_clock(std::string_view name) {
+  constexpr auto kNames = std::to_array<std::string_view>(
+      {"", "hour", "hhmm", "start", "starttime", "end", "endtime", "timecet", "timegmt"});
+  return std::ranges::find(kNames, plain_name(name)) != kNames.end();
+}
+
 // Of the cells that are not empty; false if all are.
 template <class Test>
 bool mostly(const TableHead& head, size_t column, const Test& test) {
@@ -162,7 +169,7 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
   }
   if (clocks.empty()) return std::nullopt;
   if (clocks.size() == 1 &&
-      (head.header.cell(clocks[0]).empty() || runs_like_clock(head, clocks[0])))
+      (hints_at_clock(head.header.cell(clocks[0])) || runs_like_clock(head, clocks[0])))
     return clocks[0];
   return invalid(
       "{} may or may not be the samples' time of day. Name the column that is with --time-column; "
