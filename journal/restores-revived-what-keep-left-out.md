@@ -16,9 +16,12 @@ A second tester found that a machine's note was merged whatever office it was fr
 each other's notes. Such a note now counts at a restore only if the node has the backup's address and all its changes, and an empty node
 drops it when it joins a running office. Two such offices at the same addresses can still be mistaken, if one's changes include the other's.
 
-A node that stayed away until after that can still bring a token that was both added and revoked after the backup, if it saw only the
-first.
+A test of that fix found four holes. A node that started seconds late brought back a token that the list had never seen. A returning node's
+higher counts undid a revocation made after the restore. The machines of a drill passed for the office's own. And a node that was restored
+after the office's first command was taken for a rival, since `--keep` had lowered the version. So the list now stays in the office's access
+for good, with a count above all earlier ones; a note counts only at the backup's address and with the backup's list; and the version is
+put back once the list is in force.
 
 **Cost.** If fewer than a quorum have their notes, tokens made after the backup must be made again.
 
-**Tests.** `Access.OneNoteThatMissedARevocation*`, `ASourceThatOnlyTheSettingsName*`, `AWordThatNames*`, `AnUpgradedOffice*` and `AMachineOfAnotherOffice*`.
+**Tests.** `Access.OneNoteThatMissedARevocation*`, `ASourceThatOnlyTheSettingsName*`, `AWordThatNames*`, `ANodeThatComesLate*`, `TheMachinesOfADrill*`, `AnUpgradedOffice*` and `AMachineOfAnotherOffice*`.

@@ -118,7 +118,8 @@ std::vector<NodeName> move_office(Directory& directory, const Directory& seed) {
   std::vector<NodeName> unnamed;
   for (const NodeName& name : directory.members()) {
     if (seed.nodes.contains(name)) {
-      directory.nodes.at(name).founder = true;
+      NodeRecord& record = directory.nodes.at(name);
+      record = {seed.nodes.at(name).url, seed.nodes.at(name).http, record.draining, true};
     } else {
       unnamed.push_back(name);
     }

@@ -4,6 +4,7 @@
 
 #include "base/hash.h"
 #include "base/wire.h"
+#include "link/format/keys.h"
 
 namespace weir::office {
 namespace {
@@ -23,12 +24,46 @@ void merge_entries(const Entries& others, Entries& entries) {
   }
 }
 
+void revoke_unlisted(Access& access) {
+  const auto list = access.keys.find(Access::kListName);
+  if (list == access.keys.end()) return;
+  const auto [count, names] = list->second;
+  const auto lists = [&names = names](const std::string& word) {
+    return std::ranges::count(names, word) > 0;
+  };
+  for (auto& [name, token] : access.tokens) {
+    if (token.changes < count && !lists("token:" + name)) token.value.reset();
+  }
+  for (auto& [source, keys] : access.keys) {
+    if (keys.changes >= count || lists("source:" + source)) continue;
+    std::erase_if(keys.value, [&](const std::string& key) { return !lists("key:" + key_id(key)); });
+  }
+}
+
 }  // namespace
+
+std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }
+
+uint64_t Access::list_count() const {
+  const auto list = keys.find(kListName);
+  return list == keys.end() ? 0 : list->second.changes;
+}
+
+uint64_t Access::count_above_all() const {
+  constexpr uint64_t kChangesMax = uint64_t{1} << 32;  // of one entry, between two lists
+  return list_count() + kChangesMax;
+}
+
+void Access::raise_counts_to(uint64_t count) {
+  for (auto& [name, token] : tokens) token.changes = std::max(token.changes, count);
+  for (auto& [source, entry] : keys) entry.changes = std::max(entry.changes, count);
+}
 
 void Access::merge(const Access& other) {
   origin = std::max(origin, other.origin);
   merge_entries(other.tokens, tokens);
   merge_entries(other.keys, keys);
+  revoke_unlisted(*this);
 }
 
 uint64_t Access::digest() const { return checksum(wire::encode(*this)); }

@@ -4,6 +4,10 @@
 // version back. So each entry counts its own changes, any two copies can be merged, and each node
 // keeps one copy outside its data folder. If "bob" was added (1), backed up and revoked (2), the
 // restored entry loses to the revocation that any one machine remembers.
+//
+// A restore on machines that remember nothing puts a list in force (kept_access.h), with a count
+// far above all earlier ones. An entry below that count grants only what the list names, whenever
+// it turns up. Later changes count on from there, so that no old entry outranks them.
 #pragma once
 
 #include <map>
@@ -32,10 +36,23 @@ struct Access {
   std::map<std::string, Counted<std::optional<TokenRecord>>> tokens;  // by name; empty if revoked
   std::map<std::string, Counted<std::vector<std::string>>> keys;      // by source
 
+  // Where `keys` has that list, whose words are "token:NAME", "key:ID" and "source:NAME". No source
+  // has this name.
+  static constexpr const char* kListName = "";
+
+  // 0 without a list.
+  uint64_t list_count() const;
+  // A count for a new list.
+  uint64_t count_above_all() const;
+  // For new changes.
+  void raise_counts_to(uint64_t count);
   // Takes each entry that has more changes. Copies that have merged each other are equal.
   void merge(const Access& other);
   uint64_t digest() const;
 };
+
+// The first 16 digits, as `weir source revoke-key` takes them.
+std::string key_id(const std::string& key);
 
 // The entry that outranks the present one of that name.
 template <class Value>

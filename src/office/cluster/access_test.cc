@@ -186,6 +186,55 @@ TEST(Access, ASourceThatOnlyTheSettingsNameWorksAfterARestoreOnlyIfItIsKept) {
   }
 }
 
+TEST(Access, ANodeThatComesLateAfterARestoreWithAListJoinsAndRevivesNothing) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  for (const char* name : {"bob", "eve"}) ASSERT_EQ(add_token(world, name), ok());
+  const Directory backup = world.any().directory();
+  ASSERT_EQ(add_token(world, "late"), ok());
+  ASSERT_EQ(world.run("token", {{"name", "bob"}}).status(), ok());
+  ASSERT_EQ(add_token(world, "bob"), ok());
+
+  Directory reduced = backup;
+  const KeptAccess kept =
+      keep_only(reduced, list_access(backup, {}, {}), {"bob", "eve", "s01"}).value();
+  for (const char* node : {"o1", "o2"}) restore(world, node, reduced, false, kept);
+  restore(world, "o3", backup, true);
+  for (const char* node : {"o1", "o2"}) world.start(node);
+  world.run_for(12s);
+  for (const char* node : {"o1", "o2"}) {
+    ASSERT_EQ(world.office(node).open_directory_gate("ada").status(), ok());
+  }
+  ASSERT_TRUE(world.eventually([&] { return world.run("token", {{"name", "bob"}}).ok(); }));
+  ASSERT_EQ(add_token(world, "new"), ok());
+  world.start("o3");
+  world.run_for(5s);
+  for (const NodeName& node : world.up()) {
+    const Directory& directory = world.office(node).directory();
+    EXPECT_FALSE(directory.tokens.at("bob") || directory.tokens.at("late")) << node;
+    EXPECT_TRUE(directory.tokens.at("eve") && directory.tokens.at("new")) << node;
+    EXPECT_GE(directory.version, backup.version + directory.audit.size() - backup.audit.size());
+  }
+}
+
+TEST(Access, TheMachinesOfADrillDoNotPassForTheOfficesOwn) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  ASSERT_EQ(add_token(world, "eve"), ok());
+  const Directory backup = world.any().directory();
+  fake::Disk& disk = world.machine("o1").disk;
+  EXPECT_TRUE(remembers_revocations(disk, "/access", backup, false).value());
+  EXPECT_FALSE(remembers_revocations(disk, "/access", backup, true).value());
+
+  Directory reduced = backup;
+  const KeptAccess kept = keep_only(reduced, list_access(backup, {}, {}), {"eve"}).value();
+  restore(world, "o1", reduced, false, kept);
+  world.start("o1");
+  world.run_for(3s);
+  EXPECT_FALSE(remembers_revocations(disk, "/access", backup, false).value());
+  EXPECT_TRUE(remembers_revocations(disk, "/access", world.any().directory(), false).value());
+}
+
 TEST(Access, AWordThatNamesATokenAndASourceMustSayWhich) {
   Directory backup{.sources = {{"s01", {.keys = {World::key_of("s01")}}}}};
   const Access listed = list_access(backup, {{"ada", Role::admin}, {"s01", Role::read}}, {});
@@ -219,12 +268,16 @@ TEST(Access, AnUpgradedOfficeTakesNoOtherUpgradedOfficesNoteForItsOwn) {
 }
 
 TEST(Access, AMachineOfAnotherOfficeThatJoinsOnAnEmptyDiskBringsNoToken) {
-  for (const uint64_t origin : {Access::kSharedOrigin, uint64_t{77}}) {
+  for (const uint64_t origin : {Access::kSharedOrigin, uint64_t{77}, uint64_t{0}}) {
     World world({.nodes = 3});
     world.run_for(3s);
     world.crash("o3");
     world.machine("o3").disk.restore({});
-    const Access other{origin, {{"trainee", {1, make_token("trainee", Role::admin)->record}}}};
+    Access other{origin, {{"trainee", {9, make_token("trainee", Role::admin)->record}}}};
+    if (origin == 0) {  // from a drill
+      other.origin = world.any().directory().access.origin;
+      other.keys[Access::kListName] = {9, {"token:admin"}};
+    }
     ASSERT_EQ(save_state(world.machine("o3").disk, "/access", other), ok());
     world.start("o3");
     world.run_for(5s);

@@ -19,8 +19,10 @@ constexpr Duration kAlarmAfter = 5s;
 std::string path_in(const std::string& folder) { return folder + "/directory"; }
 std::string kept_path_in(const std::string& folder) { return folder + "/keep-list"; }
 
+// A drill's machines have the office's origin, and a list that the office has never had.
 bool is_of_another_office(const Access& note, const Access& own) {
-  return note.origin != 0 && own.origin != 0 && note.origin != own.origin;
+  return note.origin != 0 && own.origin != 0 &&
+         (note.origin != own.origin || note.list_count() > own.list_count());
 }
 
 }  // namespace
@@ -68,6 +70,7 @@ DirectoryCopy::DirectoryCopy(Environment environment, const OfficeOptions& optio
       changed_(std::move(changed)),
       peers_(environment.runtime, environment.transport.self(), opened.directory),
       kept_(std::move(opened.kept)),
+      list_count_(opened.directory.access.count_above_all()),
       remembers_access_(opened.directory.access.origin != 0),
       newest_(opened.directory),
       started_(environment.runtime.now()) {
@@ -195,18 +198,11 @@ void DirectoryCopy::settle_keep_list() {
   const auto may_remember = [&](const NodeName& node) {
     return node != environment_.transport.self() && (copy_on(node) == nullptr || remembers(node));
   };
-  // What the others know is to be revoked too, so it must have got here.
-  const auto has_told_all = [&](const NodeName& node) {
-    return !may_remember(node) ||
-           (remembers(node) && copy_on(node)->access_digest == access_digest_);
-  };
   if (!is_quorum(electorate, remembers)) {
-    const bool is_patient = environment_.runtime.now() - started_ < Roster::kDownAfter;
-    if (is_quorum(electorate, may_remember) ||
-        (is_patient && !std::ranges::all_of(electorate.members, has_told_all))) {
-      return;
-    }
-    newest_.merge_access(kept_->revocations(newest_.access));
+    if (is_quorum(electorate, may_remember)) return;
+    newest_.merge_access(kept_->in_force(newest_.access, list_count_));
+    // Or the next change would take the number of a copy that is restored later without a list.
+    newest_.version = std::max(newest_.version, kept_->version);
   }
   kept_is_settled_ = must_save_ = true;
   save_next();

@@ -79,6 +79,7 @@ class DirectoryCopy {
   Directory directory_;
   PeerCopies peers_;
   std::optional<KeptAccess> kept_;
+  uint64_t list_count_;           // for `kept_`
   bool kept_is_settled_ = false;  // in `newest_`
   bool remembers_access_ = false;
   bool note_is_withheld_ = false;

@@ -43,9 +43,17 @@ Access KeptAccess::revocations(const Access& access) const {
   }
   for (auto [source, keys] : latest_of(access.keys, listed.keys)) {
     const auto goes = [&](const std::string& key) { return !names.contains("key:" + key_id(key)); };
-    if (names.contains("source:" + source) || std::erase_if(keys.value, goes) == 0) continue;
+    if (source == Access::kListName || names.contains("source:" + source) ||
+        std::erase_if(keys.value, goes) == 0)
+      continue;
     changes.keys[source] = {keys.changes + 1, keys.value};
   }
+  return changes;
+}
+
+Access KeptAccess::in_force(const Access& access, uint64_t count) const {
+  Access changes = revocations(access);
+  changes.keys[Access::kListName] = {count, {names.begin(), names.end()}};
   return changes;
 }
 
@@ -53,18 +61,20 @@ Result<bool> remembers_revocations(FileSystem& fs, const std::string& access_fil
                                    const Directory& backup, bool has_moved) {
   WEIR_ASSIGN(Access note, load_state<Access>(fs, access_file));
   if (note.origin == 0 || note.origin != backup.access.origin) return false;
+  // The machines of a drill have the office's origin too, but other addresses, or a list of their
+  // own.
+  if (has_moved || note.list_count() != backup.access.list_count()) return false;
   if (note.origin != Access::kSharedOrigin) return true;
-  // That origin proves nothing. But this office's machine has its address, and all of its changes.
+  // That origin proves nothing. But this office's machine has all of its changes.
   const uint64_t digest = note.digest();
   note.merge(backup.access);
-  return !has_moved && note.digest() == digest;
+  return note.digest() == digest;
 }
-
-std::string key_id(const std::string& key) { return key.substr(0, 2 * sizeof(KeyId)); }
 
 Access list_access(const Directory& backup, const std::vector<Principal>& tokens,
                    const Directory& seed) {
   Access listed = backup.access;
+  listed.keys.erase(Access::kListName);
   std::erase_if(listed.tokens, [](const auto& token) { return !token.second.value; });
   for (const Principal& token : tokens) {
     listed.tokens.try_emplace(token.name, 0, TokenRecord{.role = token.role});
@@ -92,7 +102,8 @@ Result<KeptAccess> keep_only(Directory& backup, Access listed, const std::set<st
         "nothing was restored. Add --keep, with those that you know are not revoked, an admin "
         "token among them. The others will not work, unless most of the office has survived");
   }
-  KeptAccess kept{std::move(names), std::move(listed)};
+  KeptAccess kept{
+      .names = std::move(names), .listed = std::move(listed), .version = backup.version};
   // What goes is not counted as a change yet, or it would outrank a survivor's entry.
   const Access gone = kept.revocations(backup.access);
   for (const auto& [name, token] : gone.tokens) {

@@ -17,9 +17,12 @@ struct KeptAccess {
   std::set<std::string> names;  // "token:NAME", "key:ID", or "source:NAME" for all its keys
   Access listed;                // what the operator chose from
   bool has_own_note = false;    // whether the machine's access file is known to be this office's
+  uint64_t version = 0;         // the backup's
 
   // The changes that leave `access` granting only what is named.
   Access revocations(const Access& access) const;
+  // Those, and the list itself with that count (access.h).
+  Access in_force(const Access& access, uint64_t count) const;
 };
 
 // Whether this machine's access file is of the office whose backup this is. `has_moved` says that
@@ -36,8 +39,5 @@ Access list_access(const Directory& backup, const std::vector<Principal>& tokens
 // being. That makes it one version older, so that it yields to any node that has survived. Each
 // word may lack its kind, unless two things have that name.
 Result<KeptAccess> keep_only(Directory& backup, Access listed, const std::set<std::string>& words);
-
-// The first 16 digits, as `weir source revoke-key` takes them.
-std::string key_id(const std::string& key);
 
 }  // namespace weir::office

@@ -114,6 +114,7 @@ void DirectoryLog::carry_out(Waiting waiting) {
     if (const Status able = check_settled(0, adopted_, roster_); !able.ok())
       return waiting.done(able);
   }
+  patch->access.raise_counts_to(adopted_.access.list_count());
   Spreading change{std::move(waiting), patch->based_on + 1,
                    patch->event.value_or(AuditEvent{}).detail};
   propose(*patch, [this, change = std::move(change)](const Status& status) mutable {
@@ -184,6 +185,7 @@ std::optional<Patch> DirectoryLog::enrolment_from_settings() const {
     Result<Patch> patch = plan(command, adopted_, roster_, runtime_.wall_ns());
     if (!patch.ok()) continue;
     patch->access.keys.at(name).value = keys;
+    patch->access.raise_counts_to(adopted_.access.list_count());
     return *std::move(patch);
   }
   return std::nullopt;
