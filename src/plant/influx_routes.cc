@@ -5,6 +5,7 @@
 #include "base/await.h"
 #include "base/version.h"
 #include "node/tokens.h"
+#include "plant/bucket.h"
 #include "plant/client_watch.h"
 #include "plant/influx_query.h"
 #include "plant/line_protocol.h"
@@ -29,13 +30,9 @@ HttpResponse as_influx(HttpResponse response) {
 
 // In InfluxDB, a retention policy keeps series apart, and "DB/POLICY" is its name as a bucket.
 std::string database_of(const HttpRequest& request) {
-  std::string db = request.query.contains("bucket")
-                       ? request.parameter("bucket")
-                       : request.parameter("db") + "/" + request.parameter("rp");
-  for (const std::string_view default_policy : {"/autogen", "/"}) {
-    if (db.ends_with(default_policy)) return db.substr(0, db.size() - default_policy.size());
-  }
-  return db;
+  return db_of_bucket(request.query.contains("bucket")
+                          ? request.parameter("bucket")
+                          : request.parameter("db") + "/" + request.parameter("rp"));
 }
 
 // Telegraf's `influxdb` output throws away a batch that gets 413. Its newer one halves it.
