@@ -4,12 +4,13 @@
 
 **Cause:** Recovery set aside only files that failed their checksums.
 
-**Fix:** EIO on a read is marked as a bad sector (`base/damage.h`). Recovery treats it as damage in span files, the ledger, the journal, a plant's checkpoint and the small files that a peer can supply. A span file stays in place until a copy replaces it.
+**Fix:** EIO on a read is marked as a bad sector (`base/damage.h`). Recovery treats it as damage in span files, the ledger, a plant's checkpoint, and a store's `breaks` and `retention`. A span file stays in place until a copy replaces it.
 A lack of descriptors or rights is no damage.
 
 The first version cut the replicated log after ten failed tries. A second independent test then failed the reads of all three nodes for 8 s, and every saved write was gone.
 Now a node cuts only while both peers answer that their logs are whole. And EIO counts as a bad sector only if a new file beside it can be written and read, and the read then fails again.
 An unreadable checkpoint is read again each second, and is not written over until a peer or the log has supplied its registers.
+The fix was undone for an office's journal and state files. Giving those up on every replica at once would take shown rows or revocations back, and the store cannot ask its peers first. Such a replica or node still refuses to open, and names the file.
 
 **Cost:** A sync for each read that gives EIO. A node with a bad sector in its log waits while a peer is down.
 

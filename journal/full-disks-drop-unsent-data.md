@@ -11,6 +11,8 @@ The first version took the allowed hold-up from the sender's stretched catch-up 
 
 The clock also rests while the outbox fails beside a full disk, which it may be on. At first "full" meant no room for writes, and a second independent test then blocked writes for good with a diode's server that was down. It now means fuller than the node's own writes can make it.
 
-**Cost:** 16 MiB of each disk. Writes stop up to 256 MiB earlier. A full disk frees its first file after 8 h 30 min of sending, not 8 h 20 min of any time. A program that also takes the headroom still stops the plant, but no file ages meanwhile. A stall counts only from the upgrade to this release, since earlier notes do not tell it from time without a sender.
+That test also upgraded a plant in mid-stall, and writes waited for a whole new budget. With no note to start from, the clock now counts one seal's length for each file that has not left.
+
+**Cost:** 16 MiB of each disk. Writes stop up to 256 MiB earlier. A full disk frees its first file after 8 h 30 min of sending, not 8 h 20 min of any time. A program that also takes the headroom still stops the plant, but no file ages meanwhile.
 
 **Test:** `FullDisk.TimeWithoutALeaderCountsAgainstNoFile` and the four after it; `test_a_plant_with_full_disks_refuses_writes_and_goes_on_answering`.

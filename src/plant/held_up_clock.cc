@@ -24,6 +24,11 @@ void HeldUpClock::restore(std::string_view note) {
   runs_ = false;
 }
 
+void HeldUpClock::add(Duration from, Duration to) {
+  own_.clock.pause(own_.at, from);
+  own_.at = to;
+}
+
 std::optional<std::string> HeldUpClock::run(Duration log_time, Duration allowed) {
   if (log_time <= own_.at) return std::nullopt;
   if (!std::exchange(runs_, true) || log_time - own_.at > kStepMax) {

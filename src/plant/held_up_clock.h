@@ -4,8 +4,8 @@
 // This clock runs instead: while a sender is at work, and its outbox takes nothing or has a
 // backlog. Neither runs while there is no sender, whatever stopped it.
 //
-// The leader notes it in a register (docs/internals/formats/plant-notes.md). A lost note makes files
-// count as younger.
+// The leader notes it in a register (docs/internals/formats/plant-notes.md). A lost note makes
+// files count as younger.
 #pragma once
 
 #include <optional>
@@ -24,6 +24,10 @@ class HeldUpClock {
   // Call twice a second while this node's sender is held up, and `rest` otherwise. Now and then it
   // gives a note to put in the log. `allowed` is the longest hold-up that a file must outlast.
   std::optional<std::string> run(Duration log_time, Duration allowed);
+  // Until it has run or had a note, as after an upgrade, the caller may tell it of earlier
+  // hold-ups, in order.
+  bool is_new() const { return own_.at == Duration{}; }
+  void add(Duration from, Duration to);
   void rest() { runs_ = false; }
 
   // Whether a file that ended at `log_time` has been held up for longer than that.

@@ -30,6 +30,16 @@ TEST(HeldUpClock, TheNextLeaderGoesOnFromTheNoteAndCountsNothingInBetween) {
   EXPECT_FALSE(clock.has_given_up(104s));
 }
 
+TEST(HeldUpClock, CountsTheHoldUpsFromBeforeItsFirstNoteButNotTheTimeBetweenThem) {
+  HeldUpClock clock;
+  ASSERT_TRUE(clock.is_new());
+  clock.add(10s, 20s);
+  clock.add(500s, 515s);
+  clock.restore(hold_up(clock, 600s, 600s));
+  EXPECT_TRUE(clock.has_given_up(14s));
+  EXPECT_FALSE(clock.has_given_up(16s));
+}
+
 TEST(PeerAddresses, ItsFileIsWrittenAndRead) {
   fake::Scheduler scheduler(1);
   fake::Network network(scheduler);

@@ -24,6 +24,15 @@ void Plant::time_hold_ups() {
   if (!held_up || !can_send) return held_up_.rest();
   // A backlog that is leaving may be that of an outage within the budget, so it gets as long again.
   const Budget& budget = options_.sender.budget;
+  if (held_up_.is_new()) {
+    // Only a leader whose sender is at work closes a seal. So each file that has not left shows a
+    // hold-up, though of no more than one seal's length.
+    for (const SpanPtr& file : replica_->store().spans_after(link.sent)) {
+      const SpanHeader& header = file->header();
+      const Duration end = header.last.log_time;
+      held_up_.add(std::max(header.after.log_time, end - budget.seal_interval()), end);
+    }
+  }
   const Duration allowed = (link.stalled ? 1 : 2) * budget.outage + 2 * budget.catch_up;
   if (auto note = held_up_.run(log_time(), allowed)) {
     replica_->submit(encode_entry(Note{kHeldUpRegister, *std::move(note)}), [](const Status&) {});

@@ -6,7 +6,7 @@
 namespace weir::office {
 namespace {
 
-TEST(StateFile, WithABadSectorIsLeftToThePeersButNotForWantOfADescriptor) {
+TEST(StateFile, ThatCannotBeReadIsNotTakenForAMissingOne) {
   fake::Scheduler scheduler(1);
   fake::Disk disk(scheduler);
   ASSERT_EQ(disk.make_folder("/data"), ok());
@@ -14,8 +14,7 @@ TEST(StateFile, WithABadSectorIsLeftToThePeersButNotForWantOfADescriptor) {
   disk.faults.read_fails = [](auto&&...) { return true; };
   EXPECT_FALSE(read_state(disk, "/data/state", "TEST", 1).ok());
   disk.faults.reads_fail_as_bad_sectors = true;
-  EXPECT_EQ(read_state(disk, "/data/state", "TEST", 1),
-            Result<std::optional<std::string>>(std::nullopt));
+  EXPECT_FALSE(read_state(disk, "/data/state", "TEST", 1).ok());
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "office/cluster/state_file.h"
 
-#include "base/damage.h"
 #include "base/framing.h"
 #include "base/log.h"
 
@@ -12,7 +11,7 @@ std::string frame_state(std::string_view magic, std::string_view body, uint32_t 
 
 Result<std::optional<std::string>> read_state(FileSystem& fs, const std::string& path,
                                               std::string_view magic, uint32_t version) {
-  const Result<std::string> bytes = read_replicated_file(fs, path);
+  const Result<std::string> bytes = read_file(fs, path);
   if (absl::IsNotFound(bytes.status())) return std::nullopt;
   WEIR_TRY(bytes.status());
 

@@ -39,5 +39,21 @@ TEST(BadSector, InAnOfficesFileIsMendedFromAPeerAndTheFileKeptUntilThen) {
   EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
 }
 
+TEST(BadSector, ThatPassesCutsNoJournal) {
+  World world;
+  Node node(world, "a");
+  Chain chain(1);
+  chain.add({.writes = {{"meter", 1}}});
+  node.offer(chain.live);
+  node.machine.disk.faults.reads_fail_as_bad_sectors = true;
+  node.machine.disk.faults.read_fails = [](const std::string& path, auto /*offset*/) {
+    return path.ends_with(".log");
+  };
+  EXPECT_NE(node.try_start(), ok());
+  node.machine.disk.faults = {};
+  node.start();
+  EXPECT_EQ(node.table(), chain.table_at(chain.last().position));
+}
+
 }  // namespace
 }  // namespace weir::test_store
