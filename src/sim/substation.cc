@@ -67,7 +67,7 @@ Substation::Substation(Run& run, const std::string& source, const std::string& n
     : run_(run),
       eviction_age_(budget.outage + 2 * budget.catch_up),
       outage_(budget.outage),
-      restored_(!backup.images.empty()),
+      restored_(backup.taken_at > 0s),
       offers_go_wrong_(run.chance(0.15)),
       site_(run),
       ledger_(backup.ledger),
