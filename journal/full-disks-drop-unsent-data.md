@@ -5,7 +5,7 @@
 **Cause:** Only a leader sends, and two full disks leave none. A file could be dropped by its age in log time, which a node reckons on without a leader. Reads append to the log, so they failed too.
 
 **Fix:** A file goes once the link's window has passed it, or once a running sender has been held up for longer than the budget (`HeldUpClock`). Neither clock runs without a sender.
-That alone would leave a full plant down for good. So writes get 503 while a quarter of the reserve is still free, and a `headroom` file is given back if another program takes the rest.
+That alone would leave a full plant down for good. So writes get 503 while a quarter of the reserve is still free, and a `headroom` file is given back if another program takes the rest. It is made before the node starts: a disk that filled in the first second once found none.
 
 The first version took the allowed hold-up from the sender's stretched catch-up time. In a stall the link's measured rate is nil, so that time is no measure. The configured budget is used instead, and a backlog that moves gets one more outage budget.
 

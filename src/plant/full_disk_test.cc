@@ -126,6 +126,13 @@ TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {
   EXPECT_EQ(write(leader(), "m", 1, 1), ok());
 }
 
+TEST_F(FullDisk, ANewNodeHasItsHeadroomBeforeItTakesPart) {
+  stop(nodes[0]);
+  nodes[0].machine.disk.restore({});
+  start(nodes[0]);
+  EXPECT_EQ(nodes[0].machine.disk.image()["/data/headroom"].size(), headroom_bytes_max);
+}
+
 TEST_F(FullDisk, OneFullNodeFailsItsHealthCheckAndStopsNoOther) {
   write_for(2s);
   Node& full = follower();

@@ -21,7 +21,12 @@ Headroom::Headroom(Environment environment, std::string path, uint64_t bytes_max
     : environment_(environment),
       path_(std::move(path)),
       bytes_max_(bytes_max),
-      held_bytes_(size_of(environment.fs, path_)) {}
+      held_bytes_(size_of(environment.fs, path_)) {
+  const DiskSpace disk = environment.fs.space(folder_of(path_)).value_or(DiskSpace{});
+  if (missing_bytes(disk) == 0 || disk.free_bytes < 2 * size_on(disk)) return;
+  write_zeros(environment.fs, path_, size_on(disk)).IgnoreError();  // `take` tries again
+  held_bytes_ = size_of(environment.fs, path_);
+}
 
 uint64_t Headroom::size_on(const DiskSpace& disk) const {
   return std::min(bytes_max_, disk.total_bytes / 16);

@@ -11,7 +11,7 @@ namespace weir {
 
 class Headroom {
  public:
-  // Blocks on the disk, to find what an earlier run has left.
+  // Blocks on the disk, to take its room before the node takes a write, if twice that is free.
   Headroom(Environment environment, std::string path, uint64_t bytes_max);
 
   // What the file lacks of its size on `disk`.
