@@ -5,11 +5,14 @@ restored without the sample's file, the plant resent it whole, and queries showe
 
 **Cause.** Only the rules in force thinned a file, and the files after it had been thinned by a rule that was gone.
 
-**Fix.** A plant's file that lands before a thinned one is thinned on its way in, by each setting that has been in force. Its age is taken as
-it was when the last thinned file came due, and not as it is now. So a longer rule that never came due erases nothing.
+**Fix.** A plant's file that lands before a thinned one is thinned on its way in, of the series that later files are known to have lost.
+Their names say which rules thinned them, unless compaction or copying has dropped that. Then a series goes only if every setting that may
+have thinned the last such file had expired it by that time.
 
-**Rejected.** A file's name says which rules thinned it, but compaction and copying drop that.
+**What failed.** The first fix applied every former setting, as if each had thinned that file. An independent test showed that a former rule of ten years
+then erased rows that were 20 s old.
 
-**Cost.** With several former settings, the file loses the rows that any of them would have erased. Settings that were never confirmed are not used.
+**What is left.** With several former settings that differ on a series, and no name to tell which was at work, the series is kept. Its corrected value can
+then still come back. Erasing it could lose rows that no rule had expired.
 
-**Test.** `LateFile.AResentFileIsThinnedByARuleThatHasSinceBeenTakenOut`.
+**Tests.** `src/store/lineage/late_file_test.cc`.

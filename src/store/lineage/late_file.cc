@@ -5,10 +5,25 @@
 
 #include "span/merge.h"
 #include "store/read/snapshot_parts.h"
-#include "store/write/merge_plan.h"
 
 namespace weir::storage {
 namespace {
+
+// The stages in the names of the files that follow `range` of the ingester's era.
+std::set<uint64_t> stages_after(const History& history, const SpanIngester& ingester, Range range) {
+  std::set<uint64_t> stages;
+  for (const auto& one : history.ingesters() | std::views::reverse) {
+    const bool is_own = one.get() == &ingester;
+    const Era::Entries& entries = one->era().entries();
+    for (auto next = entries.upper_bound(is_own ? range.last : Position{}); next != entries.end();
+         ++next) {
+      if (next->second.stored.file) stages.insert(next->second.stored.file->name().thinned);
+    }
+    if (is_own) break;
+  }
+  stages.erase(0);
+  return stages;
+}
 
 std::optional<Duration> start_of_last_thinned(const Era& era, Position after) {
   for (const auto& [last, entry] : era.entries() | std::views::reverse) {
@@ -23,13 +38,8 @@ Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
   const Boundary& last = span->header().last;
   WEIR_ASSIGN(const std::vector<NamedSeries> names, span->names());
   std::set<SeriesId> erased;
-  for (const RetentionSetting& setting : past.settings) {
-    const Retention retention(setting);
-    const Duration age =
-        std::max(past.reached - last.log_time, Duration{}) + retention.shortest().value_or(0ns);
-    for (const auto& [id, name] : names) {
-      if (retention.expired(SeriesView::of(name), age)) erased.insert(id);
-    }
+  for (const auto& [id, name] : names) {
+    if (past.has_erased(SeriesView::of(name), last.log_time)) erased.insert(id);
   }
   const MergeOptions options{.expired = [&](SeriesId id) { return erased.contains(id); },
                              .ahead_after_ns = plausible_until(last.wall_ns)};
@@ -38,23 +48,40 @@ Status write_thinned(const PastThinning& past, const Draft& whole, File& out) {
 
 }  // namespace
 
+bool PastThinning::has_erased(const SeriesView& name, Duration written) const {
+  const auto by_name = [&](const auto& one) { return one.first.expired(name, one.second); };
+  const auto by_candidate = [&](const Retention& retention) {
+    return retention.expired(name, std::max(reached - written, Duration{}) + *retention.shortest());
+  };
+  return std::ranges::any_of(named, by_name) ||
+         (!candidates.empty() && std::ranges::all_of(candidates, by_candidate));
+}
+
 std::optional<PastThinning> PastThinning::after(const History& history,
                                                 const SpanIngester& ingester, Range range) {
-  PastThinning past{.settings = history.context().retention_so_far};
-  std::erase_if(past.settings, [](const RetentionSetting& one) { return one.rules.empty(); });
+  std::vector<RetentionSetting> settings = history.context().retention_so_far;
+  std::erase_if(settings, [](const RetentionSetting& one) { return one.rules.empty(); });
   const Era& era = ingester.era();
-  if (past.settings.empty() || !era.wants(range, SpanKind::sealed)) return std::nullopt;
+  if (settings.empty() || !era.wants(range, SpanKind::sealed)) return std::nullopt;
 
-  std::optional<Duration> reached = start_of_last_thinned(era, range.last);
-  for (const auto& later : history.ingesters() | std::views::reverse) {
-    if (later.get() == &ingester) break;
-    if (!start_of_last_thinned(later->era(), {})) continue;
-    // A later era has a log time of its own, and all of this one is older.
-    reached =
-        era.entries().empty() ? 0ns : era.entries().rbegin()->second.stored.header().last.log_time;
+  const std::set<uint64_t> stages = stages_after(history, ingester, range);
+  const std::optional<Duration> reached = start_of_last_thinned(era, range.last);
+  PastThinning past{.reached = reached.value_or(0ns)};
+  for (const RetentionSetting& setting : settings) {
+    const Retention retention(setting);
+    std::set<Duration> lengths{setting.keep};
+    for (const RetentionRule& rule : setting.rules) lengths.insert(rule.keep);
+    for (const Duration length : lengths) {
+      if (stages.contains(retention.stage(length))) past.named.emplace_back(retention, length);
+    }
+    // A rule that is longer than that file is old has not thinned it.
+    const std::optional<Duration> shortest = retention.shortest();
+    if (reached && shortest &&
+        era.entries().rbegin()->second.stored.header().last.log_time - *reached >= *shortest) {
+      past.candidates.push_back(retention);
+    }
   }
-  if (!reached) return std::nullopt;
-  past.reached = *reached;
+  if (past.named.empty() && past.candidates.empty()) return std::nullopt;
   return past;
 }
 
