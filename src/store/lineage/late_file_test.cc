@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "store/seal_files.h"
 #include "store/test_node.h"
 #include "store/upkeep/retention_control.h"
@@ -64,6 +66,10 @@ TEST(LateFile, AResentFileIsThinnedByARuleThatHasSinceBeenTakenOut) {
 TEST(LateFile, AFormerRuleThatErasedNothingErasesNothingOfAResentFile) {
   expect_a_resent_file_changes_nothing({{"lasting *", 30s}}, false);
   expect_a_resent_file_changes_nothing({{"lasting *", 24h}}, true);
+}
+
+TEST(LateFile, KnownBugACorrectedValueComesBackIfNothingSaysWhichFormerRuleErasedIt) {
+  EXPECT_NONFATAL_FAILURE(expect_a_resent_file_changes_nothing({{"other *", 5s}}, true), "before");
 }
 
 }  // namespace
