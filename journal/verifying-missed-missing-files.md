@@ -10,6 +10,9 @@ whole folder of `earlier/`, and a lost `extent`.
 **Fix.** Every folder gets an `extent`, whose version 2 also lists held files. A new file, `contents`, lists the folders. The first run
 of this release adds both to an older backup.
 
+A test of that fix found that a folder which had been archived on purpose stayed a fault for ever, and that a copy of one was taken to lack the
+other chains. The next run now reports such a folder once and strikes it out, and each folder says what it is.
+
 **Cost.** Two formats.
 
 **Tests.** `AsideTest.Verifying*`, `OfficeBackupTest.TheLossOfAChainsExtentIsAFault`, and

@@ -13,6 +13,7 @@ namespace {
 
 constexpr size_t kWordBytes = 16;
 constexpr const char* kMarkName = "/weir-backup";
+constexpr const char* kAsideMark = "earlier";
 constexpr const char* kContentsName = "/contents";
 
 }  // namespace
@@ -93,6 +94,13 @@ std::vector<BackupFolder> BackupFolder::asides(const std::string& source) const 
   return asides;
 }
 
+// Those of release 0.2.0 are known only by where they lie.
+bool BackupFolder::is_aside() const {
+  const std::string path = path_.substr(0, path_.find_last_not_of('/') + 1);
+  return read_file(*fs_, path_ + kMarkName).value_or("") == kAsideMark ||
+         folder_of(folder_of(path)).ends_with("earlier");
+}
+
 Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
                                                const Directory& directory) const {
   const std::vector<std::string> taken = names_in(earlier(source));
@@ -103,7 +111,8 @@ Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
         noted.chains.contains(aside.chain(source).substr(path_.size() + 1))) {
       continue;
     }
-    WEIR_TRY(aside.mark().status());
+    WEIR_TRY(fs_->make_folder(aside.path()));
+    WEIR_TRY(publish_file(*fs_, aside.path() + kMarkName, kAsideMark));
     WEIR_TRY(aside.save(directory));
     WEIR_TRY(fs_->make_folder(ReplicaSet::chains_folder(aside.path())));
     return aside;
@@ -123,16 +132,21 @@ Status BackupFolder::note_contents(const std::string& source, bool with_asides) 
   if (absl::IsDataLoss(read.status())) read = BackupContents{};
   WEIR_ASSIGN(BackupContents noted, std::move(read));
   noted.chains.insert(within(chain(source)));
-  if (with_asides) {
-    for (const BackupFolder& aside : asides(source)) {
-      noted.chains.insert(within(aside.chain(source)));
-    }
-  } else {
-    std::erase_if(noted.chains, [&](const std::string& path) {
-      return path.starts_with(within(earlier(source)) + "/");
-    });
+  std::vector<std::string> gone;
+  std::erase_if(noted.chains, [&](const std::string& path) {
+    if (!path.starts_with(within(earlier(source)) + "/")) return false;
+    if (!with_asides) return true;
+    if (!absl::IsNotFound(fs_->list(path_ + "/" + path).status())) return false;
+    gone.push_back(folder_of(folder_of(path)));
+    return true;
+  });
+  for (const BackupFolder& aside : with_asides ? asides(source) : std::vector<BackupFolder>()) {
+    noted.chains.insert(within(aside.chain(source)));
   }
-  return save_state(*fs_, path_ + kContentsName, noted);
+  WEIR_TRY(save_state(*fs_, path_ + kContentsName, noted));
+  if (gone.empty()) return ok();
+  return refused("the chain is backed up, but {} has lost {}. No later run will report this", path_,
+                 fmt::join(gone, " and "));
 }
 
 bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain) {

@@ -42,11 +42,14 @@ class BackupFolder {
   std::set<std::string> sources_with_asides() const;
   // Less those that a run had only begun.
   std::vector<BackupFolder> asides(const std::string& source) const;
+  // Whether this is such a folder. It has the whole office's directory, and one chain.
+  bool is_aside() const;
   // It has `directory`, and as yet no chain.
   Result<BackupFolder> begin_aside(const std::string& source, const Directory& directory) const;
 
   Result<BackupContents> contents() const;
-  // Adds the source's chain to the contents, and adds or else strikes out its asides.
+  // Adds the source's chain to the contents, and adds or else strikes out its asides. Fails, once,
+  // if one of them has gone.
   Status note_contents(const std::string& source, bool with_asides) const;
 
  private:

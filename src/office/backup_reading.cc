@@ -23,8 +23,7 @@ Result<std::map<std::string, BackupCheck>> survey(FileSystem& fs, const BackupFo
     BackupCheck& check = checks[path];
     if (outline.ok() && !outline->was_completed) check.faults.push_back(path + " has no extent");
   }
-  // A folder of earlier/ has the whole office's directory, and one chain.
-  const bool is_aside = folder_of(folder_of(folder.path())).ends_with("earlier");
+  const bool is_aside = folder.is_aside();
   for (const auto& [source, record] : directory.sources) {
     if (!is_aside) checks.try_emplace(folder.chain(source));
   }

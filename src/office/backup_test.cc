@@ -180,6 +180,23 @@ TEST_F(OfficeBackupTest, TheLossOfAChainsExtentIsAFault) {
   EXPECT_THAT(faults(), testing::ElementsAre(HasSubstr("no extent")));
 }
 
+TEST_F(OfficeBackupTest, AFolderOfEarlierThatIsArchivedIsSoundThereAndIsMissedOnce) {
+  enrol_s02();
+  for (const char* source : {"s01", "s02"}) ASSERT_EQ(back_up(world, source), ok());
+  const BackupFolder aside =
+      BackupFolder(volume, "/backup").begin_aside("s01", world.any().directory()).value();
+  ASSERT_EQ(volume.rename("/backup/chains/s01", aside.chain("s01")), ok());
+  ASSERT_EQ(back_up(world), ok());
+  ASSERT_EQ(volume.rename(aside.path(), "/archive"), ok());
+  EXPECT_THAT(
+      verify_office_backup(volume, "/archive", "/scratch", 1).value(),
+      testing::ElementsAre(testing::Pair(
+          "/archive/chains/s01", testing::Field(&BackupCheck::faults, testing::IsEmpty()))));
+  EXPECT_THAT(faults(), testing::SizeIs(1));
+  EXPECT_THAT(message_of(back_up(world)), HasSubstr("has lost earlier/s01/1"));
+  EXPECT_THAT(faults(), testing::IsEmpty());
+}
+
 TEST(BackupContents, Version1Opens) {
   const auto contents =
       load_state<BackupContents>(posix_file_system(), golden_path("backup-contents-1.bin"));

@@ -77,6 +77,8 @@ TEST_F(BackupTest, ARestoredStoreKnowsWhatAFormerRuleErasedAndFollowsNoRetention
   const size_t rows = node.table().size();
   restart_with({.rules = {{"b *", 5s}}});
   EXPECT_EQ(node.table().size(), rows);
+  const std::vector<RetentionSetting> in_force = node.store->retention_control().settings_so_far();
+  EXPECT_EQ(std::ranges::count(in_force, RetentionSetting{.rules = {{"b *", 5s}}}), 0);
   restart_with({});
   EXPECT_NE(node.store->snapshot()->erasure(), 0);
 }

@@ -137,18 +137,19 @@ void RetentionControl::follow() {
   history_.context().changed();
 }
 
-// Before the first record, files may have been thinned by this node's own settings.
 std::vector<RetentionSetting> RetentionControl::settings_so_far() const {
   const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
   std::vector<RetentionSetting> settings = record.earlier;
-  settings.insert(settings.end(), {record.setting, vote_.own()});
+  settings.push_back(record.setting);
   return settings;
 }
 
+// Before the first record, files may have been thinned by this node's own settings.
 void RetentionControl::tell_snapshots() {
-  history_.snapshots().set_earlier_retention(settings_so_far());
+  std::vector<RetentionSetting> settings = history_.context().retention_so_far = settings_so_far();
+  settings.push_back(vote_.own());
+  history_.snapshots().set_earlier_retention(std::move(settings));
   const RetentionRecord record = vote_.in_force().value_or(RetentionRecord{});
-  (history_.context().retention_so_far = record.earlier).push_back(record.setting);
   // This node's own settings must agree, or its record may be that of an old disk.
   history_.snapshots().set_retention_known(vote_.in_force() && !record.unproven &&
                                            record.setting == vote_.own());

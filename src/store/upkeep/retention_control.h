@@ -30,7 +30,7 @@ class RetentionControl {
 
   const storage::RetentionVote& vote() const { return vote_; }
   RetentionReport report() const;
-  // All that may have thinned this store's files.
+  // Those that are or were in force.
   std::vector<RetentionSetting> settings_so_far() const;
   // As RetentionVote::count. Call it regularly.
   void heed(const std::vector<RetentionReport>& heard, size_t replica_count);
