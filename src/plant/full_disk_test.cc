@@ -106,6 +106,22 @@ TEST_F(FullDisk, ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart) {
   EXPECT_FALSE(scheduler.run_until([&] { return node.plant->check_keeps_most().ok(); }, 10s));
 }
 
+// A node does not fetch again what it has dropped.
+TEST_F(FullDisk, KnownBugQueriesLackTheRowsThatOnlyADeadNodeKeeps) {
+  ASSERT_EQ(write(leader(), "first", 1, 1), ok());
+  write_for(10s);
+  Node& keeper = follower();
+  for (Node& node : nodes) {
+    if (&node != &keeper) store_of(node).evict_oldest(2);
+  }
+  scheduler.run_for(10s);
+  stop(keeper);
+  scheduler.run_for(10s);
+  const bool is_whole_or_refused =
+      !leader().plant->check_keeps_most().ok() || read(leader()).contains("first 1");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole_or_refused), "is_whole_or_refused");
+}
+
 TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {
   write_for(5s);
   scheduler.run_for(2s);
