@@ -69,5 +69,41 @@ TEST(CompleteThrough, OutlastsARulingAndARestartWhileTheNewHistoryIsAwaited) {
   EXPECT_LE(through_ns(world.read()), through_ns(before));
 }
 
+TEST(CompleteThrough, TheOldPlantsTimeDoesNotVouchForOneThatRanBesideIt) {
+  World world({});
+  world.run_for(5s);
+  const int64_t began_ns = true_ns(world);
+  bool has_the_diode = false;
+  const TestPlant next(world.network, "next", "s01", kSmallBudget, [&](const SharedBytes& file) {
+    if (has_the_diode) world.deliver(file);
+  });
+  world.run_for(90s);
+  world.plant().stop();
+  world.run_for(10s);
+  has_the_diode = true;
+  world.run_for(30s);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.reaches(ChainState::halted));
+  EXPECT_LE(through_ns(world.read()), began_ns + Duration(5s).count());
+}
+
+TEST(CompleteThrough, AClockThatWasFastBeforeARulingVouchesForNothingAfterIt) {
+  World world({});
+  world.plant().machine().wall_origin_ns += Duration(1h).count();
+  world.run_for(5s);
+  world.plant().stop();
+  world.run_for(10s);
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  ASSERT_TRUE(world.catches_up());
+  world.link().loss = 1;
+  world.run_for(1s);
+  const int64_t failed_ns = true_ns(world);
+  world.run_for(20s);
+  EXPECT_LE(through_ns(world.read()), failed_ns);
+}
+
 }  // namespace
 }  // namespace weir::office

@@ -115,6 +115,8 @@ void Replica::adopt(SourceRecord record) {
   // What was heard before a ruling may be of the history that it set aside.
   if (record.rulings != record_.rulings && !record_.placement.replicas.empty()) {
     manifests_.start_over(false);
+    // The old plant's time says nothing of what the new one has saved.
+    if (record.breaks.size() != record_.breaks.size()) manifests_.retract();
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
   record_ = std::move(record);

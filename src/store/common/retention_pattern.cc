@@ -131,9 +131,13 @@ Status check_pattern(const std::string& pattern) {
 }
 
 bool matches_every_series(const std::string& pattern) {
-  return std::ranges::all_of(
-      std::array{"a b", "ccc ddd", "0,1=2 3", "ö,X=Y,Z=_ - -", "eeeeeeeeeeeeeeee f"},
-      [&](const char* text) { return pattern_matches(pattern, text); });
+  const auto is_particular = [](const std::string& part) {
+    return part != "*" && part != "?" && part != " " && part != "[, ]" && part != "[ ,]";
+  };
+  return std::ranges::none_of(parts_of(pattern), is_particular) &&
+         std::ranges::all_of(
+             std::array{"a b", "ccc ddd", "0,1=2 3", "ö,X=Y,Z=_ - -", "eeeeeeeeeeeeeeee f"},
+             [&](const char* text) { return pattern_matches(pattern, text); });
 }
 
 bool differs_by_bytes(const std::string& pattern) {

@@ -46,7 +46,8 @@ TEST(RetentionSetting, RefusesEveryPatternThatNoSeriesCanMatch) {
   }
   for (const std::string pattern :
        {"meter*", "meter[, ]?", "*,bay=7[, ]*", "m,bay=7*,site=a *", "a\\ b\\,c *", "m,* a,z=1,b=2",
-        "m[[:digit:]] v", "m[!,] v", "m[ v", "a=b *", "* energy", "m,bay=[0-9] *"}) {
+        "m[[:digit:]] v", "m[!,] v", "m[ v", "a=b *", "* energy", "[!m]* *", "* [!q]*",
+        "m,bay=[0-9] *"}) {
     EXPECT_EQ(parse_retention({pattern + "=10y", "90d"}).status(), ok()) << pattern;
   }
   for (const std::string pattern : {"**", "*[, ]*", "?* *"}) {
