@@ -12,6 +12,8 @@ sender's copy. Nodes whose copies are foreign or have parted count each other as
 raise `directory_diverged`. Parted copies still merge their tokens and keys. A machine's note is neither merged into another office's
 directory, nor overwritten before the node has heard half of its office.
 
+At first such a node still answered SQL, since the replicas that it read counted in its roll call. A test of the fix found that.
+
 An office is known by its origin, which `--keep` no longer changes. Offices that began under 0.1.0 share one origin, so their first
 audit rows tell them apart. Two such offices of which one has never had a command still pass for one.
 

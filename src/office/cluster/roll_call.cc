@@ -81,6 +81,8 @@ bool RollCall::agrees(const NodeName& node, const Request& request) const {
     return state.version > 0 && state.version <= directory_.version &&
            state.access_digest == copy_.access_digest() && counts(state.vouched_for);
   };
+  // A statement can read from a rival's replicas, whose versions are of another branch.
+  if (!copy_.peers().is_partner(node)) return false;
   const auto heard = request.heard.find(node);
   if (heard != request.heard.end() && is_no_newer(heard->second)) return true;
   const auto peer = peers_.find(node);
