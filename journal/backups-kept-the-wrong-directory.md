@@ -14,6 +14,9 @@ the chain has the same history. Only then does it save its directory, whatever t
 each after the era that it ends. A restore takes each chain's breaks from the chain, and restores a chain that the directory lacks.
 A chain that must begin again is written beside the old one, which moves only when the new one is whole.
 
+Offices that began under 0.1.0 and have had no command are told apart by their keys. At first that refused an office's own folder once its only key had
+changed, as a test of the fix found. A key that the audit trail names now counts too.
+
 Saving the directory last was considered. One chain that keeps failing would then keep every new substation from being restored.
 
 **Cost.** An office that is rebuilt on new machines, or lacks a chain of the folder, needs a new folder.

@@ -8,13 +8,22 @@
 namespace weir::office {
 namespace {
 
-bool share_a_key(const Directory& one, const Directory& other) {
-  return std::ranges::any_of(one.sources, [&](const auto& source) {
-    const auto theirs = other.sources.find(source.first);
-    return theirs != other.sources.end() &&
-           std::ranges::find_first_of(source.second.keys, theirs->second.keys) !=
-               source.second.keys.end();
-  });
+// The audit trail names each key that was revoked.
+bool has_had_a_key_of(const Directory& one, const Directory& other) {
+  for (const auto& [name, source] : other.sources) {
+    const auto own = one.sources.find(name);
+    if (own == one.sources.end()) continue;
+    for (const std::string& key : source.keys) {
+      const auto names_it = [&](const AuditEvent& event) {
+        return event.detail.find(key_id(key)) != std::string::npos;
+      };
+      if (std::ranges::count(own->second.keys, key) > 0 ||
+          std::ranges::any_of(one.audit, names_it)) {
+        return true;
+      }
+    }
+  }
+  return false;
 }
 
 bool may_be_of_one_office(const Pedigree& one, const Pedigree& other) {
@@ -64,7 +73,8 @@ bool are_of_one_office(const Directory& one, const Directory& other) {
   if (kinship_of(one, other) == Kinship::foreign) return false;
   const bool proved =
       one.access.origin != Access::kSharedOrigin || (!one.audit.empty() && !other.audit.empty());
-  return proved || one.sources.empty() || other.sources.empty() || share_a_key(one, other);
+  return proved || one.sources.empty() || other.sources.empty() || has_had_a_key_of(one, other) ||
+         has_had_a_key_of(other, one);
 }
 
 }  // namespace weir::office

@@ -137,6 +137,26 @@ TEST(Kinship, ANodeThatOutlastedARestoreUndoesNoCommandButKeepsItsRevocations) {
   }
 }
 
+TEST(Kinship, AnOfficeFromTheFirstReleaseIsItselfAfterItsOnlyKeyHasChanged) {
+  World world({.nodes = 1});
+  world.run_for(3s);
+  const auto as_upgraded = [&] {
+    Directory directory = world.any().directory();
+    directory.access.origin = Access::kSharedOrigin;
+    return directory;
+  };
+  const Directory before = as_upgraded();
+  Directory other = before;
+  other.sources.at("s01").keys = {World::key_of("test")};
+  ASSERT_EQ(world.run("add-key", {{"source", "s01"}, {"key", World::key_of("new")}}).status(),
+            ok());
+  ASSERT_EQ(
+      world.run("revoke-key", {{"source", "s01"}, {"key", key_id(World::key_of("s01"))}}).status(),
+      ok());
+  EXPECT_TRUE(are_of_one_office(as_upgraded(), before));
+  EXPECT_FALSE(are_of_one_office(as_upgraded(), other));
+}
+
 TEST(Kinship, AnEmptyDiskRejoinsAnOfficeOfWhichItsSettingsNameNoOtherNode) {
   World world({.nodes = 3});
   world.run_for(3s);
