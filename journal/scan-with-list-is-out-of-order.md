@@ -5,8 +5,9 @@ Found by an independent test of SQL. Paging such a scan with `LIMIT` and `OFFSET
 **Cause.** DuckDB turns a list of five or more constants into a join, and a plan with a join takes rows as threads bring them.
 `= ANY(list)`, which is how drivers pass lists, `<> ALL(list)` and `IN (SELECT ...)` are joins from the start, and did the same.
 
-**Fix.** DuckDB's `IN_CLAUSE` pass is off. A scan that reaches the client through only such joins is read by one thread.
+**Fix.** A scan that reaches the client through only such joins is read by one thread. Turning DuckDB's `IN_CLAUSE` pass off as well was tried, but each row was then compared
+with the whole list, and an independent test of the fix ran into the time limit.
 
-**Cost.** A long list of values is searched from its start for each row. An export that filters by `ANY` or a subquery has one thread.
+**Cost.** An export that filters by a long list, `ANY` or a subquery has one thread.
 
 **Test.** `PlanningTest.AScanWithAListKeepsItsOrder`.

@@ -79,20 +79,25 @@ std::vector<int64_t> count_hours(ClientContext& context, DataChunk& arguments) {
   return counts;
 }
 
-// The zone is the last word of the argument at `index`.
-void check_zones(ScalarFunction& overload, size_t index) {
-  overload.function = [index, unchecked = overload.function](
+// The zone is the last word of the argument at `index`. A function that `tries` gives NULL for an
+// unclear one.
+void check_zones(ScalarFunction& overload, size_t index, bool tries = false) {
+  overload.function = [index, tries, unchecked = overload.function](
                           DataChunk& arguments, ExpressionState& state, Vector& result) {
     Vector& zones = arguments.data[index];
     const idx_t count = zones.GetVectorType() == VectorType::CONSTANT_VECTOR ? 1 : arguments.size();
+    std::vector<idx_t> unclear;
     for (idx_t row = 0; row < count; ++row) {
       const Value zone = zones.GetValue(row);
       if (zone.IsNull()) continue;
       const std::string& text = StringValue::Get(zone);
       const Status clear = check_zone_name(text.substr(text.rfind(' ') + 1));
-      if (!clear.ok()) throw BinderException("%s", message_of(clear));
+      if (clear.ok()) continue;
+      if (!tries) throw BinderException("%s", message_of(clear));
+      unclear.push_back(row);
     }
     unchecked(arguments, state, result);
+    for (const idx_t row : unclear) result.SetValue(row, Value(result.GetType()));
   };
 }
 
@@ -120,7 +125,7 @@ void check_zones_in_formats(ScalarFunction& overload) {
                      vector<ExpressionPtr>& arguments) {
     const std::optional<Value> format = value_of(context, *arguments[1]);
     unique_ptr<FunctionData> bound = kBind(context, function, arguments);
-    if (format && format->ToString().ends_with(" %Z")) check_zones(function, 0);
+    if (format && format->ToString().ends_with(" %Z")) check_zones(function, 0, kTries);
     if (format && format->type().IsNested() && format->ToString().find("%Z") != std::string::npos) {
       parse_each_alone(function);
     }

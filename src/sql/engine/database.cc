@@ -150,7 +150,8 @@ void Database::State::infer_from_operators(WorkerRequest request,
   request.parameters.clear();
   for (const SqlType type : types) request.parameters.push_back({.type = type});
   for (const auto& [index, type] : types_met(runner->context(), request)) {
-    if (type.IsNumeric()) types[index] = describe_column("", type).type;
+    // A driver would cut a fraction to fit an integer.
+    if (type.IsNumeric() && !type.IsIntegral()) types[index] = describe_column("", type).type;
   }
 }
 

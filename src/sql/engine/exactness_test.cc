@@ -134,6 +134,27 @@ TEST_F(ExactnessTest, AParameterInArithmeticIsDescribedAsANumber) {
               testing::ElementsAre(SqlType::float64, SqlType::unknown, testing::_));
 }
 
+TEST_F(ExactnessTest, AParameterThatMeetsAnIntegerIsNotDescribedAsOne) {
+  EXPECT_THAT(describe("SELECT count(*) * $1 FROM samples").parameters,
+              testing::ElementsAre(SqlType::unknown));
+}
+
+TEST_F(ExactnessTest, ATrialThatFailsLeavesTheStatementToBeDescribed) {
+  run("SELECT count(*) FROM samples");
+  EXPECT_EQ(
+      describe("FROM trend($1::timestamptz, $2::timestamptz, $3::interval)").parameters.size(), 3);
+  EXPECT_EQ(describe("FROM energy_total($1::date, $2::date)").parameters.size(), 2);
+}
+
+TEST_F(ExactnessTest, WhatIsClearIsNotRefused) {
+  EXPECT_EQ(run("SELECT approx_quantile(range, 0.5) FROM range(5, 6)"), "[5]");
+  EXPECT_EQ(run("SELECT count(try_strptime(t, '%Y-%m-%d %Z')) FROM "
+                "(VALUES ('2024-01-01 UTC'), ('n/a'), ('2024-01-01 BST')) v(t)"),
+            "[1]");
+  time_zone = "Etc/UTC";
+  EXPECT_EQ(run("SELECT now() >= epoch_ms(1714564800000)"), "[true]");
+}
+
 TEST_F(ExactnessTest, NoOperandIsRoundedToFitTheOther) {
   hold({whole("bus,kv=10.4", 1, 16'777'217), whole("bus,kv=10", 1, 16'777'216)});
   for (const char* rest :

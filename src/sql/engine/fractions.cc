@@ -57,12 +57,14 @@ void visit_casts_of_parameters(ClientContext& context, const WorkerRequest& requ
     planner.parameter_data[std::to_string(++index)] =
         BoundParameterData(parameter_value(context, parameter));
   }
-  try {
-    context.RunFunctionInTransaction(
-        [&] { planner.CreatePlan(parse_query(context, request.statement)); });
-  } catch (const Exception&) {
-    return;  // running it gives the error, with the true values in it
-  }
+  // Caught in here, a failure does not abort the transaction that the statement itself needs.
+  context.RunFunctionInTransaction([&] {
+    try {
+      planner.CreatePlan(parse_query(context, request.statement));
+    } catch (const Exception&) {
+      planner.plan.reset();  // running it gives the error, with the true values in it
+    }
+  });
   if (!planner.plan) return;
   visit_all(*planner.plan, [&](const Expression& cast) {
     if (cast.GetExpressionClass() != ExpressionClass::BOUND_CAST) return;
@@ -160,12 +162,13 @@ void widen_comparisons(ClientContext& context, LogicalOperator& plan) {
 }
 
 void add_fraction_rules(DBConfig& config) {
-  // With no way to FLOAT, a function takes both operands as DOUBLE.
+  // A function then takes both operands as DOUBLE, and FLOAT only if it has no other form.
+  constexpr int64_t kLastResort = 10'000;
   using Id = LogicalTypeId;
   for (const Id exact :
        {Id::INTEGER, Id::UINTEGER, Id::BIGINT, Id::UBIGINT, Id::HUGEINT, Id::DECIMAL}) {
-    config.GetCastFunctions().RegisterCastFunction(exact, LogicalType::FLOAT,
-                                                   DefaultCasts::GetDefaultCastFunction, -1);
+    config.GetCastFunctions().RegisterCastFunction(
+        exact, LogicalType::FLOAT, DefaultCasts::GetDefaultCastFunction, kLastResort);
   }
   // So that `value * $1` multiplies by a number. A text costs 20 as any other type.
   config.GetCastFunctions().RegisterCastFunction(Id::STRING_LITERAL, LogicalType::INTERVAL,

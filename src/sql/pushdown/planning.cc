@@ -34,8 +34,9 @@ void open_to_join_filters(LogicalOperator& plan, bool below_join) {
   for (auto& child : plan.children) open_to_join_filters(*child, below_join);
 }
 
-// A WHERE clause with `= ANY(list)` or `IN (SELECT ...)` becomes a join, which passes on the rows
-// of its first side in the order in which threads bring them. With one thread, that is the scan's.
+// A WHERE clause with a long list, `= ANY` or `IN (SELECT ...)` becomes a join, which passes on the
+// rows of its first side in the order in which threads bring them. With one thread, that is the
+// scan's.
 void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
   if (ScanUse* use = scan_use_of(plan)) {
     use->on_one_thread = below_join;
@@ -48,6 +49,8 @@ void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
     }
   } else if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION ||
              plan.type == LogicalOperatorType::LOGICAL_FILTER ||
+             plan.type == LogicalOperatorType::LOGICAL_WINDOW ||
+             plan.type == LogicalOperatorType::LOGICAL_UNNEST ||
              plan.type == LogicalOperatorType::LOGICAL_LIMIT) {
     keep_scan_in_order(*plan.children[0], below_join);
   }
@@ -90,7 +93,6 @@ void add_planning(DBConfig& config) {
   config.options.disabled_optimizers = {
       OptimizerType::JOIN_FILTER_PUSHDOWN,  // it runs last, below
       OptimizerType::COMPRESSED_MATERIALIZATION,
-      OptimizerType::IN_CLAUSE,            // a long list would become a join, and lose the order
       OptimizerType::EMPTY_RESULT_PULLUP,  // it takes an ASOF LEFT JOIN for an inner one
   };
   OptimizerExtension extension;

@@ -89,6 +89,12 @@ TEST_F(PlanningTest, TheTwoHoursAtTheEndOfSummerTimeStayApart) {
             R"(["2024-10-27T00:00:00Z"],["2024-10-26T22:00:00Z"],[null])");
 }
 
+TEST_F(PlanningTest, ALongListIsNotComparedWithEachRow) {
+  EXPECT_THAT(
+      run("EXPLAIN SELECT count(*) FROM samples WHERE int_value IN (1, 3, 5, 7, 9, 11, 13)"),
+      testing::HasSubstr("HASH_JOIN"));
+}
+
 TEST_F(PlanningTest, AScanWithAListKeepsItsOrder) {
   std::vector<Write> writes;
   writes.reserve(200'000);

@@ -67,9 +67,14 @@ Status check_rounding(const BoundCastExpression& cast, const std::string& text) 
   return ok();
 }
 
+bool is_utc(std::string_view zone) {
+  if (zone.starts_with("Etc/")) zone.remove_prefix(4);
+  return zone == "UTC" || zone == "GMT" || zone == "UCT" || zone == "Universal" || zone == "Zulu";
+}
+
 Status check_cast(ClientContext& context, const BoundCastExpression& cast) {
   if (cast.return_type.id() == Id::TIMESTAMP_TZ && is_utc_clock(*cast.child) &&
-      time_zone_of(context) != "UTC") {
+      !is_utc(time_zone_of(context))) {
     return invalid("{} is a time in UTC, and would be taken for one in {}: add AT TIME ZONE 'UTC'",
                    cast.child->ToString(), time_zone_of(context));
   }
