@@ -1,6 +1,8 @@
 // Nodes whose copy of the directory is another office's, another branch's, or only their settings.
 #include "office/cluster/kinship.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "office/cluster/state_file.h"
 #include "office/test_world.h"
 
@@ -180,6 +182,23 @@ TEST(Kinship, ReplacedNodesThatAreErasedAndStartedFoundNoOfficeOfTheirOwn) {
   for (const char* node : {"o1", "o2", "o3"}) {
     EXPECT_TRUE(world.office(node).directory().is_retired(node)) << node;
   }
+}
+
+// To them it looks just like a first installation.
+TEST(Kinship, KnownBugErasedNodesThatHearNothingOfTheirOfficeFoundANewOne) {
+  World world({.nodes = 3});
+  world.run_for(3s);
+  replace(world, "o3", "o4");
+  replace(world, "o2", "o5");
+  replace(world, "o1", "o6");
+  for (const char* node : {"o4", "o5", "o6"}) world.network.isolate(node);
+  for (const char* node : {"o1", "o2", "o3"}) {
+    world.machine(node).disk.restore({});
+    world.start(node);
+  }
+  world.run_for(10s);
+  const bool answers = confirm(world, "o1").ok();
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(answers), "answers");
 }
 
 TEST(Kinship, NodesThatHaveOnlyTheirSettingsTakeNoFileUnderARevokedKey) {
