@@ -223,6 +223,11 @@ LOADED = {
         [],
         series("hz", 50.5, key="grid"),
     ),
+    "influx 1: without a list of tags, a tag has a column": (
+        f"name,time,kwh,sensor\nenergy,{ns(T0)},500,heatpump\n",
+        [],
+        series("kwh", 500.0, key="energy,sensor=heatpump"),
+    ),
     "influx 1: a tag that ends in a space": (
         f"name,tags,time,a\nm,t=x,{ns(T0)},1\nm,t=x\\ ,{ns(T1)},2\n",
         [],
@@ -511,3 +516,27 @@ def test_numbered_sensors_that_follow_each_other_are_not_merged(shared_cluster, 
     done, stored = load(shared_cluster.substations[0], tmp_path, "Time,Obj,U\n" + rows, [])
     keys = {key for key, *_ in stored}
     expect(done.returncode == 1 or len(keys) == 2, f"stored under {keys}")
+
+
+STILL_MISREAD = {
+    "a last number that is cut": table("Time,kW", "1", "22", "333", "4444")[:-2],
+    "a last name that is cut": table("Time,kW,Meter", "1,M10", "5,M12", "1,M10", "5,M12")[:-2],
+    "a second block whose first has no title": f"Time,kW\n{T0},1\n# Meter B\nTime,kW\n{T1},50\n",
+    "a time as ddmmyyhhmm": "Time,kW\n1403241000,1\n1403241015,2\n",
+}
+
+
+@known_bug("a file that is cut, has a second block or an odd time is loaded without a question")
+@pytest.mark.parametrize("name", STILL_MISREAD)
+def test_a_file_that_would_be_misread_stops_the_load(shared_cluster, tmp_path, name):
+    done, stored = load(shared_cluster.substations[0], tmp_path, STILL_MISREAD[name], [])
+    expect(done.returncode == 1, f"stored {stored}")
+
+
+@known_bug("a row that is logged just after the clocks went back is stored an hour late")
+def test_a_late_row_of_the_first_pass_is_not_moved(shared_cluster, tmp_path):
+    rows = ["01:50:00,A", "02:20:00,A", "02:00:01,A", "02:59:58,B", "03:10:00,A"]
+    text = autumn("Time,Meter,v", *(f"{row},1" for row in rows))
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, IN_ORDER)
+    times = [time_ns for key, _, time_ns, _ in stored if key == "m,Meter=B"]
+    expect(done.returncode == 1 or times == [ns("2024-10-27T00:59:58Z")], f"stored {stored}")

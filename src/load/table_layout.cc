@@ -56,7 +56,8 @@ void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& co
     if (column.name.empty()) {
       if (is_row_number(head, i)) column.role = ColumnRole::ignored;
       column.name = fmt::format("column {}", i + 1);
-    } else if (guess_tags && is_one_of(column, kSensorNames) &&
+    } else if (guess_tags && column.role != ColumnRole::measurement &&
+               is_one_of(column, kSensorNames) &&
                (has_value || plain_name(column.name).ends_with("id") ||
                 most_cells(head, i, is_text))) {
       column.role = ColumnRole::tag;
@@ -218,7 +219,10 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.width_min = find_width_min(head, layout.columns.size());
   const bool is_influx = find_influx_columns(head, options, layout.columns);
   if (is_influx) layout.padding = padding_at(file, head.delimiter, head.header.line);
-  const bool guesses_tags = options.tag_columns.empty() && !is_influx;
+  // Without a list of them, an export has a column for each tag.
+  const bool lists_tags =
+      is_influx && std::ranges::count(layout.columns, ColumnRole::tag_list, &Column::role) > 0;
+  const bool guesses_tags = options.tag_columns.empty() && !lists_tags;
   guess_roles(head, guesses_tags, layout.columns);
   WEIR_TRY(assign_role(layout, "--tag-column", options.tag_columns, ColumnRole::tag));
   WEIR_TRY(assign_role(layout, "--float-column", options.float_columns, ColumnRole::float_field));
