@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <cmath>
 #include <map>
 #include <span>
 
@@ -11,12 +12,12 @@
 namespace weir {
 namespace {
 
-// Fewer gaps may be alike by chance.
+// Fewer gaps may be alike, and fewer values repeat, by chance.
 constexpr size_t kGapsMin = 8;
 // With fewer than this, nothing at all tells a sensor from a setting.
 constexpr size_t kGapsToGuess = 2;
 // A slower pace is the period once the series has kept to it for this many gaps in a row.
-constexpr size_t kGapsOfPace = 5;
+constexpr size_t kGapsOfPace = 3;
 // A tap changer has no position further from zero, and a status word takes few values.
 constexpr double kPositionMax = 40;
 constexpr size_t kStatusValuesMax = 8;
@@ -94,18 +95,22 @@ bool Rhythm::shows_polling() const {
   for (size_t steps = 0; steps < gap_count(); ++steps) {
     if (back(steps).value == back(steps + 1).value) ++repeats;
   }
-  return repeats * 4 >= gap_count() * 3;
+  return gap_count() >= kGapsMin && repeats * 4 >= gap_count() * 3;
 }
 
 // The values are those of a quantity, which never rests for long, and not those of a state.
 bool Rhythm::shows_measuring(ValueType type) const {
-  if (type == ValueType::float64) return !shows_switching();
+  const bool is_float = type == ValueType::float64;
+  if (is_float && gap_count() >= kGapsMin) return !shows_switching();
   std::array<double, kSamples> values{};
   const std::span noted = std::span(values).first(gap_count() + 1);
   for (size_t steps = 0; steps < noted.size(); ++steps) noted[steps] = back(steps).value;
+  const bool are_positions = std::ranges::all_of(noted, [](double value) {
+    return std::abs(value) <= kPositionMax && value == std::trunc(value);
+  });
+  if (are_positions || is_float) return !are_positions;
   std::ranges::sort(noted);
-  return std::max(-noted.front(), noted.back()) > kPositionMax &&
-         noted.size() - std::ranges::unique(noted).size() > kStatusValuesMax;
+  return noted.size() - std::ranges::unique(noted).size() > kStatusValuesMax;
 }
 
 int64_t Rhythm::gap_of_rank(size_t rank) const {

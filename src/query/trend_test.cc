@@ -227,6 +227,24 @@ TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
   EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
 }
 
+TEST(Trend, AStateThatWasSentAgainAFewTimesIsKept) {
+  const auto held_s = [](const auto& sample) { return held_after({{1, 3600}, {1, 5400}}, sample); };
+  EXPECT_EQ(held_s([](int64_t at, int) { return Write{"m", at, ValueType::boolean, 1}; }),
+            1'000'000);
+  EXPECT_EQ(held_s([](int64_t at, int) { return real("m", at, 1); }), 1'000'000);
+  EXPECT_EQ(held_s([](int64_t at, int n) { return real("tap", at, 9 + n); }), 1'000'000);
+}
+
+TEST(Trend, ThreePollsAfterALongBurstSetThePeriodAgain) {
+  EXPECT_EQ(held_after({{40, 900}, {50, 0.02}, {3, 900}}, amps), 2700);
+}
+
+// Its last 32 samples are just those of a fast sensor that failed, and answered twice more.
+TEST(Trend, KnownBugTheSecondPollAfterALongBurstIsNotHeld) {
+  const double held_s = held_after({{40, 900}, {50, 0.02}, {2, 900}}, amps);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
+}
+
 // Its samples are just those of a setting that was changed once.
 TEST(Trend, KnownBugASensorThatDiesAfterTwoSamplesIsHeldForEver) {
   const double held_s = held_after({{1, 10}}, amps);
