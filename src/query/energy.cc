@@ -82,6 +82,8 @@ class Ledger {
     if (slot.last == nullptr) return slot.flags | kMissing;
     uint16_t flags = slot.flags;
     if (!is_read_at(index - 1) || !is_read_at(index)) flags |= kGap;
+    const bool may_lag = slot.last->may_lag || (start != nullptr && start->may_lag);
+    if (may_lag && (flags & kRiseUnknown) == 0) flags |= kStuck;
     // Each step was checked, but an interval may have many.
     const int64_t from_ns = start != nullptr ? start->time_ns : edges_[index - 1];
     const bool too_much = slot.energy > INT64_MAX ||

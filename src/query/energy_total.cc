@@ -104,7 +104,7 @@ class Bill {
       return early_ns <= late_ns ? before : after;
     }
     if (before != nullptr && after != nullptr && before->value == after->value &&
-        after->flags == 0) {
+        after->flags == 0 && !after->may_lag) {
       return before;
     }
     withhold(kGap, fmt::format("no good reading at the period's {}: {}, and {}", edge,
@@ -122,6 +122,12 @@ class Bill {
       }
       flags_ |= to.flags;
       total_ += rise_between(*from, to, modulus());
+    }
+    for (const Reading* edge : {first_, last_}) {
+      if (!edge->may_lag || (flags_ & kStuck) != 0) continue;
+      const Reading* since = edge;
+      while (since->may_lag) --since;
+      withhold(kStuck, explain(kStuck, *since, *edge));
     }
   }
 

@@ -12,6 +12,8 @@ constexpr int kCreep = 10;
 // A glitch may last for any time, but not count like a meter: that would be a temporary one.
 constexpr size_t kGlitchStretchesMax = 8;
 constexpr size_t kGlitchRisesMax = 3;
+// The rise with which a frozen value catches up is over this many times those next to it.
+constexpr double kCatchUpRatio = 3;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -57,7 +59,7 @@ class Checker {
       doubt_around(stretches[next - 1], stretches[next]);
     }
     if (!stretches.empty()) doubt_last_stretch(stretches);
-    for (const Stretch& stretch : stretches) doubt_standstill(stretch);
+    for (const Stretch& stretch : stretches) doubt_standstills(stretch);
     for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
       if (may_hide_turn(at)) doubt_step(at, kTurn);
     }
@@ -85,11 +87,15 @@ class Checker {
                                    (at + 1 < readings_.size() && value(at + 1) == to.value))) {
       return false;
     }
+    // A frozen value was last true when the standstill began.
+    size_t known = at - 1;
+    while (readings_[known]->may_lag && !to.may_lag) --known;
+    const Reading& since = *readings_[known];
     // A month's `energy_max` may be several turns, which no meter makes between any two readings.
     const double likely =
-        std::max(load_.rise_max(from, to, kPeakRatio), limit_.evenly(elapsed_ns(from, to)));
+        std::max(load_.rise_max(since, to, kPeakRatio), limit_.evenly(elapsed_ns(since, to)));
     return static_cast<double>(rise_between(from, to, modulus_) + modulus_) <=
-           std::min(likely, rise_max(from, to));
+           std::min(likely, rise_max(since, to));
   }
 
   void ignore_between(size_t from, size_t to) {
@@ -256,23 +262,59 @@ class Checker {
     }
   }
 
-  // A meter that stands still for much longer than it otherwise does may be frozen. If the end of
-  // that was not seen, it may have caught up in the silence, or may yet.
-  void doubt_standstill(const Stretch& stretch) {
+  double load_of_step(size_t at) const {
+    const Reading& from = *readings_[at - 1];
+    const Reading& to = *readings_[at];
+    return static_cast<double>(rise_between(from, to, modulus_)) /
+           std::max(elapsed_ns(from, to), load_.spacing_ns);
+  }
+
+  double length_ns(const Stretch& stretch) const {
+    return elapsed_ns(*readings_[stretch.first], *readings_[stretch.last]);
+  }
+
+  // Whether it ends with a rise that stands out from those on both sides, and makes up for it.
+  bool ends_in_catch_up(const Stretch& still, const Stretch& stretch) const {
+    if (still.first == stretch.first || still.last == stretch.last) return false;
+    const double before = load_of_step(still.first);
+    const double after = still.last + 1 < stretch.last ? load_of_step(still.last + 2) : before;
+    const double load = load_of_step(still.last + 1);
+    return load > kCatchUpRatio * std::max(before, after) &&
+           load * load_.spacing_ns >= kCatchUpShareMin * before * length_ns(still);
+  }
+
+  // Whether it ends in a silence that was too short for the rise, even at the meter's peak.
+  bool ends_in_overfull_silence(const Stretch& still, const Stretch& stretch) const {
+    if (still.last == stretch.last || !ends_silence(still.last + 1)) return false;
+    const Reading& from = *readings_[still.last];
+    const Reading& to = *readings_[still.last + 1];
+    return static_cast<double>(rise_between(from, to, modulus_)) >
+           load_.at_peak(from, to) + load_.peak_per_ns * load_.spacing_ns;
+  }
+
+  // A meter that stands still for much longer than it otherwise does may be frozen, unless it was
+  // seen to go on without catching up. So may one that seems to have caught up in a silence.
+  void doubt_standstills(const Stretch& stretch) {
     if (stretch.rises < kWorkingChanges) return;
-    Stretch longest;
-    double longest_ns = 0;
-    double others_ns = load_.spacing_ns * 2;
+    const auto may_lag = [&](const Stretch& still) {
+      if (length_ns(still) >= static_cast<double>(kIdleReachNs)) return;
+      for (size_t at = still.first + 1; at <= still.last; ++at) readings_[at]->may_lag = true;
+    };
+    const double short_ns = load_.spacing_ns * 2;
+    Stretch longest{stretch.first, stretch.first};
+    double others_ns = short_ns;
     for (size_t first = stretch.first, last = first; last <= stretch.last; first = ++last) {
       while (last < stretch.last && value(last + 1) == value(first)) ++last;
-      const double pause_ns = elapsed_ns(*readings_[first], *readings_[last]);
-      others_ns = std::max(others_ns, std::min(pause_ns, longest_ns));
-      if (pause_ns > longest_ns) longest = {first, last};
-      longest_ns = std::max(longest_ns, pause_ns);
+      const Stretch still{first, last};
+      others_ns = std::max(others_ns, std::min(length_ns(still), length_ns(longest)));
+      if (length_ns(still) > length_ns(longest)) longest = still;
+      if (length_ns(still) > 2 * short_ns && ends_in_overfull_silence(still, stretch))
+        may_lag(still);
     }
-    if (longest_ns <= 2 * others_ns || longest_ns >= static_cast<double>(kIdleReachNs)) return;
-    if (longest.last + 1 == readings_.size() || ends_silence(longest.last + 1)) {
-      doubt(longest.first + 1, longest.last + 1, kStuck);
+    if (length_ns(longest) <= 2 * others_ns) return;
+    if (longest.last + 1 == readings_.size() || ends_silence(longest.last + 1) ||
+        ends_in_catch_up(longest, stretch)) {
+      may_lag(longest);
     }
   }
 

@@ -41,8 +41,9 @@ std::string spell_flags(uint16_t flags);
 struct Reading {
   Amount value = 0;
   int64_t time_ns = 0;
-  uint64_t count = 1;  // with the readings just before it that were thinned out
-  uint16_t flags = 0;  // of the reading, and of the step that leads to it
+  uint64_t count = 1;    // with the readings just before it that were thinned out
+  uint16_t flags = 0;    // of the reading, and of the step that leads to it
+  bool may_lag = false;  // perhaps frozen, so no period may start or end with it
 };
 
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its

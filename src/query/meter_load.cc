@@ -5,6 +5,8 @@ namespace {
 
 // The peak is the load that this many other steps reach too, so that no leap vouches for itself.
 constexpr size_t kWitnesses = 2;
+// A meter that leaps after a pause more often than once in this many other rises works in bursts.
+constexpr size_t kRisesPerFreezeMin = 8;
 
 // Whether the two readings are surely of different meters.
 bool is_exchange(std::span<const Exchange> exchanges, const Reading& from, const Reading& to) {
@@ -53,6 +55,26 @@ double load_of_rank(std::span<Rise> rises, size_t rank, double spacing_ns) {
   return rate(rises[rank]);
 }
 
+// A rise after a pause is a burst, as when a boiler starts, unless it is about what the meter would
+// have saved up meanwhile. A burst took only its own step. Reorders `rises`.
+void shorten_bursts(std::span<Rise> rises, size_t rank, double spacing_ns) {
+  const auto late = std::ranges::partition(
+      rises, [&](const Rise& rise) { return rise.time_ns <= kSilenceSpacings * spacing_ns; });
+  const std::span prompt(rises.begin(), late.begin());
+  const double high = load_of_rank(prompt, std::min(rank, prompt.size() - 1), spacing_ns);
+  const double low = load_of_rank(prompt, prompt.size() * 3 / 4, spacing_ns);
+  const size_t leaps = std::ranges::count_if(late, [&](const Rise& rise) {
+    return rise.amount > kSilenceRatio * high * std::max(rise.step_ns, spacing_ns);
+  });
+  const bool is_habit = leaps * kRisesPerFreezeMin > prompt.size();
+  for (Rise& rise : late) {
+    const double load = rise.amount / rise.time_ns;
+    if (is_habit || load > kSilenceRatio * high || load < kCatchUpShareMin * low) {
+      rise.time_ns = rise.step_ns;
+    }
+  }
+}
+
 }  // namespace
 
 // A rise is spread over the time since the register last changed. The tick of a coarse digit, and
@@ -84,14 +106,7 @@ MeterLoad learn_load(MeterHistory& history, Amount unit, Amount modulus) {
   const auto middle = rises.begin() + (rises.size() - 1) / 2;
   std::ranges::nth_element(rises, middle, {}, &Rise::time_ns);
   load.spacing_ns = std::max(load.spacing_ns, middle->time_ns);
-  const auto late = std::ranges::partition(
-      rises, [&](const Rise& rise) { return rise.time_ns <= kSilenceSpacings * load.spacing_ns; });
-  const std::span prompt(rises.begin(), late.begin());
-  const double usual = load_of_rank(prompt, std::min(rank, prompt.size() - 1), load.spacing_ns);
-  // More than the meter could have saved up is a burst, as when a boiler starts in the morning.
-  for (Rise& rise : late) {
-    if (rise.amount > kSilenceRatio * usual * rise.time_ns) rise.time_ns = rise.step_ns;
-  }
+  shorten_bursts(rises, rank, load.spacing_ns);
   load.peak_per_ns = load_of_rank(rises, rank, load.spacing_ns);
   load.ratio = kPeakRatio + kFewStepsRatio / static_cast<double>(steps);
   return load;

@@ -16,6 +16,8 @@ inline constexpr double kFewStepsRatio = 100;  // divided by their number
 inline constexpr double kSilenceRatio = 1.5;
 // A step is a silence if it is this many times as long as the usual one.
 inline constexpr double kSilenceSpacings = 2.5;
+// A frozen value catches up by at least this share of what a low load would have added meanwhile.
+inline constexpr double kCatchUpShareMin = 0.5;
 // How far from a fall, in changes of value, the readings that may explain it are looked for.
 inline constexpr size_t kNearChanges = 12;
 

@@ -1,0 +1,114 @@
+// Registers that pause: at rest between bursts, in a power cut, or frozen.
+#include <gtest/gtest-spi.h>
+
+#include "query/test_meter.h"
+
+namespace weir::test_query {
+namespace {
+
+constexpr int kDay = 96;  // times are in quarter hours
+constexpr int kStop = 14 * kDay;
+
+// The value stands from `from` to `to`, and is then not read until `resumed`.
+struct Freeze {
+  int from = 0;
+  int to = 0;
+  int resumed = 0;
+};
+
+// `load` is what it takes in the quarter hour that ends at a time, which is never negative.
+class Site {
+ public:
+  explicit Site(const std::function<int(int at)>& load) {
+    for (int at = 1; at <= kStop + 14 * kDay; ++at) counts_.push_back(counts_.back() + load(at));
+  }
+
+  Meter meter(const std::vector<Freeze>& freezes = {}, int64_t modulus = INT64_MAX) const {
+    test_store::Tick tick;
+    for (int at = 0; at < std::ssize(counts_); ++at) {
+      int shown = at;
+      bool is_read = true;
+      for (const Freeze& freeze : freezes) {
+        if (at > freeze.from && at <= freeze.to) shown = freeze.from;
+        if (at > freeze.to && at < freeze.resumed) is_read = false;
+      }
+      if (is_read) tick.writes.push_back(whole("m", at * kQuarterNs, counts_[shown] % modulus));
+    }
+    return Meter(tick);
+  }
+
+  double taken(int from, int to) const { return static_cast<double>(counts_[to] - counts_[from]); }
+
+ private:
+  std::vector<int64_t> counts_{5'000'000};
+};
+
+int steady(int at) { return 450 + at * 37 % 100; }
+int office(int at) { return at % kDay > 28 && at % kDay < 68 ? 2 * steady(at) : 80; }
+int weekdays(int at) { return at / kDay % 7 == 3 || at / kDay % 7 == 4 ? 0 : steady(at); }
+int workshop(int at) {
+  if (at % kDay == 24) return 1500;
+  return at % kDay > 24 && at % kDay < 64 ? steady(at) / 2 : 0;
+}
+
+TEST(EnergyPauses, BurstsByTheClockAreBilled) {
+  for (const int tail : {50, 100, 150}) {
+    const Site heater([&](int at) {
+      if (at % 16 == 5) return 750;
+      return at % 16 == 6 || at % 160 == 7 ? tail : 0;
+    });
+    EXPECT_EQ(heater.meter().total(kDay, kStop).amount, heater.taken(kDay, kStop)) << tail;
+  }
+  const Site site(workshop);
+  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+}
+
+TEST(EnergyPauses, AStandstillAndASilenceWithinThePeriodChangeNoTotal) {
+  constexpr int kCut = 7 * kDay + 8;
+  const Site site([](int at) { return at > kCut && at < kCut + 12 ? 0 : steady(at); });
+  const Meter meter = site.meter({{kCut, kCut + 8, kCut + 12}});
+  EXPECT_EQ(meter.total(kDay, kStop).amount, site.taken(kDay, kStop));
+  EXPECT_EQ(meter.total(kDay, kCut + 4).flags, "stuck");
+  EXPECT_EQ(meter.total(kCut + 4, kStop).flags, "stuck");
+  EXPECT_EQ(meter.intervals(kCut + 3, kCut + 4).at(0).line(), "? stuck");
+}
+
+TEST(EnergyPauses, AFreezeAndASilenceTogetherMayHideATurn) {
+  const Meter meter = Site(steady).meter({{5 * kDay, 9 * kDay, 10 * kDay}}, 200'000);
+  EXPECT_EQ(meter.total(kDay, kStop, {.modulus = 200'000}).amount, std::nullopt);
+}
+
+TEST(EnergyPauses, OtherPausesDoNotVouchForAFreezeThatCaughtUpInASilence) {
+  const auto around = [](int at) { return Freeze{at - 24, at + 8, at + 88}; };
+  EXPECT_EQ(Site(steady).meter({around(7 * kDay), around(kStop)}).total(kDay, kStop).flags,
+            "stuck");
+  EXPECT_EQ(Site(weekdays).meter({around(kStop)}).total(kDay, kStop).flags, "stuck");
+}
+
+TEST(EnergyPauses, ARestThatEndsInASilenceIsBilled) {
+  const Site site(weekdays);
+  const Meter meter = site.meter({{12 * kDay - 1, 12 * kDay - 1, 13 * kDay}});
+  EXPECT_EQ(meter.total(kDay, 11 * kDay).amount, site.taken(kDay, 11 * kDay));
+}
+
+TEST(EnergyPauses, AFreezeAtNightIsSeenThoughItsCatchUpIsNoPeak) {
+  EXPECT_EQ(Site(office).meter({{kStop - 24, kStop + 16}}).total(kDay, kStop).flags, "stuck");
+  EXPECT_EQ(Site(office).meter({{kStop - 4, kStop + 4}}).total(kDay, kStop).flags, "stuck");
+}
+
+TEST(EnergyPauses, AHolidayThatEndsWithABurstIsBilled) {
+  const Site site([](int at) { return at / kDay >= 12 && at / kDay < 16 ? 0 : workshop(at); });
+  EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
+}
+
+// The meter has rested for longer, and could have taken as much in the silence alone.
+TEST(EnergyPauses, KnownBugAFreezeShorterThanARestIsBilledIfItsCatchUpFitsTheLoad) {
+  const Site site(weekdays);
+  const double taken = site.taken(kDay, kStop);
+  const Meter meter = site.meter({{kStop - 4, kStop + 2, kStop + 2 * kDay}});
+  const double billed = meter.total(kDay, kStop).amount.value_or(taken);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
+}
+
+}  // namespace
+}  // namespace weir::test_query
