@@ -5,10 +5,16 @@
 namespace weir {
 
 double EnergyLimit::between(int64_t from_ns, int64_t to_ns) const {
-  const Amount length_ns = even_ns(Amount{to_ns} - metering_.tolerance_ns) -
-                           even_ns(Amount{from_ns} + metering_.tolerance_ns);
+  const Amount length_ns =
+      even_ns(Amount{to_ns} - slack_ns()) - even_ns(Amount{from_ns} + slack_ns());
   const Amount steps = std::max<Amount>((length_ns + metering_.step_ns - 1) / metering_.step_ns, 1);
   return static_cast<double>(per_step_) * static_cast<double>(steps);
+}
+
+// A total's tolerance may be several steps long, and is meant for its two edges alone.
+int64_t EnergyLimit::slack_ns() const {
+  if (!steps_ns_.empty()) return metering_.tolerance_ns;
+  return std::min<int64_t>(metering_.tolerance_ns, Duration(1min).count());
 }
 
 double EnergyLimit::evenly(double length_ns) const {

@@ -20,6 +20,8 @@ class EnergyLimit {
   Amount per_step() const { return per_step_; }
   // Between readings at these times. All that a step allows may be taken in any part of it.
   double between(int64_t from_ns, int64_t to_ns) const;
+  // A reading this near to the edge of a step counts as taken on it.
+  int64_t slack_ns() const;
   // In this time, if the meter took what a step allows evenly.
   double evenly(double length_ns) const;
 

@@ -101,6 +101,41 @@ TEST(EnergyPauses, AHolidayThatEndsWithABurstIsBilled) {
   EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop));
 }
 
+// Read every quarter hour. Its serial number changes at `exchanged`, and is not read with a zero.
+Meter exchanged_meter(int exchanged, const std::function<int64_t(int at)>& register_at) {
+  test_store::Tick tick;
+  for (int at = 0; at <= kStop + 14 * kDay; ++at) {
+    tick.writes.push_back(whole("m", at * kQuarterNs, register_at(at)));
+    if (register_at(at) == 0) continue;
+    tick.writes.push_back(whole("m serial", at * kQuarterNs, at < exchanged ? 1 : 2));
+  }
+  return Meter(tick);
+}
+
+TEST(EnergyPauses, ZerosBetweenTwoMetersAreNoReadingsOfTheNewOne) {
+  const Meter meter = exchanged_meter(kStop + 8, [](int at) {
+    if (at <= kStop - 4) return 5'000'000 + at * 5000;
+    return at < kStop + 8 ? 0 : 12'000 + (at - kStop - 8) * 5000;
+  });
+  const Metering metering{.serial_field = "serial"};
+  EXPECT_EQ(meter.total(kStop, kStop + kDay, metering).flags, "exchange");
+  EXPECT_EQ(meter.total(kStop + 8, kStop + 18, metering).amount, 50'000);
+  EXPECT_EQ(meter.total(kStop - 14, kStop - 4, metering).amount, 50'000);
+}
+
+TEST(EnergyPauses, ADeadMeterStaysStuckOnceItIsExchangedOrReadsZero) {
+  constexpr int kDies = kStop - 5 * kDay;
+  constexpr int kEnds = kStop + 2 * kDay;
+  for (const int load : {500, 0}) {
+    const Meter meter = exchanged_meter(kEnds, [&](int at) {
+      return at < kEnds ? 5'000'000 + std::min(at, kDies) * 500 : (at - kEnds + 1) * load;
+    });
+    const Metering metering{.serial_field = "serial"};
+    EXPECT_EQ(meter.total(kDay, kStop, metering).flags, "stuck") << load;
+    EXPECT_EQ(meter.total(kDies - 10, kDies, metering).amount, 5000) << load;
+  }
+}
+
 // The meter has rested for longer, and could have taken as much in the silence alone.
 TEST(EnergyPauses, KnownBugAFreezeShorterThanARestIsBilledIfItsCatchUpFitsTheLoad) {
   const Site site(weekdays);

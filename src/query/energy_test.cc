@@ -199,6 +199,21 @@ TEST(Energy, ATotalKeepsToTheLimitInEachQuarterHour) {
   EXPECT_EQ(Meter(tick).total(0, 20, {.energy_max = 1500}).amount, 30'000);
 }
 
+TEST(Energy, AWideToleranceDoesNotTightenATotalsLimit) {
+  for (const int late_minutes : {20, -20}) {
+    test_store::Tick tick;
+    for (int hour = -24; hour <= 48; ++hour) {
+      tick.writes.push_back(
+          whole("m", (hour * 60 + late_minutes) * kMinuteNs, 90'000 + hour * 1000));
+    }
+    const auto total = [&](uint64_t energy_max) {
+      return Meter(tick).total(0, 96, {.tolerance_ns = 30 * kMinuteNs, .energy_max = energy_max});
+    };
+    EXPECT_EQ(total(250).amount, 24'000) << late_minutes;
+    EXPECT_EQ(total(249).flags, "jump") << late_minutes;
+  }
+}
+
 TEST(Energy, ALongMonthIsOneStep) {
   constexpr int64_t kDayNs = 96 * kQuarterNs;
   const Metering metering{.tolerance_ns = kMinuteNs, .energy_max = 10, .step_ns = 30 * kDayNs};

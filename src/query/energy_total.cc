@@ -135,8 +135,12 @@ class Bill {
   // may take the limit once for each of the period's quarter hours that the time between touches.
   void check_limit() {
     const auto quarters_to = [&](const Reading& reading, Amount extra_ns) {
-      const Amount time_ns = std::clamp(reading.time_ns, start_ns(), stop_ns());
-      return (time_ns - start_ns() + extra_ns) / metering_.step_ns;
+      Amount time_ns = std::clamp(reading.time_ns, start_ns(), stop_ns());
+      const Amount outside_ns = reading.time_ns - time_ns;
+      if (std::max(outside_ns, -outside_ns) > limit_.slack_ns()) time_ns = reading.time_ns;
+      // Counted from before the first reading, so that the division rounds down.
+      const Amount lead = metering_.tolerance_ns / metering_.step_ns + 1;
+      return (time_ns - start_ns() + lead * metering_.step_ns + extra_ns) / metering_.step_ns;
     };
     const Reading* from = first_;  // the earlier reading that leaves the least room
     Amount rise = 0;               // since then

@@ -200,7 +200,14 @@ class Checker {
     const auto broken = std::ranges::lower_bound(stretches, first, {}, &Stretch::first);
     const bool is_placed =
         std::ranges::lower_bound(stretches, end, {}, &Stretch::first) - broken == 1;
-    if (exchange.certain && is_placed) readings_[broken->first]->flags = kExchange;
+    if (exchange.certain && is_placed) {
+      readings_[broken->first]->flags = kExchange;
+      // A zero, or a value that stays, may be what the collector writes while no meter answers.
+      const Amount filler = value(broken->first);
+      for (size_t at = broken->first + 1; at < end && value(at - 1) == filler; ++at) {
+        if (filler == 0 || value(at) == filler || at > broken->first + 1) doubt_step(at, kExchange);
+      }
+    }
     for (size_t at = first; at < end; ++at) {
       if ((exchange.certain && !is_placed) || ends_silence(at)) doubt_step(at, kExchange);
     }
@@ -275,7 +282,7 @@ class Checker {
 
   // Whether it ends with a rise that stands out from those on both sides, and makes up for it.
   bool ends_in_catch_up(const Stretch& still, const Stretch& stretch) const {
-    if (still.first == stretch.first || still.last == stretch.last) return false;
+    if (still.first == stretch.first) return false;
     const double before = load_of_step(still.first);
     const double after = still.last + 1 < stretch.last ? load_of_step(still.last + 2) : before;
     const double load = load_of_step(still.last + 1);
@@ -312,7 +319,7 @@ class Checker {
         may_lag(still);
     }
     if (length_ns(longest) <= 2 * others_ns) return;
-    if (longest.last + 1 == readings_.size() || ends_silence(longest.last + 1) ||
+    if (longest.last == stretch.last || ends_silence(longest.last + 1) ||
         ends_in_catch_up(longest, stretch)) {
       may_lag(longest);
     }

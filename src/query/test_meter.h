@@ -77,7 +77,7 @@ class Meter {
 
   static Metering complete(Metering metering) {
     metering.horizon_ns = 1'000'000 * kMinuteNs;
-    metering.tolerance_ns = kMinuteNs;
+    if (metering.tolerance_ns == 0) metering.tolerance_ns = kMinuteNs;
     metering.step_ns = kQuarterNs;
     return metering;
   }
