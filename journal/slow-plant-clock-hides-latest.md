@@ -9,7 +9,8 @@ a sample that was saved then never became the newest.
 `complete_through`, which followed that clock back, and over 26 hours after its write.
 
 **Fix.** A plant goes by the median of its three clocks (`plant/site_clock.h`), also for lines without a time. And `latest` cuts at the
-present by the asked node's clock or the plant's, whichever is later, so that a whole plant that is slow hides nothing at the office either.
+present by the plant's clock or the office's, whichever is later, so that a whole plant that is slow hides nothing at the office either. That was at first the asked node's
+clock, and an independent test of the fix showed a fast one making a forecast the newest. It is now the earlier of the clocks of the read's two replicas.
 
 Judging old writes by the plant's present clock less their age was considered, and would have mended stored history too. But a clock that is set
 right looks like one that is set forward, and log time omits outages, so samples from devices with wrong clocks would have become the newest.

@@ -4,8 +4,9 @@ import time
 
 import pytest
 
-from harness import wait_until
+from harness import wait_until, weir
 from harness.clocks import Clocks
+from harness.known import expect, known_bug
 
 HOUR_NS = 3600 * 10**9
 LATEST = "SELECT value FROM latest WHERE key = 'breaker'"
@@ -44,6 +45,16 @@ def test_a_whole_plant_that_steps_back_turns_nothing_back_at_the_office(cluster,
     assert cluster.rows(f"SELECT complete_through_ns >= {before_ns} FROM chains") == [[True]]
 
 
+def test_one_fast_clock_at_the_office_makes_no_forecast_the_latest(cluster, tmp_path):
+    plant, fast = cluster.substations[0], cluster.replicas()[0]
+    Clocks([fast], tmp_path).set([fast], 3 * 3600)
+    plant.write(f"breaker closed=1 {time.time_ns()}\nbreaker closed=0 {time.time_ns() + HOUR_NS}")
+    cluster.wait_current(plant)
+    wait_until(lambda: fast.replica_states() == ["open"] * 3, "three replicas")
+    for node in cluster.office:
+        assert wait_until(lambda: node.sql(LATEST))["rows"] == [[1]], node
+
+
 def test_a_whole_plant_that_is_fast_vouches_for_no_instant_of_an_outage(cluster, clocks):
     plant = cluster.substations[0]
     clocks.set(plant.nodes, 3600)
@@ -53,3 +64,23 @@ def test_a_whole_plant_that_is_fast_vouches_for_no_instant_of_an_outage(cluster,
     plant.write(f"breaker closed=0 {time.time_ns()}")
     now = f"SELECT value FROM values_at({time.time_ns()}) WHERE key = 'breaker'"
     assert cluster.rows(now) == [[None]]
+
+
+@known_bug("a restored office that has heard no file takes a fast plant clock up to its own")
+def test_a_restored_office_vouches_for_no_instant_of_an_outage(cluster, clocks, tmp_path):
+    plant = cluster.substations[0]
+    clocks.set(plant.nodes, 3600)
+    wait_until(lambda: (cluster.chain()["clock_offset_s"] or 0) < -500, "the step at the office")
+    plant.write("clock v=1")
+    cluster.wait_current(plant)
+    plant.faults(mode="blackhole")
+    wait_until(lambda: weir("backup", tmp_path / "backup", *cluster.office[0].target))
+    plant.write(f"breaker closed=0 {time.time_ns()}")
+    undelivered = f"SELECT value FROM values_at({time.time_ns()}) WHERE key = 'breaker'"
+    for node in cluster.office:
+        node.wipe()
+    for node in cluster.office:
+        weir("restore", tmp_path / "backup", "--confirm", "--config", node.folder / "weir.toml")
+        node.start()
+    rows = cluster.rows(undelivered)
+    expect(rows != [[1]], f"the breaker had opened, and the office says {rows}")

@@ -13,7 +13,8 @@ constexpr Duration kClockLead = 5min;
 Status fit(const Delivered& delivered, NewestScan& scan, Selection& selection) {
   if (scan.present) {
     scan.instant_ns = delivered.now_ns.value_or(delivered.complete_through_ns.value_or(0));
-    selection.to_ns = add_saturating(scan.instant_ns, kClockLead.count());
+    selection.to_ns =
+        add_saturating(delivered.present_ns.value_or(scan.instant_ns), kClockLead.count());
   } else {
     scan.delivered = delivered.complete_through_ns >= scan.instant_ns;
     selection.to_ns = scan.instant_ns;
@@ -51,7 +52,9 @@ Delivered delivered_now(const SourceStatus& status, int64_t here_ns) {
   const int64_t there_ns =
       add_saturating(std::max(status.complete_through_ns, status.plant_wall_ns).value_or(0),
                      std::llround(status.lag_s.value_or(0) * 1e9));
-  return {.complete_through_ns = status.complete_through_ns, .now_ns = std::max(here_ns, there_ns)};
+  return {.complete_through_ns = status.complete_through_ns,
+          .now_ns = std::max(here_ns, there_ns),
+          .present_ns = std::max(status.office_wall_ns.value_or(there_ns), there_ns)};
 }
 
 bool depends_on_delivery(const ScanKind& kind) {

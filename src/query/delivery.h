@@ -12,9 +12,10 @@ struct Delivered {
   std::optional<Position> as_of;
   std::optional<SeriesId> registered;  // with `as_of`
   std::optional<int64_t> complete_through_ns;
-  std::optional<int64_t> now_ns;    // unless there is a mark
-  std::optional<uint64_t> erasure;  // with `as_of`
-  std::optional<uint64_t> history;  // the same, unless the mark is of an earlier release
+  std::optional<int64_t> now_ns;      // unless there is a mark
+  std::optional<int64_t> present_ns;  // the same, but by clocks that no one node can put forward
+  std::optional<uint64_t> erasure;    // with `as_of`
+  std::optional<uint64_t> history;    // the same, unless the mark is of an earlier release
 };
 
 // `here_ns` is the statement's time, by its worker's clock.

@@ -44,6 +44,8 @@ struct SourceStatus {
   std::optional<int64_t> complete_through_ns;
   // The plant's own clock at that moment, which may be wrong. Absent at a plant.
   std::optional<int64_t> plant_wall_ns;
+  // The earlier of the clocks of the replicas that took part. Absent at a plant.
+  std::optional<int64_t> office_wall_ns;
 };
 
 // What an office node said of its copy of the directory (office/cluster/roll_call.h).

@@ -220,6 +220,7 @@ std::optional<int64_t> OfficeStore::earlier_lineages_wall_ns() const {
     const int64_t next_began_ns = add_saturating(facts.wall_ns, -own_course.count());
     const int64_t end_ns = era.applied().boundary.wall_ns;
     const bool ran_beside = own_course > 0ns && next_began_ns < end_ns;
+    if (ran_beside && shared.position == Position{}) continue;
     wall_ns = std::max(
         wall_ns, std::optional(std::min(ran_beside ? shared.wall_ns : end_ns, next_began_ns)));
   }

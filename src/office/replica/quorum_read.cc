@@ -122,6 +122,7 @@ void QuorumRead::ask(uint64_t id, const NodeName& peer, const PinnedSource& pinn
     if (!above_floor && *reply->open_at > last.position) return lower_floor(id, *reply);
     quickest_ = peer;
     PinnedSource confirmed = pinned;
+    confirmed.status.office_wall_ns = std::min(runtime_.wall_ns(), reply->wall_ns);
     if (*reply->open_at <= last.position) {
       std::optional<int64_t>& through_ns = confirmed.status.complete_through_ns;
       through_ns = std::max(through_ns, reply->complete_through_ns);
@@ -204,7 +205,8 @@ void QuorumRead::compare(Question question, SnapshotPtr snapshot) {
     question.respond(Confirm::Reply{.agrees = agrees,
                                     .open_at = question.open_at,
                                     .directory = reader_.directory_state(),
-                                    .complete_through_ns = question.through_ns});
+                                    .complete_through_ns = question.through_ns,
+                                    .wall_ns = runtime_.wall_ns()});
   };
   if (position == snapshot->position()) return answer(snapshot->last());
   if (position == Position{}) return answer(Boundary{});

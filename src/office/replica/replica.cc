@@ -324,7 +324,8 @@ PinnedSource Replica::pin_own() const {
   SourceStatus status{.state = std::string(name_of(state)),
                       .newest = std::max(chain_report_.newest, store_->position()),
                       .complete_through_ns = manifests_.complete_through_ns(),
-                      .plant_wall_ns = manifests_.plant_wall_ns()};
+                      .plant_wall_ns = manifests_.plant_wall_ns(),
+                      .office_wall_ns = node_.environment.runtime.wall_ns()};
   // What is heard is about the newest lineage, which may not yet have begun to show.
   if (const std::optional<int64_t> earlier_ns = store_->earlier_lineages_wall_ns()) {
     status.plant_wall_ns = std::max(status.plant_wall_ns, earlier_ns);

@@ -63,6 +63,7 @@ Result<std::vector<LineageBreak>> decode_breaks(std::string_view bytes) {
   if (framed.version == kBreaksVersion) return wire::decode<std::vector<LineageBreak>>(framed.body);
   WEIR_ASSIGN(const auto unhashed, wire::decode<std::vector<UnhashedBreak>>(framed.body));
   std::vector<LineageBreak> breaks;
+  breaks.reserve(unhashed.size());
   for (const UnhashedBreak& facts : unhashed) breaks.push_back(facts.upgraded());
   return breaks;
 }
