@@ -78,6 +78,20 @@ TEST(EnergyPauses, AFreezeAndASilenceTogetherMayHideATurn) {
   EXPECT_EQ(meter.total(kDay, kStop, {.modulus = 200'000}).amount, std::nullopt);
 }
 
+TEST(EnergyPauses, ASmallRegisterDoesNotTurnUnseenBehindAFrozenValue) {
+  const Site site(steady);
+  for (int length = 32; length < 80; ++length) {
+    const Meter meter = site.meter({{7 * kDay, 7 * kDay + length}}, 16384);
+    EXPECT_EQ(meter.total(kDay, kStop, {.modulus = 16384}).amount, std::nullopt) << length;
+  }
+}
+
+TEST(EnergyPauses, ALargeRegisterIsBilledThroughAShutdownWithTimeForATurn) {
+  const Site site([](int at) { return at / kDay >= 3 && at / kDay < 12 ? 0 : steady(at); });
+  EXPECT_EQ(site.meter({}, 400'000).total(kDay, kStop, {.modulus = 400'000}).amount,
+            site.taken(kDay, kStop));
+}
+
 TEST(EnergyPauses, OtherPausesDoNotVouchForAFreezeThatCaughtUpInASilence) {
   const auto around = [](int at) { return Freeze{at - 24, at + 8, at + 88}; };
   EXPECT_EQ(Site(steady).meter({around(7 * kDay), around(kStop)}).total(kDay, kStop).flags,

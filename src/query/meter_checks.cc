@@ -14,6 +14,9 @@ constexpr size_t kGlitchStretchesMax = 8;
 constexpr size_t kGlitchRisesMax = 3;
 // The rise with which a frozen value catches up is over this many times those next to it.
 constexpr double kCatchUpRatio = 3;
+// If a step is a smaller share of the modulus, a catch-up hardly ever lands within one of its
+// start.
+constexpr double kTurnShareMin = 0.01;
 
 // Readings `first` to `last`, without a break between them.
 struct Stretch {
@@ -299,6 +302,14 @@ class Checker {
            load_.at_peak(from, to) + load_.peak_per_ns * load_.spacing_ns;
   }
 
+  // Whether a catch-up by whole turns could well have passed for an ordinary step.
+  bool may_end_in_turn(const Stretch& still) const {
+    const Reading& to = *readings_[still.last + 1];
+    const auto modulus = static_cast<double>(modulus_);
+    return modulus_ != 0 && rise_max(*readings_[still.first], to) >= modulus &&
+           load_.rise_max(*readings_[still.last], to, kPeakRatio) >= kTurnShareMin * modulus;
+  }
+
   // A meter that stands still for much longer than it otherwise does may be frozen, unless it was
   // seen to go on without catching up. So may one that seems to have caught up in a silence.
   void doubt_standstills(const Stretch& stretch) {
@@ -320,7 +331,7 @@ class Checker {
     }
     if (length_ns(longest) <= 2 * others_ns) return;
     if (longest.last == stretch.last || ends_silence(longest.last + 1) ||
-        ends_in_catch_up(longest, stretch)) {
+        ends_in_catch_up(longest, stretch) || may_end_in_turn(longest)) {
       may_lag(longest);
     }
   }
