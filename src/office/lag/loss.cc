@@ -22,16 +22,29 @@ bool LossMeter::heard(uint64_t session, uint64_t counter, uint64_t bytes, Durati
   if (files_ == 0 || session != session_) {
     session_ = session;
     counter_ = counter;
-    run_first_ = ++sent_;
+    session_first_ = ++sent_;
   } else if (counter > counter_) {
     advance(counter);
   } else {
-    const uint64_t behind = counter_ - counter;
-    if (behind > sent_ - run_first_ || missing_.erase(sent_ - behind) == 0) return false;
+    if (!take_late(counter)) return false;
     --files_lost_;
   }
   count(bytes, now);
   return true;
+}
+
+// A diode may send what it finds in any order, and each jump ahead then looks like an outage.
+bool LossMeter::take_late(uint64_t counter) {
+  for (auto file = missing_.lower_bound(session_first_); file != missing_.end(); ++file) {
+    if (file->second != counter) continue;
+    missing_.erase(file);
+    return true;
+  }
+  for (Outage& outage : outages_) {
+    if (outage.session != session_ || counter < outage.first || counter > outage.last) continue;
+    return outage.late.size() < kWindowFiles && outage.late.insert(counter).second;
+  }
+  return false;
 }
 
 void LossMeter::advance(uint64_t counter) {
@@ -39,11 +52,10 @@ void LossMeter::advance(uint64_t counter) {
   files_lost_ += skipped;
   counter_ = counter;
   if (skipped > kBurstFilesMax) {
-    run_first_ = ++sent_;
-    outages_.push_back({sent_, std::min(skipped, kOutageFilesCounted)});
+    outages_.push_back({++sent_, session_, counter - skipped, counter - 1});
     return;
   }
-  for (uint64_t file = 0; file < skipped; ++file) missing_.insert(++sent_);
+  for (uint64_t file = counter - skipped; file < counter; ++file) missing_[++sent_] = file;
   ++sent_;
 }
 
@@ -51,7 +63,7 @@ void LossMeter::count(uint64_t bytes, Duration now) {
   ++files_;
   arrivals_.push_back({now, bytes});
   while (arrivals_.front().time < now - kRateWindow) arrivals_.pop_front();
-  while (!missing_.empty() && *missing_.begin() + kWindowFiles <= sent_) {
+  while (!missing_.empty() && missing_.begin()->first + kWindowFiles <= sent_) {
     missing_.erase(missing_.begin());
   }
   while (!outages_.empty() && outages_.front().before + kWindowFiles <= sent_) outages_.pop_front();
@@ -59,8 +71,13 @@ void LossMeter::count(uint64_t bytes, Duration now) {
 
 uint64_t LossMeter::lost_in_outages() const {
   uint64_t files = 0;
-  for (const Outage& outage : outages_) files += outage.files;
-  return outages_.size() >= kFlappingOutages ? files : 0;
+  size_t count = 0;
+  for (const Outage& outage : outages_) {
+    if (outage.files() <= kBurstFilesMax) continue;
+    files += std::min(outage.files(), kOutageFilesCounted);
+    ++count;
+  }
+  return count >= kFlappingOutages ? files : 0;
 }
 
 uint64_t LossMeter::settled_files() const {
@@ -69,8 +86,8 @@ uint64_t LossMeter::settled_files() const {
 }
 
 uint64_t LossMeter::settled_lost() const {
-  return lost_in_outages() + std::ranges::count_if(missing_, [&](uint64_t file) {
-           return file + kUnsettledFiles <= sent_;
+  return lost_in_outages() + std::ranges::count_if(missing_, [&](const auto& file) {
+           return file.first + kUnsettledFiles <= sent_;
          });
 }
 

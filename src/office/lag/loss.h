@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <set>
 
 #include "base/time.h"
@@ -35,9 +36,15 @@ class LossMeter {
 
   struct Outage {
     uint64_t before = 0;  // the number of the file that ended it
-    uint64_t files = 0;
+    uint64_t session = 0;
+    uint64_t first = 0;  // the counters that it skipped
+    uint64_t last = 0;
+    std::set<uint64_t> late;  // of those, the ones that came after all
+
+    uint64_t files() const { return last - first + 1 - late.size(); }
   };
 
+  bool take_late(uint64_t counter);
   uint64_t lost_in_outages() const;
   void count(uint64_t bytes, Duration now);
   void advance(uint64_t counter);
@@ -49,10 +56,10 @@ class LossMeter {
   uint64_t files_ = 0;
   uint64_t files_lost_ = 0;
   // Files sent are numbered on through sessions and outages. `missing_` holds recent such numbers,
-  // and those from `run_first_` on map back to counters.
+  // with their counters. Those from `session_first_` on are of this session.
   uint64_t sent_ = 0;
-  uint64_t run_first_ = 0;
-  std::set<uint64_t> missing_;
+  uint64_t session_first_ = 0;
+  std::map<uint64_t, uint64_t> missing_;
   std::deque<Outage> outages_;  // among those files
   std::deque<Arrival> arrivals_;
 };
