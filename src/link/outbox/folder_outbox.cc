@@ -1,11 +1,8 @@
 #include <fcntl.h>
-#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
-#include <sys/vfs.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <array>
 #include <set>
 
@@ -82,7 +79,7 @@ class MirroredFolderOutbox final : public FolderOutbox {
 
   Result<std::vector<std::string>> waiting() override {
     // Again each time, since a volume may have been mounted over the folder.
-    watching_ = ::inotify_add_watch(watcher_, folder().c_str(), IN_ACCESS) >= 0;
+    ::inotify_add_watch(watcher_, folder().c_str(), IN_ACCESS);
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
     const std::set<std::string_view> listed(names.begin(), names.end());
     std::erase_if(read_, [&](const std::string& name) { return !listed.contains(name); });
@@ -95,16 +92,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
     struct stat facts{};
     return marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
            facts.st_atim.tv_sec != 0;
-  }
-
-  // Where the volume is this machine's own, each read passes its kernel.
-  bool shows_reads() override {
-    constexpr std::array<int64_t, 7> kOwnVolumes = {
-        TMPFS_MAGIC,       RAMFS_MAGIC,      EXT4_SUPER_MAGIC,     XFS_SUPER_MAGIC,
-        BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC, OVERLAYFS_SUPER_MAGIC};
-    struct statfs volume{};
-    return watching_ && ::statfs(folder().c_str(), &volume) == 0 &&
-           std::ranges::count(kOwnVolumes, volume.f_type) > 0;
   }
 
  private:
@@ -125,7 +112,6 @@ class MirroredFolderOutbox final : public FolderOutbox {
   }
 
   const int watcher_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
-  bool watching_ = false;
   std::set<std::string> read_;
   bool marks_ = false;  // whether the volume lets the time be set
 };

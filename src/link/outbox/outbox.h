@@ -18,11 +18,6 @@ struct OutboxFile {
   bool read = false;  // somebody has read it; false where that does not show
 };
 
-struct OutboxListing {
-  std::vector<OutboxFile> files;
-  bool shows_reads = false;  // see Outbox::shows_reads
-};
-
 class Outbox {
  public:
   virtual ~Outbox() = default;
@@ -37,9 +32,6 @@ class Outbox {
   virtual Status remove(const std::string& name) = 0;
   // Of a file that waits.
   virtual bool has_been_read(const std::string& /*name*/) { return false; }
-
-  // Whether every read shows, so that a file which is not seen to be read has not been.
-  virtual bool shows_reads() { return false; }
 
   // The same outbox by a connection of its own, if it takes two files at once. Does not block.
   virtual std::shared_ptr<Outbox> second_connection() { return nullptr; }

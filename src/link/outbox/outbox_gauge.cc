@@ -10,7 +10,9 @@ namespace {
 constexpr Duration kStallAfter = 30s;
 constexpr Duration kPassedOverLife = 5min;
 constexpr Duration kReadPauseMax = 150s;  // two of the slowest pick-ups
-constexpr Duration kRefusalLife = 10min;
+// A server may turn files down for a moment only, and smaller files may not carry the live data.
+constexpr Duration kRefusalLifeMin = 3s;
+constexpr Duration kRefusalLifeMax = 10min;
 
 // While files queue, the diode takes all that it can, and the allowance falls to this share of
 // that, by this factor a file.
@@ -50,7 +52,7 @@ void OutboxGauge::begin_file(Duration now) {
   // A longer time without files was a stall, or another node's turn to send.
   if (elapsed > kStallAfter) elapsed = plan_.tick;
   began_at_ = now;
-  if (now - refused_at_ > kRefusalLife) refused_bytes_.reset();
+  if (now - refused_at_ > refusal_life_) refused_bytes_.reset();
   mean_granted_ += (granted_time(elapsed) - mean_granted_) / kIntervalFiles;
   mean_interval_ += (elapsed - mean_interval_) / kIntervalFiles;
   const double share = to_seconds(mean_granted_) / to_seconds(mean_interval_);
@@ -91,6 +93,10 @@ std::vector<std::string> OutboxGauge::tidy(const std::vector<OutboxFile>& listin
 }
 
 void OutboxGauge::too_large(uint64_t bytes, Duration now) {
+  if (!refused_bytes_) {
+    const bool is_back = now - refused_at_ < 2 * kRefusalLifeMax;
+    refusal_life_ = std::clamp(is_back ? 8 * refusal_life_ : 0s, kRefusalLifeMin, kRefusalLifeMax);
+  }
   refused_bytes_ = std::min(bytes, refused_bytes_.value_or(bytes));
   refused_at_ = now;
   allowance_ = std::min(allowance_, top_bytes_per_s());
@@ -158,7 +164,7 @@ void OutboxGauge::note_read(Duration now) {
 // The one who read a few files may not have been the diode, so at first reads count only while they
 // go on. Once they have gone on for long, their end means that the diode has stopped.
 bool OutboxGauge::sees_takes(Duration now) const {
-  if (!remove_after_ || reads_trusted_) return true;
+  if (!remove_after_) return true;
   return read_at_ &&
          (now - *read_at_ < *remove_after_ || *read_at_ - reading_since_ >= *remove_after_);
 }

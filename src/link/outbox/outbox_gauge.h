@@ -19,7 +19,7 @@ namespace weir {
 class OutboxGauge {
  public:
   // With `remove_after`, the diode never deletes. A file then counts as taken once it has been
-  // read. Where reads may not show, waiting files say nothing about the diode until some have, and
+  // read. Reads may not show, so waiting files say nothing about the diode until some have, and
   // go by age.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
@@ -32,8 +32,6 @@ class OutboxGauge {
   std::vector<std::string> observe(const std::vector<OutboxFile>& listing, Duration now);
   // The same while another node sends: nothing is learnt of the diode's rate.
   std::vector<std::string> tidy(const std::vector<OutboxFile>& listing, Duration now);
-  // Whether the outbox is of a kind that shows every read, before it has shown any.
-  void trust_reads(bool trusted) { reads_trusted_ = trusted; }
   // The outbox has turned down a file for its size. Files are at most half as large for a while.
   void too_large(uint64_t bytes, Duration now);
   // Holds the allowance below a rate that is known some other way, or lets go of it.
@@ -98,9 +96,9 @@ class OutboxGauge {
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
   std::optional<Duration> read_at_;
   Duration reading_since_{};  // with no pause that is too long for a diode that polls
-  bool reads_trusted_ = false;
   std::optional<uint64_t> refused_bytes_;
   Duration refused_at_{};
+  Duration refusal_life_{};  // longer each time that a refusal comes back
   PickUpMeter pick_ups_;
   std::optional<Duration> observed_at_;
   std::optional<Duration> began_at_;

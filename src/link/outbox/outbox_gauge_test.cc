@@ -290,16 +290,12 @@ TEST(OutboxGauge, NoFileIsRemovedUnreadBeforeASlowDiodeThatNeverDeletes) {
   }
 }
 
-TEST(OutboxGauge, ADiodeThatPollsLessOftenThanFilesAreRemovedReadsThemAll) {
-  for (const bool every_read_shows : {true, false}) {
-    SCOPED_TRACE(every_read_shows);
-    Folder link({.scan_s = 10, .never_delete = true}, 5s);
-    link.gauge.trust_reads(every_read_shows);
-    link.run_for(25s);
-    const int at_first = every_read_shows ? 0 : link.removed_unread;
-    link.run_for(3min);
-    EXPECT_EQ(link.removed_unread, at_first);
-  }
+TEST(OutboxGauge, ADiodeThatPollsLessOftenThanFilesAreRemovedReadsThemAllOnceItsReadsShow) {
+  Folder link({.scan_s = 10, .never_delete = true}, 5s);
+  link.run_for(25s);
+  const int at_first = link.removed_unread;
+  link.run_for(3min);
+  EXPECT_EQ(link.removed_unread, at_first);
 }
 
 TEST(OutboxGauge, ADiodeThatNeverDeletesIsWaitedForHoweverLongItStalls) {

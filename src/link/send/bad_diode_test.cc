@@ -92,6 +92,18 @@ TEST(BadDiode, OneThatTurnsDownLargeFilesGetsSmallerOnesAndTheSettingIsNamed) {
   EXPECT_EQ(link.office.newest.health.alarms.at(0).code, "files_too_large");
 }
 
+TEST(BadDiode, OneThatTurnsDownFilesForAMomentSlowsNothingForLong) {
+  Link link(7, Budget{.outage = 10min, .catch_up = 10s}, 2'000'000);
+  link.plant.start_sender();
+  link.scheduler.run_for(5s);
+  const uint64_t usual_max = std::exchange(link.plant.outbox->file_bytes_max, 1000);
+  link.scheduler.run_for(500ms);
+  link.plant.outbox->file_bytes_max = usual_max;
+  link.scheduler.run_for(30s);
+  EXPECT_TRUE(link.plant.sender->alarms().empty());
+  EXPECT_LT(link.sample_lag(2s).back(), 1s);
+}
+
 TEST(BadDiode, AFollowerReportsNoStallAfterABlip) {
   Link link(8, kBudget, kLiveBytesPerS);
   link.plant.start_sender();

@@ -21,11 +21,12 @@ std::string file_name(const Manifest& manifest, uint64_t random) {
                      random >> 32, kDiodeFileSuffix);
 }
 
-Result<OutboxListing> list_files(Outbox& outbox) {
+Result<std::vector<OutboxFile>> list_files(Outbox& outbox) {
   WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
-  OutboxListing listing{.shows_reads = outbox.shows_reads()};
-  for (const std::string& name : names) listing.files.push_back({name, outbox.has_been_read(name)});
-  return listing;
+  std::vector<OutboxFile> files;
+  files.reserve(names.size());
+  for (const std::string& name : names) files.push_back({name, outbox.has_been_read(name)});
+  return files;
 }
 
 }  // namespace
@@ -75,13 +76,12 @@ void Dispatcher::list() {
   const auto connection = next_connection();
   runtime_.offload(
       connection->lane, [outbox = connection->outbox] { return list_files(*outbox); },
-      lifetime_.guard([this, connection](const Result<OutboxListing>& waiting) {
+      lifetime_.guard([this, connection](const Result<std::vector<OutboxFile>>& waiting) {
         surveying_ = false;
         if (!waiting.ok()) return failed(waiting.status());
-        gauge_.trust_reads(waiting->shows_reads);
         const Duration now = runtime_.now();
         for (std::string& name :
-             resting_ ? gauge_.tidy(waiting->files, now) : gauge_.observe(waiting->files, now)) {
+             resting_ ? gauge_.tidy(*waiting, now) : gauge_.observe(*waiting, now)) {
           // One that stays shows up in the next listing, and gets its turn again.
           runtime_.on_lane(connection->lane, [outbox = connection->outbox, name = std::move(name)] {
             outbox->remove(name).IgnoreError();
