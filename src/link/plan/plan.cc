@@ -190,6 +190,11 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
                             steady_per_s * sealed.plain_bytes};
   left -= shares.last_pass;
   const double first_flights = std::min(kFirstFlightSlack * copy, left);
+  const double for_second_pass = (left - first_flights) * (1 - kTrickleShare);
+  shares.passes_twice = for_second_pass >= steady_per_s * sealed.plain_bytes / 2;
+  if (shares.passes_twice)
+    shares.second_pass = std::min(for_second_pass, demand.second_pass_bytes_per_s);
+  left -= shares.second_pass;
   const double rest = left - first_flights;
 
   shares.echo = rest * kEchoShare;
@@ -213,8 +218,8 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   left = std::max(left - shares.last_chance, 1.0);
 
   shares.sealed = std::min(wanted, left);
-  shares.total =
-      live + shares.last_pass + echoes + shares.hiccup + shares.last_chance + shares.sealed;
+  shares.total = live + shares.last_pass + shares.second_pass + echoes + shares.hiccup +
+                 shares.last_chance + shares.sealed;
   shares.sealed_packets_per_s = shares.sealed / packet_bytes;
   const double first_flight_share =
       std::clamp(first_flights / shares.sealed, 0.5, kFirstFlightShareMax);

@@ -105,6 +105,7 @@ struct Demand {
   double hiccup_bytes = 0;
   double last_pass_bytes_per_s = 0;
   SealedDemand sealed;
+  double second_pass_bytes_per_s = 0;
 };
 
 // How the overlay runs.
@@ -135,6 +136,10 @@ struct Shares {
   double sealed_packets_per_s = 0;
   // Whether the link has room for a last pass. Without that, an outage may never heal.
   bool can_heal = true;
+  // The last pass is made twice where there is room for half another copy of the data. With room
+  // for less than a whole one, the second falls behind, and then misses some spans.
+  bool passes_twice = false;
+  double second_pass = 0;
 };
 
 // Live spans come first, then the first flights of sealed spans, then the last pass. Where few

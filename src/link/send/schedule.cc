@@ -46,6 +46,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       live_(plan),
       overlay_(plan, cursors.overlay),
       last_pass_(store, plan),
+      second_pass_(store, plan),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -106,11 +107,13 @@ void Schedule::earn_next_file(Duration since_last) {
   unearned_ += std::min(since_last, plan_.arrears_max());
   const Duration earned = std::min(unearned_, plan_.tick + (unearned_ - plan_.tick) / kInstalments);
   unearned_ -= earned;
+  if (resend_) resend_->earn(earned);
   if (backlog_) return live_.earn({.echoes = kEchoesInBacklog, .echo = shares_.echo}, earned);
   live_.earn(shares_, earned);
   overlay_.logic().earn(earned);
-  if (resend_) resend_->earn(earned);
-  if (Carousel* pass = last_pass_.carousel()) pass->earn(earned);
+  for (Carousel* pass : {last_pass_.carousel(), second_pass_.carousel()}) {
+    if (pass != nullptr) pass->earn(earned);
+  }
 }
 
 void Schedule::tend_backlog(Position sealed_before) {
@@ -156,7 +159,8 @@ void Schedule::replan(double capacity_bytes_per_s) {
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
   const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                      last_pass_.wanted_bytes_per_s(), overlay.demand(now_)};
+                      last_pass_.wanted_bytes_per_s(), overlay.demand(now_),
+                      second_pass_.wanted_bytes_per_s()};
   const double resend_max = tend_resends();
   const double spare =
       std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
@@ -165,10 +169,12 @@ void Schedule::replan(double capacity_bytes_per_s) {
        std::max(kResendShareMin * capacity_bytes_per_s, kResendLiveMultiple * live_bytes_per_s_)});
   shares_ = share_out(plan_, demand, plan_.repeatable(capacity_bytes_per_s - resend_min));
   if (resend_) {
+    const double taken = backlog_ ? 0 : shares_.total;
     resend_->set_rate(
-        std::clamp(capacity_bytes_per_s * kResendShareMax - shares_.total, resend_min, resend_max));
+        std::clamp(capacity_bytes_per_s * kResendShareMax - taken, resend_min, resend_max));
   }
   if (Carousel* pass = last_pass_.carousel()) pass->set_rate(shares_.last_pass);
+  if (Carousel* pass = second_pass_.carousel()) pass->set_rate(shares_.second_pass);
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   follow_turn(elapsed);
@@ -195,14 +201,19 @@ double Schedule::stretch() const {
 }
 
 void Schedule::move_window() {
-  const Duration length = plan_.window(plan_.stretch(slowest_turn_));
+  // A second pass would only slow an overlay that still turns.
+  const bool overlay_turns = kept_turn_ < plan_.useful_turn_max;
+  const bool passes_twice = !overlay_turns && shares_.passes_twice;
+  const Duration length = std::max(plan_.window(plan_.stretch(slowest_turn_)),
+                                   passes_twice ? 2 * plan_.window(1) + plan_.last_chance() : 0s);
+  const Position passed = passes_twice ? second_pass_.sent() : last_pass_.sent();
   const Duration oldest = clock_.wind_back(now_, length);
   const Position sent_once = sent();
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
     const Boundary& last = span->header().last;
     if (span->header().kind == SpanKind::live) break;
-    const bool is_over = last.log_time < oldest || last.position <= last_pass_.sent();
+    const bool is_over = last.log_time < oldest || last.position <= passed;
     if (is_over && last.position <= sent_once) window_after_ = last.position;
     window.push_back(std::move(span));
   }
@@ -212,8 +223,15 @@ void Schedule::move_window() {
   const auto age_of = [&](const Span& span) {
     return clock_.between(span.header().last.log_time, now_);
   };
-  window_age_ = window.empty() ? Duration{} : age_of(*window.front());
-  last_pass_.take(window, age_of, plan_.needs_last_pass(kept_turn_, window_age_));
+  const auto oldest_age = [&] { return window.empty() ? Duration{} : age_of(*window.front()); };
+  const bool needs_pass = plan_.needs_last_pass(kept_turn_, oldest_age());
+  second_pass_.take(
+      window, [&](const Span& span) { return age_of(span) - plan_.window(1); }, passes_twice);
+  std::erase_if(window, [&](const SpanPtr& span) {
+    return span->header().last.position <= last_pass_.sent();
+  });
+  window_age_ = oldest_age();
+  last_pass_.take(window, age_of, needs_pass);
   overlay_.expire(std::max(window_after_, store_.floor().position));
   overlay_.logic().begin_last_chances(
       [&](Duration sealed_at) { return length - clock_.between(sealed_at, now_); });
@@ -266,13 +284,16 @@ std::optional<PacketOrder> Schedule::next_sealed() {
     std::optional<ShardOrder> shard = plain.next();
     return shard ? PacketOrder{*std::move(shard)} : PacketOrder();
   };
+  // The office needs a resend before a backlog, which may be there only for the resend's limit.
+  if (backlog_ && resend_ && resend_->owed_s() > 0) return next_of(*resend_);
   if (backlog_) return backlog_->owed_s() > 0 ? std::optional(next_of(*backlog_)) : std::nullopt;
   // These cannot wait, and the shares have left room for them.
   if (PacketOrder chance = overlay_.next_last_chance(); !chance.empty()) return chance;
 
   Carousel* plain = resend_ ? &*resend_ : nullptr;
-  Carousel* pass = last_pass_.carousel();
-  if (plain == nullptr || (pass != nullptr && pass->owed_s() > plain->owed_s())) plain = pass;
+  for (Carousel* pass : {last_pass_.carousel(), second_pass_.carousel()}) {
+    if (plain == nullptr || (pass != nullptr && pass->owed_s() > plain->owed_s())) plain = pass;
+  }
   const double overlay_owed_s = overlay_.logic().owed_s();
   if (plain != nullptr && plain->owed_s() > std::max(overlay_owed_s, 0.0)) return next_of(*plain);
   if (overlay_owed_s <= 0) return std::nullopt;

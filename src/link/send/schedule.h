@@ -69,6 +69,7 @@ class Schedule {
   LiveFeed live_;
   SealedFeed overlay_;
   LastPass last_pass_;
+  LastPass second_pass_;  // a window later, for an office that an outage robbed of the first
   std::optional<Carousel> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Carousel> resend_;  // the first of `resends_`

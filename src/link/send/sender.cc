@@ -14,6 +14,8 @@ constexpr Duration kHandOverInterval = 3s;
 constexpr Duration kNoteIntervalMax = 2s;
 // A resend then has over a third of the rate of the live data.
 constexpr double kResendLiveMultipleMin = 1.5;
+constexpr Duration kOutgrownLimitLife = 30s;
+constexpr double kOutgrownLimitMultiple = 4;
 constexpr size_t kSealsListed = 4;
 constexpr uint64_t kHeadFrameBytes = 200;  // around the manifest: the preamble and two signatures
 // Catch-up may be this much slower than the budget, for this long, before a person is told.
@@ -46,6 +48,7 @@ struct Sender::State {
         dispatcher(on, plan, spans.source(), options) {}
 
   Task tick();
+  void raise_outgrown_limit();
   void tick_following();
   Task tick_leading();
   void send_owed_file();
@@ -74,6 +77,7 @@ struct Sender::State {
   Duration next_note{};
   Duration next_health{};
   Duration next_hand_over{};
+  std::optional<Duration> limit_outgrown_at;
   std::optional<Duration> stretched_since;
   std::optional<Duration> too_small_since;
   Lifetime lifetime;
@@ -86,9 +90,21 @@ Cursors Sender::State::cursors() const {
   return now;
 }
 
+// A limit holds through a burst. One that live data stays above would only put the office behind.
+void Sender::State::raise_outgrown_limit() {
+  const double live = loader->schedule().live_bytes_per_s() + loader->head_bytes_per_s();
+  if (live <= resend_limit.bytes_per_s().value_or(live)) return limit_outgrown_at.reset();
+  if (!limit_outgrown_at) limit_outgrown_at = runtime.now();
+  if (runtime.now() - *limit_outgrown_at < kOutgrownLimitLife) return;
+  resend_limit.last_bytes_per_s = static_cast<uint64_t>(kOutgrownLimitMultiple * live);
+  log::warning("live data has outgrown the limit of a resend, which is now {:.1f} Mbit/s",
+               kOutgrownLimitMultiple * live * 8e-6);
+}
+
 Task Sender::State::tick() {
   dispatcher.check();
   if (!loader || !loader->schedule().is_resending()) resend_limit.end(host.log_time());
+  if (loader) raise_outgrown_limit();
   dispatcher.limit(resend_limit.bytes_per_s());
   if (loader) return tick_leading();
   tick_following();

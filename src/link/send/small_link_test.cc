@@ -97,6 +97,19 @@ TEST(LastPass, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
+TEST(LastPass, IsMadeAgainForAnOfficeThatASecondOutageRobbedOfIt) {
+  const Budget budget = budget_of(7);
+  Link link(4, budget, kLiveBytesPerS);
+  link.faults.drop = 0;
+  link.share_history(3min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, 100s);
+  link.scheduler.run_for(70s);
+  link.suffer(DiodeMode::blackhole, 80s);
+  EXPECT_LT(link.time_to_current(10min), 10min);
+}
+
 TEST(SlowSpell, LeavesNoLongerATraceInTheWindowThanItLasted) {
   const Budget budget{.outage = 10min, .catch_up = 30s, .link_mbit = 8, .files_per_hour = 18'000};
   Link link(2, budget, 10'000);
@@ -131,6 +144,15 @@ TEST_F(LimitedResend, HealsAtTheLeastRateThatIsAccepted) {
   double mbit = 0.1;
   while (!link_.plant.sender->resend(code, mbit).ok()) mbit += 0.01;
   EXPECT_LT(link_.time_to_current(4min), 4min);
+}
+
+TEST_F(LimitedResend, EndsThoughTheLiveDataOutgrowsItsLimit) {
+  ASSERT_TRUE(link_.plant.sender->resend(code_of_all_gaps(link_), 2).ok());
+  link_.plant.bytes_per_s *= 20;
+  const auto has_ended = [&] { return !link_.plant.sender->stats().resend_mbit; };
+  link_.scheduler.run_for(1s);
+  EXPECT_TRUE(link_.scheduler.run_until(has_ended, 1min));
+  EXPECT_LT(link_.time_to_current(2min), 2min);
 }
 
 TEST_F(LimitedResend, HoldsTheLinkThroughABackFill) {
