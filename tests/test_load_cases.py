@@ -131,6 +131,14 @@ LOADED = {
         UTC,
         series("a", 1.0) + series("Duration", "00:12:00"),
     ),
+    "clock: a whole time at midnight takes none from another column": (
+        "Day,kWh,Start\n2024-05-01T00:00:00+02:00,10,7:30\n",
+        ["--time-column", "Day", *UTC],
+        [
+            ("m", "kWh", ns("2024-04-30T22:00:00Z"), 10.0),
+            ("m", "Start", ns("2024-04-30T22:00:00Z"), "7:30"),
+        ],
+    ),
     "clock: beside a date at midnight": (
         "Date,Time,a\n2024-03-14 00:00:00,10:00,1\n3/14/2024 12:00:00 AM,11:00,2\n",
         UTC,
@@ -258,6 +266,17 @@ LOADED = {
 
 # A name, then the text of m.csv or files by name, the options, and words of the refusal.
 REFUSED = {
+    "decimals: one slip does not outweigh the file": (
+        "Time,x,V\n"
+        + "".join(f'{t},"1,{23 if i == 3 else 100 + i}",230.{i}\n' for i, t in enumerate(MINUTES)),
+        [],
+        ["--decimal"],
+    ),
+    "decimals: one cell of another column makes no thousands": (
+        table("Time,x,Cost", '1.101,"1.250,00"', "1.102,"),
+        [],
+        ["--decimal"],
+    ),
     "decimals: a version beside commas": (
         table("Time;kWh;Firmware", "1,234;2.1", "2,500;2.1", delimiter=";"),
         [],

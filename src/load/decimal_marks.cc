@@ -57,12 +57,17 @@ char DecimalMarks::mark_of(const Series& series) const {
   if (series.needs_point != series.needs_comma) {
     const bool makes_thousands =
         series.needs_point ? series.has_unclear_comma : series.has_unclear_point;
+    const Evidence& own = series.needs_point ? point_ : comma_;
+    const Evidence& other = series.needs_point ? comma_ : point_;
+    if (other.is_ample && !own.is_firm) return '\0';  // it may be a slip
     if (series.has_groups || !makes_thousands) return series.needs_point ? '.' : ',';
   }
   if (series.has_address || (!point_.first.empty() && !comma_.first.empty())) return '\0';
   // Commas part the cells where decimals have points, and semicolons where they have commas.
-  if (point_.has_both || (point_.is_ample && delimiter_ == ',')) return '.';
-  if (comma_.has_both || (comma_.is_ample && delimiter_ == ';')) return ',';
+  const bool points_fit = delimiter_ != ';' || !series.has_unclear_comma;
+  const bool commas_fit = delimiter_ != ',' || !series.has_unclear_point;
+  if ((point_.has_both && points_fit) || (point_.is_ample && delimiter_ == ',')) return '.';
+  if ((comma_.has_both && commas_fit) || (comma_.is_ample && delimiter_ == ';')) return ',';
   // Less than that never makes a reading a thousand times larger.
   if (series.has_unclear_comma) {
     const bool is_shown = comma_.is_firm || (delimiter_ == ';' && !comma_.first.empty());

@@ -154,6 +154,8 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
     if (names_clock(head.header.cell(column)) && mostly(head, column, [](auto) { return true; }))
       named.push_back(column);
   }
+  // Midnight may be the true time, as in a daily table or the first rows of many meters.
+  if (!has_dates_alone && (named.size() != 1 || !options.time_column.empty())) return std::nullopt;
   const auto first_cell = [&](size_t column) {
     const auto row = std::ranges::find_if(
         head.data, [&](const SampleRow& other) { return !other.cell(column).empty(); });
