@@ -98,14 +98,17 @@ class World {
     const Duration catch_up = chains_.front().budget().catch_up;
     office_.struggle_for(whole ? catch_up : run_.between(1s, catch_up * 2 / 3));
     // A turn has only some 25 files, so one long burst takes it beyond the budget.
-    const bool beyond_budget = std::ranges::any_of(chains_, &Chain::has_lost_too_much);
-    if (whole && beyond_budget) run_.mark("a turn lost more than the budget");
+    std::vector<const Chain*> excused;
+    for (const Chain& chain : chains_) {
+      if (chain.has_lost_too_much()) excused.push_back(&chain);
+    }
+    if (whole && !excused.empty()) run_.mark("a turn lost more than the budget");
     for (Chain& chain : chains_) chain.lose_link();
     run_.run_for(1s);
     office_.site().heal();
     for (Chain& chain : chains_) {
       chain.require_all_heard();
-      if (whole && !beyond_budget) chain.require_all_written();
+      if (whole && std::ranges::count(excused, &chain) == 0) chain.require_all_written();
     }
     if (whole || run_.failed()) return;
     // The office may now have the young spans, and need them to cancel out of the old ones.

@@ -304,7 +304,7 @@ TEST(Sender, StormSlowsTheCarouselsButNeitherLiveDataNorTheWindow) {
 }
 
 TEST(Sender, AFailoverOnASlowLinkDoesNotShortenTheWindow) {
-  Link link(26, Budget{.outage = 20min, .catch_up = 50s, .link_mbit = 1, .link_share = 0.22}, 1500);
+  Link link(26, Budget{.outage = 20min, .catch_up = 50s, .link_mbit = 1, .link_share = 0.15}, 1500);
   link.share_history(20min);
   link.plant.start_sender();
   link.scheduler.run_for(10min);

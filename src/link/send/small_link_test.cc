@@ -1,5 +1,6 @@
 // The real sender and receiver, on links from just above the live data upwards.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "link/format/resend_code.h"
@@ -108,6 +109,20 @@ TEST(LastPass, IsMadeAgainForAnOfficeThatASecondOutageRobbedOfIt) {
   link.scheduler.run_for(70s);
   link.suffer(DiodeMode::blackhole, 80s);
   EXPECT_LT(link.time_to_current(10min), 10min);
+}
+
+// First flights and one pass fill this link.
+TEST(LastPass, KnownBugASecondOutageOverTheOnlyOneNeedsAResend) {
+  Link link(4, budget_of(4.5), kLiveBytesPerS);
+  link.faults.drop = 0;
+  link.share_history(3min);
+  link.plant.start_sender();
+  link.scheduler.run_for(1min);
+  link.suffer(DiodeMode::blackhole, 100s);
+  link.scheduler.run_for(70s);
+  link.suffer(DiodeMode::blackhole, 80s);
+  const bool heals_unhelped = link.time_to_current(10min) < 10min;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
 }
 
 TEST(SlowSpell, LeavesNoLongerATraceInTheWindowThanItLasted) {
