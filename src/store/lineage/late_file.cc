@@ -74,12 +74,11 @@ std::optional<PastThinning> PastThinning::after(const History& history,
     for (const Duration length : lengths) {
       if (stages.contains(retention.stage(length))) past.named.emplace_back(retention, length);
     }
-    // A rule that is longer than that file is old has not thinned it.
     const std::optional<Duration> shortest = retention.shortest();
-    if (reached && shortest &&
-        era.entries().rbegin()->second.stored.header().last.log_time - *reached >= *shortest) {
-      past.candidates.push_back(retention);
-    }
+    if (!reached || !shortest) continue;
+    // A rule that is longer than that file is old has not thinned it. Later eras add to its age.
+    const Duration age = era.entries().rbegin()->second.stored.header().last.log_time - *reached;
+    if (era.end() || age >= *shortest) past.candidates.push_back(retention);
   }
   if (past.named.empty() && past.candidates.empty()) return std::nullopt;
   return past;
