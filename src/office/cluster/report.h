@@ -167,6 +167,8 @@ struct NodeReport {
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
+  // By source, then by epoch: the furthest head among the files that wait here for a ruling.
+  std::map<std::string, std::map<uint64_t, Position>> piled_heads;
 };
 
 }  // namespace weir::office

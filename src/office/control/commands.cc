@@ -215,6 +215,18 @@ class Planner {
     return held;
   }
 
+  // A node at which files wait that the ruling would set aside, though they go beyond `applied`.
+  std::optional<NodeName> node_with_old_files(const Successor& successor, Position applied) const {
+    for (const NodeName& node : directory_.members()) {
+      const NodeReport* report = roster_.report_of(node);
+      if (report == nullptr || !report->piled_heads.contains(argument("source"))) continue;
+      for (const auto& [epoch, head] : report->piled_heads.at(argument("source"))) {
+        if (head > applied && std::ranges::count(successor.retired_epochs, epoch) > 0) return node;
+      }
+    }
+    return std::nullopt;
+  }
+
   Result<std::string> new_lineage() {
     WEIR_ASSIGN(SourceRecord* const source, edit_source());
     WEIR_ASSIGN(const std::vector<const ReplicaReport*> open, witnesses(*source));
@@ -239,6 +251,8 @@ class Planner {
     std::vector<Risk> risks = risks_of(*successor, name);
     if (gap_first) {
       risks.push_back({std::string(kOldGap)});
+    } else if (const auto node = node_with_old_files(*successor, open.front()->holdings.applied)) {
+      risks.push_back(piled_files_risk(name, *node));
     } else if (held) {
       risks.push_back(held_data_risk(*successor, name, *held));
     }

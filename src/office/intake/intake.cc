@@ -233,10 +233,24 @@ bool Intake::awaits_ruling(const Job& job, const SourceRecord& record) {
   if (job.head.manifest.standing == Standing::exported) return false;
   const Duration now = environment_.runtime.now();
   Pile& pile = piles_[job.head.source];
-  if (now - std::exchange(pile.seen_at, now) > kPileRemembered) pile.forked_after.reset();
-  if (!job.destinations.forked) return false;
-  if (!pile.forked_after) pile.forked_after = record.rulings;
-  return pile.forked_after == record.rulings;
+  if (now - std::exchange(pile.seen_at, now) > kPileRemembered) pile = {now};
+  if (job.destinations.forked && !pile.forked_after) pile.forked_after = record.rulings;
+  if (!job.destinations.forked || pile.forked_after != record.rulings) {
+    pile.heads.clear();
+    return false;
+  }
+  Position& head = pile.heads[job.origin().epoch];
+  head = std::max(head, job.origin().head.position);
+  return true;
+}
+
+std::map<std::string, std::map<uint64_t, Position>> Intake::piled_heads() const {
+  std::map<std::string, std::map<uint64_t, Position>> heads;
+  for (const auto& [source, pile] : piles_) {
+    const bool waits = environment_.runtime.now() - pile.seen_at <= kPileRemembered;
+    if (waits && !pile.heads.empty()) heads[source] = pile.heads;
+  }
+  return heads;
 }
 
 // A replica that has taken a packet may still drop it, for lack of room or in a crash.

@@ -63,6 +63,7 @@ class Intake {
   const std::map<std::string, uint64_t>& files() const { return files_; }
   // The sources whose live files have come to this node in the last moments.
   std::set<std::string> landing_sources() const;
+  std::map<std::string, std::map<uint64_t, Position>> piled_heads() const;
   Room room() const { return diodes_.room(); }
   const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
@@ -75,6 +76,7 @@ class Intake {
   struct Pile {
     Duration seen_at{};
     std::optional<uint64_t> forked_after;  // how many rulings there were when it met a fork
+    std::map<uint64_t, Position> heads;    // as in NodeReport::piled_heads
   };
 
   bool is_cut_off_from(const std::string& source) const;

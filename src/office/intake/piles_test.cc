@@ -97,6 +97,36 @@ TEST(Pile, ThatForksItsChainAgainDoesSoOnlyOnce) {
   EXPECT_EQ(landed(world).size(), 0);
 }
 
+TEST(Pile, OfTheOldHistoryIsNamedByARulingAndCanBeKept) {
+  World world({.office = kWithLanding});
+  world.run_for(3s);
+  const std::vector<SpanPtr> backup = world.plant().history();
+  world.run_for(1s);
+  world.link().loss = 1;
+  const size_t first = world.link().sent.size();
+  world.run_for(40s);
+  world.plant().stop();
+  const Boundary old_end = world.plant().store().applied();
+  const std::vector<SharedBytes> pile(world.link().sent.begin() + static_cast<ptrdiff_t>(first),
+                                      world.link().sent.end());
+  world.link().loss = 0;
+  world.start_plant("s01", backup);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(1s);
+  for (size_t file = 0; file < pile.size(); ++file)
+    land(world, fmt::format("{:08}", file), *pile[file]);
+  world.run_for(15s);
+
+  ASSERT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              testing::HasSubstr("still wait on o6"));
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  world.run_for(5s);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }, 60s));
+  world.run_for(2s);
+  // Its last tick had yet to be sent.
+  EXPECT_GE(world.read().value().snapshot->breaks().at(0).facts.old_last + 2, old_end.position);
+}
+
 TEST(Import, TheHeadOfAnExportedFileAsksWhetherItsSpansAreStored) {
   World world({});
   world.run_for(3s);

@@ -57,6 +57,14 @@ Risk held_data_risk(const Successor& successor, const std::string& source, Range
   return {std::string(kHeldData), std::move(warning)};
 }
 
+Risk piled_files_risk(const std::string& source, const NodeName& node) {
+  return {std::string(kHeldData),
+          fmt::format("files of the old history of {} still wait on {}. They may be the only copy, "
+                      "and this would delete them, with all that waits behind a gap. To keep them, "
+                      "run dismiss-fork, which takes them in, and rule again once the fork is back",
+                      source, node)};
+}
+
 bool is_named(std::string_view risk, const std::string& names) {
   const std::set<std::string> named = absl::StrSplit(names, ',');
   return named.contains(std::string(risk));

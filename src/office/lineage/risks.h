@@ -16,6 +16,8 @@ inline constexpr std::string_view kOldGap = "old-gap";
 std::vector<Risk> risks_of(const Successor& successor, const std::string& source);
 // Of following a rival while a replica holds `held` behind a gap, in shown positions.
 Risk held_data_risk(const Successor& successor, const std::string& source, Range held);
+// The same, while files of the old history wait on that node.
+Risk piled_files_risk(const std::string& source, const NodeName& node);
 
 bool is_named(std::string_view risk, const std::string& names);
 

@@ -1,5 +1,7 @@
 #include "office/lineage/succession.h"
 
+#include <absl/strings/match.h>
+
 #include "office/test_world.h"
 #include "store/disk/span_file.h"
 #include "store/test_node.h"
@@ -445,7 +447,13 @@ TEST(Fork, AFileThatOnlyOneReplicaHasOutlastsATimeOfFailingReads) {
   }
 
   disk.faults = {};
-  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  // o1 has put off the uploads that came once it had been cut off for some seconds.
+  EXPECT_TRUE(world.eventually([&] {
+    return absl::StrContains(message_of(world.run("new-lineage", kRuling).status()), "wait on o1");
+  }));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "held-data";
+  EXPECT_TRUE(world.eventually([&] { return world.run("new-lineage", forced).ok(); }));
   ASSERT_TRUE(world.reaches(ChainState::halted));  // the wait was longer than the budget
   ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
   ASSERT_TRUE(world.catches_up());
