@@ -111,13 +111,15 @@ void ForkWatch::adopt(const std::optional<Fork>& peers_fork) {
 
 void ForkWatch::heed_rulings() {
   if (fork_ && fork_->rulings < record_.rulings) fork_.reset();
+  // A dismissal keeps the history that has been heard, and with it what shows the rival for one.
+  const bool dismissed = std::exchange(breaks_, record_.breaks.size()) == record_.breaks.size();
   if (rulings_ >= record_.rulings) return;
   const bool gave_up_a_gap = !record_.breaks.empty() && !record_.breaks.back().followed;
   // Until the store has the history that was chosen, only this tells it from a third. Past a gap,
   // only this knows the epochs from before it.
-  if (!gave_up_a_gap || rulings_ + 1 != record_.rulings) {
-    furthest_ =
-        record_.breaks.empty() ? Descent() : record_.breaks.back().followed.value_or(Descent());
+  if (!dismissed && !record_.breaks.empty() &&
+      (!gave_up_a_gap || rulings_ + 1 != record_.rulings)) {
+    furthest_ = record_.breaks.back().followed.value_or(Descent());
   }
   rulings_ = record_.rulings;
   own_.reset();

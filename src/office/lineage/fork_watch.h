@@ -76,6 +76,7 @@ class ForkWatch {
   const ManifestTracker& manifests_;
   std::optional<Fork> fork_;
   uint64_t rulings_;
+  std::optional<size_t> breaks_;  // how many the record had when it last changed
   Descent furthest_;
   std::optional<Manifest> own_;    // the last to arrive that passed for the chain's own
   std::optional<Manifest> rival_;  // its newest

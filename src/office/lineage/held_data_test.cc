@@ -117,6 +117,28 @@ TEST_F(HeldData, ItOutlastsAPlantThatWasRestoredFromBeforeTheGap) {
   expect_shows(saved, after_gap);
 }
 
+TEST_F(HeldData, ADismissedCloneThatRestartsDoesNotPassForThePlant) {
+  halt_at_a_gap();
+  // The clone has all that the chain shows, so only the plant's manifests tell the two apart.
+  std::vector<SpanPtr> copy = world.plant().history();
+  const Position applied = world.read().value().snapshot->position();
+  std::erase_if(copy, [&](const SpanPtr& span) { return span->header().last.position > applied; });
+  replace_plant(copy);
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(2s);
+  world.plant().stop();
+  world.run_for(1s);
+  const Position shown = world.read().value().snapshot->position();
+  const std::vector<SpanPtr> clone = world.plant().history();
+  ASSERT_EQ(rule("dismiss-fork"), ok());
+  world.run_for(3s);
+
+  world.start_plant("s01", clone);
+  world.run_for(5s);
+  EXPECT_EQ(world.chain().report.state, ChainState::forked);
+  EXPECT_EQ(world.read().value().snapshot->position(), shown);
+}
+
 TEST(LostStart, ARulingNamesWhatTheNewPlantHasAlreadyDropped) {
   World world({.nodes = 3, .plant_retention = 10s});
   world.run_for(3s);
