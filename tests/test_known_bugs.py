@@ -103,7 +103,6 @@ def test_a_text_with_bare_quotes_is_saved_as_by_influxdb(shared_cluster):
         ("SELECT count(*) FROM series WHERE field = 'v' AND tags->>'bay' = '7'", "1"),
         ("SELECT generate_series(1, 2) ORDER BY generate_series(1, 2) DESC", "2\n1"),
         ("SELECT extract(epoch FROM now()) * 1000::numeric * 1000::numeric > 0", "t"),
-        ("SELECT substring(CASE WHEN 'a' IS DISTINCT FROM 'b' THEN 'abc' END, 2)", "bc"),
         ("SET TimeZone = 'GMT+05:30'", "SET"),
         ("COPY (SELECT '=1+1') TO STDOUT (FORMAT csv)", "'=1+1"),
     ],

@@ -169,12 +169,25 @@ bool is_weir_table(const Word& word) {
   return std::ranges::count(kTables, word.value()) > 0 && !word.text.ends_with('\'');
 }
 
+bool names_public_table(Words words) {
+  return words.size() > 2 && (words[0].is("public") || words[0].is("\"public\"")) &&
+         words[1].is(".") && is_weir_table(words[2]);
+}
+
+// A bare name could mean one of the statement's own CTEs. DuckDB's name for the schema is `main`.
+std::string keep_tables_from_ctes(const std::string& query) {
+  bool after_with = false;
+  return rewrite(query, [&](Words rest) -> Replacement {
+    after_with = after_with || rest[0].is("with");
+    const bool is_table = after_with && names_public_table(rest);
+    return {is_table && (rest.size() == 3 || !rest[3].is(".")) ? 1 : 0, "main"};
+  });
+}
+
 // Wherever a table is named, as in `public.latest.source`.
 std::string drop_schema(const std::string& query) {
-  return rewrite(query, [](Words rest) -> Replacement {
-    const bool is_schema = rest.size() > 2 && (rest[0].is("public") || rest[0].is("\"public\""));
-    return {is_schema && rest[1].is(".") && is_weir_table(rest[2]) ? 2 : 0, ""};
-  });
+  return rewrite(query,
+                 [](Words rest) -> Replacement { return {names_public_table(rest) ? 2 : 0, ""}; });
 }
 
 std::string fill_in_settings(const std::string& query, const PostgresqlSettings& settings) {
@@ -338,7 +351,7 @@ Translation translate(const std::string& query, std::span<const Parameter> param
   if (auto shown = translate_show(words_of(query), settings)) return {*shown};
   const bool asks_for_types = query.starts_with("WITH RECURSIVE typeinfo_tree(");
   std::string plain = cast_arrays(asks_for_types ? kTypesForAsyncpg : query, parameters);
-  plain = apply_rules(general_rules(), apply_rules(general_rules(), plain));
+  plain = apply_rules(general_rules(), apply_rules(general_rules(), keep_tables_from_ctes(plain)));
   plain = translate_operators(fill_in_settings(drop_schema(plain), settings));
   const std::optional<std::string> on_catalog = with_catalog(plain);
   Translation translation{on_catalog ? fill_in_settings(*on_catalog, settings) : plain};

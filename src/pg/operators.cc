@@ -73,17 +73,23 @@ std::string convert_calls(const std::string& query) {
   });
 }
 
-// In PostgreSQL, a text after FROM is a pattern. DuckDB would read '7' as a position.
+// In PostgreSQL, a text as the second argument is a pattern, unless a number follows it. DuckDB
+// would read '7' as a position.
 std::string refuse_substring_patterns(const std::string& query) {
-  std::vector<bool> is_substring;  // for each open bracket
+  std::vector<bool> in_first_argument;  // of substring, for each open bracket
   Word last;
   return rewrite(query, [&](Words rest) -> Replacement {
     const Word before = std::exchange(last, rest[0]);
-    if (rest[0].is("(")) is_substring.push_back(before.is("substring"));
-    if (rest[0].is(")") && !is_substring.empty()) is_substring.pop_back();
-    const bool is_pattern = !is_substring.empty() && is_substring.back() && is_string(rest[0]) &&
-                            is_any(before, {"from", ","}) && rest.size() > 1 && !rest[1].is("::");
-    return {is_pattern ? 1 : 0, "error('for a pattern, use regexp_extract and not substring')"};
+    const bool is_second =
+        !in_first_argument.empty() && in_first_argument.back() && is_any(before, {"from", ","});
+    if (is_second) in_first_argument.back() = false;
+    if (is_any(rest[0], {"(", "["})) in_first_argument.push_back(before.is("substring"));
+    if (is_any(rest[0], {")", "]"}) && !in_first_argument.empty()) in_first_argument.pop_back();
+    if (rest[0].is("from") && before.is("distinct")) last = {};
+    if (!is_second || !is_string(rest[0]) || rest.size() < 2 || rest[1].is("::")) return {};
+    if (rest.size() > 2 && is_any(rest[1], {"for", ","}) && !is_string(rest[2])) return {};
+    // Without a type, the call could be taken for a NULL and never made.
+    return {1, "error('for a pattern, use regexp_extract and not substring')::BIGINT"};
   });
 }
 
