@@ -11,6 +11,6 @@ checked. The checks of a mark (its sources and positions) were skipped in the sa
 only spare the reading. Its values for series and times stay in use: rows outside them cannot join, so whether retention has erased
 them does not matter.
 
-**Cost.** A bill that is joined with a literal list of sources now needs every source. A condition on `source` leaves one out.
+**Cost.** A bill that is joined with a table needs every source. A condition on `source` leaves one out.
 
 **Tests.** `PlanningTest.AJoinSparesNoSourceTheCheckOfItsDelivery` and `...OfAMark`.

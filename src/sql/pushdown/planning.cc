@@ -56,6 +56,25 @@ void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
   }
 }
 
+// Whether the statement itself gives all the rows, as in `ANY(list)` or VALUES.
+bool is_constant(const LogicalOperator& plan) {
+  if (plan.children.empty()) {
+    return plan.type == LogicalOperatorType::LOGICAL_DUMMY_SCAN ||
+           plan.type == LogicalOperatorType::LOGICAL_CHUNK_GET;
+  }
+  return std::ranges::all_of(plan.children, [](const auto& child) { return is_constant(*child); });
+}
+
+void note_joins_with_constants(LogicalOperator& plan, bool only_constants) {
+  if (ScanUse* use = scan_use_of(plan)) use->joins_only_constants = only_constants;
+  const bool is_join = dynamic_cast<const LogicalJoin*>(&plan) != nullptr;
+  for (size_t side = 0; side < plan.children.size(); ++side) {
+    note_joins_with_constants(
+        *plan.children[side],
+        only_constants && (!is_join || is_constant(*plan.children[1 - side])));
+  }
+}
+
 // A sort rebuilds a column that is one of its keys from that key, in which -0.0 is 0.0 and 30 days
 // are a month. It carries the column along if the key is an expression.
 void carry_sorted_columns(LogicalOperator& plan) {
@@ -106,6 +125,7 @@ void add_planning(DBConfig& config) {
     push_down_work(input.context, *plan);
     carry_sorted_columns(*plan);
     keep_scan_in_order(*plan, false);
+    note_joins_with_constants(*plan, true);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
   };

@@ -45,6 +45,26 @@ TEST_F(PlanningTest, AJoinSparesNoSourceTheCheckOfItsDelivery) {
   }
 }
 
+TEST_F(PlanningTest, ABillForListedSourcesNeedsOnlyThose) {
+  const Holding begun(make_chain(), 1);
+  const Replica behind(begun.snapshot());
+  addresses_of_s02 = {behind.address()};
+  const int64_t stop_ns = begun.snapshot()->last().wall_ns + 1;
+  const std::string bill =
+      fmt::format("SELECT count(*) FROM energy_total({}, {}, tolerance := '0 seconds') WHERE ",
+                  stop_ns - 5, stop_ns);
+  const std::string expected = run(bill + "source = 's01'");
+  for (const char* list : {"= ANY(['s01'])", "IN (SELECT 's01')", "IN (VALUES ('s00'), ('s01'))"}) {
+    EXPECT_EQ(run(bill + "source " + list), expected) << list;
+  }
+  for (const char* condition : {"source = ANY(['s01', 's02'])", "source <> ALL(['s01'])",
+                                "source = ANY(['s01', 's02']) AND source IN (SELECT source FROM "
+                                "series WHERE key = 'long,bay=1')"}) {
+    EXPECT_THAT(message_of(try_run(bill + condition).status()), HasSubstr("s02: this period needs"))
+        << condition;
+  }
+}
+
 TEST_F(PlanningTest, AJoinSparesNoSourceTheCheckOfAMark) {
   const std::string row = run("SELECT mark()");
   const Holding begun(make_chain(), 1);

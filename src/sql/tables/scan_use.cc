@@ -131,8 +131,10 @@ std::vector<std::string> sources_to_read(ClientContext& context, const ScanUse& 
 }
 
 // A mark and a bill can be refused for what a source has not delivered. A join must not spare a
-// source that check: its other side may lack the source for the very same reason.
+// source that check: its other side may lack the source for the very same reason, unless the
+// statement itself lists that side's rows.
 bool checks_each_source(const ScanUse& use) {
+  if (use.joins_only_constants) return false;
   return use.mark || (use.kind && (std::holds_alternative<EnergyScan>(*use.kind) ||
                                    std::holds_alternative<EnergyTotalScan>(*use.kind)));
 }

@@ -47,6 +47,7 @@ struct ScanUse final : TableUse {
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
   bool on_one_thread = false;
+  bool joins_only_constants = false;  // no join above it has a table on its other side
 };
 
 struct ScanSize {
