@@ -120,6 +120,22 @@ def test_prepared_statements_share_a_bound_and_leave_room_for_answers(node, sess
     wait_until(lambda: not session.pgconn.prepare(b"s", statement).error_message, "room again")
 
 
+def test_an_open_cursor_works_and_ends_while_others_keep_all_they_may(node, session):
+    session.execute("BEGIN; DECLARE c CURSOR FOR FROM range(1000000); FETCH 10 FROM c")
+    with contextlib.closing(psycopg.connect(node.pg)) as greedy:
+        for size in (1_000_000, 10_000, 100, 0):
+            statement = b"SELECT '" + b"x" * size + b"'"
+            for number in range(1000):
+                refusal = greedy.pgconn.prepare(b"s%d_%d" % (size, number), statement).error_message
+                if refusal:
+                    break
+            assert b"memory for SQL clients" in refusal
+        for statement in (b"FETCH 10 FROM c", b"CLOSE c", b"ROLLBACK"):
+            assert session.pgconn.exec_params(statement, []).error_message == b""
+    large = b"SELECT '" + b"x" * 1_000_000 + b"'"
+    wait_until(lambda: not session.pgconn.prepare(b"s", large).error_message, "room again")
+
+
 def test_refused_time_zones_are_forgotten(cluster):
     node = cluster.office[0]
     with psycopg.connect(node.pg, autocommit=True) as session, grows_less_than(node, 20 * MIB):

@@ -136,7 +136,7 @@ Result<uint64_t> Results::fetch_rows(Channel& channel, const Formats& formats, u
                                      Allowance& allowance) {
   constexpr size_t kHeldBytesMax = size_t{8} << 20;
   const size_t before = channel.held_bytes();
-  Charge charge(allowance);
+  Charge charge(allowance, Charge::For::keeping);  // it can do without, and others cannot
   bool holding = true;
   Result<uint64_t> sent = send(
       channel, 'D', rows_max, [&](std::string& out) { append_row(out, formats); },

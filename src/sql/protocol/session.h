@@ -87,7 +87,7 @@ class Session {
   virtual Status set_time_zone(const std::string& name) = 0;
   // Polled while a statement runs or waits for a worker. An error ends the statement, with that.
   virtual void watch(std::function<Status()> may_go_on) = 0;
-  // Its cursors charge their rows to this.
+  // For all that the client holds, except its cursors' rows, which have one of their own.
   virtual Allowance& allowance() = 0;
 
   // Binds without running, and pins nothing. Only the types of the parameters count, and there may

@@ -10,11 +10,12 @@ constexpr size_t kReadAheadBytesMax = size_t{64} << 10;
 class PooledSession final : public Session {
  public:
   PooledSession(WorkerPool& pool, CommonAllowance& common, LocateSources locate)
-      : pool_(pool), allowance_(common), locate_(std::move(locate)) {}
+      : pool_(pool), allowance_(common), rows_allowance_(common), locate_(std::move(locate)) {}
 
   Status set_time_zone(const std::string& name) override;
   void watch(std::function<Status()> may_go_on) override { may_go_on_ = std::move(may_go_on); }
   Allowance& allowance() override { return allowance_; }
+  Allowance& rows_allowance() { return rows_allowance_; }
   const WorkerPool& pool() const { return pool_; }
   Result<Description> describe(SqlRequest request) override;
   Result<std::unique_ptr<Cursor>> execute(SqlRequest asked) override;
@@ -27,6 +28,7 @@ class PooledSession final : public Session {
 
   WorkerPool& pool_;
   Allowance allowance_;
+  Allowance rows_allowance_;  // apart, so that a cursor's rows leave room to close it
   LocateSources locate_;
   std::string time_zone_ = "UTC";
   std::function<Status()> may_go_on_ = [] { return ok(); };
@@ -69,7 +71,7 @@ class Exchange {
 class WorkerCursor final : public Cursor {
  public:
   explicit WorkerCursor(PooledSession& session)
-      : pool_(session.pool()), exchange_(session), charge_(session.allowance()) {}
+      : pool_(session.pool()), exchange_(session), charge_(session.rows_allowance()) {}
 
   Status open(WorkerRequest request, const Locations& sources) {
     WEIR_TRY(exchange_.begin(std::move(request), sources));
