@@ -10,7 +10,7 @@
 
 **Cause.** Each of a statement's eight threads sends the edges of all buckets, and a replica holds some 70 bytes for each. The bound on scans counts only decoded blocks.
 
-**Fix.** A statement uses as many threads as keep its edges under a million. A node refuses a scan with many edges while four million are in use, and the worker tries the other replicas. It does not wait, since that can deadlock.
+**Fix.** A statement uses as many threads as keep its edges under a million. A node refuses a scan with over 36,000 edges while four million are in use, and the worker tries the other replicas. It does not wait, since that can deadlock.
 The number of scans is bounded by the nodes' `sql.workers` times `sql.threads`.
 
 **Cost.** A statement with over 130,000 buckets has fewer threads, and at worst gets 503. No real node has been driven to the 768 MiB of decoded blocks.

@@ -14,7 +14,7 @@ namespace weir {
 namespace {
 
 constexpr size_t kDeletionRowsAtOnce = 250'000;
-constexpr size_t kFewEdges = 4096;  // more than a month of quarter hours
+constexpr size_t kFewEdges = 36'000;  // more than a year of quarter hours
 
 std::atomic<size_t> edges_in_use = 0;
 

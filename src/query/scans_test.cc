@@ -43,6 +43,9 @@ TEST(Scans, ThoseWithManyBucketsAreRefusedWhileTooManyRun) {
   const std::function<void()> start_another = [&] {
     if (++running == 10 || !is_admitted(large, start_another)) {
       EXPECT_TRUE(is_admitted(trend_of(100), [] {}));
+      // Even with no room left at all, a year of quarter hours is admitted.
+      EXPECT_TRUE(is_admitted(trend_of(190'000),
+                              [&] { EXPECT_TRUE(is_admitted(trend_of(35'136), [] {})); }));
     }
   };
   EXPECT_TRUE(is_admitted(large, start_another));
