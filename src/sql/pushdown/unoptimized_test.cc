@@ -1,9 +1,11 @@
 // Random statements give the same rows from Weir as from a plain DuckDB that holds copies of the
 // tables and optimizes nothing. Unlike `expect_same_as_plain`, this also sees DuckDB's own faults.
 #include <absl/strings/match.h>
+#include <absl/strings/str_replace.h>
 #include <gmock/gmock.h>
 
 #include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/planner/logical_operator_visitor.hpp>
 #include <random>
 
 #include "sql/engine/calendar.h"
@@ -103,6 +105,21 @@ std::string expand(std::string_view text, std::mt19937_64& random) {
   return out;
 }
 
+bool refuses_a_clock(const Status& status) {
+  return absl::StrContains(message_of(status), "would lose its clock");
+}
+
+// Whether DuckDB reads this quoted text as a date anywhere in the plan.
+bool casts_to_date(duckdb::LogicalOperator& plan, const char* text) {
+  bool found = false;
+  duckdb::LogicalOperatorVisitor::EnumerateExpressions(plan, [&](const auto* expression) {
+    found |= absl::StrContains((*expression)->ToString(), fmt::format("CAST({} AS DATE)", text));
+  });
+  return found || std::ranges::any_of(plan.children, [&](const auto& child) {
+           return casts_to_date(*child, text);
+         });
+}
+
 class UnoptimizedTest : public DatabaseTest {
  protected:
   // Half hours from 26 October 2024, across the ends of summer time and of the month.
@@ -136,18 +153,26 @@ class UnoptimizedTest : public DatabaseTest {
     for (int round = 0; round < count; ++round) {
       time_zone = std::array{"UTC", "Europe/Stockholm", "Atlantic/Azores"}[round * 3 / count];
       ask_plain(fmt::format("SET TimeZone = '{}'", time_zone));
-      const std::string statement =
+      std::string statement =
           fmt::format("SELECT count(*) || ' rows, ' || coalesce(sum(hash(t::TEXT)), 0) FROM ({}) t",
                       expand(shape, random));
-      const std::string expected = ask_plain(statement);
+      std::string expected = ask_plain(statement);
       if (expected.starts_with("error")) continue;
-      const Result<std::string> rows = try_run(statement);
-      if (absl::StrContains(message_of(rows.status()), "would lose its clock")) continue;
+      Result<std::string> rows = try_run(statement);
+      // Such a refusal must be due, and the statement must be answered once its advice is taken.
+      for (const char* text :
+           {"'2024-10-27 02:00:00'", "'2024-10-27 01:00:00Z'", "'2024-10-31 23:30:00'"}) {
+        if (!refuses_a_clock(rows.status())) break;
+        if (!casts_to_date(*connection_.ExtractPlan(statement), text)) continue;
+        statement = absl::StrReplaceAll(statement, {{text, fmt::format("DATE {}", text)}});
+        expected = ask_plain(statement);
+        rows = try_run(statement);
+      }
       ++answered;
       EXPECT_EQ(rows.value_or(message_of(rows.status())), fmt::format(R"(["{}"])", expected))
           << time_zone << ": " << statement;
     }
-    EXPECT_GT(answered, count * 7 / 10);
+    EXPECT_GT(answered, count * 8 / 10);
   }
 
  private:
