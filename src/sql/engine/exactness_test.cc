@@ -100,6 +100,25 @@ TEST_F(ExactnessTest, AListOfLocalTimesIsInTheSessionsZone) {
   }
 }
 
+TEST_F(ExactnessTest, AClockOfUtcIsNotTakenForLocalWhateverStandsBetween) {
+  hold({whole("bus", kNoonNs, 1)});
+  time_zone = "Europe/Stockholm";
+  for (const char* shape :
+       {"WITH p AS (SELECT {0} AS t) {1} (SELECT t FROM p)", "{1} date_trunc('hour', {0})",
+        "{1} coalesce(NULL, {0})", "{1} (SELECT max(t) FROM (VALUES ({0}), (NULL)) p(t))",
+        "{1} (SELECT t FROM (SELECT {0} AS t UNION ALL SELECT {0}) GROUP BY t)"}) {
+    const auto statement = [&](const char* time) {
+      return fmt::format(fmt::runtime(shape), time, "SELECT count(*) FROM samples WHERE time =");
+    };
+    EXPECT_THAT(refusal(statement("epoch_ms(1714564800000)")), HasSubstr("AT TIME ZONE 'UTC'"))
+        << shape;
+    for (const char* time :
+         {"epoch_ms(1714564800000) AT TIME ZONE 'UTC'", "TIMESTAMP '2024-05-01 14:00:00'"}) {
+      EXPECT_EQ(run(statement(time)), "[2]") << shape;
+    }
+  }
+}
+
 TEST_F(ExactnessTest, AParameterIsNotRoundedToFitWhatItMeets) {
   hold({whole("bus", kNoonNs, 2301)});
   const auto holds = [&](const char* condition, Parameter parameter) {
@@ -113,6 +132,9 @@ TEST_F(ExactnessTest, AParameterIsNotRoundedToFitWhatItMeets) {
   EXPECT_TRUE(holds("hour(time) > $1", {"11.5", SqlType::int64}));
   EXPECT_TRUE(holds("time::DATE = $1", {"2024-05-01 00:00:00"}));
   EXPECT_TRUE(holds("time::DATE = $1::DATE", {"2024-05-01 06:00:00"}));
+  // As in PostgreSQL, a parameter that is declared as a date is one.
+  EXPECT_TRUE(holds("time::DATE = $1", {"2024-05-01 06:00:00", SqlType::date}));
+  EXPECT_FALSE(holds("time::DATE < $1", {"2024-05-01 06:00:00", SqlType::date}));
   EXPECT_THAT(refusal("FROM samples WHERE time::DATE < $1", {{"2024-05-01 06:00:00"}}),
               HasSubstr("would lose its clock"));
   for (const char* statement :
