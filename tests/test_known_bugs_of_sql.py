@@ -1,8 +1,5 @@
-"""Known issues of SQL and of `weir query`. Each is expected to fail."""
+"""Known issues of SQL. Each is expected to fail."""
 
-import subprocess
-
-from harness import BINARY, wait_until
 from harness.known import expect, known_bug
 
 
@@ -13,16 +10,3 @@ def test_a_clock_of_utc_is_not_local_behind_a_window(shared_cluster):
     response = shared_cluster.office[0].post("/sql?time_zone=Europe/Stockholm", statement)
     if "AT TIME ZONE" not in response.text:
         expect(response.ok().json()["rows"] == [[True]], response.text)
-
-
-@known_bug("an export that is stopped by a signal leaves its partial file")
-def test_a_stopped_export_leaves_no_file(shared_cluster, tmp_path):
-    folder = tmp_path / "exports"
-    folder.mkdir()
-    command = [BINARY, "query", *shared_cluster.office[0].target, "--output", folder / "a.csv"]
-    with subprocess.Popen([*command, "SELECT sum(hash(range)) FROM range(10000000000000)"]) as run:
-        try:
-            wait_until(lambda: any(folder.iterdir()), "the export to begin")
-        finally:
-            run.terminate()
-    expect(not any(folder.iterdir()), list(folder.iterdir()))

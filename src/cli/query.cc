@@ -1,6 +1,8 @@
 #include <unistd.h>
 
+#include <csignal>
 #include <cstdio>
+#include <cstring>
 #include <filesystem>
 #include <iostream>
 #include <iterator>
@@ -14,9 +16,24 @@
 namespace weir {
 namespace {
 
+// No later export uses that name again. A signal that is ignored, as under nohup, stays so.
+void remove_if_stopped(const std::string& partial) {
+  static const char* path = nullptr;
+  path = strdup(partial.c_str());  // a signal may come until the process has ended
+  for (const int stop : {SIGHUP, SIGINT, SIGTERM}) {
+    if (std::signal(stop, SIG_IGN) == SIG_IGN) continue;
+    std::signal(stop, [](int number) {
+      ::unlink(path);
+      std::signal(number, SIG_DFL);
+      std::raise(number);
+    });
+  }
+}
+
 Result<QueryOutcome> write_parquet(RemoteStatement statement, const std::string& path) {
   if (path.empty()) return invalid("Parquet needs --output FILE");
   ParquetWriter writer(path);
+  remove_if_stopped(writer.partial_path());
   statement.on_columns = [&](const auto& columns) { return writer.begin(columns); };
   statement.on_batch = [&](const Batch& batch) { return writer.add(batch); };
   WEIR_ASSIGN(QueryOutcome outcome, run_remote(statement));
@@ -50,6 +67,7 @@ Result<QueryOutcome> write_file(const RemoteStatement& statement, ResultFormat& 
                                 const std::string& path) {
   const bool special = std::filesystem::is_other(path);  // a device or a pipe
   const std::string partial = special ? path : partial_name(path);
+  if (!special) remove_if_stopped(partial);
   std::FILE* file = std::fopen(partial.c_str(), "wb");
   if (file == nullptr) return io_error("cannot create {}: {}", partial, strerror(errno));
   Result<QueryOutcome> outcome = write_text(statement, format, file);

@@ -186,6 +186,8 @@ ParquetWriter::~ParquetWriter() {
   std::remove(state_->partial_path.c_str());
 }
 
+const std::string& ParquetWriter::partial_path() const { return state_->partial_path; }
+
 Status ParquetWriter::begin(const std::vector<ColumnInfo>& columns) {
   return guarded([&, &state = *state_] {
     state.columns = columns;

@@ -16,6 +16,8 @@ class ParquetWriter {
   Status begin(const std::vector<ColumnInfo>& columns);
   Status add(const Batch& batch);
   Status finish();
+  // Where the rows are until then.
+  const std::string& partial_path() const;
 
  private:
   struct State;
