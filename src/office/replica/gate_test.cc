@@ -62,22 +62,25 @@ TEST(Gate, ADeathAtAnyMomentOfAMoveLeavesTheChainReadable) {
 
 TEST(Gate, ANewNodesDeathAtAnyMomentOfAGrowthLeavesTheChainReadable) {
   for (const char* victim : {"o2", "o3"}) {
-    for (size_t steps = 0; steps < 8; ++steps) {
+    // Sixteen moments from the start of the move, and eight close to the first change of replicas.
+    for (size_t moment = 0; moment < 24; ++moment) {
+      const bool is_close = moment >= 16;
+      const size_t steps = moment % 16;
       World world({.nodes = 1});
       world.run_for(3s);
       for (const char* node : {"o2", "o3"}) world.list_in_settings(node);
       for (const char* node : {"o2", "o3"}) world.start(node);
       world.restart("o1");
-      const size_t replicas = 1 + steps % 2;
+      const size_t replicas = is_close ? 1 + steps % 2 : 1;
       const auto is_due = [&] {
         const Placement& placement = placement_of(world);
         return placement.replicas.size() > 1 || (replicas == 1 && placement.move);
       };
       ASSERT_TRUE(world.scheduler.run_until(is_due, 30s));
-      world.run_for(steps * 30ms);
+      world.run_for(steps * (is_close ? 30ms : 100ms));
       world.crash(victim);
       world.run_for(8s);
-      EXPECT_TRUE(comes_to_answer(world)) << victim << " after " << steps;
+      EXPECT_TRUE(comes_to_answer(world)) << victim << " at moment " << moment;
     }
   }
 }
