@@ -228,13 +228,24 @@ void Intake::route(const JobPtr& job) {
 }
 
 // What a forked chain does not take may be all that is left of the history that wins. But a pile
-// that outlasts the ruling and meets another fork may be its cause, and would be so for ever.
+// that outlasts the ruling and meets another fork may be its cause, and would be so for ever,
+// unless the rival has an epoch that the next ruling sets aside.
 bool Intake::awaits_ruling(const Job& job, const SourceRecord& record) {
   if (job.head.manifest.standing == Standing::exported) return false;
   const Duration now = environment_.runtime.now();
   Pile& pile = piles_[job.head.source];
   if (now - std::exchange(pile.seen_at, now) > kPileRemembered) pile = {now};
-  if (job.destinations.forked && !pile.forked_after) pile.forked_after = record.rulings;
+  const auto knows_a_rival = [&](const NodeName& node) {
+    const ReplicaReport* report = roster_.replica_on(node, job.head.source);
+    return report != nullptr && report->fork && report->fork->rulings >= record.rulings &&
+           std::ranges::any_of(report->fork->rival_epochs, [&](uint64_t epoch) {
+             return !record.retired_epochs.contains(epoch);
+           });
+  };
+  if (job.destinations.forked &&
+      (!pile.forked_after || std::ranges::any_of(record.placement.replicas, knows_a_rival))) {
+    pile.forked_after = record.rulings;
+  }
   if (!job.destinations.forked || pile.forked_after != record.rulings) {
     pile.heads.clear();
     return false;

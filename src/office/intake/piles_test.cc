@@ -67,6 +67,31 @@ TEST(Pile, InALandingFolderWaitsForTheRulingOnAFork) {
   EXPECT_GE(world.read().value().snapshot->position() + 10, written);
 }
 
+TEST(Pile, WaitsAgainIfAnotherCopyForksTheChain) {
+  World world({.office = kWithLanding});
+  world.run_for(3s);
+  const std::vector<SpanPtr> image = world.plant().history();
+  world.run_for(1s);
+  for (int fork = 0; fork < 2; ++fork) {
+    world.link().loss = 0;
+    TestPlant& clone = world.start_plant("s01", image);
+    ASSERT_TRUE(world.reaches(ChainState::forked));
+    clone.stop();
+    world.run_for(1s);
+    const size_t first = world.link().sent.size();
+    world.link().loss = 1;
+    world.run_for(2 * kSmallBudget.outage);
+    for (size_t file = first; file < world.link().sent.size(); ++file) {
+      land(world, fmt::format("{:08}", file), *world.link().sent[file]);
+    }
+    const size_t files = landed(world).size();
+    world.run_for(4s);
+    ASSERT_EQ(landed(world).size(), files) << fork;
+    ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+    ASSERT_TRUE(world.eventually([&] { return landed(world).empty(); }));
+  }
+}
+
 // A copy that was resumed with its memory has the chain's own epoch, so no ruling sets it aside.
 TEST(Pile, ThatForksItsChainAgainDoesSoOnlyOnce) {
   World world({.office = kWithLanding});
