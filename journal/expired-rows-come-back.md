@@ -16,5 +16,7 @@ The first version counted the spans that a reader sees. A fault test then showed
 answers, so expired rows that are still stored show until the retention is confirmed. A compaction that is delayed until some of its files have expired also shows
 their rows until the new file does.
 
+`weir backup --prune` removes only what has been erased. Its test took "not shown" for "erased", and so failed now and then; it now waits for both.
+
 **Tests.** `expired_rows_test.cc`. The models of two fault tests took "erased" for "not shown": `replicas_test.cc` now also leaves out what has expired, and
 `APowerCutAtAnyStepOfExpiryLeavesAWholeSuffix` lifts the retention before it looks.

@@ -167,9 +167,17 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
 
     plant.write("\n".join(f"old v={time} {time}" for time in range(10_000)))
     cluster.wait_current(plant)
+    written = cluster.chain()["applied"]
     admin(node, "backup", backup)
+
+    # Queries leave rows out before they are erased, and only what is erased can be pruned.
+    def has_erased(replica):
+        plant.write("clock v=1")
+        starts = [int(path.name.split("-")[0]) for path in span_files(replica)]
+        return count_on(replica) == 0 and starts and min(starts) >= written
+
     for replica in cluster.replicas():
-        wait_until(lambda: plant.write("clock v=1") or count_on(replica) == 0, "expiry")
+        wait_until(lambda: has_erased(replica), "erasure")
     admin(node, "backup", backup)
     assert rows_in_backup() >= 10_000
 
