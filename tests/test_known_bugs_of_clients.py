@@ -1,0 +1,129 @@
+"""Known issues of SQL, billing and `weir load`. Each is expected to fail."""
+
+import asyncio
+
+import asyncpg
+import pytest
+
+from harness.known import expect, known_bug
+from harness.loading import UTC, load, ns
+
+JULY_NS = ns("2024-07-01T00:00:00Z")
+QUARTER_NS = 900 * 10**9
+LONG_LIST = "IN (1, 3, 5, 7, 9, 11, 13)"
+
+
+@pytest.fixture(scope="module")
+def many_series(shared_cluster):
+    plant = shared_cluster.substations[0]
+    for series in range(40):
+        lines = (f"m,id={series:02} v={at % 50} {JULY_NS + at * 10**9}" for at in range(5000))
+        plant.write("\n".join(lines), db="order")
+    shared_cluster.wait_current(plant)
+    return shared_cluster.office[0]
+
+
+def is_in_order(node, table, condition):
+    statement = f"SELECT key, time_ns FROM {table} WHERE db = 'order' AND field = 'v' {condition}"
+    answers = [node.sql(statement)["rows"] for _ in range(5)]
+    assert all(answers)
+    return all(rows == sorted(rows) for rows in answers)
+
+
+@known_bug("a scan that filters with a list or a subquery can lose its order", strict=False)
+@pytest.mark.parametrize(
+    "condition",
+    [
+        f"AND value {LONG_LIST} AND time > (SELECT min(time) FROM samples)",
+        "AND value = ANY([1, 2, 3])",
+        "AND value IN (1, 3, 5) AND key IN (SELECT key FROM latest)",
+    ],
+)
+def test_a_scan_with_a_list_keeps_its_order(many_series, condition):
+    assert is_in_order(many_series, "samples", "AND value IN (1, 3, 5)")
+    expect(is_in_order(many_series, "samples", condition), "the rows are out of order")
+
+
+@known_bug("`trend` loses its order under a long list", strict=False)
+def test_a_trend_with_a_long_list_keeps_its_order(many_series):
+    trend = "trend('2024-07-01 00:00Z', '2024-07-01 01:00Z', '1 second')"
+    assert is_in_order(many_series, trend, "AND max IN (1, 3, 5)")
+    expect(is_in_order(many_series, trend, f"AND max {LONG_LIST}"), "the rows are out of order")
+
+
+@known_bug("`epoch_ms(n)` is taken for a local time behind `generate_series` or `unnest`")
+@pytest.mark.parametrize(
+    "rows", ["FROM generate_series({0}, {0}, INTERVAL 1 HOUR)", "SELECT unnest([{0}])"]
+)
+def test_a_clock_of_utc_is_not_local_in_a_series(shared_cluster, rows):
+    def ask(start):
+        statement = f"SELECT t = to_timestamp(1719792000) FROM ({rows.format(start)}) r(t)"
+        return shared_cluster.office[0].post("/sql?time_zone=Europe/Stockholm", statement)
+
+    assert ask("epoch_ms(1719792000000) AT TIME ZONE 'UTC'").ok().json()["rows"] == [[True]]
+    response = ask("epoch_ms(1719792000000)")
+    if "AT TIME ZONE" not in response.text:
+        expect(response.ok().json()["rows"] == [[True]], response.text)
+
+
+@known_bug("a local time plus the difference of two `epoch_ms` is refused as a time in UTC")
+def test_a_difference_of_two_clocks_of_utc_is_no_clock(shared_cluster):
+    def ask(length):
+        statement = f"""SELECT TIMESTAMP '2024-07-01 01:00' + {length}
+                = TIMESTAMPTZ '2024-07-01 00:00:00Z'
+            FROM (SELECT epoch_ms(0) AS began, epoch_ms(3600000) AS ended)"""
+        return shared_cluster.office[0].post("/sql?time_zone=Europe/Stockholm", statement)
+
+    assert ask("INTERVAL 1 HOUR").ok().json()["rows"] == [[True]]
+    response = ask("(ended - began)")
+    expect(response.status == 200 and response.json()["rows"] == [[True]], response.text)
+
+
+@known_bug("a clock beside dates that are written with midnight is left out of the time")
+@pytest.mark.parametrize("name, options", [("Time", ["--time-column=Date"]), ("Hour", [])])
+def test_a_clock_beside_midnight_is_not_left_out(shared_cluster, tmp_path, name, options):
+    def times(midnight):
+        text = f"Date,{name},kWh\n" + "".join(f"2024-05-0{d}{midnight},11:30,{d}\n" for d in (1, 2))
+        _, rows = load(shared_cluster.substations[0], tmp_path, text, UTC + options)
+        return sorted(time_ns for _, field, time_ns, _ in rows if field == "kWh")
+
+    true = [ns("2024-05-01T11:30Z"), ns("2024-05-02T11:30Z")]
+    assert times("") == true
+    stored = times(" 00:00:00")
+    expect(stored in ([], true), f"stored at {stored}")
+
+
+@known_bug("a boiler whose morning burst is about a night's load is never billed")
+def test_a_boiler_with_a_daily_burst_is_billed(shared_cluster):
+    plant, true = shared_cluster.substations[0], {}
+    for burst in (1000, 4000):
+        day = [0] * 16 + [burst] + [100] * 47 + [0] * 32
+        count, lines = 5_000_000, []
+        for at in range(-8 * 96, 39 * 96):
+            count += day[at % 96]
+            lines.append(f"boiler,burst={burst} wh={count}i {JULY_NS + at * QUARTER_NS}")
+        plant.write("\n".join(lines), db="boiler")
+        true[burst] = 31 * sum(day)
+    shared_cluster.wait_current(plant)
+    small, large = shared_cluster.rows(
+        """SELECT total, reason FROM energy_total('2024-07-01 00:00Z', '2024-08-01 00:00Z')
+        WHERE source = 's01' AND db = 'boiler' ORDER BY key"""
+    )
+    assert small[0] == true[1000]
+    expect(large[0] == true[4000], large[1])
+
+
+@known_bug("asyncpg cannot give an integer for a parameter in integer arithmetic")
+def test_asyncpg_gives_an_integer_for_integer_arithmetic(shared_cluster):
+    async def ask(parameter):
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            return await connection.fetchval(f"SELECT n % {parameter} FROM range(7, 8) r(n)", 4)
+        except asyncpg.DataError as error:
+            return str(error)
+        finally:
+            await connection.close()
+
+    assert asyncio.run(ask("$1::BIGINT")) == 3
+    answer = asyncio.run(ask("$1"))
+    expect(answer == 3, answer)
