@@ -167,7 +167,7 @@ def test_a_backup_keeps_what_retention_erases_until_it_is_pruned(start_cluster, 
 
     plant.write("\n".join(f"old v={time} {time}" for time in range(10_000)))
     cluster.wait_current(plant)
-    written = cluster.chain()["applied"]
+    [[written]] = cluster.rows("SELECT position FROM chains")
     admin(node, "backup", backup)
 
     # Queries leave rows out before they are erased, and only what is erased can be pruned.
