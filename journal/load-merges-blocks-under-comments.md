@@ -11,6 +11,9 @@ comments in line protocol were never read.
 with the same word, at a header with no name for its times, and at other units. Line protocol stops where its `#
 CONTEXT` comments change.
 
+A second test found that a first block with no title still hid the second's `# Meter B`. A comment that begins with a word for a sensor now stops the load too.
+Stopping at any comment above a repeated header was tried, and refused joined exports with a plain remark, which the manual allows. `# South` has the shape of such a remark, and still passes.
+
 **Cost.** A remark in mid-file must be removed if another stands right below the header.
 
 **Test.** `tests/test_load_cases.py`, the cases named `second table`.

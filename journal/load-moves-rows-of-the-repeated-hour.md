@@ -14,6 +14,8 @@ readings have. Anything else stops the load.
 A first version took any step back for the turn, so a row logged a minute late moved all later ones. A step of five
 minutes or less is now no turn.
 
+A row of the first run that was logged just after the turn was still stored an hour late. A step forward of over 55 minutes after the turn now stops the load.
+
 **Cost.** One more reading of the file under that option. A sensor with one run in the hour, in a file sorted by sensor,
 now needs offsets on those rows.
 

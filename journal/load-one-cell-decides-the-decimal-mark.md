@@ -7,5 +7,6 @@
 **Cause.** A series' own number outweighed any evidence in the file, and one cell with both marks decided for all columns.
 
 **Fix.** The load stops if a few numbers of a series contradict ample evidence, or if one cell would make thousands against what the delimiter suggests.
+Tabs and bars suggest nothing, so there it takes a series with three different numbers.
 
-**Tests.** The two cases "decimals: one ..." in `tests/test_load_cases.py`.
+**Tests.** The cases "decimals: one ..." and "decimals: between tabs ..." in `tests/test_load_cases.py`.

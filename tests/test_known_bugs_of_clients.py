@@ -1,4 +1,4 @@
-"""Known issues of SQL, billing and `weir load`. Each is expected to fail."""
+"""Known issues of SQL and billing. Each is expected to fail."""
 
 import asyncio
 
@@ -6,7 +6,7 @@ import asyncpg
 import pytest
 
 from harness.known import expect, known_bug
-from harness.loading import UTC, load, ns
+from harness.loading import ns
 
 JULY_NS = ns("2024-07-01T00:00:00Z")
 QUARTER_NS = 900 * 10**9
@@ -77,20 +77,6 @@ def test_a_difference_of_two_clocks_of_utc_is_no_clock(shared_cluster):
     assert ask("INTERVAL 1 HOUR").ok().json()["rows"] == [[True]]
     response = ask("(ended - began)")
     expect(response.status == 200 and response.json()["rows"] == [[True]], response.text)
-
-
-@known_bug("a clock beside dates that are written with midnight is left out of the time")
-@pytest.mark.parametrize("name, options", [("Time", ["--time-column=Date"]), ("Hour", [])])
-def test_a_clock_beside_midnight_is_not_left_out(shared_cluster, tmp_path, name, options):
-    def times(midnight):
-        text = f"Date,{name},kWh\n" + "".join(f"2024-05-0{d}{midnight},11:30,{d}\n" for d in (1, 2))
-        _, rows = load(shared_cluster.substations[0], tmp_path, text, UTC + options)
-        return sorted(time_ns for _, field, time_ns, _ in rows if field == "kWh")
-
-    true = [ns("2024-05-01T11:30Z"), ns("2024-05-02T11:30Z")]
-    assert times("") == true
-    stored = times(" 00:00:00")
-    expect(stored in ([], true), f"stored at {stored}")
 
 
 @known_bug("a boiler whose morning burst is about a night's load is never billed")

@@ -144,6 +144,32 @@ LOADED = {
         UTC,
         series("a", 1.0, 2.0),
     ),
+    "clock: beside midnight, and named by the user": (
+        "Date,Hour,a\n2024-03-14 00:00:00,10:00,1\n",
+        [*UTC, "--time-column", "Hour"],
+        series("a", 1.0),
+    ),
+    "clock: beside midnight, and a text by the user's word": (
+        "Date,Start,a\n2024-03-14 00:00:00,10:00,1\n",
+        [*UTC, "--text-column", "Start"],
+        series("a", 1.0, times=["2024-03-14T00:00Z"])
+        + series("Start", "10:00", times=["2024-03-14T00:00Z"]),
+    ),
+    "counts: only some read as dates": (
+        "Time,a\n1403241000,1\n1403241060,2\n",
+        [],
+        series("a", 1.0, 2.0, times=["2014-06-20T05:10Z", "2014-06-20T05:11Z"]),
+    ),
+    "counts: by the user's word": (
+        "Time,a\n1403241000,1\n",
+        ["--precision", "s"],
+        series("a", 1.0, times=["2014-06-20T05:10Z"]),
+    ),
+    "short rows: a last name that begins another, and has come before": (
+        table("Time,a,Meter", "1,M1", "2,M10", "3,M1").rstrip(),
+        [],
+        series("a", 1.0, None, 3.0, key="m,Meter=M1") + series("a", None, 2.0, key="m,Meter=M10"),
+    ),
     "clock: one that runs through the day": (
         "Day,When,a\n" + "".join(f"2024-03-14,1{hour}:00,1\n" for hour in range(4)),
         UTC,
@@ -500,6 +526,47 @@ REFUSED = {
         ["line 2", "could be a period"],
     ),
     "period: after a T": ("Time,a\n2024-01-15T13:02-13:47,1\n", [], ["line 2", "is a period"]),
+    "repeated hour: a row of the first run may have been logged after the turn": (
+        autumn("Time,Tag,a", "01:50,x,1", "02:20,x,2", "02:00,x,3", "02:59,y,4", "03:10,x,5"),
+        IN_ORDER,
+        ["line 5", "oldest first"],
+    ),
+    "short rows: cut in its last name": (
+        table("Time,kW,Meter", "1,M10", "5,M12", "1,M10", "5,M12")[:-2],
+        [],
+        ["line 5: 'M1' seems cut"],
+    ),
+    "short rows: cut in its last state": (
+        table("Time,kW,Status", "1,Good", "5,Bad", "1,Good")[:-2],
+        [],
+        ["line 4: 'Goo' seems cut"],
+    ),
+    "second table: the first has no title": (
+        f"Time,kW\n{T0},1\n# Meter B\nTime,kW\n{T1},50\n",
+        [],
+        ["line 3 begins another table"],
+    ),
+    "counts: the day first": (
+        "Time,kW\n903242345,1\n1003240000,2\n",
+        [],
+        ["line 2", "DDMMYYhhmm", "--precision"],
+    ),
+    "counts: a long year": ("Time,kW\n1403199923,1\n1503199900,2\n", [], ["DDMMYYYYhh"]),
+    "clock: beside midnight, when the user names the dates": (
+        "Date,Time,a\n2024-05-01 00:00:00,11:30,1\n",
+        [*UTC, "--time-column", "Date"],
+        ["line 2: '11:30' in column 'Time'", "--text-column"],
+    ),
+    "clock: beside midnight, under another name": (
+        "Date,Hour,a\n2024-05-01 00:00:00,11:30,1\n",
+        UTC,
+        ["line 2: '11:30' in column 'Hour'", "--time-column"],
+    ),
+    "decimals: between tabs, one cell of another column makes no thousands": (
+        table("Time\tx\tCost", "1.101\t1.250,00", "1.102\t", delimiter="\t"),
+        [],
+        ["line 2: '1.101'", "--decimal"],
+    ),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 
@@ -537,25 +604,15 @@ def test_numbered_sensors_that_follow_each_other_are_not_merged(shared_cluster, 
     expect(done.returncode == 1 or len(keys) == 2, f"stored under {keys}")
 
 
-STILL_MISREAD = {
-    "a last number that is cut": table("Time,kW", "1", "22", "333", "4444")[:-2],
-    "a last name that is cut": table("Time,kW,Meter", "1,M10", "5,M12", "1,M10", "5,M12")[:-2],
-    "a second block whose first has no title": f"Time,kW\n{T0},1\n# Meter B\nTime,kW\n{T1},50\n",
-    "a time as ddmmyyhhmm": "Time,kW\n1403241000,1\n1403241015,2\n",
-}
-
-
-@known_bug("a file that is cut, has a second block or an odd time is loaded without a question")
-@pytest.mark.parametrize("name", STILL_MISREAD)
-def test_a_file_that_would_be_misread_stops_the_load(shared_cluster, tmp_path, name):
-    done, stored = load(shared_cluster.substations[0], tmp_path, STILL_MISREAD[name], [])
+@known_bug("a second sensor's rows under a lone comment, which reads as a remark, join the first's")
+def test_a_block_under_a_bare_name_is_not_merged(shared_cluster, tmp_path):
+    text = f"Time,kW\n{T0},1\n# South\n{T1},50\n"
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, [])
     expect(done.returncode == 1, f"stored {stored}")
 
 
-@known_bug("a row that is logged just after the clocks went back is stored an hour late")
-def test_a_late_row_of_the_first_pass_is_not_moved(shared_cluster, tmp_path):
-    rows = ["01:50:00,A", "02:20:00,A", "02:00:01,A", "02:59:58,B", "03:10:00,A"]
-    text = autumn("Time,Meter,v", *(f"{row},1" for row in rows))
-    done, stored = load(shared_cluster.substations[0], tmp_path, text, IN_ORDER)
-    times = [time_ns for key, _, time_ns, _ in stored if key == "m,Meter=B"]
-    expect(done.returncode == 1 or times == [ns("2024-10-27T00:59:58Z")], f"stored {stored}")
+@known_bug("a last number that is cut, but as long as one above it, passes for a whole one")
+def test_a_file_that_is_cut_in_a_long_last_number_stops_the_load(shared_cluster, tmp_path):
+    text = table("Time,kW", "1", "22", "333", "4444")[:-2]
+    done, stored = load(shared_cluster.substations[0], tmp_path, text, [])
+    expect(done.returncode == 1, f"stored {stored}")

@@ -63,9 +63,13 @@ char DecimalMarks::mark_of(const Series& series) const {
     if (series.has_groups || !makes_thousands) return series.needs_point ? '.' : ',';
   }
   if (series.has_address || (!point_.first.empty() && !comma_.first.empty())) return '\0';
-  // Commas part the cells where decimals have points, and semicolons where they have commas.
-  const bool points_fit = delimiter_ != ';' || !series.has_unclear_comma;
-  const bool commas_fit = delimiter_ != ',' || !series.has_unclear_point;
+  // Commas part the cells where decimals have points, and semicolons where they have commas. Tabs
+  // and bars show nothing, so there one cell is too little.
+  const bool is_neutral = delimiter_ != ',' && delimiter_ != ';';
+  const bool points_fit =
+      !series.has_unclear_comma || delimiter_ == ',' || (is_neutral && point_.is_firm);
+  const bool commas_fit =
+      !series.has_unclear_point || delimiter_ == ';' || (is_neutral && comma_.is_firm);
   if ((point_.has_both && points_fit) || (point_.is_ample && delimiter_ == ',')) return '.';
   if ((comma_.has_both && commas_fit) || (comma_.is_ample && delimiter_ == ';')) return ',';
   // Less than that never makes a reading a thousand times larger.

@@ -7,6 +7,8 @@ namespace {
 
 // Rows that are less out of order than this were only logged late.
 constexpr int64_t kLateNsMax = int64_t{5} * 60 * 1'000'000'000;
+// After the turn, a step forward of this much may be a late row of the first run.
+constexpr int64_t kAlmostHourNs = int64_t{3600} * 1'000'000'000 - kLateNsMax;
 
 }  // namespace
 
@@ -33,6 +35,8 @@ void RepeatedHours::follow(size_t owner, std::optional<Step>& before, const Step
     } else if (goes_back) {
       passage.is_disordered |= passage.back_line > 0;
       passage.back_line = line;
+    } else if (passage.back_line > 0 && now.time_ns - before->time_ns > kAlmostHourNs) {
+      passage.is_disordered = true;
     } else if (now.time_ns <= before->time_ns && now.filled == before->filled) {
       passage.repeat_line = line;
     }

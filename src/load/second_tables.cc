@@ -50,7 +50,8 @@ bool SecondTableFinder::names_columns(const Row& row) const {
          });
 }
 
-// The first rows had a line of their own below the header, or this one is worded like a title.
+// The first rows had a line of their own below the header, or this one is worded like a title or
+// like `# Meter B`.
 bool SecondTableFinder::is_new_caption(const Row& row) const {
   if (row.cells.size() > 1 && !is_comment(row.cells)) return false;
   const auto says_the_same = [&](const SampleRow& title) {
@@ -62,7 +63,7 @@ bool SecondTableFinder::is_new_caption(const Row& row) const {
   };
   if (std::ranges::any_of(layout_.titles, says_the_same)) return false;
   const std::string word = first_word(row.cells[0]);
-  return !layout_.captions.empty() ||
+  return !layout_.captions.empty() || names_sensors(word) ||
          std::ranges::any_of(layout_.titles, [&](const SampleRow& title) {
            return !word.empty() && first_word(title.cells[0]) == word;
          });

@@ -57,7 +57,7 @@ void guess_roles(const TableHead& head, bool guess_tags, std::vector<Column>& co
       if (is_row_number(head, i)) column.role = ColumnRole::ignored;
       column.name = fmt::format("column {}", i + 1);
     } else if (guess_tags && column.role != ColumnRole::measurement &&
-               is_one_of(column, kSensorNames) &&
+               names_sensors(plain_name(column.name)) &&
                (has_value || plain_name(column.name).ends_with("id") ||
                 most_cells(head, i, is_text))) {
       column.role = ColumnRole::tag;
@@ -153,6 +153,10 @@ Status check_names(const TableLayout& layout) {
 }
 
 }  // namespace
+
+bool names_sensors(std::string_view word) {
+  return std::ranges::find(kSensorNames, word) != kSensorNames.end();
+}
 
 KeyParts common_key(const std::string& path, const Options& options) {
   KeyParts key{on_one_line(options.measurement.empty() ? std::filesystem::path(path).stem().string()

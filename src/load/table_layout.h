@@ -48,6 +48,9 @@ struct TableLayout {
 
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options);
 
+// Whether the word, as `plain_name` gives it, is one such as `meter` or `sensor`.
+bool names_sensors(std::string_view word);
+
 // What the file's name and the options give to every key.
 KeyParts common_key(const std::string& path, const Options& options);
 // Refuses parts that line protocol cannot spell.

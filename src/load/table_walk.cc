@@ -16,6 +16,9 @@ namespace {
 
 constexpr size_t kKeyBytesMax = 128 << 20;
 constexpr size_t kTimeBytesMin = 7;  // a serial date and a cell
+// Of the last column's names and states, which a cut one is held against.
+constexpr size_t kLastTextsMax = 10'000;
+constexpr size_t kLastTextBytesMax = 256;
 
 }  // namespace
 
@@ -99,6 +102,9 @@ std::optional<std::string> TableWalk::find_cut(const Row& row) {
       return fmt::format("{} seems cut, since it is shorter than all above it and lacks a line end",
                          shown(last));
     }
+    if (row.width == columns && !is_time && is_start_of_earlier_text(last))
+      return fmt::format("{} seems cut, since it lacks a line end and goes on in a row above",
+                         shown(last));
     if (file_->has_grown()) return "this row was still being written";
   }
   if (row.width < layout_.width_min) {
@@ -108,8 +114,19 @@ std::optional<std::string> TableWalk::find_cut(const Row& row) {
   if (!last.empty()) {
     ++last_cells_;
     last_cell_bytes_min_ = std::min(last_cell_bytes_min_, last.size());
+    const bool is_word = !layout_.columns.back().is_field() || !absl::ascii_isdigit(last.back());
+    if (is_word && layout_.columns.back().role != ColumnRole::time &&
+        last_texts_.size() < kLastTextsMax && last.size() <= kLastTextBytesMax)
+      last_texts_.emplace(last);
   }
   return std::nullopt;
+}
+
+// `M1` below `M10` and `M12`, but not below `M1` and `M10`.
+bool TableWalk::is_start_of_earlier_text(std::string_view last) const {
+  return !last.empty() && !last_texts_.contains(std::string(last)) &&
+         std::ranges::any_of(last_texts_,
+                             [&](const std::string& text) { return text.starts_with(last); });
 }
 
 // Each of these would merge several sensors into one series.

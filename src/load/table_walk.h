@@ -3,6 +3,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include "load/repeated_hours.h"
 #include "load/second_tables.h"
@@ -52,6 +53,7 @@ class TableWalk {
   void doubt_sensor_names(const Row& row);
   void doubt_blank_names();
   std::optional<std::string> find_cut(const Row& row);
+  bool is_start_of_earlier_text(std::string_view last) const;
   bool looks_like_time(std::string_view cell, const Row& row) const;
   void doubt_quotes(const Row& row);
   std::string_view time_text(const Row& row);
@@ -78,6 +80,7 @@ class TableWalk {
   size_t width_min_ = SIZE_MAX;
   uint64_t last_cells_ = 0;  // in the last column, and not empty
   size_t last_cell_bytes_min_ = SIZE_MAX;
+  absl::flat_hash_set<std::string> last_texts_;
   std::string scratch_;
 };
 

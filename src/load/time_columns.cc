@@ -154,15 +154,23 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
     if (names_clock(head.header.cell(column)) && mostly(head, column, [](auto) { return true; }))
       named.push_back(column);
   }
-  // Midnight may be the true time, as in a daily table or the first rows of many meters.
-  if (!has_dates_alone && (named.size() != 1 || !options.time_column.empty())) return std::nullopt;
+  const auto has_offset = [](std::string_view cell) {
+    const std::optional<DateText> date = parse_date_text(cell);
+    return date && date->offset_s;
+  };
+  // Whoever names a column of whole instants has said all there is to say.
+  if (!options.time_column.empty() && named.empty() && mostly(head, head.time_column, has_offset))
+    return std::nullopt;
+  // Midnight may be the true time, as in a daily table or the first rows of many meters. So it
+  // takes more to join a clock to it, and any other clock is asked about.
+  const bool may_join = has_dates_alone || (named.size() == 1 && options.time_column.empty());
   const auto first_cell = [&](size_t column) {
     const auto row = std::ranges::find_if(
         head.data, [&](const SampleRow& other) { return !other.cell(column).empty(); });
     return fmt::format("line {}: {} in column {}", row->line, shown(row->cell(column)),
                        shown(head.header.cell(column)));
   };
-  if (named.size() == 1) {
+  if (may_join && named.size() == 1) {
     if (std::ranges::binary_search(clocks, named[0])) return named[0];
     return invalid(
         "{} is no clock time, and the dates have none. Write it as 10:15 or 10:15:30.5; or use "
@@ -170,7 +178,7 @@ Result<std::optional<size_t>> find_clock_column(const TableHead& head, const Opt
         first_cell(named[0]));
   }
   if (clocks.empty()) return std::nullopt;
-  if (clocks.size() == 1 &&
+  if (may_join && clocks.size() == 1 &&
       (hints_at_clock(head.header.cell(clocks[0])) || runs_like_clock(head, clocks[0])))
     return clocks[0];
   return invalid(

@@ -153,6 +153,7 @@ std::optional<int64_t> TimeReader::read_count(const Place& place, Doubts& doubts
                  "or give the unit of all with --precision.",
                  place.line, shown(place.text));
   }
+  if (options_->precision.empty()) digit_dates_.observe(place.text, place.line);
   if (unit_ns_ != kDayNs) return if_in_range(*count_ns);
   // A spreadsheet holds about a microsecond, and shows milliseconds.
   const std::optional<int64_t> since_1900_ns = if_in_range(*count_ns + 500'000);
@@ -220,6 +221,7 @@ std::optional<int64_t> TimeReader::local_to_ns(int64_t local_s, int nanosecond, 
 
 void TimeReader::finish(Doubts& doubts) const {
   periods_.finish(doubts);
+  digit_dates_.finish(doubts);
   if (!short_year_date_.empty()) {
     doubts.raise(Doubt::date_order,
                  "{} could begin with the day, the month or the year. Say which with --date-order "

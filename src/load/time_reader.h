@@ -6,6 +6,7 @@
 #include <limits>
 
 #include "load/date_text.h"
+#include "load/digit_dates.h"
 #include "load/doubts.h"
 #include "load/options.h"
 #include "load/periods.h"
@@ -78,6 +79,7 @@ class TimeReader {
   bool has_winter_zone_in_summer_ = false;
   std::optional<RepeatedHour> open_hour_;
   PeriodFinder periods_;
+  DigitDateFinder digit_dates_;
   std::string unsure_date_;  // the first that another order reads differently, and its line
   std::string short_year_date_;
   // A long file often has a row for each sensor at one time.
