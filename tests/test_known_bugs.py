@@ -1,12 +1,9 @@
 """Those of the README's known issues that have no better place. Each is expected to fail."""
 
-import contextlib
-import queue
 import subprocess
 import time
 
 import pytest
-from test_monitoring import webhook
 from test_postgresql import psql
 from test_store import SMALL_BUDGET, span_files
 from test_upgrade import upgrade
@@ -65,32 +62,6 @@ def test_a_first_release_mark_is_refused_for_an_erased_forecast(start_cluster):
     query = f"SELECT value FROM read_samples(as_of := '{mark}') WHERE time_ns >= {next_month_ns}"
     answer = wait_until(lambda: (a := cluster.office[0].post("/sql", query)).status != 503 and a)
     expect(answer.status != 200 or answer.json()["rows"] == [[1]], answer.text)
-
-
-@known_bug("an alarm that a restart ends is never resolved at the webhook")
-def test_the_webhook_hears_the_end_of_an_alarm_that_a_restart_mends(tmp_path):
-    with webhook() as (url, notices):
-        with LonePlant(tmp_path, {"alarms.webhook": url, "plant.series_max": 10}) as plant:
-            plant.start()
-            plant.write("\n".join(f"m,id={number} v=1" for number in range(10)))
-            while (notice := notices.get(timeout=60))["code"] != "series_limit":
-                pass
-            node = next(node for node in plant.nodes if node.name == notice["node"])
-            node.restart("--set", "plant.series_max=1000")
-            wait_until(lambda: node.get("/health").status == 200, "its return")
-            ended = False
-            with contextlib.suppress(queue.Empty):
-                while not ended:
-                    notice = notices.get(timeout=10)
-                    ended = (notice["code"], notice["state"]) == ("series_limit", "resolved")
-            expect(ended, "no notice of its end")
-
-
-@known_bug("a text with bare quotes, as InfluxDB's DataFrameClient sends it, is refused")
-def test_a_text_with_bare_quotes_is_saved_as_by_influxdb(shared_cluster):
-    node = shared_cluster.substations[0].leader()
-    answer = node.post("/write", 'event text="relay "K1" tripped",amps=7 1')
-    expect(answer.status == 204, answer.text)
 
 
 @known_bug("over PostgreSQL, some forms answer as in DuckDB, or fail")

@@ -10,6 +10,7 @@ import threading
 import urllib.parse
 
 from harness import ROOT, Connection, free_hosts, wait_until
+from harness.lone_plant import LonePlant
 
 
 def promtool(*arguments, text=None):
@@ -123,3 +124,40 @@ def test_any_one_node_is_enough_to_hear_of_a_chain(cluster):
         cluster.substations[0].faults(mode="blackhole")
         wait_until(lambda: notices.get(timeout=60)["code"] == "silent", "a notice")
         assert 'weir_alarm{code="silent",subject="s01"} 1' in last.get("/metrics").text
+
+
+def next_notice(notices, code):
+    while (notice := notices.get(timeout=60))["code"] != code:
+        pass
+    return notice
+
+
+def test_the_webhook_hears_the_end_of_an_alarm_that_a_restart_mends(tmp_path):
+    with webhook() as (url, notices):
+        with LonePlant(tmp_path, {"alarms.webhook": url, "plant.series_max": 10}) as plant:
+            plant.start()
+            plant.write("\n".join(f"m,id={number} v=1" for number in range(10)))
+            name = next_notice(notices, "series_limit")["node"]
+            node = next(node for node in plant.nodes if node.name == name)
+            wait_until((node.data / "alarms").exists, "its note of the alarm")
+            node.restart("--set", "plant.series_max=1000")
+            while (notice := next_notice(notices, "series_limit"))["node"] != name:
+                pass
+            assert notice["state"] == "resolved"
+
+
+def test_the_webhook_hears_no_end_from_a_node_that_reaches_no_replica(start_cluster):
+    with webhook() as (url, notices):
+        cluster = start_cluster()
+        holders = cluster.replicas()
+        watcher = next(node for node in cluster.office if node not in holders)
+        watcher.restart("--set", f"alarms.webhook={url}")
+        for node in cluster.substations[0].nodes:
+            node.kill()
+        assert next_notice(notices, "silent")["state"] == "firing"
+        for node in holders:
+            node.kill()
+        heard = [notices.get(timeout=60)]
+        while heard[-1]["code"] != "chain_unreadable":
+            heard.append(notices.get(timeout=60))
+        assert [notice["text"] for notice in heard if notice["code"] == "silent"] == []

@@ -10,19 +10,34 @@ namespace {
 using testing::ElementsAre;
 using testing::HasSubstr;
 
-TEST(AlarmWatch, WebhookHearsStartAndEndOnceAndInOrderDespiteAnOutage) {
-  fake::Scheduler scheduler(1);
-  fake::Network network(scheduler);
-  fake::Machine machine(network, "o1");
-  bool reachable = false;
-  std::vector<std::string> notices;
-  AlarmWatch watch(machine, "o1", [&](const std::string& notice) {
-    if (reachable) notices.push_back(notice);
-    return reachable ? ok() : unavailable("down");
-  });
-  AlarmWatch::Alarms current{{"s01", {"silent", "Silent for 10 s.", "Check the diode."}}};
-  watch.add([&] { return current; });
+const auto kFiring = HasSubstr(R"("state":"firing")");
+const auto kResolved = HasSubstr(R"("state":"resolved")");
 
+struct Webhook : testing::Test {
+  Webhook() { start(); }
+
+  void start() {
+    machine.kill();
+    watch.emplace(machine, machine.disk, "/alarms", "o1", [this](const std::string& notice) {
+      if (reachable) notices.push_back(notice);
+      return reachable ? ok() : unavailable("down");
+    });
+    watch->add([this] { return current; }, [this](const std::string&) { return is_seen; });
+  }
+
+  fake::Scheduler scheduler{1};
+  fake::Network network{scheduler};
+  fake::Machine machine{network, "o1"};
+  bool reachable = true;
+  bool is_seen = true;
+  std::vector<std::string> notices;
+  const AlarmWatch::Alarms silent{{"s01", {"silent", "Silent for 10 s.", "Check the diode."}}};
+  AlarmWatch::Alarms current = silent;
+  std::optional<AlarmWatch> watch;
+};
+
+TEST_F(Webhook, HearsStartAndEndOnceAndInOrderDespiteAnOutage) {
+  reachable = false;
   scheduler.run_for(3s);
   current[0].second.message = "Silent for 13 s.";
   scheduler.run_for(3s);
@@ -30,9 +45,50 @@ TEST(AlarmWatch, WebhookHearsStartAndEndOnceAndInOrderDespiteAnOutage) {
   scheduler.run_for(3s);
   reachable = true;
   scheduler.run_for(10s);
+  EXPECT_THAT(notices, ElementsAre(kFiring, kResolved));
+}
 
-  EXPECT_THAT(notices,
-              ElementsAre(HasSubstr(R"("state":"firing")"), HasSubstr(R"("state":"resolved")")));
+TEST_F(Webhook, HearsOnceOfTheEndOfAnAlarmThatARestartMends) {
+  scheduler.run_for(3s);
+  current.clear();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    start();
+    scheduler.run_for(1min);
+    EXPECT_THAT(notices, ElementsAre(kFiring, kResolved));
+  }
+}
+
+TEST_F(Webhook, HearsOfAnEndThatItMissedBeforeARestart) {
+  scheduler.run_for(3s);
+  reachable = false;
+  current.clear();
+  scheduler.run_for(3s);
+  start();
+  reachable = true;
+  scheduler.run_for(1min);
+  EXPECT_THAT(notices, ElementsAre(kFiring, kResolved));
+}
+
+TEST_F(Webhook, HearsNoEndOfAnAlarmThatTakesAWhileToShowAfterARestart) {
+  scheduler.run_for(3s);
+  current.clear();
+  start();
+  scheduler.run_for(15s);
+  current = silent;
+  scheduler.run_for(1min);
+  EXPECT_THAT(notices, ElementsAre(kFiring, kFiring));
+}
+
+TEST_F(Webhook, HearsNoEndWhileTheSubjectIsOutOfSight) {
+  scheduler.run_for(3s);
+  current.clear();
+  is_seen = false;
+  scheduler.run_for(1h);
+  is_seen = true;
+  scheduler.run_for(15s);
+  EXPECT_THAT(notices, ElementsAre(kFiring));
+  scheduler.run_for(20s);
+  EXPECT_THAT(notices, ElementsAre(kFiring, kResolved));
 }
 
 }  // namespace

@@ -52,7 +52,8 @@ struct Host::State {
                   held_bytes_max};
   HttpServer peer_http{cluster_members_only(config.cluster_secret)};
   TcpTransport transport{config.name, runtime, peer_http, peer_credentials};
-  AlarmWatch alarms{runtime, config.name, webhook_at(config.webhook_url)};
+  AlarmWatch alarms{runtime, posix_file_system(), config.data_folder + "/alarms", config.name,
+                    webhook_at(config.webhook_url)};
   std::vector<std::function<void(Metrics&)>> collectors;
   std::vector<std::function<Status()>> starters;
   std::string tokens_text;  // of the file, as `tokens` has it
@@ -122,8 +123,9 @@ void Host::add_metrics(std::function<void(Metrics&)> collect) {
   state_->collectors.push_back(std::move(collect));
 }
 
-void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current) {
-  state_->alarms.add(std::move(current));
+void Host::add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current,
+                      std::function<bool(const std::string&)> sees) {
+  state_->alarms.add(std::move(current), std::move(sees));
 }
 
 void Host::on_run(std::function<Status()> start) { state_->starters.push_back(std::move(start)); }

@@ -45,9 +45,10 @@ class Host {
 
   // These run on the loop: `collect` for each GET /metrics, `current` also once a second. Alarms
   // are logged as they come and go, exported as weir_alarm and posted to the webhook. `current`
-  // gives each one's subject: a source, or empty for this node.
+  // gives each one's subject: a source, or empty for this node. `sees` is AlarmWatch's Sight.
   void add_metrics(std::function<void(Metrics&)> collect);
-  void add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current);
+  void add_alarms(std::function<std::vector<std::pair<std::string, Alarm>>()> current,
+                  std::function<bool(const std::string& subject)> sees = {});
 
   // `start` runs once the loop does, just before the client port opens. Its error ends the process.
   void on_run(std::function<Status()> start);

@@ -131,6 +131,20 @@ Status confirm_admin(Runtime& runtime, Office& office, const HttpRequest& reques
   });
 }
 
+// Only a node that reports, and a chain with half of its replicas, show their alarms.
+bool sees(const Overview& overview, const std::string& subject) {
+  const auto is_hidden_node = [&](const NodeView& node) {
+    return node.name == subject && !node.report;
+  };
+  const auto is_hidden_chain = [&](const ChainView& chain) {
+    const size_t heard = std::ranges::count_if(
+        chain.replicas, [](const ReplicaView& replica) { return replica.state.has_value(); });
+    return chain.source == subject && heard * 2 < chain.replicas.size();
+  };
+  return std::ranges::none_of(overview.nodes, is_hidden_node) &&
+         std::ranges::none_of(overview.chains, is_hidden_chain);
+}
+
 }  // namespace
 
 void mount_office(Host& host, Office& office) {
@@ -162,7 +176,9 @@ void mount_office(Host& host, Office& office) {
   office.watch_directory(
       [&host](const Directory& directory) { host.tokens().set_changes(directory.tokens); });
   host.add_metrics([&office](Metrics& metrics) { office.report(metrics); });
-  host.add_alarms([&office] { return office.own_alarms(); });
+  host.add_alarms(
+      [&office] { return office.own_alarms(); },
+      [&office](const std::string& subject) { return sees(office.overview(subject), subject); });
 }
 
 }  // namespace weir::office
