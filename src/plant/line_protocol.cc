@@ -61,6 +61,21 @@ bool closes_from_afar(const char* quote, const char* end) {
   return next == end || next[-1] == '=' || !has_line_end_after(next, end);
 }
 
+// Some clients leave a text's own quotes bare, as in `"relay "K1" tripped"`, and InfluxDB takes
+// pairs of them around one word. Gives the first quote on the physical line that opens no such
+// pair.
+const char* pass_bare_quotes(const char* quote, const char* line_end) {
+  // After `=`, a quote begins the next field's string, and this one was left open.
+  while (quote < line_end && quote[-1] != '=') {
+    const char* second = find_quote(quote + 1, line_end);
+    if (second == line_end || std::any_of(quote + 1, second, ends_value)) break;
+    const char* next = find_quote(second + 1, line_end);
+    if (next == line_end || second[-1] == '=' || next[-1] == '=') break;
+    quote = next;
+  }
+  return quote;
+}
+
 template <class Integer>
 const char* read_integer(std::string_view digits, uint64_t& bits) {
   Integer value = 0;
@@ -205,7 +220,7 @@ const char* LineReader::read_key(Line& line) {
 // physical line, so that a stray quote costs no other line.
 const char* LineReader::read_string(Line::Field& field) {
   const char* text = at_ + 1;
-  const char* quote = find_quote(text, end_);
+  const char* quote = pass_bare_quotes(find_quote(text, end_), line_end_);
   if (quote == end_ || (quote + 1 != end_ && !ends_value(quote[1])) ||
       (quote > line_end_ && !closes_from_afar(quote, end_))) {
     at_ = line_end_;

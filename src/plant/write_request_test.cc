@@ -79,6 +79,20 @@ TEST_F(Write, AStrayQuoteCostsOnlyItsOwnLineWhateverQuoteComesNext) {
   }
 }
 
+TEST_F(Write, BareQuotesAroundAWordArePartOfTheText) {
+  const auto expected = write(R"(m s="relay \"K1\" \"\" \"x\"",t="\"a\"",v=7 1)");
+  EXPECT_EQ(write(R"(m s="relay "K1" "" "x"",t=""a"",v=7 1)"), expected);
+  EXPECT_THAT(refusals, testing::IsEmpty());
+}
+
+TEST_F(Write, BareQuotesNeverJoinTwoFields) {
+  for (const std::string line :
+       {R"(m a="x"y",b="z"w" 1)", R"(m a="x"y",b=" z" 1)", R"(m a="x"y",b=" 1)",
+        R"(m a="C:\",b="x"y" 1)", R"(m a="say "a b" now" 1)"}) {
+    EXPECT_THAT(write(line), testing::IsEmpty()) << line;
+  }
+}
+
 TEST_F(Write, TheLinesOfATextStayTextWhateverFollowsIt) {
   const std::string text = "m s=\"a\nsmuggled v=1 1\nb=\"";
   for (const std::string rest : {"", " 1", " -1\r", ",v=1", R"(,a\ b="x, y" 1)", ",t=\"c\nd\" 1"}) {
