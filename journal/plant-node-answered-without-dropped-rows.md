@@ -7,8 +7,11 @@
 **Fix:** A node sends its queries to the peer that keeps most, and refuses to be pinned while such a peer is in step. The alarm goes by the store's floor.
 A second independent test got a short answer just after a restart. The node now waits for its peers' first reports, and for up to 5 s for a peer that is starting or in an election.
 
-While the only node that has the rows is down, the others answer without them. Refusing then would stop all queries for as long as one node is dead, over rows that the manual lets a full disk drop.
+While the only node that had the rows was down, the others still answered without them. Refusing every query would have let one dead node stop them all. So each node remembers which peer kept more for over 5 s,
+and takes one that it has not heard since its own start to have done so. It then refuses just the reads that may reach a dropped row, as a mark's reads are refused after retention.
+Hiding on the third node what two have dropped was not chosen: it would hide the only copy.
 
-**Cost:** One node may serve all of a plant's scans. When it dies, the others refuse queries for up to 3 s.
+**Cost:** One node may serve all of a plant's scans. When it dies, the others refuse queries for up to 3 s, which is the time to notice, and queries of old times until it is back or replaced.
 
-**Test:** `test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have`, `FullDisk.NoRangeIsCalledDroppedWhileItIsStillThere`, `FullDisk.ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart`.
+**Test:** `test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have`, `FullDisk.NoRangeIsCalledDroppedWhileItIsStillThere`, `FullDisk.ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart`,
+`FullDisk.AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused`.

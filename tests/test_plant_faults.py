@@ -73,6 +73,33 @@ def test_a_node_that_has_dropped_files_answers_with_the_rows_that_its_peers_have
         assert wait_until(lambda: cramped.sql(COUNT))["rows"] == [[1]]
 
 
+def test_rows_that_only_a_dead_node_keeps_are_not_left_out(tmp_path):
+    with contextlib.ExitStack() as stack:
+        budget = {"budget.outage": "2s", "budget.catch_up": "4s"}
+        plant = stack.enter_context(LonePlant(tmp_path, budget))
+        *cramped, keeper = plant.nodes
+        for node in cramped:
+            give_volume(stack, node, tmp_path)
+        plant.start()
+        plant.write("meter v=1 1")
+        written = wait_until(lambda: keeper.sql(COUNT))["sources"]["s01"]["position"]
+        for node in cramped:
+            ballast = fill(node, 4 << 20)
+            wait_until(lambda: node.status()["kept_after"] >= written, "an eviction", 120)
+            ballast.unlink()
+        time.sleep(7)  # nodes that drop a file within 5 s of each other keep the same
+        keeper.kill()
+
+        def settled_answer():
+            answer = cramped[0].post("/sql", COUNT)
+            return (answer.status == 200 or f"bring {keeper.name} back" in answer.text) and answer
+
+        assert wait_until(settled_answer, "an answer, or the cause").status == 503
+        assert cramped[0].sql(f"{COUNT} WHERE time > now() + INTERVAL 2 DAY")["rows"] == [[0]]
+        keeper.start()
+        assert wait_until(lambda: cramped[0].sql(COUNT))["rows"] == [[1]]
+
+
 def test_a_new_token_works_on_every_node_at_once(tmp_path):
     with LonePlant(tmp_path) as plant:
         plant.start()

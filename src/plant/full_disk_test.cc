@@ -107,7 +107,7 @@ TEST_F(FullDisk, ANodeThatHasDroppedFilesAnswersAtNoMomentOfARestart) {
 }
 
 // A node does not fetch again what it has dropped.
-TEST_F(FullDisk, KnownBugQueriesLackTheRowsThatOnlyADeadNodeKeeps) {
+TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   ASSERT_EQ(write(leader(), "first", 1, 1), ok());
   write_for(10s);
   Node& keeper = follower();
@@ -117,9 +117,31 @@ TEST_F(FullDisk, KnownBugQueriesLackTheRowsThatOnlyADeadNodeKeeps) {
   scheduler.run_for(10s);
   stop(keeper);
   scheduler.run_for(10s);
-  const bool is_whole_or_refused =
-      !leader().plant->check_keeps_most().ok() || read(leader()).contains("first 1");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_whole_or_refused), "is_whole_or_refused");
+  const SnapshotPtr history = snapshot(leader());
+  Selection selection = everything(*history);
+  Rows rows;
+  const Status whole = history->scan(selection)->next(rows).status();
+  EXPECT_TRUE(absl::IsUnavailable(whole)) << whole;
+  EXPECT_THAT(message_of(whole), testing::HasSubstr("bring " + keeper.machine.self() + " back"));
+  selection.from_ns = leader().plant->wall_ns() + Duration(27h).count();
+  EXPECT_EQ(history->scan(selection)->next(rows).status(), ok());
+
+  keeper.machine.disk.restore({});
+  start(keeper);
+  scheduler.run_for(30s);
+  EXPECT_FALSE(read(leader()).contains("first 1"));
+}
+
+TEST_F(FullDisk, ADeadNodeThatKeptNoMoreThanTheOthersStopsNoRead) {
+  write_for(20s);
+  for (Node& node : nodes) store_of(node).evict_oldest(1);
+  scheduler.run_for(10s);
+  Node& dead = follower();
+  stop(dead);
+  scheduler.run_for(10s);
+  store_of(leader()).evict_oldest(1);
+  scheduler.run_for(10s);
+  EXPECT_FALSE(read(leader()).empty());
 }
 
 TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {

@@ -89,7 +89,9 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
   if (role() == LogRole::gated || role() == LogRole::stopped) {
     return done(unavailable("this node is {}", name_of(role())));
   }
-  replica_->read(std::move(done));
+  replica_->read([this, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
+    done(snapshot.ok() ? guard_dropped(*snapshot) : snapshot);
+  });
 }
 
 bool Plant::is_in_step() const {
@@ -319,6 +321,7 @@ void Plant::keep_house() {
   count_evicted();
   evict_if_full();
   evict_if_beyond_repair();
+  watch_keepers();
   yield_if_evicted();
   replica_->reports().broadcast(own_report());
   environment_.runtime.after(PeerReports::kInterval, lifetime_.guard([this] { keep_house(); }));

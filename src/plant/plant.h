@@ -64,7 +64,8 @@ class Plant final : private SenderHost {
   // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
   Status admit_back_fill(uint64_t entry_bytes);
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
-  // As Replica::read.
+  // As Replica::read. A read of the snapshot fails if it may need rows that only a peer has which
+  // cannot answer.
   void read(Callback<Result<SnapshotPtr>> done);
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
@@ -140,6 +141,8 @@ class Plant final : private SenderHost {
   void evict_if_beyond_repair();
   bool has_evicted() const;
   void yield_if_evicted();
+  void watch_keepers();
+  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot) const;
 
   // plant_health.cc
   std::vector<Alarm> own_alarms() const;
@@ -163,6 +166,13 @@ class Plant final : private SenderHost {
   RegisterListener register_listener_;
   Duration leader_known_at_;
   Duration kept_most_at_;  // when no peer last kept more
+  // By peer: when it was last heard to keep no more than this node, and whether it then kept more
+  // for long. A peer that has not been heard since this node started is not here.
+  struct Keeping {
+    Duration level_at{};
+    bool keeps_more = false;
+  };
+  std::map<NodeName, Keeping> keepings_;
   std::optional<Duration> evicted_at_;
   Duration yield_at_ = Duration::min();
   std::deque<Range> evicting_needed_;    // what the link still needs, of the last files to go

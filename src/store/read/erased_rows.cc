@@ -26,8 +26,11 @@ Result<std::vector<StampedAhead>> read_ahead(const SnapshotParts& parts, size_t 
 
 }  // namespace
 
-Result<std::shared_ptr<const ErasedRows>> ErasedRows::of(const SnapshotParts& parts) {
+Result<std::shared_ptr<const ErasedRows>> ErasedRows::of(const SnapshotParts& parts, Status lack,
+                                                         std::string remedy) {
   auto rows = std::make_shared<ErasedRows>();
+  rows->lack_ = std::move(lack);
+  rows->remedy_ = std::move(remedy);
   rows->catalog_ = parts.catalog;
   rows->erased_ = parts.erased;
   for (size_t era = 0; era < parts.eras.size(); ++era) {
@@ -59,10 +62,10 @@ Status ErasedRows::check(SeriesId series, int64_t from_ns, int64_t to_ns) const 
   if (from_ns > to_ns) return ok();
   const SeriesView name = catalog_->name(series);
   const auto refuse = [&](const std::string& times) {
-    return refused(
-        "retention has erased rows since the mark was taken, and this query may need some: those "
-        "of '{} {}' {}. Leave that series or those times out, or restore a backup",
-        name.key, name.field, times);
+    return Status(lack_.code(),
+                  fmt::format("{}, and this query may need some: those of '{} {}' {}. Leave that "
+                              "series or those times out, or {}",
+                              message_of(lack_), name.key, name.field, times, remedy_));
   };
   for (const Erased& erased : erased_) {
     if (from_ns <= erased.through_ns && series < erased.series_end &&

@@ -82,10 +82,13 @@ Result<SnapshotPtr> Snapshot::guarded_since(uint64_t marked) const {
     return refused(
         "retention had taken out rows when the mark was taken, and this copy has them all");
   }
+  if (marked == erasure()) return std::make_shared<const Snapshot>(parts_);
+  return guarded(refused("retention has erased rows since the mark was taken"), "restore a backup");
+}
+
+Result<SnapshotPtr> Snapshot::guarded(Status lack, std::string remedy) const {
   auto parts = std::make_shared<SnapshotParts>(*parts_);
-  if (marked != erasure()) {
-    WEIR_ASSIGN(parts->guard, ErasedRows::of(*parts_));
-  }
+  WEIR_ASSIGN(parts->guard, ErasedRows::of(*parts_, std::move(lack), std::move(remedy)));
   return std::make_shared<const Snapshot>(std::move(parts));
 }
 

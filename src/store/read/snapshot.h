@@ -115,6 +115,8 @@ class Snapshot {
   // changed, each read of the result is `refused` if it may reach a row that has ever been erased,
   // since such rows cannot say when they went.
   Result<SnapshotPtr> guarded_since(uint64_t marked) const;
+  // Each read of the result that may reach an erased row fails as `lack` does, and names `remedy`.
+  Result<SnapshotPtr> guarded(Status lack, std::string remedy) const;
 
   // What a reader saw at the last boundary at or before `position`. `refused` if `position` is
   // beyond this snapshot, or has expired.
