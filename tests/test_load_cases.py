@@ -240,6 +240,28 @@ LOADED = {
         ["--measurement", "m"],
         series("a", 1.0, 2.0, 3.0),
     ),
+    "files: titles that differ only in dates and counts": (
+        {
+            "a.csv": "Meter: M1\nMade Mon 1 July 2024 9:00 AM CEST; 1 rows\n"
+            + table("Time,a", "1"),
+            "b.csv": f"Meter: M1\nMade Sun 1 Dec 2024 3:00 PM CET; 2 rows\nTime,a\n{T1},2\n",
+        },
+        ["--measurement", "m"],
+        series("a", 1.0, 2.0),
+    ),
+    "files: other titles over other series": (
+        {
+            "a.csv": "Meter: 7\n" + table("Time,a", "1"),
+            "b.csv": "Meter: 8\n" + table("Time,a", "2"),
+        },
+        [],
+        series("a", 1.0, key="a") + series("a", 2.0, key="b"),
+    ),
+    "influx 1: a field that holds a time": (
+        f"name,tags,time,boot_time\nkernel,host=a,{ns(T0)},1710000000\n",
+        [],
+        series("boot_time", 1710000000.0, key="kernel,host=a"),
+    ),
     "huge: a whole number with a decimal zero": (
         table("Time,a", "9007199254740993.0"),
         [],
@@ -566,6 +588,29 @@ REFUSED = {
         table("Time\tx\tCost", "1.101\t1.250,00", "1.102\t", delimiter="\t"),
         [],
         ["line 2: '1.101'", "--decimal"],
+    ),
+    "files: titles name other meters": (
+        {"a.csv": "Meter: 7\n" + table("Time,a", "1"), "b.csv": f"Meter: 8\nTime,a\n{T3},2\n"},
+        ["--measurement", "m"],
+        ["the title is 'Meter 7' in one and 'Meter 8'", "--tag"],
+    ),
+    "files: other units": (
+        {"a.csv": table("Time,a\n,kWh", "2000"), "b.csv": f"Time,a\n,MWh\n{T3},3\n"},
+        ["--measurement", "m"],
+        ["the unit of 'a' is 'kWh' in one and 'MWh'"],
+    ),
+    "files: other retention policies": (
+        {
+            f"{name}.lp": f"# CONTEXT-DATABASE:d\n# CONTEXT-RETENTION-POLICY:{name}\nm a=1 {ns(T0)}"
+            for name in ("raw", "means")
+        },
+        [],
+        ["'d/raw' in one and 'd/means'", "--db"],
+    ),
+    "date order: points say nothing of slashes": (
+        "Time,a\n3/12/2024 10:00,1\n13.03.2024 10:00,2\n",
+        UTC,
+        ["line 2: '3/12/2024 10:00' could have the day or the month first"],
     ),
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }

@@ -1,5 +1,6 @@
 #include <map>
 
+#include "load/headings.h"
 #include "load/repeats.h"
 #include "load/sample_counter.h"
 #include "load/sensor_columns.h"
@@ -66,6 +67,7 @@ class CsvSource {
       preview.repeated = count.repeated;
     }
     preview.labels = sensor_columns.labels();
+    preview.headings = headings_of(layout_);
     preview.series = values.series_hashes();
     describe(walk, values, preview);
     return preview;

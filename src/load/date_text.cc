@@ -166,6 +166,11 @@ bool scan_clock_and_offset(Scanner& in, DateText& date) {
 
 }  // namespace
 
+bool is_word_of_dates(std::string_view word) {
+  return number_of(word, kMonths) > 0 || number_of(word, kWeekdays) > 0 || word == "am" ||
+         word == "pm" || (absl::ascii_isalpha(word[0]) && parse_offset(word));
+}
+
 bool is_winter_zone(std::string_view text) {
   return same_word(text, "cet") || same_word(text, "eet");
 }

@@ -31,6 +31,10 @@ std::optional<DateText> parse_date_text(std::string_view text);
 // Whether the text is a clock time alone, such as 12:00:05.
 bool is_clock_text(std::string_view text);
 
+// Whether the word, in lower case and not empty, is the name of a month or weekday, AM or PM, or a
+// zone.
+bool is_word_of_dates(std::string_view word);
+
 // CET and EET name both an offset and a zone that has summer time.
 bool is_winter_zone(std::string_view text);
 

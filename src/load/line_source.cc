@@ -81,6 +81,11 @@ class ExportContext {
         shown(now_[0] + "/" + now_[1]), shown((*first_)[0] + "/" + (*first_)[1]));
   }
 
+  Preview::Headings headings() const {
+    if (!first_ || (*first_)[0].empty()) return {};
+    return {{"the CONTEXT", (*first_)[0] + "/" + (*first_)[1]}};
+  }
+
  private:
   static constexpr std::array<std::string_view, 2> kMarks = {"# CONTEXT-DATABASE:",
                                                              "# CONTEXT-RETENTION-POLICY:"};
@@ -174,6 +179,7 @@ Result<Source> survey_line_protocol(const TextFile& file, const Options& options
   WEIR_ASSIGN(const SampleCount count, counter.finish([&](const SampleCounter::Visit& visit) {
     return read_lines(file, unit_ns, visit);
   }));
+  preview.headings = context.headings();
   preview.samples = count.kept;
   preview.repeated = count.repeated;
   if (options.precision.empty() && preview.samples > 0 && preview.last_ns < kLikelyNsMin) {

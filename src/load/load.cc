@@ -84,6 +84,22 @@ Status check_labels(const Input& earlier, const Input& later) {
   return ok();
 }
 
+Status check_headings(const Input& earlier, const Input& later) {
+  const Preview& known = earlier.source.preview;
+  const bool is_lines = known.series.empty();
+  for (const auto& [subject, text] : later.source.preview.headings) {
+    const auto other = known.headings.find(subject);
+    if (other == known.headings.end() || other->second == text) continue;
+    if (!is_lines && !share_series(known, later.source.preview)) return ok();
+    return invalid(
+        "{} and {} fill the same series, but {} is {} in one and {} in the other. Load each by "
+        "itself, and with a {} of its own unless they belong together.\nNothing was written.",
+        earlier.file->path(), later.file->path(), subject, shown(other->second), shown(text),
+        is_lines ? "--db" : "--tag");
+  }
+  return ok();
+}
+
 Result<SampleCount> count_together(const std::vector<const Input*>& inputs,
                                    const Options& options) {
   std::vector<const Source*> sources;
@@ -153,6 +169,7 @@ Result<std::vector<Input>> survey_files(const std::vector<std::string>& paths,
     if (prints_previews) WEIR_TRY(print_preview(*input));
     for (const Input& earlier : inputs) {
       WEIR_TRY(check_labels(earlier, *input));
+      WEIR_TRY(check_headings(earlier, *input));
       if (options.keep_last || !may_overwrite(earlier.source.preview, input->source.preview))
         continue;
       return invalid(

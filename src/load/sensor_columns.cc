@@ -59,14 +59,6 @@ std::string last_word(std::string_view name) {
   return word;
 }
 
-bool names_identity(const std::string& word) {
-  // Also run together, as in `stationid`.
-  return is_in(word, kIdentityWords) ||
-         std::ranges::any_of(kIdentityWords, [&](std::string_view first) {
-           return word.starts_with(first) && is_in(word.substr(first.size()), kIdentityWords);
-         });
-}
-
 // The fields that neither the user nor their names have settled. A lone field is the reading.
 std::vector<size_t> open_columns(const TableLayout& layout) {
   std::vector<size_t> open;
@@ -88,6 +80,14 @@ std::vector<size_t> without_quantities(const TableLayout& layout, std::vector<si
 }
 
 }  // namespace
+
+bool names_identity(const std::string& word) {
+  // Also run together, as in `stationid`.
+  return is_in(word, kIdentityWords) ||
+         std::ranges::any_of(kIdentityWords, [&](std::string_view first) {
+           return word.starts_with(first) && is_in(word.substr(first.size()), kIdentityWords);
+         });
+}
 
 SensorColumnFinder::SensorColumnFinder(const TableLayout& layout)
     : layout_(layout), by_behaviour_(layout, without_quantities(layout, open_columns(layout))) {

@@ -8,6 +8,9 @@
 
 namespace weir::load {
 
+// Whether a number under this word, such as `id` or `bay`, says whose rows they are.
+bool names_identity(const std::string& word);
+
 // A column is watched if it holds words, or whole numbers under a name such as `Bay` or to the left
 // of the times. It is doubted once it holds two different ones under one key. Columns that the user
 // has settled, and names and words that describe a reading (`Status`, `Good`), are passed over.

@@ -22,12 +22,16 @@ struct Preview {
     std::string cell;
   };
 
+  // What the file says of all its rows, by subject, such as `the title`.
+  using Headings = std::map<std::string, std::string>;
+
   // How the file was read: pairs of a label and a line of text.
   std::vector<std::pair<std::string, std::string>> facts;
   std::vector<uint64_t> series;      // sorted hashes of their names; none for line protocol
   std::map<uint64_t, Label> labels;  // by a hash of key and column
-  uint64_t samples = 0;              // that a plant will keep
-  uint64_t repeated = 0;             // further samples, which a later row replaces
+  Headings headings;
+  uint64_t samples = 0;   // that a plant will keep
+  uint64_t repeated = 0;  // further samples, which a later row replaces
   int64_t first_ns = std::numeric_limits<int64_t>::max();
   int64_t last_ns = std::numeric_limits<int64_t>::min();
 

@@ -116,6 +116,11 @@ void find_time_columns(Guess& guess, const Options& options) {
     return std::ranges::any_of(
         guess.sample, [&](const SampleRow& row) { return has_given_role(options, row, column); });
   });
+  // InfluxDB 1's export leaves no doubt, whatever its fields hold.
+  const auto first_row_has = [&](size_t column, std::string_view name) {
+    return !guess.sample.empty() && guess.sample[0].cell(column) == name;
+  };
+  if (first_row_has(0, "name") && first_row_has(1, "tags") && first_row_has(2, "time")) all = {2};
   std::vector<size_t> named = all;
   std::erase_if(named,
                 [&](size_t column) { return count_rows(guess.sample, column, names_time) == 0; });

@@ -207,7 +207,6 @@ std::string on_one_line(std::string_view text) {
 Result<TableLayout> find_table_layout(const TextFile& file, const Options& options) {
   WEIR_ASSIGN(const TableHead head, find_table_head(file, options));
   WEIR_ASSIGN(const std::optional<size_t> clock_column, find_clock_column(head, options));
-  WEIR_TRY(check_rival_times(head, clock_column, options));
   TableLayout layout{.delimiter = head.delimiter,
                      .titles = head.titles,
                      .header = head.header,
@@ -223,6 +222,8 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.width_min = find_width_min(head, layout.columns.size());
   const bool is_influx = find_influx_columns(head, options, layout.columns);
   if (is_influx) layout.padding = padding_at(file, head.delimiter, head.header.line);
+  if (!is_influx || head.header.cell(head.time_column) != "time")
+    WEIR_TRY(check_rival_times(head, clock_column, options));
   // Without a list of them, an export has a column for each tag.
   const bool lists_tags =
       is_influx && std::ranges::count(layout.columns, ColumnRole::tag_list, &Column::role) > 0;

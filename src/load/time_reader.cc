@@ -131,14 +131,17 @@ std::optional<absl::CivilDay> TimeReader::settle_day(const DateText& date, const
   const std::optional<absl::CivilDay> day = day_of(date, order_);
   if (date.order) return day;
   used_order_ = true;
-  if (!options_->date_order.empty() || order_proven_) return day;
+  if (!options_->date_order.empty()) return day;
+  const size_t mark = place.text.find_first_of("./-");
+  Spelling& spelling = spellings_[mark == std::string_view::npos ? ' ' : place.text[mark]];
+  if (spelling.is_proven) return day;
   const auto other = day_of(date, order_ == DateOrder::dmy ? DateOrder::mdy : DateOrder::dmy);
-  order_proven_ = day && !other;
+  spelling.is_proven = day && !other;
   needs_month_first_ |= !day && other && order_ == DateOrder::dmy;
   const auto note = [&](std::string& first) {
     if (first.empty()) first = fmt::format("line {}: {}", place.line, shown(place.text));
   };
-  if (day && other && day != other) note(unsure_date_);
+  if (day && other && day != other) note(spelling.unsure_date);
   if (date.short_year) note(short_year_date_);
   return day;
 }
@@ -227,11 +230,15 @@ void TimeReader::finish(Doubts& doubts) const {
                  "{} could begin with the day, the month or the year. Say which with --date-order "
                  "dmy, mdy or ymd.",
                  short_year_date_);
-  } else if (!order_proven_ && !unsure_date_.empty()) {
-    doubts.raise(Doubt::date_order,
-                 "{} could have the day or the month first, and no date in the file shows which. "
-                 "Say so with --date-order dmy or --date-order mdy.",
-                 unsure_date_);
+    return;
+  }
+  for (const auto& [mark, spelling] : spellings_) {
+    if (spelling.is_proven || spelling.unsure_date.empty()) continue;
+    doubts.raise(
+        Doubt::date_order,
+        "{} could have the day or the month first, and no date of its spelling shows which. "
+        "Say so with --date-order dmy or --date-order mdy.",
+        spelling.unsure_date);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <absl/time/time.h>
 
 #include <limits>
+#include <map>
 
 #include "load/date_text.h"
 #include "load/digit_dates.h"
@@ -71,7 +72,12 @@ class TimeReader {
   std::optional<int64_t> offset_midnight_s_;  // of the day that `day_offset_s_` is for
   std::optional<int64_t> day_offset_s_;
   DateOrder order_ = DateOrder::dmy;
-  bool order_proven_ = false;
+  // By what follows a date's first part: 13.03.2024 says nothing of 3/11/2024.
+  struct Spelling {
+    bool is_proven = false;
+    std::string unsure_date;  // the first that another order reads differently, and its line
+  };
+  std::map<char, Spelling> spellings_;
   bool needs_month_first_ = false;
   bool used_order_ = false;
   bool used_zone_ = false;
@@ -80,7 +86,6 @@ class TimeReader {
   std::optional<RepeatedHour> open_hour_;
   PeriodFinder periods_;
   DigitDateFinder digit_dates_;
-  std::string unsure_date_;  // the first that another order reads differently, and its line
   std::string short_year_date_;
   // A long file often has a row for each sensor at one time.
   std::string last_text_;

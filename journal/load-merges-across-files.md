@@ -1,0 +1,14 @@
+# `weir load` merged across two files what it stopped at in one
+
+**Found by** an independent test of the clients.
+
+**Symptom.** Two exports of one name, under `Meter: A` and `Meter: B` and for different months, became one series. So did a file in kWh and one in MWh.
+The means of one retention policy overwrote the raw samples of another.
+
+**Cause.** Titles, units and `# CONTEXT` comments were compared only within a file.
+
+**Fix.** Each file's survey gives its headings (`load/headings.h`), and files that fill one series must agree in them. Dates and counts are left out of a title, since they differ in every monthly export.
+
+**Cost.** Files whose titles differ in other words, such as who exported them, must be loaded one by one.
+
+**Tests.** The cases named `files` in `tests/test_load_cases.py`.

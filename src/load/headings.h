@@ -1,0 +1,12 @@
+// What a file says above its rows about whose they are and in which units. Files of one load that
+// fill the same series must agree in that, as the parts of one file must (second_tables.h).
+#pragma once
+
+#include "load/source.h"
+#include "load/table_layout.h"
+
+namespace weir::load {
+
+Preview::Headings headings_of(const TableLayout& layout);
+
+}  // namespace weir::load
