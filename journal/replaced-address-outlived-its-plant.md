@@ -7,6 +7,8 @@
 **Fix:** A node notes what its settings said when it heard of a replacement. If they have changed since, they count. `weir replace` works without a leader: the address spreads in the nodes' reports, and only its audit row goes into the log later. At first the address did too, and a second independent test saw a typo commit after its correction. The gate's alarm gives the command.
 Following the address that a peer reports by itself was rejected, since a machine that was replaced by a change of settings alone would then answer gates again.
 
-**Cost:** A copy of a data folder that no release since 0.2.0 has opened has no such note, nor has an emptied node of a copy. They still prefer the replaced address, as does any emptied node whose config is later than the replacement. A replacement without a leader is not audited if that node restarts before there is one.
+**Cost:** A copy of a data folder that no release since 0.2.0 has opened has no such note, nor has an emptied node of a copy. They prefer the replaced address, unless the third node has a note and uses the address in their config.
+Without that word of the third's, any emptied node whose config was later than the replacement waited for ever.
 
-**Test:** `Strangers.AConfigThatChangesAfterAReplacementCountsOverIt`, `Strangers.NodesThatWaitAtTheirGatesAreToldOfANewAddress`, `Strangers.AMistypedAddressDoesNotUndoItsCorrectionOnceThereIsALeader`.
+**Test:** `Strangers.AConfigThatChangesAfterAReplacementCountsOverIt`, `Strangers.NodesThatWaitAtTheirGatesAreToldOfANewAddress`, `Strangers.AMistypedAddressDoesNotUndoItsCorrectionOnceThereIsALeader`,
+`Strangers.AnEmptiedNodeLearnsFromTheThirdWhetherItsConfigIsLaterThanAReplacement`.

@@ -140,10 +140,11 @@ class Admin {
   }
 
   HttpResponse override_gate(const HttpRequest& request) {
-    const auto done = await<Result<bool>>(runtime_, kOutcomeTimeout,
-                                          [&plant = plant_, actor = request.principal](auto reply) {
-                                            reply(plant.override_gate(actor));
-                                          });
+    const auto done = await<Result<bool>>(
+        runtime_, kOutcomeTimeout, [&plant = plant_, actor = request.principal](auto reply) {
+          const Result<bool> done = plant.override_gate(actor);
+          plant.when_noted([reply = std::move(reply), done]() mutable { reply(done); });
+        });
     if (!done.ok()) return error_response(done.status());
     return json_response(*done ? json::object() : json::object{{"awaits_peer", true}});
   }

@@ -4,6 +4,7 @@
 #include "fake/machine.h"
 #include "plant/held_up_clock.h"
 #include "plant/peer_addresses.h"
+#include "plant/unaudited.h"
 
 namespace weir {
 namespace {
@@ -55,6 +56,18 @@ TEST(PeerAddresses, ItsFileIsWrittenAndRead) {
   EXPECT_EQ(copy.url_of("c"), "http://copy");
   copy.replaced("c", Position{400}, "http://later");
   EXPECT_EQ(copy.url_of("c"), "http://later");
+}
+
+TEST(Unaudited, ItsFileIsWrittenAndRead) {
+  fake::Scheduler scheduler(1);
+  fake::Network network(scheduler);
+  fake::Machine machine(network, "a");
+  ASSERT_EQ(machine.disk.make_folder("/data"), ok());
+  Unaudited first(machine.environment(), "/data/unaudited");
+  first.add({"ann", "replace", "c", "http://new"}, [] {});
+  scheduler.run_for(1s);
+  EXPECT_EQ(machine.disk.image().at("/data/unaudited"), golden("plant-unaudited-1.bin"));
+  EXPECT_EQ(Unaudited(machine.environment(), "/data/unaudited").oldest()->url, "http://new");
 }
 
 }  // namespace

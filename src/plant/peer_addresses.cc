@@ -27,15 +27,27 @@ void PeerAddresses::replaced(const NodeName& node, Position position, const std:
   Learned& learned = learned_[node];
   if (position > learned.position) {
     learned = {position, configured_[node]};
-    environment_.runtime.on_lane("checkpoint", [&fs = environment_.fs, path = path_,
-                                                bytes = kFraming.wrap(wire::encode(learned_))] {
-      const Status saved = publish_file(fs, path, bytes);
-      if (!saved.ok()) log::warning("{}", message_of(saved));
-    });
+    save();
   }
   if (learned.configured_url != configured_[node]) return;
   in_use_[node] = url;
   environment_.transport.locate(node, url);
+}
+
+void PeerAddresses::confirmed(const NodeName& node, const std::string& url) {
+  if (url != configured_[node] || url == in_use_[node]) return;
+  learned_[node].configured_url.clear();
+  save();
+  in_use_[node] = url;
+  environment_.transport.locate(node, url);
+}
+
+void PeerAddresses::save() {
+  environment_.runtime.on_lane("checkpoint", [&fs = environment_.fs, path = path_,
+                                              bytes = kFraming.wrap(wire::encode(learned_))] {
+    const Status saved = publish_file(fs, path, bytes);
+    if (!saved.ok()) log::warning("{}", message_of(saved));
+  });
 }
 
 std::string PeerAddresses::url_of(const NodeName& node) const {

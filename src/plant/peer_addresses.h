@@ -21,6 +21,10 @@ class PeerAddresses {
 
   // The entry at `position` has put `node` at `url`. Tells the transport, if that counts.
   void replaced(const NodeName& node, Position position, const std::string& url);
+  // A peer that knows of the same replacement calls `node` at `url`. If the config says the same,
+  // it is the later word.
+  void confirmed(const NodeName& node, const std::string& url);
+  const std::map<NodeName, std::string>& in_use() const { return in_use_; }
   // Empty for a name that is no node's.
   std::string url_of(const NodeName& node) const;
 
@@ -29,6 +33,8 @@ class PeerAddresses {
     Position position;
     std::string configured_url;
   };
+
+  void save();
 
   Environment environment_;
   std::string path_;

@@ -22,8 +22,9 @@ struct ReportStamp {
 
 struct NodeReport {
   std::string version;
-  std::string url;                     // tells a node from the heir of its name
-  std::optional<Sightings> sightings;  // none until it has listened for that long
+  std::string url;                            // tells a node from the heir of its name
+  std::optional<Sightings> sightings;         // none until it has listened for that long
+  std::map<NodeName, std::string> addresses;  // at which it calls its peers
   uint64_t lineage = 0;
   LogRole role = LogRole::gated;
   bool reads = false;  // it is in step, and could answer a query

@@ -28,6 +28,7 @@ Plant::Plant(std::unique_ptr<SiteClock> clock, Environment environment, PlantOpt
       options_(std::move(options)),
       replica_(std::move(replica)),
       addresses_(environment, options_.replica.folder + "/addresses", options_.peer_urls),
+      unaudited_(environment, options_.replica.folder + "/unaudited"),
       sender_(environment.runtime, replica_->store(), *this, options_.sender),
       catalog_(replica_->store().catalog()),
       names_(catalog_),
@@ -165,9 +166,7 @@ Result<bool> Plant::override_gate(const std::string& actor) {
   }
   const std::vector<NodeName> silent = replica_->log().status().waiting_for;
   WEIR_TRY(replica_->log().override_gate());
-  act_until_saved({actor, "override",
-                   fmt::format("{} went on without {}", environment_.transport.self(),
-                               silent.empty() ? "a peer" : silent.front())});
+  unaudited_.add({actor, "override", silent.empty() ? "a peer" : silent.front()}, [] {});
   overriders_.clear();
   return true;
 }
@@ -178,13 +177,6 @@ void Plant::retry_overrides() {
     if (done.value_or(false)) return;
     if (!done.ok()) log::warning("an override has lapsed: {}", message_of(done.status()));
   }
-}
-
-void Plant::act_until_saved(const Act& act) {
-  this->act(act, [this, act](const Status& saved) {
-    if (saved.ok()) return;
-    environment_.runtime.after(1s, lifetime_.guard([this, act] { act_until_saved(act); }));
-  });
 }
 
 void Plant::replace(const std::string& actor, const NodeName& node, const std::string& url,
@@ -208,8 +200,9 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
                         address};
   if (!is_in_step()) {
     replica_->presume(address);
-    audit_replacement(actor, node, url);
-    return replica_->save_registers(std::move(done));
+    return unaudited_.add({actor, "replace", node, url}, [this, done = std::move(done)]() mutable {
+      replica_->save_registers(std::move(done));
+    });
   }
   act(replacement, [this, done = std::move(done)](const Status& saved) mutable {
     saved.ok() ? replica_->save_registers(std::move(done)) : done(saved);
@@ -217,16 +210,36 @@ void Plant::replace(const std::string& actor, const NodeName& node, const std::s
 }
 
 // Only the audit waits for the log. An address that waited there could undo its correction.
-void Plant::audit_replacement(const std::string& actor, const NodeName& node,
-                              const std::string& url) {
-  if (!is_in_step()) {
-    return environment_.runtime.after(
-        1s, lifetime_.guard([=, this] { audit_replacement(actor, node, url); }));
-  }
+void Plant::audit_late() {
+  const Unaudited::Command* command = unaudited_.oldest();
+  if (command == nullptr || is_auditing_ || !is_in_step()) return;
+  const auto& [actor, action, node, url] = *command;
   const std::string now_at = url_of(node);
-  act_until_saved({actor, "replace",
-                   fmt::format("{} is now at {}{}", node, now_at,
-                               now_at == url ? "" : ", in place of " + url)});
+  const std::string detail =
+      action == "override"
+          ? fmt::format("{} went on without {}", environment_.transport.self(), node)
+          : fmt::format("{} is now at {}{}", node, now_at,
+                        now_at == url ? "" : ", in place of " + url);
+  is_auditing_ = true;
+  act({actor, action, detail}, lifetime_.guard([this](const Status& saved) {
+    is_auditing_ = false;
+    if (saved.ok()) unaudited_.drop_oldest();
+  }));
+}
+
+// An emptied node cannot tell whether its config is later than a replacement. The third node can.
+void Plant::follow_witnesses() {
+  const PeerReports& reports = replica_->reports();
+  for (const NodeName& peer : reports.peers()) {
+    const std::string address = std::string(kPeerPrefix) + peer;
+    for (const NodeName& witness : reports.peers()) {
+      const NodeReport* report = witness == peer ? nullptr : reports.current(witness);
+      if (report == nullptr ||
+          report->registers.set_at(address) != replica_->registers().set_at(address))
+        continue;
+      if (report->addresses.contains(peer)) addresses_.confirmed(peer, report->addresses.at(peer));
+    }
+  }
 }
 
 // A starting node applies nothing until it has heard its peers, so neither their addresses nor a
@@ -311,6 +324,8 @@ void Plant::keep_house() {
   if (is_led) leader_known_at_ = now;
   if (!ticks_) sender_.tick();
   retry_overrides();
+  audit_late();
+  follow_witnesses();
   replica_->judge_fitness();
   replica_->heed_retention();
   replica_->seal_agreement().replace_overruled_files();

@@ -17,6 +17,7 @@
 #include "plant/peer_addresses.h"
 #include "plant/replica.h"
 #include "plant/site_clock.h"
+#include "plant/unaudited.h"
 #include "plant/write_request.h"
 #include "plant/write_rhythm.h"
 
@@ -76,6 +77,8 @@ class Plant final : private SenderHost {
   // takes effect, or lapses, when one is.
   Result<bool> override_gate(const std::string& actor);
   // Tells every node that the dead `node` will come back, empty, with its peer port at `url`.
+  // `then` runs once the commands so far would be audited even after a restart.
+  void when_noted(Task then) { unaudited_.save(std::move(then)); }
   // Without a leader the news goes by the nodes' reports, and is audited once there is one.
   void replace(const std::string& actor, const NodeName& node, const std::string& url,
                Callback<Status> done);
@@ -124,8 +127,8 @@ class Plant final : private SenderHost {
   void register_changed(const std::string& name, const std::string& value);
   Result<bool> is_vouched_for(const std::string& actor) const;
   void retry_overrides();
-  void act_until_saved(const Act& act);
-  void audit_replacement(const std::string& actor, const NodeName& node, const std::string& url);
+  void audit_late();
+  void follow_witnesses();
   void keep_registers();
   void keep_house();
   bool is_in_step() const;
@@ -154,6 +157,8 @@ class Plant final : private SenderHost {
   PlantOptions options_;
   std::unique_ptr<Replica> replica_;
   PeerAddresses addresses_;
+  Unaudited unaudited_;
+  bool is_auditing_ = false;
   Sender sender_;
   const Catalog& catalog_;
   NameCensus names_;

@@ -80,6 +80,7 @@ NodeReport Plant::own_report() const {
   return {.version = std::string(version()),
           .url = options_.peer_urls.contains(self) ? options_.peer_urls.at(self) : "",
           .sightings = replica_->reports().sightings(),
+          .addresses = addresses_.in_use(),
           .lineage = replica_->store().lineage(),
           .role = role(),
           .reads = replica_->log().status().saves,

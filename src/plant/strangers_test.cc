@@ -144,20 +144,46 @@ TEST_F(Strangers, AMistypedAddressDoesNotUndoItsCorrectionOnceThereIsALeader) {
   EXPECT_EQ(leader().plant->replica().registers().set_at("peer/c"), corrected_at);
 }
 
-// Its config is the later word, but an empty disk cannot say so.
-TEST_F(Strangers, KnownBugAnEmptiedNodePrefersAnOldReplacementToItsConfig) {
+TEST_F(Strangers, AnEmptiedNodeLearnsFromTheThirdWhetherItsConfigIsLaterThanAReplacement) {
   Node& moved = follower();
-  Node& emptied = third(moved, leader());
+  Node& witness = leader();
+  Node& emptied = third(moved, witness);
+  const auto url_after_emptying = [&] {
+    stop(emptied);
+    emptied.machine.disk.restore({});
+    start(emptied);
+    scheduler.run_for(3s);
+    return emptied.plant->url_of(moved.machine.self());
+  };
   stop(moved);
   scheduler.run_for(5s);
-  ASSERT_EQ(replace(leader(), moved), ok());
-  stop(emptied);
-  emptied.machine.disk.restore({});
-  emptied.peers_url = "http://later";
-  start(emptied);
-  scheduler.run_for(2s);
-  const std::string url = emptied.plant->url_of(moved.machine.self());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(url, "http://later"), "http://new");
+  ASSERT_EQ(replace(witness, moved), ok());
+  EXPECT_EQ(url_after_emptying(), "http://new");
+
+  stop(witness);
+  witness.peers_url = emptied.peers_url = "http://later";
+  start(witness);
+  EXPECT_EQ(url_after_emptying(), "http://later");
+}
+
+TEST_F(Strangers, CommandsThatEndAWaitAreAuditedThoughTheirNodeRestartsFirst) {
+  write_for(1s);
+  for (Node& node : nodes) stop(node);
+  start(nodes[0]);
+  start(nodes[1]);
+  scheduler.run_for(5s);
+  ASSERT_EQ(replace(nodes[0], nodes[2]), ok());
+  ASSERT_EQ(nodes[0].plant->override_gate("ann"), Result<bool>(true));
+  scheduler.run_for(1s);
+  nodes[2].url = "http://new";
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    for (Node& node : nodes) stop(node);
+    for (Node& node : nodes) start(node);
+    scheduler.run_for(20s);
+    EXPECT_THAT(snapshot(leader())->audit(),
+                testing::ElementsAre(testing::Field(&AuditEvent::action, "replace"),
+                                     testing::Field(&AuditEvent::action, "override")));
+  }
 }
 
 TEST_F(Strangers, ReportsThatWaitedForAFrozenNodeVouchForNoToken) {
