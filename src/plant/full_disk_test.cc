@@ -117,7 +117,8 @@ TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   scheduler.run_for(10s);
   stop(keeper);
   scheduler.run_for(10s);
-  const SnapshotPtr history = snapshot(leader());
+  const auto guarded = [&] { return leader().plant->guard_dropped(snapshot(leader())).value(); };
+  const SnapshotPtr history = guarded();
   Selection selection = everything(*history);
   Rows rows;
   const Status whole = history->scan(selection)->next(rows).status();
@@ -129,7 +130,7 @@ TEST_F(FullDisk, AReadThatMayNeedRowsThatOnlyADeadNodeKeepsIsRefused) {
   keeper.machine.disk.restore({});
   start(keeper);
   scheduler.run_for(30s);
-  EXPECT_FALSE(read(leader()).contains("first 1"));
+  EXPECT_EQ(guarded()->scan(everything(*history))->next(rows).status(), ok());
 }
 
 TEST_F(FullDisk, ADeadNodeThatKeptNoMoreThanTheOthersStopsNoRead) {
@@ -141,7 +142,9 @@ TEST_F(FullDisk, ADeadNodeThatKeptNoMoreThanTheOthersStopsNoRead) {
   scheduler.run_for(10s);
   store_of(leader()).evict_oldest(1);
   scheduler.run_for(10s);
-  EXPECT_FALSE(read(leader()).empty());
+  const SnapshotPtr history = leader().plant->guard_dropped(snapshot(leader())).value();
+  Rows rows;
+  EXPECT_EQ(history->scan(everything(*history))->next(rows), Result<bool>(true));
 }
 
 TEST_F(FullDisk, ThePlantRefusesWritesButGoesOnSendingAndAnswering) {

@@ -90,9 +90,7 @@ void Plant::read(Callback<Result<SnapshotPtr>> done) {
   if (role() == LogRole::gated || role() == LogRole::stopped) {
     return done(unavailable("this node is {}", name_of(role())));
   }
-  replica_->read([this, done = std::move(done)](const Result<SnapshotPtr>& snapshot) mutable {
-    done(snapshot.ok() ? guard_dropped(*snapshot) : snapshot);
-  });
+  replica_->read(std::move(done));
 }
 
 bool Plant::is_in_step() const {

@@ -65,8 +65,7 @@ class Plant final : private SenderHost {
   // Ask before writing a ParsedWrite that `is_back_fill`. `unavailable` while disks are short.
   Status admit_back_fill(uint64_t entry_bytes);
   void act(const Act& act, Callback<Status> done) { write(encode_entry(act), std::move(done)); }
-  // As Replica::read. A read of the snapshot fails if it may need rows that only a peer has which
-  // cannot answer.
+  // As Replica::read.
   void read(Callback<Result<SnapshotPtr>> done);
 
   // Each of these is audited. As Sender::resend, so `refused` unless this node leads.
@@ -90,6 +89,8 @@ class Plant final : private SenderHost {
   std::vector<NodeName> peers_that_keep_more() const;
   // `unavailable` if there is such a peer, or may be.
   Status check_keeps_most() const;
+  // A read of the result fails if it may need rows that only a peer has which cannot answer.
+  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot) const;
   Replica& replica() const { return *replica_; }
   const Sender& sender() const { return sender_; }
   LogRole role() const { return replica_->log().role(); }
@@ -145,7 +146,6 @@ class Plant final : private SenderHost {
   bool has_evicted() const;
   void yield_if_evicted();
   void watch_keepers();
-  Result<SnapshotPtr> guard_dropped(SnapshotPtr snapshot) const;
 
   // plant_health.cc
   std::vector<Alarm> own_alarms() const;
