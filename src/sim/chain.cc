@@ -1,5 +1,7 @@
 #include "sim/chain.h"
 
+#include "link/format/diode_file.h"
+#include "link/test_key.h"
 #include "sim/workload.h"
 
 namespace weir::sim {
@@ -13,6 +15,7 @@ constexpr Duration kSlowLinkRemembered = 2min;
 constexpr Duration kLagPromised = 10s;
 constexpr Duration kOperatorPatience = 6s;
 constexpr double kCalmLoss = 0.02;
+constexpr size_t kAdviceFollowedMax = 2;
 
 Budget budget_for(Run& run, Chain::Fate fate) {
   const bool small = fate == Chain::Fate::beyond_budget || fate == Chain::Fate::beyond_disk;
@@ -48,6 +51,13 @@ Substation& Chain::found_plant(const Substation::Backup& backup) {
 
 void Chain::deliver(const std::string& name, const SharedBytes& bytes) {
   if (listener_) listener_->hear(*bytes);
+  if (original_heard_) {
+    const FileHead head = read_head(*bytes, {{source_, {test_key(source_).public_key()}}});
+    const bool is_original = !head.manifest.health.node.starts_with(source_ + '+');
+    if (!head.rejection && is_original && head.manifest.standing == Standing::leading) {
+      original_heard_ = std::max(*original_heard_, head.manifest.head.position);
+    }
+  }
   office_.deliver(source_, name, bytes);
 }
 
@@ -160,6 +170,11 @@ std::optional<View> Chain::judge(const Server& node, const PinnedSource& pinned,
       run_.mark("office read with a doubted stretch");
     }
     if (!break_allowed_) fail("a new lineage began that no operator asked for");
+    if (original_heard_) run_.mark("a ruling named no loss of the original's");
+    if (pinned.snapshot->breaks().front().facts.old_last < original_heard_) {
+      fail(fmt::format("a ruling named no risk, and left out the original's position {}",
+                       *original_heard_));
+    }
   }
   run_.require(at(where, shown_.judge_status(*view, pinned.status, began)));
   return *view;
@@ -225,6 +240,8 @@ void Chain::require_convergence() {
 
 void Chain::leave_one_plant() {
   if (fate_ == Fate::cloned) {
+    run_.run_for(kOperatorPatience);  // until every replica is open again
+    original_heard_ = Position{};
     if (!plants_.front()->settle(kSettleLimit)) return fail("P9: the original takes no writes");
     const auto alarmed = [&] {
       return office_.chain(source_)->report.state == office::ChainState::forked;
@@ -271,24 +288,55 @@ void Chain::answer_alarms(const office::ChainView& chain) {
   const office::ChainState state = chain.report.state;
   if (state != office::ChainState::halted && state != office::ChainState::forked) return;
   if (chain.report.alarms.empty()) return fail("P4: the chain has stopped with no alarm");
-  if (state == office::ChainState::forked && break_allowed_) {
-    // One plant is left. If the office still hears its own history, it is on that plant's already.
-    const std::optional<office::Successor>& next = chain.report.successor;
-    const bool keep = next && (next->contested || next->may_be_own);
-    // What is held is given up only for a rival, or once a dismissal has not helped.
-    const bool gives_up_held = !keep || std::exchange(dismissed_, true);
-    office_.command({keep ? "dismiss-fork" : "new-lineage",
-                     {{"source", source_},
-                      {"reason", "the plant was restored"},
-                      {"accept", gives_up_held ? "held-data,lost-start" : ""}}});
-    run_.run_for(kOperatorPatience);
-  }
+  if (state == office::ChainState::forked && break_allowed_) rule(chain.report);
   if (fate_ == Fate::within_budget && !waited_too_long_) return;
   for (const office::ChainAlarm& alarm : chain.report.alarms) {
     if (!alarm.resend_code.empty()) plant().resend(alarm.resend_code);
     if (alarm.alarm.code != "gap_lost" || !break_allowed_) continue;
     office_.command({"new-lineage", {{"source", source_}, {"reason", "the range is lost"}}});
   }
+}
+
+// The operator tries what a refusal advises, and then accepts just the risks that it names.
+void Chain::rule(const office::ChainReport& report) {
+  const std::string refusal = std::exchange(refusal_, {});
+  // What follows `start` in the refusal.
+  const auto quoted = [&](std::string_view start, const char* ends) -> std::string {
+    const size_t at = refusal.rfind(start);
+    if (at == std::string::npos) return "";
+    const std::string rest = refusal.substr(at + start.size());
+    return rest.substr(0, rest.find_first_of(ends));
+  };
+  const std::string risks = quoted("use --accept ", " ");
+  const std::string code = quoted("`weir resend ", "`");
+  const bool advises_dismissal =
+      !risks.empty() && refusal.find("dismiss-fork") != std::string::npos;
+  const bool follows_advice =
+      (advises_dismissal || !code.empty()) && advice_followed_++ < kAdviceFollowedMax;
+  office::OfficeCommand command{"dismiss-fork",
+                                {{"source", source_}, {"reason", "the plant was restored"}}};
+  // One plant is left. If the office still hears its own history, it is on that plant's already.
+  if (report.successor && (report.successor->contested || report.successor->may_be_own)) {
+    // A dismissal has not helped, so some of what waits behind a gap is the other's.
+    if (std::exchange(dismissed_, true) && !report.gaps.empty())
+      command.arguments["accept"] = "held-data";
+  } else if (follows_advice && !code.empty()) {
+    plant().resend(code);
+    return run_.run_for(kOperatorPatience);
+  } else if (!follows_advice) {
+    command.verb = "new-lineage";
+    command.arguments["accept"] = risks;
+  }
+  if (follows_advice) run_.mark("advice of a ruling followed");
+  if (!command.arguments["accept"].empty()) {
+    run_.mark("accepted " + command.arguments["accept"]);
+    original_heard_.reset();
+  }
+  const auto outcome = std::make_shared<std::optional<Status>>();
+  office_.command(command, [outcome](const Status& status) { *outcome = status; });
+  run_.await([&] { return outcome->has_value(); }, kOperatorPatience);
+  if (absl::IsFailedPrecondition(outcome->value_or(ok()))) refusal_ = message_of(**outcome);
+  if (refusal_.empty()) run_.run_for(kOperatorPatience);
 }
 
 void Chain::fail(std::string_view what) {

@@ -63,6 +63,7 @@ class Chain {
   bool office_comes_to(const std::function<bool(const View&)>& wanted, Duration limit,
                        bool live = true);
   void answer_alarms(const office::ChainView& chain);
+  void rule(const office::ChainReport& report);
   void leave_one_plant();
   void fail(std::string_view what);
 
@@ -83,6 +84,11 @@ class Chain {
   bool has_shown_rows_ = false;
   bool waited_too_long_ = false;  // for other chains to heal, with its own link still broken
   bool dismissed_ = false;
+  std::string refusal_;  // of the last `new-lineage`
+  size_t advice_followed_ = 0;
+  // How far the original's files have gone that reached a calm office while its clone ran, unless a
+  // ruling has named their loss.
+  std::optional<Position> original_heard_;
   bool break_allowed_ = false;
 };
 

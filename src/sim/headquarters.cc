@@ -130,15 +130,17 @@ void Headquarters::read_on(const NodeName& name, const std::string& source,
   });
 }
 
-void Headquarters::command(office::OfficeCommand command) {
+void Headquarters::command(office::OfficeCommand command, std::function<void(const Status&)> done) {
   OfficeNode* node = any_running();
   if (node == nullptr) return;
   command.actor = "operator";
-  node->machine.post([this, node, command = std::move(command)] {
-    node->process->run(command, [this, verb = command.verb](const Result<std::string>& outcome) {
-      run_.note("{}: {}", verb, outcome.ok() ? *outcome : message_of(outcome.status()));
-      if (outcome.ok()) run_.mark(verb);
-    });
+  node->machine.post([this, node, command = std::move(command), done = std::move(done)] {
+    node->process->run(
+        command, [this, done, verb = command.verb](const Result<std::string>& outcome) {
+          run_.note("{}: {}", verb, outcome.ok() ? *outcome : message_of(outcome.status()));
+          if (outcome.ok()) run_.mark(verb);
+          if (done) done(outcome.status());
+        });
   });
 }
 

@@ -26,7 +26,7 @@ class Headquarters {
   void read_on(const NodeName& node, const std::string& source,
                Callback<const Server&, const PinnedSource&> done);
   // Through any node that runs.
-  void command(office::OfficeCommand command);
+  void command(office::OfficeCommand command, std::function<void(const Status&)> done = {});
   // Stops the nodes whose copy of `source` differs from one that has `shown`, removes those copies,
   // and starts the nodes again.
   void remove_unshown_copies(const std::string& source, const Boundary& shown);

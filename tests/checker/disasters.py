@@ -75,13 +75,5 @@ def follow_new_lineage(source: str, office: Desk, chance: random.Random) -> None
 
     wait_until(forked, f"fork of {source}", office.patience_s)
     time.sleep(TELEPHONE_S)
-    words = [
-        "source",
-        "new-lineage",
-        source,
-        "--reason",
-        "restored",
-        "--accept",
-        "held-data,lost-start",
-    ]
+    words = ["source", "new-lineage", source, "--reason", "restored"]
     office.insist("new-lineage", words, chance, done="is neither halted nor forked")

@@ -56,7 +56,7 @@ class Desk:
             result = weir(*words, *options, check=False, timeout=COMMAND_TIMEOUT_S)
         except subprocess.TimeoutExpired:
             return [repr(node), None, ""]
-        return [repr(node), result.returncode, (result.stdout + result.stderr)[:300]]
+        return [repr(node), result.returncode, (result.stdout + result.stderr)[-1000:]]
 
     def _any_node(self, chance: random.Random) -> Node:
         return chance.choice([node for node in self.nodes if node.up] or self.nodes)
@@ -77,11 +77,16 @@ class Desk:
         return tries[0]
 
     def insist(self, verb: str, words: list[str], chance: random.Random, done: str = "") -> None:
-        """Repeats a command until it succeeds, or is refused with `done` after an earlier try."""
+        """Repeats a command until it succeeds, or is refused with `done` after an earlier try.
+
+        A try accepts only the risks that the last refusal has named.
+        """
 
         def attempt() -> bool:
             time.sleep(RETRY_S if tries else 0)
-            tries.append(self._run(words, self._any_node(chance)))
+            named = re.search(r"use (--accept) (\S+)", tries[-1][2]) if tries else None
+            accept = list(named.groups()) if named else []
+            tries.append(self._run(words + accept, self._any_node(chance)))
             _, code, said = tries[-1]
             assert code == 0 or (done and done in said and len(tries) > 1), said
             return True

@@ -38,10 +38,12 @@ std::optional<Successor> successor_among(const std::vector<const ReplicaReport*>
                       kept_by_skipping);
   };
   std::optional<Successor> best;
+  Position old_head;
   for (const ReplicaReport* report : reports) {
     const std::optional<Successor>& successor = report->chain.successor;
     if (report->state != ReplicaState::open || !successor) continue;
     if (!best || knowledge(*successor) > knowledge(*best)) best = successor;
+    best->old_head = old_head = std::max(old_head, successor->old_head);
   }
   return best;
 }

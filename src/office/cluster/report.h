@@ -89,6 +89,7 @@ struct Successor {
   // has it, and the break that gives the gap up.
   std::string resend_code;
   std::optional<LineageBreak> past_gap;
+  Position old_head;  // the furthest plant position that has been heard of the chain's own history
 };
 
 // A chain as one replica sees it.
@@ -129,8 +130,9 @@ struct ReplicaReport {
   uint64_t stored_bytes = 0;
   RetentionReport retention;
   std::optional<Fork> fork;
-  Position fills_through;     // as ForkWatch::shared_gap_end
-  std::vector<Alarm> alarms;  // about this copy, not the chain
+  std::vector<Landmark> foreign_landmarks;  // as ForkWatch::foreign_landmarks
+  Position fills_through;                   // as ForkWatch::shared_gap_end
+  std::vector<Alarm> alarms;                // about this copy, not the chain
   ChainReport chain;
 };
 
@@ -167,8 +169,8 @@ struct NodeReport {
   std::map<std::string, ReplicaReport> replicas;     // by source
   std::set<NodeName> unheard;                        // the nodes that it takes to be down
   std::map<std::string, std::string> failing_reads;  // why, for the sources where that has lasted
-  // By source, then by epoch: the furthest head among the files that wait here for a ruling.
-  std::map<std::string, std::map<uint64_t, Position>> piled_heads;
+  // By source: the furthest head among the old history's files that wait here for a ruling.
+  std::map<std::string, Position> piled_heads;
 };
 
 }  // namespace weir::office

@@ -215,14 +215,13 @@ class Planner {
     return held;
   }
 
-  // A node at which files wait that the ruling would set aside, though they go beyond `applied`.
-  std::optional<NodeName> node_with_old_files(const Successor& successor, Position applied) const {
+  // A node at which files of the old history wait that go beyond `applied`.
+  std::optional<NodeName> node_with_old_files(Position applied) const {
     for (const NodeName& node : directory_.members()) {
       const NodeReport* report = roster_.report_of(node);
-      if (report == nullptr || !report->piled_heads.contains(argument("source"))) continue;
-      for (const auto& [epoch, head] : report->piled_heads.at(argument("source"))) {
-        if (head > applied && std::ranges::count(successor.retired_epochs, epoch) > 0) return node;
-      }
+      if (report == nullptr) continue;
+      const auto head = report->piled_heads.find(argument("source"));
+      if (head != report->piled_heads.end() && head->second > applied) return node;
     }
     return std::nullopt;
   }
@@ -243,7 +242,11 @@ class Planner {
           name);
     }
     const std::optional<Range> held = successor->rival ? held_in(*source) : std::nullopt;
-    const bool gap_first = held && successor->past_gap && is_named(kOldGap, argument("accept"));
+    const Position applied = open.front()->holdings.applied;
+    const std::optional<NodeName> piled_on =
+        successor->rival ? node_with_old_files(applied) : std::nullopt;
+    const bool gap_first =
+        held && !piled_on && successor->past_gap && is_named(kOldGap, argument("accept"));
     if (gap_first) {
       successor = Successor{.facts = *successor->past_gap,
                             .plant_has_gap = !successor->resend_code.empty()};
@@ -251,10 +254,13 @@ class Planner {
     std::vector<Risk> risks = risks_of(*successor, name);
     if (gap_first) {
       risks.push_back({std::string(kOldGap)});
-    } else if (const auto node = node_with_old_files(*successor, open.front()->holdings.applied)) {
-      risks.push_back(piled_files_risk(name, *node));
+    } else if (piled_on) {
+      risks.push_back(piled_files_risk(name, *piled_on));
     } else if (held) {
       risks.push_back(held_data_risk(*successor, name, *held));
+    } else if (successor->old_head > applied) {
+      const Position shown = open.front()->position;
+      risks.push_back(old_end_risk(name, {shown, shown + (successor->old_head - applied)}));
     }
     if (successor->splits_era && open.size() < source->placement.replicas.size()) {
       risks.push_back({"absent-replica", fmt::format("a replica of {} is not open, and may have "

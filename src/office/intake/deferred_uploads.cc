@@ -92,14 +92,30 @@ void DeferredUploads::note(const Destinations& destinations) {
 }
 
 void DeferredUploads::keep(SharedBytes file, KeyId key, Task done) {
+  keep_read([file = std::move(file)] { return file; }, key, std::move(done));
+}
+
+void DeferredUploads::keep(std::shared_ptr<const File> file, KeyId key, Task done) {
+  auto read = [file = std::move(file)]() -> Result<SharedBytes> {
+    WEIR_ASSIGN(const uint64_t size, file->size());
+    WEIR_ASSIGN(std::string bytes, file->read(0, std::min(size, kFileBytesMax)));
+    return share(std::move(bytes));
+  };
+  keep_read(std::move(read), key, std::move(done));
+}
+
+void DeferredUploads::keep_read(std::function<Result<SharedBytes>()> read, KeyId key, Task done) {
   if (!sieve_) sieve_ = std::make_shared<Sieve>(at_replicas_);
-  files_.keep([sieve = sieve_, file = std::move(file), key] { return sieve->sift(*file, key); },
-              [this, done = std::move(done)](const Status& kept) mutable {
-                dropping_ = !kept.ok();
-                // The sieve may count on packets that did not reach the disk.
-                if (dropping_) sieve_.reset();
-                done();
-              });
+  auto sift = [sieve = sieve_, read = std::move(read), key]() -> Result<ParkedFiles::Contents> {
+    WEIR_ASSIGN(const SharedBytes file, read());
+    return sieve->sift(*file, key);
+  };
+  files_.keep(std::move(sift), [this, done = std::move(done)](const Status& kept) mutable {
+    dropping_ = !kept.ok();
+    // The sieve may count on packets that did not reach the disk.
+    if (dropping_) sieve_.reset();
+    done();
+  });
 }
 
 }  // namespace weir::office

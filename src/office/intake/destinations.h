@@ -20,10 +20,15 @@ struct Destinations {
   size_t majority = 1;
   bool forked = false;  // then none takes any packet, but sealed ones up to `fills_through`
   Position fills_through;
+  // What shows a file not to be of a forked chain's own history.
+  std::set<uint64_t> foreign_epochs;
+  std::set<Landmark> foreign_landmarks;
 
   static Destinations of(const std::string& source, const SourceRecord& record,
                          const Roster& roster);
 
+  // Whether a file that the fork keeps out may have some of the chain's own history that it lacks.
+  bool may_continue_old_history(const Manifest& manifest) const;
   bool wanted_by(const Destination& destination, const PacketLabel& packet) const;
   bool wanted_by_any(const PacketLabel& packet) const;
   // By each that takes sealed packets, and so missing from the office as a whole.

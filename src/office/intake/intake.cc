@@ -220,16 +220,34 @@ void Intake::route(const JobPtr& job) {
   }
   if (job->asks_if_stored()) return finish(*job, check_stored(*job, record));
   job->awaits_ruling = job->patient() && awaits_ruling(*job, record);
-  deferred_.at(source).note(job->destinations);
+  if (!job->destinations.forked) deferred_.at(source).note(job->destinations);
+  const bool keeps =
+      !job->patient() && job->destinations.may_continue_old_history(job->head.manifest);
+  keeps ? keep_for_the_ruling(job) : pass_on(job);
+}
+
+void Intake::pass_on(const JobPtr& job) {
   unpack_then(job, false, [this, job](const std::vector<Packet>& live) {
     send_live(job, live);
     send_bulk(job);
   });
 }
 
+// The plant that sent it may be gone. The rival's files are not kept, since a ruling for the rival
+// names whatever that plant can no longer send.
+void Intake::keep_for_the_ruling(const JobPtr& job) {
+  DeferredUploads& deferred = deferred_.at(job->head.source);
+  std::visit(
+      [&](const auto& file) {
+        deferred.keep(file, job->head.key_id, [this, job] { pass_on(job); });
+      },
+      job->offer.file);
+}
+
 // What a forked chain does not take may be all that is left of the history that wins. But a pile
-// that outlasts the ruling and meets another fork may be its cause, and would be so for ever,
-// unless the rival has an epoch that the next ruling sets aside.
+// that outlasts the ruling and meets another fork may be its cause, and would be so for ever. So it
+// goes then, if that ruling gave up what waits, and the rival has no epoch for the next to set
+// aside.
 bool Intake::awaits_ruling(const Job& job, const SourceRecord& record) {
   if (job.head.manifest.standing == Standing::exported) return false;
   const Duration now = environment_.runtime.now();
@@ -242,24 +260,29 @@ bool Intake::awaits_ruling(const Job& job, const SourceRecord& record) {
              return !record.retired_epochs.contains(epoch);
            });
   };
-  if (job.destinations.forked &&
-      (!pile.forked_after || std::ranges::any_of(record.placement.replicas, knows_a_rival))) {
+  if (job.destinations.forked && (!pile.forked_after || record.held_dropped_by != record.rulings ||
+                                  std::ranges::any_of(record.placement.replicas, knows_a_rival))) {
     pile.forked_after = record.rulings;
   }
   if (!job.destinations.forked || pile.forked_after != record.rulings) {
-    pile.heads.clear();
+    pile.furthest.reset();
     return false;
   }
-  Position& head = pile.heads[job.origin().epoch];
-  head = std::max(head, job.origin().head.position);
+  const Manifest& manifest = job.head.manifest;
+  if (pile.furthest && !job.destinations.may_continue_old_history(*pile.furthest))
+    pile.furthest.reset();
+  if (job.destinations.may_continue_old_history(manifest) &&
+      (!pile.furthest || pile.furthest->head.position < manifest.head.position)) {
+    pile.furthest = manifest;
+  }
   return true;
 }
 
-std::map<std::string, std::map<uint64_t, Position>> Intake::piled_heads() const {
-  std::map<std::string, std::map<uint64_t, Position>> heads;
+std::map<std::string, Position> Intake::piled_heads() const {
+  std::map<std::string, Position> heads;
   for (const auto& [source, pile] : piles_) {
     const bool waits = environment_.runtime.now() - pile.seen_at <= kPileRemembered;
-    if (waits && !pile.heads.empty()) heads[source] = pile.heads;
+    if (waits && pile.furthest) heads[source] = pile.furthest->head.position;
   }
   return heads;
 }

@@ -63,7 +63,7 @@ class Intake {
   const std::map<std::string, uint64_t>& files() const { return files_; }
   // The sources whose live files have come to this node in the last moments.
   std::set<std::string> landing_sources() const;
-  std::map<std::string, std::map<uint64_t, Position>> piled_heads() const;
+  std::map<std::string, Position> piled_heads() const;
   Room room() const { return diodes_.room(); }
   const Forwarder& forwarder() const { return forwarder_; }
   std::vector<Alarm> alarms() const;
@@ -76,7 +76,7 @@ class Intake {
   struct Pile {
     Duration seen_at{};
     std::optional<uint64_t> forked_after;  // how many rulings there were when it met a fork
-    std::map<uint64_t, Position> heads;    // as in NodeReport::piled_heads
+    std::optional<Manifest> furthest;      // of those that may continue the old history
   };
 
   bool is_cut_off_from(const std::string& source) const;
@@ -85,6 +85,8 @@ class Intake {
   void turn_away(const JobPtr& job, const Status& why);
   void verify(const JobPtr& job);
   void route(const JobPtr& job);
+  void pass_on(const JobPtr& job);
+  void keep_for_the_ruling(const JobPtr& job);
   bool awaits_ruling(const Job& job, const SourceRecord& record);
   static Status check_stored(const Job& job, const SourceRecord& record);
   void unpack_then(const JobPtr& job, bool bulk, Callback<std::vector<Packet>> then);

@@ -13,6 +13,7 @@ namespace {
 constexpr Duration kContestedWithin = 2s;
 constexpr Duration kRetiredHeardFor = 10s;
 constexpr size_t kRivalEpochsMax = 256;
+constexpr size_t kOwnSinceForkMax = 512;
 
 std::string another_way(const Manifest& manifest) {
   return fmt::format("it is at position {}, by another way", manifest.head.position);
@@ -21,14 +22,16 @@ std::string another_way(const Manifest& manifest) {
 }  // namespace
 
 // If only the history that was set aside goes on, at the pace of a living plant, then the ruling
-// was a mistake. Replays come faster, or out of order.
+// was a mistake. Replays come faster, or out of order. Files that have waited for the ruling are
+// taken in first.
 bool ForkWatch::is_still_sent(const Manifest& retired) {
   const Duration now = runtime_.now();
   if (retired.standing != Standing::leading) return false;
   if (!retired_since_ || retired_since_->session != retired.session ||
+      retired_since_->position != store_.position() ||
       abs((retired.log_time - retired_since_->log_time) - (now - retired_since_->at)) >
           kRetiredHeardFor / 4) {
-    retired_since_ = Heard{retired.session, retired.log_time, now};
+    retired_since_ = Heard{retired.session, retired.log_time, now, store_.position()};
   }
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
   return now - retired_since_->at >= kRetiredHeardFor &&
@@ -49,14 +52,24 @@ std::optional<std::string> ForkWatch::evidence_against(const Manifest& manifest)
 
 ForkWatch::Claim ForkWatch::judge(const Manifest& manifest, bool is_set_aside) {
   const bool leading = manifest.standing == Standing::leading;
+  if (is_set_aside) {
+    set_aside_landmarks_.add(manifest, record_.breaks.back().facts.doubted_through + 1);
+  }
+  // A history that has had an election since it was set aside forks the chain anew.
+  is_set_aside |= is_own(newest_epoch(manifest)) && set_aside_landmarks_.follow(manifest);
   if (is_set_aside || record_.retired_epochs.contains(newest_epoch(manifest))) {
     if (!is_still_sent(manifest)) return Claim::retired;
     declare("the history that was set aside is the only one being sent");
   } else if (std::optional<std::string> evidence = evidence_against(manifest)) {
     declare(*std::move(evidence));
+    rival_landmarks_.follow(manifest);
+  } else if (fork_ && rival_landmarks_.follow(manifest)) {
+    // The search may have gone on to another of its files.
   } else {
     if (manifest.head.position > furthest_.head.position) furthest_ = descent_of(manifest);
     if (leading) own_ = manifest;
+    if (leading && fork_) own_since_fork_.try_emplace(manifest.head.landmark(), manifest);
+    if (own_since_fork_.size() > kOwnSinceForkMax) own_since_fork_.erase(own_since_fork_.begin());
     return Claim::own;
   }
   if (leading) note_rival(manifest);
@@ -67,18 +80,31 @@ void ForkWatch::tick() {
   // Across a gap, or to an empty store, a rival passes for the chain's own.
   if (store_.contradicts(furthest_.lineage, furthest_.epochs, furthest_.head)) furthest_ = {};
   if (store_.complete_through().era != store_.breaks().size()) return;
-  if (rival_) rival_search_.look(*rival_, {});
+  if (rival_) rival_search_.look(*rival_, [this] { note_parting(*rival_search_.finding()); });
   if (!own_) return;
   own_search_.look(*own_, [this] {
     if (!own_search_.finding()->parting.from_newest) return;
     const Manifest manifest = own_search_.finding()->manifest;
     declare(another_way(manifest));
     if (newest_epoch(furthest_) == newest_epoch(manifest)) furthest_ = {};
+    note_parting(*own_search_.finding());
     own_.reset();
     rival_.reset();
     note_rival(manifest);
     rival_search_.take_over(own_search_);
   });
+}
+
+void ForkWatch::note_parting(const PartingSearch::Finding& found) {
+  if (!found.parting.from_newest) return;
+  rival_landmarks_.add(found.manifest, found.parting.apart->position);
+  std::erase_if(own_since_fork_,
+                [this](const auto& own) { return rival_landmarks_.follow(own.second); });
+  if (rival_landmarks_.has(furthest_.head.landmark())) furthest_ = {};
+  if (!own_since_fork_.empty() &&
+      furthest_.head.position < own_since_fork_.rbegin()->first.position) {
+    furthest_ = descent_of(own_since_fork_.rbegin()->second);
+  }
 }
 
 void ForkWatch::note_rival(const Manifest& manifest) {
@@ -121,6 +147,13 @@ void ForkWatch::heed_rulings() {
       (!gave_up_a_gap || rulings_ + 1 != record_.rulings)) {
     furthest_ = record_.breaks.back().followed.value_or(Descent());
   }
+  if (dismissed) {
+    set_aside_landmarks_.add(rival_landmarks_);
+  } else {
+    set_aside_landmarks_ = {};
+  }
+  rival_landmarks_ = {};
+  own_since_fork_.clear();
   rulings_ = record_.rulings;
   own_.reset();
   rival_.reset();
@@ -138,6 +171,13 @@ bool ForkWatch::is_own(uint64_t epoch) const {
     return std::ranges::count(epochs, epoch, &Epoch::id) > 0;
   };
   return has_it(furthest_.epochs) || has_it(store_.epochs());
+}
+
+std::vector<Landmark> ForkWatch::foreign_landmarks() const {
+  if (!fork_) return {};
+  std::vector<Landmark> landmarks = rival_landmarks_.sample();
+  std::ranges::copy(set_aside_landmarks_.sample(), std::back_inserter(landmarks));
+  return landmarks;
 }
 
 std::optional<Position> ForkWatch::shared_gap_end() const {
@@ -174,6 +214,7 @@ std::optional<Successor> ForkWatch::successor() const {
     }
     successor.resend_code = resend_code(store_.source(), rival_->lineage, missing);
   }
+  successor.old_head = furthest_.head.position;
   const std::optional<Duration> own_heard_at = manifests_.heard_at();
   successor.contested = own_heard_at && *own_heard_at > rival_heard_at_ - kContestedWithin;
   return successor;

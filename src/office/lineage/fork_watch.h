@@ -3,6 +3,7 @@
 
 #include "office/cluster/directory.h"
 #include "office/lag/manifest_tracker.h"
+#include "office/lineage/foreign_landmarks.h"
 #include "office/lineage/parting_search.h"
 #include "store/office_store.h"
 
@@ -53,6 +54,10 @@ class ForkWatch {
   ForkMemory memory() const { return {fork_, rulings_, furthest_}; }
   // Whether the chain's own history is known to have this epoch.
   bool is_own(uint64_t epoch) const;
+  // Whether a file with this head is of a history that was set aside, though its epoch goes on.
+  bool is_set_aside(const Landmark& head) const { return set_aside_landmarks_.has(head); }
+  // While the chain is forked: boundaries by which a file is known not to be of its own history.
+  std::vector<Landmark> foreign_landmarks() const;
   // If the rival parted only in what is held behind a gap: how far it has the chain's own history.
   // The gap may be filled up to there, whichever history is chosen.
   std::optional<Position> shared_gap_end() const;
@@ -64,10 +69,12 @@ class ForkWatch {
     uint64_t session = 0;
     Duration log_time{};
     Duration at{};
+    Position position;  // of the store
   };
 
   bool is_still_sent(const Manifest& retired);
   std::optional<std::string> evidence_against(const Manifest& manifest) const;
+  void note_parting(const PartingSearch::Finding& found);
   void note_rival(const Manifest& manifest);
 
   Runtime& runtime_;
@@ -82,6 +89,11 @@ class ForkWatch {
   std::optional<Manifest> rival_;  // its newest
   PartingSearch own_search_;
   PartingSearch rival_search_;
+  // By head, the furthest that have passed for its own since the fork. A plant that was resumed
+  // with its memory does so too, until its landmarks have been checked.
+  std::map<Landmark, Manifest> own_since_fork_;
+  ForeignLandmarks rival_landmarks_;
+  ForeignLandmarks set_aside_landmarks_;
   Duration rival_heard_at_{};
   std::optional<Heard> retired_since_;
 };

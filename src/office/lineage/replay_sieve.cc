@@ -8,7 +8,6 @@ namespace weir::office {
 namespace {
 
 constexpr size_t kWaitingMax = 64;
-constexpr size_t kLateHeadsMax = 1024;
 
 }  // namespace
 
@@ -42,16 +41,11 @@ std::optional<Landmark> ReplaySieve::telling_landmark(const Manifest& manifest) 
   return *found;
 }
 
-ReplaySieve::Kind ReplaySieve::kind_by_manifest(const Landmark& head) const {
-  const bool is_late = late_since_ == record_.rulings && std::ranges::count(late_heads_, head) > 0;
-  return is_late ? Kind::late : Kind::other;
-}
-
 void ReplaySieve::check(uint64_t epoch, const Landmark& head, std::optional<Landmark> telling,
                         Callback<Result<Kind>> done) {
   const bool checks_head = may_be_replay(epoch, head);
   // Packets wait behind their manifest.
-  if (!checks_head && !telling && waiting_ == 0) return done(kind_by_manifest(head));
+  if (!checks_head && !telling && waiting_ == 0) return done(Kind::other);
   ++waiting_;
   runtime_.offload(
       lane_,
@@ -66,19 +60,15 @@ void ReplaySieve::check(uint64_t epoch, const Landmark& head, std::optional<Land
         // If this cannot be read, a late file stops the chain, which is safe.
         return telling && is_earlier(*telling).value_or(false) ? Kind::late : Kind::other;
       },
-      lifetime_.guard([this, head, telling, rulings = record_.rulings,
-                       done = std::move(done)](const Result<Kind>& kind) mutable {
+      lifetime_.guard([this, telling, done = std::move(done)](const Result<Kind>& kind) mutable {
         --waiting_;
         // Damage may never be mended. A refused file's packets would wait in a queue until then,
         // with all later ones behind them, and the chain would not count as halted.
         if (absl::IsDataLoss(kind.status())) return done(Kind::replay);
         if (!kind.ok() || *kind == Kind::replay) return done(kind);
-        if (std::exchange(late_since_, rulings) != rulings) late_heads_.clear();
-        if (*kind == Kind::late) late_heads_.push_back(head);
-        if (late_heads_.size() > kLateHeadsMax) late_heads_.pop_front();
         const bool had_all_eras = store_.complete_through().era == store_.breaks().size();
         if (*kind == Kind::other && telling && had_all_eras) cleared_ = telling;
-        done(kind_by_manifest(head));
+        done(kind);
       }));
 }
 

@@ -3,8 +3,6 @@
 // One that the office never had is known by a landmark from after the two histories parted.
 #pragma once
 
-#include <deque>
-
 #include "office/cluster/directory.h"
 #include "store/office_store.h"
 
@@ -25,10 +23,9 @@ class ReplaySieve {
 
   // The landmark that would show the file to be late, if it may be.
   std::optional<Landmark> telling_landmark(const Manifest& manifest) const;
-  // Tells the kind of a file with this newest epoch and head. Packets go by their file's manifest.
-  // That reads the disk
-  // until the plant has had an election or passed the earlier lineage's end; otherwise it tells at
-  // once. If the read fails, the file is best left for its next copy.
+  // Tells the kind of a file with this newest epoch and head. That reads the disk until the plant
+  // has had an election or passed the earlier lineage's end; otherwise it tells at once. If the
+  // read fails, the file is best left for its next copy.
   void check(uint64_t epoch, const Landmark& head, std::optional<Landmark> telling,
              Callback<Result<Kind>> done);
   // Whether so many checks wait that a file is best left for its next copy.
@@ -36,7 +33,6 @@ class ReplaySieve {
 
  private:
   bool is_in_an_earlier_lineage(uint64_t epoch) const;
-  Kind kind_by_manifest(const Landmark& head) const;
   bool may_be_replay(uint64_t epoch, const Landmark& head) const;
 
   Runtime& runtime_;
@@ -44,8 +40,6 @@ class ReplaySieve {
   const SourceRecord& record_;
   Lane lane_;
   size_t waiting_ = 0;
-  std::deque<Landmark> late_heads_;
-  uint64_t late_since_ = 0;          // this many rulings
   std::optional<Landmark> cleared_;  // the last telling landmark that no earlier lineage had
   Lifetime lifetime_;
 };

@@ -65,6 +65,16 @@ Risk piled_files_risk(const std::string& source, const NodeName& node) {
                       source, node)};
 }
 
+Risk old_end_risk(const std::string& source, Range lacked) {
+  return {
+      std::string(kHeldData),
+      fmt::format("the old history of {} went on through positions {} to {}, which this would "
+                  "leave out for good. Start any node that is down, and run dismiss-fork, which "
+                  "takes in what has reached the office. Rule again once the fork is back. If "
+                  "they are still missing then, only the old plant has them",
+                  source, lacked.after + 1, lacked.last)};
+}
+
 bool is_named(std::string_view risk, const std::string& names) {
   const std::set<std::string> named = absl::StrSplit(names, ',');
   return named.contains(std::string(risk));

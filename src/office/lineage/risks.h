@@ -18,6 +18,8 @@ std::vector<Risk> risks_of(const Successor& successor, const std::string& source
 Risk held_data_risk(const Successor& successor, const std::string& source, Range held);
 // The same, while files of the old history wait on that node.
 Risk piled_files_risk(const std::string& source, const NodeName& node);
+// The same, if the old history has been heard to go on through `lacked`, in shown positions.
+Risk old_end_risk(const std::string& source, Range lacked);
 
 bool is_named(std::string_view risk, const std::string& names);
 

@@ -202,9 +202,7 @@ TEST(Fork, AResumedPlantThatHasOutrunItsLandmarksLosesNothingIfTheRefusalsAreFol
   forced["accept"] = "same-history,held-data";
   const test_store::Table saved = test_store::table_of(world.plant().store().snapshot());
   ASSERT_EQ(world.run("new-lineage", forced).status(), ok());
-  ASSERT_TRUE(world.reaches(ChainState::halted));
-  ASSERT_TRUE(world.plant().sender().resend(world.chain().report.alarms.at(0).resend_code).ok());
-  ASSERT_TRUE(world.catches_up());
+  ASSERT_TRUE(world.catches_up());  // from the files that were kept for the ruling
   expect_shows_all_of(world, saved);
 }
 
@@ -250,7 +248,12 @@ TEST(Fork, ASecondRestoreJustAfterTheRulingIsAnotherFork) {
   TestPlant& second = world.start_plant("s01", older);
   world.run_for(300ms);
   second.idle = true;
-  expect_new_lineage_loses_nothing(world);
+  world.run_for(3s);
+  // What the first restored plant saved never arrived.
+  ASSERT_THAT(message_of(world.run("new-lineage", kRuling).status()), HasSubstr("went on through"));
+  std::map<std::string, std::string> forced = kRuling;
+  forced["accept"] = "held-data";
+  expect_new_lineage_loses_nothing(world, forced);
 }
 
 TEST(Fork, AnIdleOriginalIsARivalOfACopyThatWasOnlyHeardBeyondAGap) {

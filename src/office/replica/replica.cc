@@ -16,6 +16,7 @@ constexpr Duration kLivePatience = 100ms;
 constexpr Duration kAwaitedPatience = 1s;
 constexpr Duration kCatchUpPatience = 5s;
 constexpr Duration kRememberEvery = 5s;
+constexpr uint64_t kUnappliedBytesMax = 64 << 20;
 
 std::string memory_path(const std::string& folder) { return folder + "/replica"; }
 
@@ -119,6 +120,7 @@ void Replica::adopt(SourceRecord record) {
     if (record.breaks.size() != record_.breaks.size()) manifests_.retract();
     if (record.held_dropped_by > record_.rulings) store_->drop_held();
   }
+  if (record.breaks.size() != record_.breaks.size()) unapplied_.clear();
   record_ = std::move(record);
   installer_.receiver().set_generation(record_.rulings);
   forks_.heed_rulings();
@@ -127,6 +129,9 @@ void Replica::adopt(SourceRecord record) {
   node_.exchange.attach(*store_, peers_.holders());
   heed_peers();
   start_next_lineage();
+  if (forked_) return;
+  unapplied_bytes_ = 0;
+  for (LiveDelivery& delivery : std::exchange(unapplied_, {})) take(std::move(delivery));
 }
 
 void Replica::update_pause() {
@@ -243,28 +248,37 @@ void Replica::take(LiveDelivery delivery) {
         const bool own =
             hear(delivery.manifest, delivery.file_bytes, *kind == ReplaySieve::Kind::late);
         heed_peers();
-        if (own) installer_.receiver().take_live(delivery.packets);
+        if (own) take_live(std::move(delivery));
       });
 }
 
+void Replica::take_live(LiveDelivery delivery) {
+  if (!forked_) return installer_.receiver().take_live(delivery.packets);
+  if (delivery.packets.empty() || unapplied_bytes_ > kUnappliedBytesMax) return;
+  unapplied_bytes_ += wire::encode(delivery).size();
+  unapplied_.push_back(std::move(delivery));
+}
+
 void Replica::take(const Origin& origin, PacketRun packets, Callback<Status> done) {
-  replays_.check(
-      origin.epoch, origin.head, std::nullopt,
-      [this, origin, packets = std::move(packets),
-       done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
-        if (!kind.ok()) return done(kind.status());
-        if (*kind != ReplaySieve::Kind::other || record_.retired_epochs.contains(origin.epoch))
-          return done(ok());
-        if (installer_.receiver().paused()) {
-          return done(refused("{} is stopped, and takes no spans", store_->source()));
-        }
-        if (!forked_ && awaits_manifest_of(origin.epoch)) {
-          return done(unavailable("the sender of these spans has not been heard yet"));
-        }
-        last_origin_ = origin;
-        earlier_gap_.note_packets(*store_, packets.labels);
-        installer_.receiver().take(std::move(packets), std::move(done));
-      });
+  replays_.check(origin.epoch, origin.head, std::nullopt,
+                 [this, origin, packets = std::move(packets),
+                  done = std::move(done)](const Result<ReplaySieve::Kind>& kind) mutable {
+                   if (!kind.ok()) return done(kind.status());
+                   if (*kind != ReplaySieve::Kind::other ||
+                       record_.retired_epochs.contains(origin.epoch) ||
+                       forks_.is_set_aside(origin.head)) {
+                     return done(ok());
+                   }
+                   if (installer_.receiver().paused()) {
+                     return done(refused("{} is stopped, and takes no spans", store_->source()));
+                   }
+                   if (!forked_ && awaits_manifest_of(origin.epoch)) {
+                     return done(unavailable("the sender of these spans has not been heard yet"));
+                   }
+                   last_origin_ = origin;
+                   earlier_gap_.note_packets(*store_, packets.labels);
+                   installer_.receiver().take(std::move(packets), std::move(done));
+                 });
 }
 
 // And acts on a fork, whoever found it.

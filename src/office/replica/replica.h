@@ -129,6 +129,7 @@ class Replica final : QuorumRead::Reader {
   Diagnosis::Facts facts_for_diagnosis() const;
   void mend();
   bool hear(const Manifest& manifest, uint64_t file_bytes, bool is_set_aside);
+  void take_live(LiveDelivery delivery);
   void heed_peers();
   void heed_retention();
   std::optional<Successor> successor() const;
@@ -163,6 +164,9 @@ class Replica final : QuorumRead::Reader {
   bool forked_ = false;
   std::optional<Position> fills_through_;
   std::map<uint64_t, Duration> unheard_epochs_;  // since when their packets have been coming
+  // Of its own history, from nodes that had yet to learn of the fork, and so kept no copy.
+  std::vector<LiveDelivery> unapplied_;
+  uint64_t unapplied_bytes_ = 0;
   Duration remembered_at_{};
   std::string remembered_;
   Lifetime lifetime_;

@@ -100,6 +100,7 @@ ReplicaReport Replica::report() const {
           .stored_bytes = stats.file_bytes + stats.held_bytes + stats.live_bytes,
           .retention = store_->retention_control().report(),
           .fork = forks_.fork(),
+          .foreign_landmarks = forks_.foreign_landmarks(),
           .fills_through = fills_through_.value_or(Position{}),
           .alarms = alarms(),
           .chain = chain_report_};

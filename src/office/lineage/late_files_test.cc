@@ -1,0 +1,121 @@
+// Files of the old history that reach the office only once its chain has forked.
+#include "office/test_world.h"
+#include "store/test_node.h"
+
+namespace weir::office {
+namespace {
+
+using testing::HasSubstr;
+
+enum class Way : uint8_t { upload, landing, landing_with_the_rivals };
+
+class LateFiles : public testing::TestWithParam<std::tuple<Way, TestPlant::Start>> {
+ protected:
+  // The old plant's last files are held up for `length`, and it is then restored.
+  void restore_with_files_on_their_way(Duration length) {
+    world.run_for(8s);
+    const std::vector<SpanPtr> backup = world.plant().history();
+    world.run_for(4s);
+    world.link().divert = [this](const SharedBytes& file) { late.push_back(file); };
+    world.run_for(length);
+    world.plant().idle = true;
+    world.run_for(300ms);
+    saved = test_store::table_of(world.plant().store().snapshot());
+    world.plant().stop();
+    const auto [way, start] = GetParam();
+    std::vector<SharedBytes> old_files = std::exchange(late, {});
+    if (way != Way::landing_with_the_rivals) world.link().divert = nullptr;
+    world.start_plant("s01", backup, start);
+    world.run_for(way == Way::landing_with_the_rivals ? 1s : 12s);
+    world.link().divert = nullptr;
+    std::ranges::copy(old_files, std::back_inserter(late));
+    for (size_t file = 0; file < late.size(); ++file) {
+      if (way == Way::upload) {
+        world.deliver(late[file], "o6");
+        world.run_for(5ms);
+      } else {
+        ASSERT_EQ(publish_file(world.machine("o6").disk, fmt::format("/landing/{:08}", file),
+                               *late[file]),
+                  ok());
+      }
+    }
+    world.run_for(5s);
+    ASSERT_EQ(world.chain().report.state, ChainState::forked);
+  }
+
+  void follow_the_advice(const std::string& refusal) {
+    ASSERT_THAT(refusal, HasSubstr("--accept held-data"));
+    ASSERT_THAT(refusal, HasSubstr("dismiss-fork"));
+    ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+    world.run_for(2s);
+    ASSERT_TRUE(world.reaches(ChainState::forked));
+    world.run_for(3s);
+    ASSERT_EQ(world.run("new-lineage", kRuling).status(), ok());
+  }
+
+  void expect_the_advice_keeps_them() {
+    const Status ruled = world.run("new-lineage", kRuling).status();
+    if (!ruled.ok()) follow_the_advice(message_of(ruled));
+    world.run_for(5s);
+    for (const ChainAlarm& alarm : world.chain().report.alarms) {
+      if (!alarm.resend_code.empty())
+        ASSERT_TRUE(world.plant().sender().resend(alarm.resend_code).ok());
+    }
+    const test_store::Table new_rows = test_store::table_of(world.plant().store().snapshot());
+    ASSERT_TRUE(world.catches_up());
+    const test_store::Table shown = test_store::table_of(world.read().value().snapshot);
+    for (const auto& [sample, write] : saved) ASSERT_TRUE(shown.contains(sample)) << write;
+    for (const auto& [sample, write] : new_rows) ASSERT_EQ(shown.at(sample).bits, write.bits);
+  }
+
+  World world{{.office = {.landing = {.folder = "/landing", .settle = 3s}}}};
+  std::vector<SharedBytes> late;
+  test_store::Table saved;
+};
+
+TEST_P(LateFiles, AFewAreKeptByAnOperatorWhoAcceptsNoRisk) {
+  restore_with_files_on_their_way(3s);
+  expect_the_advice_keeps_them();
+}
+
+TEST_P(LateFiles, SoAreMany) {
+  restore_with_files_on_their_way(40s);
+  expect_the_advice_keeps_them();
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Fork, LateFiles,
+    testing::Combine(testing::Values(Way::upload, Way::landing, Way::landing_with_the_rivals),
+                     testing::Values(TestPlant::Start::from_disk, TestPlant::Start::with_memory)));
+
+TEST(LateFilesOnDisk, OutlastARestartOfTheWholeOfficeAndAreNamedWhileTheirNodeIsDown) {
+  World world({});
+  world.link().divert = [&](const SharedBytes& file) { world.deliver(file, "o6"); };
+  world.run_for(3s);
+  TestPlant& original = world.plant();
+  world.start_plant("s01");
+  ASSERT_TRUE(world.reaches(ChainState::forked));
+  world.run_for(5s);
+  original.idle = true;
+  world.run_for(6s);
+  original.stop();
+  world.run_for(1s);
+  world.link().divert = nullptr;
+  for (const NodeName& node : world.up()) world.restart(node);
+  world.run_for(5s);
+  world.crash("o6");
+  world.run_for(5s);
+  EXPECT_THAT(message_of(world.run("new-lineage", kRuling).status()),
+              HasSubstr("node that is down"));
+
+  world.start("o6");
+  world.run_for(3s);
+  ASSERT_EQ(world.run("dismiss-fork", kRuling).status(), ok());
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  world.run_for(2s);
+  EXPECT_EQ(world.read().value().snapshot->breaks().at(0).facts.old_last,
+            original.store().position());
+}
+
+}  // namespace
+}  // namespace weir::office
