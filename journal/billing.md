@@ -58,8 +58,7 @@ What the model changed:
 - Nearly all totals withheld at first were of meters that had not moved since a reset. Nothing tells those from a stuck
   value, so they stay withheld, got the flag `stuck`, and do not count as billable above.
 
-A verdict now depends a little on the period, since the peak does. With `energy_max`, the test that an interval is the
-same in every period still passes.
+A verdict then depended a little on the period, since the peak did. [Fixed weeks](verdict-depends-on-the-period.md) ended that.
 
 ## Stale values in `trend`
 

@@ -8,3 +8,5 @@
   for each eight others.
 - **Cost:** A collector that freezes that often raises the peak with its catch-ups, as in 0.2.0.
 - **Test:** `EnergyPauses.BurstsByTheClockAreBilled`, `EnergyPauses.AHolidayThatEndsWithABurstIsBilled`.
+
+[One rule for all standstills](freeze-billed-as-a-rest.md) has since replaced this one.

@@ -12,3 +12,5 @@
   of a meter's only two, reads exactly like a right one. No rule can withhold these and bill their sound twins.
 - **Cost:** A site that really shuts down waits up to three weeks for that bill, or is billed up to the standstill.
 - **Test:** `Energy.ABusyMeterThatStopsWaitsUntilItMovesOrHasStoodForThreeWeeks`.
+
+[One rule for all standstills](freeze-billed-as-a-rest.md) has since replaced this one.

@@ -9,4 +9,5 @@
 - **Left:** A freeze that is no longer than the meter's rests, and whose catch-up fits the load, reads like a rest. Of 1,500
   random meters, many frozen at an edge, the wrong totals fell from 113 to 84. 0.2.0 has 165.
 - **Cost:** None of those meters lost a right total.
-- **Test:** `EnergyPauses.OtherPausesDoNotVouch*`, `EnergyPauses.AFreezeAtNight*`, `EnergyPauses.KnownBugAFreezeShorter*`.
+- **Test:** `EnergyPauses.OtherPausesDoNotVouch*`, `EnergyPauses.AFreezeAtNight*`.
+  [One rule](freeze-billed-as-a-rest.md) has since replaced these cases.

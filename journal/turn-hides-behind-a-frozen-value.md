@@ -8,3 +8,5 @@
   so near, and every long shutdown of a large site would be withheld. A freeze no longer than the meter's rests is not seen.
 - **Cost:** A real shutdown of that length on a small register is `turn`.
 - **Test:** `EnergyPauses.ASmallRegisterDoesNotTurnUnseen*`, `EnergyPauses.ALargeRegisterIsBilledThroughAShutdown*`.
+
+[One rule for all standstills](freeze-billed-as-a-rest.md) has since replaced this one.

@@ -239,3 +239,23 @@ def test_an_undelivered_period_is_refused(start_cluster):
     assert node.sql(invoice + " AND source <> 's02'")["notices"] == []
     [notice] = node.sql("SELECT count(*) FROM samples WHERE false OR key = 'none'")["notices"]
     assert notice.startswith("s02 is silent")
+
+
+def test_a_boiler_with_a_daily_burst_is_billed(shared_cluster):
+    plant, true = shared_cluster.substations[0], {}
+    for burst in (1000, 4000):
+        day = [0] * 16 + [burst] + [100] * 47 + [0] * 32
+        count, lines = 5_000_000, []
+        for at in range(-8 * 96, 39 * 96):
+            count += day[at % 96]
+            lines.append(
+                f"boiler,burst={burst} wh={count}i {ns('2024-07-01T00:00Z') + at * QUARTER}"
+            )
+        plant.write("\n".join(lines), db="boiler")
+        true[burst] = 31 * sum(day)
+    shared_cluster.wait_current(plant)
+    bills = shared_cluster.rows(
+        """SELECT total, reason FROM energy_total('2024-07-01 00:00Z', '2024-08-01 00:00Z')
+        WHERE source = 's01' AND db = 'boiler' ORDER BY key"""
+    )
+    assert bills == [[true[1000], None], [true[4000], None]]

@@ -2,7 +2,7 @@
 // of the later one, so intervals add up.
 #include "query/energy.h"
 
-#include "query/meter_checks.h"
+#include "query/meter_weeks.h"
 
 namespace weir {
 namespace {
@@ -105,11 +105,10 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const EnergySc
   const EnergyLimit limit(kind.metering, 1, kind.metering.edges_ns);
   Ledger ledger(kind.metering, limit);
   const auto bill = [&](MeterHistory& history) {
-    check_readings(history, kind.metering, limit, 1);
     ledger.book(history);
     return ledger.emit(history.series, out);
   };
-  return read_meters(snapshot, selection, kind.metering, 1, bill, out);
+  return judge_meters(snapshot, selection, kind.metering, limit, 1, bill, out);
 }
 
 }  // namespace weir

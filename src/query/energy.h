@@ -1,5 +1,5 @@
-// The scans that bill cumulative registers (docs/billing.md). Both read a meter's history
-// (meter_history.h), check it (meter_checks.h), and then book the rises between its readings.
+// The scans that bill cumulative registers (docs/billing.md). Both have a meter's readings
+// judged (meter_weeks.h), and then book the rises between them.
 #pragma once
 
 #include <optional>

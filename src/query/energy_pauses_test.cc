@@ -1,4 +1,5 @@
 // Registers that pause: at rest between bursts, in a power cut, or frozen.
+#include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
 #include "query/test_meter.h"
@@ -150,12 +151,74 @@ TEST(EnergyPauses, ADeadMeterStaysStuckOnceItIsExchangedOrReadsZero) {
   }
 }
 
-// The meter has rested for longer, and could have taken as much in the silence alone.
-TEST(EnergyPauses, KnownBugAFreezeShorterThanARestIsBilledIfItsCatchUpFitsTheLoad) {
+TEST(EnergyPauses, AFreezeIsSeenThoughTheMeterRestsForLonger) {
   const Site site(weekdays);
+  EXPECT_EQ(site.meter({{kStop - 4, kStop + 2, kStop + 2 * kDay}}).total(kDay, kStop).flags,
+            "stuck");
+  EXPECT_EQ(site.meter({{kStop - 1, kStop}}).total(kDay, kStop).flags, "stuck");
+  // It has not ended yet.
+  EXPECT_EQ(site.meter({{kStop - 4, kStop + 2, INT32_MAX}}).total(kDay, kStop).flags, "stuck");
+  EXPECT_EQ(site.meter({{11 * kDay, 11 * kDay, INT32_MAX}}).total(kDay, 11 * kDay).amount,
+            site.taken(kDay, 11 * kDay));
+}
+
+TEST(EnergyPauses, FrequentFreezesAreNoBursts) {
+  const Site site(steady);
+  for (const int every : {11, 13, kDay}) {
+    std::vector<Freeze> freezes;
+    for (int at = kStop % every - 2 + every; at < 2 * kStop; at += every)
+      freezes.push_back({at, at + 5});
+    const Meter meter = site.meter(freezes);
+    const int from = freezes[2].from;
+    EXPECT_EQ(meter.total(from, kStop).flags, "stuck") << every;
+    EXPECT_EQ(meter.total(from, kStop - 2).amount, site.taken(from, kStop - 2)) << every;
+  }
+}
+
+TEST(EnergyPauses, ATurnIsNotLostBehindAFreezeThatIsShorterThanAWeekend) {
+  const Site site(weekdays);
+  EXPECT_EQ(site.meter({}, 16384).total(kDay, kStop, {.modulus = 16384}).amount,
+            site.taken(kDay, kStop));
+  for (int length = 32; length < 80; ++length) {
+    const Meter meter = site.meter({{7 * kDay, 7 * kDay + length}}, 16384);
+    EXPECT_EQ(meter.total(kDay, kStop, {.modulus = 16384}).amount, std::nullopt) << length;
+  }
+}
+
+TEST(EnergyPauses, ABoilerIsBilledWhateverItsMorningBurst) {
+  for (int burst = 500; burst < 12'000; burst += 400) {
+    const Site site([&](int at) {
+      if (at % kDay == 16) return burst;
+      return at % kDay > 16 && at % kDay < 64 ? steady(at) / 5 : 0;
+    });
+    EXPECT_EQ(site.meter().total(kDay, kStop).amount, site.taken(kDay, kStop)) << burst;
+  }
+}
+
+TEST(EnergyPauses, AStandstillOfMonthsIsJudgedByHowItEnds) {
+  constexpr int kDies = 10 * kDay;
+  constexpr int kEnds = 150 * kDay;
+  const auto flags = [&](int64_t leap, int month) {
+    test_store::Tick tick;
+    for (int at = 0; at < kEnds + 5 * kDay; at += 4) {
+      const int64_t value =
+          at < kEnds ? std::min(at, kDies) * 500 : (at - kEnds + kDies + 4) * 500 + leap;
+      tick.writes.push_back(whole("m", at * kQuarterNs, 5'000'000 + value));
+    }
+    return Meter(tick).total(month * 30 * kDay, (month + 1) * 30 * kDay).flags;
+  };
+  for (const int month : {0, 2}) {
+    EXPECT_EQ(flags(0, month), "ok");
+    EXPECT_THAT(flags((kEnds - kDies) * 500, month), testing::HasSubstr("stuck"));
+    EXPECT_THAT(flags(-5'400'000, month), testing::HasSubstr("stuck"));
+  }
+}
+
+// Its readings are just those of a pump that ran once, after the edge.
+TEST(EnergyPauses, KnownBugAFreezeThatEndsLikeTheMetersOwnRestsIsBilled) {
+  const Site site([](int at) { return at % 10 == kStop % 10 ? 2000 : 0; });
   const double taken = site.taken(kDay, kStop);
-  const Meter meter = site.meter({{kStop - 4, kStop + 2, kStop + 2 * kDay}});
-  const double billed = meter.total(kDay, kStop).amount.value_or(taken);
+  const double billed = site.meter({{kStop - 1, kStop}}).total(kDay, kStop).amount.value_or(taken);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, taken), "billed");
 }
 

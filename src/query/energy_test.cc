@@ -1,6 +1,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include <set>
+
 #include "query/energy_limit.h"
 #include "query/test_meter.h"
 
@@ -343,14 +345,15 @@ TEST(Energy, KnownBugAMeterThatHasBeenBrokenForThreeWeeksIsBilled) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(billed, 96 * 500), "billed");
 }
 
-// Only the longer period shows that the meter takes as much again.
-TEST(Energy, KnownBugWhetherALoadIsSuspectDependsOnThePeriod) {
-  const Meter meter = meter_of(2000, [](int at) {
-    return 200'000 + at * 100 + (at > 0 ? 5000 : 0) + std::clamp(at - 1500, 0, 9) * 5000;
-  });
-  const std::string alone = meter.intervals(0, 1).at(0).line();
-  const std::string among_others = meter.intervals(0, 2000).at(0).line();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(alone, among_others), "suspect");
+TEST(Energy, WhetherALoadIsSuspectDoesNotDependOnThePeriod) {
+  for (const int again : {1500, 3500}) {
+    const Meter meter = meter_of(4000, [&](int at) {
+      return 200'000 + at * 100 + (at > 0 ? 5000 : 0) + std::clamp(at - again, 0, 9) * 5000;
+    });
+    const std::string line = again == 1500 ? "5100 ok" : "? suspect";
+    EXPECT_EQ(meter.intervals(0, 1).at(0).line(), line);
+    EXPECT_EQ(meter.intervals(0, 4000).at(0).line(), line);
+  }
 }
 
 // With silences, zeros, resets, roll-overs, leaps, fractions, and a serial number sent on its own.
@@ -392,16 +395,25 @@ TEST(Energy, PeriodsAddUpWhereverTheyAreCut) {
     Chain chain(seed);
     test_store::Tick tick{.writes = {whole("m", 0, 100000)}};
     int64_t value = 100000;
+    std::set<int64_t> repeated;
     for (int64_t time_ns = 0; time_ns < 2700 * kMinuteNs;) {
       time_ns += 1 + chain.random() % (chain.random() % 9 == 0 ? 200 * kMinuteNs : 8 * kMinuteNs);
-      value += chain.random() % 50;
+      const uint64_t rise = chain.random() % 50;
+      if (rise == 0) repeated.insert(value);
+      value += rise;
       tick.writes.push_back(whole("m", time_ns, chain.random() % 10 == 0 ? 0 : value));
     }
     tick.writes.push_back(whole("m", 3000 * kMinuteNs, value));
+    repeated.insert(value);
     const Meter meter(tick);
     const auto sum = [&](int first, int last) {
       int64_t energy = 0;
-      for (const Interval& one : meter.intervals(first, last)) energy += one.energy.value_or(0);
+      for (const Interval& one : meter.intervals(first, last)) {
+        // A value that repeats may have been frozen. What such an interval shows still counts once.
+        const bool is_stuck = one.flags.ends_with("stuck");
+        EXPECT_TRUE(!is_stuck || repeated.contains(one.start) || repeated.contains(one.end));
+        energy += is_stuck ? one.end - one.start : one.energy.value_or(0);
+      }
       return energy;
     };
     ASSERT_EQ(sum(0, 200), value - 100000) << seed;

@@ -2,7 +2,7 @@
 #include <algorithm>
 
 #include "query/energy.h"
-#include "query/meter_checks.h"
+#include "query/meter_weeks.h"
 
 namespace weir {
 namespace {
@@ -36,8 +36,8 @@ std::string explain(uint16_t flag, const Reading& from, const Reading& to) {
       return fmt::format("the register rose by more than energy_max, {}", step);
     case kStuck:
       return fmt::format(
-          "the register may be stuck: it stood still {}, next to a fall or a leap, or for far "
-          "longer than it has before",
+          "the register may be stuck: it stood still {}, and its other readings do not show "
+          "that this was a rest and no frozen value",
           step);
     case kTurn:
       return fmt::format("the register may have made a whole turn unseen as it went {}", step);
@@ -126,7 +126,7 @@ class Bill {
     for (const Reading* edge : {first_, last_}) {
       if (!edge->may_lag || (flags_ & kStuck) != 0) continue;
       const Reading* since = edge;
-      while (since->may_lag) --since;
+      while (since->may_lag && since != readings_.data()) --since;
       withhold(kStuck, explain(kStuck, *since, *edge));
     }
   }
@@ -172,10 +172,9 @@ Status scan(const Snapshot& snapshot, const Selection& selection, const EnergyTo
             PageBuilder& out) {
   const EnergyLimit limit(kind.metering, kFraction);
   const auto bill = [&](MeterHistory& history) {
-    check_readings(history, kind.metering, limit, kFraction);
     return Bill(history, kind.metering, limit).emit(history.series, out);
   };
-  return read_meters(snapshot, selection, kind.metering, kFraction, bill, out);
+  return judge_meters(snapshot, selection, kind.metering, limit, kFraction, bill, out);
 }
 
 }  // namespace weir

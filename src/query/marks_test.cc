@@ -105,12 +105,20 @@ TEST_F(MarksTest, AValueInForceMustStillBeThere) {
 }
 
 TEST_F(MarksTest, AnInvoicePassesWhileTheReadingsAroundItAreKept) {
+  constexpr int64_t kEndNs = kStartNs + 60 * kDayNs;
+  Tick hourly;
+  for (int64_t time_ns = kLaterNs + kDayNs; time_ns <= kEndNs; time_ns += kDayNs / 24) {
+    hourly.writes.push_back(
+        {"a", time_ns, ValueType::integer, static_cast<uint64_t>(time_ns / kSecondNs)});
+  }
+  chain.add(hourly);
+  node.offer(std::span(chain.live).last(1));
   keep({10s});
   const auto ending_at = [](int64_t end_ns) {
-    return EnergyTotalScan{{.edges_ns = {end_ns - 60 * kSecondNs, end_ns}, .horizon_ns = kLaterNs}};
+    return EnergyTotalScan{{.edges_ns = {end_ns - 60 * kSecondNs, end_ns}, .horizon_ns = kEndNs}};
   };
-  EXPECT_TRUE(passes({{0}}, ending_at(kLaterNs)));
-  EXPECT_FALSE(passes({{0}}, ending_at(kLaterNs - 250 * 60 * kSecondNs)));
+  EXPECT_TRUE(passes({{0}}, ending_at(kEndNs)));
+  EXPECT_FALSE(passes({{0}}, ending_at(kStartNs + 20 * kDayNs)));
 }
 
 TEST_F(MarksTest, TheQualityOfASeriesMustBeThereToo) {

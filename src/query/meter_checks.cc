@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "query/meter_load.h"
+#include "query/meter_pauses.h"
 
 namespace weir {
 namespace {
@@ -12,8 +12,6 @@ constexpr int kCreep = 10;
 // A glitch may last for any time, but not count like a meter: that would be a temporary one.
 constexpr size_t kGlitchStretchesMax = 8;
 constexpr size_t kGlitchRisesMax = 3;
-// The rise with which a frozen value catches up is over this many times those next to it.
-constexpr double kCatchUpRatio = 3;
 // If a step is a smaller share of the modulus, a catch-up hardly ever lands within one of its
 // start.
 constexpr double kTurnShareMin = 0.01;
@@ -35,17 +33,14 @@ struct Stretch {
 
 class Checker {
  public:
-  Checker(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
-          uint64_t fraction)
-      : limit_(limit),
-        exchanges_(history.exchanges),
-        modulus_(Amount{metering.modulus} * fraction) {
-    std::vector<Reading>& all = history.readings;
+  Checker(std::span<Reading> all, std::span<const Exchange> exchanges, const Metering& metering,
+          const EnergyLimit& limit, uint64_t fraction)
+      : limit_(limit), exchanges_(exchanges), modulus_(Amount{metering.modulus} * fraction) {
     const Amount unit = Amount{metering.scale} * fraction;
     const bool whole = std::ranges::all_of(
         all, [&](const Reading& reading) { return unit == 1 || reading.value % unit == 0; });
     creep_ = kCreep * (whole ? unit : std::max<Amount>(unit / 1000, 1));
-    load_ = learn_load(history, unit, modulus_);
+    load_ = learn_load(all, exchanges, unit, modulus_);
     for (Reading& reading : all) readings_.push_back(&reading);
   }
 
@@ -62,7 +57,7 @@ class Checker {
       doubt_around(stretches[next - 1], stretches[next]);
     }
     if (!stretches.empty()) doubt_last_stretch(stretches);
-    for (const Stretch& stretch : stretches) doubt_standstills(stretch);
+    doubt_pauses(stretches);
     for (size_t at = 1; at < readings_.size() && modulus_ != 0; ++at) {
       if (may_hide_turn(at)) doubt_step(at, kTurn);
     }
@@ -73,7 +68,8 @@ class Checker {
 
   double rise_max(const Reading& from, const Reading& to) const {
     if (limit_.is_stated()) return limit_.between(from.time_ns, to.time_ns);
-    return std::max(load_.rise_max(from, to, load_.ratio), static_cast<double>(creep_));
+    return std::max({load_.rise_max(from, to, load_.ratio), static_cast<double>(creep_),
+                     to.may_catch_up ? load_.catch_up_max : 0});
   }
 
   bool continues(const Reading& from, const Reading& to) const {
@@ -218,8 +214,7 @@ class Checker {
 
   bool ends_silence(size_t at) const {
     const Reading& to = *readings_[at];
-    return to.count == 1 && to.value != value(at - 1) &&
-           elapsed_ns(*readings_[at - 1], to) > kSilenceSpacings * load_.spacing_ns;
+    return to.value != value(at - 1) && load_.is_silence(*readings_[at - 1], to);
   }
 
   void doubt_step(size_t at, MeterFlag flag) {
@@ -272,67 +267,25 @@ class Checker {
     }
   }
 
-  double load_of_step(size_t at) const {
-    const Reading& from = *readings_[at - 1];
-    const Reading& to = *readings_[at];
-    return static_cast<double>(rise_between(from, to, modulus_)) /
-           std::max(elapsed_ns(from, to), load_.spacing_ns);
-  }
-
-  double length_ns(const Stretch& stretch) const {
-    return elapsed_ns(*readings_[stretch.first], *readings_[stretch.last]);
-  }
-
-  // Whether it ends with a rise that stands out from those on both sides, and makes up for it.
-  bool ends_in_catch_up(const Stretch& still, const Stretch& stretch) const {
-    if (still.first == stretch.first) return false;
-    const double before = load_of_step(still.first);
-    const double after = still.last + 1 < stretch.last ? load_of_step(still.last + 2) : before;
-    const double load = load_of_step(still.last + 1);
-    return load > kCatchUpRatio * std::max(before, after) &&
-           load * load_.spacing_ns >= kCatchUpShareMin * before * length_ns(still);
-  }
-
-  // Whether it ends in a silence that was too short for the rise, even at the meter's peak.
-  bool ends_in_overfull_silence(const Stretch& still, const Stretch& stretch) const {
-    if (still.last == stretch.last || !ends_silence(still.last + 1)) return false;
-    const Reading& from = *readings_[still.last];
-    const Reading& to = *readings_[still.last + 1];
-    return static_cast<double>(rise_between(from, to, modulus_)) >
-           load_.at_peak(from, to) + load_.peak_per_ns * load_.spacing_ns;
-  }
-
   // Whether a catch-up by whole turns could well have passed for an ordinary step.
-  bool may_end_in_turn(const Stretch& still) const {
+  bool may_end_in_turn(const Pause& still) const {
     const Reading& to = *readings_[still.last + 1];
     const auto modulus = static_cast<double>(modulus_);
     return modulus_ != 0 && rise_max(*readings_[still.first], to) >= modulus &&
            load_.rise_max(*readings_[still.last], to, kPeakRatio) >= kTurnShareMin * modulus;
   }
 
-  // A meter that stands still for much longer than it otherwise does may be frozen, unless it was
-  // seen to go on without catching up. So may one that seems to have caught up in a silence.
-  void doubt_standstills(const Stretch& stretch) {
-    if (stretch.rises < kWorkingChanges) return;
-    const auto may_lag = [&](const Stretch& still) {
-      if (length_ns(still) >= static_cast<double>(kIdleReachNs)) return;
-      for (size_t at = still.first + 1; at <= still.last; ++at) readings_[at]->may_lag = true;
-    };
-    const double short_ns = load_.spacing_ns * 2;
-    Stretch longest{stretch.first, stretch.first};
-    double others_ns = short_ns;
-    for (size_t first = stretch.first, last = first; last <= stretch.last; first = ++last) {
-      while (last < stretch.last && value(last + 1) == value(first)) ++last;
-      const Stretch still{first, last};
-      others_ns = std::max(others_ns, std::min(length_ns(still), length_ns(longest)));
-      if (length_ns(still) > length_ns(longest)) longest = still;
-      if (length_ns(still) > 2 * short_ns && ends_in_overfull_silence(still, stretch))
-        may_lag(still);
-    }
-    if (length_ns(longest) <= 2 * others_ns) return;
-    if (longest.last == stretch.last || ends_silence(longest.last + 1) ||
-        ends_in_catch_up(longest, stretch) || may_end_in_turn(longest)) {
-      may_lag(longest);
+  // Until a meter has been seen at work, nothing tells that it should have moved.
+  void doubt_pauses(const std::vector<Stretch>& stretches) {
+    size_t rises = 0;
+    for (const Stretch& stretch : stretches) rises += stretch.rises;
+    if (rises < kWorkingChanges) return;
+    const auto may_turn = [&](const Pause& pause) { return may_end_in_turn(pause); };
+    for (const Pause& pause : judge_pauses(readings_, load_, modulus_, may_turn)) {
+      const Stretch& stretch =
+          std::ranges::upper_bound(stretches, pause.first, {}, &Stretch::first)[-1];
+      if (pause.is_rest || stretch.rises == 0) continue;
+      for (size_t at = pause.first + 1; at <= pause.last; ++at) readings_[at]->may_lag = true;
     }
   }
 
@@ -346,9 +299,9 @@ class Checker {
 
 }  // namespace
 
-void check_readings(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
-                    uint64_t fraction) {
-  Checker(history, metering, limit, fraction).run();
+void check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
+                    const Metering& metering, const EnergyLimit& limit, uint64_t fraction) {
+  Checker(readings, exchanges, metering, limit, fraction).run();
 }
 
 }  // namespace weir

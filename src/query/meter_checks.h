@@ -13,17 +13,13 @@
 #pragma once
 
 #include "query/energy_limit.h"
+#include "query/meter_exchanges.h"
 #include "query/meter_history.h"
 
 namespace weir {
 
 // Sets the flags of the readings, which `read_meters` gave for the same `metering` and `fraction`.
-void check_readings(MeterHistory& history, const Metering& metering, const EnergyLimit& limit,
-                    uint64_t fraction);
-
-// From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
-inline Amount rise_between(const Reading& from, const Reading& to, Amount modulus) {
-  return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
-}
+void check_readings(std::span<Reading> readings, std::span<const Exchange> exchanges,
+                    const Metering& metering, const EnergyLimit& limit, uint64_t fraction);
 
 }  // namespace weir

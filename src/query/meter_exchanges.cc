@@ -5,12 +5,11 @@
 namespace weir {
 
 Result<SiblingFields> read_serials(const Snapshot& snapshot, const Selection& selection,
-                                   const Neighbours& reach, const Metering& metering,
-                                   PageBuilder& out) {
+                                   const Metering& metering, PageBuilder& out) {
   if (metering.serial_field.empty()) return SiblingFields{};
   const int64_t until_ns =
       std::min(metering.horizon_ns, add_saturating(selection.to_ns, kSerialPollMaxNs));
-  return read_identity(snapshot, selection, reach, metering.serial_field, until_ns, out);
+  return read_identity(snapshot, selection, {}, metering.serial_field, until_ns, out);
 }
 
 std::vector<Exchange> exchanges_of(const SiblingFields& serials, SeriesId meter,

@@ -20,11 +20,9 @@ struct Exchange {
   bool certain = true;
 };
 
-// Reads the serial numbers over the selection's range and as far as `reach` lies beyond it, with
-// the sample on each side.
+// Reads the serial numbers over the selection's range, with the sample on each side.
 Result<SiblingFields> read_serials(const Snapshot& snapshot, const Selection& selection,
-                                   const Neighbours& reach, const Metering& metering,
-                                   PageBuilder& out);
+                                   const Metering& metering, PageBuilder& out);
 
 // In time order.
 std::vector<Exchange> exchanges_of(const SiblingFields& serials, SeriesId meter,

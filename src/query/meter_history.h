@@ -1,11 +1,11 @@
-// Reads a register over a billing period, and far enough on both sides of it to tell a glitch at an
-// edge from a real reading.
+// Turns the samples of a register into readings, and thins them out.
 #pragma once
 
 #include <absl/functional/function_ref.h>
 
+#include <algorithm>
+
 #include "query/energy.h"
-#include "query/meter_exchanges.h"
 
 namespace weir {
 
@@ -38,20 +38,36 @@ inline constexpr int64_t kIdleReachNs = Duration(21 * 24h).count();
 // "ok", or the names with commas between.
 std::string spell_flags(uint16_t flags);
 
+// Weeks are numbered from the one that starts at time zero.
+inline constexpr int64_t kWeekNs = Duration(7 * 24h).count();
+inline int64_t week_of(int64_t time_ns) { return time_ns / kWeekNs - (time_ns % kWeekNs < 0); }
+inline int64_t start_of_week(int64_t week) {
+  return static_cast<int64_t>(std::clamp<Amount>(Amount{week} * kWeekNs, INT64_MIN, INT64_MAX));
+}
+
 struct Reading {
   Amount value = 0;
   int64_t time_ns = 0;
-  uint64_t count = 1;    // with the readings just before it that were thinned out
-  uint16_t flags = 0;    // of the reading, and of the step that leads to it
-  bool may_lag = false;  // perhaps frozen, so no period may start or end with it
+  uint64_t count = 1;         // with the readings just before it that were thinned out
+  uint16_t flags = 0;         // of the reading, and of the step that leads to it
+  bool may_lag = false;       // perhaps frozen, so no period may start or end with it
+  bool may_catch_up = false;  // the step to it ends such a standstill
 };
 
+// From one reading to the next that is not stray, unless that has a flag of kRiseUnknown.
+inline Amount rise_between(const Reading& from, const Reading& to, Amount modulus) {
+  return to.value - from.value + ((to.flags & kRollover) != 0 ? modulus : 0);
+}
+
 // A fast meter is thinned to about two readings a minute, and an idle one to the ends of its
-// standstill. Both sides of every edge and fall stay, and of every leap near an edge.
+// standstill. Both sides of every fall and leap stay. What stays of a week depends on the samples
+// of that week alone.
 struct MeterHistory {
   SeriesId series = 0;
   std::vector<Reading> readings;  // in time order
-  std::vector<Exchange> exchanges;
+  // Those next to an edge of the period that were thinned out. Each counts from the last of
+  // `readings` before it.
+  std::vector<Reading> beside_edges;
   // kUnreadable and kBadQuality, for samples that gave no reading. Entry i is for the times up to
   // and including edge i, and the last is for those after the period.
   std::vector<uint16_t> left_out;
@@ -62,5 +78,8 @@ struct MeterHistory {
 Status read_meters(const Snapshot& snapshot, const Selection& selection, const Metering& metering,
                    uint64_t fraction, absl::FunctionRef<Status(MeterHistory&)> visit,
                    PageBuilder& out);
+
+// Refuses a history that would take too much memory.
+Status check_size(const MeterHistory& history);
 
 }  // namespace weir

@@ -1,12 +1,12 @@
 #include "query/meter_load.h"
 
+#include "query/meter_pauses.h"
+
 namespace weir {
 namespace {
 
 // The peak is the load that this many other steps reach too, so that no leap vouches for itself.
 constexpr size_t kWitnesses = 2;
-// A meter that leaps after a pause more often than once in this many other rises works in bursts.
-constexpr size_t kRisesPerFreezeMin = 8;
 
 // Whether the two readings are surely of different meters.
 bool is_exchange(std::span<const Exchange> exchanges, const Reading& from, const Reading& to) {
@@ -43,11 +43,11 @@ bool is_all_ones(Amount count) {
 struct Rise {
   double amount = 0;
   double time_ns = 0;  // since the register last changed
-  double step_ns = 0;  // since the reading before
+  size_t to = 0;       // its reading
 };
 
-// The load that `rank` others reach too. Reorders `rises`.
-double load_of_rank(std::span<Rise> rises, size_t rank, double spacing_ns) {
+// The load that `rank` others reach too.
+double load_of_rank(std::vector<Rise> rises, size_t rank, double spacing_ns) {
   const auto rate = [&](const Rise& rise) {
     return rise.amount / std::max(rise.time_ns, spacing_ns);
   };
@@ -55,33 +55,36 @@ double load_of_rank(std::span<Rise> rises, size_t rank, double spacing_ns) {
   return rate(rises[rank]);
 }
 
-// A rise after a pause is a burst, as when a boiler starts, unless it is about what the meter would
-// have saved up meanwhile. A burst took only its own step. Reorders `rises`.
-void shorten_bursts(std::span<Rise> rises, size_t rank, double spacing_ns) {
-  const auto late = std::ranges::partition(
-      rises, [&](const Rise& rise) { return rise.time_ns <= kSilenceSpacings * spacing_ns; });
-  const std::span prompt(rises.begin(), late.begin());
-  const double high = load_of_rank(prompt, std::min(rank, prompt.size() - 1), spacing_ns);
-  const double low = load_of_rank(prompt, prompt.size() * 3 / 4, spacing_ns);
-  const size_t leaps = std::ranges::count_if(late, [&](const Rise& rise) {
-    return rise.amount > kSilenceRatio * high * std::max(rise.step_ns, spacing_ns);
-  });
-  const bool is_habit = leaps * kRisesPerFreezeMin > prompt.size();
-  for (Rise& rise : late) {
-    const double load = rise.amount / rise.time_ns;
-    if (is_habit || load > kSilenceRatio * high || load < kCatchUpShareMin * low) {
-      rise.time_ns = rise.step_ns;
+// The rise after a rest is a burst, which took only its own step. After any other pause it may be a
+// catch-up. `rises` are in time order.
+void sort_out_pauses(const Readings& readings, std::span<Rise> rises, size_t rank, Amount modulus,
+                     MeterLoad& load) {
+  std::vector<double> catch_ups;
+  for (const Pause& pause :
+       judge_pauses(readings, load, modulus, [](const Pause&) { return false; })) {
+    const auto rise = std::ranges::lower_bound(rises, pause.last + 1, {}, &Rise::to);
+    if (rise == rises.end() || rise->to != pause.last + 1) continue;
+    const double step_ns = elapsed_ns(*readings[pause.last], *readings[rise->to]);
+    if (pause.is_rest) {
+      rise->time_ns = step_ns;
+    } else if (!load.is_silence(*readings[pause.last], *readings[rise->to])) {
+      readings[rise->to]->may_catch_up = true;
+      catch_ups.push_back(rise->amount);
     }
   }
+  if (catch_ups.size() <= rank) return;
+  std::ranges::nth_element(catch_ups, catch_ups.begin() + rank, std::greater());
+  load.catch_up_max = kPeakRatio * catch_ups[rank];
 }
 
 }  // namespace
 
 // A rise is spread over the time since the register last changed. The tick of a coarse digit, and
 // the leap with which a frozen value catches up, took all that time to build up.
-MeterLoad learn_load(MeterHistory& history, Amount unit, Amount modulus) {
+MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount unit,
+                     Amount modulus) {
   constexpr size_t kManyReadings = 10;
-  const Readings readings = orderly(history.readings, modulus);
+  const Readings readings = orderly(all, modulus);
   // Nothing beyond the first and the last could have shown them up.
   const size_t ends = readings.size() >= kManyReadings ? 1 : 0;
   std::vector<Rise> rises;
@@ -91,23 +94,25 @@ MeterLoad learn_load(MeterHistory& history, Amount unit, Amount modulus) {
     const Reading& from = *readings[changed];
     const Reading& to = *readings[at];
     if (to.value != from.value) changed = at;
-    if (at <= ends || is_exchange(history.exchanges, *readings[at - 1], to)) continue;
+    if (at <= ends || is_exchange(exchanges, *readings[at - 1], to)) continue;
     falls += to.value < from.value ? 1 : 0;
     steps += to.value < from.value ? 0 : to.count;
     if (to.value > from.value && !is_all_ones(to.value / unit)) {
-      rises.push_back({static_cast<double>(to.value - from.value), elapsed_ns(from, to),
-                       elapsed_ns(*readings[at - 1], to)});
+      rises.push_back({static_cast<double>(to.value - from.value), elapsed_ns(from, to), at});
     }
   }
   MeterLoad load;
   // A fall that is still here may undo a leap that was far before it.
   const size_t rank = std::min(kWitnesses + falls, steps / 2);
   if (rank >= rises.size()) return load;
-  const auto middle = rises.begin() + (rises.size() - 1) / 2;
-  std::ranges::nth_element(rises, middle, {}, &Rise::time_ns);
-  load.spacing_ns = std::max(load.spacing_ns, middle->time_ns);
-  shorten_bursts(rises, rank, load.spacing_ns);
-  load.peak_per_ns = load_of_rank(rises, rank, load.spacing_ns);
+  std::vector<double> times_ns(rises.size());
+  std::ranges::transform(rises, times_ns.begin(), &Rise::time_ns);
+  const auto middle = times_ns.begin() + (rises.size() - 1) / 2;
+  std::ranges::nth_element(times_ns, middle);
+  load.spacing_ns = std::max(load.spacing_ns, *middle);
+  load.burst_per_ns = load.peak_per_ns = load_of_rank(rises, rank, load.spacing_ns);
+  sort_out_pauses(readings, rises, rank, modulus, load);
+  load.burst_per_ns = load_of_rank(rises, rank, load.spacing_ns);
   load.ratio = kPeakRatio + kFewStepsRatio / static_cast<double>(steps);
   return load;
 }

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "query/meter_exchanges.h"
 #include "query/meter_history.h"
 
 namespace weir {
@@ -16,8 +17,6 @@ inline constexpr double kFewStepsRatio = 100;  // divided by their number
 inline constexpr double kSilenceRatio = 1.5;
 // A step is a silence if it is this many times as long as the usual one.
 inline constexpr double kSilenceSpacings = 2.5;
-// A frozen value catches up by at least this share of what a low load would have added meanwhile.
-inline constexpr double kCatchUpShareMin = 0.5;
 // How far from a fall, in changes of value, the readings that may explain it are looked for.
 inline constexpr size_t kNearChanges = 12;
 
@@ -53,20 +52,27 @@ void explain_fall(const Readings& readings, size_t fall, Fits fits, Visit visit)
 
 // What a meter has shown that it can take.
 struct MeterLoad {
-  double peak_per_ns = 0;
+  double peak_per_ns = 0;   // that it can keep up
+  double burst_per_ns = 0;  // for one step, which is more if it starts with a burst after a rest
   double spacing_ns = Duration(1min).count();  // between changes; a shorter step counts as this
   double ratio = kPeakRatio + kFewStepsRatio;
+  // With which a value that often freezes catches up.
+  double catch_up_max = 0;
 
+  bool is_silence(const Reading& from, const Reading& to) const {
+    return to.count == 1 && elapsed_ns(from, to) > kSilenceSpacings * spacing_ns;
+  }
+  double burst() const { return burst_per_ns * spacing_ns; }
   double at_peak(const Reading& from, const Reading& to) const {
-    return peak_per_ns * std::max(elapsed_ns(from, to), spacing_ns);
+    return burst() + peak_per_ns * std::max(elapsed_ns(from, to) - spacing_ns, 0.0);
   }
   double rise_max(const Reading& from, const Reading& to, double step_ratio) const {
-    return kSilenceRatio * at_peak(from, to) +
-           peak_per_ns * spacing_ns * (step_ratio - kSilenceRatio);
+    return kSilenceRatio * at_peak(from, to) + burst() * (step_ratio - kSilenceRatio);
   }
 };
 
-// `unit` is the amount of a 1 in the register as it was written.
-MeterLoad learn_load(MeterHistory& history, Amount unit, Amount modulus);
+// `unit` is the amount of a 1 in the register as it was written. This also sets `may_catch_up`.
+MeterLoad learn_load(std::span<Reading> all, std::span<const Exchange> exchanges, Amount unit,
+                     Amount modulus);
 
 }  // namespace weir

@@ -16,6 +16,8 @@ struct Interval {
   bool exact = false;
   std::string flags;
   uint64_t readings = 0;
+  int64_t start = 0;  // the registers that it runs between
+  int64_t end = 0;
 
   std::string line() const { return (energy ? std::to_string(*energy) : "?") + " " + flags; }
 };
@@ -42,7 +44,9 @@ class Meter {
         all.push_back({{},
                        bits(EnergyScan::exact) != 0,
                        page.texts[bits(EnergyScan::flags)],
-                       bits(EnergyScan::readings)});
+                       bits(EnergyScan::readings),
+                       static_cast<int64_t>(bits(EnergyScan::start_register)),
+                       static_cast<int64_t>(bits(EnergyScan::end_register))});
         if (page.cells[EnergyScan::energy].type[row] != kNullType) {
           all.back().energy = bits(EnergyScan::energy);
         }

@@ -1,0 +1,57 @@
+# A frozen value was billed as a rest, and a boiler's rest was withheld as a freeze
+
+- **Found by:** Independent tests of billing. 0.2.0 has the first too, and bills the boiler.
+- **Showed as:** A value that froze across a period's edge gave a wrong total as `ok` if the meter also rested for as long, or if the
+  collector froze often or each night. On a small register, a whole turn was lost behind a freeze that was shorter than a weekend. A sound boiler
+  whose morning burst was about a night's load was never billed.
+- **Cause:** A standstill was trusted unless one of several special cases caught it, and the main one looked only at the longest. The peak had a second,
+  different rule for the same question.
+- **Fix:** The burden is turned round, in one place that both use (`meter_pauses.h`). Every standstill is in doubt unless its end is a plain rise, it ends as
+  the meter's proven rests do, or, where the end is hidden, the meter is used to it. A timetable of the meter's other days and weeks tells what it is used to.
+  A standstill with time for a whole turn counts as one whose end is hidden. A collector that often catches up no longer breaks the register each time, so
+  a period between two of its freezes is billed.
+
+## What failed on the way
+
+| Tried | Result |
+|---|---|
+| Each rest needs others that end alike | Of 741 sound meters, 34 were withheld: a shed's larger loads, a charger's short runs. One that keeps to the timetable and ends within the meter's running load now passes |
+| Every pause by the clock is a rest | Not built, since it bills a collector that freezes in a nightly backup. A pause under five hours that interrupts work and is made up for is a freeze |
+| A burst raises the peak for any length of time | A day's silence then had room for an exchange: 99 such totals were wrong, and 23 once a burst counted for one step only |
+| A rest at random times may end in a silence | A hanging collector often dies next. 59 such totals were wrong, and 29 once the meter had to stop at that time of day |
+| Two lost polls are a silence | Stray zeros then withheld 6 of 60 sound meters. A silence counts only if it is over an eighth of the pause |
+
+## Cost
+
+`test_sites.h` draws 13 loads, 7 kinds of register and 12 events. These are seeds 0 to 11, with every fourth for registers that are read each minute: 741 meters in each row.
+0.2.0 and the earlier code were run as real clusters. Each cell is right / wrong / withheld.
+
+| Event | 0.2.0 | Before | Now |
+|---|---|---|---|
+| Sound | 741 / 0 / 0 | 718 / 0 / 23 | 732 / 0 / 9 |
+| Sound, with an outage | 679 / 23 / 39 | 627 / 0 / 114 | 642 / 0 / 99 |
+| Sound, shut down for days at an edge | 741 / 0 / 0 | 498 / 0 / 243 | 474 / 0 / 267 |
+| Sound, with a power cut at an edge | 741 / 0 / 0 | 706 / 0 / 35 | 717 / 0 / 24 |
+| A freeze at an edge | 251 / 275 / 215 | 240 / 192 / 309 | 231 / 101 / 409 |
+| The same, and then a silence | 280 / 409 / 52 | 256 / 243 / 242 | 214 / 108 / 419 |
+| A freeze within the period | 467 / 5 / 269 | 428 / 2 / 311 | 440 / 0 / 301 |
+| Frequent freezes | 497 / 150 / 94 | 397 / 102 / 242 | 426 / 71 / 244 |
+| A freeze each night | 344 / 351 / 46 | 307 / 303 / 131 | 304 / 179 / 258 |
+| Frequent freezes, and an exchange in a silence | 0 / 347 / 394 | 0 / 89 / 652 | 0 / 25 / 716 |
+| Frozen for over three weeks | 0 / 631 / 110 | 0 / 607 / 134 | 0 / 0 / 741 |
+| Dead for over three weeks, and exchanged | 0 / 736 / 5 | 0 / 709 / 32 | 0 / 0 / 741 |
+
+The rules were adjusted with these seeds at hand. Seeds 100 to 123 give 17,784 more meters. There, wrong totals fell from 4,489 to 1,002.
+Of those, 609 repeat no reading at the edge or are off by one digit. 34 were withheld before, of which 15 are boilers that were never billed at all.
+Of 5,928 sound meters, 5,095 were billed and 5,127 are now, but 183 lost their total. Most of these have a shutdown or a power cut at an edge that
+has not ended yet, or a register that is read every six hours or turns within 24 steps.
+
+## What is left
+
+Two runs can give the same readings. A pump runs for one poll in every ten. In one run it does so just before the edge and the collector repeats its value once. In the other it
+starts a poll late. A boiler is likewise the twin of a steady site whose collector freezes all night. To withhold the one is to withhold the other, and with it every
+site that rests. A freeze that ends before the next poll repeats no reading at all. `quality` shows all of these.
+
+- **Test:** `EnergyPauses.AFreezeIsSeenThough*`, `FrequentFreezes*`, `ATurnIsNotLost*`, `ABoilerIsBilled*`, `EnergySites.*`, `test_a_boiler_with_a_daily_burst_is_billed`, and
+  `EnergyPauses.KnownBugAFreezeThatEndsLikeTheMetersOwnRestsIsBilled`. `Energy.PeriodsAddUpWhereverTheyAreCut` has meters that repeat a value by chance. It now takes
+  a `stuck` interval's rise from its registers, and checks that only an interval at a repeated value is `stuck`.

@@ -1,0 +1,306 @@
+#include "query/meter_pauses.h"
+
+#include <cmath>
+
+#include "query/meter_timetable.h"
+
+namespace weir {
+namespace {
+
+// A register pauses if it takes this many times as long as usual to change.
+constexpr double kPauseSpacings = 1.5;
+// A load is like another up to this factor, and stands out from it at the next.
+constexpr double kAlikeRatio = 1.3;
+constexpr double kStandOutRatio = 3;
+// A frozen value catches up by at least this share of what a low load would have added meanwhile.
+constexpr double kCatchUpShareMin = 0.5;
+// Limits for one and for two ticks of a coarse register's last digit.
+constexpr double kOneTick = 1.9;
+constexpr double kTwoTicks = 2.5;
+// A timetable may be off by this much, as when summer time ends.
+constexpr double kClockSlackNs = Duration(90min).count();
+constexpr double kDayNs = Duration(24h).count();
+// A standstill by the clock that lasts this long is a night, however it ends.
+constexpr double kNightNs = Duration(5h).count();
+// The rests of a night say nothing on a pause of an hour in the middle of work.
+constexpr double kLongerPeerMax = 4;
+// A pause is compared with this many on each side. What it has in common with this share of them
+// is the meter's habit. A smaller share will do for one that keeps to the timetable.
+constexpr size_t kPeersEachSide = 256;
+constexpr double kCommonShare = 0.25;
+constexpr double kCommonShareOnTime = 0.05;
+
+enum class End : uint8_t { seen, open, silence, broken };
+
+struct Facts : Pause {
+  End end = End::seen;
+  double length_ns = 0;
+  bool is_on_time = false;  // by the meter's timetable
+  bool is_witness = false;  // it shows how the meter's rests end
+
+  // Of the rise after it, if there is one:
+  double load = 0;
+  double stands_out = 0;    // from the loads next to it, up to kStandOutRatio
+  bool is_lone = false;     // the register then stands still again
+  bool is_tick = false;     // it is no more than the last digit may have held back
+  bool is_small = false;    // it cannot make up for the pause
+  bool interrupts = false;  // it makes up for a short pause in the middle of work
+};
+
+bool is_witness(const Facts& pause) { return pause.is_witness; }
+
+// The last digit of a coarse register, or 0. It is the least rise, comes often, and the next larger
+// one is twice as much.
+double tick_of(std::span<const double> rises) {
+  if (rises.empty()) return 0;
+  const double least = std::ranges::min(rises);
+  const auto count_below = [&](double ticks) {
+    return std::ranges::count_if(rises, [&](double rise) { return rise < ticks * least; });
+  };
+  return count_below(1.25) > 2 && count_below(1.25) == count_below(1.75) ? least : 0;
+}
+
+class PauseJudge {
+ public:
+  PauseJudge(const Readings& readings, const MeterLoad& load, Amount modulus)
+      : readings_(readings), load_(load), modulus_(modulus) {
+    survey();
+    for (size_t index = 0; index < pauses_.size(); ++index) measure(index);
+    find_witnesses();
+  }
+
+  std::vector<Pause> run(absl::FunctionRef<bool(const Pause&)> may_turn) {
+    size_t ended = 0;
+    size_t caught_up = 0;
+    for (Facts& pause : pauses_) {
+      pause.is_rest = is_rest(pause);
+      if (pause.end != End::seen || pause.is_tick) continue;
+      ++ended;
+      caught_up += pause.is_rest ? 0 : 1;
+    }
+    // If the collector freezes this often, some of the witnesses are freezes too.
+    const bool freezes_often = caught_up > 2 && is_share(caught_up, ended, kCommonShare);
+    for (Facts& pause : pauses_) {
+      if (!pause.is_rest || pause.end == End::open || pause.end == End::broken) continue;
+      pause.is_rest =
+          (!freezes_often || ends_plainly(pause)) && (!may_turn(pause) || is_habit(pause));
+    }
+    return {pauses_.begin(), pauses_.end()};
+  }
+
+ private:
+  const Reading& at(size_t index) const { return *readings_[index]; }
+  bool is_break(size_t to) const { return (at(to).flags & kRiseUnknown) != 0; }
+  double step_ns(size_t to) const { return elapsed_ns(at(to - 1), at(to)); }
+  double rise(size_t to) const {
+    const Amount amount = at(to).value - at(to - 1).value;
+    return is_break(to) ? 0 : static_cast<double>(amount >= 0 ? amount : amount + modulus_);
+  }
+  double load_of(double amount, double length_ns) const {
+    return amount / std::max(length_ns, load_.spacing_ns);
+  }
+
+  // Over the steps from `to` on, forwards or backwards, that make up the time between two changes.
+  double load_from(size_t to, bool forwards) const {
+    double amount = 0;
+    double length_ns = 0;
+    for (; to > 0 && to < readings_.size() && length_ns < load_.spacing_ns;
+         forwards ? ++to : --to) {
+      if (amount > 0 && length_ns + step_ns(to) > kPauseSpacings * load_.spacing_ns) break;
+      amount += rise(to);
+      length_ns += step_ns(to);
+    }
+    return load_of(amount, length_ns);
+  }
+
+  // A silence that is short beside the pause cannot hide its catch-up.
+  End end_after(size_t last, double pause_ns) const {
+    if (last + 1 == readings_.size()) return End::open;
+    if (is_break(last + 1)) return End::broken;
+    return load_.is_silence(at(last), at(last + 1)) && 8 * step_ns(last + 1) > pause_ns
+               ? End::silence
+               : End::seen;
+  }
+
+  // Finds the pauses, and learns how the meter runs between them.
+  void survey() {
+    std::vector<double> rises;
+    std::vector<double> loads;
+    for (size_t first = 0, last = 0; last < readings_.size(); first = ++last) {
+      double repeats = 0;
+      while (last + 1 < readings_.size() && at(last + 1).value == at(first).value) {
+        repeats += static_cast<double>(at(++last).count);
+      }
+      const double length_ns = elapsed_ns(at(first), at(last));
+      const bool pauses =
+          repeats > 0 && length_ns * (1 + 1 / repeats) > kPauseSpacings * load_.spacing_ns;
+      timetable_.note(at(first).time_ns, at(last).time_ns, pauses);
+      const End end = end_after(last, length_ns);
+      if (pauses && !(end == End::broken && is_break(last)))
+        pauses_.push_back({{first, last}, end, length_ns});
+      if (end != End::seen) continue;
+      timetable_.note(at(last).time_ns, at(last + 1).time_ns, false);
+      rises.push_back(rise(last + 1));
+      // Every other step of a fast meter is too short to show its load.
+      const double since_ns = elapsed_ns(at(first), at(last + 1));
+      if (!pauses && since_ns > load_.spacing_ns / 2)
+        loads.push_back(load_of(rise(last + 1), since_ns));
+    }
+    tick_ = tick_of(rises);
+    if (loads.empty()) return;
+    const auto of_rank = [&](size_t rank) {
+      std::ranges::nth_element(loads, loads.begin() + rank);
+      return loads[rank];
+    };
+    low_ = of_rank(loads.size() / 10);
+    high_ = of_rank(loads.size() - 1 - std::min<size_t>(2, loads.size() / 2));
+  }
+
+  void measure(size_t index) {
+    Facts& pause = pauses_[index];
+    pause.is_on_time = timetable_.working_ns(at(pause.first).time_ns, at(pause.last).time_ns) <=
+                       std::min(pause.length_ns / 8, kClockSlackNs);
+    if (pause.end == End::open || pause.end == End::broken) return;
+    const size_t next = pause.last + 1;
+    const double amount = rise(next);
+    const double own_ns = std::max(step_ns(next), load_.spacing_ns);
+    pause.load = amount / own_ns;
+    const double before = load_from(pause.first, false);
+    const double after = next + 1 < readings_.size() ? load_from(next + 1, true) : pause.load;
+    const double beside = std::max(before, after);
+    const Facts* later = index + 1 < pauses_.size() ? &pauses_[index + 1] : nullptr;
+    pause.is_lone =
+        later != nullptr && later->first == next && later->length_ns >= 2 * load_.spacing_ns;
+    pause.stands_out =
+        pause.is_lone ? kStandOutRatio : std::min(pause.load / beside, kStandOutRatio);
+
+    const double low = std::max(low_, 0.9 * std::min(before, after));
+    const double hidden_ns = pause.length_ns + step_ns(next) - own_ns;
+    const bool makes_up =
+        amount >= low * ((pause.end == End::seen ? own_ns : 0) + kCatchUpShareMin * hidden_ns);
+    pause.is_tick = amount < (makes_up ? kOneTick : kTwoTicks) * tick_;
+    pause.is_small = pause.is_tick || !makes_up;
+
+    const size_t since = index > 0 ? pauses_[index - 1].last : 0;
+    const size_t until = later != nullptr ? later->first : readings_.size() - 1;
+    pause.interrupts =
+        !pause.is_small && pause.length_ns < kNightNs && pause.load > kAlikeRatio * beside &&
+        (elapsed_ns(at(since), at(until)) > 3 * pause.length_ns || timetable_.mostly_works());
+  }
+
+  // A collector may freeze by the clock too, as during a nightly backup.
+  void find_witnesses() {
+    std::vector<Facts*> freezes;
+    for (Facts& pause : pauses_) {
+      const auto compares = [&](const Facts& other) {
+        return other.is_on_time && other.length_ns <= 2 * pause.length_ns &&
+               pause.length_ns <= 2 * other.length_ns;
+      };
+      if (pause.is_on_time && !pause.is_tick && pause.length_ns < kNightNs &&
+          is_common(pause, compares, &Facts::interrupts, 0.5)) {
+        freezes.push_back(&pause);
+      }
+    }
+    for (Facts* pause : freezes) pause->is_on_time = false;
+    for (Facts& pause : pauses_) {
+      pause.is_witness = pause.end == End::seen && (pause.is_small || pause.is_on_time);
+    }
+  }
+
+  static bool is_share(size_t part, size_t all, double share) {
+    return static_cast<double>(part) >= share * static_cast<double>(all);
+  }
+
+  // Whether this share of the other pauses that it `compares` with pass the test.
+  template <class Compares, class Test>
+  bool is_common(const Facts& pause, Compares compares, Test test, double share,
+                 size_t count_min = 2) const {
+    const size_t index = &pause - pauses_.data();
+    const size_t end = std::min(index + kPeersEachSide, pauses_.size());
+    size_t all = 0;
+    size_t count = 0;
+    for (size_t other = index - std::min(index, kPeersEachSide); other < end; ++other) {
+      if (other == index || !compares(pauses_[other])) continue;
+      ++all;
+      count += std::invoke(test, pauses_[other]) ? 1 : 0;
+    }
+    return count >= count_min && is_share(count, all, share);
+  }
+
+  bool ends_plainly(const Facts& pause) const {
+    return pause.is_tick || (pause.is_small && pause.stands_out < kStandOutRatio &&
+                             pause.load <= kAlikeRatio * high_);
+  }
+
+  bool ends_as_rests_do(const Facts& pause) const {
+    if (pause.load <= kAlikeRatio * high_ && (pause.is_on_time || is_habit(pause)) &&
+        (!pause.is_lone || is_common(pause, is_witness, &Facts::is_lone, 0))) {
+      return true;
+    }
+    const auto compares = [&](const Facts& other) {
+      return other.is_witness &&
+             (pause.is_witness || other.length_ns <= kLongerPeerMax * pause.length_ns);
+    };
+    // Bursts vary more than loads do.
+    const auto ends_alike = [&](const Facts& other) {
+      return (other.is_lone || !pause.is_lone) && 1.5 * other.load >= pause.load &&
+             1.5 * other.stands_out >= pause.stands_out;
+    };
+    return is_common(pause, compares, ends_alike,
+                     pause.is_on_time ? kCommonShareOnTime : kCommonShare);
+  }
+
+  // Whether the meter is used to a rest of this length, by its timetable or at any time.
+  bool is_habit(const Facts& pause) const {
+    const auto compares = [&](const Facts& other) {
+      return 2 * other.length_ns >= pause.length_ns &&
+             (pause.is_on_time ||
+              (!other.is_on_time && other.length_ns <= kLongerPeerMax * pause.length_ns));
+    };
+    return is_common(pause, compares, is_witness, pause.is_on_time ? 0 : kCommonShare, 1);
+  }
+
+  // A silence hides any catch-up. So the meter must be one that stops at this time of day, unless
+  // it took next to nothing.
+  bool rests_until_silence(const Facts& pause) const {
+    const auto compares = [&](const Facts& other) {
+      return other.is_witness && 2 * other.length_ns >= pause.length_ns;
+    };
+    const auto starts_alike = [&](const Facts& other) {
+      const double apart_ns = static_cast<double>(at(other.first).time_ns) -
+                              static_cast<double>(at(pause.first).time_ns);
+      return std::abs(std::remainder(apart_ns, kDayNs)) <= kClockSlackNs;
+    };
+    const bool may_have_run =
+        timetable_.working_ns(at(pause.last).time_ns, at(pause.last + 1).time_ns) > 0;
+    if (!pause.is_on_time) return false;
+    return rise(pause.last + 1) < kTwoTicks * tick_ ||
+           (may_have_run && is_common(pause, compares, starts_alike, 2 * kCommonShare, 1));
+  }
+
+  bool is_rest(const Facts& pause) const {
+    const bool is_idle = pause.length_ns >= static_cast<double>(kIdleReachNs);
+    if (pause.end == End::seen) return ends_plainly(pause) || ends_as_rests_do(pause);
+    if (pause.end != End::silence) return (is_idle && pause.end == End::open) || is_habit(pause);
+    const double most = load_.at_peak(at(pause.last), at(pause.last + 1)) + load_.burst();
+    return rise(pause.last + 1) <= most && (is_idle ? pause.is_small : rests_until_silence(pause));
+  }
+
+  const Readings& readings_;
+  const MeterLoad& load_;
+  const Amount modulus_;
+  std::vector<Facts> pauses_;
+  Timetable timetable_;
+  double tick_ = 0;
+  double low_ = 0;  // loads while it runs
+  double high_ = 0;
+};
+
+}  // namespace
+
+std::vector<Pause> judge_pauses(const Readings& readings, const MeterLoad& load, Amount modulus,
+                                absl::FunctionRef<bool(const Pause&)> may_turn) {
+  return PauseJudge(readings, load, modulus).run(may_turn);
+}
+
+}  // namespace weir
