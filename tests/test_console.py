@@ -1,16 +1,14 @@
-"""The console in Chromium, and `weir status`."""
+"""The console's search, charts and answers, in Chromium."""
 
 import csv
-import subprocess
 import time
 
 import pytest
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.select import Select
 
-from harness import BINARY, wait_until
-from harness.browser import open_page
-from harness.known import expect, known_bug
+from harness import wait_until
+from harness.browser import open_data, open_page
 
 MARKUP = "<img src=x onerror=alert(1)>"
 
@@ -19,12 +17,6 @@ MARKUP = "<img src=x onerror=alert(1)>"
 def page(tmp_path):
     with open_page(tmp_path) as opened:
         yield opened
-
-
-def open_data(page, node):
-    page.driver.get(f"{node.http}/#token={node.token}")
-    page.find("a[href='#data']").click()
-    page.wait_for("#search-note", "found")
 
 
 def plot(page, plant, cluster, db, lines, period="All time"):
@@ -100,43 +92,6 @@ def drawn(page, what):
         "return [...document.querySelectorAll('#trend-chart canvas')].map(c => c[arguments[0]])"
     )
     return [found for found in page.driver.execute_script(script, what) if found]
-
-
-def status(node):
-    command = [BINARY, "status", *node.target]
-    done = subprocess.run(command, capture_output=True, text=True)
-    return done.returncode, done.stdout
-
-
-def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
-    cluster = start_cluster(
-        substations=2, settings={"budget.outage": "5s", "budget.catch_up": "2s"}
-    )
-    node, plant = cluster.office[0], cluster.substations[1]
-    page.driver.get(node.http)
-    for wrong in ("wrong", f"“{cluster.token}”"):
-        page.driver.refresh()
-        page.type("#token", wrong + "\n")
-        page.wait_for("#sign-in-problem", "unknown")
-    page.type("#token", cluster.token + "\n")
-    page.wait_for("#headline", "All 2 chains are live")
-    assert status(node)[0] == 0
-
-    plant.faults(mode="blackhole")
-    for second in range(15):
-        plant.write(f"volts value=1 {second}")
-        time.sleep(1)
-    plant.faults(mode="pass")
-    page.wait_for("#headline", "s02 halted")
-    (code,) = {a["resend_code"] for a in cluster.chain("s02")["alarms"] if a.get("resend_code")}
-    page.wait_for("#detail .resend", code)
-    page.wait_for("#detail", "no longer sent")
-    exit_code, printed = status(node)
-    assert exit_code == 2 and code in printed
-
-    node.kill()
-    page.wait_for("#unreachable", "does not answer")
-    assert status(node)[0] == 3
 
 
 def test_search_plot_query_and_download_keep_text_as_text(cluster, page, tmp_path):
@@ -342,51 +297,7 @@ def test_a_large_answer_can_be_cancelled_or_saved(shared_cluster, page, tmp_path
     assert not page.find("#download").is_enabled()
 
 
-def test_a_chain_whose_replicas_are_down_says_so_and_spares_the_others(start_cluster, page):
-    cluster = start_cluster(substations=2)
-    for plant in cluster.substations:
-        plant.write("feeder amps=1")
-        cluster.wait_current(plant)
-    doomed = cluster.replicas("s01")
-    node = next(node for node in cluster.replicas("s02") if node not in doomed)
-    open_data(page, node)
-    page.type("#search", "amps")
-    page.wait_for("#search-note", "2 found")
-    for replica in doomed:
-        replica.kill()
-    page.wait_for("#search-notices", "s01 is left out")
-    page.wait_for("#search-note", "1 found")
-    page.find("a[href='#chains']").click()
-    page.wait_for("#headline", "s01 replicas down")
-    assert "never heard" not in page.text("#chains") + status(node)[1]
-
-
-def test_a_chain_that_is_behind_or_alarmed_is_not_green(shared_cluster, page):
-    node = shared_cluster.office[0]
-    page.driver.get(f"{node.http}/#token={node.token}")
-    page.wait_for("#headline.good", "All 2 chains are live")
-    change = """
-        const real = (window.real ??= Response.prototype.json);
-        Response.prototype.json = async function () {
-          const status = await real.call(this);
-          Object.assign(status.chains[1], change);
-          return status;
-        };
-        const change = arguments[0];
-    """
-    page.driver.execute_script(change, {"lag_s": 90})
-    page.wait_for("#headline.warn", "s02 behind")
-    page.wait_for(".tile.warn", "s02")
-    alarms = [{"code": "any", "message": "m", "action": "a"}]
-    for state in ("live", "repairing"):
-        page.driver.execute_script(change, {"state": state, "alarms": alarms})
-        page.wait_for("#chain-rows .pill.bad", f"{state}, alarm")
-        page.wait_for("#headline.bad", "s02")
-
-
-@known_bug("the console's CSV writes minus infinity as a text, with an apostrophe")
 def test_the_file_has_minus_infinity_as_it_is(shared_cluster, page, tmp_path):
     open_data(page, shared_cluster.office[0])
-    run(page, "SELECT '-infinity'::DOUBLE AS lowest", "1 row")
-    [cell] = download(page, tmp_path)[1]
-    expect(cell == "-Infinity", cell)
+    run(page, "SELECT '-inf'::DOUBLE, '-infinity'::DATE, '-Infinity+cmd|x'", "1 row")
+    assert download(page, tmp_path)[1] == ["-Infinity", "-infinity", "'-Infinity+cmd|x"]

@@ -3,7 +3,15 @@
 import { timeChart } from "./chart.js";
 import { bar, byId, el, fill } from "./dom.js";
 import { bytes, count, duration, moment, percent } from "./format.js";
-import { alarmCard, isUnreported, lossAgainstBudget, plantSummary, statePill } from "./health.js";
+import {
+  alarmCard,
+  historyOf,
+  isUnreported,
+  lacksReplicas,
+  lossAgainstBudget,
+  plantSummary,
+  statePill,
+} from "./health.js";
 
 /** @type {ReturnType<typeof timeChart>|undefined} */
 let lagChart;
@@ -50,8 +58,10 @@ function gapTimeline({ gap_details: gaps, newest }) {
 }
 
 /** @param {Chain} chain */
-function catchUp({ catch_up: up, state }) {
+function catchUp({ catch_up: up, state, gap_details: gaps }) {
   if (!up || state !== "repairing") return [];
+  // A gap that is no longer sent does not close, unless its data is already inside the office.
+  const willEnd = up.limited_by === "office" || gaps.every((gap) => gap.being_sent);
   return [
     el("h3", "Catching up"),
     bar([
@@ -60,7 +70,7 @@ function catchUp({ catch_up: up, state }) {
     ]),
     el(
       "p",
-      `${percent(up.progress)} done; missing: ${duration(up.missing_s)}; time left: ${duration(up.left_s)}`,
+      `${percent(up.progress)} done; missing: ${duration(up.missing_s)}; time left: ${duration(willEnd ? up.left_s : null)}`,
       up.limited_by === "office" ? ". The office is slower than the link." : "",
     ),
   ];
@@ -84,6 +94,7 @@ function linkFacts(chain) {
 /** @param {Chain} chain */
 function lagSentence(chain) {
   if (chain.lag_unknown) return `Lag is unknown: ${chain.lag_unknown}`;
+  if (lacksReplicas(chain)) return "Lag is unknown: most of its replicas are down.";
   const lag = duration(chain.lag_s);
   if (chain.lag_basis !== "least_delay") return `Lag is ${lag}.`;
   return `Lag is at least ${lag}: the clocks disagree, so a steady delay would not show.`;
@@ -129,7 +140,7 @@ export function showDetail(chain, now) {
     ...catchUp(chain),
   ]);
 
-  const { step_s: step, lag_s: lags } = chain.history;
+  const { step_s: step, lag_s: lags } = historyOf(chain);
   const times = lags.map((_, index) => Date.parse(now) / 1000 - (lags.length - 1 - index) * step);
   lagChart ??= timeChart(byId("lag-chart"), { height: 150, format: duration });
   lagChart.setData([times, lags]);

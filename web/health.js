@@ -37,9 +37,28 @@ export function isUnreported(chain) {
   return chain.replica_details.every(({ state }) => state === "down");
 }
 
+/**
+ * With most replicas down, the chain's state and lag are only what the rest believe.
+ * @param {Chain} chain
+ */
+export function lacksReplicas({ replica_details: replicas }) {
+  const voters = replicas.filter(({ state }) => state !== "joining");
+  return 2 * voters.filter(({ state }) => state === "down").length >= voters.length;
+}
+
+/**
+ * A node that has just started has none yet.
+ * @param {Chain} chain
+ */
+export function historyOf({ history }) {
+  return history ?? { step_s: 1, lag_s: [], state: [] };
+}
+
 /** @param {Chain} chain */
 export function toneOf(chain) {
-  return chain.alarms.length > 0 ? "bad" : toneOfState(chain.state, chain.lag_s);
+  return chain.alarms.length > 0 || lacksReplicas(chain)
+    ? "bad"
+    : toneOfState(chain.state, chain.lag_s);
 }
 
 /**
@@ -47,7 +66,7 @@ export function toneOf(chain) {
  * @param {Chain} chain
  */
 export function condition(chain) {
-  if (isUnreported(chain)) return "replicas down";
+  if (lacksReplicas(chain) && !["forked", "halted"].includes(chain.state)) return "replicas down";
   if (chain.state !== "live") return chain.state;
   return (chain.lag_s ?? 0) > LAG_PROMISED_S ? "behind" : "live";
 }

@@ -58,7 +58,9 @@ async function poll() {
     if (error instanceof Refusal && [401, 403].includes(error.status)) {
       return signOut("That token is unknown, revoked, or lacks the read role.");
     }
-    showReachability(`This node does not answer; open another. Last heard: ${moment(lastHeard)}.`);
+    const problem =
+      error instanceof Refusal ? `gives no status (${error.message})` : "does not answer";
+    showReachability(`This node ${problem}; open another. Last heard: ${moment(lastHeard)}.`);
     if (!(error instanceof Refusal)) console.warn(error);
   }
 }

@@ -6,6 +6,8 @@ import { duration } from "./format.js";
 import {
   alarmCard,
   condition,
+  historyOf,
+  lacksReplicas,
   lossAgainstBudget,
   plantSummary,
   statePill,
@@ -13,6 +15,8 @@ import {
   toneOf,
   toneOfState,
 } from "./health.js";
+
+const HISTORY_S = 3600;
 
 /** @type {Status|undefined} */
 let latest;
@@ -47,10 +51,14 @@ function showHeadline({ chains, alarms }) {
   document.title = tone === "good" ? "Weir" : `(${sick.length + alarms.length}) Weir`;
 }
 
-/** @param {Chain["history"]} history */
-function historyBar({ state: states, lag_s: lags }) {
+/**
+ * The last hour. What came before this node started is left blank.
+ * @param {Chain} chain
+ */
+function historyBar(chain) {
+  const { step_s, state: states, lag_s: lags } = historyOf(chain);
   /** @type {Array<[string, number]>} */
-  const runs = [];
+  const runs = [["", Math.max(0, HISTORY_S / step_s - states.length)]];
   for (const tone of states.map((state, index) => toneOfState(state, lags[index]))) {
     if (runs.at(-1)?.[0] !== tone) runs.push([tone, 0]);
     runs[runs.length - 1][1] += 1;
@@ -72,15 +80,13 @@ function picking(element, chain) {
  * @param {boolean} selected
  */
 function chainRow(chain, selected) {
-  const lag = el(
-    "span",
-    `${chain.lag_basis === "least_delay" ? "≥ " : ""}${duration(chain.lag_s)}`,
-  );
+  const atLeast = chain.lag_basis === "least_delay" ? "≥ " : "";
+  const lag = el("span", lacksReplicas(chain) ? "unknown" : atLeast + duration(chain.lag_s));
   const cells = [
     el("strong", chain.source),
     statePill(chain),
     lag,
-    historyBar(chain.history),
+    historyBar(chain),
     lossAgainstBudget(chain),
     plantSummary(chain),
   ];

@@ -32,6 +32,8 @@ function shortened(text) {
 
 /** @param {string} text */
 function quoted(text) {
+  // JSON has no infinite number or time, so they come as texts.
+  if (/^-[Ii]nfinity$/.test(text)) return text;
   // A spreadsheet would run text that starts like a formula. An apostrophe keeps it text.
   return `"${text.replace(/^[=+\-@\t\r]/, "'$&").replaceAll('"', '""')}"`;
 }

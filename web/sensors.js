@@ -1,7 +1,7 @@
 // Searching for sensors, and ticking those to plot.
 
 import { present } from "./answers.js";
-import { literal, signalLane, sql } from "./api.js";
+import { literal, Refusal, signalLane, sql } from "./api.js";
 import { byId, el } from "./dom.js";
 import { isReadable } from "./health.js";
 import { plot } from "./trend.js";
@@ -13,6 +13,8 @@ const nextSignal = signalLane();
 const ticked = new Map();
 /** @type {string[]|undefined} sources that would fail the search; unknown until the first status */
 let unreadable;
+/** Whether the last search failed for a reason that passes, such as a node that restarts. */
+let mayRetry = false;
 
 /** @param {string[]} sensor */
 function sensorLine(sensor) {
@@ -37,6 +39,12 @@ function sensorLine(sensor) {
   );
 }
 
+/** @param {string[][]} found shown after those that are ticked */
+function showSensors(found) {
+  const others = found.filter((sensor) => !ticked.has(JSON.stringify(sensor)));
+  byId("sensors").replaceChildren(...[...ticked.values(), ...others].map(sensorLine));
+}
+
 export function search() {
   if (!unreadable || byId("data").hidden) return;
   const notices = unreadable.map((source) => `${source} is left out: it cannot be read now.`);
@@ -50,23 +58,27 @@ export function search() {
   const statement = `SELECT source, db, key, field FROM series WHERE ${tests.join(" AND ") || "true"}
                      ORDER BY ALL LIMIT ${SHOWN_MAX + 1}`;
   const signal = nextSignal();
+  mayRetry = false;
   return present("search", signal, async () => {
-    const { rows } = await sql(statement, signal);
-    const found = /** @type {string[][]} */ (rows.slice(0, SHOWN_MAX));
-    const others = found.filter((sensor) => !ticked.has(JSON.stringify(sensor)));
-    byId("sensors").replaceChildren(...[...ticked.values(), ...others].map(sensorLine));
+    const { rows } = await sql(statement, signal).catch((error) => {
+      signal.throwIfAborted();
+      mayRetry = !(error instanceof Refusal) || error.status === 503;
+      showSensors([]);
+      throw error;
+    });
+    showSensors(/** @type {string[][]} */ (rows.slice(0, SHOWN_MAX)));
     const more = `The first ${SHOWN_MAX}. Add a word to narrow them.`;
     return { note: rows.length > SHOWN_MAX ? more : `${rows.length} found.`, notices };
   });
 }
 
 /**
- * Searches again when a chain stops or starts being readable.
+ * Searches again when a chain stops or starts being readable, or if the last search failed.
  * @param {Chain[]} chains
  */
 export function followChains(chains) {
   const now = chains.filter((chain) => !isReadable(chain)).map((chain) => chain.source);
-  if (now.join() === unreadable?.join()) return;
+  if (now.join() === unreadable?.join() && !mayRetry) return;
   unreadable = now;
   search();
 }

@@ -56,7 +56,7 @@ interface Chain {
   breaks: { time: string; actor: string; reason: string }[];
   replica_details: { node: string; state: string; copies_later: boolean }[];
   stored_bytes: number;
-  history: { step_s: number; lag_s: (number | null)[]; state: string[] };
+  history?: { step_s: number; lag_s: (number | null)[]; state: string[] };
 }
 
 interface Status {

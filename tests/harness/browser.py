@@ -61,3 +61,10 @@ def open_page(downloads: Path) -> Iterator[Page]:
     options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
     with webdriver.Chrome(service=Service(shutil.which("chromedriver")), options=options) as driver:
         yield Page(driver)
+
+
+def open_data(page: Page, node: Any) -> None:
+    """Signs in at an office node, and waits for the list of sensors."""
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.find("a[href='#data']").click()
+    page.wait_for("#search-note", "found")

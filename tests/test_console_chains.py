@@ -1,0 +1,155 @@
+"""What the console and `weir status` say of the chains, and of a node that is away."""
+
+import subprocess
+import time
+
+import pytest
+
+from harness import BINARY, wait_until
+from harness.browser import open_data, open_page
+
+# Changes the second chain in every status from now on.
+CHANGE_STATUS = """
+    const real = (window.real ??= Response.prototype.json);
+    Response.prototype.json = async function () {
+      const status = await real.call(this);
+      Object.assign(status.chains[1], change);
+      return status;
+    };
+    const change = arguments[0];
+"""
+
+
+@pytest.fixture
+def page(tmp_path):
+    with open_page(tmp_path) as opened:
+        yield opened
+
+
+def status(node):
+    command = [BINARY, "status", *node.target]
+    done = subprocess.run(command, capture_output=True, text=True)
+    return done.returncode, done.stdout
+
+
+def test_halted_chain_is_named_with_its_resend_code(start_cluster, page):
+    cluster = start_cluster(
+        substations=2, settings={"budget.outage": "5s", "budget.catch_up": "2s"}
+    )
+    node, plant = cluster.office[0], cluster.substations[1]
+    page.driver.get(node.http)
+    for wrong in ("wrong", f"“{cluster.token}”"):
+        page.driver.refresh()
+        page.type("#token", wrong + "\n")
+        page.wait_for("#sign-in-problem", "unknown")
+    page.type("#token", cluster.token + "\n")
+    page.wait_for("#headline", "All 2 chains are live")
+    assert status(node)[0] == 0
+
+    plant.faults(mode="blackhole")
+    for second in range(15):
+        plant.write(f"volts value=1 {second}")
+        time.sleep(1)
+    plant.faults(mode="pass")
+    page.wait_for("#headline", "s02 halted")
+    (code,) = {a["resend_code"] for a in cluster.chain("s02")["alarms"] if a.get("resend_code")}
+    page.wait_for("#detail .resend", code)
+    page.wait_for("#detail", "no longer sent")
+    exit_code, printed = status(node)
+    assert exit_code == 2 and code in printed
+
+    node.kill()
+    page.wait_for("#unreachable", "does not answer")
+    assert status(node)[0] == 3
+
+
+def test_a_chain_whose_replicas_are_down_says_so_and_spares_the_others(start_cluster, page):
+    cluster = start_cluster(substations=2)
+    for plant in cluster.substations:
+        plant.write("feeder amps=1")
+        cluster.wait_current(plant)
+    doomed = cluster.replicas("s01")
+    node = next(node for node in cluster.replicas("s02") if node not in doomed)
+    open_data(page, node)
+    page.type("#search", "amps")
+    page.wait_for("#search-note", "2 found")
+    for replica in doomed:
+        replica.kill()
+    page.wait_for("#search-notices", "s01 is left out")
+    page.wait_for("#search-note", "1 found")
+    page.find("a[href='#chains']").click()
+    page.wait_for("#headline", "s01 replicas down")
+    assert "never heard" not in page.text("#chains") + status(node)[1]
+
+
+def test_a_chain_that_is_behind_or_alarmed_is_not_green(shared_cluster, page):
+    node = shared_cluster.office[0]
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.wait_for("#headline.good", "All 2 chains are live")
+    page.driver.execute_script(CHANGE_STATUS, {"lag_s": 90})
+    page.wait_for("#headline.warn", "s02 behind")
+    page.wait_for(".tile.warn", "s02")
+    alarms = [{"code": "any", "message": "m", "action": "a"}]
+    for state in ("live", "repairing"):
+        page.driver.execute_script(CHANGE_STATUS, {"state": state, "alarms": alarms})
+        page.wait_for("#chain-rows .pill.bad", f"{state}, alarm")
+        page.wait_for("#headline.bad", "s02")
+
+
+GREEN_SHARE = """
+    const bar = document.querySelector("#chain-rows .bar");
+    const green = [...bar.querySelectorAll(".good")];
+    return green.length && green.reduce((sum, part) => sum + part.offsetWidth, 1) / bar.offsetWidth;
+"""
+
+
+def test_nothing_stale_stays_once_the_node_is_back(cluster, page):
+    node, plant = cluster.office[0], cluster.substations[0]
+    plant.write("feeder amps=1,volts=2")
+    cluster.wait_current(plant)
+    open_data(page, node)
+    page.type("#search", "amps")
+    page.wait_for("#search-note", "1 found")
+    node.kill()
+    page.wait_for("#unreachable", "does not answer")
+    page.type("#search", "volts")
+    page.wait_for("#search-note.problem", "fetch")
+    assert "amps" not in page.text("#sensors")
+    node.start()
+    page.wait_for("#sensors", "volts")
+    page.find("a[href='#chains']").click()
+    assert wait_until(lambda: page.driver.execute_script(GREEN_SHARE), "a history") < 0.2
+
+
+def test_a_search_is_tried_again_though_no_chain_has_changed(shared_cluster, page):
+    open_data(page, shared_cluster.office[0])
+    fail_once = """
+        const real = window.fetch;
+        window.fetch = (path, options) => {
+          if (path !== "sql") return real(path, options);
+          window.fetch = real;
+          return Promise.reject(new TypeError("Failed to fetch"));
+        };
+    """
+    page.driver.execute_script(fail_once)
+    page.driver.execute_script("search.value = 'no-such-sensor'; search.oninput()")
+    wait_until(lambda: page.driver.execute_script("return /native/.test(fetch)"), "the failure")
+    page.wait_for("#search-note", "0 found")
+
+
+def test_a_chain_shows_no_figures_that_contradict_its_state(shared_cluster, page):
+    node = shared_cluster.office[0]
+    page.driver.get(f"{node.http}/#token={node.token}")
+    page.wait_for("#headline.good", "All 2 chains are live")
+    gap = {"first": 1, "last": 2, "from": None, "to": None, "being_sent": False}
+    catch_up = {"missing_s": 9, "progress": 0.5, "left_s": 7, "limited_by": "link"}
+    change = {"state": "repairing", "gap_details": [gap], "catch_up": catch_up, "history": None}
+    page.driver.execute_script(CHANGE_STATUS, change)
+    page.wait_for("#detail", "time left: unknown")
+    assert not page.find("#unreachable").is_displayed()
+
+    replicas = [{"node": "n", "state": state} for state in ("open", "down", "down")]
+    change = {"state": "silent", "lag_s": 0.046, "replica_details": replicas}
+    page.driver.execute_script(CHANGE_STATUS, change)
+    page.wait_for("#headline.bad", "s02 replicas down")
+    assert "46 ms" not in page.text("#chain-rows tr") + page.text("#detail-top")
