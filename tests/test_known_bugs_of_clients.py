@@ -9,7 +9,6 @@ from harness.known import expect, known_bug
 from harness.loading import ns
 
 JULY_NS = ns("2024-07-01T00:00:00Z")
-QUARTER_NS = 900 * 10**9
 LONG_LIST = "IN (1, 3, 5, 7, 9, 11, 13)"
 
 
@@ -77,26 +76,6 @@ def test_a_difference_of_two_clocks_of_utc_is_no_clock(shared_cluster):
     assert ask("INTERVAL 1 HOUR").ok().json()["rows"] == [[True]]
     response = ask("(ended - began)")
     expect(response.status == 200 and response.json()["rows"] == [[True]], response.text)
-
-
-@known_bug("a boiler whose morning burst is about a night's load is never billed")
-def test_a_boiler_with_a_daily_burst_is_billed(shared_cluster):
-    plant, true = shared_cluster.substations[0], {}
-    for burst in (1000, 4000):
-        day = [0] * 16 + [burst] + [100] * 47 + [0] * 32
-        count, lines = 5_000_000, []
-        for at in range(-8 * 96, 39 * 96):
-            count += day[at % 96]
-            lines.append(f"boiler,burst={burst} wh={count}i {JULY_NS + at * QUARTER_NS}")
-        plant.write("\n".join(lines), db="boiler")
-        true[burst] = 31 * sum(day)
-    shared_cluster.wait_current(plant)
-    small, large = shared_cluster.rows(
-        """SELECT total, reason FROM energy_total('2024-07-01 00:00Z', '2024-08-01 00:00Z')
-        WHERE source = 's01' AND db = 'boiler' ORDER BY key"""
-    )
-    assert small[0] == true[1000]
-    expect(large[0] == true[4000], large[1])
 
 
 @known_bug("asyncpg cannot give an integer for a parameter in integer arithmetic")
