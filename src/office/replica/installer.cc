@@ -1,5 +1,7 @@
 #include "office/replica/installer.h"
 
+#include <boost/locale/encoding_utf.hpp>
+
 namespace weir::office {
 namespace {
 
@@ -8,6 +10,11 @@ constexpr Duration kShownFor = 1min;
 const char* remedy_for(const Status& refusal) {
   if (absl::IsUnimplemented(refusal)) return "Upgrade this office node.";
   if (absl::IsUnavailable(refusal)) return "Give this node more processors, or add a node.";
+  if (absl::IsInvalidArgument(refusal) || absl::IsDataLoss(refusal)) {
+    return "Check this node's disk. If other replicas say the same, the plant, or whoever has its "
+           "key, "
+           "sends faulty spans.";
+  }
   return "Check this node's disk, and free some of it if it is full.";
 }
 
@@ -40,10 +47,11 @@ std::vector<Alarm> Installer::alarms() const {
   std::vector<Alarm> alarms;
   if (last_refusal_ && runtime_.now() - last_refusal_->first < kShownFor) {
     const Status& error = last_refusal_->second;
-    alarms.push_back(
-        {"span_refused",
-         fmt::format("a signed span of {} was not stored: {}", store_.source(), message_of(error)),
-         remedy_for(error)});
+    // The cause may quote the span, and goes on as JSON.
+    const std::string cause = boost::locale::conv::utf_to_utf<char>(std::string(message_of(error)));
+    alarms.push_back({"span_refused",
+                      fmt::format("a signed span of {} was not stored: {}", store_.source(), cause),
+                      remedy_for(error)});
   }
   if (dropped_at_ && runtime_.now() - *dropped_at_ < kShownFor) {
     alarms.push_back({"packets_dropped",

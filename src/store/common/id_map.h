@@ -2,6 +2,7 @@
 
 #include <limits>
 #include <optional>
+#include <utility>
 #include <vector>
 
 #include "span/model.h"
@@ -19,6 +20,7 @@ class IdMap {
   std::optional<SeriesId> to_store(SeriesId id) const { return look_up(to_store_, id); }
   std::optional<SeriesId> to_lineage(SeriesId id) const { return look_up(to_lineage_, id); }
 
+  // Replaces what the lineage's id stood for.
   void add(SeriesId lineage_id, SeriesId store_id) {
     if (is_identity() && lineage_id == identity_end_ && store_id == identity_end_) {
       ++identity_end_;
@@ -40,7 +42,8 @@ class IdMap {
   void link(SeriesId lineage_id, SeriesId store_id) {
     if (lineage_id >= to_store_.size()) to_store_.resize(size_t{lineage_id} + 1, kNone);
     if (store_id >= to_lineage_.size()) to_lineage_.resize(size_t{store_id} + 1, kNone);
-    to_store_[lineage_id] = store_id;
+    const SeriesId former = std::exchange(to_store_[lineage_id], store_id);
+    if (former != kNone && to_lineage_[former] == lineage_id) to_lineage_[former] = kNone;
     to_lineage_[store_id] = lineage_id;
   }
 

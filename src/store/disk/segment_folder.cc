@@ -11,12 +11,20 @@ namespace {
 constexpr const char* kLedgerName = "/ledger";
 constexpr const char* kReserveName = "/reserve";
 
-void note_names(const std::vector<NamedSeries>& names, IdMap* known) {
-  if (!known) return;
-  for (const NamedSeries& named : names) known->add(named.id, named.id);
-}
-
 }  // namespace
+
+// The first name that any file has given each id, so that later files need not hold theirs.
+struct SegmentFolder::NamesSeen {
+  Catalog catalog;
+  IdMap ids;
+  KnownNames known{catalog, ids};
+
+  void note(const std::vector<NamedSeries>& names) {
+    for (const auto& [id, name] : names) {
+      if (!ids.to_store(id)) ids.add(id, catalog.add(SeriesView::of(name)));
+    }
+  }
+};
 
 Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   WEIR_TRY(fs_.make_folder(folder_));
@@ -24,8 +32,7 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   WEIR_TRY(fs_.sync_folder(folder_));
 
   Recovered recovered;
-  IdMap names_seen;
-  IdMap* known = partial ? &names_seen : nullptr;
+  const std::unique_ptr<NamesSeen> seen = partial ? std::make_unique<NamesSeen>() : nullptr;
   Result<Ledger> ledger = read_ledger();
   const bool ledger_lost = is_damage(ledger.status());
   if (ledger.ok()) {
@@ -35,8 +42,8 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   } else if (!absl::IsNotFound(ledger.status())) {
     return at(folder_ + kLedgerName, ledger.status());
   }
-  if (recovered.ledger) note_names(recovered.ledger->names, known);
-  WEIR_TRY(recover_files(recovered, known));
+  if (seen && recovered.ledger) seen->note(recovered.ledger->names);
+  WEIR_TRY(recover_files(recovered, seen.get()));
   if (!journal) return recovered;
 
   const Position floor = recovered.ledger ? recovered.ledger->floor.position() : Position{};
@@ -44,7 +51,8 @@ Result<Recovered> SegmentFolder::recover(Journal* journal, bool partial) {
   // The journal may still hold what has expired, and only the ledger says how much. Without its
   // first span the rest are merely held.
   for (const SpanPtr& span : std::span(live).subspan(ledger_lost && !live.empty() ? 1 : 0)) {
-    WEIR_ASSIGN(recovered.spans.emplace_back(), read_arrival({.span = span}, known));
+    WEIR_ASSIGN(recovered.spans.emplace_back(),
+                read_arrival({.span = span}, seen ? &seen->known : nullptr));
   }
   return recovered;
 }
@@ -72,7 +80,7 @@ Result<Ledger> SegmentFolder::read_ledger() {
   return decode_ledger(bytes);
 }
 
-Status SegmentFolder::recover_files(Recovered& recovered, IdMap* known) {
+Status SegmentFolder::recover_files(Recovered& recovered, NamesSeen* seen) {
   WEIR_ASSIGN(const std::vector<SpanFileName> names, list_spans());
   Position covered = recovered.ledger ? recovered.ledger->floor.position() : Position{};
   for (const SpanFileName& name : names) {
@@ -82,14 +90,15 @@ Status SegmentFolder::recover_files(Recovered& recovered, IdMap* known) {
       continue;
     }
     const Result<Stored> stored = open_span(name);
-    Result<Arrival> arrival = stored.ok() ? read_arrival(*stored, known) : stored.status();
+    Result<Arrival> arrival =
+        stored.ok() ? read_arrival(*stored, seen ? &seen->known : nullptr) : stored.status();
     if (is_damage(arrival.status())) {
       log::warning("{} is unreadable: {}", path, message_of(arrival.status()));
       recovered.lost.push_back({path, name.range});
       continue;
     }
     if (!arrival.ok()) return at(path, arrival.status());
-    note_names(arrival->names, known);
+    if (seen) seen->note(arrival->names);
     recovered.spans.push_back(*std::move(arrival));
     covered = name.range.last;
   }

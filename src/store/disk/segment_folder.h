@@ -60,10 +60,12 @@ class SegmentFolder {
   std::atomic<bool> abandoned = false;
 
  private:
+  struct NamesSeen;
+
   Result<std::vector<SpanFileName>> list_spans();
   Result<Ledger> read_ledger();
   Result<Stored> open_span(const SpanFileName& name);
-  Status recover_files(Recovered& recovered, IdMap* known);
+  Status recover_files(Recovered& recovered, NamesSeen* seen);
 
   FileSystem& fs_;
   std::string folder_;

@@ -1,5 +1,7 @@
 #include "store/disk/stored.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "span/reader.h"
@@ -10,7 +12,7 @@ namespace {
 // Far above any plant's limit; bounds the id map of a lineage that starts in mid-history.
 constexpr SeriesId kSeriesMax = SeriesId{1} << 27;
 
-Result<std::vector<NamedSeries>> read_new_names(const Span& span, const IdMap* known) {
+Result<std::vector<NamedSeries>> read_new_names(const Span& span, const KnownNames* known) {
   const SpanHeader& header = span.header();
   if (!known && header.series_after == header.series_before) return std::vector<NamedSeries>();
   std::vector<NamedSeries> names;
@@ -18,11 +20,16 @@ Result<std::vector<NamedSeries>> read_new_names(const Span& span, const IdMap* k
   WEIR_TRY(span.for_each_name([&](const NamedSeries& named) {
     const bool registered = named.id >= header.series_before;
     count += static_cast<size_t>(registered);
-    if (known ? !known->to_store(named.id).has_value() : registered) names.push_back(named);
+    if (registered || (known && !known->has(named))) names.push_back(named);
   }));
   if (count != header.series_after - header.series_before || header.series_after > kSeriesMax) {
     return corrupt("a span names {} of the series from {} to {}", count, header.series_before,
                    header.series_after);
+  }
+  absl::flat_hash_set<std::array<std::string_view, 3>> seen;
+  for (const auto& [id, name] : names) {
+    if (!seen.insert({name.db, name.key, name.field}).second)
+      return corrupt("a span gives series {} the name of another", id);
   }
   names.shrink_to_fit();
   return names;
@@ -45,19 +52,24 @@ Result<std::vector<SeriesId>> read_unnamed(const SpanPtr& span, const SpanNotes&
 
 }  // namespace
 
+bool KnownNames::has(const NamedSeries& named) const {
+  const std::optional<SeriesId> id = ids.to_store(named.id);
+  return id && catalog.name(*id) == SeriesView::of(named.name);
+}
+
 Status Stored::blame(const Status& failure) const {
   if (!file) return failure;
   file->suspect();
   return at(file->path(), failure);
 }
 
-Result<Arrival> read_arrival(Stored stored, const IdMap* known) {
+Result<Arrival> read_arrival(Stored stored, const KnownNames* known) {
   Arrival arrival{.stored = std::move(stored)};
   const SpanPtr& span = arrival.stored.span;
   WEIR_ASSIGN(arrival.notes, span->notes());
   WEIR_ASSIGN(arrival.names, read_new_names(*span, known));
   if (known && span->header().kind == SpanKind::live) {
-    WEIR_ASSIGN(arrival.unnamed, read_unnamed(span, arrival.notes, *known));
+    WEIR_ASSIGN(arrival.unnamed, read_unnamed(span, arrival.notes, known->ids));
   }
   return arrival;
 }

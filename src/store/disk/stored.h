@@ -2,6 +2,7 @@
 #pragma once
 
 #include "span/span.h"
+#include "store/common/catalog.h"
 #include "store/common/id_map.h"
 #include "store/disk/span_file.h"
 
@@ -38,12 +39,20 @@ struct Stored {
 struct Arrival {
   Stored stored;
   SpanNotes notes;
-  std::vector<NamedSeries> names;  // those that the span registers, or that were unknown
+  std::vector<NamedSeries> names;  // those that the span registers, or names otherwise than known
   std::vector<SeriesId> unnamed;   // used by a live span, and registered in a skipped gap
+};
+
+// What a store takes a lineage's ids to stand for.
+struct KnownNames {
+  const Catalog& catalog;
+  const IdMap& ids;
+
+  bool has(const NamedSeries& named) const;
 };
 
 // `known` is given only in a lineage that began past a skipped gap, where any span may use or name
 // series that are not yet known. Reads the disk.
-Result<Arrival> read_arrival(Stored stored, const IdMap* known);
+Result<Arrival> read_arrival(Stored stored, const KnownNames* known);
 
 }  // namespace weir::storage

@@ -15,11 +15,6 @@ Status verify_arrival(const Span& span, const Candidate::Setting& setting) {
   return header.last.position > setting.applied ? verify_bytes(span) : verify(span);
 }
 
-bool is_known(const Catalog& catalog, const IdMap& ids, const NamedSeries& named) {
-  const std::optional<SeriesId> id = ids.to_store(named.id);
-  return id && catalog.name(*id) == SeriesView::of(named.name);
-}
-
 }  // namespace
 
 Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Setting& setting) {
@@ -29,7 +24,9 @@ Result<Candidate> Candidate::examine(const Result<SpanPtr>& opened, const Settin
   }
   WEIR_TRY(verify_arrival(*span, setting));
   Candidate candidate;
-  WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, setting.known.get()));
+  std::optional<KnownNames> known;
+  if (setting.known) known.emplace(*setting.catalog, *setting.known);
+  WEIR_ASSIGN(candidate.arrival, read_arrival({.span = span}, known ? &*known : nullptr));
   WEIR_ASSIGN(candidate.inner, span->inner_boundaries());
   return candidate;
 }
@@ -43,7 +40,7 @@ Result<Stored> Candidate::publish(SegmentFolder& folder) const {
 
 Status check_merger(const Span& merged, std::span<const SpanPtr> parts, const Catalog& catalog,
                     const IdMap& ids, uint64_t newly_expired) {
-  return check_seal(merged, parts, std::bind_front(is_known, std::cref(catalog), std::cref(ids)),
+  return check_seal(merged, parts, std::bind_front(&KnownNames::has, KnownNames{catalog, ids}),
                     newly_expired);
 }
 
@@ -51,7 +48,7 @@ Status check_copied_merger(const Span& merged, std::span<const SpanPtr> parts,
                            const Catalog& catalog, const IdMap& ids, bool all_names) {
   WEIR_TRY(check_copied_seal(merged, parts));
   if (!all_names && merged.header().series_after == merged.header().series_before) return ok();
-  return check_names(merged, std::bind_front(is_known, std::cref(catalog), std::cref(ids)));
+  return check_names(merged, std::bind_front(&KnownNames::has, KnownNames{catalog, ids}));
 }
 
 }  // namespace weir::storage

@@ -11,6 +11,7 @@ struct Candidate {
   // What the checks need to know of the store.
   struct Setting {
     std::string source;
+    std::shared_ptr<const Catalog> catalog;
     std::shared_ptr<const IdMap> known;  // as for `read_arrival`
     Position applied;
   };

@@ -63,8 +63,7 @@ void Era::insert(Arrival arrival, bool durable) {
   const SpanHeader& header = arrival.stored.header();
   const Range range = range_of(header);
   const Entry* cover = covering(range);
-  // Past a skipped gap, held spans may be the only ones to name what the next live span uses.
-  if (origin_.value > 0) learn_names(std::exchange(arrival.names, {}));
+  presume_names(arrival);
   std::erase_if(arrival.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
 
   const bool needless =
@@ -75,10 +74,39 @@ void Era::insert(Arrival arrival, bool durable) {
   if (cover && cover->stored.range() != range) {
     patch(arrival.stored);
   } else {
-    if (range.last <= applied_.position()) ++rewrites_;
+    if (range.last <= applied_.position()) {
+      ++rewrites_;
+      learn_names(arrival.names);
+    }
     put({std::move(arrival), durable});
   }
   advance();
+}
+
+void Era::presume_names(Arrival& arrival) {
+  if (origin_.value == 0) return;
+  const KnownNames known{*catalog_, ids_};
+  for (const auto& [id, name] : arrival.names) {
+    if (ids_.to_store(id)) continue;
+    const SeriesId store_id = catalog_->add(SeriesView::of(name));
+    if (!ids_.to_lineage(store_id)) ids_.add(id, store_id);
+    shared_ids_.reset();
+  }
+  // The span that registers an id has the last word, whatever is presumed by then.
+  std::erase_if(arrival.names, [&](const NamedSeries& named) {
+    return named.id < arrival.stored.header().series_before && known.has(named);
+  });
+  arrival.names.shrink_to_fit();
+}
+
+// After a skipped gap a name may only have been presumed, and readers do not rely on the count.
+bool Era::repeats_a_name(const std::vector<NamedSeries>& names) const {
+  return origin_.value == 0 && std::ranges::any_of(names, [&](const NamedSeries& named) {
+           const SeriesView view = SeriesView::of(named.name);
+           const std::optional<SeriesId> store_id =
+               catalog_->has_name(named.id, view) ? named.id : catalog_->find(view);
+           return store_id && ids_.to_lineage(*store_id).value_or(named.id) != named.id;
+         });
 }
 
 void Era::replace(const Stored& merged) {
@@ -274,6 +302,10 @@ void Era::advance() {
     if (entry.stored.range().after > applied_.position()) break;
     std::erase_if(entry.unnamed, [&](SeriesId id) { return ids_.to_store(id).has_value(); });
     if (!entry.durable || !entry.unnamed.empty()) break;
+    if (repeats_a_name(entry.names)) {
+      drop_held(next->first);
+      break;
+    }
     learn_names(std::exchange(entry.names, {}));
     learn_notes(std::exchange(entry.notes, {}));
     held_.remove(entry.stored);
@@ -290,10 +322,13 @@ void Era::advance() {
 
 void Era::learn_names(const std::vector<NamedSeries>& names) {
   for (const auto& [id, name] : names) {
-    if (ids_.to_store(id)) continue;
+    if (origin_.value == 0 && ids_.to_store(id)) continue;
     // A plant's catalog has the name already, and comparing is far cheaper than finding.
     const SeriesView view = SeriesView::of(name);
-    ids_.add(id, id < catalog_->size() && catalog_->name(id) == view ? id : catalog_->add(view));
+    const SeriesId store_id = catalog_->has_name(id, view) ? id : catalog_->add(view);
+    if (ids_.to_store(id) == store_id && ids_.to_lineage(store_id) == id) continue;
+    if (ids_.to_store(id)) ++rewrites_;
+    ids_.add(id, store_id);
     shared_ids_.reset();
   }
 }

@@ -98,6 +98,12 @@ class Era {
   // Takes a span that was judged `apply` or `hold`, in place of those inside it, and applies all
   // that it can. A span that has become needless meanwhile is retired.
   void insert(Arrival arrival, bool durable);
+  // Past a skipped gap, a span that is not applied may be the only one to name what the next live
+  // span uses. But it may be of another history, so its names count only until an applied span
+  // gives others. Leaves in `arrival` those that must be learned when it is applied.
+  void presume_names(Arrival& arrival);
+  // Whether a span that registers these would give one name two ids. It is then never applied.
+  bool repeats_a_name(const std::vector<NamedSeries>& names) const;
   // Puts a merger of applied spans in their place.
   void replace(const Stored& merged);
   // Keeps a merger of applied live spans beside them: a reader then opens one span, not hundreds.

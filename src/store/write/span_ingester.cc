@@ -35,6 +35,7 @@ SpanIngester::SpanIngester(StoreContext& context, uint64_t lineage, Position ori
     if (verdict == Verdict::apply || verdict == Verdict::hold) {
       era_.insert(std::move(arrival), true);
     } else if (stored.file) {
+      era_.presume_names(arrival);  // later files have left out what this one names
       sweeper_.add_lost({stored.file->path(), stored.range()});
     }
   }
@@ -45,6 +46,7 @@ SpanIngester::~SpanIngester() { folder_->abandoned = true; }
 
 Candidate::Setting SpanIngester::setting() const {
   return {.source = context_.options.source,
+          .catalog = context_.catalog,
           .known = era_.origin().value > 0 ? era_.ids() : nullptr,
           .applied = era_.applied().position()};
 }
@@ -165,6 +167,10 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   const bool sealed = header.kind == SpanKind::sealed;
   Verdict verdict = era_.judge(header, candidate.inner);
   if (verdict == Verdict::apply && !candidate.arrival.unnamed.empty()) verdict = Verdict::hold;
+  if (verdict == Verdict::apply && era_.repeats_a_name(candidate.arrival.names)) {
+    discard_draft(candidate);
+    return done(corrupt("a span gives a new series the name of another"));
+  }
   if (verdict == Verdict::apply && !sealed && sealing_is_far_behind()) {
     return done(unavailable("sealing has fallen behind"));
   }
@@ -176,11 +182,7 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   }
 
   if (verdict == Verdict::discard || verdict == Verdict::fork) {
-    if (candidate.draft) {
-      context_.runtime.on_lane(context_.lanes.files, [folder = folder_, draft = *candidate.draft] {
-        folder->discard(draft);
-      });
-    }
+    discard_draft(candidate);
     return done(verdict);
   }
   if (sealed) return install(std::move(candidate), std::move(done));
@@ -191,6 +193,13 @@ void SpanIngester::admit(Candidate candidate, Done done) {
   }
   journal_.await(last, std::move(done));
   settle();
+}
+
+void SpanIngester::discard_draft(const Candidate& candidate) {
+  if (!candidate.draft) return;
+  context_.runtime.on_lane(context_.lanes.files, [folder = folder_, draft = *candidate.draft] {
+    folder->discard(draft);
+  });
 }
 
 void SpanIngester::install(Candidate candidate, Done done) {

@@ -74,6 +74,7 @@ class SpanIngester {
   void replace(std::vector<SpanPtr> parts, Draft draft, const Lane& lane, Done done);
   bool sealing_is_far_behind() const;
   void admit(Candidate candidate, Done done);
+  void discard_draft(const Candidate& candidate);
   void install(Candidate candidate, Done done);
   bool make_room(bool for_file, Position last, uint64_t bytes, uint64_t limit_bytes);
   void settle();

@@ -1,0 +1,80 @@
+// A store takes no series' name from another history, and none twice.
+#include <gtest/gtest-spi.h>
+
+#include "store/test_node.h"
+
+namespace weir::test_store {
+namespace {
+
+class NamesTest : public testing::TestWithParam<bool> {
+ protected:
+  // As `span`, which registers one series, but under that name.
+  static SpanPtr renamed(const SpanPtr& span, const std::string& key) {
+    const SpanContents contents{.header = span->header(),
+                                .names = {{span->header().series_before, {"", key, "v"}}}};
+    return must(encode_span(contents, must(read_all_rows(span))));
+  }
+
+  World world;
+  Chain real{1};
+  Node node{world, "a"};
+};
+
+TEST_P(NamesTest, AHeldSpanOfACloneNamesNoSeriesOfThePlant) {
+  real.add_seals(2);
+  node.offer(real.live);
+  const Position origin = real.last().position;
+  ASSERT_EQ(node.start_lineage({origin, real.lineage(), origin}), ok());
+  Chain clone = real;
+  clone.random.seed(2);
+  clone.add_seals(1);
+  ASSERT_EQ(node.offer(clone.add({.writes = {{"test", 1}}})), Verdict::hold);
+  clone.add({.writes = {{"breaker", 1}}, .closes_seal = true});
+  clone.add({.writes = {{"test", 2}, {"breaker", 2}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(clone.sealed.back()), Verdict::hold);
+  if (GetParam()) node.power_cycle();
+
+  ASSERT_EQ(node.offer(real.add({.writes = {{"breaker", 5}, {"amps", 6}}})), Verdict::apply);
+  const Position shown = node.store->position();
+  Table expected = real.table_at(origin);
+  real.play({origin, real.last().position}, expected, shown.value - real.last().position.value);
+  EXPECT_EQ(node.table(), expected);
+  node.power_cycle();
+  EXPECT_EQ(node.table(), expected);
+}
+
+TEST_P(NamesTest, ASpanThatGivesANewSeriesAnOldNameIsNeverApplied) {
+  real.add_seals(1);
+  const SpanPtr sound = real.add({.writes = {{"c", 1}}});
+  if (GetParam()) {
+    EXPECT_EQ(node.offer(renamed(sound, "a")), Verdict::hold);
+  }
+  node.offer(part(real.live, 0, 2));
+  EXPECT_FALSE(node.try_offer(renamed(sound, "a")).ok());
+  EXPECT_EQ(node.store->position(), sound->header().after.position);
+  EXPECT_EQ(node.offer(sound), Verdict::apply);
+  node.power_cycle();
+  EXPECT_EQ(node.table(), real.table_at(real.last().position));
+}
+
+TEST_P(NamesTest, KnownBugACloneFromInsideASkippedGapNamesASeriesOfThatGap) {
+  real.add_seals(1);
+  node.offer(real.live);
+  const Position before = real.last().position;
+  Chain clone = real;
+  clone.random.seed(2);
+  real.add({.writes = {{"breaker", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.start_lineage({before, real.lineage(), real.last().position}), ok());
+  for (int seals = 0; seals < 4; ++seals) clone.add({.writes = {{"test", 1}}, .closes_seal = true});
+  ASSERT_EQ(node.offer(clone.sealed.back()), Verdict::hold);
+  if (GetParam()) node.power_cycle();
+
+  node.offer(real.add({.writes = {{"breaker", 2}}, .closes_seal = true}));
+  const auto is_misnamed = [&] { return node.table().contains({"test", 2}); };
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misnamed()), "is_misnamed");
+}
+
+INSTANTIATE_TEST_SUITE_P(AlsoTheHarderWay, NamesTest, testing::Bool());
+
+}  // namespace
+}  // namespace weir::test_store
