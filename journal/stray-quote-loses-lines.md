@@ -10,6 +10,8 @@ with `dropped=1`, and one line was saved. If the later text began with a newline
 **Fix.** A quote on a later physical line closes a string only if what follows it has the shape of a line's end. One that stands after
 `=`, and that the next quote would close, opens a string of its own.
 
+A second test found that this refused a sound text that ends in `=`, if a later comment or tag had a bare quote. The next quote now counts only if its line is not sound by itself.
+
 Going back to the first physical line whenever the joined line fails was not chosen. A line with a real text of several lines and a `NaN`
 would then have had that text read as samples. The check looks at one physical line, so a body is still read in linear time.
 

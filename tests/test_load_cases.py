@@ -262,6 +262,11 @@ LOADED = {
         [],
         series("boot_time", 1710000000.0, key="kernel,host=a"),
     ),
+    "influx 1: a string that reads as no value, and its own numbers": (
+        f"name,tags,time,s,a\nm,,{ns(T0)},null,-0.5\nm,,{ns(T1)},-,1e+30\nm,,{ns(T2)},,100\n",
+        [],
+        series("s", "null", "-") + series("a", -0.5, 1e30, 100.0),
+    ),
     "huge: a whole number with a decimal zero": (
         table("Time,a", "9007199254740993.0"),
         [],
@@ -612,6 +617,14 @@ REFUSED = {
         UTC,
         ["line 2: '3/12/2024 10:00' could have the day or the month first"],
     ),
+    **{
+        f"influx 1: the string {text}": (
+            f'name,tags,time,s\nrelay,bay=7,{ns(T0)},"{text}"\n',
+            [],
+            [f"line 2: InfluxDB writes no number as '{text}'", "--text-column"],
+        )
+        for text in ("0042", "2.10", "(1)", "1,5")
+    },
     "first rows: no time": (table("Time,Status\n,Open", "Closed"), [], ["line 2: it has no time"]),
 }
 

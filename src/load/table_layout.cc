@@ -221,6 +221,7 @@ Result<TableLayout> find_table_layout(const TextFile& file, const Options& optio
   layout.columns.resize(std::max(layout.columns.size(), head.time_column + 1));
   layout.width_min = find_width_min(head, layout.columns.size());
   const bool is_influx = find_influx_columns(head, options, layout.columns);
+  layout.is_influx_export = is_influx && head.delimiter == ',';
   if (is_influx) layout.padding = padding_at(file, head.delimiter, head.header.line);
   if (!is_influx || head.header.cell(head.time_column) != "time")
     WEIR_TRY(check_rival_times(head, clock_column, options));

@@ -43,6 +43,7 @@ struct TableLayout {
   std::vector<Column> columns;
   KeyParts key;          // what every row's key has
   size_t width_min = 0;  // a row with fewer cells has lost some
+  bool is_influx_export = false;  // of InfluxDB 1, with its own commas
   Padding padding = Padding::dropped;
 };
 

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/hash.h"
 #include "load/stage.h"
 #include "plant/line_protocol.h"
 
@@ -60,6 +61,10 @@ Status TextFile::convert(const std::function<Result<bool>(std::string&)>& hand_o
   for (uint64_t offset = 0; offset < size_bytes_;) {
     const size_t size = std::min<uint64_t>(kPieceBytes, size_bytes_ - offset);
     WEIR_TRY(file->read_into(offset, raw.data(), size));
+    const uint64_t sum = checksum({raw.data(), size});
+    if (checksums_.try_emplace(offset, sum).first->second != sum) {
+      return invalid("it has been changed or replaced since it was first read");
+    }
     char* in = raw.data();
     char* out = converted.data();
     size_t in_left = size;

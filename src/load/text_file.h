@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
 #include "base/file_system.h"
 
@@ -19,7 +20,7 @@ class TextFile {
   static Result<TextFile> open(FileSystem& fs, const std::string& path, std::string encoding);
 
   // From the start, without a byte-order mark. The file is open only meanwhile, since a load may
-  // have thousands.
+  // have thousands. Gives no piece that differs from an earlier reading's.
   Status read(const Visit& visit) const;
 
   // Whether something is still writing it.
@@ -39,6 +40,7 @@ class TextFile {
   std::string path_;
   std::string encoding_;
   uint64_t size_bytes_ = 0;
+  mutable std::map<uint64_t, uint64_t> checksums_;  // of the pieces read so far, by offset
   std::function<void(uint64_t)> tell_;
 };
 

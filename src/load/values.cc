@@ -52,6 +52,18 @@ bool is_huge_with_zero(std::string_view cell) {
          std::bit_width(whole >> std::countr_zero(whole)) > 53;
 }
 
+// Not so `0042`, `2.10` or `1,5`. A data frame that has passed the export on writes 2 as `2.0`.
+bool is_spelled_as_by_influx(std::string_view number) {
+  if (number.starts_with('-')) number.remove_prefix(1);
+  if (number.ends_with(".0")) number.remove_suffix(2);
+  double value = 0;
+  const bool is_plain = std::from_chars(number.begin(), number.end(), value).ptr == number.end();
+  const bool leads_with_zero = number.size() > 1 && number[0] == '0' && number[1] != '.';
+  const bool trails_with_zero = number.ends_with('0') && number.find('.') != number.npos &&
+                                number.find_first_of("eE") == number.npos;
+  return is_plain && !leads_with_zero && !trails_with_zero;
+}
+
 }  // namespace
 
 bool is_huge(std::string_view cell) {
@@ -107,8 +119,17 @@ void ValueRules::observe(const DataRow& data, Doubts& doubts) {
 
 void ValueRules::observe_cell(const Field& field, std::string_view cell, uint64_t line,
                               Tally& tally, Doubts& doubts) {
-  const CellReading reading =
-      field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
+  CellReading reading = field.role == ColumnRole::text_field ? CellReading{} : read_cell(cell);
+  if (layout_.is_influx_export && field.role == ColumnRole::field) {
+    // There, only an empty cell holds nothing.
+    if (reading.kind == CellKind::missing) reading = {};
+    if (reading.kind == CellKind::number && !is_spelled_as_by_influx(cell)) {
+      doubts.raise(Doubt::bad_value,
+                   "line {}: InfluxDB writes no number as {}. Use --text-column if column {} holds "
+                   "strings; else --float-column.",
+                   line, shown(cell), shown(layout_.columns[field.column].name));
+    }
+  }
   if (reading.kind == CellKind::number) {
     observe_number(field, cell, reading, line, tally, doubts);
   } else if (reading.kind == CellKind::boolean) {

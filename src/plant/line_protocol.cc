@@ -58,7 +58,13 @@ bool closes_from_afar(const char* quote, const char* end) {
   if (quote[-1] != '=') return true;
   // It may still open a string that begins with a newline, which the next quote then closes.
   const char* next = find_quote(quote + 1, end);
-  return next == end || next[-1] == '=' || !has_line_end_after(next, end);
+  if (next == end || next[-1] == '=' || !has_line_end_after(next, end)) return true;
+  // But not if that one stands in a later line that is sound by itself, or in a comment.
+  const size_t newline = std::string_view(quote, next).rfind('\n');
+  if (newline == std::string_view::npos) return false;
+  Line line;
+  return !LineReader({quote + newline, find_byte(next, end, '\n')}, 1, 0).next(line) ||
+         line.fault == nullptr;
 }
 
 // Some clients leave a text's own quotes bare, as in `"relay "K1" tripped"`, and InfluxDB takes

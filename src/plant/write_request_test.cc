@@ -79,6 +79,14 @@ TEST_F(Write, AStrayQuoteCostsOnlyItsOwnLineWhateverQuoteComesNext) {
   }
 }
 
+TEST_F(Write, ATextThatEndsInAnEqualsSignIsClosedWhateverLineFollows) {
+  const std::string text = "log s=\"report\ntrip n=1\nsig c2ln=\" 1\n";
+  for (const std::string later : {"# the 12\"\nm v=1 1", R"(m,a=12",b="3 v=1 1)"}) {
+    EXPECT_THAT(write(text + later), testing::SizeIs(2)) << later;
+    EXPECT_THAT(refusals, testing::IsEmpty());
+  }
+}
+
 TEST_F(Write, BareQuotesAroundAWordArePartOfTheText) {
   const auto expected = write(R"(m s="relay \"K1\" \"\" \"x\"",t="\"a\"",v=7 1)");
   EXPECT_EQ(write(R"(m s="relay "K1" "" "x"",t=""a"",v=7 1)"), expected);
