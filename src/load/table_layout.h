@@ -41,8 +41,8 @@ struct TableLayout {
   std::optional<size_t> clock_column;  // if the time column has only the date
   int64_t unit_ns = 0;
   std::vector<Column> columns;
-  KeyParts key;          // what every row's key has
-  size_t width_min = 0;  // a row with fewer cells has lost some
+  KeyParts key;                   // what every row's key has
+  size_t width_min = 0;           // a row with fewer cells has lost some
   bool is_influx_export = false;  // of InfluxDB 1, with its own commas
   Padding padding = Padding::dropped;
 };
