@@ -6,8 +6,6 @@
 - **Cause:** Two repeats counted as polling. A slower period took five gaps.
 - **Fix:** Polling takes nine samples to show. With fewer, floats that are small whole numbers are a state too. A slower
   period takes three gaps.
-- **Left:** One more poll is lost than in 0.2.0. Two gaps would again hold a failed sensor that answers twice, which
-  gives a wrong mean where this gives a low coverage.
+- **Left:** One more poll was lost than in 0.2.0, until [the earlier period was remembered](trend-forgets-the-period-in-a-burst.md).
 - **Cost:** A failed sensor that answers three times is held for three of those gaps.
-- **Test:** `Trend.AStateThatWasSentAgainAFewTimesIsKept`, `Trend.ThreePollsAfterALongBurstSetThePeriodAgain`,
-  `Trend.KnownBugTheSecondPollAfterALongBurstIsNotHeld`.
+- **Test:** `Trend.AStateThatWasSentAgainAFewTimesIsKept`.

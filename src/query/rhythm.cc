@@ -6,6 +6,7 @@
 #include <map>
 #include <span>
 
+#include "query/fold.h"
 #include "query/scans.h"
 #include "span/rows.h"
 
@@ -16,8 +17,9 @@ namespace {
 constexpr size_t kGapsMin = 8;
 // With fewer than this, nothing at all tells a sensor from a setting.
 constexpr size_t kGapsToGuess = 2;
-// A slower pace is the period once the series has kept to it for this many gaps in a row.
-constexpr size_t kGapsOfPace = 3;
+// A faster pace is a burst until it has lasted this long, if its gaps are under a minute.
+constexpr int64_t kBurstMaxNs = Duration(15min).count();
+constexpr int64_t kBurstGapMaxNs = Duration(1min).count();
 // A tap changer has no position further from zero, and a status word takes few values.
 constexpr double kPositionMax = 40;
 constexpr size_t kStatusValuesMax = 8;
@@ -62,13 +64,53 @@ bool Rhythm::is_periodic() const {
 int64_t Rhythm::period_ns() const {
   int64_t period_ns = gap_of_rank(gap_count() / 2);
   for (size_t first = 0; first + kGapsOfPace <= gap_count(); ++first) {
-    int64_t pace_ns = kForever;
-    for (size_t steps = first; steps < first + kGapsOfPace; ++steps) {
-      pace_ns = std::min(pace_ns, gap_back(steps));
-    }
-    period_ns = std::max(period_ns, pace_ns);
+    period_ns = std::max(period_ns, pace_ns(first));
   }
   return period_ns;
+}
+
+int64_t Rhythm::pace_ns(size_t steps_back) const {
+  int64_t pace_ns = kForever;
+  for (size_t steps = steps_back; steps < steps_back + kGapsOfPace; ++steps) {
+    pace_ns = std::min(pace_ns, gap_back(steps));
+  }
+  return pace_ns;
+}
+
+int64_t Rhythm::bursts_count_from_ns() const {
+  return add_saturating(back(gap_count()).time_ns, -kBurstMaxNs);
+}
+
+// The last three gaps were alike, and the one to this time is much shorter.
+void Rhythm::note_burst(int64_t time_ns) {
+  const Burst burst{time_ns, pace_ns(0)};
+  std::erase_if(bursts_, [&](const Burst& earlier) {
+    return earlier.period_before_ns <= burst.period_before_ns ||
+           earlier.start_ns < bursts_count_from_ns();
+  });
+  bursts_.push_back(burst);
+}
+
+bool Rhythm::may_be_burst() const { return gap_of_rank(gap_count() / 2) < kBurstGapMaxNs; }
+
+bool Rhythm::may_miss_burst() const {
+  return !is_recalled_ && sees_bursts_after_ns_ >= bursts_count_from_ns() && is_periodic() &&
+         may_be_burst();
+}
+
+Status Rhythm::recall(const Snapshot& snapshot, SeriesId series, PageBuilder& out) {
+  const Selection range{{series}, bursts_count_from_ns(), back(0).time_ns};
+  WEIR_ASSIGN(const Neighbours neighbours, neighbours_of(snapshot, range, {}, out));
+  WEIR_ASSIGN(Rows rows, with_rhythm(snapshot, neighbours.before, out));
+  *this = {};
+  const auto samples = snapshot.scan(range);
+  for (bool more = true; more;) {
+    for (size_t row = 0; row < rows.size(); ++row) note(rows.time_ns[row], number_of(rows, row));
+    WEIR_TRY(out.pulse());
+    WEIR_ASSIGN(more, samples->next(rows));
+  }
+  is_recalled_ = true;
+  return ok();
 }
 
 void Rhythm::set_floor() {
@@ -108,7 +150,12 @@ bool Rhythm::shows_measuring(ValueType type) const {
   const bool are_positions = std::ranges::all_of(noted, [](double value) {
     return std::abs(value) <= kPositionMax && value == std::trunc(value);
   });
-  if (are_positions || is_float) return !are_positions;
+  if (is_float) return !are_positions;
+  // A tap changer moves by one position at a time.
+  size_t skips = 0;
+  for (size_t at = 1; at < noted.size(); ++at)
+    skips += std::abs(noted[at] - noted[at - 1]) > 1 ? 1 : 0;
+  if (are_positions && 2 * skips <= gap_count()) return false;
   std::ranges::sort(noted);
   return noted.size() - std::ranges::unique(noted).size() > kStatusValuesMax;
 }
@@ -128,7 +175,11 @@ int64_t Rhythm::hold_ns(ValueType type) const {
     const int64_t period = period_ns();
     // A contact that chatters is regular too, however fast.
     const bool may_switch = type == ValueType::boolean || period >= kSwitchingPeriodMinNs;
-    return may_switch && shows_switching() ? kForever : times(period, kPeriodsHeld);
+    if (may_switch && shows_switching()) return kForever;
+    const auto burst =
+        std::ranges::lower_bound(bursts_, bursts_count_from_ns(), {}, &Burst::start_ns);
+    const bool is_burst = burst != bursts_.end() && may_be_burst();
+    return times(std::max(period, is_burst ? burst->period_before_ns : 0), kPeriodsHeld);
   }
   if (!shows_measuring(type) && !shows_polling()) return kForever;
   return std::max(times(gap_of_rank(gap_count() - 1), kLongestGapsHeld), kIrregularHoldMinNs);

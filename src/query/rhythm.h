@@ -3,16 +3,26 @@
 // A sensor that reports every second and then stops has failed, so its last value soon means
 // nothing. A breaker may report only when it moves, and then its silence means that it has not. The
 // samples up to and including the one in question tell which it is, and later ones change nothing.
+//
+// A disturbance may add thousands of quick samples between two polls. So the period from before
+// such a burst is remembered after its samples have left those that are kept.
 #pragma once
 
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <vector>
 
 #include "query/page.h"
+#include "span/rows.h"
 #include "store/read/snapshot.h"
 
 namespace weir {
+
+// A text counts as zero.
+inline double number_of(const Rows& rows, size_t row) {
+  return rows.type[row] != ValueType::string ? value_as_double(rows.type[row], rows.bits[row]) : 0;
+}
 
 class Rhythm {
  public:
@@ -21,12 +31,17 @@ class Rhythm {
 
   // Samples must come in time order.
   void note(int64_t time_ns, double value) {
-    if (count_ > 0) note_gap(gap_between(back(0).time_ns, time_ns));
+    if (count_ > 0) note_gap(gap_between(back(0).time_ns, time_ns), time_ns);
+    if (count_ == kGapsOfPace) sees_bursts_after_ns_ = time_ns;
     samples_[count_++ % kSamples] = {time_ns, value};
   }
 
   // For the last sample that was noted, which is of this type.
   int64_t hold_ns(ValueType type) const;
+  // Whether samples from before the first that was noted could make `hold_ns` longer.
+  bool may_miss_burst() const;
+  // Starts again, with all samples of this series that matter up to the last that was noted.
+  Status recall(const Snapshot& snapshot, SeriesId series, PageBuilder& out);
   // Whether it is plain, without `hold_ns`, that the sample is held for this long.
   bool surely_holds(int64_t length_ns) {
     if (length_ns > kIrregularHoldMinNs) return false;
@@ -44,6 +59,14 @@ class Rhythm {
   static constexpr int64_t kIrregularHoldMinNs = Duration(24h).count();
   static constexpr size_t kPairsMax = kSamples - 2;  // of one gap and the next
 
+  // A slower pace is the period once the series has kept to it for this many gaps in a row.
+  static constexpr size_t kGapsOfPace = 3;
+
+  struct Burst {
+    int64_t start_ns = 0;
+    int64_t period_before_ns = 0;
+  };
+
   struct Sample {
     int64_t time_ns = 0;
     double value = 0;
@@ -54,9 +77,10 @@ class Rhythm {
         std::min<uint64_t>(static_cast<uint64_t>(to_ns) - from_ns, kForever));
   }
 
-  void note_gap(int64_t gap_ns) {
+  void note_gap(int64_t gap_ns, int64_t time_ns) {
     const int64_t shorter_ns = std::min(gap_ns, last_gap_ns_);
     const bool alike = std::max(gap_ns, last_gap_ns_) - shorter_ns <= shorter_ns / 2;
+    if (!alike && gap_ns < last_gap_ns_ && (alike_ & 3) == 3) note_burst(time_ns);
     alike_ = (alike_ << 1 | (alike ? 1 : 0)) & ((1U << kPairsMax) - 1);
     reach_floor_ =
         (reach_floor_ << 1 | (gap_ns >= floor_ns_ ? 1 : 0)) & ((1U << (kSamples - 1)) - 1);
@@ -68,6 +92,10 @@ class Rhythm {
   int64_t gap_back(size_t steps) const {
     return gap_between(back(steps + 1).time_ns, back(steps).time_ns);
   }
+  void note_burst(int64_t time_ns);
+  int64_t pace_ns(size_t steps_back) const;
+  int64_t bursts_count_from_ns() const;
+  bool may_be_burst() const;
   bool is_periodic() const;
   int64_t period_ns() const;
   void set_floor();
@@ -82,7 +110,10 @@ class Rhythm {
   uint32_t alike_ = 0;  // a bit for each gap that was about as long as the one before
   // While most gaps reach the floor, so does the period, which is slower to work out.
   int64_t floor_ns_ = 0;
-  uint32_t reach_floor_ = 0;  // a bit for each gap
+  uint32_t reach_floor_ = 0;   // a bit for each gap
+  std::vector<Burst> bursts_;  // each is later than the one before, and had a shorter period
+  int64_t sees_bursts_after_ns_ = 0;
+  bool is_recalled_ = false;
 };
 
 // `last` has each series' last row before some time. This gives its last Rhythm::kSamples rows

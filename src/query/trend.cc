@@ -47,8 +47,9 @@ double elapsed_ns(int64_t from_ns, int64_t to_ns) {
 
 class TrendFold final : public SeriesFold {
  public:
-  TrendFold(const TrendScan& kind, const SiblingFields* qualities, PageBuilder& out)
-      : kind_(kind), edges_(kind.edges_ns), qualities_(qualities), out_(out) {}
+  TrendFold(const Snapshot& snapshot, const TrendScan& kind, const SiblingFields* qualities,
+            PageBuilder& out)
+      : snapshot_(snapshot), kind_(kind), edges_(kind.edges_ns), qualities_(qualities), out_(out) {}
 
   void begin(SeriesId series) override {
     series_ = series;
@@ -65,7 +66,7 @@ class TrendFold final : public SeriesFold {
       const int64_t time_ns = rows.time_ns[row];
       WEIR_ASSIGN(const bool good, follow_quality(time_ns));
       const bool is_number = rows.type[row] != ValueType::string;
-      const double value = is_number ? value_as_double(rows.type[row], rows.bits[row]) : 0;
+      const double value = number_of(rows, row);
       if (good && is_number) {
         WEIR_TRY(reach({time_ns, value}));
         held_type_ = rows.type[row];
@@ -121,7 +122,13 @@ class TrendFold final : public SeriesFold {
     if (!kind_.hold_ns && !__builtin_sub_overflow(time_ns, held_->time_ns, &gap_ns) &&
         rhythm_.surely_holds(gap_ns))
       return ok();
-    const int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns(held_type_);
+    int64_t hold_ns = kind_.hold_ns ? *kind_.hold_ns : rhythm_.hold_ns(held_type_);
+    if (!kind_.hold_ns &&
+        std::min(time_ns, kind_.horizon_ns) > add_saturating(held_->time_ns, hold_ns) &&
+        rhythm_.may_miss_burst()) {
+      WEIR_TRY(rhythm_.recall(snapshot_, series_, out_));
+      hold_ns = rhythm_.hold_ns(held_type_);
+    }
     if (time_ns <= add_saturating(held_->time_ns, hold_ns)) return ok();
     WEIR_TRY(advance(held_->time_ns + hold_ns, 0));
     held_.reset();
@@ -176,6 +183,7 @@ class TrendFold final : public SeriesFold {
          Cell::when(sampled, bucket.max.value), Cell::when(sampled, bucket.max.time_ns)});
   }
 
+  const Snapshot& snapshot_;
   const TrendScan& kind_;
   const std::vector<int64_t>& edges_;
   const SiblingFields* qualities_;
@@ -208,7 +216,7 @@ Status scan(const Snapshot& snapshot, Selection selection, const TrendScan& kind
   if (!kind.hold_ns) {
     WEIR_ASSIGN(neighbours.before, with_rhythm(snapshot, neighbours.before, out));
   }
-  TrendFold fold(kind, qualities ? &*qualities : nullptr, out);
+  TrendFold fold(snapshot, kind, qualities ? &*qualities : nullptr, out);
   return fold_series(snapshot, selection, std::move(neighbours), fold, out);
 }
 

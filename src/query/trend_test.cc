@@ -210,7 +210,7 @@ TEST(Trend, AFewGapsThatAreAlikeAreNoNewPeriod) {
   EXPECT_EQ(held_after({{40, 10}, {20, 0.04}}, amps), 30);
   EXPECT_EQ(held_after({{40, 1}, {2, 3600}}, amps), 3);
   EXPECT_EQ(held_after({{40, 1}, {5, 60}}, amps), 180);
-  EXPECT_EQ(held_after({{40, 60}, {30, 1}}, amps), 3);
+  EXPECT_EQ(held_after({{40, 60}, {940, 1}}, amps), 3);
 }
 
 TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
@@ -222,6 +222,7 @@ TEST(Trend, ADeadSensorIsGivenUpEvenIfItIsNewOrReportsWholeNumbers) {
                       [&](int64_t time_ns, int n) { return whole("m", time_ns, value(n)); });
   };
   EXPECT_EQ(integers([](int n) { return 400 + 7 * n; }), 86400);
+  EXPECT_EQ(integers([](int n) { return n * 7 % 31; }), 86400);
   // A tap changer, and a status word.
   EXPECT_EQ(integers([](int n) { return 17 + n; }), 1'000'000);
   EXPECT_EQ(integers([](int n) { return 0x8000 + n % 3; }), 1'000'000);
@@ -235,13 +236,38 @@ TEST(Trend, AStateThatWasSentAgainAFewTimesIsKept) {
   EXPECT_EQ(held_s([](int64_t at, int n) { return real("tap", at, 9 + n); }), 1'000'000);
 }
 
-TEST(Trend, ThreePollsAfterALongBurstSetThePeriodAgain) {
-  EXPECT_EQ(held_after({{40, 900}, {50, 0.02}, {3, 900}}, amps), 2700);
+TEST(Trend, PollsAreHeldThroughALongBurst) {
+  for (const auto& burst : {std::pair(50, 0.02), {5000, 0.02}, {600, 1}}) {
+    for (int polls = 0; polls <= 4; ++polls) {
+      EXPECT_EQ(held_after({{40, 900}, burst, {polls, 900}}, amps), 2700)
+          << burst.first << " " << polls;
+    }
+  }
 }
 
-// Its last 32 samples are just those of a fast sensor that failed, and answered twice more.
-TEST(Trend, KnownBugTheSecondPollAfterALongBurstIsNotHeld) {
-  const double held_s = held_after({{40, 900}, {50, 0.02}, {2, 900}}, amps);
+TEST(Trend, ABurstGivesTheSameCoverageInEveryPeriod) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    Chain chain(seed);
+    test_store::Tick tick;
+    for (int64_t second = 0; second < 20'000;) {
+      const int64_t period_s = chain.random() % 2 == 0 ? 1 : 20 + chain.random() % 200;
+      for (uint64_t left = chain.random() % (period_s == 1 ? 1500 : 8); left > 0; --left) {
+        tick.writes.push_back(real("m", (second += period_s) * kSecondNs, 0.5));
+      }
+      second += chain.random() % 300;
+    }
+    chain.add(tick);
+    const Holding holding(chain);
+    const std::vector<double> all = covered(holding, 0, 100, 200);
+    for (int bucket = 0; bucket < 200; ++bucket) {
+      ASSERT_EQ(covered(holding, bucket * 100, 100, 1).at(0), all[bucket]) << seed << " " << bucket;
+    }
+  }
+}
+
+// Its samples are just those of a sensor that was made faster, failed, and answered twice more.
+TEST(Trend, KnownBugTheSecondPollAfterABurstOfHoursIsNotHeld) {
+  const double held_s = held_after({{40, 900}, {7200, 1}, {2, 900}}, amps);
   EXPECT_NONFATAL_FAILURE(EXPECT_GE(held_s, 900), "held_s");
 }
 
