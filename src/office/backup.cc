@@ -131,7 +131,14 @@ Status ChainBackup::split_asides(FileSystem& fs, const BackupFolder& folder,
                                  const Backup::NewFolder& aside) const {
   Status outcome;
   for (const BackupFolder& earlier : folder.asides(source_)) {
-    const Result<Split> split = split_at_holes(fs, earlier.chain(source_), aside);
+    const Result<Directory> own = earlier.mend_aside(directory_);
+    outcome.Update(own.status());
+    if (!own.ok()) continue;
+    const auto record = own->sources.find(source_);
+    const Result<Split> split = split_at_holes(
+        fs, earlier.chain(source_),
+        record == own->sources.end() ? std::vector<LineageBreak>() : breaks_of(record->second),
+        aside);
     outcome.Update(split.status());
     if (!split.ok() || !split->had_lost_spans) continue;
     outcome.Update(

@@ -112,11 +112,19 @@ Result<BackupFolder> BackupFolder::begin_aside(const std::string& source,
       continue;
     }
     WEIR_TRY(fs_->make_folder(aside.path()));
-    WEIR_TRY(publish_file(*fs_, aside.path() + kMarkName, kAsideMark));
-    WEIR_TRY(aside.save(directory));
+    WEIR_TRY(aside.mend_aside(directory).status());
     WEIR_TRY(fs_->make_folder(ReplicaSet::chains_folder(aside.path())));
     return aside;
   }
+}
+
+Result<Directory> BackupFolder::mend_aside(const Directory& spare) const {
+  if (!fs_->open(path_ + kMarkName, OpenMode::read).ok())
+    WEIR_TRY(publish_file(*fs_, path_ + kMarkName, kAsideMark));
+  Result<Directory> own = directory();
+  if (!absl::IsDataLoss(own.status())) return own;
+  WEIR_TRY(save(spare));
+  return spare;
 }
 
 Result<BackupContents> BackupFolder::contents() const {
@@ -149,11 +157,15 @@ Status BackupFolder::note_contents(const std::string& source, bool with_asides) 
                  fmt::join(gone, " and "));
 }
 
-bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain) {
+std::vector<LineageBreak> breaks_of(const SourceRecord& record) {
   std::vector<LineageBreak> known;
   known.reserve(record.breaks.size());
   for (const BreakRecord& one : record.breaks) known.push_back(one.facts);
-  return !chain.breaks || includes_breaks(known, *chain.breaks);
+  return known;
+}
+
+bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain) {
+  return !chain.breaks || includes_breaks(breaks_of(record), *chain.breaks);
 }
 
 }  // namespace weir::office

@@ -46,6 +46,8 @@ class BackupFolder {
   bool is_aside() const;
   // It has `directory`, and as yet no chain.
   Result<BackupFolder> begin_aside(const std::string& source, const Directory& directory) const;
+  // For such a folder: its directory, which becomes `spare` if it was lost or damaged.
+  Result<Directory> mend_aside(const Directory& spare) const;
 
   Result<BackupContents> contents() const;
   // Adds the source's chain to the contents, and adds or else strikes out its asides. Fails, once,
@@ -59,6 +61,7 @@ class BackupFolder {
   std::string path_;
 };
 
+std::vector<LineageBreak> breaks_of(const SourceRecord& record);
 // Whether the record has every break that the chain's backup has.
 bool knows_breaks_of(const SourceRecord& record, const BackupOutline& chain);
 

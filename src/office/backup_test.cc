@@ -197,6 +197,28 @@ TEST_F(OfficeBackupTest, AFolderOfEarlierThatIsArchivedIsSoundThereAndIsMissedOn
   EXPECT_THAT(faults(), testing::IsEmpty());
 }
 
+TEST_F(OfficeBackupTest, AFolderOfEarlierThatHasLostASmallFileIsMended) {
+  world.plant().stop();
+  world.start_plant("s01");
+  world.run_for(3s);
+  ASSERT_TRUE(world.eventually([&] { return world.run("new-lineage", kRuling).ok(); }));
+  world.run_for(5s);
+  ASSERT_EQ(back_up(world), ok());
+  const BackupFolder aside =
+      BackupFolder(volume, "/backup").begin_aside("s01", world.any().directory()).value();
+  ASSERT_EQ(volume.rename("/backup/chains/s01", aside.chain("s01")), ok());
+  ASSERT_EQ(back_up(world), ok());
+  for (const char* file : {"/directory", "/weir-backup", "/chains/s01/breaks"}) {
+    SCOPED_TRACE(file);
+    const std::string bytes = read_file(volume, aside.path() + file).value();
+    ASSERT_EQ(volume.remove(aside.path() + file), ok());
+    EXPECT_THAT(faults(), testing::Not(testing::IsEmpty()));
+    EXPECT_EQ(back_up(world), ok());
+    EXPECT_THAT(faults(), testing::IsEmpty());
+    EXPECT_EQ(read_file(volume, aside.path() + file).value_or(""), bytes);
+  }
+}
+
 TEST(BackupContents, Version1Opens) {
   const auto contents =
       load_state<BackupContents>(posix_file_system(), golden_path("backup-contents-1.bin"));

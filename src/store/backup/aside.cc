@@ -44,6 +44,38 @@ Result<std::string> copy_run(FileSystem& fs, const Backup::NewFolder& aside,
   return path;
 }
 
+LineageBreak break_before(const SpanHeader& first) {
+  return {.lineage = first.lineage,
+          .new_after = first.after.position,
+          .wall_ns = first.after.wall_ns,
+          .actor = "weir backup",
+          .reason = "the backup has nothing just before these rows"};
+}
+
+Result<Recovered> read_era(FileSystem& fs, const std::string& folder) {
+  Present present(fs, folder);
+  return present.folder.recover(&present.journal, false);
+}
+
+// The first `count` of `known`, or the one break of a run whose past is unknown. Each must name
+// a folder that is there.
+Result<std::vector<LineageBreak>> find_lost_breaks(FileSystem& fs, const std::string& backup,
+                                                   size_t count, std::vector<LineageBreak> known) {
+  WEIR_ASSIGN(const std::vector<std::string> names, fs.list(backup));
+  WEIR_ASSIGN(const Recovered first, read_era(fs, era_folder_in(backup, {}, 0)));
+  for (const std::string& name : names) {
+    if (first.ledger || !first.spans.empty() || count != 1 || !name.starts_with("era-1-")) continue;
+    WEIR_ASSIGN(const Recovered run, read_era(fs, backup + "/" + name));
+    if (!run.spans.empty()) known = {break_before(run.spans.front().stored.header())};
+  }
+  known.resize(count);
+  for (size_t era = 1; era <= count; ++era) {
+    if (std::ranges::count(names, era_folder_name(era, &known[era - 1])) == 0)
+      return corrupt("{}/{} is missing or damaged", backup, kBreaksFileName);
+  }
+  return known;
+}
+
 }  // namespace
 
 std::vector<std::vector<Stored>> unbroken_runs(std::vector<Stored> spans) {
@@ -71,13 +103,7 @@ Result<std::string> copy_held_run(FileSystem& fs, const Backup::NewFolder& aside
                                   const std::vector<Stored>& run) {
   const SpanHeader& first = run.front().header();
   std::vector<LineageBreak> breaks;
-  if (first.after.position > Position{}) {
-    breaks.push_back({.lineage = first.lineage,
-                      .new_after = first.after.position,
-                      .wall_ns = first.after.wall_ns,
-                      .actor = "weir backup",
-                      .reason = "the backup has nothing just before these rows"});
-  }
+  if (first.after.position > Position{}) breaks.push_back(break_before(first));
   return copy_run(fs, aside, breaks, {}, run);
 }
 
@@ -86,11 +112,13 @@ Result<std::string> copy_held_run(FileSystem& fs, const Backup::NewFolder& aside
 using namespace storage;
 
 Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
+                             const std::vector<LineageBreak>& known_breaks,
                              const Backup::NewFolder& aside) {
   WEIR_ASSIGN(std::vector<LineageBreak> breaks, read_breaks(fs, backup));
   const std::optional<Extent> noted = read_extent(fs, backup).value_or(std::nullopt);
   if (noted && noted->whole.era > breaks.size()) {
-    return corrupt("{}/{} is missing or damaged", backup, kBreaksFileName);
+    WEIR_ASSIGN(breaks, find_lost_breaks(fs, backup, noted->whole.era, known_breaks));
+    WEIR_TRY(write_breaks(fs, backup, breaks));
   }
   std::optional<EraPosition> end;  // of what a restore shows
   std::vector<std::vector<Stored>> stranded;

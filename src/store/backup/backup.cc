@@ -132,7 +132,7 @@ struct Backup::State {
     WEIR_TRY(rename_backup(*fs, own, path));
     WEIR_TRY(rename_backup(*fs, folder, own));
     report.set_aside.push_back(path);
-    WEIR_ASSIGN(Split split, split_at_holes(*fs, path, aside));
+    WEIR_ASSIGN(Split split, split_at_holes(*fs, path, {}, aside));
     std::ranges::move(split.set_aside, std::back_inserter(report.set_aside));
     report.had_lost_spans = split.had_lost_spans;
     return ok();

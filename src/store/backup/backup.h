@@ -64,7 +64,9 @@ struct Split {
 
 // A restore shows nothing beyond a hole. So this moves each run that follows one to a folder of its
 // own, and notes the rest as whole. For a backup that nothing is added to any more.
+// If it has lost its list of breaks, that is written anew from the chain's `known_breaks`.
 Result<Split> split_at_holes(FileSystem& fs, const std::string& backup,
+                             const std::vector<LineageBreak>& known_breaks,
                              const Backup::NewFolder& aside);
 
 // What a backup says of itself.
