@@ -54,6 +54,10 @@ void Forwarder::locate(const std::string& source, Chain& chain) {
   chain.destinations = record == directory_->sources.end()
                            ? Destinations{}
                            : Destinations::of(source, record->second, roster_);
+  if (record != directory_->sources.end()) chain.holders = record->second.placement.holders();
+  if (chain.destinations.up.size() < chain.destinations.majority) {
+    chain.awaits_all_until = environment_.runtime.now() + Roster::kDownAfter;
+  }
   if (chain.destinations.forked) {
     chain.forked_at = chain.forked_at.value_or(chain.numbered);
   } else if (std::exchange(chain.forked_at, std::nullopt)) {
@@ -294,9 +298,16 @@ bool Forwarder::release(Chain& chain, Parcels::iterator parcel) {
     return false;
   }
   // In a split, each side would be left with other packets, and none with enough to solve them.
-  const std::set<NodeName>& settled = parcel->second.settled;
-  const size_t majority = chain.destinations.majority;
-  if (parcel->second.taken && std::max(up.size(), settled.size()) < majority) return false;
+  // So would the replicas if each parcel went to the first majority that is heard after it.
+  const std::vector<NodeName>& holders = chain.holders;
+  const size_t served = std::ranges::count_if(holders, [&](const NodeName& node) {
+    return parcel->second.settled.contains(node) ||
+           std::ranges::count(up, node, &Destination::node) > 0;
+  });
+  const size_t needed = environment_.runtime.now() < chain.awaits_all_until
+                            ? holders.size()
+                            : chain.destinations.majority;
+  if (parcel->second.taken && served < needed) return false;
   if (const Waiting& waiting = parcel->second;
       parcel->first < chain.forked_at && !waiting.outlasted_a_fork) {
     if (!waiting.outcome || !waiting.outcome->sender_waits) return false;

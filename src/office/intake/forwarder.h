@@ -94,9 +94,12 @@ class Forwarder {
     uint64_t tags_given = 0;
     uint64_t parcels_on_disk = 0;
     Destinations destinations;
+    std::vector<NodeName> holders;  // up or not
     std::map<NodeName, Feed> feeds;
     std::map<uint64_t, Parcel> set_aside;  // on the disk, since no replica had room
     Duration bring_back_at{};
+    // After a split, the replicas are heard again one by one.
+    Duration awaits_all_until = Duration::min();
     // While the chain is forked, the parcels before this number wait for the ruling.
     std::optional<uint64_t> forked_at;
   };
