@@ -23,6 +23,8 @@ In virtual time, with data that does not compress, 0.2% loss, and the longest ou
 | The plant states | `link_too_small` | `link_too_small` | 1,680 | 1,680 | 1,620 | 665 | 303 |
 | It took | a resend | a resend | 1,475 | 1,536 | 1,187 | 467 | 284 |
 
+The ladder has since taken the last pass's place ([why](second-outage-covered-the-last-pass.md)).
+
 **Cost.** A small link has fewer echoes, so a lost file may hold the chain up for two minutes.
 
-**Tests.** `SmallLink.TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks`, at eight sizes; `LastPass.*`; `LinkAlarms.AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks`.
+**Tests.** `SmallLink.TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks`, at eight sizes; `Ladder*`; `LinkAlarms.AGapOnALinkThatIsTooSmallHaltsWithACodeThatWorks`.

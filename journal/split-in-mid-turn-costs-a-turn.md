@@ -6,6 +6,10 @@
 
 **Fix.** A parcel that a replica has taken stays in the queue until a majority has had it. The simulator splits the office in mid-turn again.
 
+That left two ways to the same end, each in about one seed of 10,000 ("the office lost some"). A node that had left the chain still counted towards the majority of a parcel of solved shards.
+And once a split ended, each node gave its parcels to the first peer that it heard, and let them go 100 ms before it heard the other. Now only the chain's replicas count, and for 3 s
+after a split a parcel waits for all of them.
+
 **Cost.** While two replicas are away, what the third takes also waits in the queue, within `office.spool_max`.
 
-**Tests.** `ForwarderTest.WhatIsOnTheDiskWaitsThroughARestartForAnyReplica`, and the simulator: without the fix, one of 50 such splits lost packets.
+**Tests.** `ForwarderTest.WhatIsOnTheDiskWaitsThroughARestartForAnyReplica`, `ForwarderTest.AfterASplitAParcelWaitsForTheReplicaThatIsHeardLast`, and the simulator: without the fix, one of 50 such splits lost packets.

@@ -38,7 +38,7 @@ void print_forecast(const Plan& plan, const Workload& workload, const Forecast& 
   if (const uint32_t copies = shares.pace.last_chance_copies; shares.last_chance > 0) {
     carousel("last chance", plan.last_chance(), plan.last_chance() / copies, shares.last_chance);
   }
-  if (shares.last_pass > 0) carousel("last pass", made.window, made.window, shares.last_pass);
+  if (shares.ladder > 0) carousel("ladder", made.window, made.window, shares.ladder);
   fmt::print("Link use        {:.1f}% of {} Mbit/s, with live spans and their echoes\n",
              percent(shares.total), budget.link_mbit);
   fmt::print("Catch-up        for the slowest of {}, after a blind outage of up to\n",

@@ -134,6 +134,11 @@ Result<std::string_view> CutSpan::read_data(uint64_t first, uint32_t count,
   return bytes;
 }
 
+uint64_t cost_bytes(const PacketOrder& order) {
+  return std::ranges::max(order, {}, &ShardOrder::cost_bytes).cost_bytes() +
+         (order.size() - 1) * kTermBytes;
+}
+
 CutPackets cut(const std::vector<PacketOrder>& orders, CutBuffers& buffers) {
   CutPackets made;
   for (const PacketOrder& order : orders) {

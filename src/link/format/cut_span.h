@@ -78,6 +78,8 @@ struct ShardOrder {
 
 // A packet that is yet to be made: the XOR of one to kTermsMax different shards.
 using PacketOrder = std::vector<ShardOrder>;
+// What it will add to its file.
+uint64_t cost_bytes(const PacketOrder& order);
 
 struct CutPackets {
   std::vector<Packet> packets;

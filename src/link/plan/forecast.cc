@@ -32,15 +32,15 @@ struct Stream {
 };
 
 Shares shares_at(const Plan& plan, const Stream& stream, const SpanLabel& cut, Duration window,
-                 bool last_pass) {
+                 bool ladder) {
   const double stripe_shards = cut.data_shards + plan.parity_shards[cut.data_shards];
   const double shards_per_s = stream.spans_per_s * cut.stripes() * stripe_shards;
   const double copy = stream.spans_per_s * plan.coded_bytes(stream.span_bytes);
-  const double leaving_s = last_pass ? 0 : to_seconds(plan.last_chance());
+  const double leaving_s = to_seconds(plan.last_chance());
   Demand demand{
       .live_bytes_per_s = stream.live_bytes_per_s,
       .hiccup_bytes = stream.unflown_bytes({}),
-      .last_pass_bytes_per_s = last_pass ? copy : 0,
+      .ladder_bytes_per_s = ladder ? std::optional(0.0) : std::nullopt,
       .sealed = {.shards = shards_per_s * to_seconds(window),
                  .shard_bytes = static_cast<double>(cut.shard_bytes),
                  .stripe_shards = stripe_shards,
@@ -65,12 +65,10 @@ double stripe_failure(const Plan& plan, const SpanLabel& cut, int turns) {
 }
 
 Duration catch_up_p95(const Plan& plan, const Forecast& made, double stripes) {
+  if (made.shares.ladder > 0) return made.steps.back().catch_up;
   int turns = 1;
   while (turns < kTurnsMax && stripes * stripe_failure(plan, made.cut, turns) > 0.05) ++turns;
-  const Duration by_turns =
-      made.steps.back().catch_up + std::min(made.shares.turn, plan.useful_turn_max) * (turns - 1);
-  const Duration by_last_pass = plan.catch_up(plan.stretch(plan.useful_turn_max));
-  return made.shares.last_pass > 0 ? std::min(by_turns, by_last_pass) : by_turns;
+  return made.steps.back().catch_up + made.shares.turn * (turns - 1);
 }
 
 double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast& made,
@@ -78,7 +76,9 @@ double gaps_per_year(const Plan& plan, const Workload& workload, const Forecast&
   // After the longest outage, the oldest spans have only the margin left, the next a turn more.
   const double turn_s = to_seconds(std::min(made.shares.turn, made.window));
   const Duration margin = made.window - plan.budget.outage;
-  const int turns = std::max(1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
+  const bool has_two_rungs = made.shares.ladder > 0 && made.shares.ladder_form == LadderForm::whole;
+  const int turns =
+      std::max(has_two_rungs ? 2 : 1, static_cast<int>(to_seconds(margin) / turn_s + 1e-6));
   const double per_outage = turn_s * stripes_per_s * stripe_failure(plan, made.cut, turns) +
                             plan.losses().long_run(margin / plan.tick);
   const double files_per_year = kSecondsPerYear / to_seconds(plan.tick);
@@ -108,8 +108,9 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
     made.shares = shares_at(plan, stream, made.cut, made.window, false);
     made.stretch = plan.stretch(made.shares.turn);
   }
-  if (plan.needs_last_pass(made.shares.turn, made.window)) {
-    made.window = plan.window(1);
+  const bool needs_ladder = plan.needs_ladder(made.shares.turn, made.window);
+  if (needs_ladder) {
+    made.window = plan.window(plan.stretch(plan.useful_turn_max));
     made.shares = shares_at(plan, stream, made.cut, made.window, true);
     made.stretch = plan.stretch(made.shares.turn);
   }
@@ -120,6 +121,7 @@ Forecast forecast(const Plan& plan, const Workload& workload) {
   made.steps = catch_up_steps(plan, made.shares.turn, made.shares.pace, [&](double share) {
     return from_seconds(to_seconds(made.window) * share);
   });
+  if (needs_ladder) made.steps = ladder_steps(plan, made.shares.ladder_form, {});
 
   const double stripes_per_s = stream.spans_per_s * made.cut.stripes();
   made.catch_up_p95 = catch_up_p95(

@@ -40,17 +40,26 @@ constexpr double kEchoShare = 0.5;
 constexpr double kHiccupShare = 0.25;
 constexpr double kLastChanceShare = 0.25;
 // The repeats keep this much of the capacity even if live data alone fills it, and the overlay
-// this much of theirs beside a last pass. So no pace is ever zero.
+// this much of theirs beside the ladder. So no pace is ever zero.
 constexpr double kTrickleShare = 0.02;
 // First flights get this much more than they need, to make up for a delay.
-constexpr double kFirstFlightSlack = 1.15;
+constexpr double kFirstFlightSlack = 1.1;
+// The rate of new shards jumps with each seal, and then fades to a seventh below its mean.
+constexpr double kSealRipple = 1.2;
 constexpr double kFirstFlightShareMax = 0.9;
 // Passes allow for new spans that lengthen them by this share. Measured, any more lengthens a
 // catch-up by about this many times as much.
 constexpr double kGrowthMax = 0.25;
 constexpr double kOutgrownCost = 1.5;
-// A last pass begins three catch-ups after the longest outage, and takes less than a fourth.
-constexpr int kLastPassCatchUps = 4;
+// The ladder's kOutageRung begins three catch-ups after the longest outage, and takes less than a
+// fourth.
+constexpr int kLadderCatchUps = 4;
+// Each younger rung has the age of the one before, divided by this. With less than 2, an outage
+// could take away two neighbours' terms. The labels of the rungs add at most this share to a shard.
+constexpr double kRungRatio = 2.5;
+constexpr double kRungLabelShareMax = 1.0 / 6;
+// The ladder needs this much more than its copy, to make up for a delay.
+constexpr double kLadderSlack = 1.05;
 // The most that a manifest takes besides its packets' labels.
 constexpr uint64_t kManifestBytes = 24'000;
 
@@ -94,6 +103,31 @@ Duration wanted_turn(const Plan& plan, Duration history) {
   return std::min(std::max(scaled(plan.turn, filled), kYoungTurn), plan.turn);
 }
 
+// `spare` is what live data leaves. `steady_per_s` shards are one copy of the data.
+Shares share_for_ladder(const Plan& plan, const Demand& demand, double spare, double steady_per_s,
+                        double first_flights) {
+  const SealedDemand& sealed = demand.sealed;
+  double labels = 1 + (plan.rungs.size() - 1) * kTermBytes / (sealed.shard_bytes + kLabelBytes);
+  double copies = 1;
+  const double copy = kLadderSlack * steady_per_s * sealed.plain_bytes;
+  double room = spare - std::max(first_flights, spare * kTrickleShare);
+  Shares shares;
+  // Without first flights, each lost file would hold the chain up for a whole window.
+  if (room < copy * labels / 2 && !plan.expects_losses()) {
+    shares.ladder_form = LadderForm::plain;
+    room = spare * (1 - kTrickleShare);
+    labels = 1;
+  } else if (room < copy * labels) {
+    shares.ladder_form = LadderForm::halves;
+    copies = 0.5;
+  }
+  shares.can_heal = room >= copies * copy * labels;
+  if (!demand.ladder_bytes_per_s) return shares;
+  const double wanted = std::max(*demand.ladder_bytes_per_s, copies * copy);
+  shares.ladder = std::clamp(room, 0.0, wanted * labels);
+  return shares;
+}
+
 }  // namespace
 
 Plan::Plan(const Budget& asked)
@@ -112,7 +146,13 @@ Plan::Plan(const Budget& asked)
   turn_max = std::min(catch_up * 9 / 10, std::max(catch_up - 1s, catch_up / 2));
   turn = std::min(scaled(catch_up, kTurnShare), turn_max);
   useful_turn_max =
-      scaled(turn_max, to_seconds(budget.outage) / to_seconds(catch_up) + kLastPassCatchUps);
+      scaled(turn_max, to_seconds(budget.outage) / to_seconds(catch_up) + kLadderCatchUps);
+  rungs = {2 * window(1), window(1)};
+  while (rungs.size() < kTermsMax &&
+         rungs.size() * kTermBytes <= sealed_shard_bytes_max * kRungLabelShareMax &&
+         scaled(rungs.back(), 1 / kRungRatio) >= 2 * budget.seal_interval()) {
+    rungs.push_back(scaled(rungs.back(), 1 / kRungRatio));
+  }
   settling = std::min<Duration>(turn / 16, 2s);
   hiccup_turn = std::min(kHiccupTurn, turn / 2);
 
@@ -153,7 +193,7 @@ bool Plan::expects_losses() const {
   return budget.loss / budget.burst * static_cast<double>(window(1) / tick) >= 1;
 }
 
-bool Plan::needs_last_pass(Duration kept_turn, Duration history) const {
+bool Plan::needs_ladder(Duration kept_turn, Duration history) const {
   const double growth =
       to_seconds(window(stretch(useful_turn_max))) / to_seconds(std::max(history, window(1)));
   return scaled(kept_turn, std::max(growth, 1.0)) > useful_turn_max;
@@ -177,24 +217,15 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   const double packet_bytes = sealed.packet_bytes();
   const double wanted = packets_per_s * packet_bytes;
   // One copy of the data. A storm's own first flights can wait until it is over.
-  const double steady_per_s = std::min(sealed.new_shards_per_s, usual_per_s);
+  const double steady_per_s = std::min(kSealRipple * sealed.new_shards_per_s, usual_per_s);
   const double copy = steady_per_s * (sealed.shard_bytes + kLabelBytes);
 
   const double live = std::max(demand.live_bytes_per_s, 1.0);
   double left = std::max({capacity_bytes_per_s - live, capacity_bytes_per_s * kTrickleShare, 1.0});
-  // Without first flights, each lost file would hold the chain up until its last pass.
-  const double before_last_pass =
-      std::max(plan.expects_losses() ? kFirstFlightSlack * copy : 0, left * kTrickleShare);
-  Shares shares{.last_pass = std::clamp(left - before_last_pass, 0.0, demand.last_pass_bytes_per_s),
-                .can_heal = capacity_bytes_per_s - live - before_last_pass >=
-                            steady_per_s * sealed.plain_bytes};
-  left -= shares.last_pass;
+  Shares shares = share_for_ladder(plan, demand, capacity_bytes_per_s - live, steady_per_s,
+                                   kFirstFlightSlack * copy);
+  left -= shares.ladder;
   const double first_flights = std::min(kFirstFlightSlack * copy, left);
-  const double for_second_pass = (left - first_flights) * (1 - kTrickleShare);
-  shares.passes_twice = for_second_pass >= steady_per_s * sealed.plain_bytes / 2;
-  if (shares.passes_twice)
-    shares.second_pass = std::min(for_second_pass, demand.second_pass_bytes_per_s);
-  left -= shares.second_pass;
   const double rest = left - first_flights;
 
   shares.echo = rest * kEchoShare;
@@ -218,8 +249,7 @@ Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_p
   left = std::max(left - shares.last_chance, 1.0);
 
   shares.sealed = std::min(wanted, left);
-  shares.total = live + shares.last_pass + shares.second_pass + echoes + shares.hiccup +
-                 shares.last_chance + shares.sealed;
+  shares.total = live + shares.ladder + echoes + shares.hiccup + shares.last_chance + shares.sealed;
   shares.sealed_packets_per_s = shares.sealed / packet_bytes;
   const double first_flight_share =
       std::clamp(first_flights / shares.sealed, 0.5, kFirstFlightShareMax);
@@ -268,6 +298,22 @@ std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const S
     if (outage <= (steps.empty() ? Duration{} : steps.back().outage)) continue;
     if (!steps.empty() && steps.back().catch_up == catch_up) steps.pop_back();
     steps.push_back({outage, catch_up});
+  }
+  return steps;
+}
+
+std::vector<CatchUpStep> ladder_steps(const Plan& plan, LadderForm form, Duration lateness) {
+  std::vector<CatchUpStep> steps;
+  const size_t youngest = form == LadderForm::plain ? kOutageRung : plan.rungs.size() - 1;
+  for (size_t rung = youngest; rung >= kOutageRung; --rung) {
+    // The office also lacks the file of the span that had its first flight as the outage began.
+    const Duration reach = plan.rungs[rung] - 2 * plan.budget.seal_interval();
+    const bool is_longest = rung == kOutageRung;
+    if (!is_longest && (reach < plan.budget.seal_interval() || reach >= plan.budget.outage))
+      continue;
+    const Duration age = plan.rungs[form == LadderForm::halves ? rung - 1 : rung];
+    steps.push_back({is_longest ? plan.budget.outage : reach,
+                     age + plan.budget.seal_interval() + std::max(plan.budget.catch_up, lateness)});
   }
   return steps;
 }

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <optional>
 
 #include "link/format/cut_span.h"
 #include "link/plan/budget.h"
@@ -21,6 +22,17 @@ inline constexpr uint32_t kOuterRounds = 3;
 
 // How often each shard is sent plain before it leaves the window, if the link has room.
 inline constexpr uint32_t kLastChanceCopies = 3;
+
+// Which of Plan::rungs is just longer than the longest outage.
+inline constexpr size_t kOutageRung = 1;
+
+// What the ladder (send/ladder.h) has room for.
+enum class LadderForm : uint8_t {
+  whole,   // each span rides on every rung
+  halves,  // on every other rung
+  // On kOutageRung alone. First flights then give way, so the office has nothing to cancel with.
+  plain,
+};
 
 // What a file's signed head takes besides its packets' labels, as a rule.
 inline constexpr uint64_t kUsualHeadBytes = 1000;
@@ -43,8 +55,10 @@ struct Plan {
   // budget up to `turn_max`.
   Duration turn;
   Duration turn_max;
-  // An overlay that turns more slowly than this heals no sooner than a last pass (last_pass.h).
+  // An overlay that turns more slowly than this heals no sooner than the ladder.
   Duration useful_turn_max;
+  // The ages at which the ladder sends a span, oldest first.
+  std::vector<Duration> rungs;
   // From a span's first flight until it may ride under others: the office's time to install it.
   Duration settling;
 
@@ -69,7 +83,7 @@ struct Plan {
   uint64_t coded_bytes(uint64_t span_bytes) const;
 
   // How many times longer than the budget a catch-up takes with this turn: at least 1, and at most
-  // what a last pass takes.
+  // what the whole ladder takes.
   double stretch(Duration kept_turn) const;
   Duration catch_up(double stretch) const;
   // How old the oldest span is that is still repeated. Even that of the longest outage gets
@@ -79,7 +93,7 @@ struct Plan {
   bool expects_losses() const;
   // Whether an overlay that needs `kept_turn` for this much history would be of no use with the
   // longest window.
-  bool needs_last_pass(Duration kept_turn, Duration history) const;
+  bool needs_ladder(Duration kept_turn, Duration history) const;
   // The end of a span's stay in the window, which even the longest outage does not reach into.
   Duration last_chance() const { return window(1) - budget.outage; }
 };
@@ -90,7 +104,7 @@ struct SealedDemand {
   // What a packet will weigh. It is as long as its longest term, so large shards count for more.
   double shard_bytes = 0;
   double stripe_shards = 1;  // the mean
-  double plain_bytes = 0;    // what each weighs in a backlog or a last pass, which has less parity
+  double plain_bytes = 0;  // what each weighs in a backlog or on the ladder, which has less parity
   double new_shards_per_s = 0;
   double unflown_shards = 0;  // of spans that have yet to end their first flight
   double leaving_bytes = 0;   // of spans that have their last chance, with parity and labels
@@ -103,9 +117,8 @@ struct SealedDemand {
 struct Demand {
   double live_bytes_per_s = 0;
   double hiccup_bytes = 0;
-  double last_pass_bytes_per_s = 0;
+  std::optional<double> ladder_bytes_per_s;  // if it is needed; without its further terms' labels
   SealedDemand sealed;
-  double second_pass_bytes_per_s = 0;
 };
 
 // How the overlay runs.
@@ -129,23 +142,20 @@ struct Shares {
   double hiccup = 0;
   double sealed = 0;
   double last_chance = 0;
-  double last_pass = 0;
+  double ladder = 0;
+  LadderForm ladder_form = LadderForm::whole;
   double total = 0;  // of all that is expected to flow, first sendings included
   SealedPace pace;
   Duration turn{};  // that the overlay is expected to keep
   double sealed_packets_per_s = 0;
-  // Whether the link has room for a last pass. Without that, an outage may never heal.
+  // Whether the link has room for the ladder. Without that, an outage may never heal.
   bool can_heal = true;
-  // The last pass is made twice where there is room for half another copy of the data. With room
-  // for less than a whole one, the second falls behind, and then misses some spans.
-  bool passes_twice = false;
-  double second_pass = 0;
 };
 
-// Live spans come first, then the first flights of sealed spans, then the last pass. Where few
-// losses are expected, those two change places. Echoes, the hiccup carousel, last chances and the
-// overlay's turns share the rest. The total is within the capacity, unless live data nearly fills
-// it.
+// Live spans come first, then the first flights of sealed spans, then the ladder. Where few
+// losses are expected, those two may change places. Echoes, the hiccup carousel, last chances and
+// the overlay's turns share the rest. The total is within the capacity, unless live data nearly
+// fills it.
 Shares share_out(const Plan& plan, const Demand& demand, double capacity_bytes_per_s);
 
 // Makes the turn a little shorter or longer for a few turns at a time, so that a link that fails
@@ -156,6 +166,9 @@ SealedPace wavering(const Plan& plan, SealedPace pace, Duration log_time);
 // says how far back a share of the window's shards reaches.
 std::vector<CatchUpStep> catch_up_steps(const Plan& plan, Duration turn, const SealedPace& pace,
                                         const std::function<Duration(double)>& age_of_youngest);
+
+// The same where the overlay is of no use. `lateness` is that of the ladder's rungs.
+std::vector<CatchUpStep> ladder_steps(const Plan& plan, LadderForm form, Duration lateness);
 
 // KeptBudget::passes, from the same.
 std::vector<CatchUpStep> carousel_passes(const Plan& plan, Duration turn, const SealedPace& pace,

@@ -56,7 +56,8 @@ TEST(Plan, MoreLossBuysMoreParity) {
 }
 
 TEST(Plan, DataThatOutrunsTheLinkIsSaidToDoSo) {
-  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 10}), {}).keeps_up);
+  EXPECT_FALSE(forecast(Plan(Budget{.link_mbit = 9}), {}).keeps_up);
+  EXPECT_TRUE(forecast(Plan(Budget{.link_mbit = 10}), {}).keeps_up);
 }
 
 TEST(SendingClock, PausesLengthenTheWindowByTheirSumHoweverMany) {

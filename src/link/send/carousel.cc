@@ -21,9 +21,13 @@ void Carousel::hurry(Position last) {
 
 void Carousel::earn(Duration elapsed) { credit_.earn(bytes_per_s_, elapsed, plan_.arrears_max()); }
 
-std::optional<ShardOrder> Carousel::next() {
+std::optional<ShardOrder> Carousel::next(absl::FunctionRef<bool(const Span&)> wanted) {
   const double reach_bytes = bytes_per_s_ * to_seconds(plan_.spread) / 4;
-  while (static_cast<double>(bytes_to_go_) < reach_bytes && admit_in_turn()) {
+  while (static_cast<double>(bytes_to_go_) < reach_bytes && flying_.size() < kFlyingSpansMax) {
+    SpanPtr span = span_after(cursor_);
+    if (!span) break;
+    cursor_ = span->header().last.position;
+    if (wanted(*span)) admit(std::move(span), true);
   }
   if (flights_.empty()) {
     credit_ = {};
@@ -56,15 +60,6 @@ SpanPtr Carousel::span_after(Position position) const {
   const SpanHeader& header = spans.front()->header();
   const bool inside = header.kind == SpanKind::sealed && header.last.position <= window_.last;
   return inside ? spans.front() : nullptr;
-}
-
-bool Carousel::admit_in_turn() {
-  if (flying_.size() >= kFlyingSpansMax) return false;
-  SpanPtr span = span_after(cursor_);
-  if (!span) return false;
-  cursor_ = span->header().last.position;
-  admit(std::move(span), true);
-  return true;
 }
 
 void Carousel::admit(SpanPtr span, bool in_turn) {

@@ -1,10 +1,12 @@
 // Sends the sealed spans of a range once, plain, oldest first and at a steady rate: a backlog, a
-// last pass, or one pass of a resend.
+// rung of the ladder, or one pass of a resend.
 //
 // Many stripes are in flight, and take turns to send one shard, which puts the shards of each many
 // files apart. A span joins whenever the bytes still to go fall below a set amount, so the stripes
 // are at all stages at once.
 #pragma once
+
+#include <absl/functional/function_ref.h>
 
 #include <deque>
 
@@ -33,8 +35,11 @@ class Carousel {
 
   // How far it is behind its rate, in seconds; not positive if it may not send.
   double owed_s() const { return bytes_per_s_ > 0 ? credit_.bytes() / bytes_per_s_ : 0; }
-  // Empty if there is nothing to send, which forfeits the credit.
-  std::optional<ShardOrder> next();
+  // Empty if there is nothing to send, which forfeits the credit. Spans that are not `wanted` when
+  // their turn comes are passed over.
+  std::optional<ShardOrder> next(absl::FunctionRef<bool(const Span&)> wanted = [](const Span&) {
+    return true;
+  });
 
   // All up to here has left.
   Position resume_after() const;
@@ -55,7 +60,6 @@ class Carousel {
   };
 
   SpanPtr span_after(Position position) const;
-  bool admit_in_turn();
   void admit(SpanPtr span, bool in_turn);
   void land(const Flight& flight);
 

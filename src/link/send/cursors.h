@@ -37,6 +37,7 @@ struct Cursors {
   SendingClock clock;
   std::vector<Range> resends;  // passes still to be made, in order
   ResendLimit resend_limit;
+  std::vector<Position> rungs;  // see Ladder::cursors
 
   std::string encode() const;
   // Also takes versions 1 and 2. After version 1, or a place that no sender can have reached, the

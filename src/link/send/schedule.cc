@@ -38,6 +38,16 @@ constexpr double kResendSpareShare = 0.75;
 constexpr double kPaceTolerated = 0.9;
 constexpr double kPacketsToJudge = 500;
 
+// A new leader's first guess: the rate since the newest sealed span began.
+double recent_bytes_per_s(const Store& store, Duration log_time) {
+  if (store.sealed().position == Position{}) return 0;
+  const std::vector<SpanPtr> spans = store.spans_after(store.sealed().position - 1);
+  if (spans.empty()) return 0;
+  double bytes = 0;
+  for (const SpanPtr& span : spans) bytes += static_cast<double>(span->size_bytes());
+  return bytes / std::max(to_seconds(log_time - spans.front()->header().after.log_time), 1.0);
+}
+
 }  // namespace
 
 Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Duration log_time)
@@ -45,8 +55,7 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       plan_(plan),
       live_(plan),
       overlay_(plan, cursors.overlay),
-      last_pass_(store, plan),
-      second_pass_(store, plan),
+      ladder_(store, plan, cursors.rungs),
       resends_(std::move(cursors.resends)),
       taken_(std::min(cursors.sent, store.applied().position)),
       counted_(store.applied().position),
@@ -55,7 +64,9 @@ Schedule::Schedule(const Store& store, const Plan& plan, Cursors cursors, Durati
       clock_(std::move(cursors.clock)),
       now_(log_time),
       replanned_at_(log_time),
-      slowest_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)) {
+      live_bytes_per_s_(recent_bytes_per_s(store, log_time)),
+      kept_turn_(std::min(cursors.slowest_turn, plan.useful_turn_max)),
+      slowest_turn_(kept_turn_) {
   clock_.pause(cursors.noted_at, log_time);
   for (SpanPtr& span : store.spans_after(store.sealed().position)) {
     if (span->header().last.position <= taken_) live_.add(std::move(span), true);
@@ -111,9 +122,7 @@ void Schedule::earn_next_file(Duration since_last) {
   if (backlog_) return live_.earn({.echoes = kEchoesInBacklog, .echo = shares_.echo}, earned);
   live_.earn(shares_, earned);
   overlay_.logic().earn(earned);
-  for (Carousel* pass : {last_pass_.carousel(), second_pass_.carousel()}) {
-    if (pass != nullptr) pass->earn(earned);
-  }
+  ladder_.earn(earned);
 }
 
 void Schedule::tend_backlog(Position sealed_before) {
@@ -159,8 +168,8 @@ void Schedule::replan(double capacity_bytes_per_s) {
       (hiccup_bytes - hiccup_bytes_) *
       std::min(to_seconds(elapsed) / to_seconds(2 * plan_.budget.seal_interval()), 1.0);
   const Demand demand{live_bytes_per_s_, std::max(hiccup_bytes_, hiccup_bytes / 2),
-                      last_pass_.wanted_bytes_per_s(), overlay.demand(now_),
-                      second_pass_.wanted_bytes_per_s()};
+                      needs_ladder_ ? std::optional(ladder_.wanted_bytes_per_s()) : std::nullopt,
+                      overlay.demand(now_)};
   const double resend_max = tend_resends();
   const double spare =
       std::max(capacity_bytes_per_s - live_bytes_per_s_, capacity_bytes_per_s / 10);
@@ -173,11 +182,14 @@ void Schedule::replan(double capacity_bytes_per_s) {
     resend_->set_rate(
         std::clamp(capacity_bytes_per_s * kResendShareMax - taken, resend_min, resend_max));
   }
-  if (Carousel* pass = last_pass_.carousel()) pass->set_rate(shares_.last_pass);
-  if (Carousel* pass = second_pass_.carousel()) pass->set_rate(shares_.second_pass);
+  ladder_.set_pace(shares_.ladder_form, shares_.ladder);
   choose_backlog_way(demand.sealed, capacity_bytes_per_s);
   overlay.set_pace(wavering(plan_, shares_.pace, now_), now_);
   follow_turn(elapsed);
+  if (kept_turn_ >= plan_.useful_turn_max) {
+    steps_ = ladder_steps(plan_, shares_.ladder_form, ladder_.lateness());
+    return passes_.clear();
+  }
   const auto age_of_youngest = [&](double share) { return overlay.age_of_youngest(share); };
   steps_ = catch_up_steps(plan_, kept_turn_, shares_.pace, age_of_youngest);
   passes_ = carousel_passes(plan_, kept_turn_, shares_.pace, now_, age_of_youngest);
@@ -190,31 +202,24 @@ void Schedule::follow_turn(Duration elapsed) {
   const Duration fits_any_window = plan_.turn_max * 3 / 2;
   const Duration longest =
       std::min(std::max(slowest_turn_, fits_any_window) + elapsed / 2, plan_.useful_turn_max);
-  slowest_turn_ = std::min(std::max(kept_turn_, slowest_turn_ - elapsed / 3), longest);
+  const Duration wanted = needs_ladder_ ? plan_.useful_turn_max : kept_turn_;
+  slowest_turn_ = std::min(std::max(wanted, slowest_turn_ - elapsed / 3), longest);
 }
 
 double Schedule::stretch() const {
-  const double stretch = plan_.stretch(kept_turn_);
-  if (kept_turn_ < plan_.useful_turn_max) return stretch;
-  // The last pass may be late.
-  return std::max(stretch, to_seconds(window_age_) / to_seconds(plan_.budget.catch_up));
+  if (kept_turn_ < plan_.useful_turn_max) return plan_.stretch(kept_turn_);
+  return to_seconds(steps_.back().catch_up) / to_seconds(plan_.budget.catch_up);
 }
 
 void Schedule::move_window() {
-  // A second pass would only slow an overlay that still turns.
-  const bool overlay_turns = kept_turn_ < plan_.useful_turn_max;
-  const bool passes_twice = !overlay_turns && shares_.passes_twice;
-  const Duration length = std::max(plan_.window(plan_.stretch(slowest_turn_)),
-                                   passes_twice ? 2 * plan_.window(1) + plan_.last_chance() : 0s);
-  const Position passed = passes_twice ? second_pass_.sent() : last_pass_.sent();
+  const Duration length = plan_.window(plan_.stretch(slowest_turn_));
   const Duration oldest = clock_.wind_back(now_, length);
   const Position sent_once = sent();
   std::vector<SpanPtr> window;
   for (SpanPtr& span : store_.spans_after(window_after_)) {
     const Boundary& last = span->header().last;
     if (span->header().kind == SpanKind::live) break;
-    const bool is_over = last.log_time < oldest || last.position <= passed;
-    if (is_over && last.position <= sent_once) window_after_ = last.position;
+    if (last.log_time < oldest && last.position <= sent_once) window_after_ = last.position;
     window.push_back(std::move(span));
   }
   overlay_.take(window, now_);
@@ -223,15 +228,8 @@ void Schedule::move_window() {
   const auto age_of = [&](const Span& span) {
     return clock_.between(span.header().last.log_time, now_);
   };
-  const auto oldest_age = [&] { return window.empty() ? Duration{} : age_of(*window.front()); };
-  const bool needs_pass = plan_.needs_last_pass(kept_turn_, oldest_age());
-  second_pass_.take(
-      window, [&](const Span& span) { return age_of(span) - plan_.window(1); }, passes_twice);
-  std::erase_if(window, [&](const SpanPtr& span) {
-    return span->header().last.position <= last_pass_.sent();
-  });
-  window_age_ = oldest_age();
-  last_pass_.take(window, age_of, needs_pass);
+  needs_ladder_ = !window.empty() && plan_.needs_ladder(kept_turn_, age_of(*window.front()));
+  ladder_.take(window, age_of, needs_ladder_);
   overlay_.expire(std::max(window_after_, store_.floor().position));
   overlay_.logic().begin_last_chances(
       [&](Duration sealed_at) { return length - clock_.between(sealed_at, now_); });
@@ -271,7 +269,7 @@ std::vector<PacketOrder> Schedule::order_sealed(uint64_t bytes_max) {
     std::optional<PacketOrder> order = next_sealed();
     if (!order) break;
     if (order->empty()) continue;
-    bytes += std::ranges::max(*order, {}, &ShardOrder::cost_bytes).cost_bytes();
+    bytes += cost_bytes(*order);
     orders.push_back(*std::move(order));
   }
   return orders;
@@ -290,12 +288,11 @@ std::optional<PacketOrder> Schedule::next_sealed() {
   // These cannot wait, and the shares have left room for them.
   if (PacketOrder chance = overlay_.next_last_chance(); !chance.empty()) return chance;
 
-  Carousel* plain = resend_ ? &*resend_ : nullptr;
-  for (Carousel* pass : {last_pass_.carousel(), second_pass_.carousel()}) {
-    if (plain == nullptr || (pass != nullptr && pass->owed_s() > plain->owed_s())) plain = pass;
-  }
   const double overlay_owed_s = overlay_.logic().owed_s();
-  if (plain != nullptr && plain->owed_s() > std::max(overlay_owed_s, 0.0)) return next_of(*plain);
+  if (resend_ && resend_->owed_s() > std::max({overlay_owed_s, ladder_.owed_s(), 0.0})) {
+    return next_of(*resend_);
+  }
+  if (ladder_.owed_s() > std::max(overlay_owed_s, 0.0)) return ladder_.next();
   if (overlay_owed_s <= 0) return std::nullopt;
   PacketOrder order = overlay_.next();
   packets_sent_ = order.empty() ? packets_due_ : packets_sent_ + 1;
@@ -340,7 +337,8 @@ Cursors Schedule::cursors() const {
                   .slowest_turn = slowest_turn_,
                   .overlay = overlay_.logic().cursor(),
                   .clock = clock_,
-                  .resends = resends_};
+                  .resends = resends_,
+                  .rungs = ladder_.cursors()};
   if (resend_) cursors.resends.front().after = resend_->resume_after();
   return cursors;
 }

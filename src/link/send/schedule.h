@@ -4,7 +4,7 @@
 
 #include "link/send/carousel.h"
 #include "link/send/cursors.h"
-#include "link/send/last_pass.h"
+#include "link/send/ladder.h"
 #include "link/send/live_feed.h"
 #include "link/send/sealed_feed.h"
 
@@ -68,8 +68,8 @@ class Schedule {
   const Plan& plan_;
   LiveFeed live_;
   SealedFeed overlay_;
-  LastPass last_pass_;
-  LastPass second_pass_;  // a window later, for an office that an outage robbed of the first
+  Ladder ladder_;
+  bool needs_ladder_ = false;
   std::optional<Carousel> backlog_;
   NewSpans new_spans_ = NewSpans::live_and_sealed;
   std::optional<Carousel> resend_;  // the first of `resends_`
@@ -77,20 +77,19 @@ class Schedule {
   Position taken_;    // all up to here has been sent or queued
   Position counted_;  // in `new_live_bytes_`
   Position window_after_;
-  Duration window_age_{};  // of its oldest span
-  Position sealed_;        // as of the last tick
+  Position sealed_;  // as of the last tick
   SendingClock clock_;
   Duration now_;
   Duration replanned_at_;
   uint64_t new_live_bytes_ = 0;  // since then
   Duration unearned_{};          // time that has passed, and that no file has had the repeats of
-  double live_bytes_per_s_ = 0;
+  double live_bytes_per_s_;
   double hiccup_bytes_ = 0;  // the mean of late
   Shares shares_;
   // Fading sums of the overlay's packets: those that its pace asked for, and those that it sent.
   double packets_due_ = 0;
   double packets_sent_ = 0;
-  Duration kept_turn_{};
+  Duration kept_turn_;
   Duration slowest_turn_;  // which the window is sized for
   std::vector<CatchUpStep> steps_;
   std::vector<CatchUpStep> passes_;

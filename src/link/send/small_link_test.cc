@@ -55,7 +55,7 @@ class SmallLink : public testing::TestWithParam<double> {
 TEST_P(SmallLink, TheLongestOutageHealsAsStatedOrThePlantSaysSoAndTheCodeWorks) {
   const Forecast planned = forecast(Plan(budget_), {kLiveBytesPerS, 1});
   EXPECT_LE(planned.shares.total, 1.02 * budget_.link_bytes_per_s());
-  EXPECT_EQ(planned.keeps_up, GetParam() >= 4.5);
+  EXPECT_EQ(planned.keeps_up, GetParam() >= 3.7);
   EXPECT_EQ(has_alarm(link_, kLinkTooSmall), !planned.keeps_up);
   EXPECT_LT(link_.sample_lag(10s).back(), 1s);
 
@@ -81,9 +81,9 @@ TEST_P(SmallLink, TheBacklogOfAStallLeaves) {
 }
 
 INSTANTIATE_TEST_SUITE_P(TimesTheLiveData, SmallLink,
-                         testing::Values(1.5, 2.3, 3.3, 4.5, 7, 10, 20));
+                         testing::Values(1.5, 2.3, 3.3, 3.7, 4.5, 7, 10, 20));
 
-TEST(LastPass, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
+TEST(Ladder, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
   Budget budget = budget_of(2.9);
   budget.loss = 0;
   Link link(4, budget, kLiveBytesPerS);
@@ -98,30 +98,62 @@ TEST(LastPass, HealsOnUnderThreeTimesTheLiveDataWhereNoFilesAreLost) {
   EXPECT_LT(link.time_to_current(2min), 2min);
 }
 
-TEST(LastPass, IsMadeAgainForAnOfficeThatASecondOutageRobbedOfIt) {
-  const Budget budget = budget_of(7);
-  Link link(4, budget, kLiveBytesPerS);
-  link.faults.drop = 0;
-  link.share_history(3min);
-  link.plant.start_sender();
-  link.scheduler.run_for(1min);
-  link.suffer(DiodeMode::blackhole, 100s);
-  link.scheduler.run_for(70s);
-  link.suffer(DiodeMode::blackhole, 80s);
-  EXPECT_LT(link.time_to_current(10min), 10min);
+class LadderTest : public testing::Test {
+ protected:
+  Link& start(double multiple) {
+    link_.emplace(4, budget_of(multiple), kLiveBytesPerS);
+    link_->share_history(3min);
+    link_->plant.start_sender();
+    link_->scheduler.run_for(1min);
+    return *link_;
+  }
+
+  // The second outage covers the rung that would have healed the first.
+  bool heals_two_outages(double multiple) {
+    Link& link = start(multiple);
+    link.suffer(DiodeMode::blackhole, 100s);
+    link.scheduler.run_for(70s);
+    link.suffer(DiodeMode::blackhole, 80s);
+    return link.time_to_current(7min) < 7min;
+  }
+
+  std::optional<Link> link_;
+};
+
+TEST_F(LadderTest, HealsAnOutageThoughASecondCoversItsRung) {
+  EXPECT_TRUE(heals_two_outages(4.5));
+  EXPECT_TRUE(heals_two_outages(7));
 }
 
-// First flights and one pass fill this link.
-TEST(LastPass, KnownBugASecondOutageOverTheOnlyOneNeedsAResend) {
-  Link link(4, budget_of(4.5), kLiveBytesPerS);
-  link.faults.drop = 0;
-  link.share_history(3min);
-  link.plant.start_sender();
-  link.scheduler.run_for(1min);
-  link.suffer(DiodeMode::blackhole, 100s);
-  link.scheduler.run_for(70s);
-  link.suffer(DiodeMode::blackhole, 80s);
-  const bool heals_unhelped = link.time_to_current(10min) < 10min;
+TEST_F(LadderTest, HealsAShortOutageAsSoonAsItStates) {
+  for (const double multiple : {3.7, 4.5}) {
+    Link& link = start(multiple);
+    const Duration stated = link.office.newest.budget.catch_up_after(15s);
+    EXPECT_LT(stated, budget_of(multiple).outage);
+    link.suffer(DiodeMode::blackhole, 15s);
+    EXPECT_LT(link.time_to_current(stated), stated);
+  }
+}
+
+TEST_F(LadderTest, NewLeadersGoOnWhereTheOldOnesStopped) {
+  Link& link = start(3.9);
+  link.suffer(DiodeMode::blackhole, 2min);
+  for (int failover = 0; failover < 8; ++failover) {
+    link.scheduler.run_for(37s);
+    link.plant.start_sender();
+  }
+  EXPECT_LT(link.time_to_current(2min), 2min);
+}
+
+TEST_F(LadderTest, KnownBugInHalvesASecondOutageOverItsRungNeedsAResend) {
+  const bool heals_unhelped = heals_two_outages(3.7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
+}
+
+TEST_F(LadderTest, KnownBugALinkOfTwiceTheLiveDataHasNoRoomForIt) {
+  Link& link = start(2);
+  link.suffer(DiodeMode::blackhole, 30s);
+  const bool heals_unhelped = link.time_to_current(7min) < 7min;
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(heals_unhelped), "heals_unhelped");
 }
 
