@@ -174,7 +174,8 @@ def test_ftp_under_tls_carries_files_only_to_the_certified_host(
 
 @pytest.mark.skipif(not VSFTPD.exists(), reason="needs vsftpd")
 @pytest.mark.parametrize("scheme", ["ftps", "ftpes"])
-def test_no_upload_fails_where_the_server_has_tls_1_2(start_cluster, tmp_path, scheme):
+@pytest.mark.parametrize("ciphers", ["ssl_ciphers=HIGH\n", ""], ids=["tls1.2", "tls1.3"])
+def test_no_upload_fails_under_tls(start_cluster, tmp_path, scheme, ciphers):
     plant, port = start_cluster(settings=SMALL).substations[0], free_port()
     site = tmp_path / "diode"
     weir("init", "relay", "--dir", site, "--hosts", f"127.0.0.1:{port}")
@@ -182,7 +183,7 @@ def test_no_upload_fails_where_the_server_has_tls_1_2(start_cluster, tmp_path, s
     def total(name):
         return sum(node.metrics()[f"weir_sender_{name}_total"] for node in plant.nodes)
 
-    with ftp_server(plant, tmp_path, port, ftp_tls(site, scheme) + "ssl_ciphers=HIGH\n"):
+    with ftp_server(plant, tmp_path, port, ftp_tls(site, scheme) + ciphers):
         url = f"{scheme}://127.0.0.1:{port}/outbox"
         point_at(plant, outbox=url, outbox_authority=site / "authority.crt")
         wait_until(lambda: total("files") >= 30, "files", 60)

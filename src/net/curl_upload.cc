@@ -23,6 +23,7 @@ size_t CurlUpload::read(char* out, size_t /*one*/, size_t room, CurlUpload* uplo
     if (size == room) break;
   }
   upload->offset_ += size;
+  if (size == 0 && upload->before_end) upload->before_end();
   return size;
 }
 

@@ -1,6 +1,7 @@
 // The bytes of an upload, for libcurl to read from where they lie.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "base/bytes.h"
@@ -15,6 +16,9 @@ class CurlUpload {
   CurlUpload(const CurlUpload&) = delete;
 
   uint64_t size_bytes() const { return size_bytes_; }
+
+  // Runs when libcurl has had all bytes, before it is told so.
+  std::function<void()> before_end;
 
  private:
   static size_t read(char* out, size_t one, size_t room, CurlUpload* upload);

@@ -1,5 +1,6 @@
 #include <absl/strings/str_split.h>
 #include <curl/curl.h>
+#include <poll.h>
 
 #include <array>
 
@@ -12,6 +13,9 @@ namespace {
 
 constexpr size_t kListingBytesMax = 16 << 20;
 constexpr Duration kStillMax = 10s;
+// Some servers send no tickets, and are then no longer waited for.
+constexpr int kTicketWaitMs = 1000;
+constexpr int kTicketsMissedMax = 2;
 
 Result<std::string> url_part(const std::string& url, CURLUPart part) {
   const std::unique_ptr<CURLU, decltype(&curl_url_cleanup)> parsed(curl_url(), curl_url_cleanup);
@@ -27,6 +31,11 @@ Result<std::string> url_part(const std::string& url, CURLUPart part) {
 size_t collect(char* bytes, size_t /*one*/, size_t size, std::string* listing) {
   listing->append(bytes, size);
   return listing->size() <= kListingBytesMax ? size : CURL_WRITEFUNC_ERROR;
+}
+
+int note_socket(curl_socket_t* newest, curl_socket_t socket, curlsocktype /*purpose*/) {
+  *newest = socket;
+  return CURL_SOCKOPT_OK;
 }
 
 struct Motion {
@@ -91,8 +100,21 @@ class FileServerOutbox final : public Outbox {
 
   Status upload(const std::vector<SharedBytes>& pieces, const std::vector<std::string>& then) {
     CurlUpload upload(curl_.get(), pieces);
+    curl_socket_t data_socket = CURL_SOCKET_BAD;
+    upload.before_end = [&] { await_session_ticket(data_socket); };
+    curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTFUNCTION, note_socket);
+    curl_easy_setopt(curl_.get(), CURLOPT_SOCKOPTDATA, &data_socket);
     curl_easy_setopt(curl_.get(), CURLOPT_UPLOAD_BUFFERSIZE, 2L << 20);
     return perform(staged_, then);
+  }
+
+  // Under TLS 1.3 the server sends a session ticket after the handshake, and libcurl 7.88 reads it
+  // only as it closes the upload. One that comes later resets the connection, or leaves the next
+  // one no session, which servers refuse.
+  void await_session_ticket(curl_socket_t data_socket) {
+    if (!needs_tls_1_3_ || tickets_missed_ >= kTicketsMissedMax) return;
+    pollfd ticket{.fd = data_socket, .events = POLLIN};
+    tickets_missed_ = ::poll(&ticket, 1, kTicketWaitMs) > 0 ? 0 : tickets_missed_ + 1;
   }
 
   void set_identity() {
@@ -129,8 +151,7 @@ class FileServerOutbox final : public Outbox {
     return outcome;
   }
 
-  // Under TLS 1.3, libcurl 7.88 may close an upload before the server's session ticket has come.
-  // That resets the connection, or leaves the next one no session, which servers refuse.
+  // TLS 1.2 needs no wait for a session ticket.
   CURLcode transfer_preferring_tls_1_2() {
     if (!needs_tls_1_3_) {
       curl_easy_setopt(curl_.get(), CURLOPT_SSLVERSION,
@@ -182,6 +203,7 @@ class FileServerOutbox final : public Outbox {
       return not_found("{}: {}", options_.url, why);
     }
     needs_tls_1_3_ = false;
+    tickets_missed_ = 0;
     return unavailable("{}: {}", options_.url, why);
   }
 
@@ -190,6 +212,7 @@ class FileServerOutbox final : public Outbox {
   std::string folder_;
   std::string staged_;
   bool needs_tls_1_3_ = false;  // until the next failure
+  int tickets_missed_ = 0;      // in a row
   std::unique_ptr<CURL, decltype(&curl_easy_cleanup)> curl_{curl_easy_init(), curl_easy_cleanup};
   // Holds the connection.
   std::unique_ptr<CURLM, decltype(&curl_multi_cleanup)> multi_{curl_multi_init(),
