@@ -6,6 +6,10 @@
 
 **Fix.** No time is shown while the office is the limit, or while the end that the figure names has moved by over a tenth of what is left, within the last tenth of the catch-up.
 
-**Cost.** A slow office shows only the share that is done. The figure after a short outage is as rough as before, which the manual says.
+Nor is one shown after an outage of under 0.45 of the window. Such a catch-up ends when the lanes happen to have passed over it, which was off by up to 177%, and the manifest does not say where they stand.
+Longer ones take the largest carousel's pass within a tenth.
 
-**Tests.** `CatchUpMeter.NoTimeLeftIsShownOnceItsEndKeepsMoving`, `CatchUpMeter.NoneIsShownWhileTheOfficeIsTheLimit`.
+**Cost.** A slow office, a short outage and a small link show only the share that is done.
+
+**Tests.** `CatchUpMeter.NoTimeLeftIsShownOnceItsEndKeepsMoving`, `CatchUpMeter.NoneIsShownWhileTheOfficeIsTheLimit`, `CatchUpMeter.AnOutageIsForeseenOnlyIfItTakesItsPassWithinATenth`,
+`Diagnosis.NoTimeLeftIsShownAfterAShortOutage`.

@@ -32,7 +32,8 @@ struct Healing {
   std::optional<Duration> catch_up;  // empty if the chain halted
   Duration promised{};               // by the sender's steps, as the outage ended
   Duration expected{};               // by its passes
-  Range gap;                         // the spans end at positions 1, 2, 3 and so on
+  bool is_foreseen = false;
+  Range gap;  // the spans end at positions 1, 2, 3 and so on
   double link_share = 0;
   double terms_per_packet = 0;
   double unsolved_bytes_max = 0;
@@ -114,6 +115,7 @@ class OutageRun {
         .steps = catch_up_steps(plan_, shares_.turn, shares_.pace, age_of_youngest),
         .passes = carousel_passes(plan_, shares_.turn, shares_.pace, now, age_of_youngest)};
     healing_.expected = kept.pass_after(outage_.length).value();
+    healing_.is_foreseen = kept.foresees(outage_.length);
     healing_.promised = kept.catch_up_after(outage_.length);
     healing_.link_share = shares_.total / plan_.budget.link_bytes_per_s();
   }

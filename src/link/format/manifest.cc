@@ -43,6 +43,12 @@ std::optional<Duration> KeptBudget::pass_after(Duration outage_length) const {
   return std::find_if(passes.begin(), std::prev(passes.end()), covers)->catch_up;
 }
 
+bool KeptBudget::foresees(Duration outage_length) const {
+  if (passes.empty()) return false;
+  const double share = passes.size() > 1 ? 0.45 : 0.85;
+  return to_seconds(outage_length) >= share * to_seconds(passes.back().outage);
+}
+
 bool Manifest::still_sends(Range gap) const {
   const Range older{gap.after, std::min(gap.last, sending_after)};
   return gap.after >= sending_after ||

@@ -104,6 +104,9 @@ struct KeptBudget {
   Duration catch_up_after(Duration outage_length) const;
   // What to expect, where that is a promise: the pass of the smallest carousel that has it all.
   std::optional<Duration> pass_after(Duration outage_length) const;
+  // Whether the catch-up will take about that long. One that a smaller carousel may finish, or that
+  // has only a small part of its carousel, ends at a moment that depends on the lanes' places.
+  bool foresees(Duration outage_length) const;
   bool operator==(const KeptBudget&) const = default;
 };
 

@@ -70,7 +70,7 @@ CatchUp CatchUpMeter::estimate(std::optional<Duration> pass) const {
   return result;
 }
 
-CatchUp CatchUpMeter::forecast(std::optional<Duration> pass) {
+CatchUp CatchUpMeter::forecast(std::optional<Duration> pass, bool is_foreseeable) {
   CatchUp result = estimate(pass);
   if (!result.left) return result;
   const Duration now = entries_.back().now;
@@ -82,7 +82,7 @@ CatchUp CatchUpMeter::forecast(std::optional<Duration> pass) {
     return abs(earlier.second - end) <= std::max(*result.left / 10, kInstalling);
   });
   // An office's rate follows the other chains and the network, which nothing here foresees.
-  if (steady && !result.office_is_slower) return result;
+  if (is_foreseeable && steady && !result.office_is_slower) return result;
   result.left.reset();
   result.progress = share_done();
   return result;

@@ -31,7 +31,7 @@ class CatchUpMeter {
   CatchUp estimate(std::optional<Duration> pass) const;
   // The same, but with a time left only where that can be relied on: the link sets it, and the end
   // that it names has stood still of late. Call it after each reading.
-  CatchUp forecast(std::optional<Duration> pass);
+  CatchUp forecast(std::optional<Duration> pass, bool is_foreseeable = true);
 
  private:
   struct Entry : Reading {

@@ -99,6 +99,18 @@ TEST(CatchUpMeter, AShorterOutageTakesThePassOfItsOwnCarousel) {
   }
 }
 
+TEST(CatchUpMeter, AnOutageIsForeseenOnlyIfItTakesItsPassWithinATenth) {
+  for (const Duration outage : {7min, 25min, 100min, 170min, 200min, 230min, 300min, 480min}) {
+    for (uint64_t seed = 1; seed <= 3; ++seed) {
+      const test_link::Healing healing = test_link::OutageRun({outage}, seed).heal();
+      ASSERT_EQ(healing.is_foreseen, outage >= 230min) << format_duration(outage);
+      if (!healing.is_foreseen) break;
+      const double took_s = to_seconds(healing.catch_up.value());
+      EXPECT_NEAR(to_seconds(healing.expected), took_s, took_s / 10) << format_duration(outage);
+    }
+  }
+}
+
 TEST(CatchUpMeter, AStripeThatDidNotGetThroughCostsTheNextPass) {
   CatchUpMeter meter;
   for (uint64_t second = 0; second <= 130; ++second) {

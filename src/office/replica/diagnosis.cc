@@ -26,6 +26,10 @@ Duration plant_time_in(const std::vector<Gap>& gaps) {
   return missing;
 }
 
+bool is_being_resent(const Gap& gap, const Manifest& manifest) {
+  return gap.after.position < manifest.sending_after && !manifest.resending.empty();
+}
+
 std::string to_the_second(int64_t wall_ns) {
   return format_wall(wall_ns - wall_ns % 1'000'000'000);
 }
@@ -213,9 +217,7 @@ std::optional<Duration> Diagnosis::link_time(const Gap& first, const Manifest& m
     progress_.backlog_time = from_seconds(std::min(total_s, 1e9));
   }
   if (progress_.backlog_time) return progress_.backlog_time;
-  if (first.after.position < manifest.sending_after && !manifest.resending.empty()) {
-    return std::nullopt;
-  }
+  if (is_being_resent(first, manifest)) return std::nullopt;
   return manifest.budget.pass_after(*progress_.outage);
 }
 
@@ -234,7 +236,11 @@ CatchUp Diagnosis::catch_up(const std::vector<Gap>& gaps, const Facts& facts, bo
                            .taken_bytes = facts.taken_bytes,
                            .has_queue = facts.queued_bytes > 0,
                            .copies_later = facts.copies_later});
-  return progress_.meter.forecast(link_time(gaps.front(), *facts.hearing.newest()));
+  const Manifest& manifest = *facts.hearing.newest();
+  const std::optional<Duration> pass = link_time(gaps.front(), manifest);
+  return progress_.meter.forecast(pass, progress_.backlog_time ||
+                                            is_being_resent(gaps.front(), manifest) ||
+                                            manifest.budget.foresees(*progress_.outage));
 }
 
 LinkReport Diagnosis::link_report(const Facts& facts) const {

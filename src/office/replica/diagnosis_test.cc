@@ -130,6 +130,18 @@ TEST(Diagnosis, AnOutageWithinTheBudgetShowsAGapAndHeals) {
   EXPECT_THAT(world.alarm_codes(), IsEmpty());
 }
 
+TEST(Diagnosis, NoTimeLeftIsShownAfterAShortOutage) {
+  World world({});
+  world.run_for(40s);
+  lose_all_for(world, 6s);
+  ASSERT_TRUE(world.reaches(ChainState::repairing));
+  EXPECT_TRUE(world.eventually([&] {
+    const ChainReport report = world.chain().report;
+    EXPECT_EQ(report.catch_up.value_or(CatchUp{}).left, std::nullopt);
+    return report.state == ChainState::live;
+  }));
+}
+
 TEST(Diagnosis, AnOutageBeyondTheBudgetHaltsUntilTheCodeIsUsed) {
   World world({});
   world.run_for(3s);
