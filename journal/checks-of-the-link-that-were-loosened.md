@@ -15,7 +15,7 @@ Another in 6,000 kept a slow diode's ceiling through the whole resend.
 
 **Fix.** A resend lifts that ceiling, as a backlog does. A request widens the waiting passes that it overlaps. The least rate counts the heads.
 
-**Still seen.** One seed in 7,000 has a write that takes over 10 s to show. The sender was holding a slow diode's ceiling, which lasts two minutes, and said so. A lost file then waited for a slow first flight.
+**Still seen.** One seed in 7,000 has a write that takes over 10 s to show. The sender was holding a slow diode's ceiling, which lasts two minutes, and said so. A lost file then waited for a slow first flight. That is [mended](lost-file-waited-after-a-slow-spell.md).
 
 **Cost.** None.
 

@@ -8,8 +8,19 @@ The manual admitted that a new leader removes files unread.
 **Fix.** Reads may pause for 150 s and still count.
 Followers list the outbox every 2 s, remove by the same rule, and so know the diode's reads when they come to lead.
 
-**Beyond a fix.** FTP and SFTP, and a share without access times, show no read at all. There a file can only go by age. Its loss heals as any other, and now raises `loss_over_budget`.
+Two more cases were mended later.
 
-**Undone.** At first a file on a local volume waited for its read from the first moment. A second independent test then stopped a chain for good, with a diode whose reads leave no trace (a mapped file under `noatime`). So until reads have shown, files go by age, and a seldom poller may miss its first ones, which the repeats heal.
+- A file aged while its server was down, and was removed the moment that the server came back. Time between a failed listing and the next good one now does not count.
+- On the plant's own volume, files went by age until reads had shown, so a diode that was stopped as a node started lost them. There, a file now waits for its read from the first moment.
 
-**Tests.** `OutboxGauge.ADiodeThatPollsLessOftenThanFilesAreRemovedReadsThemAllOnceItsReadsShow`, `BadDiode.AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes`.
+**What failed on the way.** The second was first undone, since a diode that maps its files under `noatime` left no trace and stopped its chain. The kernel does report that such a file is closed, so that now counts,
+until a true read has been seen: a scan also opens files. Each file has a watch of its own too, for a diode that reads through a hard link.
+
+**Cost.** A diode that reads a snapshot of such a volume is never seen to read. The plant then stops, with `outbox_stalled`, and loses nothing.
+
+**Beyond a fix.** FTP, and a share without access times, show no read at all. Take a diode that reads every file and one that is stopped. The plant's uploads and listings get the same answers from both. The first needs
+its files removed, or the outbox fills and the chain stops for good. The second needs them kept. So a file can only go by age, and the stop is a blind outage, which heals within the budget.
+The same holds for a share with access times until the first read. SFTP can state an access time, but libcurl has no way to ask for it.
+
+**Tests.** `OutboxGauge.ADiodeThatPollsLessOftenThanFilesAreRemovedReadsThemAllOnceItsReadsShow`, `BadDiode.AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes`,
+`BadDiode.FilesDoNotAgeWhileItsServerIsDown`, `MirroredFolder.*`, `test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun`. `test_no_file_is_removed_unread_from_a_server` is expected to fail.

@@ -4,7 +4,9 @@ import ctypes
 import random
 import re
 import struct
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
 
@@ -222,6 +224,20 @@ def test_a_stalled_diode_that_never_deletes_loses_no_file(start_cluster, start_l
     plant.faults(mode="pass")
     load.check(cluster)
     assert cluster.chain()["link"]["files_lost"] == 0
+
+
+def test_no_file_is_removed_before_a_diode_that_never_deletes_has_begun(start_cluster):
+    cluster = start_cluster(settings={"link.remove_after": "1s"})
+    plant = cluster.substations[0]
+    plant.faults(never_delete=True, mode="stall")
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as outbox:
+        for node in plant.nodes:
+            node.restart(f"--set=link.outbox={outbox}")
+        unread = wait_until(lambda: list(Path(outbox).glob("*.weir")), "a file")
+        time.sleep(4)
+        assert all(path.exists() for path in unread)
+        for node in plant.nodes:
+            node.kill()
 
 
 def test_a_cut_off_node_keeps_the_uploads_of_a_diode_that_knows_no_other(start_cluster):

@@ -31,6 +31,7 @@ class MemoryOutbox final : public Outbox {
     return ok();
   }
   Result<std::vector<std::string>> waiting() override {
+    WEIR_TRY(listing_error);
     const auto names = std::views::keys(files);
     return std::vector<std::string>(names.begin(), names.end());
   }
@@ -41,6 +42,7 @@ class MemoryOutbox final : public Outbox {
 
   std::deque<std::pair<std::string, std::string>> files;  // oldest first
   Status error;
+  Status listing_error;
   uint64_t file_bytes_max = UINT64_MAX;
   std::function<void(const std::string& file)> on_put;
 };

@@ -1,9 +1,13 @@
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/inotify.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
+#include <map>
 #include <set>
 
 #include "link/outbox/outbox.h"
@@ -69,6 +73,15 @@ class FolderOutbox : public Outbox {
   std::string staged_;
 };
 
+// Whether all who read the folder must go through this machine's kernel and this very volume.
+bool is_on_own_volume(const std::string& folder) {
+  constexpr std::array<uint32_t, 4> kOwn{TMPFS_MAGIC, EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC,
+                                         BTRFS_SUPER_MAGIC};
+  struct statfs volume{};
+  return ::statfs(folder.c_str(), &volume) == 0 &&
+         std::ranges::count(kOwn, static_cast<uint32_t>(volume.f_type)) > 0;
+}
+
 // The kernel reports each read that is made through this machine, even under `noatime`. A read on
 // another machine shows at best in the access time. That starts at zero, so the first read moves it
 // even under `relatime`.
@@ -77,27 +90,54 @@ class MirroredFolderOutbox final : public FolderOutbox {
   using FolderOutbox::FolderOutbox;
   ~MirroredFolderOutbox() override { ::close(watcher_); }
 
+  Status put(const std::string& name, const std::vector<SharedBytes>& pieces) override {
+    staged_name_ = name;
+    Status status = FolderOutbox::put(name, pieces);
+    staged_name_.clear();
+    return status;
+  }
+
   Result<std::vector<std::string>> waiting() override {
     // Again each time, since a volume may have been mounted over the folder.
-    ::inotify_add_watch(watcher_, folder().c_str(), IN_ACCESS);
+    shows_every_read_ =
+        ::inotify_add_watch(watcher_, folder().c_str(), kReads) >= 0 && is_on_own_volume(folder());
     WEIR_ASSIGN(std::vector<std::string> names, FolderOutbox::waiting());
-    const std::set<std::string_view> listed(names.begin(), names.end());
-    std::erase_if(read_, [&](const std::string& name) { return !listed.contains(name); });
     take_reports();
+    const std::set<std::string_view> listed(names.begin(), names.end());
+    std::erase_if(touched_, [&](const auto& file) { return !listed.contains(file.first); });
+    std::erase_if(watched_, [&](const auto& watch) {
+      if (listed.contains(watch.second)) return false;
+      ::inotify_rm_watch(watcher_, watch.first);
+      return true;
+    });
     return names;
   }
 
+  // A reader that maps its files only opens and closes them. So does a scan for new files, and
+  // that counts only as long as no true read has been seen.
   bool has_been_read(const std::string& name) override {
-    if (read_.contains(name)) return true;
+    const auto touched = touched_.find(name);
+    if (touched != touched_.end() && (touched->second & IN_ACCESS) != 0) return true;
     struct stat facts{};
-    return marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
-           facts.st_atim.tv_sec != 0;
+    if (marks_ && ::stat((folder() + "/" + name).c_str(), &facts) == 0 &&
+        facts.st_atim.tv_sec != 0) {
+      return true;
+    }
+    return touched != touched_.end() && !has_seen_a_read_;
   }
 
+  bool shows_every_read() const override { return shows_every_read_; }
+
  private:
+  static constexpr uint32_t kReads = IN_ACCESS | IN_CLOSE_NOWRITE;
+
   void mark_unread(const std::string& path) override {
     const std::array<timespec, 2> times{{{}, {.tv_nsec = UTIME_OMIT}}};
     marks_ = ::utimensat(AT_FDCWD, path.c_str(), times.data(), 0) == 0;
+    if (staged_name_.empty()) return;
+    // The folder's watch misses a read through a hard link in another folder.
+    const int watch = ::inotify_add_watch(watcher_, path.c_str(), kReads);
+    if (watch >= 0) watched_[watch] = staged_name_;
   }
 
   void take_reports() {
@@ -105,14 +145,24 @@ class MirroredFolderOutbox final : public FolderOutbox {
     for (ssize_t size = 0; (size = ::read(watcher_, reports.data(), reports.size())) > 0;) {
       for (const char* next = reports.data(); next < reports.data() + size;) {
         const auto* report = reinterpret_cast<const inotify_event*>(next);
-        if (report->len > 0) read_.emplace(report->name);
         next += sizeof(inotify_event) + report->len;
+        const auto watch = watched_.find(report->wd);
+        const std::string name = watch != watched_.end() ? watch->second
+                                 : report->len > 0       ? report->name
+                                                         : "";
+        if ((report->mask & kReads) == 0 || !name.ends_with(kDiodeFileSuffix)) continue;
+        touched_[name] |= report->mask;
+        has_seen_a_read_ |= (report->mask & IN_ACCESS) != 0;
       }
     }
   }
 
   const int watcher_ = ::inotify_init1(IN_NONBLOCK | IN_CLOEXEC);
-  std::set<std::string> read_;
+  std::string staged_name_;                  // of the file that is being put
+  std::map<int, std::string> watched_;       // this process's files, by their watches
+  std::map<std::string, uint32_t> touched_;  // what has been reported of each
+  bool has_seen_a_read_ = false;
+  bool shows_every_read_ = false;
   bool marks_ = false;  // whether the volume lets the time be set
 };
 

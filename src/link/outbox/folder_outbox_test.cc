@@ -1,5 +1,6 @@
 #include <fcntl.h>
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -9,22 +10,61 @@
 namespace weir {
 namespace {
 
-TEST(MirroredFolder, SeesAReadThatLeavesNoAccessTime) {
-  const std::string folder = fmt::format("{}outbox-{}", testing::TempDir(), ::getpid());
-  const std::unique_ptr<Outbox> outbox = mirrored_folder_outbox(folder, folder + "/.staging");
-  ASSERT_EQ(outbox->prepare(), ok());
-  for (const char* name : {"a.weir", "b.weir"}) ASSERT_EQ(outbox->put(name, {share("x")}), ok());
-  ASSERT_EQ(outbox->waiting().value().size(), 2);
+class MirroredFolder : public testing::Test {
+ protected:
+  MirroredFolder() {
+    EXPECT_EQ(outbox_->prepare(), ok());
+    for (const char* name : {"a.weir", "b.weir"}) EXPECT_EQ(outbox_->put(name, {share("x")}), ok());
+    EXPECT_EQ(outbox_->waiting().value().size(), 2);
+  }
+  ~MirroredFolder() override { std::filesystem::remove_all(folder_); }
 
-  const int file = ::open((folder + "/a.weir").c_str(), O_RDONLY | O_NOATIME);
-  char byte = 0;
-  ASSERT_EQ(::read(file, &byte, 1), 1);
-  ::close(file);
+  // Leaves no access time.
+  void open_and(const std::string& name, const std::function<void(int file)>& use) const {
+    const int file = ::open((folder_ + "/" + name).c_str(), O_RDONLY | O_NOATIME);
+    use(file);
+    ::close(file);
+  }
+  static void read_it(int file) {
+    char byte = 0;
+    EXPECT_EQ(::read(file, &byte, 1), 1);
+  }
 
-  ASSERT_EQ(outbox->waiting().value().size(), 2);
-  EXPECT_TRUE(outbox->has_been_read("a.weir"));
-  EXPECT_FALSE(outbox->has_been_read("b.weir"));
-  std::filesystem::remove_all(folder);
+  std::vector<std::string> read_files() {
+    std::vector<std::string> names = outbox_->waiting().value();
+    std::erase_if(names, [&](const std::string& name) { return !outbox_->has_been_read(name); });
+    return names;
+  }
+
+  const std::string folder_ = fmt::format("/dev/shm/weir-outbox-{}", ::getpid());
+  const std::unique_ptr<Outbox> outbox_ = mirrored_folder_outbox(folder_, folder_ + "/.staging");
+};
+
+TEST_F(MirroredFolder, SeesAReadThatLeavesNoAccessTime) {
+  EXPECT_TRUE(outbox_->shows_every_read());
+  open_and("a.weir", read_it);
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+}
+
+TEST_F(MirroredFolder, SeesAReaderThatMapsItsFiles) {
+  open_and("a.weir", [](int file) {
+    void* mapped = ::mmap(nullptr, 1, PROT_READ, MAP_SHARED, file, 0);
+    EXPECT_EQ(*static_cast<char*>(mapped), 'x');
+    ::munmap(mapped, 1);
+  });
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+}
+
+TEST_F(MirroredFolder, SeesAReadThroughAHardLink) {
+  std::filesystem::create_hard_link(folder_ + "/a.weir", folder_ + "/.staging/link");
+  open_and(".staging/link", read_it);
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
+}
+
+TEST_F(MirroredFolder, AScanThatOnlyOpensIsNoReadOfADiodeThatReads) {
+  open_and("a.weir", read_it);
+  open_and("b.weir", [](int) {});
+  EXPECT_THAT(read_files(), testing::ElementsAre("a.weir"));
 }
 
 }  // namespace

@@ -32,6 +32,8 @@ class Outbox {
   virtual Status remove(const std::string& name) = 0;
   // Of a file that waits.
   virtual bool has_been_read(const std::string& /*name*/) { return false; }
+  // Whether no reader can go unseen, as of the last `waiting`.
+  virtual bool shows_every_read() const { return false; }
 
   // The same outbox by a connection of its own, if it takes two files at once. Does not block.
   virtual std::shared_ptr<Outbox> second_connection() { return nullptr; }

@@ -21,6 +21,10 @@ constexpr double kClimb = 1.02;  // with each file, while none queue
 // Each climb past a slow link's rate delays live spans for a second, so climbs must be rare.
 constexpr double kCeilingShare = 0.95;
 constexpr Duration kCeilingLife = 2min;
+// But without ample room for echoes, a lost file delays far more than a climb does. The sender then
+// also plans sooner with a rate that has risen.
+constexpr Duration kStarvedCeilingLife = 2s;
+constexpr Duration kStarvedMeanMemory = 2s;
 constexpr int kGrowingFiles = 3;
 // A diode that polls this seldom shows a queue too late to steer by. But each visit shows how fast
 // it can take files, and the allowance is this share of that.
@@ -56,7 +60,9 @@ void OutboxGauge::begin_file(Duration now) {
   mean_granted_ += (granted_time(elapsed) - mean_granted_) / kIntervalFiles;
   mean_interval_ += (elapsed - mean_interval_) / kIntervalFiles;
   const double share = to_seconds(mean_granted_) / to_seconds(mean_interval_);
-  mean_allowance_ = smooth(mean_allowance_, allowance_ * share, elapsed, kMeanMemory);
+  const bool rises_soon = is_starved() && allowance_ * share > mean_allowance_;
+  mean_allowance_ = smooth(mean_allowance_, allowance_ * share, elapsed,
+                           rises_soon ? kStarvedMeanMemory : kMeanMemory);
 }
 
 void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Duration began,
@@ -66,7 +72,8 @@ void OutboxGauge::wrote(std::string name, uint64_t bytes, bool in_backlog, Durat
       in_backlog ? patience() * 3 / 4 : std::max<Duration>(plan_.tick * 3 / 2, 100ms);
   // An upload that is slow to finish is a queue too.
   const Duration delay = std::max(overdue_, now - began);
-  if (in_backlog || (ceiling_ && now >= ceiling_->until)) ceiling_.reset();
+  const Duration ceiling_life = is_starved() ? kStarvedCeilingLife : kCeilingLife;
+  if (in_backlog || (ceiling_ && now >= ceiling_->found_at + ceiling_life)) ceiling_.reset();
   // A slow link's queue grows file by file. A stalled upload comes out of nothing.
   if (delay > tolerated && nearly_late_ >= kGrowingFiles && !in_backlog) learn_ceiling(now);
   nearly_late_ = delay > tolerated / 2 && delay <= tolerated ? nearly_late_ + 1 : 0;
@@ -115,6 +122,10 @@ void OutboxGauge::limit(std::optional<double> bytes_per_s) {
 }
 
 TakenFiles OutboxGauge::forget_taken(const std::vector<OutboxFile>& listing, Duration now) {
+  const Duration unseen = now - std::exchange(listed_at_, now);
+  if (std::exchange(lost_sight_, false) && !sees_takes(now)) {
+    for (Entry& entry : entries_) entry.since = std::min(entry.since + unseen, now);
+  }
   std::map<std::string_view, bool> strangers;  // whether each has been read
   for (const OutboxFile& file : listing) strangers.emplace(file.name, file.read);
   std::erase_if(read_, [&](const Entry& entry) { return strangers.erase(entry.name) == 0; });
@@ -164,7 +175,7 @@ void OutboxGauge::note_read(Duration now) {
 // The one who read a few files may not have been the diode, so at first reads count only while they
 // go on. Once they have gone on for long, their end means that the diode has stopped.
 bool OutboxGauge::sees_takes(Duration now) const {
-  if (!remove_after_) return true;
+  if (!remove_after_ || reads_are_trusted_) return true;
   return read_at_ &&
          (now - *read_at_ < *remove_after_ || *read_at_ - reading_since_ >= *remove_after_);
 }
@@ -201,7 +212,7 @@ void OutboxGauge::learn_ceiling(Duration now) {
   const double planned = std::min(allowance_, mean_allowance_);
   const bool climbing = !ceiling_ && planned < kFall * plan_.budget.link_bytes_per_s();
   if (climbing && taken_bytes_per_s_ > planned / 2) {
-    ceiling_ = {kCeilingShare * taken_bytes_per_s_, now + kCeilingLife};
+    ceiling_ = {kCeilingShare * taken_bytes_per_s_, now};
     allowance_ = std::min(allowance_, ceiling_->bytes_per_s);
     // The catch-up that the plant states must not rest on a rate that it will not try.
     mean_allowance_ = std::min(mean_allowance_, ceiling_->bytes_per_s);

@@ -19,7 +19,7 @@ namespace weir {
 class OutboxGauge {
  public:
   // With `remove_after`, the diode never deletes. A file then counts as taken once it has been
-  // read. Reads may not show, so waiting files say nothing about the diode until some have, and
+  // read. Where reads may not show, waiting files say nothing about the diode until some have, and
   // go by age.
   OutboxGauge(const Plan& plan, uint64_t bytes_max, std::optional<Duration> remove_after);
 
@@ -32,10 +32,17 @@ class OutboxGauge {
   std::vector<std::string> observe(const std::vector<OutboxFile>& listing, Duration now);
   // The same while another node sends: nothing is learnt of the diode's rate.
   std::vector<std::string> tidy(const std::vector<OutboxFile>& listing, Duration now);
+  // Before a listing: see Outbox::shows_every_read.
+  void trust_reads(bool trusted) { reads_are_trusted_ = trusted; }
+  // A listing has failed. The diode may be down too, so no file ages until the next listing.
+  void lose_sight() { lost_sight_ = true; }
   // The outbox has turned down a file for its size. Files are at most half as large for a while.
   void too_large(uint64_t bytes, Duration now);
   // Holds the allowance below a rate that is known some other way, or lets go of it.
   void limit(std::optional<double> bytes_per_s);
+
+  // See Loader::ample_bytes_per_s.
+  void note_ample(double bytes_per_s) { ample_bytes_per_s_ = bytes_per_s; }
 
   // No more files should be written.
   bool full() const;
@@ -70,7 +77,7 @@ class OutboxGauge {
   // A rate that a slow link was found to carry without a queue.
   struct Ceiling {
     double bytes_per_s = 0;
-    Duration until{};
+    Duration found_at{};
   };
 
   TakenFiles forget_taken(const std::vector<OutboxFile>& listing, Duration now);
@@ -82,6 +89,7 @@ class OutboxGauge {
   void learn_pick_up(const TakenFiles& taken, Duration wait, Duration now);
   void measure(const TakenFiles& taken, Duration now);
   void learn_ceiling(Duration now);
+  bool is_starved() const { return mean_allowance_ < ample_bytes_per_s_; }
   void adapt(bool queueing);
   void forget_rate();
   double top_bytes_per_s() const;
@@ -94,6 +102,9 @@ class OutboxGauge {
   std::optional<double> limit_;
   std::deque<Entry> entries_;  // not taken yet, oldest first
   std::deque<Entry> read_;     // taken but not deleted, since they were seen to be
+  bool reads_are_trusted_ = false;
+  bool lost_sight_ = false;
+  Duration listed_at_{};
   std::optional<Duration> read_at_;
   Duration reading_since_{};  // with no pause that is too long for a diode that polls
   std::optional<uint64_t> refused_bytes_;
@@ -106,6 +117,7 @@ class OutboxGauge {
   Duration mean_granted_;   // the part of that which a file had the allowance of
   Duration overdue_{};      // the wait of the next file in line, beyond the usual pick-up
   double taken_bytes_per_s_ = 0;
+  double ample_bytes_per_s_ = 0;
   int nearly_late_ = 0;  // files in a row, up to the last
   std::optional<Ceiling> ceiling_;
   double allowance_;

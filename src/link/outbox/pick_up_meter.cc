@@ -14,6 +14,7 @@ constexpr double kVisitSpeedUp = 3;
 // far larger than the rest. No file is planned to take this long, so there a few files will do.
 constexpr Duration kLongPause = 3s;
 constexpr size_t kFilesAfterLongPause = 3;
+constexpr Duration kPromptForMin = 3s;
 
 }  // namespace
 
@@ -24,6 +25,8 @@ void TakenFiles::add(const TakenFiles& more) {
 }
 
 void PickUpMeter::observe(const TakenFiles& taken, Duration wait, bool emptied, Duration now) {
+  if (wait > std::max(pick_up_ / 4, 2 * tick_)) waited_at_ = now;
+  if (taken.files > 0 && now - waited_at_ > std::max(2 * pick_up_, kPromptForMin)) visits_.clear();
   judge(now);
   if (taken.files == 0) {
     quiet_since_ = emptied ? std::nullopt : std::optional(quiet_since_.value_or(now));

@@ -82,6 +82,39 @@ TEST(BadDiode, AFormerLeaderRemovesWhatItLeftForOneThatNeverDeletes) {
   EXPECT_EQ(link.plant.outbox->files.size(), 0);
 }
 
+TEST(BadDiode, FilesDoNotAgeWhileItsServerIsDown) {
+  Link link(6, kBudget, kLiveBytesPerS);
+  link.faults.mode = DiodeMode::stall;
+  link.plant.options.remove_after = 5s;
+  link.plant.start_sender();
+  link.scheduler.run_for(2s);
+  MemoryOutbox& outbox = *link.plant.outbox;
+  const std::string first = outbox.files.front().first;
+  outbox.error = outbox.listing_error = unavailable("the server is down");
+  link.scheduler.run_for(1min);
+  outbox.error = outbox.listing_error = ok();
+  link.scheduler.run_for(2s);
+  EXPECT_EQ(outbox.files.front().first, first);
+  link.scheduler.run_for(2s);
+  EXPECT_NE(outbox.files.front().first, first);
+}
+
+// The slowest of these looks like a diode that polls.
+TEST(BadDiode, SoonAfterASlowSpellLostFilesAreMendedAtOnceAgain) {
+  for (const double slow_mbit : {0.55, 1.0, 1.5}) {
+    Link link(1, Budget{.link_mbit = 10}, 60'000);
+    link.faults.drop = 0;
+    link.plant.start_sender();
+    link.scheduler.run_for(55s);
+    link.faults.mbit = slow_mbit;
+    link.scheduler.run_for(40s);
+    link.faults.mbit = 10;
+    link.scheduler.run_for(15s);
+    link.suffer(DiodeMode::blackhole, 400ms);
+    EXPECT_LT(link.sample_lag(10s).back(), 3s) << slow_mbit;
+  }
+}
+
 TEST(BadDiode, OneThatTurnsDownLargeFilesGetsSmallerOnesAndTheSettingIsNamed) {
   Link link(7, Budget{.outage = 10min, .catch_up = 10s}, 100'000);
   link.share_history(10min);

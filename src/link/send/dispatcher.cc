@@ -21,12 +21,16 @@ std::string file_name(const Manifest& manifest, uint64_t random) {
                      random >> 32, kDiodeFileSuffix);
 }
 
-Result<std::vector<OutboxFile>> list_files(Outbox& outbox) {
-  WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
+struct Listing {
   std::vector<OutboxFile> files;
-  files.reserve(names.size());
-  for (const std::string& name : names) files.push_back({name, outbox.has_been_read(name)});
-  return files;
+  bool shows_every_read = false;
+};
+
+Result<Listing> list_files(Outbox& outbox) {
+  WEIR_ASSIGN(const std::vector<std::string> names, outbox.waiting());
+  Listing listing{.shows_every_read = outbox.shows_every_read()};
+  for (const std::string& name : names) listing.files.push_back({name, outbox.has_been_read(name)});
+  return listing;
 }
 
 }  // namespace
@@ -76,12 +80,16 @@ void Dispatcher::list() {
   const auto connection = next_connection();
   runtime_.offload(
       connection->lane, [outbox = connection->outbox] { return list_files(*outbox); },
-      lifetime_.guard([this, connection](const Result<std::vector<OutboxFile>>& waiting) {
+      lifetime_.guard([this, connection](const Result<Listing>& waiting) {
         surveying_ = false;
-        if (!waiting.ok()) return failed(waiting.status());
+        if (!waiting.ok()) {
+          gauge_.lose_sight();
+          return failed(waiting.status());
+        }
+        gauge_.trust_reads(waiting->shows_every_read);
         const Duration now = runtime_.now();
         for (std::string& name :
-             resting_ ? gauge_.tidy(*waiting, now) : gauge_.observe(*waiting, now)) {
+             resting_ ? gauge_.tidy(waiting->files, now) : gauge_.observe(waiting->files, now)) {
           // One that stays shows up in the next listing, and gets its turn again.
           runtime_.on_lane(connection->lane, [outbox = connection->outbox, name = std::move(name)] {
             outbox->remove(name).IgnoreError();

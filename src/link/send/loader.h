@@ -17,13 +17,16 @@ class Loader {
   Cargo load(const OutboxGauge& gauge);
   // Counts the signed head of each file against the link.
   void note_head(uint64_t bytes) { head_bytes_ = bytes; }
-  // What the heads take of the link.
-  double head_bytes_per_s() const { return head_bytes_ / to_seconds(plan_.tick); }
+  // What live spans and the heads take of the link.
+  double live_bytes_per_s() const { return schedule_.live_bytes_per_s() + head_bytes_per_s(); }
+  // A rate that also has room for the echoes and the hiccup carousel.
+  double ample_bytes_per_s() const { return 8 * schedule_.live_bytes_per_s() + head_bytes_per_s(); }
 
   Schedule& schedule() { return schedule_; }
   const Schedule& schedule() const { return schedule_; }
 
  private:
+  double head_bytes_per_s() const { return head_bytes_ / to_seconds(plan_.tick); }
   void earn(const OutboxGauge& gauge, Duration elapsed);
   void prefetch();
   void prefetched(CutPackets made);

@@ -92,7 +92,7 @@ Cursors Sender::State::cursors() const {
 
 // A limit holds through a burst. One that live data stays above would only put the office behind.
 void Sender::State::raise_outgrown_limit() {
-  const double live = loader->schedule().live_bytes_per_s() + loader->head_bytes_per_s();
+  const double live = loader->live_bytes_per_s();
   if (live <= resend_limit.bytes_per_s().value_or(live)) return limit_outgrown_at.reset();
   if (!limit_outgrown_at) limit_outgrown_at = runtime.now();
   if (runtime.now() - *limit_outgrown_at < kOutgrownLimitLife) return;
@@ -126,6 +126,7 @@ Task Sender::State::tick_leading() {
   send_owed_file();  // the last tick's, if its span is late
   dispatcher.survey();
   loader->advance(host.log_time(), dispatcher);
+  dispatcher.note_ample(loader->ample_bytes_per_s());
   const auto track = [now](std::optional<Duration>& since, bool holds) {
     since = holds ? since.value_or(now) : std::optional<Duration>();
   };
@@ -315,8 +316,7 @@ void Sender::follow() {
 Result<Range> Sender::resend(std::string_view code, std::optional<double> mbit) {
   if (!state_->loader) return refused("this node is not the one that sends");
   WEIR_ASSIGN(const Range range, range_asked(state_->store, code));
-  const double live_bytes_per_s =
-      state_->loader->schedule().live_bytes_per_s() + state_->loader->head_bytes_per_s();
+  const double live_bytes_per_s = state_->loader->live_bytes_per_s();
   const double mbit_min = std::max(kResendLiveMultipleMin * live_bytes_per_s * 8e-6, 0.1);
   if (mbit && *mbit < mbit_min) {
     return invalid("{} Mbit/s leaves no room beside the live data; give at least {:.1f}", *mbit,
