@@ -6,6 +6,7 @@
 
 - The rate that a slow diode was found to take stayed a ceiling for two minutes. Below some four times the live data it left no room for echoes, so a lost file waited for its sealed span, and that for the ceiling's end.
 - A diode that barely carried the live data made the sender stop and start, which looked like a diode that polls. The rate of its "visits" then held for 150 s.
+  A resend did not lift it, so one simulated chain in some thousands stayed `repairing` at 2% of its link's rate.
 
 **Fix.** While the planned rate is under eight times the live data, a ceiling lasts 2 s, and the plan follows a rise within 2 s. A diode for which no file has waited for two of its rounds does not poll.
 

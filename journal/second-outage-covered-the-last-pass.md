@@ -1,11 +1,45 @@
-# A second outage covered a small link's last pass
+# On a small link, outages healed late or not at all
 
-**Found by:** An independent test of the link's fixes. On a link of six times the live data, two outages within the budget left a gap for good. Release 0.2.0 healed it, while its window was young.
+**Found by** an independent test of the link's fixes. On a link of six times the live data, two outages within the budget left a gap for good, which release 0.2.0 had healed.
+A short outage also took a whole window to heal.
 
-**Cause:** A span left the window after one last pass, which is only one chance.
+**Cause.** Where the overlay could not turn, each span had one last pass as it left the window. That is one chance, and a late one. A second pass a window later was tried first. It cost another
+copy of the data, so it helped only from seven times the live data, and left the overlay nothing for short outages.
 
-**Fix:** Where the link has room for half another copy or more, a span stays. It is sent again a window later, which no single outage can cover too, unless the overlay still turns. A new leader makes the first pass again from the window's start, since the note has no place for it.
+## The bound
 
-**Cost:** Such a plant needs its files for twice as long, and has fewer echoes. With room for less than a whole copy, the second pass falls behind in the long run and misses spans. A smaller link still has one pass, and so has one whose overlay only just turns. There the chain halts with a resend code if a second outage covers that pass.
+Let the link carry C times the live data. The sender does not see outages, so it sends the same whatever happens.
 
-**Test:** `LastPass.IsMadeAgainForAnOfficeThatASecondOutageRobbedOfIt`.
+- **One outage.** If any outage of length B must heal within T of its end, the T that follow it must bring what was written in B and in T. So C is at least 1 + B / T. Codes that reach this exist
+  (Martinian and Sundberg's burst codes): XOR spans that lie B apart. Any link above the live rate will do, if T may be long enough.
+- **Several outages.** Two that follow each other closely are one of twice the length. So no link heals every series of outages within the budget, unless the plant keeps repeating everything for ever, and the link
+  is up for over 1 / C of the time. Release 0.2.0 did the former on small links: its window grew without bound, and so did its catch-up and the plant's disk.
+- **Weir's format.** An office can cancel only a file whose bytes it has. Live spans and the sealed span are different bytes, so the sealed one must cross too before it can ride in a code. That makes
+  2 + B / T, and with parity, labels and `link.share` about 2.6 + 1.4 B / T. Going lower needs a code over live spans, which each replica would have to keep for days. That is a new format, and was not built.
+
+## Fix
+
+[The ladder](../docs/internals/link.md#the-ladder) takes the place of both passes. It sends each span at up to eight ages, XORed into one stream, which costs one copy. That is the bound for T = B at every length at once,
+within the rungs' ratio of 2.5. With every other span on each rung it costs half a copy, for T = 2 B. A third of a copy would gain only 0.2 times the live data, for another day's wait.
+
+Seconds until current, in virtual time, with a budget of 2 minutes and 16 s, 0.2% loss, and one phase each. The plant has run for 16 minutes. "Two" is 100 s down, 70 s up and 80 s down. A dash is over 900 s.
+
+| Times the live data | 15 s | 50 s | 120 s | Two | 0.2.0: 15 s | 50 s | 120 s | Two |
+|---|---|---|---|---|---|---|---|---|
+| 3.6 | 60 | 163 | 284 | - | 148 | 157 | 176 | - |
+| 4.5 | 21 | 55 | 138 | 259 | 21 | 825 | - | - |
+| 7 | 18 | 50 | 116 | 242 | 68 | 56 | - | 326 |
+| 10 | 17 | 36 | 55 | 48 | 165 | 231 | 191 | 340 |
+| 14 | 20 | 22 | 76 | 68 | 9 | 12 | 46 | 40 |
+
+Release 0.2.0's figures depend on where its one slow carousel happens to stand. With a plant of two minutes' age it took 34, 588 and over 900 s at 3.6 times, where the ladder takes 14, 140 and 328.
+At 14 times there is no ladder. There the overlay is slower than in 0.2.0, since last chances take a share of it (full-link-that-keeps-failing-halts.md).
+
+**What failed on the way.** The rate of new shards ripples with each seal, so a link just under the limit seemed large enough half of the time, and raised no alarm. And a new leader began with a live rate of zero, and
+chose a form that its link had no room for.
+
+**Cost.** Plant and office keep three windows of files on such a link. Labels add up to a sixth to the ladder's packets. Below about six times the live data, echoes still have little room.
+
+**Still open.** Under 3.3 times the live data an outage needs a resend, and under 4.3 times so may a second one.
+
+**Tests.** `LadderTest.*`, of which two are expected to fail, and `SmallLink.*`.
