@@ -10,6 +10,7 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <duckdb/planner/operator/logical_order.hpp>
 
+#include "sql/pushdown/scan_order.h"
 #include "sql/pushdown/scan_views.h"
 #include "sql/tables/scan_use.h"
 
@@ -17,6 +18,11 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
+
+// What the first pass over a statement leaves for the last. A worker plans one at a time.
+struct Notes final : OptimizerExtensionInfo {
+  OrderPromises promises;
+};
 
 // DuckDB sends a join's filters only to a scan that takes table filters. Said any earlier, that
 // would also hand the scan conditions on values, which it would then have to apply.
@@ -32,28 +38,6 @@ void open_to_join_filters(LogicalOperator& plan, bool below_join) {
   if (scan_use_of(plan) != nullptr) plan.Cast<LogicalGet>().function.filter_pushdown = true;
   below_join = below_join || plan.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN;
   for (auto& child : plan.children) open_to_join_filters(*child, below_join);
-}
-
-// A WHERE clause with a long list, `= ANY` or `IN (SELECT ...)` becomes a join, which passes on the
-// rows of its first side in the order in which threads bring them. With one thread, that is the
-// scan's.
-void keep_scan_in_order(LogicalOperator& plan, bool below_join) {
-  if (ScanUse* use = scan_use_of(plan)) {
-    use->on_one_thread = below_join;
-    return;
-  }
-  if (plan.type == LogicalOperatorType::LOGICAL_COMPARISON_JOIN) {
-    const JoinType type = plan.Cast<LogicalComparisonJoin>().join_type;
-    if (type == JoinType::SEMI || type == JoinType::ANTI || type == JoinType::MARK) {
-      keep_scan_in_order(*plan.children[0], true);
-    }
-  } else if (plan.type == LogicalOperatorType::LOGICAL_PROJECTION ||
-             plan.type == LogicalOperatorType::LOGICAL_FILTER ||
-             plan.type == LogicalOperatorType::LOGICAL_WINDOW ||
-             plan.type == LogicalOperatorType::LOGICAL_UNNEST ||
-             plan.type == LogicalOperatorType::LOGICAL_LIMIT) {
-    keep_scan_in_order(*plan.children[0], below_join);
-  }
 }
 
 // Whether the statement itself gives all the rows, as in `ANY(list)` or VALUES.
@@ -119,16 +103,18 @@ void add_planning(DBConfig& config) {
                                        unique_ptr<LogicalOperator>& plan) {
     drop_faulty_rules(input.optimizer);
     fold_views_into_scans(*plan);
+    static_cast<Notes&>(*input.info).promises = order_promises_of(*plan);
   };
   extension.optimize_function = [](OptimizerExtensionInput& input,
                                    unique_ptr<LogicalOperator>& plan) {
     push_down_work(input.context, *plan);
     carry_sorted_columns(*plan);
-    keep_scan_in_order(*plan, false);
     note_joins_with_constants(*plan, true);
     open_to_join_filters(*plan, false);
     JoinFilterPushdownOptimizer(input.optimizer).VisitOperator(*plan);
+    keep_order_promises(static_cast<Notes&>(*input.info).promises, input.optimizer.binder, plan);
   };
+  extension.optimizer_info = make_shared_ptr<Notes>();
   config.optimizer_extensions.push_back(extension);
 }
 

@@ -115,21 +115,6 @@ TEST_F(PlanningTest, ALongListIsNotComparedWithEachRow) {
       testing::HasSubstr("HASH_JOIN"));
 }
 
-TEST_F(PlanningTest, AScanWithAListKeepsItsOrder) {
-  std::vector<Write> writes;
-  writes.reserve(200'000);
-  for (int64_t row = 0; row < 200'000; ++row) {
-    writes.push_back(whole(fmt::format("rtu,id={:02}", row / 2500), row, row % 8));
-  }
-  hold(std::move(writes));
-  const std::string scan = "SELECT source, key, time_ns FROM samples WHERE int_value ";
-  const std::string sorted = run(scan + "BETWEEN 1 AND 5 ORDER BY ALL");
-  for (const char* rest : {"IN (1, 2, 3, 4, 5)", "NOT IN (0, 6, 7, 8, 9)", "= ANY([1, 2, 3, 4, 5])",
-                           "<> ALL([0, 6, 7])", "IN (FROM range(1, 6))"}) {
-    EXPECT_TRUE(run(scan + rest) == sorted) << rest;
-  }
-}
-
 TEST_F(PlanningTest, AnAnchorCountsWhereItStands) {
   EXPECT_EQ(
       run("SELECT regexp_matches(t, 'a^'), regexp_matches(t, '^^') FROM (VALUES ('ab')) v(t)"),

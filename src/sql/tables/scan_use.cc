@@ -141,7 +141,7 @@ bool checks_each_source(const ScanUse& use) {
 
 size_t threads_for(const ScanUse& use, size_t threads) {
   const size_t edges = use.kind ? bucket_edges_of(*use.kind) : 0;
-  return use.on_one_thread ? 1 : std::clamp<size_t>(kBucketEdgesAtOnce / (edges + 1), 1, threads);
+  return std::clamp<size_t>(kBucketEdgesAtOnce / (edges + 1), 1, threads);
 }
 
 unique_ptr<GlobalTableFunctionState> start_scan(ClientContext& context,

@@ -46,7 +46,6 @@ struct ScanUse final : TableUse {
   std::optional<std::map<std::string, Delivered>> mark;
   // A statement is described with NULL for its parameters, so a bad argument fails only on running.
   Status argument_error;
-  bool on_one_thread = false;
   bool joins_only_constants = false;  // no join above it has a table on its other side
 };
 
