@@ -85,6 +85,7 @@ def test_psql_copies_awkward_text_out_whole(url, tmp_path):
     ]
     assert text.endswith(',,""\n')
     assert psql(url, rf"\copy ({query}) to stdout") == 'a,"b"\\tc\\\\d\\né\t\\N\t\n'
+    assert psql(url, "COPY (SELECT '=1+1', '-5 dB') TO STDOUT CSV") == "=1+1,-5 dB\n"
 
 
 VALUES = [

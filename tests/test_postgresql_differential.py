@@ -178,9 +178,70 @@ def test_samples_on_the_edges_of_grafanas_buckets(compare, step):
     )
 
 
+def test_lengths_of_time(compare):
+    dice = random.Random(SEED)
+
+    def length():
+        months, days = dice.choice([0, 0, 0, 1, -1]), dice.choice([0, 1, -1, 2, 30, -29])
+        return f"interval '{months} months {days} days {dice.randint(-60, 60)} hours'"
+
+    forms = [
+        "{a} < {b}, {a} = {b}, {a} BETWEEN {b} AND {c}",
+        "n FROM {rows} ORDER BY i, n",
+        "min(i) <= {b}, max(i) >= {c}, count(DISTINCT i) FROM {rows}",
+        "greatest({a}, {b}) > {a}, least({a}, {b}) < {a}",
+        "round(extract(epoch FROM avg(i))) FROM {rows}",
+    ]
+    cases = []
+    for _ in range(200):
+        a, b, c = length(), length(), length()
+        rows = f"(VALUES (1, {a}), (2, {b}), (3, {c})) v(n, i)"
+        cases.append(("SELECT " + dice.choice(forms).format(a=a, b=b, c=c, rows=rows),))
+    compare(cases)
+
+
+def test_statistics(compare):
+    rows = "FROM (VALUES (1::float, 5::float), (2, 5), (4, 5)) v(x, flat)"
+    forms = ["corr(x, flat)", "regr_slope(x, flat)", "regr_intercept(x, flat)", "regr_r2(x, flat)"]
+    forms += ["round(corr(x, -x))", "regr_slope(flat, x)", "corr(x, flat) OVER ()"]
+    forms += [
+        f"percentile_{kind}({fraction}) WITHIN GROUP (ORDER BY x {order})"
+        for kind in ("disc", "cont")
+        for fraction in ("0", "0.0", "0.5", "1", "0.5 * 0.5", "ARRAY[0, 0.5]")
+        for order in ("ASC", "DESC")
+    ]
+    compare([(f"SELECT {form} {rows}",) for form in forms])
+
+
+def test_a_series_of_dates_has_every_hour_of_a_long_day(compare):
+    series = "generate_series(date '2024-10-27', {}, interval '1 {}')"
+    cases = [
+        (shape.format(series.format(stop, unit)),)
+        for shape in ("SELECT count(*) FROM {}", "SELECT count(*) FROM (SELECT {}) s")
+        for stop in ("date '2024-10-28'", "timestamp '2024-10-28'")
+        for unit in ("hour", "day")
+    ]
+    compare(cases, "Europe/Oslo")
+
+
+@pytest.mark.parametrize("zone", ["GMT-04:30", "GMT-05:30", "GMT-06:30", "GMT-09:30", "GMT+09:30"])
+def test_a_zone_that_is_an_offset_counts_westward(compare, zone):
+    forms = [
+        "'2024-05-01 12:00'::timestamptz",
+        "extract(hour FROM '2024-05-01 0:0:0Z'::timestamptz)",
+    ]
+    forms += ["date_trunc('day', '2024-05-01 00:00:00Z'::timestamptz)", "to_timestamp(0)::text"]
+    compare([(f"SELECT {form}",) for form in forms], zone)
+
+
 def test_other_forms(compare):
     compare(
         [
+            ("SELECT generate_series(1, 3) ORDER BY generate_series(1, 3) DESC",),
+            ("SELECT -generate_series(1, 3) AS n ORDER BY -generate_series(1, 3)",),
+            ("SELECT 9007199254740993::numeric(38, 0) % 1000::numeric",),
+            ("SELECT floor(sum(9007199254740993::bigint)) % 10",),
+            ("SELECT extract(epoch FROM date '2024-05-01') * 1000::numeric * 1000::numeric",),
             ("SELECT generate_series(1, 3)",),
             ("WITH g AS (SELECT generate_series(1, 3) * 2 AS n) SELECT sum(n) FROM g",),
             ("SELECT t FROM generate_series(1, 3) t",),

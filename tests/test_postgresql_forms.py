@@ -1,5 +1,8 @@
 """Statements whose rewriting for PostgreSQL's clients must keep their meaning."""
 
+import asyncio
+
+import asyncpg
 import psycopg
 import pytest
 
@@ -54,3 +57,44 @@ def test_a_column_may_have_its_schema_beside_a_cte(session):
     statement = """WITH c AS (SELECT 1) SELECT public.latest.value FROM public.latest, c
         WHERE db = 'forms'"""
     assert session.execute(statement).fetchall() == [(5,)]
+
+
+@pytest.mark.parametrize(
+    "form, answer",
+    [
+        ("7 / 2", "3.5"),
+        ("1 / 0 = 'infinity'::float", "true"),
+        ("n FROM (VALUES (1), (NULL)) v(n) ORDER BY n DESC LIMIT 1", "1"),
+        ("round(2.5::float)", "3.0"),
+        ("'feeder'::varchar(3)", "feeder"),
+        ("substr('feeder', -2)", "er"),
+        ("(1, NULL) = (1, NULL)", "true"),
+        ("regexp_matches('a', 'a')", "true"),
+        ("format('{}', 1)", "1"),
+        ("0.123456789012::numeric", "0.1234567890"),
+    ],
+)
+def test_a_form_keeps_the_answer_that_earlier_releases_promised(session, form, answer):
+    assert session.execute(f"SELECT x::text FROM (SELECT {form}) t(x)").fetchall() == [(answer,)]
+
+
+def test_asyncpg_gives_any_number_for_integer_arithmetic(shared_cluster):
+    async def ask(statement, *parameters):
+        connection = await asyncpg.connect(shared_cluster.office[0].pg)
+        try:
+            return await connection.fetchval(f"{statement} FROM range(7, 8) r(n)", *parameters)
+        finally:
+            await connection.close()
+
+    for statement, parameter, answer in [
+        ("SELECT n % $1", 4, 3),
+        ("SELECT n + $1", 10**18, 10**18 + 7),
+        ("SELECT n % $1", "4", 3),
+        ("SELECT n % $1", None, None),
+        ("SELECT n * $1 > 3", 0.5, True),
+        ("SELECT substr('substation', n - $1)", 3, "station"),
+    ]:
+        got = asyncio.run(ask(statement, parameter))
+        assert (got, type(got)) == (answer, type(answer)), statement
+    with pytest.raises(asyncpg.DataError, match="cast each parameter"):
+        asyncio.run(ask("SELECT n * $1", 0.5))

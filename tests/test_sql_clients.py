@@ -274,3 +274,12 @@ def test_rolling_back_to_a_savepoint_undoes_a_set(session):
     session.execute("COMMIT AND CHAIN; SET TIME ZONE 'Europe/Oslo'")
     session.execute("ROLLBACK")
     assert zone() == "Asia/Tokyo"
+
+
+def test_one_statements_internal_error_does_not_fail_the_next(node):
+    for _ in range(20):
+        broken = node.post(
+            "/sql", "SELECT date_part(u, now()) FROM (VALUES ('hour'), ('epoch')) t(u)"
+        )
+        assert "Unsupported ICU" in broken.text
+        assert node.sql("SELECT 1")["rows"] == [[1]]

@@ -136,8 +136,7 @@ class Conversation {
     for (size_t i = 0; i < count && in.ok(); ++i) {
       std::optional<std::string> bytes;
       if (const auto size = take<int32_t>(in); size >= 0) bytes = in.raw(size);
-      const int32_t oid = i < prepared->parameter_oids.size() ? prepared->parameter_oids[i] : 0;
-      WEIR_ASSIGN(Parameter parameter, read_parameter(oid, formats.binary(i), std::move(bytes)));
+      WEIR_ASSIGN(Parameter parameter, prepared->parameter(i, formats.binary(i), std::move(bytes)));
       WEIR_TRY(charge.add(sizeof parameter + (parameter.text ? parameter.text->size() : 0)));
       portal.parameters.push_back(std::move(parameter));
     }

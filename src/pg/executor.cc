@@ -41,6 +41,14 @@ size_t bytes_of(const std::vector<ColumnInfo>& columns) {
 
 }  // namespace
 
+Result<Parameter> Prepared::parameter(size_t index, bool binary,
+                                      std::optional<std::string> bytes) const {
+  const int32_t oid = index < parameter_oids.size() ? parameter_oids[index] : 0;
+  WEIR_ASSIGN(Parameter given, read_parameter(oid, binary, std::move(bytes)));
+  if (open_numbers.contains(index)) given.type = SqlType::unknown;
+  return given;
+}
+
 Executor::Executor(Channel& channel, Session& session, Variables& variables,
                    std::function<bool()> abandoned, std::function<Status()> still_allowed)
     : channel_(channel),
@@ -94,8 +102,8 @@ Result<std::optional<Description>> Executor::describe(const Prepared& prepared) 
   Charge charge(allowance());
   WEIR_TRY(charge.resize(prepared.parameter_oids.size() * kEntryBytes + sql.size()));
   SqlRequest request{sql, {}, variables_.all()};
-  for (const int32_t oid : prepared.parameter_oids) {
-    WEIR_ASSIGN(request.parameters.emplace_back(), read_parameter(oid, false, std::nullopt));
+  for (size_t index = 0; index < prepared.parameter_oids.size(); ++index) {
+    WEIR_ASSIGN(request.parameters.emplace_back(), prepared.parameter(index, false, std::nullopt));
   }
   restart_timeout();
   WEIR_TRY(apply_time_zone());
@@ -134,6 +142,13 @@ Status Executor::infer_types(const std::string& name) {
   const size_t count = std::max(prepared.parameter_oids.size(), description.parameters.size());
   WEIR_TRY(kept->charge.add((count - prepared.parameter_oids.size()) * sizeof(int32_t)));
   prepared.parameter_oids.resize(count);
+  for (const size_t index : description.numbers) {
+    int32_t& oid = prepared.parameter_oids[index];
+    if (oid != 0 || description.parameters[index] != SqlType::unknown) continue;
+    WEIR_TRY(kept->charge.add(kEntryBytes));
+    oid = type_for(SqlType::numeric).oid;
+    prepared.open_numbers.insert(index);
+  }
   for (size_t i = 0; i < description.parameters.size(); ++i) {
     if (int32_t& oid = prepared.parameter_oids[i]; oid == 0)
       oid = type_for(description.parameters[i]).oid;

@@ -16,6 +16,11 @@ struct Prepared {
   std::vector<int32_t> parameter_oids;  // 0 where not stated
   // What the client was told, if it asked. It will read the rows by these types.
   std::optional<std::vector<ColumnInfo>> described_columns;
+  // The indexes of the parameters that were announced as `numeric` only so that a driver sends any
+  // number whole. Each still takes the type of what it meets.
+  std::set<size_t> open_numbers;
+
+  Result<Parameter> parameter(size_t index, bool binary, std::optional<std::string> bytes) const;
 };
 
 // A statement with its parameters, ready to run or under way. A declared cursor is one too.

@@ -33,10 +33,17 @@ Result<std::string> check_date_style(const std::string& value) {
   return refused("only ISO is spoken");
 }
 
-// JDBC names a fixed zone as GMT-02:00. In both spellings, that lies east of Greenwich.
+// JDBC names a fixed zone as GMT-02:00. In both spellings, that lies east of Greenwich. DuckDB
+// takes only named zones, so another offset needs a place that has kept it since before 1970.
 std::string iana_name(const std::string& zone) {
   static const std::regex kFixed(R"(GMT([+-])0?(\d\d?):00)");
+  static const std::map<std::string, std::string> kPlaces{{"GMT-04:30", "Asia/Kabul"},
+                                                          {"GMT-05:30", "Asia/Kolkata"},
+                                                          {"GMT-06:30", "Asia/Yangon"},
+                                                          {"GMT-09:30", "Australia/Darwin"},
+                                                          {"GMT+09:30", "Pacific/Marquesas"}};
   if (absl::EqualsIgnoreCase(zone, "utc")) return "UTC";
+  if (const auto place = kPlaces.find(zone); place != kPlaces.end()) return place->second;
   return std::regex_match(zone, kFixed) ? std::regex_replace(zone, kFixed, "Etc/GMT$1$2") : zone;
 }
 

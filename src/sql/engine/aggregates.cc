@@ -1,15 +1,23 @@
 #include "sql/engine/aggregates.h"
 
+#include <cmath>
 #include <duckdb/catalog/catalog_entry/aggregate_function_catalog_entry.hpp>
 #include <duckdb/catalog/catalog_entry/schema_catalog_entry.hpp>
+#include <duckdb/main/extension/extension_loader.hpp>
+#include <duckdb/parser/expression/list.hpp>
 #include <duckdb/planner/expression/bound_cast_expression.hpp>
 
+#include "sql/engine/intervals.h"
 #include "sql/pushdown/partial_aggregates.h"
+#include "sql/tables/expressions.h"
+#include "sql/tables/parse_tree.h"
 
 namespace weir {
 namespace {
 
 using namespace duckdb;
+
+constexpr const char* kNonzero = "nonzero";
 
 vector<AggregateFunction>& overloads_of(DatabaseInstance& database, const char* name) {
   const auto transaction = CatalogTransaction::GetSystemTransaction(database);
@@ -26,12 +34,70 @@ void replace(DatabaseInstance& database, const AggregateFunction& mended) {
   }
 }
 
+template <int kWhich>
+void give_null_for_nan(AggregateFunction& overload) {
+  static const aggregate_finalize_t kFinalize = overload.finalize;
+  overload.finalize = [](Vector& states, AggregateInputData& input, Vector& result, idx_t count,
+                         idx_t offset) {
+    kFinalize(states, input, result, count, offset);
+    const bool is_constant = result.GetVectorType() == VectorType::CONSTANT_VECTOR;
+    const idx_t first = is_constant ? 0 : offset;
+    for (idx_t row = first; row < first + (is_constant ? 1 : count); ++row) {
+      const Value number = result.GetValue(row);
+      if (!number.IsNull() && std::isnan(DoubleValue::Get(number))) result.SetValue(row, Value());
+    }
+  };
+}
+
+void mend_percentile(unique_ptr<ParsedExpression>& expression) {
+  auto* call = dynamic_cast<FunctionExpression*>(expression.get());
+  if (call == nullptr || !call->function_name.starts_with("quantile_") ||
+      call->children.size() != 1 || !call->order_bys || call->order_bys->orders.size() != 1 ||
+      call->order_bys->orders[0].type != OrderType::DESCENDING) {
+    return;
+  }
+  unique_ptr<ParsedExpression>& fraction = call->children[0];
+  const auto* constant = dynamic_cast<const ConstantExpression*>(fraction.get());
+  if (constant == nullptr || !constant->value.type().IsNumeric()) {
+    vector<unique_ptr<ParsedExpression>> arguments;
+    arguments.push_back(std::move(fraction));
+    fraction = make_uniq<FunctionExpression>(kNonzero, std::move(arguments));
+  } else if (constant->value.GetValue<double>() == 0) {
+    fraction = make_uniq<ConstantExpression>(Value::INTEGER(1));
+    call->order_bys->orders[0].type = OrderType::ASCENDING;
+  }
+}
+
+// Gives its argument as it is. A list that has other fractions too takes its order from those.
+ExpressionPtr bind_nonzero(FunctionBindExpressionInput& input) {
+  Value fractions = value_of(input.context, *input.children[0]).value_or(Value());
+  if (!fractions.type().IsNested()) fractions = Value::LIST(fractions.type(), {fractions});
+  if (fractions.DefaultTryCastAs(LogicalType::LIST(LogicalType::DOUBLE)) &&
+      std::ranges::all_of(ListValue::GetChildren(fractions), [](const Value& each) {
+        return !each.IsNull() && DoubleValue::Get(each) == 0;
+      })) {
+    throw BinderException("for percentile 0 in descending order, write a plain 0, or use max");
+  }
+  return std::move(input.children[0]);
+}
+
 }  // namespace
+
+void mend_percentiles(QueryNode& query) { visit_parsed_expressions(query, mend_percentile); }
 
 void mend_aggregates(DatabaseInstance& database) {
   replace(database, sum_of_doubles("sum"));
   replace(database, mean_of_doubles("avg"));
   replace(database, mean_of_doubles("mean"));
+  replace(database, mean_of_intervals("avg"));
+  replace(database, mean_of_intervals("mean"));
+  give_null_for_nan<0>(overloads_of(database, "corr").front());
+  give_null_for_nan<1>(overloads_of(database, "regr_slope").front());
+  give_null_for_nan<2>(overloads_of(database, "regr_intercept").front());
+  give_null_for_nan<3>(overloads_of(database, "regr_r2").front());
+  ScalarFunction nonzero(kNonzero, {LogicalType::ANY}, LogicalType::DOUBLE, nullptr);
+  nonzero.bind_expression = bind_nonzero;
+  ExtensionLoader(database, "weir").RegisterFunction(std::move(nonzero));
 
   // Without an overload of their own, decimals are taken as doubles.
   for (const char* name : {"quantile_cont", "mad"}) {

@@ -1,5 +1,6 @@
 // Mends DuckDB's aggregates. A sum or mean of finite doubles fails rather than give an infinity,
-// and a median of decimals keeps the digits that lie between two of them.
+// and a median of decimals keeps the digits that lie between two of them. A correlation or a
+// regression that is undefined is NULL; DuckDB's NaN would pass any test for a large one.
 #pragma once
 
 #include <duckdb.hpp>
@@ -7,5 +8,7 @@
 namespace weir {
 
 void mend_aggregates(duckdb::DatabaseInstance& database);
+// DuckDB negates the fraction of a percentile in descending order, which does nothing to zero.
+void mend_percentiles(duckdb::QueryNode& query);
 
 }  // namespace weir

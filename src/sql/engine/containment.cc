@@ -8,6 +8,8 @@
 #include <duckdb/planner/operator/logical_get.hpp>
 #include <set>
 
+#include "sql/engine/aggregates.h"
+#include "sql/engine/arrows.h"
 #include "sql/engine/postgresql.h"
 #include "sql/tables/parse_tree.h"
 #include "sql/tables/tables.h"
@@ -77,7 +79,7 @@ absl::StatusCode code_of(ExceptionType type) {
       return absl::StatusCode::kOutOfRange;
     case ExceptionType::FATAL:
     case ExceptionType::INTERNAL:
-      return absl::StatusCode::kUnavailable;
+      return absl::StatusCode::kInternal;
     default:
       return absl::StatusCode::kFailedPrecondition;
   }
@@ -98,7 +100,7 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   }
   Parser parser(context.GetParserOptions());
   try {
-    parser.ParseQuery(text);
+    parser.ParseQuery(disguise_arrows(text));
   } catch (const std::exception& exception) {
     ErrorData error(exception);
     error.AddErrorLocation(text);
@@ -108,7 +110,10 @@ unique_ptr<SQLStatement> parse_query(ClientContext& context, const std::string& 
   if (parser.statements.size() != 1) {
     throw ParserException("expected one statement, and got %d", parser.statements.size());
   }
-  if (speaks_postgresql(context)) expand_series(query_of(*parser.statements[0]));
+  QueryNode& query = query_of(*parser.statements[0]);
+  restore_arrows(query);
+  mend_percentiles(query);
+  if (speaks_postgresql(context)) expand_series(query);
   return std::move(parser.statements[0]);
 }
 

@@ -6,12 +6,13 @@
 #include <duckdb/planner/planner.hpp>
 
 #include "sql/engine/aggregates.h"
+#include "sql/engine/arithmetic.h"
 #include "sql/engine/calendar.h"
 #include "sql/engine/casts.h"
 #include "sql/engine/containment.h"
 #include "sql/engine/fractions.h"
+#include "sql/engine/intervals.h"
 #include "sql/engine/postgresql.h"
-#include "sql/engine/quotients.h"
 #include "sql/engine/runner.h"
 #include "sql/pushdown/planning.h"
 #include "sql/tables/conversion.h"
@@ -20,6 +21,7 @@
 #include "sql/tables/query.h"
 #include "sql/tables/tables.h"
 #include "sql/tables/time_text.h"
+#include "sql/tables/utc_clocks.h"
 #include "sql/tables/volatility.h"
 
 namespace weir {
@@ -103,12 +105,13 @@ struct Database::State {
   explicit State(const WorkerSetup& setup) : world(setup) {}
 
   void apply_session(const WorkerRequest& request);
-  void infer_from_operators(WorkerRequest request, std::vector<SqlType>& types) const;
+  void infer_from_operators(WorkerRequest request, Description& description) const;
   Description describe(const WorkerRequest& request) const;
   std::string recall_description(const WorkerRequest& request);
   Status execute(const WorkerRequest& request, const Send& send, bool& sent);
   Result<std::string> attempt(const WorkerRequest& request, const Send& send, bool& sent);
   void finish();
+  bool is_broken() const { return ValidChecker::IsInvalidated(*database->instance); }
 
   World world;
   std::vector<SourceLocation> sources;
@@ -145,13 +148,15 @@ void Database::State::apply_session(const WorkerRequest& request) {
 
 // DuckDB leaves a parameter open if it meets an operator with several overloads, as in `value *
 // $1`.
-void Database::State::infer_from_operators(WorkerRequest request,
-                                           std::vector<SqlType>& types) const {
+void Database::State::infer_from_operators(WorkerRequest request, Description& description) const {
   request.parameters.clear();
-  for (const SqlType type : types) request.parameters.push_back({.type = type});
+  for (const SqlType type : description.parameters) request.parameters.push_back({.type = type});
   for (const auto& [index, type] : types_met(runner->context(), request)) {
-    // A driver would cut a fraction to fit an integer.
-    if (type.IsNumeric() && !type.IsIntegral()) types[index] = describe_column("", type).type;
+    if (type.IsIntegral()) {
+      description.numbers.push_back(index);
+    } else if (type.IsNumeric()) {
+      description.parameters[index] = describe_column("", type).type;
+    }
   }
 }
 
@@ -179,7 +184,7 @@ Description Database::State::describe(const WorkerRequest& request) const {
       description.parameters[std::stoul(name) - 1] =
           type == SqlType::json ? SqlType::unknown : type;
     }
-    if (!last) infer_from_operators(request, description.parameters);
+    if (!last) infer_from_operators(request, description);
     if (last || statement->named_param_map.empty()) {
       description.columns = describe_columns(planner.names, planner.types);
       check_size(description.columns);
@@ -248,7 +253,6 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
     add_plan_checks(state->database->instance->config);
     add_fraction_rules(state->database->instance->config);
     add_literal_checks(state->database->instance->config);
-    add_planning(state->database->instance->config);
     ExtensionLoader loader(*state->database->instance, "weir");
     Connection connection(*state->database);
     run_script(connection, fmt::format("SET GLOBAL TimeZone = 'UTC'; SET GLOBAL Calendar = "
@@ -256,13 +260,16 @@ Result<std::unique_ptr<Database>> Database::open(const WorkerSetup& setup) {
                                        kJoinKeysMax));
     declare_volatility(loader);
     mend_calendar_functions(loader);
-    mend_quotients(loader);
+    count_utc_clocks(loader);
+    mend_arithmetic(loader);
+    mend_intervals(loader);
     mend_aggregates(*state->database->instance);
     mend_casts(state->database->instance->config);
     register_argument_checks(loader);
     register_scan_tables(loader);
     register_info_tables(loader);
     register_postgresql_functions(loader);
+    add_planning(state->database->instance->config);
     for (const char* script : {kTableViewsSql, kPostgresqlMacrosSql, kLockDownSql}) {
       run_script(connection, script);
     }
@@ -281,13 +288,15 @@ Result<std::string> Database::answer(const WorkerRequest& request, const Send& s
   if (!answer.ok() && !sent && state_->query->lost_a_scan()) {
     answer = state_->attempt(request, send, sent);
   }
-  return answer.ok() ? answer : shortened(answer.status());
+  if (answer.ok()) return answer;
+  const Status error = shortened(answer.status());
+  return state_->is_broken() ? absl::InternalError(error.message()) : error;
 }
 
 size_t Database::plans_made() const { return state_->runner->plans_made(); }
 
 bool Database::tidy() {
-  if (ValidChecker::IsInvalidated(*state_->database->instance)) return false;
+  if (state_->is_broken()) return false;
   state_->finish();
   state_->world.names.trim();
   return true;

@@ -13,7 +13,8 @@ class Database {
   static Result<std::unique_ptr<Database>> open(const WorkerSetup& setup);
   ~Database();
 
-  // Sends all frames but the last, and returns that one's body.
+  // Sends all frames but the last, and returns that one's body. An error is `kInternal` if it may
+  // have left DuckDB unusable, so that the worker must get no further request.
   Result<std::string> answer(const WorkerRequest& request, const Send& send);
 
   // The work that need not delay an answer: releases its snapshots and its memory. False if an

@@ -106,7 +106,15 @@ TEST_F(ExactnessTest, AClockOfUtcIsNotTakenForLocalWhateverStandsBetween) {
   for (const char* shape :
        {"WITH p AS (SELECT {0} AS t) {1} (SELECT t FROM p)", "{1} date_trunc('hour', {0})",
         "{1} coalesce(NULL, {0})", "{1} (SELECT max(t) FROM (VALUES ({0}), (NULL)) p(t))",
-        "{1} (SELECT t FROM (SELECT {0} AS t UNION ALL SELECT {0}) GROUP BY t)"}) {
+        "{1} (SELECT t FROM (SELECT {0} AS t UNION ALL SELECT {0}) GROUP BY t)",
+        "{1} (SELECT max({0}) OVER ())", "{1} (SELECT l[1] FROM (SELECT [{0}] AS l))",
+        "{1} (SELECT s.t FROM (SELECT {{'t': {0}}} AS s))", "{1} (SELECT unnest([{0}]))",
+        "{1} (FROM generate_series({0}, {0}, INTERVAL 1 HOUR))",
+        "{1} (FROM generate_series({0}, now(), INTERVAL 1000 YEAR))",
+        "{1} list_transform([1], lambda n: {0})[1]", "{1} ([{0}]::TIMESTAMPTZ[])[1]",
+        "{1} list_filter([{0}], lambda t: t < now())[1]",
+        "WITH RECURSIVE r(t) AS (SELECT {0} UNION FROM r) {1} (FROM r)",
+        "{1} (SELECT {0} UNION SELECT to_timestamp(1714564800))"}) {
     const auto statement = [&](const char* time) {
       return fmt::format(fmt::runtime(shape), time, "SELECT count(*) FROM samples WHERE time =");
     };
@@ -116,6 +124,32 @@ TEST_F(ExactnessTest, AClockOfUtcIsNotTakenForLocalWhateverStandsBetween) {
          {"epoch_ms(1714564800000) AT TIME ZONE 'UTC'", "TIMESTAMP '2024-05-01 14:00:00'"}) {
       EXPECT_EQ(run(statement(time)), "[2]") << shape;
     }
+  }
+}
+
+TEST_F(ExactnessTest, ADayOfUtcIsNotTakenForALocalOne) {
+  time_zone = "Europe/Stockholm";
+  for (const char* statement :
+       {"SELECT now() > d FROM (SELECT date_trunc('day', epoch_ms(n)) AS d FROM range(2) r(n))",
+        "FROM values_at(date_trunc('day', epoch_ms(1714564800000)))",
+        "FROM values_at([epoch_ms(1714564800000)][1])",
+        "SELECT now() > t::TIMESTAMP FROM (SELECT '2024-05-01 14:00:00+02'::TIMESTAMP_NS AS t)"}) {
+    EXPECT_THAT(refusal(statement), HasSubstr("AT TIME ZONE 'UTC'")) << statement;
+  }
+}
+
+TEST_F(ExactnessTest, AClockOfUtcThatMeetsNoInstantIsNotRefused) {
+  hold({whole("bus", kNoonNs, 1)});
+  time_zone = "Europe/Stockholm";
+  for (const char* statement :
+       {"SELECT TIMESTAMP '2024-07-01 01:00' + (b - a) = TIMESTAMPTZ '2024-07-01 00:00:00Z' FROM "
+        "(SELECT epoch_ms(0) AS a, epoch_ms(3600000) AS b)",
+        "SELECT hour(epoch_ms(time_ns // 1000000)) = 12 FROM latest WHERE time >= DATE "
+        "'2024-05-01' AND time < current_date AND time::DATE < now() AND source = 's01'",
+        "SELECT t AT TIME ZONE 'UTC' = to_timestamp(0) FROM (SELECT epoch_ms(0) AS t)",
+        "SELECT d > (epoch_ms(0) + INTERVAL 1 DAY) AT TIME ZONE 'UTC' AND epoch_ms(now()) > 0 FROM "
+        "(VALUES (DATE '2024-05-01')) v(d)"}) {
+    EXPECT_EQ(run(statement), "[true]") << statement;
   }
 }
 

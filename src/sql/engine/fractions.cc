@@ -17,21 +17,8 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
-using Visit = std::function<void(Expression&)>;
 
 constexpr uint8_t kTextScale = 10;
-
-void visit_all(Expression& expression, const Visit& visit) {
-  ExpressionIterator::EnumerateChildren(expression,
-                                        [&](Expression& child) { visit_all(child, visit); });
-  visit(expression);
-}
-
-void visit_all(LogicalOperator& plan, const Visit& visit) {
-  LogicalOperatorVisitor::EnumerateExpressions(
-      plan, [&](ExpressionPtr* expression) { visit_all(**expression, visit); });
-  for (const auto& child : plan.children) visit_all(*child, visit);
-}
 
 bool is_untyped(const Parameter& parameter) {
   return parameter.type == SqlType::unknown || parameter.type == SqlType::text;

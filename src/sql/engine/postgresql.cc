@@ -6,6 +6,7 @@
 #include <duckdb/parser/parsed_expression_iterator.hpp>
 #include <duckdb/parser/query_node/select_node.hpp>
 #include <duckdb/parser/tableref/table_function_ref.hpp>
+#include <duckdb/planner/expression/bound_cast_expression.hpp>
 
 #include "sql/engine/overloads.h"
 #include "sql/tables/filters.h"
@@ -15,6 +16,10 @@ namespace weir {
 namespace {
 
 using namespace duckdb;
+
+constexpr const char* kSeriesStart = "series_start";
+// Of more than 18 digits, so that DuckDB lets a product grow.
+LogicalType epoch_type() { return LogicalType::DECIMAL(24, 6); }
 
 std::string regex_of_similar(const std::string& pattern, const std::string& escape) {
   if (escape.size() > 1) throw InvalidInputException("an escape is one ASCII character");
@@ -69,19 +74,44 @@ std::optional<hugeint_t> micros_in(interval_t length) {
 
 std::optional<hugeint_t> micros_in(dtime_t clock) { return clock.micros; }
 
-// Of more than 18 digits, so that DuckDB lets a product grow.
 template <class Given>
 ScalarFunction exact_epoch(const LogicalType& type) {
-  return {
-      {type}, LogicalType::DECIMAL(24, 6), [](DataChunk& arguments, ExpressionState&, Vector& out) {
-        UnaryExecutor::ExecuteWithNulls<Given, hugeint_t>(
-            arguments.data[0], out, arguments.size(),
-            [](Given given, ValidityMask& valid, idx_t row) {
-              const std::optional<hugeint_t> micros = micros_in(given);
-              if (!micros) valid.SetInvalid(row);
-              return micros.value_or(0);
-            });
-      }};
+  return {{type}, epoch_type(), [](DataChunk& arguments, ExpressionState&, Vector& out) {
+            UnaryExecutor::ExecuteWithNulls<Given, hugeint_t>(
+                arguments.data[0], out, arguments.size(),
+                [](Given given, ValidityMask& valid, idx_t row) {
+                  const std::optional<hugeint_t> micros = micros_in(given);
+                  if (!micros) valid.SetInvalid(row);
+                  return micros.value_or(0);
+                });
+          }};
+}
+
+bool has_epoch(const Expression& expression) {
+  bool found = expression.return_type == epoch_type();
+  visit_operands(expression, [&](const Expression& child) { found = found || has_epoch(child); });
+  return found;
+}
+
+// Each bare `numeric` factor takes ten of a product's 38 digits for decimals. With two of them, too
+// few are left for the seconds since 1970, so such a product is one of doubles.
+void leave_room_in_products(ScalarFunction& overload, const ScalarFunction& of_doubles) {
+  constexpr int kScaleMax = 20;
+  static const bind_scalar_function_t kBind = overload.bind;
+  static const ScalarFunction kOfDoubles = of_doubles;
+  overload.bind = [](ClientContext& context, ScalarFunction& function,
+                     vector<ExpressionPtr>& factors) -> unique_ptr<FunctionData> {
+    int scale = 0;
+    for (const ExpressionPtr& factor : factors) {
+      const LogicalType& type = factor->return_type;
+      if (type.id() == LogicalTypeId::DECIMAL) scale += DecimalType::GetScale(type);
+    }
+    if (scale <= kScaleMax || !(has_epoch(*factors[0]) || has_epoch(*factors[1]))) {
+      return kBind(context, function, factors);
+    }
+    function = kOfDoubles;
+    return nullptr;
+  };
 }
 
 bool is_series(const ParsedExpression& expression) {
@@ -89,11 +119,39 @@ bool is_series(const ParsedExpression& expression) {
          expression.Cast<FunctionExpression>().function_name == "generate_series";
 }
 
+// A series of dates in steps of hours is one of instants, or it would miss an hour as summer time
+// ends. Any other stays one of timestamps, which means the same.
+ExpressionPtr bind_series_start(FunctionBindExpressionInput& input) {
+  ExpressionPtr start = std::move(input.children[0]);
+  const auto is_day = [](const Expression& edge) {
+    return edge.return_type == LogicalType::DATE || edge.return_type == LogicalType::VARCHAR;
+  };
+  const bool has_date = start->return_type == LogicalType::DATE ||
+                        input.children[1]->return_type == LogicalType::DATE;
+  Value step = value_of(input.context, *input.children[2]).value_or(Value());
+  if (!has_date || !is_day(*start) || !is_day(*input.children[1]) ||
+      !has_time_zone(input.context) || step.IsNull() ||
+      !step.DefaultTryCastAs(LogicalType::INTERVAL) || IntervalValue::Get(step).micros == 0) {
+    return start;
+  }
+  return BoundCastExpression::AddCastToType(input.context, std::move(start),
+                                            LogicalType::TIMESTAMP_TZ);
+}
+
+void wrap_start_of(ParsedExpression& series) {
+  auto& arguments = series.Cast<FunctionExpression>().children;
+  if (arguments.size() != 3) return;
+  vector<unique_ptr<ParsedExpression>> all;
+  for (const auto& argument : arguments) all.push_back(argument->Copy());
+  arguments[0] = make_uniq<FunctionExpression>(kSeriesStart, std::move(all));
+}
+
 // Not in the argument of a function, which may want DuckDB's list.
 void unnest_series(unique_ptr<ParsedExpression>& item) {
   if (is_series(*item)) {
     const std::string name = item->GetAlias().empty() ? "generate_series" : item->GetAlias();
     item->ClearAlias();
+    wrap_start_of(*item);
     vector<unique_ptr<ParsedExpression>> children;
     children.push_back(std::move(item));
     item = make_uniq<FunctionExpression>("unnest", std::move(children));
@@ -105,16 +163,23 @@ void unnest_series(unique_ptr<ParsedExpression>& item) {
   }
 }
 
+// DuckDB takes a key for an item of the select list only if the two are spelt alike.
+void unnest_series_in(SelectNode& select) {
+  std::ranges::for_each(select.select_list, unnest_series);
+  std::ranges::for_each(select.groups.group_expressions, unnest_series);
+  ParsedExpressionIterator::EnumerateQueryNodeModifiers(select, unnest_series);
+}
+
 }  // namespace
 
 void expand_series(QueryNode& query) {
-  visit_parse_tree(
-      query, [](SelectNode& select) { std::ranges::for_each(select.select_list, unnest_series); },
-      [](TableFunctionRef& table) {
-        if (is_series(*table.function) && !table.alias.empty() && table.column_name_alias.empty()) {
-          table.column_name_alias = {table.alias};
-        }
-      });
+  visit_parse_tree(query, unnest_series_in, [](TableFunctionRef& table) {
+    if (!is_series(*table.function)) return;
+    wrap_start_of(*table.function);
+    if (!table.alias.empty() && table.column_name_alias.empty()) {
+      table.column_name_alias = {table.alias};
+    }
+  });
 }
 
 void register_postgresql_functions(ExtensionLoader& loader) {
@@ -133,6 +198,14 @@ void register_postgresql_functions(ExtensionLoader& loader) {
   epochs.AddFunction(exact_epoch<interval_t>(LogicalType::INTERVAL));
   epochs.AddFunction(exact_epoch<dtime_t>(LogicalType::TIME));
   loader.RegisterFunction(std::move(epochs));
+  leave_room_in_products(overload_of(loader, "*", {LogicalTypeId::DECIMAL, LogicalTypeId::DECIMAL}),
+                         overload_of(loader, "*", {LogicalType::DOUBLE, LogicalType::DOUBLE}));
+
+  ScalarFunction start(kSeriesStart, vector<LogicalType>(3, LogicalType::ANY), LogicalType::DATE,
+                       nullptr);
+  start.bind_expression = bind_series_start;
+  start.null_handling = FunctionNullHandling::SPECIAL_HANDLING;
+  loader.RegisterFunction(std::move(start));
 
   for (const LogicalTypeId type : {LogicalType::TIMESTAMP, LogicalType::DATE}) {
     ScalarFunction& truncate = overload_of(loader, "date_trunc", {LogicalType::VARCHAR, type});

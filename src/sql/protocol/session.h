@@ -43,6 +43,9 @@ struct SqlRequest {
 struct Description {
   std::vector<SqlType> parameters;  // of $1, $2, ...; unknown where the statement leaves it open
   std::vector<ColumnInfo> columns;
+  // The indexes of the open parameters that meet an integer. Told so, a driver would cut a
+  // fraction.
+  std::vector<uint16_t> numbers;
 };
 
 // What a query saw of one source.

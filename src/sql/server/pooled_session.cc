@@ -49,11 +49,12 @@ class Exchange {
   // Only until an `end` or an error.
   Status receive(Frame& frame) {
     const Status received = worker_->receive(frame, session_.may_go_on_);
-    if (!received.ok() || frame.kind == FrameKind::end || frame.kind == FrameKind::error) {
-      give_back(received.ok());
-    }
-    WEIR_TRY(received);
-    return frame.kind == FrameKind::error ? decode_error(frame.body) : ok();
+    const Status outcome =
+        received.ok() && frame.kind == FrameKind::error ? decode_error(frame.body) : received;
+    // After an internal error the worker is about to end, and the next statement would go with it.
+    const bool is_broken = absl::IsInternal(outcome);
+    if (!outcome.ok() || frame.kind == FrameKind::end) give_back(received.ok() && !is_broken);
+    return is_broken ? absl::UnavailableError(outcome.message()) : outcome;
   }
 
   bool has_more_at_hand() const { return worker_ != nullptr && worker_->has_sent_more(); }

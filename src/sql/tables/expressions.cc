@@ -1,6 +1,7 @@
 #include "sql/tables/expressions.h"
 
 #include <duckdb/execution/expression_executor.hpp>
+#include <duckdb/function/lambda_functions.hpp>
 #include <duckdb/planner/expression/list.hpp>
 #include <duckdb/planner/expression_iterator.hpp>
 #include <duckdb/planner/operator/logical_get.hpp>
@@ -52,12 +53,44 @@ std::optional<Value> value_of(ClientContext& context, const Expression& expressi
   return known && !value.IsNull() ? std::optional(value) : std::nullopt;
 }
 
+const BoundFunctionExpression* call_of(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_FUNCTION) return nullptr;
+  return &expression.Cast<BoundFunctionExpression>();
+}
+
+const Expression* operand_of_cast(const Expression& expression) {
+  if (expression.GetExpressionClass() != ExpressionClass::BOUND_CAST) return nullptr;
+  return expression.Cast<BoundCastExpression>().child.get();
+}
+
 std::set<size_t> columns_in(const Expression& expression) {
   std::set<size_t> columns;
   if (const auto column = column_of(expression)) columns.insert(*column);
   ExpressionIterator::EnumerateChildren(
       expression, [&](const Expression& child) { columns.merge(columns_in(child)); });
   return columns;
+}
+
+void visit_operands(const Expression& expression, const ExpressionVisitor& visit) {
+  ExpressionIterator::EnumerateChildren(expression, visit);
+  const BoundFunctionExpression* call = call_of(expression);
+  const auto* lambda =
+      call != nullptr ? dynamic_cast<const ListLambdaBindData*>(call->bind_info.get()) : nullptr;
+  if (lambda != nullptr && lambda->lambda_expr) visit(*lambda->lambda_expr);
+}
+
+void visit_all(LogicalOperator& plan, const std::function<void(Expression&)>& visit) {
+  // The plan is the caller's to change.
+  const ExpressionVisitor descend = [&](const Expression& expression) {
+    visit_operands(expression, descend);
+    visit(const_cast<Expression&>(expression));
+  };
+  visit_expressions(plan, descend);
+}
+
+void visit_expressions(LogicalOperator& plan, const ExpressionVisitor& visit) {
+  for (const auto& child : plan.children) visit_expressions(*child, visit);
+  LogicalOperatorVisitor::EnumerateExpressions(plan, [&](ExpressionPtr* each) { visit(**each); });
 }
 
 }  // namespace weir

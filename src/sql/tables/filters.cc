@@ -42,6 +42,13 @@ std::string time_zone_of(const ClientContext& context) {
   return StringValue::Get(context.config.set_variables.at("TimeZone"));
 }
 
+bool has_time_zone(const ClientContext& context) {
+  if (!context.config.set_variables.contains("TimeZone")) return false;  // as a worker starts
+  const std::string name = time_zone_of(context);
+  const std::string_view zone = std::string_view(name).substr(name.starts_with("Etc/") ? 4 : 0);
+  return zone != "UTC" && zone != "GMT" && zone != "UCT" && zone != "Universal" && zone != "Zulu";
+}
+
 bool speaks_postgresql(const ClientContext& context) {
   return context.config.set_variables.contains(kPostgresqlSetting);
 }

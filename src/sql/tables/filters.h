@@ -15,6 +15,8 @@ inline constexpr size_t kTimeNsColumn = kNameColumnCount + 1;
 
 // Of a statement that a worker is running.
 std::string time_zone_of(const duckdb::ClientContext& context);
+// Whether that is another than UTC.
+bool has_time_zone(const duckdb::ClientContext& context);
 // Whether it came from a PostgreSQL client.
 bool speaks_postgresql(const duckdb::ClientContext& context);
 void set_speaks_postgresql(duckdb::ClientContext& context, bool speaks);

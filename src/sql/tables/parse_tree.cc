@@ -18,20 +18,22 @@ using namespace duckdb;
 struct Parts {
   std::set<SelectNode*> selects;
   std::set<TableFunctionRef*> table_functions;
+  std::function<void(unique_ptr<ParsedExpression>&)> on_expression = [](auto&) {};
 
   void add(QueryNode& query) {
     add_selects(query);
     ParsedExpressionIterator::EnumerateQueryNodeChildren(
-        query, [this](unique_ptr<ParsedExpression>& expression) { add(*expression); },
+        query, [this](unique_ptr<ParsedExpression>& expression) { add(expression); },
         [this](TableRef& table) { add(table); });
   }
 
-  void add(ParsedExpression& expression) {
-    if (expression.GetExpressionClass() == ExpressionClass::SUBQUERY) {
-      add(*expression.Cast<SubqueryExpression>().subquery->node);
+  void add(unique_ptr<ParsedExpression>& expression) {
+    on_expression(expression);
+    if (expression->GetExpressionClass() == ExpressionClass::SUBQUERY) {
+      add(*expression->Cast<SubqueryExpression>().subquery->node);
     }
-    ParsedExpressionIterator::EnumerateChildren(expression,
-                                                [this](ParsedExpression& child) { add(child); });
+    ParsedExpressionIterator::EnumerateChildren(
+        *expression, [this](unique_ptr<ParsedExpression>& child) { add(child); });
   }
 
   void add(TableRef& table) {
@@ -76,6 +78,11 @@ void visit_parse_tree(QueryNode& query, const std::function<void(SelectNode&)>& 
   parts.add(query);
   for (SelectNode* select : parts.selects) on_select(*select);
   for (TableFunctionRef* table : parts.table_functions) on_table_function(*table);
+}
+
+void visit_parsed_expressions(QueryNode& query,
+                              const std::function<void(unique_ptr<ParsedExpression>&)>& visit) {
+  Parts{.on_expression = visit}.add(query);
 }
 
 }  // namespace weir

@@ -15,4 +15,9 @@ void visit_parse_tree(duckdb::QueryNode& query,
                       const std::function<void(duckdb::SelectNode&)>& on_select,
                       const std::function<void(duckdb::TableFunctionRef&)>& on_table_function);
 
+// Shows each expression, perhaps twice, and before its operands. `visit` may replace it.
+void visit_parsed_expressions(
+    duckdb::QueryNode& query,
+    const std::function<void(duckdb::unique_ptr<duckdb::ParsedExpression>&)>& visit);
+
 }  // namespace weir

@@ -1,4 +1,4 @@
-#include "sql/engine/quotients.h"
+#include "sql/engine/arithmetic.h"
 
 #include <cmath>
 #include <duckdb/common/types/decimal.hpp>
@@ -69,9 +69,42 @@ ExpressionPtr bind_division(FunctionBindExpressionInput& input) {
   return quotient;
 }
 
+// DuckDB falls back on doubles if the operands' common type could overflow. This fails if it does.
+void keep_remainders_exact(ScalarFunction& overload) {
+  static const bind_scalar_function_t kBind = overload.bind;
+  overload.bind = [](ClientContext& context, ScalarFunction& function,
+                     vector<ExpressionPtr>& operands) {
+    unique_ptr<FunctionData> bound = kBind(context, function, operands);
+    if (function.return_type != LogicalType::DOUBLE) return bound;
+    uint8_t scale = 0;
+    for (const ExpressionPtr& operand : operands) {
+      const LogicalType& type = operand->return_type;
+      if (type.id() == LogicalTypeId::DECIMAL) scale = std::max(scale, DecimalType::GetScale(type));
+    }
+    for (ExpressionPtr& operand : operands) {
+      operand = BoundCastExpression::AddCastToType(
+          context, std::move(operand), LogicalType::DECIMAL(Decimal::MAX_WIDTH_DECIMAL, scale));
+    }
+    return kBind(context, function, operands);
+  };
+}
+
+ExpressionPtr bind_rounding(FunctionBindExpressionInput& input) {
+  if (!is_implicit_cast(*input.children[0])) return nullptr;
+  ExpressionPtr& given = input.children[0]->Cast<BoundCastExpression>().child;
+  return given->return_type == LogicalType::HUGEINT ? std::move(given) : nullptr;
+}
+
 }  // namespace
 
-void mend_quotients(ExtensionLoader& loader) {
+void mend_arithmetic(ExtensionLoader& loader) {
+  for (const char* name : {"%", "mod"}) {
+    keep_remainders_exact(
+        overload_of(loader, name, {LogicalTypeId::DECIMAL, LogicalTypeId::DECIMAL}));
+  }
+  for (const char* name : {"floor", "ceil", "ceiling"}) {
+    overload_of(loader, name, {LogicalType::DOUBLE}).bind_expression = bind_rounding;
+  }
   loader.RegisterFunction(ScalarFunction(kName, {LogicalType::ANY, LogicalType::ANY},
                                          LogicalType::DOUBLE, divide, bind));
   overload_of(loader, "/", {LogicalType::DOUBLE, LogicalType::DOUBLE}).bind_expression =

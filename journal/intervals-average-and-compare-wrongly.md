@@ -1,0 +1,14 @@
+# Lengths of time were averaged and compared wrongly
+
+Found by an independent test of clients. The mean gap of 500,000 samples that were 20 ms apart came out as 0.42 s, and `gap - INTERVAL 4 HOUR > INTERVAL 23 HOUR` held for a gap of a day.
+`INTERVAL (n) HOUR` of a column dropped the fraction of n, which was a known issue. 0.2.0 has all three.
+
+**Cause.** All are DuckDB's. Its mean adds the remainder of the division to the quotient. It orders intervals by months, then days, then microseconds, and borrows nothing for a part with the other sign.
+Its parser truncates the count, and Weir's check saw only constants.
+
+**Fix.** `sql/engine/intervals.cc` has a mean of its own, and gives an interval one sign wherever DuckDB compares, sorts or groups it, and in the functions that order their arguments.
+Giving it one sign where it is made would be simpler, but `'1 month -1 day'` must keep its meaning in a calendar. The count is checked in each row, and a fraction is refused.
+
+**Cost.** `min`, `max` and their kin give a length with mixed signs in its plain form: `23:00:00` for `1 day -01:00:00`.
+
+**Tests.** `IntervalsTest`, and `test_lengths_of_time` in `tests/test_postgresql_differential.py`.

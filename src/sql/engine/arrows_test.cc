@@ -1,0 +1,35 @@
+#include <gmock/gmock.h>
+
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+using ArrowsTest = DatabaseTest;
+
+TEST_F(ArrowsTest, AnArrowNeedsNoBracketsInACondition) {
+  hold({whole("bus,bay=7", 1, 1), whole("bus,bay=8", 1, 1), whole("bus", 1, 1)});
+  for (const char* condition :
+       {"tags->>'bay' = '7'", "'7' = tags->>'bay'", "NOT tags->>'bay' <> '7'",
+        "tags->'bay' = '\"7\"'", "tags->'bay'->>'$' = '7'", "tags/* */->>'bay' IN ('7')",
+        "key IN (SELECT key FROM series WHERE true AND tags->>'bay' = '7')",
+        "list_filter([1], n -> n > 0) = [1] AND tags->>'bay' = '7'"}) {
+    EXPECT_EQ(run(fmt::format("SELECT key FROM series WHERE source = 's01' AND {}", condition)),
+              R"(["bus,bay=7"])")
+        << condition;
+  }
+}
+
+TEST_F(ArrowsTest, WhatAlreadyWorkedKeepsItsMeaningAndItsName) {
+  EXPECT_EQ(run(R"(SELECT j->'a' || 'b', j->k->>'c', j->'l'->0->>0, '->>' FROM (SELECT 'k' AS k,
+                   '{"ab": 1, "k": {"c": 2}, "l": [[3]]}'::JSON AS j))"),
+            R"(["1","2","3","->>"])");
+  EXPECT_EQ(run("SELECT list_transform([1], n -> 2 * n), list_reduce([1, 2], (a, b) -> 5 + a)"),
+            "[[2],6]");
+  const Description described = describe("SELECT tags->>'bay', tags->'bay' FROM series");
+  EXPECT_EQ(described.columns[0].name, "(tags ->> 'bay')");
+  EXPECT_EQ(described.columns[1].name, "(tags -> 'bay')");
+}
+
+}  // namespace
+}  // namespace weir::test_query

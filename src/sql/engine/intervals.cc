@@ -1,0 +1,212 @@
+#include "sql/engine/intervals.h"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <duckdb/common/type_visitor.hpp>
+#include <duckdb/optimizer/optimizer_extension.hpp>
+#include <duckdb/planner/collation_binding.hpp>
+#include <duckdb/planner/expression/list.hpp>
+
+#include "sql/engine/overloads.h"
+#include "sql/tables/expressions.h"
+
+namespace weir {
+namespace {
+
+using namespace duckdb;
+
+constexpr int64_t kDayMicros = Interval::MICROS_PER_DAY;
+constexpr int64_t kMonthDays = Interval::DAYS_PER_MONTH;
+
+// The same length, for months of 30 days. One that has a single sign stays as it is.
+interval_t with_one_sign(interval_t length) {
+  const auto [least, most] = std::minmax<int64_t>({length.months, length.days, length.micros});
+  if (least >= 0 || most <= 0) return length;
+  const __int128 micros =
+      __int128{length.months * kMonthDays + length.days} * kDayMicros + length.micros;
+  const auto days = static_cast<int64_t>(micros / kDayMicros);
+  const int64_t months = length.months == 0 ? 0 : days / kMonthDays;
+  return {NumericCast<int32_t>(months), NumericCast<int32_t>(days - months * kMonthDays),
+          static_cast<int64_t>(micros % kDayMicros)};
+}
+
+bool holds_intervals(const LogicalType& type) {
+  return TypeVisitor::Contains(type, LogicalTypeId::INTERVAL);
+}
+
+void give_one_sign(Vector& flat, idx_t count) {
+  const PhysicalType type = flat.GetType().InternalType();
+  if (type == PhysicalType::LIST) {
+    give_one_sign(ListVector::GetEntry(flat), ListVector::GetListSize(flat));
+  } else if (type == PhysicalType::ARRAY) {
+    give_one_sign(ArrayVector::GetEntry(flat), count * ArrayType::GetSize(flat.GetType()));
+  } else if (type == PhysicalType::STRUCT) {
+    for (const auto& field : StructVector::GetEntries(flat)) give_one_sign(*field, count);
+  } else if (type == PhysicalType::INTERVAL) {
+    auto* lengths = FlatVector::GetData<interval_t>(flat);
+    for (idx_t row = 0; row < count; ++row) {
+      if (!FlatVector::IsNull(flat, row)) lengths[row] = with_one_sign(lengths[row]);
+    }
+  }
+}
+
+// False if `operand` holds no lengths, and so stays as it is.
+bool order_by_length(ExpressionPtr& operand) {
+  const LogicalType type = operand->return_type;
+  if (!holds_intervals(type)) return false;
+  const ScalarFunction function("with_one_sign", {type}, type,
+                                [](DataChunk& given, ExpressionState&, Vector& result) {
+                                  VectorOperations::Copy(given.data[0], result, given.size(), 0, 0);
+                                  give_one_sign(result, given.size());
+                                  if (given.AllConstant())
+                                    result.SetVectorType(VectorType::CONSTANT_VECTOR);
+                                });
+  vector<ExpressionPtr> operands;
+  operands.push_back(std::move(operand));
+  operand = make_uniq<BoundFunctionExpression>(type, function, std::move(operands), nullptr);
+  return true;
+}
+
+// DuckDB has a hook for what it compares, sorts or groups, but these functions do not call it.
+void order_arguments_by_length(Expression& expression) {
+  static const std::set<std::string_view> kOrdering{"approx_quantile",
+                                                    "arg_max",
+                                                    "arg_max_null",
+                                                    "arg_min",
+                                                    "arg_min_null",
+                                                    "argmax",
+                                                    "argmin",
+                                                    "array_sort",
+                                                    "greatest",
+                                                    "least",
+                                                    "list_aggr",
+                                                    "list_aggregate",
+                                                    "list_contains",
+                                                    "list_reverse_sort",
+                                                    "list_sort",
+                                                    "max",
+                                                    "max_by",
+                                                    "median",
+                                                    "min",
+                                                    "min_by",
+                                                    "mode",
+                                                    "quantile",
+                                                    "quantile_cont",
+                                                    "quantile_disc"};
+  const auto mend = [](std::string_view name, bool is_distinct, vector<ExpressionPtr>& arguments) {
+    if (is_distinct || kOrdering.contains(name)) std::ranges::for_each(arguments, order_by_length);
+  };
+  if (auto* call = dynamic_cast<BoundFunctionExpression*>(&expression)) {
+    mend(call->function.name, false, call->children);
+  } else if (auto* all = dynamic_cast<BoundAggregateExpression*>(&expression)) {
+    mend(all->function.name, all->IsDistinct(), all->children);
+  } else if (auto* window = dynamic_cast<BoundWindowExpression*>(&expression)) {
+    if (window->aggregate) mend(window->aggregate->name, window->distinct, window->children);
+  }
+}
+
+struct Sums {
+  int64_t count;
+  int64_t months;
+  int64_t days;
+  hugeint_t micros;
+};
+
+// NOLINTBEGIN(readability-identifier-naming): DuckDB chooses these names
+struct Mean {
+  static bool IgnoreNull() { return true; }
+  static void Initialize(Sums& sums) { sums = {0, 0, 0, 0}; }
+
+  template <class, class, class>
+  static void ConstantOperation(Sums& sums, const interval_t& length, AggregateUnaryInput&,
+                                idx_t count) {
+    const auto times = static_cast<int64_t>(count);
+    add({times, length.months * times, length.days * times, hugeint_t(length.micros) * times},
+        sums);
+  }
+  template <class, class, class>
+  static void Operation(Sums& sums, const interval_t& length, AggregateUnaryInput&) {
+    add({1, length.months, length.days, length.micros}, sums);
+  }
+  template <class, class>
+  static void Combine(const Sums& part, Sums& sums, AggregateInputData&) {
+    add(part, sums);
+  }
+
+  // What is left of the months goes to the days, and what is left of those to the microseconds.
+  template <class, class>
+  static void Finalize(Sums& sums, interval_t& mean, AggregateFinalizeData& out) {
+    if (sums.count == 0) return out.ReturnNull();
+    const int64_t days = sums.days + sums.months % sums.count * kMonthDays;
+    const hugeint_t micros = sums.micros + hugeint_t(days % sums.count) * kDayMicros;
+    const int64_t half = micros < 0 ? -sums.count / 2 : sums.count / 2;
+    mean = {NumericCast<int32_t>(sums.months / sums.count), NumericCast<int32_t>(days / sums.count),
+            Hugeint::Cast<int64_t>((micros + half) / sums.count)};
+  }
+
+  static void add(const Sums& part, Sums& sums) {
+    sums = {sums.count + part.count, sums.months + part.months, sums.days + part.days,
+            sums.micros + part.micros};
+  }
+};
+// NOLINTEND(readability-identifier-naming)
+
+void refuse_fractions(DataChunk& arguments, ExpressionState&, Vector& result) {
+  UnaryExecutor::Execute<double, double>(arguments.data[0], result, arguments.size(), [](double n) {
+    if (n == std::trunc(n)) return n;
+    throw BinderException(fmt::format(
+        "INTERVAL would drop the fraction of {0}: write {0} * INTERVAL 1 HOUR, or the like", n));
+  });
+}
+
+// The parser writes INTERVAL (n) HOUR as to_hours(trunc(n::DOUBLE)::BIGINT), and so for most units.
+// That `trunc` has no place in the statement's text, unlike one that was asked for.
+unique_ptr<FunctionData> bind_count(ClientContext&, ScalarFunction&,
+                                    vector<ExpressionPtr>& counts) {
+  if (operand_of_cast(*counts[0]) == nullptr) return nullptr;
+  Expression& whole = *counts[0]->Cast<BoundCastExpression>().child;
+  if (call_of(whole) == nullptr || whole.GetQueryLocation().IsValid()) return nullptr;
+  ScalarFunction& function = whole.Cast<BoundFunctionExpression>().function;
+  if (function.name != "trunc" || whole.return_type != LogicalType::DOUBLE) return nullptr;
+  function = ScalarFunction("whole_count", function.arguments, whole.return_type, refuse_fractions);
+  BaseScalarFunction::SetReturnsError(function);
+  return nullptr;
+}
+
+}  // namespace
+
+AggregateFunction mean_of_intervals(const char* name) {
+  AggregateFunction mean = AggregateFunction::UnaryAggregate<Sums, interval_t, interval_t, Mean>(
+      LogicalType::INTERVAL, LogicalType::INTERVAL);
+  mean.name = name;
+  return mean;
+}
+
+void mend_intervals(ExtensionLoader& loader) {
+  for (const char* name :
+       {"to_microseconds", "to_minutes", "to_hours", "to_days", "to_weeks", "to_months",
+        "to_quarters", "to_years", "to_decades", "to_centuries", "to_millennia"}) {
+    for (ScalarFunction& overload : loader.GetFunction(name).functions.functions) {
+      overload.bind = bind_count;
+    }
+  }
+  overload_of(loader, "normalized_interval", {LogicalType::INTERVAL}).function =
+      [](DataChunk& given, ExpressionState&, Vector& result) {
+        UnaryExecutor::Execute<interval_t, interval_t>(
+            given.data[0], result, given.size(),
+            [](interval_t length) { return with_one_sign(length).Normalize(); });
+      };
+  DBConfig& config = loader.GetDatabaseInstance().config;
+  config.GetCollationBinding().RegisterCollation(
+      CollationCallback([](ClientContext&, ExpressionPtr& operand, const LogicalType&,
+                           CollationType) { return order_by_length(operand); }));
+  OptimizerExtension extension;
+  extension.pre_optimize_function = [](OptimizerExtensionInput&,
+                                       unique_ptr<LogicalOperator>& plan) {
+    visit_all(*plan, order_arguments_by_length);
+  };
+  config.optimizer_extensions.push_back(extension);
+}
+
+}  // namespace weir

@@ -1,0 +1,68 @@
+#include <gmock/gmock.h>
+
+#include "sql/test_database.h"
+
+namespace weir::test_query {
+namespace {
+
+using IntervalsTest = DatabaseTest;
+
+TEST_F(IntervalsTest, TheMeanOfLengthsIsTheirSumOverTheirCount) {
+  const auto mean = [&](const std::string& lengths) {
+    return run("SELECT avg(length)::VARCHAR FROM (SELECT " + lengths + ") v(length)");
+  };
+  EXPECT_EQ(mean("to_microseconds(if(range = 0, 29999, 20000)) FROM range(10000)"),
+            R"(["00:00:00.020001"])");
+  EXPECT_EQ(mean("unnest([INTERVAL '1 month', INTERVAL '-1 day', NULL])"),
+            R"(["14 days 12:00:00"])");
+  EXPECT_EQ(mean("INTERVAL '1 day 1 second' FROM range(5000)"), R"(["1 day 00:00:01"])");
+  EXPECT_EQ(mean("NULL::INTERVAL"), "[null]");
+}
+
+// Each length is a day less some hours, or plain hours, and `hours` says how long it is.
+TEST_F(IntervalsTest, DaysLessHoursAreOrderedByTheirLength) {
+  const std::string lengths =
+      "WITH v AS (SELECT range AS hours, if(range % 2 = 0, INTERVAL 1 DAY - to_hours(24 - range), "
+      "to_hours(range)) AS length FROM range(17, 23)) ";
+  for (const char* shape :
+       {"SELECT count(*) FROM v a, v b WHERE a.{0} < b.{0} AND a.hours < b.hours",
+        "SELECT count(*) FROM v a JOIN v b ON [a.{0}] > [b.{0}] WHERE a.hours > b.hours",
+        "SELECT hours FROM v WHERE {0} BETWEEN {1} AND {2}",
+        "SELECT hours FROM v WHERE {0} IN ({1}, {2}, {1}, {2}, {1}) ORDER BY 1",
+        "SELECT hours FROM v ORDER BY {0} DESC LIMIT 4",
+        "SELECT rank() OVER (ORDER BY {0}) FROM v ORDER BY hours",
+        "SELECT arg_max(hours, {0}), arg_min(hours, {0}) FROM v WHERE hours BETWEEN 18 AND 21",
+        "SELECT min({0}) = {1}, max({0}) > {2} FROM v WHERE hours BETWEEN 18 AND 21",
+        "SELECT min({0}) OVER () = {1} FROM v WHERE hours > 17",
+        "SELECT quantile_disc({0}, 0.7) = {2} FROM v WHERE hours < 22",
+        "SELECT greatest({0}, {2}) = {2} FROM v",
+        "SELECT list_sort(list({0}))[2] = {1}, list_min(list({0})[2:]) = {1} FROM v",
+        "SELECT count(DISTINCT x) FROM (SELECT {0} FROM v UNION ALL SELECT {1}) u(x)"}) {
+    const auto ask = [&](auto... words) {
+      return run(lengths + fmt::format(fmt::runtime(shape), words...));
+    };
+    EXPECT_EQ(ask("length", "INTERVAL 18 HOUR", "INTERVAL 20 HOUR"), ask("hours", 18, 20)) << shape;
+  }
+  EXPECT_EQ(run("SELECT (DATE '2024-02-01' + length)::DATE FROM (SELECT INTERVAL '1 month -1 day' "
+                "AS length) ORDER BY length"),
+            R"(["2024-02-29"])");
+}
+
+TEST_F(IntervalsTest, AnIntervalDoesNotDropTheFractionOfAColumn) {
+  const auto lengths = [](const char* length, const char* counts) {
+    return fmt::format("SELECT epoch({}) FROM (VALUES {}) v(n)", length, counts);
+  };
+  for (const char* length : {"INTERVAL (n) HOUR", "INTERVAL (n) DAY", "INTERVAL (n) MONTH",
+                             "list_transform([n], lambda m: INTERVAL (m) MINUTE)[1]"}) {
+    EXPECT_THAT(message_of(try_run(lengths(length, "(1), (0.5)")).status()),
+                testing::HasSubstr("drop the fraction of 0.5"));
+  }
+  EXPECT_EQ(run(lengths("INTERVAL (n) HOUR", "(2.0), (NULL)")), "[7200.0],[null]");
+  for (const char* length : {"INTERVAL (trunc(n)) HOUR", "to_hours(trunc(n::DOUBLE)::INT)"}) {
+    EXPECT_EQ(run(lengths(length, "(1.5)")), "[3600.0]");
+  }
+  EXPECT_EQ(run(lengths("n * INTERVAL 1 HOUR", "(0.5)")), "[1800.0]");
+}
+
+}  // namespace
+}  // namespace weir::test_query
